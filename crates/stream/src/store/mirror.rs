@@ -65,7 +65,10 @@ impl Mirror {
         }
         let logged = log.iter().map(|batch| batch.end.digest.0).collect();
         let is_log_later = lineage.folder > lineage.anchor || marks.is_none_or(|marks| !marks.is_agreed);
-        let unsaved = Unsaved::merge(checkpoint, log, noted.batches, is_log_later);
+        let unsaved = Unsaved {
+            all_noted: noted.batches.clone(),
+            ..Unsaved::merge(checkpoint, log, noted.batches, is_log_later)
+        };
         let (head, has_dead_branch) = (noted.head, unsaved.dead_after.is_some());
         Ok((Mirror { ring, is_settled: false, head, logged, has_dead_branch, scrub: Scrub::default() }, unsaved))
     }

@@ -8,7 +8,7 @@ use std::iter::successors;
 
 use super::reach::RingMarks;
 use crate::Mark;
-use crate::batch::{Batch, chain};
+use crate::batch::Batch;
 use crate::recovery::seams::{Saved, Seam};
 
 /// The batches that the note names, as far as they were found.
@@ -28,6 +28,8 @@ pub struct Unsaved {
     pub batches: Vec<Batch>,
     /// All that the note names. Those that nothing ties to this folder may follow on from the receiver's checkpoint.
     pub noted: Vec<Batch>,
+    /// The same, with those that the folder has passed or replaced.
+    pub all_noted: Vec<Batch>,
     /// After this position the log has batches that the stream went on without.
     pub dead_after: Option<u64>,
 }
@@ -74,14 +76,28 @@ impl Unsaved {
         let tied: Vec<Batch> = runs.filter(|run| run.iter().flat_map(ends).any(is_logged)).flatten().cloned().collect();
         let dead = dead.filter(|_| !tied.is_empty()).map(|first| log.split_off(first));
         let both: BTreeMap<u64, Batch> = log.into_iter().chain(tied).map(|it| (it.end.position, it)).collect();
-        Unsaved { batches: both.into_values().collect(), noted, dead_after: dead.map(|dead| dead[0].before.position) }
+        Unsaved {
+            batches: both.into_values().collect(),
+            noted,
+            dead_after: dead.map(|dead| dead[0].before.position),
+            ..Unsaved::default()
+        }
     }
 }
 
-/// Of the life that wrote `position`, if the batches lead from `saved` to just there.
-pub fn seam_of(position: u64, saved: Saved, batches: &[Batch]) -> Option<Seam> {
-    let follow = |last: Saved, batch: &Batch| Saved { mark: batch.end, seam: batch.seam.or(last.seam) };
-    Some(chain(batches, saved.mark).fold(saved, follow)).filter(|end| end.mark.position == position)?.seam
+/// Of the life that wrote `position`, if the batches lead back from there to a seam or to `saved`.
+pub fn seam_of(position: u64, saved: Option<Saved>, batches: &[Batch]) -> Option<Seam> {
+    let mut reached = position;
+    for batch in batches.iter().rev().skip_while(|batch| batch.end.position > position) {
+        if batch.end.position != reached || saved.is_some_and(|saved| saved.mark == batch.end) {
+            break;
+        }
+        if batch.seam.is_some() {
+            return batch.seam;
+        }
+        reached = batch.before.position;
+    }
+    saved.filter(|saved| saved.mark.position == reached)?.seam
 }
 
 fn ends(batch: &Batch) -> [Mark; 2] {

@@ -67,10 +67,10 @@ fn a_machine_that_was_put_back_is_refilled_only_by_one_that_has_kept_running() -
     Ok(())
 }
 
-/// The standby has saved fewer messages than the first had accepted, or more.
+/// The standby has saved fewer messages than the first had accepted, or more. The first comes back with either data folder.
 #[test]
 fn accepted_messages_that_a_standby_has_replaced_stop_their_sender_and_are_named() -> Outcome {
-    for others in [10, 200] {
+    for (others, has_own_folder) in [(10, true), (200, true), (10, false), (200, false)] {
         let world = &mut world()?;
         world.twins.guests.push("lost");
         let (first, last) = (world.checker.output() + 1, world.checker.output() + 100);
@@ -81,7 +81,10 @@ fn accepted_messages_that_a_standby_has_replaced_stop_their_sender_and_are_named
         overrule_sender(world, 0);
         drain(world).and_then(|()| offer(world, others)).and_then(|()| drain(world))?;
 
-        world.sites[0] = displaced;
+        let standby = std::mem::replace(&mut world.sites[0], displaced);
+        if !has_own_folder {
+            world.sites[0].host.replace_disk(standby.host.disk);
+        }
         world.replace_key(NodeId::SENDER);
         world.start_sender(0).unwrap();
         overrule_stop(world, Stop::AcceptedMissing { first, last })?;
@@ -89,6 +92,28 @@ fn accepted_messages_that_a_standby_has_replaced_stop_their_sender_and_are_named
         let Report { unsaved_lost, rolled_back, .. } = sender_report(world);
         assert_eq!(Vec::from_iter(unsaved_lost.iter()), [Span::new(first, last)]);
         assert!(rolled_back.is_empty() && !receiver(world).report().refuses_plain_clients);
+    }
+    Ok(())
+}
+
+/// Seed 30003093. The second start finds a batch that is only in the page cache, and so was never accepted.
+#[test]
+fn a_failed_commit_that_a_start_has_seen_is_not_owed() -> Outcome {
+    for seed in 0..16 {
+        let world = &mut World::new(seed, settings(), 3);
+        offer(world, 20).and_then(|()| drain(world))?;
+        let anchor = world.sites[0].host.anchor.clone();
+        anchor.fail_syncs(u32::MAX);
+        assert_eq!(sender(world).handle_submit("failed", 1, &[b"x"]), None);
+        run_commits(world);
+        anchor.fail_syncs(0);
+        world.followers.clear();
+        restart_sender_on(world, SimDisk::default());
+        run_commits(world);
+        world.sites[0].host.cut_power(&mut world.dice);
+        world.start_sender(0).unwrap();
+        world.run_for(A_WHILE)?;
+        assert_eq!(sender_report(world).stop, None);
     }
     Ok(())
 }
