@@ -197,6 +197,9 @@ fn an_anchor_that_was_put_back_does_not_overrule_a_later_log() -> Outcome {
     accept(world, 1, LAST_WORDS);
     world.sites[0].host.anchor = backup;
     world.sites[0].host.overrule().unwrap();
+    world.start_sender(0).unwrap();
+    world.run_until("two copies", |world| world.is_healthy())?;
+    assert_eq!(sender_report(world).unsaved_lost.positions(), 1, "that anchor saw the dead message accepted");
     demand_saved(world, 1)
 }
 
