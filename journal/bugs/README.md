@@ -44,7 +44,7 @@ No test plays a dropper in the full `corvane` siege. Paths that [carry nothing](
 - The Rust reader may repeat a confirmation with a mark that does not cover it, if it began before its own `after`.
 - A real link of 8 Mbit/s and 100 ms that lost 1% got 27% from 40 to 80 s, which may have been its warm-up.
 
-**Seen, and without a test:** a slow copy over a running, displaced end can have [a small file put back](w13-folder-goes-back.md). A start whose reads all fail names the files as damaged.
+**Seen:** a slow copy over a running, displaced end can have [a small file put back](w13-folder-goes-back.md). That hides no message, but pruned positions may be reported as lost.
 
 ## What the fixes cost
 

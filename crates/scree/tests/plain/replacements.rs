@@ -119,6 +119,7 @@ fn a_pair_of_backups_waits_for_an_overrule_and_then_no_reader_skips_a_message() 
     let (ends, output) = (["sender", "receiver"], mesh.path("output"));
     let mut follow = mesh.command("read --as scada --follow");
     let mut reader = Process(follow.stdout(fs::File::create(&output).unwrap()).stderr(Stdio::piped()).spawn().unwrap());
+    wait_until("the reader has begun", || fs::read_to_string(&output).unwrap() == "first\n");
     ends.into_iter().for_each(|node| mesh.kill(node));
     for node in ends {
         mesh.copy_folder(&mesh.path(node).join("data"), &mesh.path(node).join("backup"));
