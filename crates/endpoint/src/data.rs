@@ -29,6 +29,13 @@ const UNUSABLE_ANCHOR: &str = "cannot use the anchor's folder, which `anchor` in
 const ANCHOR_RETRIES: u32 = 10;
 const ANCHOR_RETRY_GAP: Duration = Duration::from_secs(1);
 
+/// Opens an endpoint's data folder and its anchor.
+pub fn lock_folders(config: &Config) -> Result<[Arc<dyn Disk>; 2]> {
+    let data = lock_data(&config.endpoint()?.data)?;
+    let anchor = lock_anchor(config, &data)?;
+    Ok([data, Arc::new(anchor)])
+}
+
 /// Opens a data folder for this process alone.
 pub fn lock_data(path: &Path) -> Result<Arc<dyn Disk>> {
     Ok(Arc::new(Folder::lock(path).context("cannot use the data folder")?.admitting(admit_if_empty)))
@@ -45,14 +52,14 @@ fn admit_if_empty(path: &Path) -> io::Result<()> {
 }
 
 /// Opens the endpoint's anchor, and makes it ready for a data folder of an earlier format.
-pub fn lock_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Arc<dyn Disk>> {
+pub fn lock_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Folder> {
     let (path, files) = (anchor_path(config)?, data.list().context("cannot list the data folder")?);
     let anchor = Folder::lock_lasting(&path).context(UNUSABLE_ANCHOR)?;
     upgrade::check_room(config, &path, is_earlier(&files))?;
     if is_earlier(&files) {
         upgrade::move_anchor(data, &anchor).with_context(|| format!("cannot move the anchor to {}", path.display()))?;
     }
-    Ok(Arc::new(anchor))
+    Ok(anchor)
 }
 
 /// The same for an operator's command. Outside the unit, that could move the anchor to where the endpoint cannot write.

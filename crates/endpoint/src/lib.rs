@@ -32,8 +32,8 @@ use scree_stream::{Fence, Receiver, Sender};
 use tonic::service::Routes;
 
 use self::admin::Admin;
-pub use self::data::{check_data, lock_data, lock_used_anchor};
-use self::data::{lock_anchor, open_stream};
+use self::data::open_stream;
+pub use self::data::{anchor_path, check_data, lock_anchor, lock_data, lock_folders, lock_used_anchor};
 use self::driver::{Driver, Role};
 use self::exclusions::Exclusions;
 use self::papers::Papers;
@@ -50,10 +50,9 @@ pub fn run_endpoint(
     config: &Config,
     identity: Identity,
     network: impl Network,
-    disk: Arc<dyn Disk>,
+    [disk, anchor]: [Arc<dyn Disk>; 2],
     on_ready: impl FnOnce(),
 ) -> Result<()> {
-    let anchor = lock_anchor(config, &disk)?;
     let papers = Papers::new(config.endpoint()?, identity.charter.clone(), disk.clone(), anchor.clone())?;
     let (endpoint, Identity { charter, key, .. }) = (config.endpoint()?, identity.clone());
     let port = Port::new(charter.clone(), key.clone(), endpoint.mesh.clone(), rand::random());

@@ -12,6 +12,7 @@ static IDLE: Mutex<Vec<Helper>> = Mutex::new(Vec::new());
 #[must_use]
 pub struct Syncing {
     helper: Option<Helper>,
+    on_synced: Vec<Box<dyn FnOnce() -> io::Result<()>>>,
 }
 
 struct Helper {
@@ -21,18 +22,25 @@ struct Helper {
 
 impl Syncing {
     pub(crate) fn done() -> Syncing {
-        Syncing { helper: None }
+        Syncing { helper: None, on_synced: Vec::new() }
     }
 
     pub(crate) fn on_another_thread(file: &fs::File) -> io::Result<Syncing> {
         let (file, idle) = (file.try_clone()?, lock(&IDLE).pop());
         let helper = idle.map_or_else(Helper::start, Ok)?;
         helper.files.send(file).expect("its thread lasts as long as the helper");
-        Ok(Syncing { helper: Some(helper) })
+        Ok(Syncing { helper: Some(helper), on_synced: Vec::new() })
+    }
+
+    /// For a file that wraps another. `step` runs at the end of a wait that succeeds.
+    pub fn and_then(mut self, step: impl FnOnce() -> io::Result<()> + 'static) -> Syncing {
+        self.on_synced.push(Box::new(step));
+        self
     }
 
     pub fn wait(mut self) -> io::Result<()> {
-        self.finish()
+        self.finish()?;
+        self.on_synced.drain(..).try_for_each(|step| step())
     }
 
     fn finish(&mut self) -> io::Result<()> {

@@ -131,9 +131,8 @@ fn start_endpoints(dir: &Path) -> [SocketAddr; 3] {
         let (config, (ready, is_ready)) = (Config::load(&scree_node::config_path(dir, node)).unwrap(), mpsc::channel());
         let thread = std::thread::spawn(move || {
             let identity = config.identity()?;
-            let (wire, disk) =
-                (Tcp::new(config.listen()?, &identity)?, scree_endpoint::lock_data(&config.endpoint()?.data)?);
-            scree_endpoint::run_endpoint(&config, identity, wire, disk, || ready.send(()).unwrap())
+            let (wire, folders) = (Tcp::new(config.listen()?, &identity)?, scree_endpoint::lock_folders(&config)?);
+            scree_endpoint::run_endpoint(&config, identity, wire, folders, || ready.send(()).unwrap())
         });
         is_ready.recv().unwrap_or_else(|_| thread.join().unwrap().unwrap());
     }

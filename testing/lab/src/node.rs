@@ -8,8 +8,9 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use scree_attack::Gang;
 use scree_base::NodeId;
+use scree_endpoint::{anchor_path, lock_anchor};
 use scree_faults::Lines;
-use scree_log::Folder;
+use scree_log::{Disk, Folder};
 use scree_net::{Carrier, Dual, EventLoop, Tcp, Udp};
 use scree_node::Config;
 
@@ -58,8 +59,9 @@ pub fn run(args: &Args) -> Result<()> {
         board.add(Gauge::Starts, 1);
         return Ok(EventLoop::new(relay, wire, identity).run(|_, _| {})?);
     };
-    let disk = Arc::new(VolatileDisk::new(Folder::lock(&endpoint.data)?, Undo::beside(&endpoint.data))?);
-    scree_endpoint::run_endpoint(&config, identity, wire, disk, || board.add(Gauge::Starts, 1))
+    let disk: Arc<dyn Disk> = Arc::new(VolatileDisk::new(Folder::lock(&endpoint.data)?, Undo::beside(&endpoint.data))?);
+    let anchor = VolatileDisk::new(lock_anchor(&config, &disk)?, Undo::beside(&anchor_path(&config)?))?;
+    scree_endpoint::run_endpoint(&config, identity, wire, [disk, Arc::new(anchor)], || board.add(Gauge::Starts, 1))
 }
 
 /// For comparing the two. All nodes inherit the variable from whatever started the lab.

@@ -41,8 +41,8 @@ impl Node {
         let identity = config.identity()?;
         config.endpoint()?.check_exposure()?;
         // Before any port, so that a second process on the same folder is told just that.
-        let disk = scree_endpoint::lock_data(&config.endpoint()?.data)?;
-        scree_endpoint::run_endpoint(&config, identity.clone(), self.network(&config, &identity)?, disk, || {})
+        let folders = scree_endpoint::lock_folders(&config)?;
+        scree_endpoint::run_endpoint(&config, identity.clone(), self.network(&config, &identity)?, folders, || {})
     }
 
     pub fn run_relay(self) -> Result<()> {

@@ -12,7 +12,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::{fs, io};
 
-use scree_log::{Disk, File};
+use scree_log::{Disk, File, Syncing};
 
 use journal::Journal;
 use undo::{Before, NameChange};
@@ -159,12 +159,7 @@ impl File for VolatileFile {
         if offset == zeros.end && is_zeros(bytes) {
             return self.real.write_at(offset, bytes).map(|()| zeros.end = end);
         }
-        // Its far trailer is at the other end.
-        if end.saturating_sub(zeros.start) > zeros.end.saturating_sub(offset) {
-            zeros.end = zeros.end.min(offset);
-        } else {
-            zeros.start = zeros.start.max(end);
-        }
+        zeros.start = zeros.start.max(end);
         self.real.write_at(offset, bytes)
     }
 
@@ -183,6 +178,11 @@ impl File for VolatileFile {
         let mark = lock(&self.writes).journal.mark();
         self.real.sync()?;
         lock(&self.writes).journal.forget_before(mark)
+    }
+
+    fn begin_sync(&self) -> io::Result<Syncing> {
+        let (mark, writes) = (lock(&self.writes).journal.mark(), self.writes.clone());
+        Ok(self.real.begin_sync()?.and_then(move || lock(&writes).journal.forget_before(mark)))
     }
 
     fn identity(&self) -> io::Result<u64> {

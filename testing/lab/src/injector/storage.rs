@@ -1,10 +1,12 @@
-//! What can happen to a node's data folder.
+//! What can happen to a node's data folder and its anchor.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use scree_base::NodeId;
+use scree_endpoint::anchor_path;
 use scree_faults::Disk;
+use scree_node::Config;
 
 use crate::disk::{Undo, if_present};
 
@@ -16,12 +18,15 @@ const SEALED_EXTENSION: &str = "log";
 pub struct Storage {
     data: PathBuf,
     snapshot: PathBuf,
+    /// An endpoint's, which says where its anchor is.
+    config: Option<PathBuf>,
 }
 
 impl Storage {
     pub fn of(mesh_dir: &Path, node: NodeId) -> Storage {
         let data = scree_node::data_path(mesh_dir, node);
-        Storage { snapshot: data.with_extension("snapshot"), data }
+        let config = (!node.is_relay()).then(|| scree_node::config_path(mesh_dir, node));
+        Storage { snapshot: data.with_extension("snapshot"), data, config }
     }
 
     pub fn has_snapshot(&self) -> bool {
@@ -34,6 +39,10 @@ impl Storage {
     }
 
     pub fn cut_power(&self) -> io::Result<()> {
+        if let Some(path) = &self.config {
+            let anchor = Config::load(path).and_then(|config| anchor_path(&config)).map_err(io::Error::other)?;
+            Undo::beside(&anchor).cut_power(&mut rand::rng())?;
+        }
         Undo::beside(&self.data).cut_power(&mut rand::rng())
     }
 
