@@ -11,7 +11,7 @@ mod note;
 use std::io;
 use std::sync::{Arc, Mutex};
 
-use scree_log::Disk;
+use scree_log::{Disk, is_full};
 
 use self::file::NoteFile;
 use self::note::Note;
@@ -45,8 +45,9 @@ impl Reach {
         };
         let note = found.unwrap_or_default();
         let mut state = State { file, note, is_synced: false, is_lost, generation: lineage.anchor };
-        // What was read may be unsynced.
-        found.map_or(Ok(()), |note| state.keep(note))?;
+        // What was read may be unsynced. Only a note of format 3 needs room for that, which pruning may have to make.
+        let kept = found.map_or(Ok(()), |note| state.keep(note));
+        kept.or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })?;
         Ok(Reach(state.into()))
     }
 
