@@ -30,6 +30,7 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 - [A second sync before every receipt](second-sync.md). A backup can hold a write that never became part of the stream.
 - [Two gaps in recovery: a late fence, and saved data that was hidden](fencing-and-doubt.md). Two rare faults that had been written down as limits.
 - [Pruned or lost, bad sectors, and readers that claim too much](losses.md). One floor for both ends made a loss look like pruning.
+- [A second copy of the unsaved batches](ring.md). A ring in the anchor, what its syncs cost, and read errors that passed for absence.
 - [What a restart waits for](restart-time.md). Readers are served before the outage's backlog has arrived.
 - [Old files count only once the hash chain ties them](old-files.md). Two batches of each file are read, and nothing is cut on a guess.
 - [Slow transfers: nothing is given up for being late](slow-transfers.md). A probe finds lost items, in place of two timeouts.
