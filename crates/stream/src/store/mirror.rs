@@ -86,7 +86,8 @@ impl Mirror {
         }
         let (marks, is_whole) = self.keep_only(reach, checkpoint, &batches)?;
         let is_agreed = reach.ring().is_some_and(|marks| marks.is_agreed);
-        if is_whole { reach.note_ring(RingMarks { is_agreed, ..marks }) } else { Ok(()) }
+        let noted = if is_whole { reach.note_ring(RingMarks { is_agreed, ..marks }) } else { Ok(()) };
+        noted.or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })
     }
 
     /// The stream goes on with just these batches after `saved`. A full disk does not hold that up, since they are in
