@@ -17,7 +17,7 @@ The trial's overrule also allows plain clients, since its producers give no book
 | tests | step |
 |---|---|
 | All that use `displace_sender`, `displace_receiver`, `start_clone` or a standby receiver; `an_overruled_sender_drops...`, `an_overrule_covers_only...`, `a_power_cut_lets_no_recent...`, `a_sender_that_comes_back...` and its sequel, `the_anchor_of_another_stream...`, `..._that_has_lost_its_anchor` | The machine is overruled in |
-| `a_sender_needs_no_operator...`, `a_standby_on_a_backup_from_the_last...`, `they_are_named_also...`; in `mixtures.rs`, `a_slow_backup_with...` and `a_rollback_names...` | The machine without an anchor gets a new key. In one case of the last, the stop is now `Unvouched` |
+| `a_sender_needs_no_operator...`, `a_standby_on_a_backup_from_the_last...`, `they_are_named_also...`; in `mixtures.rs`, `a_slow_backup_with...` and `a_rollback_names...` | The machine without an anchor gets a new key. In one case of the last, the stop is now `Unvouched`. Without the sender's anchor it names the rollback from position 1, since nothing proves the front unchanged |
 | `two_new_senders...`, `a_sender_that_cannot_get_through...`, `a_sender_outlasts...`, `the_claim_of_a_dead_clone...`, two of `a_displaced_receiver_names_no...` | The second machine has a copy of the anchor, or it would be refused and test nothing. The last two overrule the sender as they restart it |
 | All of `histories.rs`; the rollbacks of `mixtures.rs`; `a_pair_of_backups_goes_on...`, `saved_messages_that_go...`; in `plain`, `a_reader_does_not_go_on...` and `a_second_upgrade...`; the rollback in `test_client.py` | The rollback is overruled. All but the last demand the stop first. `such_a_history_is_taken_only...` takes either of two stops |
 | In `accepted.rs`, three with a lost note or another anchor; in `pruning.rs`, those of `read_at_a_full_receiver` and `world_with_the_only_copy_damaged` | An overrule, or leave for plain clients. The anchor that was put back must also name the message that it saw accepted |

@@ -95,6 +95,8 @@ pub const REFILL_ROOM_SEGMENTS: u64 = 4;
 pub const RETRY_PERIOD: Duration = Duration::from_millis(250);
 /// The last item is followed by a probe this often, until the far end has answered one.
 pub const PROBE_PERIOD: Duration = Duration::from_secs(1);
+/// An anchor knows where this many lives ended, which fit one sector. A rollback to before them may have changed any position.
+pub const ANCHORED_LIVES_MAX: usize = 24;
 /// Bookmarks beyond the sender's counts that it is asking about. One that makes way is asked about anew.
 pub const CLAIMS_MAX: usize = 10_000;
 /// A sender that has had a session leaves one that outbids it this long to finish its handshake.

@@ -33,6 +33,7 @@ pub struct Horizon {
     /// The mark at `through`, which is known even if the batch before it is not held.
     pub(crate) head: Option<Mark>,
     pub(crate) stop: Option<Stop>,
+    pub(crate) is_foreign: bool,
     pub(crate) reused: Option<Reused>,
     pub(crate) floor: u64,
     pub(crate) lost: Spans,
@@ -236,6 +237,7 @@ impl Reader {
         let head = horizon.through;
         match horizon.stop {
             Some(stop) if !self.allow_behind || position > head => Err(ReadError::Stopped(stop)),
+            _ if horizon.is_foreign && self.allow_behind => Err(ReadError::Stopped(Stop::OtherStream)),
             _ if horizon.caught_up && position - 1 > head => Err(ReadError::Ahead { position, head }),
             _ => Ok(horizon.is_serving || self.allow_behind),
         }

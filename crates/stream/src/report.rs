@@ -88,7 +88,10 @@ pub enum Stop {
     Fenced,
     #[error("both data folders are empty, so where the stream stood is unknown; restore one of them")]
     BothEmpty,
-    #[error("the two data folders belong to different streams, or an empty one has the anchor of another")]
+    #[error(
+        "the two data folders belong to different streams, or one has the anchor of another; empty or restore \
+         the wrong one"
+    )]
     OtherStream,
     #[error("the two logs hold different histories at or before position {position}")]
     Forked { position: u64 },

@@ -6,6 +6,7 @@ use scree_log::Span;
 use super::lineage::{Generation, Lineage};
 use super::seams::{Saved, Seam, Seams};
 use crate::Stop;
+use crate::limits::ANCHORED_LIVES_MAX;
 
 /// The end of a history. A life writes one chain, so any log in which the same life wrote that position has all of it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -20,6 +21,9 @@ impl From<Saved> for Tip {
         Tip { position: mark.position, seam }
     }
 }
+
+/// The last position of each of the latest lives in a history.
+pub type Ancestry = [Tip; ANCHORED_LIVES_MAX];
 
 /// Positions at which a reader may have had other messages, before an operator gave those up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -55,6 +59,8 @@ pub struct Meeting {
     pub receiver: Testimony,
     /// How far the sender's anchor has seen it accept.
     pub accepted: Tip,
+    /// Of that history, as it was when its last session began.
+    pub ancestry: Ancestry,
     /// The last generation that it knows the receiver's anchor to have noted.
     pub confirmed: Generation,
 }
@@ -72,6 +78,7 @@ pub struct Outline {
 pub struct Terms {
     pub output: Tip,
     pub accepted: Tip,
+    pub ancestry: Ancestry,
     pub reused: Option<Reused>,
     /// These may have been saved and read.
     pub rolled_back: Option<Span>,
@@ -126,7 +133,11 @@ impl Meeting {
         // A receiver that has forgotten may have output all that was sent.
         let sent = Some(self.accepted).filter(|_| self.has_receiver_forgotten());
         let outputs = [self.sender.output, self.receiver.output];
-        let first_gone = outputs.into_iter().chain(sent).filter_map(|tip| log.first_rolled_back(tip)).min();
+        let is_one_history = !self.has_sender_forgotten() && !self.has_receiver_forgotten();
+        let own =
+            [self.sender.output].into_iter().chain(sent).filter_map(|tip| log.first_unproven(tip, &self.ancestry));
+        let far = log.first_unproven(self.receiver.output, if is_one_history { &self.ancestry } else { &[] });
+        let first_gone = own.chain(far).min();
         let last_gone = outputs.into_iter().chain([self.accepted]).filter(is_lacked).max();
         let rolled_back = first_gone.zip(last_gone).map(|(first, last)| Span::new(first, last.position));
         let reused = [
@@ -140,6 +151,7 @@ impl Meeting {
             output,
             accepted: if is_lacked(&self.accepted) { output } else { self.accepted.max(output) },
             reused: reused.into_iter().flatten().reduce(Reused::join),
+            ancestry: log.ancestry(),
             rolled_back,
             unsaved_lost: self.lacked_of_accepted(|tip| log.first_lacked(tip)).filter(|_| rolled_back.is_none()),
         })
@@ -181,9 +193,15 @@ impl Outline {
         Some(shared.unwrap_or(0) + 1)
     }
 
-    /// A log that ends before the tip's life began is taken for a backup from that time.
-    fn first_rolled_back(&self, tip: Tip) -> Option<u64> {
-        let is_earlier = |first| first == 1 && self.shared_through < tip.position;
-        self.first_lacked(tip).map(|first| if is_earlier(first) { self.shared_through + 1 } else { first })
+    /// The same, by the earlier lives of the tip's history too.
+    fn first_unproven(&self, tip: Tip, ancestry: &[Tip]) -> Option<u64> {
+        let earlier = ancestry.iter().filter(|it| it.seam.is_some() && it.position < tip.position);
+        let proven = earlier.map(|&it| self.first_lacked(it).unwrap_or(it.position + 1));
+        self.first_lacked(tip).map(|first| proven.fold(first, u64::max))
+    }
+
+    fn ancestry(&self) -> Ancestry {
+        let mut ends: Vec<u64> = self.seams.iter().map(|(position, _)| position).chain([self.head]).collect();
+        std::array::from_fn(|_| self.tip(ends.pop().unwrap_or(0)))
     }
 }

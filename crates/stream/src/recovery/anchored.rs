@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::PublicKey;
 
-use super::admission::{Reused, Testimony, Tip};
+use super::admission::{Ancestry, Reused, Testimony, Tip};
 use super::lineage::{Generation, Lineage};
 
 /// The front of a public key. Keys that share it count as one, which can only refuse a replacement.
@@ -57,6 +57,8 @@ pub struct AnchorState {
     /// The receiver's counts. The sender's stands in for it if that anchor is lost.
     pub reused: Option<Reused>,
     pub bookmarks: Bookmarks,
+    /// The sender's.
+    pub ancestry: Ancestry,
 }
 
 impl AnchorState {
@@ -130,8 +132,8 @@ impl Anchoring {
         };
     }
 
-    pub fn unsynced_state(&self) -> Option<AnchorState> {
-        Some(self.state).filter(|&state| Some(state) != self.synced_state)
+    pub fn unsynced_state(&self) -> Option<Box<AnchorState>> {
+        (Some(&self.state) != self.synced_state.as_ref()).then(|| self.state.into())
     }
 
     pub fn unsynced_lineage(&self) -> Option<Lineage> {

@@ -43,7 +43,7 @@ struct Record {
 struct Padded(AnchorState);
 
 impl Padded {
-    const BYTES: usize = 120;
+    const BYTES: usize = 448;
 }
 
 impl BorshSerialize for Padded {
@@ -71,9 +71,14 @@ impl Anchor {
         let is_foreign = found.stream.zip(stream).is_some_and(|(anchored, own)| anchored != own);
         let record = if is_foreign { Record::default() } else { found };
         let kept_state = Kept::<Padded>::open(anchor, "session").map_err(refuse)?;
-        let state = kept_state
-            .get()
-            .map(|&Padded(it)| if is_foreign { AnchorState { id: it.id, ..AnchorState::default() } } else { it });
+        // Of another stream's state only an operator's orders count, and they cover none of its generations.
+        let anew = |AnchorState { id, overrule, bookmarks, .. }| AnchorState {
+            id,
+            overrule: overrule.map(|_| Generation::default()),
+            bookmarks,
+            ..AnchorState::default()
+        };
+        let state = kept_state.get().map(|&Padded(it)| if is_foreign { anew(it) } else { it });
         Ok(Anchor { kept, record, is_foreign, folder: Kept::open(data, "generation")?, kept_state, state })
     }
 
@@ -102,12 +107,12 @@ impl Anchor {
         self.state.is_some_and(|state| state.overrule.is_some())
     }
 
-    /// It covers what this machine has known of, or has stopped for. `stream` is the data folder's.
-    pub fn overrule(&mut self, stream: Option<StreamId>) -> io::Result<()> {
-        let state = self.state.unwrap_or_default();
-        let through = state.generation.max(self.record.generation).max(state.stopped_beside);
-        (self.is_foreign, self.record.stream) = (false, stream.or(self.record.stream));
-        self.keep_state(AnchorState { overrule: Some(through), ..state })
+    /// It covers what this machine has known of, or has stopped for, in the data folder's stream.
+    pub fn overrule(&mut self) -> io::Result<()> {
+        let state = self.kept_state.get().map(|it| it.0).unwrap_or_default();
+        let known = state.generation.max(self.record.generation).max(state.stopped_beside);
+        let overrule = Some(if self.is_foreign { Generation::default() } else { known });
+        self.kept_state.update(Padded(AnchorState { overrule, ..state })).map_err(of_anchor)
     }
 
     pub fn allow_plain_clients(&mut self) -> io::Result<()> {

@@ -174,7 +174,7 @@ impl Machine {
 
 fn meeting(sender: Machine, receiver: Machine) -> Meeting {
     let (accepted, confirmed) = (tip(sender.accepted), generation(sender.confirmed));
-    Meeting { sender: sender.testimony(), receiver: receiver.testimony(), accepted, confirmed }
+    Meeting { sender: sender.testimony(), receiver: receiver.testimony(), accepted, confirmed, ..Meeting::default() }
 }
 
 fn generation(turn: u32) -> Generation {

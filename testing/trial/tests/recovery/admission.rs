@@ -181,3 +181,53 @@ fn of_two_copies_of_a_receiver_one_stops_and_the_stream_goes_on() -> Outcome {
     }
     Ok(())
 }
+
+#[test]
+fn an_overrule_beside_another_streams_folder_gives_up_nothing_of_the_anchors() -> Outcome {
+    let world = &mut world()?;
+    (world.followers, world.twins.guests) = (Vec::new(), vec!["last"]);
+    assert_eq!(sender(world).handle_submit("last", 1, &[b"x"; 3]), None);
+    run_commits(world);
+    world.replace_sender_disk(0, World::new(2, settings(), 0).sites[0].host.disk.snapshot());
+    overrule_sender(world, 0);
+    assert_eq!(await_stop(world)?, Stop::OtherStream);
+    restart_sender_on(world, SimDisk::default());
+    world.run_until("them to be saved", |world| sender_report(world).saved_through == world.checker.output() + 3)
+}
+
+#[test]
+fn nothing_is_read_from_a_folder_that_the_anchor_knows_for_another_streams() -> Outcome {
+    let other = &mut World::new(2, settings(), 3);
+    offer(other, 20).and_then(|()| drain(other))?;
+    let world = &mut world()?;
+    restart_receiver_on(world, other.receiver.disk.snapshot());
+    assert!(matches!(read(world, 1, true), Err(ReadError::Stopped(Stop::OtherStream))));
+    Ok(())
+}
+
+/// No fence is stored, so it comes back like any machine that was put back.
+#[test]
+fn a_fenced_copy_of_a_sender_that_restarts_drops_nothing_and_demands_bookmarks() -> Outcome {
+    for unsaved in [0, 3] {
+        let world = &mut world()?;
+        world.twins.guests.push("unsaved");
+        world.add_site(world.sites[0].host.disk.snapshot());
+        world.sites[1].host.anchor = world.sites[0].host.anchor.snapshot();
+        let first = world.checker.output() + 1;
+        sender(world).handle_submit("unsaved", 1, &vec![b"x"; unsaved]);
+        run_commits(world);
+        let displaced = world.sites.remove(0);
+        world.start_sender(0).unwrap();
+        offer(world, 50).and_then(|()| drain(world))?;
+
+        world.sites[0] = displaced;
+        world.start_sender(0).unwrap();
+        world.run_for(A_WHILE)?;
+        let Report { stop, saved_through, refuses_plain_clients, .. } = sender_report(world);
+        match unsaved {
+            0 => assert_eq!((stop, saved_through, refuses_plain_clients), (None, world.checker.output(), true)),
+            _ => assert_eq!(stop, Some(Stop::AcceptedMissing { first, last: first + 2 })),
+        }
+    }
+    Ok(())
+}

@@ -219,6 +219,18 @@ fn such_a_history_is_taken_only_on_purpose_whatever_its_length_and_its_end() -> 
     Ok(())
 }
 
+/// It is shorter than the stream, as an earlier backup would be.
+#[test]
+fn a_rollback_to_an_abandoned_history_is_named_from_the_fork() -> Outcome {
+    let (world, [senders, receivers]) = &mut world_after_a_rollback(20, 100, None)?;
+    restart_sender_on(world, senders.snapshot());
+    restart_receiver_on(world, receivers.snapshot());
+    overrule_stop(world, Stop::Outdated)?;
+    world.run_until("two copies", |world| world.is_healthy())?;
+    assert_eq!(Vec::from_iter(sender_report(world).rolled_back.iter()), [Span::new(COMMON + 1, COMMON + 100)]);
+    Ok(())
+}
+
 #[test]
 fn an_abandoned_history_is_adopted_if_the_stream_has_not_gone_on_without_it() -> Outcome {
     let (world, [_, backup]) = &mut world_after_a_rollback(100, 0, None)?;

@@ -288,7 +288,10 @@ fn a_rollback_names_what_a_dead_backlog_replaces_and_all_beyond_it_in_any_sessio
         world.back.flush();
         world.start_receiver().unwrap();
         world.run_until("two copies", |world| world.is_healthy())?;
-        assert_eq!(Vec::from_iter(sender_report(world).rolled_back.iter()), [Span::new(3, 8)]);
+        assert_eq!(
+            Vec::from_iter(sender_report(world).rolled_back.iter()),
+            [Span::new(if has_anchor { 3 } else { 1 }, 8)]
+        );
     }
     Ok(())
 }

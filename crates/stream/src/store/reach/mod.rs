@@ -85,11 +85,6 @@ impl Reach {
         self.update(|note, generation| *note = Note { written: (generation, end), ring: note.ring, ..Note::default() })
     }
 
-    /// For an anchor that is to serve another stream.
-    pub fn forget(&self) -> io::Result<()> {
-        self.update(|note, _| *note = Note::default())
-    }
-
     /// For a rollback that somebody has chosen.
     pub fn forget_saved_if(&self, is_given_up: impl FnOnce(Saved) -> bool) -> io::Result<()> {
         let is_given_up = self.saved().is_some_and(|(_, saved)| is_given_up(saved));
