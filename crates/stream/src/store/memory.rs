@@ -44,6 +44,18 @@ struct AnchoredRefusals {
     stream: Option<StreamId>,
 }
 
+impl AnchoredRefusals {
+    /// Another stream's stay until this one's change, since the data folder may be the wrong one.
+    fn keep(&mut self, refusals: &Refusals, is_change: bool) -> io::Result<()> {
+        let is_foreign = self.kept.get().is_some_and(|(stream, _)| stream.is_some() && *stream != self.stream);
+        if !is_change && (is_foreign || refusals.version == 0) {
+            Ok(())
+        } else {
+            self.kept.update((self.stream, refusals.clone())).map_err(of_anchor)
+        }
+    }
+}
+
 impl Memory {
     pub fn open(node: NodeId, disk: Arc<dyn Disk>, held: &Spans) -> io::Result<Memory> {
         let pruning = Kept::<Pruning>::open(disk.clone(), "retention")?;
@@ -65,7 +77,8 @@ impl Memory {
             None => {}
         }
         let is_found = found.is_some();
-        self.anchored = Some(AnchoredRefusals { kept, stream });
+        // A full disk does not hold up the start. Each tending tries again.
+        self.anchored.insert(AnchoredRefusals { kept, stream }).keep(&self.refusals, false).ok();
         Ok(is_found)
     }
 
@@ -108,9 +121,7 @@ impl Memory {
     pub fn keep_alarms(&mut self, damaged: &Spans, retention: &Retention) -> io::Result<()> {
         let pairs = |spans: &Spans| spans.iter().map(|span| (span.first, span.last)).collect();
         let refusals = retention.refusals.clone();
-        if let Some(AnchoredRefusals { kept, stream }) = self.anchored.as_mut().filter(|_| refusals != self.refusals) {
-            kept.update((*stream, refusals.clone())).map_err(of_anchor)?;
-        }
+        self.anchored.iter_mut().try_for_each(|anchored| anchored.keep(&refusals, refusals != self.refusals))?;
         self.alarms.update(Alarms { damaged: pairs(damaged), lost: pairs(&retention.lost), refusals })?;
         self.refusals = retention.refusals.clone();
         Ok(())

@@ -53,6 +53,23 @@ fn a_refusal_outlasts_the_receivers_disk_although_the_sender_was_cut_off() {
     assert!(confirm(world, 1).unwrap().is_err(), "the refusal has gone");
 }
 
+/// As after an upgrade.
+#[test]
+fn so_does_one_that_a_start_has_found_only_in_the_data_folder() -> Outcome {
+    let world = &mut world_with(named())?;
+    world.back.weather.is_blocked = true;
+    receiver(world).refuse_reader("other", 1).ok();
+    let refusal = confirm(world, 1)?;
+    scree_log::Register::discard(&world.receiver.anchor, "refusals").unwrap();
+    world.start_receiver().unwrap();
+    restart_receiver_on(world, SimDisk::default());
+    world.back.flush();
+    world.back.weather.is_blocked = false;
+    drain(world)?;
+    assert!(refusal.is_err() && confirm(world, 1)? == refusal);
+    Ok(())
+}
+
 #[test]
 fn a_refusal_and_its_reset_outlast_the_receivers_disk() -> Outcome {
     let world = &mut world_with(named())?;
