@@ -32,7 +32,16 @@ A group can meet it by saying that it has caught up.
 - **A new sender knew of no receiver** until the first confirmation, so a second blank one passed. It now takes over the generation that the receiver's anchor had. With both, the model holds in 14 million states.
 - **Receipts waited for the confirmation,** which cost each start a round trip. Only a stream's first session needs that. Taking the wait out also took out that for the sender's own anchor, which 7 of 2,000 seeds caught. It is now a planted bug.
 - **A sender took its own backlog for a sign that it had been put back,** and demanded bookmarks, in 4 of 600 seeds.
+- **A start made a debt of a batch that was only in the page cache,** after a failed sync. A power cut then stopped the sender for nothing, in 12 of 20,000 seeds. Only what the note calls synced is now stored.
+- **A copy of a receiver still called itself caught up** after a sender had found it behind and stopped, in one of those seeds. Readers got the stop, and no answer.
 - **A register that grew by four bytes** kept a sender with a full anchor from starting. It now has one length.
+
+**Attacked** on real processes, by somebody who wrote none of it. Four things broke, and are mended:
+
+- A log that ended before the anchor's last life began was taken for an earlier backup. That of an abandoned history passed so, and a plain reader resumed in it. The sender's anchor now keeps where its last 24 lives ended, and all that those cannot prove counts as reused.
+- An overrule beside another stream's folder wiped the anchor's note, and with it accepted messages. It now changes nothing else.
+- `allow_behind` read another stream's folder, which the anchor knew for that.
+- A refusal from before the upgrade never got into the anchor.
 
 ## Costs
 

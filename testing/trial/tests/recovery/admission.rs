@@ -67,10 +67,10 @@ fn a_machine_that_was_put_back_is_refilled_only_by_one_that_has_kept_running() -
     Ok(())
 }
 
-/// The standby has saved fewer messages than the first had accepted, or more.
+/// The standby has saved fewer messages than the first had accepted, or more. The first comes back with either data folder.
 #[test]
 fn accepted_messages_that_a_standby_has_replaced_stop_their_sender_and_are_named() -> Outcome {
-    for others in [10, 200] {
+    for (others, has_own_folder) in [(10, true), (200, true), (10, false), (200, false)] {
         let world = &mut world()?;
         world.twins.guests.push("lost");
         let (first, last) = (world.checker.output() + 1, world.checker.output() + 100);
@@ -81,7 +81,10 @@ fn accepted_messages_that_a_standby_has_replaced_stop_their_sender_and_are_named
         overrule_sender(world, 0);
         drain(world).and_then(|()| offer(world, others)).and_then(|()| drain(world))?;
 
-        world.sites[0] = displaced;
+        let standby = std::mem::replace(&mut world.sites[0], displaced);
+        if !has_own_folder {
+            world.sites[0].host.replace_disk(standby.host.disk);
+        }
         world.replace_key(NodeId::SENDER);
         world.start_sender(0).unwrap();
         overrule_stop(world, Stop::AcceptedMissing { first, last })?;
@@ -89,6 +92,28 @@ fn accepted_messages_that_a_standby_has_replaced_stop_their_sender_and_are_named
         let Report { unsaved_lost, rolled_back, .. } = sender_report(world);
         assert_eq!(Vec::from_iter(unsaved_lost.iter()), [Span::new(first, last)]);
         assert!(rolled_back.is_empty() && !receiver(world).report().refuses_plain_clients);
+    }
+    Ok(())
+}
+
+/// Seed 30003093. The second start finds a batch that is only in the page cache, and so was never accepted.
+#[test]
+fn a_failed_commit_that_a_start_has_seen_is_not_owed() -> Outcome {
+    for seed in 0..16 {
+        let world = &mut World::new(seed, settings(), 3);
+        offer(world, 20).and_then(|()| drain(world))?;
+        let anchor = world.sites[0].host.anchor.clone();
+        anchor.fail_syncs(u32::MAX);
+        assert_eq!(sender(world).handle_submit("failed", 1, &[b"x"]), None);
+        run_commits(world);
+        anchor.fail_syncs(0);
+        world.followers.clear();
+        restart_sender_on(world, SimDisk::default());
+        run_commits(world);
+        world.sites[0].host.cut_power(&mut world.dice);
+        world.start_sender(0).unwrap();
+        world.run_for(A_WHILE)?;
+        assert_eq!(sender_report(world).stop, None);
     }
     Ok(())
 }
@@ -153,6 +178,56 @@ fn of_two_copies_of_a_receiver_one_stops_and_the_stream_goes_on() -> Outcome {
         offer(world, 100).and_then(|()| world.run_for(A_WHILE))?;
         assert_eq!(world.standby.take().unwrap().report().unwrap().stop, Some(Stop::Displaced));
         drain(world)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_overrule_beside_another_streams_folder_gives_up_nothing_of_the_anchors() -> Outcome {
+    let world = &mut world()?;
+    (world.followers, world.twins.guests) = (Vec::new(), vec!["last"]);
+    assert_eq!(sender(world).handle_submit("last", 1, &[b"x"; 3]), None);
+    run_commits(world);
+    world.replace_sender_disk(0, World::new(2, settings(), 0).sites[0].host.disk.snapshot());
+    overrule_sender(world, 0);
+    assert_eq!(await_stop(world)?, Stop::OtherStream);
+    restart_sender_on(world, SimDisk::default());
+    world.run_until("them to be saved", |world| sender_report(world).saved_through == world.checker.output() + 3)
+}
+
+#[test]
+fn nothing_is_read_from_a_folder_that_the_anchor_knows_for_another_streams() -> Outcome {
+    let other = &mut World::new(2, settings(), 3);
+    offer(other, 20).and_then(|()| drain(other))?;
+    let world = &mut world()?;
+    restart_receiver_on(world, other.receiver.disk.snapshot());
+    assert!(matches!(read(world, 1, true), Err(ReadError::Stopped(Stop::OtherStream))));
+    Ok(())
+}
+
+/// No fence is stored, so it comes back like any machine that was put back.
+#[test]
+fn a_fenced_copy_of_a_sender_that_restarts_drops_nothing_and_demands_bookmarks() -> Outcome {
+    for unsaved in [0, 3] {
+        let world = &mut world()?;
+        world.twins.guests.push("unsaved");
+        world.add_site(world.sites[0].host.disk.snapshot());
+        world.sites[1].host.anchor = world.sites[0].host.anchor.snapshot();
+        let first = world.checker.output() + 1;
+        sender(world).handle_submit("unsaved", 1, &vec![b"x"; unsaved]);
+        run_commits(world);
+        let displaced = world.sites.remove(0);
+        world.start_sender(0).unwrap();
+        offer(world, 50).and_then(|()| drain(world))?;
+
+        world.sites[0] = displaced;
+        world.start_sender(0).unwrap();
+        world.run_for(A_WHILE)?;
+        let Report { stop, saved_through, refuses_plain_clients, .. } = sender_report(world);
+        match unsaved {
+            0 => assert_eq!((stop, saved_through, refuses_plain_clients), (None, world.checker.output(), true)),
+            _ => assert_eq!(stop, Some(Stop::AcceptedMissing { first, last: first + 2 })),
+        }
     }
     Ok(())
 }
