@@ -1,8 +1,9 @@
 """A client for Scree that rides out the restarts of either endpoint."""
 
-from ._channel import Error, Refused, Tls, Unreachable
+from ._errors import Error, Refused, Unreachable
 from ._producer import PAYLOAD_BYTES_MAX, Producer, dated_name
 from ._reader import Reader
+from ._tls import Tls
 from .scree_pb2 import Bookmark, Mark, Message
 
 __all__ = [

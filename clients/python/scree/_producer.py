@@ -10,7 +10,9 @@ from typing import Self
 
 import grpc
 
-from ._channel import CALL_OPTIONS, RETRY_GAP_S, Connection, Error, Refused, Tls, raise_unless_transient
+from ._channel import RETRY_GAP_S, Connection, raise_unless_transient
+from ._errors import Error, Refused
+from ._tls import Tls
 from .scree_pb2 import Bookmark, Refusal, SubmitRequest, SubmitResponse
 
 PAYLOAD_BYTES_MAX = 64 << 10
@@ -30,7 +32,8 @@ def dated_name(label: str) -> str:
 
 
 class Producer:
-    """Numbers its messages, and keeps each until the receiver has signed for it. Any thread may use it.
+    """Numbers its messages, and keeps each until the receiver has signed for it. Any thread may use it, but no
+    forked child.
 
     The name must be new, unless `after` gives an earlier run's `bookmark`: the program then repeats what it may have
     sent after that. `first_seq` does the same with a number alone, before which all must be saved, but can fail once
@@ -81,6 +84,7 @@ class Producer:
 
         If a signal's handler raises, it may have been taken or not. So limit the wait with `timeout`, and not an alarm.
         """
+        self._connection.refuse_if_inherited()
         payload = bytes(memoryview(payload))
         if len(payload) > PAYLOAD_BYTES_MAX:
             raise ValueError(f"a message has {len(payload)} bytes, and the limit is {PAYLOAD_BYTES_MAX}")
@@ -93,21 +97,23 @@ class Producer:
 
     def flush(self, seq: int | None = None, timeout: float | None = None) -> None:
         """Waits until message `seq` is saved, or else all that were sent. After a `TimeoutError` they still may be."""
+        self._connection.refuse_if_inherited()
         with self._lock:
             goal = self._backlog.last_seq if seq is None else seq
             self._wait(lambda: self._has_proof_of(goal) or self._is_stuck(), timeout)
-            if not self._has_proof_of(goal):
+            if self._unverifiable and not self._has_proof_of(goal):
                 raise Refused("UNVERIFIABLE", self._unverifiable.detail)
 
     def close(self) -> None:
         """Stops resending. What was not saved may still arrive, or not."""
-        self._fail(Error("the producer is closed"))
-        self._connection.close()
+        if not self._connection.is_inherited():
+            self._fail(Error("the producer is closed"))
+            self._connection.close()
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, error_type, *_) -> None:
+    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
         """Waits until all is saved, unless the block has raised."""
         try:
             if error_type is None:
@@ -137,7 +143,7 @@ class Producer:
         try:
             while not self._failure:
                 self.obstacle = self._call()
-                self._pause()
+                self._connection.recover()
         except Exception as failure:  # noqa: BLE001 - it is raised again in the threads that wait.
             self._fail(failure)
 
@@ -147,14 +153,17 @@ class Producer:
 
     def _call(self) -> str:
         """Returns why it ended."""
-        call = _Call()
+        call = _Call(sent_through=self._start.seq)
         submit = self._connection.channel.stream_stream(
             "/scree.v1.Sender/Submit", SubmitRequest.SerializeToString, SubmitResponse.FromString
         )
-        answers = submit(self._requests(call), **CALL_OPTIONS)
+        answers = submit(self._requests(call))
         try:
             with self._connection.watch(answers):
                 for answer in answers:
+                    # grpcio makes an empty message of a body that is not gRPC.
+                    if not answer.ByteSize():
+                        return "the answer is not a sender's, or is one of a version that is too old"
                     with self._lock:
                         if answer.refusal.reason != Refusal.CATCHING_UP:
                             self._handle_counts(answer, call)
@@ -189,17 +198,19 @@ class Producer:
         accepted, saved = answer.accepted_through, max(self.saved_through, self._start.seq)
         if not answer.HasField("verified_through"):
             raise Error("the sender is too old to tell whose messages it has saved")
+        if max(answer.bookmark.seq, answer.verified_through) > self._backlog.last_seq:
+            raise Error("the sender vouches for messages that it was never sent")
         if self._must_be_new and accepted:
             raise Error(f"the sender already has {accepted} messages from {self.name}: take a new name, or resume")
         if accepted < saved:
             raise Error(f"{saved} messages should be saved, but the sender knows of only {accepted}")
         self._must_be_new = False
         call.note_accepted(accepted)
-        if call.sent_through is None:
-            call.sent_through = self._start.seq
+        call.may_send = True
         if answer.HasField("bookmark") and answer.bookmark.seq >= self._start.seq:
             self._start = answer.bookmark
             self._backlog.release_through(self._start.seq)
+            call.sent_through = max(call.sent_through, self._start.seq)
         # A number alone claims only that so many are saved. A checksum also says which.
         proven_through = answer.verified_through if self.bookmark.checksum else answer.saved_through
         if answer.verified_through > self.saved_through:
@@ -211,15 +222,15 @@ class Producer:
 
     def _handle_refusal(self, refusal: Refusal, call: "_Call") -> str | None:
         """Returns why the call must end, if it must."""
-        reason = Refusal.Reason.Name(refusal.reason)
+        reason = Refusal.Reason.Name(refusal.reason if refusal.reason in Refusal.Reason.values() else 0)
         why = f"{reason}: {refusal.detail}"
         match refusal.reason:
             case Refusal.WINDOW_FULL:  # A new call would have to send the whole window again.
                 call.allowance = max(1, (call.sent_through - refusal.next_seq + 1) // 2)
-                self.obstacle, call.sent_through = why, None
+                self.obstacle, call.may_send = why, False
                 self._changed.notify_all()
                 self._pause()
-                call.sent_through = refusal.next_seq - 1
+                call.sent_through, call.may_send = max(refusal.next_seq - 1, self._start.seq), True
             case Refusal.OUT_OF_SEQUENCE:  # That is how the requests behind a refused one fare.
                 pass
             case Refusal.UNVERIFIABLE if self._start.checksum:
@@ -236,8 +247,9 @@ class Producer:
 
 @dataclass
 class _Call:
-    #: `None` until the sender has answered, and during a pause.
-    sent_through: int | None = None
+    sent_through: int
+    #: Not until the sender has answered, nor during a pause.
+    may_send: bool = False
     accepted_through: int = 0
     #: How many may be sent beyond that. It halves with each WINDOW_FULL and grows with each message accepted, so that
     #: other producers cannot keep a request from ever fitting.
@@ -248,7 +260,7 @@ class _Call:
     is_over: bool = False
 
     def is_short_of(self, seq: int) -> bool:
-        return self.sent_through is not None and self.sent_through < seq and self.room() > 0
+        return self.may_send and self.sent_through < seq and self.room() > 0
 
     def room(self) -> int:
         return self.accepted_through + self.allowance - self.sent_through
@@ -286,7 +298,8 @@ class _Backlog:
 
     def batch(self, first_seq: int, messages_max: int, bytes_max: float) -> list[bytes]:
         """As many as fit one request, and at least one."""
-        payloads, size = [], 0
+        payloads: list[bytes] = []
+        size = 0
         for seq in range(first_seq, min(first_seq + messages_max, self.last_seq + 1)):
             size += _FRAMING_BYTES + len(self._payloads[seq])
             if payloads and size > bytes_max:

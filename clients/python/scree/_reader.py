@@ -1,7 +1,7 @@
 """Reads the stream in order, and picks up where it was when the receiver restarts."""
 
 import logging
-import os
+import math
 import threading
 import time
 import weakref
@@ -11,12 +11,16 @@ from typing import Self
 
 import grpc
 
-from ._channel import CALL_OPTIONS, RETRY_GAP_S, Connection, Error, Tls, raise_unless_transient
+from ._channel import Connection, raise_unless_transient
+from ._errors import Error, Refused
+from ._tls import Tls
 from .scree_pb2 import ConfirmRequest, Mark, Message, ReadRequest, ReadResponse
 
 _READ, _CONFIRM = "/scree.v1.Receiver/Read", "/scree.v1.Receiver/Confirm"
 # A receiver that crashes or loses its disk can forget a confirmation, so each name's highest is repeated this often.
 _RECONFIRM_GAP_S = 5
+# The warning of an outage is repeated, since its cause can change.
+_WARNING_GAP_S = 10
 _log = logging.getLogger("scree")
 
 
@@ -55,13 +59,16 @@ class Reader:
             from_position = 1 if after is None else after.position + 1
         #: Of the next message.
         self.position = from_position
-        self._after, self._last = after, None
-        self._batch, self._index = (), 0
+        self._after = after
+        self._last: Message | None = None
+        self._batch: Sequence[Message] = ()
+        self._index = 0
         self._turn = threading.Lock()
         request = ReadRequest(
             from_position=from_position, after=after, stop_at_end=stop_at_end, allow_behind=allow_behind, reader=name
         )
-        self._feed = _Feed(Connection(address, tls, sizes_window=True), request)
+        self._connection = Connection(address, tls, sizes_window=True)
+        self._feed = _Feed(self._connection, request)
         # Not at exit, where it would pass for the end of the stream.
         weakref.finalize(self, self._feed.close).atexit = False
 
@@ -69,6 +76,7 @@ class Reader:
         return self
 
     def __next__(self) -> Message:
+        self._connection.refuse_if_inherited()
         while True:
             batch, index = self._batch, self._index
             if index == len(batch) or self._feed.is_closed:
@@ -89,7 +97,10 @@ class Reader:
 
     def confirm(self, name: str, position: int) -> None:
         """Lets both endpoints prune through `position`, as far as the reader of this name is concerned."""
-        self._feed.confirm(ConfirmRequest(reader=name, position=position, after=self.mark))
+        self._connection.refuse_if_inherited()
+        # A reader that began before its own `after` has had that message too.
+        after = self._after if self._after and self._after.position >= self.position else self.mark
+        self._feed.confirm(ConfirmRequest(reader=name, position=position, after=after))
 
     def close(self) -> None:
         """Ends the iteration. Another thread may call it."""
@@ -98,7 +109,7 @@ class Reader:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_) -> None:
+    def __exit__(self, *_: object) -> None:
         self.close()
 
 
@@ -106,13 +117,14 @@ class _Feed:
     """Makes the calls on threads of its own, since gRPC can hang for good after an exception from a signal's handler."""
 
     def __init__(self, connection: Connection, request: ReadRequest):
-        self.is_closed, self._pid = False, os.getpid()
+        self.is_closed, self._warned_at = False, -math.inf
         self._connection, self._request = connection, request
         # A batch or an exception. The thread sets it only while it is `None`, and the reader only while it is not.
         self._outcome: Sequence[Message] | Exception | None = None
         # Only to wake the other side, so a token too many does no harm. These queues are safe against such exceptions.
-        self._asked, self._answered = SimpleQueue(), SimpleQueue()
-        self._confirmations = SimpleQueue()
+        self._asked: SimpleQueue[None] = SimpleQueue()
+        self._answered: SimpleQueue[None] = SimpleQueue()
+        self._confirmations: SimpleQueue[tuple[ConfirmRequest, SimpleQueue[Exception | None]] | None] = SimpleQueue()
         for run in (self._run_reads, self._run_confirmations):
             threading.Thread(target=run, name="scree reader", daemon=True).start()
 
@@ -133,7 +145,7 @@ class _Feed:
             self._answered.get()
 
     def confirm(self, request: ConfirmRequest) -> None:
-        outcome = SimpleQueue()
+        outcome: SimpleQueue[Exception | None] = SimpleQueue()
         self._confirmations.put((request, outcome))
         if error := Error("the reader is closed") if self.is_closed else outcome.get():
             raise error
@@ -143,8 +155,7 @@ class _Feed:
         self._confirmations.put(None)
         self._asked.put(None)
         self._answered.put(None)
-        # A forked child has none of gRPC's threads, and would wait for them.
-        if os.getpid() == self._pid:
+        if not self._connection.is_inherited():
             self._connection.close()
 
     def _run_confirmations(self) -> None:
@@ -163,7 +174,8 @@ class _Feed:
                 return
             request, outcome = asked
             try:
-                outcome.put(self._confirm(request))
+                self._confirm(request)
+                outcome.put(None)
                 # Only a mark shows that the positions are still of the history that was read.
                 is_covered = request.after.position >= max(request.position, 1)
                 if is_covered and request.position >= highest.get(request.reader, request).position:
@@ -178,25 +190,28 @@ class _Feed:
                 self._call_confirm(request)
             except grpc.RpcError as error:
                 raise_unless_transient(error)
+                self._connection.recover()
         except Exception:  # noqa: BLE001 - a closed channel has an exception of its own.
             return False
         return True
 
     def _call_confirm(self, request: ConfirmRequest) -> None:
-        self._connection.channel.unary_unary(_CONFIRM, ConfirmRequest.SerializeToString)(request, **CALL_OPTIONS)
+        self._connection.channel.unary_unary(_CONFIRM, ConfirmRequest.SerializeToString)(request)
 
     def _confirm(self, request: ConfirmRequest) -> None:
-        has_warned = False
         while not self.is_closed:
             try:
                 return self._call_confirm(request)
             except grpc.RpcError as error:
-                raise_unless_transient(error)
-                if not has_warned and not self.is_closed:
-                    has_warned = True
-                    _log.warning("waiting for the receiver: %s", error.details())
-            time.sleep(RETRY_GAP_S)
+                self._handle_failure(error)
+            self._connection.recover()
         raise Error("the reader is closed")
+
+    def _handle_failure(self, error: grpc.RpcError) -> None:
+        raise_unless_transient(error)
+        if time.monotonic() - self._warned_at >= _WARNING_GAP_S and not self.is_closed:
+            self._warned_at = time.monotonic()
+            _log.warning("waiting for the receiver: %s", error.details())
 
     def _run_reads(self) -> None:
         batches = self._follow()
@@ -210,27 +225,26 @@ class _Feed:
             self._answered.put(None)
 
     def _follow(self) -> Iterator[Sequence[Message]]:
-        warned_at = None
         while not self.is_closed:
             try:
                 yield from self._call()
                 if self._request.stop_at_end:
                     return
             except grpc.RpcError as error:
-                raise_unless_transient(error)
-                if warned_at != self._request.from_position and not self.is_closed:
-                    warned_at = self._request.from_position
-                    _log.warning("waiting for the receiver: %s", error.details())
-            time.sleep(RETRY_GAP_S)
+                self._handle_failure(error)
+            self._connection.recover()
 
     def _call(self) -> Iterator[Sequence[Message]]:
         call = self._connection.channel.unary_stream(_READ, ReadRequest.SerializeToString, ReadResponse.FromString)
-        responses = call(self._request, **CALL_OPTIONS)
+        responses = call(self._request)
         with self._connection.watch(responses):
             for response in responses:
                 if messages := list(response.messages):
+                    for due, message in enumerate(messages, self._request.from_position):
+                        if message.position != due:
+                            raise Refused("DATA_LOSS", f"position {message.position} came in place of {due}")
                     self._request.from_position = messages[-1].position + 1
-                    if mark := _mark_of(messages[-1]):
+                    if (mark := _mark_of(messages[-1])) and mark.position > self._request.after.position:
                         self._request.after.CopyFrom(mark)
                     yield messages
 

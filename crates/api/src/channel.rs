@@ -4,12 +4,15 @@ use std::error::Error;
 use std::time::Duration;
 
 use hyper_util::rt::TokioIo;
+use tokio::time::timeout;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
-use tonic::{Code, Status};
 use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_client::HealthClient;
 
+use crate::address::{Address, BadAddress};
 use crate::line::{ANSWER_WAIT_MIN, Dialler, PING_GAP};
+use crate::reply::{is_transient, root_cause, screened};
+use crate::tls::Tls;
 
 /// Two full requests or responses, so that one call never waits for a window update.
 pub const STREAM_WINDOW_BYTES: u32 = 2 << 20;
@@ -20,6 +23,8 @@ pub const FRAME_BYTES: u32 = 256 << 10;
 
 /// A ping may wait behind a whole window. It is the line that ends a silent connection.
 const PING_WAIT_MAX: Duration = Duration::from_secs(24 * 3600);
+/// A proxy answers pings, even if the endpoint behind it is silent.
+const FIRST_CALL_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Of a frame that a client takes, and of a request unless one message is longer. So answers keep coming on a narrow line.
 pub(crate) const PIECE_BYTES: usize = 16 << 10;
 /// About a round trip across the mesh, which is the soonest that a full window can have room again.
@@ -32,14 +37,7 @@ pub struct Unreachable {
     cause: String,
 }
 
-/// What a client needs for an endpoint that has TLS, all in PEM form.
-#[derive(Clone)]
-pub struct Tls {
-    /// The authority that signed the endpoint's certificate.
-    pub ca: Vec<u8>,
-    pub certificate: Vec<u8>,
-    pub key: Vec<u8>,
-}
+type Failure = Box<dyn Error + Send + Sync>;
 
 /// `address` is `HOST:PORT`. The first connection must succeed; after that the channel reconnects by itself.
 pub async fn connect(address: &str) -> Result<Channel, Unreachable> {
@@ -48,58 +46,49 @@ pub async fn connect(address: &str) -> Result<Channel, Unreachable> {
 
 /// Like [`connect`]. With `tls`, the endpoint's certificate must name the host.
 pub async fn connect_with(address: &str, tls: Option<&Tls>) -> Result<Channel, Unreachable> {
-    let attempt = async {
-        let endpoint = endpoint(address.trim_start_matches("http://").trim_start_matches("https://"), tls)?;
-        let (uri, usual_port) = (endpoint.uri(), if tls.is_some() { 443 } else { 80 });
-        let dialler = Dialler::new(format!("{}:{}", uri.host().unwrap_or(""), uri.port_u16().unwrap_or(usual_port)));
-        let connector = tower::service_fn(move |_| {
-            let dialler = dialler.clone();
-            async { dialler.dial().await.map(TokioIo::new) }
-        });
-        endpoint
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .max_frame_size(PIECE_BYTES as u32)
-            .connect_timeout(ANSWER_WAIT_MIN)
-            .http2_keep_alive_interval(PING_GAP)
-            .keep_alive_while_idle(true)
-            .keep_alive_timeout(PING_WAIT_MAX)
-            .connect_with_connector(connector)
-            .await
-    };
-    let unreachable = |error: &(dyn Error + 'static)| Unreachable {
-        address: address.to_owned(),
-        cause: root_cause(error).to_string(),
-    };
-    let channel = attempt.await.map_err(|error| unreachable(&error))?;
+    let channel = connect_to_name(address, tls).await;
+    channel.map_err(|error| Unreachable { address: address.trim().to_owned(), cause: root_cause(&*error) })
+}
+
+async fn connect_to_name(address: &str, tls: Option<&Tls>) -> Result<Channel, Failure> {
+    let address = Address::parse(address, tls.is_some())?;
+    if !address.path.is_empty() {
+        return Err(BadAddress::Malformed.into());
+    }
+    let (endpoint, dialler) = (endpoint(&address, tls)?, Dialler::new(address.host_and_port));
+    loop {
+        match connect_once(&endpoint, dialler.clone()).await {
+            Err(_) if dialler.has_untried_address() => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+async fn connect_once(endpoint: &Endpoint, dialler: Dialler) -> Result<Channel, Failure> {
+    let connector = tower::service_fn(move |_| {
+        let dialler = dialler.clone();
+        async { dialler.dial().await.map(TokioIo::new) }
+    });
+    let channel = endpoint.connect_with_connector(connector).await?;
     // TLS ends its handshake before the endpoint judges the client, so only a call shows that it was let in.
-    match HealthClient::new(channel.clone()).check(HealthCheckRequest::default()).await {
-        Err(status) if status.source().is_some() => Err(unreachable(&status)),
-        _ => Ok(channel),
+    let mut health = HealthClient::new(screened(channel.clone()));
+    match timeout(FIRST_CALL_WAIT_MAX, health.check(HealthCheckRequest::default())).await {
+        Err(_) => Err("it does not answer".into()),
+        Ok(Err(status)) if is_transient(&status) => Err(status.into()),
+        // A proxy may refuse this call and pass the others.
+        Ok(_) => Ok(channel),
     }
 }
 
-/// Whether the call failed for want of an endpoint, rather than because the endpoint said no.
-pub(crate) fn is_transient(status: &Status) -> bool {
-    status.source().is_some() || matches!(status.code(), Code::Unavailable | Code::Unknown | Code::Cancelled)
-}
-
-/// Why the call was refused. gRPC itself gives no words for a service that is not there.
-pub fn reason(status: &Status) -> &str {
-    match (status.code(), status.message()) {
-        (Code::Unimplemented, "") => "it has no such call, so this may be the address of the other endpoint",
-        (code, "") => code.description(),
-        (_, words) => words,
-    }
-}
-
-fn endpoint(address: &str, tls: Option<&Tls>) -> Result<Endpoint, tonic::transport::Error> {
-    let Some(Tls { ca, certificate, key }) = tls else { return Endpoint::from_shared(format!("http://{address}")) };
+fn endpoint(address: &Address, tls: Option<&Tls>) -> Result<Endpoint, Failure> {
+    let endpoint = Endpoint::from_shared(address.to_string())?
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_frame_size(PIECE_BYTES as u32)
+        .http2_keep_alive_interval(PING_GAP)
+        .keep_alive_while_idle(true)
+        .keep_alive_timeout(PING_WAIT_MAX);
+    let Some(Tls { ca, certificate, key }) = tls.map(Tls::checked).transpose()? else { return Ok(endpoint) };
     let config = ClientTlsConfig::new().timeout(ANSWER_WAIT_MIN).ca_certificate(Certificate::from_pem(ca));
-    Endpoint::from_shared(format!("https://{address}"))?
-        .tls_config(config.identity(Identity::from_pem(certificate, key)))
-}
-
-fn root_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a dyn Error {
-    error.source().map_or(error, root_cause)
+    Ok(endpoint.tls_config(config.identity(Identity::from_pem(certificate, key)))?)
 }

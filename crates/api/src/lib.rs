@@ -17,17 +17,21 @@
 //! ```
 #![forbid(unsafe_code)]
 
+mod address;
 mod backlog;
 mod channel;
 mod line;
 mod producer;
 mod reader;
+mod reply;
+mod tls;
 
-pub use channel::{
-    CONNECTION_WINDOW_BYTES, FRAME_BYTES, STREAM_WINDOW_BYTES, Tls, Unreachable, connect, connect_with, reason,
-};
+pub use address::{Address, BadAddress};
+pub use channel::{CONNECTION_WINDOW_BYTES, FRAME_BYTES, STREAM_WINDOW_BYTES, Unreachable, connect, connect_with};
 pub use producer::{Producer, ProducerError, Progress, dated_name};
 pub use reader::Reader;
+pub use reply::reason;
+pub use tls::{BadTls, Tls};
 
 /// Generated from `proto/scree.proto`.
 pub mod v1 {

@@ -26,15 +26,48 @@ const TICK: Duration = Duration::from_millis(250);
 pub struct Dialler {
     address: Arc<str>,
     answer_wait: Arc<Mutex<Duration>>,
+    rota: Arc<Mutex<Rota>>,
+}
+
+/// A name's addresses take turns, so that one which accepts connections and serves none does not hide the others.
+#[derive(Default)]
+struct Rota {
+    /// The latest is last.
+    tried: Vec<SocketAddr>,
+    has_untried: bool,
+}
+
+impl Rota {
+    fn sort(&self, addresses: &mut [SocketAddr]) {
+        addresses.sort_by_key(|address| self.tried.iter().position(|tried| tried == address));
+    }
+
+    /// `sorted` was dialled in order, until `peer` accepted.
+    fn note_reached(&mut self, sorted: &[SocketAddr], peer: SocketAddr) {
+        let count = sorted.iter().position(|&address| address == peer).map_or(sorted.len(), |index| index + 1);
+        let (dialled, rest) = sorted.split_at(count);
+        self.tried.retain(|address| rest.contains(address) && !dialled.contains(address));
+        self.tried.extend(dialled);
+        self.has_untried = rest.iter().any(|address| !self.tried.contains(address));
+    }
 }
 
 impl Dialler {
     pub fn new(address: String) -> Dialler {
-        Dialler { address: address.into(), answer_wait: Arc::new(Mutex::new(ANSWER_WAIT_MIN)) }
+        Dialler { address: address.into(), answer_wait: Arc::new(Mutex::new(ANSWER_WAIT_MIN)), rota: Arc::default() }
     }
 
+    pub fn has_untried_address(&self) -> bool {
+        self.rota.lock().unwrap().has_untried
+    }
+
+    /// Looks the name up each time, since it may have moved.
     pub async fn dial(self) -> io::Result<Line> {
-        let stream = connect_to_any(&Vec::from_iter(lookup_host(&*self.address).await?)).await?;
+        self.rota.lock().unwrap().has_untried = false;
+        let mut addresses = Vec::from_iter(lookup_host(&*self.address).await?);
+        self.rota.lock().unwrap().sort(&mut addresses);
+        let stream = connect_to_any(&addresses).await?;
+        self.rota.lock().unwrap().note_reached(&addresses, stream.peer_addr()?);
         stream.set_nodelay(true)?;
         let answer_wait = std::mem::replace(&mut *self.answer_wait.lock().unwrap(), ANSWER_WAIT_MIN);
         let (dialled, mut ticks) = (Instant::now(), interval(TICK));

@@ -12,7 +12,8 @@ use tonic::{Code, Status};
 
 use crate::PAYLOAD_BYTES_MAX;
 use crate::backlog::Backlog;
-use crate::channel::{RETRY_GAP, is_transient, reason};
+use crate::channel::RETRY_GAP;
+use crate::reply::{Screened, is_transient, root_cause, screened};
 use crate::v1::refusal::Reason;
 use crate::v1::sender_client::SenderClient;
 use crate::v1::{Bookmark, Refusal, SubmitRequest, SubmitResponse};
@@ -66,6 +67,8 @@ pub enum ProducerError {
     Unverifiable(String),
     #[error("the sender reported {saved} messages saved, and now knows of only {accepted}")]
     SavedWentBack { saved: u64, accepted: u64 },
+    #[error("the sender vouches for messages that it was never sent")]
+    BadAnswer,
     #[error("the producer has stopped, and `finish` tells why")]
     Stopped,
 }
@@ -89,7 +92,7 @@ impl Producer {
         let (given, saved_through) = (bookmark.seq, bookmark.seq);
         let (report, progress) =
             watch::channel(Progress { given, saved_through, bookmark: bookmark.clone(), ..Progress::default() });
-        let (client, backlog) = (SenderClient::new(channel), Backlog::after(saved_through));
+        let (client, backlog) = (SenderClient::new(screened(channel)), Backlog::after(saved_through));
         let submitter =
             Submitter { client, name, input: Some(input), bookmark, backlog, batch_max: usize::MAX, report };
         Producer { payloads, progress, task: tokio::spawn(submitter.run()) }
@@ -116,7 +119,7 @@ impl Producer {
 }
 
 struct Submitter {
-    client: SenderClient<Channel>,
+    client: SenderClient<Screened>,
     name: String,
     /// `None` once the producer has finished giving.
     input: Option<mpsc::Receiver<Bytes>>,
@@ -136,7 +139,7 @@ enum Interruption {
 
 impl From<Status> for Interruption {
     fn from(status: Status) -> Interruption {
-        let words = reason(&status).to_owned();
+        let words = root_cause(&status);
         match status.code() {
             _ if is_transient(&status) => Interruption::Passing(format!("the sender does not answer: {words}")),
             Code::AlreadyExists => Interruption::Final(ProducerError::Conflict(words)),
@@ -161,19 +164,20 @@ struct Call {
 impl Call {
     /// How many more may be sent.
     fn room(&self) -> usize {
-        let room = |allowance: u64| (self.accepted_through + allowance).saturating_sub(self.sent_through) as usize;
+        let room =
+            |allowance: u64| self.accepted_through.saturating_add(allowance).saturating_sub(self.sent_through) as usize;
         self.allowance.map_or(usize::MAX, room)
     }
 
     fn note_accepted(&mut self, seq: u64) {
         let count = seq.saturating_sub(self.accepted_through);
         self.accepted_through += count;
-        self.allowance = self.allowance.map(|allowance| allowance + count);
+        self.allowance = self.allowance.map(|allowance| allowance.saturating_add(count));
     }
 
     fn note_window_full(&mut self, next_seq: u64) {
-        let refused = self.sent_through.saturating_sub(next_seq - 1);
-        (self.sent_through, self.allowance) = (next_seq - 1, Some((refused / 2).max(1)));
+        let refused = self.sent_through.saturating_sub(next_seq.saturating_sub(1));
+        (self.sent_through, self.allowance) = (self.sent_through - refused, Some((refused / 2).max(1)));
     }
 }
 
@@ -206,6 +210,8 @@ impl Submitter {
         let mut call = Call { sent_through: self.bookmark.seq, ..Call::default() };
         self.handle_answer(first, &mut call).await?;
         while !self.is_finished(&call)? {
+            // Whatever an answer has asked for, the backlog begins after the bookmark.
+            call.sent_through = call.sent_through.max(self.bookmark.seq);
             tokio::select! {
                 biased;
                 answer = answers.message() => self.handle_answer(answer?, &mut call).await?,
@@ -270,6 +276,10 @@ impl Submitter {
 
     async fn handle_answer(&mut self, answer: Option<SubmitResponse>, call: &mut Call) -> Result<(), Interruption> {
         let mut answer = answer.ok_or_else(|| Status::unavailable("it ended the call"))?;
+        let passed = answer.bookmark.as_ref().map_or(0, |bookmark| bookmark.seq);
+        if passed.max(answer.verified_through()) > self.backlog.last_seq() {
+            return Err(Interruption::Final(ProducerError::BadAnswer));
+        }
         call.note_accepted(answer.accepted_through);
         let Some(refusal) = answer.refusal.take() else { return self.handle_counts(answer) };
         let why = format!("{}: {}", refusal.reason().as_str_name(), refusal.detail);

@@ -1,24 +1,27 @@
 //! Reads the stream in order, and picks up where it was when the receiver restarts.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::task::JoinSet;
 use tonic::transport::Channel;
 use tonic::{Status, Streaming};
 
-use crate::channel::{RETRY_GAP, is_transient};
+use crate::channel::RETRY_GAP;
+use crate::reply::{Screened, is_transient, root_cause, screened};
 use crate::v1::receiver_client::ReceiverClient;
 use crate::v1::{ConfirmRequest, Mark, Message, ReadRequest, ReadResponse};
 
 /// A receiver that crashes or loses its disk can forget a confirmation. A full disk would wait for the next, and the next
 /// for a new message. So each name's highest is repeated after this long without another.
 const RECONFIRM_GAP: Duration = Duration::from_secs(5);
+/// The warning of an outage is repeated, since its cause can change.
+const WARNING_GAP: Duration = Duration::from_secs(10);
 
 /// It fails rather than read on in a stream that lacks what it has had: see [`ReadRequest::after`].
 pub struct Reader {
-    client: ReceiverClient<Channel>,
-    /// Its position and its mark move on with each batch.
+    client: ReceiverClient<Screened>,
+    /// Its position and its mark move on with each batch. The mark never goes back, so it covers all that it once did.
     request: ReadRequest,
     call: Option<Streaming<ReadResponse>>,
     /// What is repeated for each name. The receiver takes only the names in its config.
@@ -27,12 +30,12 @@ pub struct Reader {
 
 impl Reader {
     pub fn new(channel: Channel, request: ReadRequest) -> Reader {
-        Reader { client: ReceiverClient::new(channel), request, call: None, reminders: BTreeMap::new() }
+        Reader { client: ReceiverClient::new(screened(channel)), request, call: None, reminders: BTreeMap::new() }
     }
 
     /// Waits out any outage. `None` is the end that `stop_at_end` asks for. Nothing is lost if the future is dropped.
     pub async fn next_batch(&mut self) -> Result<Option<Vec<Message>>, Status> {
-        let mut warned = false;
+        let mut warned = None;
         loop {
             // A call that has failed would pass for one that has ended.
             match self.receive().await.inspect_err(|_| self.call = None) {
@@ -47,7 +50,7 @@ impl Reader {
     /// reader lasts, in case the receiver has forgotten it.
     pub async fn confirm(&mut self, name: &str, position: u64) -> Result<(), Status> {
         let request = ConfirmRequest { reader: name.to_owned(), position, after: self.request.after.clone() };
-        let mut warned = false;
+        let mut warned = None;
         while let Err(status) = self.client.confirm(request.clone()).await {
             if !is_transient(&status) {
                 return Err(status);
@@ -70,8 +73,20 @@ impl Reader {
         };
         match call.message().await? {
             Some(response) => {
-                self.request.from_position += response.messages.len() as u64;
-                if let Some(last) = response.messages.last() {
+                let due = |index| self.request.from_position.saturating_add(index);
+                if let Some((index, stray)) =
+                    (0..).zip(&response.messages).find(|(index, it)| it.position != due(*index))
+                {
+                    return Err(Status::data_loss(format!(
+                        "position {} came in place of {}",
+                        stray.position,
+                        due(index)
+                    )));
+                }
+                self.request.from_position = due(response.messages.len() as u64);
+                if let Some(last) = response.messages.last()
+                    && self.request.after.as_ref().is_none_or(|mark| mark.position < last.position)
+                {
                     self.request.after = last.mark();
                 }
                 Ok(Some(response.messages))
@@ -83,7 +98,7 @@ impl Reader {
 }
 
 /// A refusal ends it. The read reports that.
-async fn remind(mut client: ReceiverClient<Channel>, request: ConfirmRequest) {
+async fn remind(mut client: ReceiverClient<Screened>, request: ConfirmRequest) {
     loop {
         tokio::time::sleep(RECONFIRM_GAP).await;
         if client.confirm(request.clone()).await.is_err_and(|status| !is_transient(&status)) {
@@ -92,9 +107,10 @@ async fn remind(mut client: ReceiverClient<Channel>, request: ConfirmRequest) {
     }
 }
 
-async fn pause(status: &Status, warned: &mut bool) {
-    if !std::mem::replace(warned, true) {
-        tracing::warn!("waiting for the receiver: {}", status.message());
+async fn pause(status: &Status, warned: &mut Option<Instant>) {
+    if warned.is_none_or(|warned| warned.elapsed() >= WARNING_GAP) {
+        *warned = Some(Instant::now());
+        tracing::warn!("waiting for the receiver: {}", root_cause(status));
     }
     tokio::time::sleep(RETRY_GAP).await;
 }

@@ -6,13 +6,14 @@
 //! stream which has other messages at those positions refuses this consumer, and does not let it skip them.
 
 use std::fs::File;
-use std::path::PathBuf;
+use std::io::{Write, stdout};
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Parser;
 use rusqlite::{Connection, OptionalExtension, Transaction, TransactionBehavior};
-use scree_api::Reader;
 use scree_api::v1::{Mark, Message, ReadRequest};
+use scree_api::{Reader, reason};
 
 const SCHEMA: &str = "
     PRAGMA journal_mode = WAL;
@@ -39,23 +40,32 @@ struct Arguments {
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let mut database = Connection::open(&arguments.database)?;
-    database.execute_batch(SCHEMA)?;
+    let mut database = open(&arguments.database)
+        .with_context(|| format!("cannot open the database {}", arguments.database.display()))?;
     let (mut position, name) = (applied(&database)?, arguments.name.clone().unwrap_or_default());
     let after = mark_at(&database, position)?;
     // A run that was killed may have written that and not synced it.
     File::open(format!("{}-wal", database.path().unwrap_or_default()))?.sync_all()?;
     let request = ReadRequest { from_position: position + 1, after, reader: name, ..ReadRequest::default() };
     let mut reader = Reader::new(scree_api::connect(&arguments.at).await?, request);
+    let refused = |status| anyhow!("the receiver refused: {}", reason(&status));
     loop {
         // Only after the commit. A start repeats the last confirmation, for which a full disk may be waiting.
         if let Some(name) = &arguments.name {
-            reader.confirm(name, position).await?;
+            reader.confirm(name, position).await.map_err(refused)?;
         }
-        let Some(messages) = reader.next_batch().await? else { return Ok(()) };
+        let Some(messages) = reader.next_batch().await.map_err(refused)? else { return Ok(()) };
         position = apply_batch(&mut database, &messages)?;
-        println!("applied through {position}");
+        // Commands are applied even if nobody reads this.
+        writeln!(stdout(), "applied through {position}").ok();
     }
+}
+
+fn open(path: &Path) -> Result<Connection> {
+    let database = Connection::open(path)?;
+    ensure!(database.path() != Some(""), "it must be a file, to outlast a crash");
+    database.execute_batch(SCHEMA)?;
+    Ok(database)
 }
 
 fn applied(database: &Connection) -> Result<u64> {

@@ -11,6 +11,7 @@ macro_rules! outln {
 mod access;
 mod check;
 mod init;
+mod lines;
 mod member;
 mod node;
 mod place;

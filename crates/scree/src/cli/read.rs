@@ -10,7 +10,7 @@ use tonic::Status;
 
 use super::place::Place;
 use super::tls::TlsOptions;
-use super::{say, whole_lines};
+use super::{say, values, whole_lines};
 
 /// A silence this long, before the end, is worth an explanation.
 const HINT_AFTER: Duration = Duration::from_secs(3);
@@ -53,7 +53,7 @@ pub struct Read {
     #[arg(long)]
     marks: bool,
     /// Read as this named reader, and so not while it is refused. Only `scree confirm` confirms
-    #[arg(long = "as", value_name = "READER")]
+    #[arg(long = "as", value_name = "READER", value_parser = values::name)]
     reader: Option<String>,
     /// Only there to tell old scripts what to do.
     #[arg(long, hide = true)]

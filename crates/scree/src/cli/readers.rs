@@ -1,13 +1,15 @@
 //! `scree confirm` and `scree reset-reader`
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use scree_api::Reader;
 use scree_api::v1::receiver_client::ReceiverClient;
 use scree_api::v1::{ReadRequest, ResetReaderRequest};
 
+use super::lines::Lines;
 use super::place::Place;
 use super::read::refused;
 use super::tls::TlsOptions;
+use super::values;
 
 #[derive(clap::Args)]
 pub struct Confirm {
@@ -15,7 +17,7 @@ pub struct Confirm {
     #[arg(long, default_value = "127.0.0.1:7401")]
     at: String,
     /// One of the receiver's `readers`
-    #[arg(long = "as", value_name = "READER")]
+    #[arg(long = "as", value_name = "READER", value_parser = values::name)]
     reader: String,
     /// All up to here has been processed, best given as `scree read --marks` prints it. Without it, each line of
     /// standard input is such a position
@@ -34,15 +36,24 @@ impl Confirm {
         if let Some(place) = self.position.clone() {
             return confirm(place).await.map(drop);
         }
-        let (lines, mut places) = tokio::sync::mpsc::channel(1);
-        std::thread::spawn(move || std::io::stdin().lines().try_for_each(|line| lines.blocking_send(line)));
+        let mut lines = Lines::of_stdin();
         // It repeats its confirmation while the next line is awaited.
         let mut _last = None;
-        while let Some(line) = places.recv().await {
-            _last = Some(confirm(line?.parse()?).await?);
+        while let Some(place) = next_place(&mut lines).await.with_context(|| lines.place())? {
+            _last = Some(confirm(place).await?);
         }
         Ok(())
     }
+}
+
+/// Passes over blank lines.
+async fn next_place(lines: &mut Lines) -> Result<Option<Place>> {
+    while let Some(line) = lines.next().await? {
+        if !line.bytes.trim_ascii().is_empty() {
+            return Ok(Some(String::from_utf8_lossy(&line.bytes).parse()?));
+        }
+    }
+    Ok(None)
 }
 
 #[derive(clap::Args)]
@@ -51,6 +62,7 @@ pub struct ResetReader {
     #[arg(long, default_value = "127.0.0.1:7401")]
     at: String,
     /// One of the receiver's `readers`
+    #[arg(value_parser = values::name)]
     reader: String,
     #[command(flatten)]
     tls: TlsOptions,

@@ -7,16 +7,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use scree_api::{PAYLOAD_BYTES_MAX, Producer, ProducerError, Progress, dated_name};
-use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, BufReader};
+use tokio::io::AsyncReadExt;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::say;
+use super::lines::{Line, Lines};
 use super::tls::TlsOptions;
-
-/// Each read of standard input crosses to another thread, so one should be able to fill a request.
-const INPUT_BUFFER_BYTES: usize = 1 << 20;
+use super::{say, values};
 
 #[derive(clap::Args)]
 pub struct Send {
@@ -34,16 +32,16 @@ pub struct Send {
     #[arg(long)]
     unterminated: bool,
     /// The start of the producer's name. The rest is random, so that no run is taken for a repeat of another
-    #[arg(long, default_value = "send")]
+    #[arg(long, default_value = "send", value_parser = values::name)]
     label: String,
     /// Finish a run that failed. Give it the same input again: what the sender already has is compared, and skipped
-    #[arg(long, value_name = "PRODUCER", conflicts_with = "label")]
+    #[arg(long, value_name = "PRODUCER", conflicts_with = "label", value_parser = values::name)]
     resume: Option<String>,
     /// Write the receipt for the last message to this file
     #[arg(long)]
     receipt: Option<PathBuf>,
     /// Give up when messages have waited this long and none was saved
-    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
     patience: u32,
     #[command(flatten)]
     tls: TlsOptions,
@@ -91,7 +89,9 @@ impl Send {
             skipped => say(&format!("{saved}; skipped the first {skipped}, which the sender had")),
         }
         match &self.receipt {
-            Some(path) => std::fs::write(path, receipt).with_context(|| format!("cannot write {}", path.display())),
+            Some(path) => std::fs::write(path, receipt).with_context(|| {
+                format!("cannot write {}; for the receipt, repeat with `--resume {name}`", path.display())
+            }),
             None => Ok(()),
         }
     }
@@ -115,28 +115,20 @@ impl Send {
     }
 
     async fn feed(&self, producer: &Producer) -> Result<()> {
-        let mut input = BufReader::with_capacity(INPUT_BUFFER_BYTES, tokio::io::stdin());
-        for number in 1u64.. {
-            let next = self.next_message(&mut input).await.with_context(|| format!("line {number} of the input"))?;
-            let Some(message) = next else { break };
+        let mut lines = Lines::of_stdin();
+        while let Some(message) = self.next_message(&mut lines).await.with_context(|| lines.place())? {
             producer.send(message.into()).await?;
         }
         Ok(())
     }
 
-    async fn next_message(&self, input: impl AsyncBufRead + Unpin) -> Result<Option<Vec<u8>>> {
-        let mut line = Vec::new();
-        if input.take(PAYLOAD_BYTES_MAX as u64 + 1).read_until(b'\n', &mut line).await? == 0 {
-            return Ok(None);
-        }
-        let is_whole = line.pop_if(|last| *last == b'\n').is_some();
+    async fn next_message(&self, lines: &mut Lines) -> Result<Option<Vec<u8>>> {
+        let Some(Line { bytes, is_whole }) = lines.next().await? else { return Ok(None) };
         ensure!(
-            is_whole || self.unterminated || line.len() > PAYLOAD_BYTES_MAX,
+            is_whole || self.unterminated,
             "it has no newline and may have been cut off, so it was left out; `--unterminated` sends such a line"
         );
-        let message = if self.files { read_file(Path::new(OsStr::from_bytes(&line))).await? } else { line };
-        ensure!(message.len() <= PAYLOAD_BYTES_MAX, "a message may have at most {PAYLOAD_BYTES_MAX} bytes");
-        Ok(Some(message))
+        Ok(Some(if self.files { read_file(Path::new(OsStr::from_bytes(&bytes))).await? } else { bytes }))
     }
 }
 
@@ -146,6 +138,7 @@ async fn read_file(path: &Path) -> Result<Vec<u8>> {
     let read =
         async { tokio::fs::File::open(path).await?.take(PAYLOAD_BYTES_MAX as u64 + 1).read_to_end(&mut bytes).await };
     read.await.with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(bytes.len() <= PAYLOAD_BYTES_MAX, "a message may have at most {PAYLOAD_BYTES_MAX} bytes");
     Ok(bytes)
 }
 

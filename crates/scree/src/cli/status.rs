@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use itertools::Itertools;
-use scree_api::Tls;
+use scree_api::{Address, Tls};
 use scree_endpoint::{Health, Summary};
+use scree_node::process::printable;
 use serde::Deserialize;
 use serde_json::json;
 use tokio_rustls::rustls::crypto::ring;
@@ -18,6 +19,8 @@ use super::tls::TlsOptions;
 
 /// Within the ten seconds that monitoring systems commonly allow a check.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
+/// Of a refusal, which may be a proxy's whole page.
+const QUOTED_CHARS_MAX: usize = 200;
 /// Follows the three values of [`Health`].
 const UNKNOWN: u8 = 3;
 
@@ -46,7 +49,7 @@ struct Answer {
 
 impl Status {
     pub fn run(self) -> ExitCode {
-        let (text, code) = match self.ask().with_context(|| format!("No status from {}", self.at)) {
+        let (text, code) = match self.ask().with_context(|| format!("No status from {}", self.at.trim())) {
             Ok((body, answer)) => (if self.json { body } else { answer.describe() }, answer.summary.health as u8),
             Err(error) if self.json => {
                 let finding = json!({"reason": "unreachable", "health": "unknown", "words": format!("{error:#}.")});
@@ -60,22 +63,25 @@ impl Status {
     }
 
     fn ask(&self) -> Result<(String, Answer)> {
-        let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
-        let (scheme, config) = match self.tls.load()? {
-            Some(tls) => ("https", config.tls_config(tls_config(&tls)?)),
-            None => ("http", config),
-        };
-        let address = self.at.split_once("://").map_or(self.at.as_str(), |(_, address)| address);
+        let tls = self.tls.load()?;
+        let address = Address::parse(&self.at, tls.is_some())?;
+        let mut config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).max_redirects(0);
+        if let Some(tls) = &tls {
+            config = config.tls_config(tls_config(&tls.checked()?)?);
+        }
         let agent = config.timeout_global(Some(ANSWER_WAIT_MAX)).build().new_agent();
-        let mut response = match agent.get(format!("{scheme}://{address}/status")).call() {
-            Err(ureq::Error::Protocol(_)) if scheme == "http" => {
-                bail!("it does not answer in plain HTTP. If it has TLS, add --ca, --cert and --key")
+        let mut response = match agent.get(format!("{address}/status")).call() {
+            Err(ureq::Error::Protocol(_)) if tls.is_none() => {
+                bail!(
+                    "it does not answer in plain HTTP. If it is the admin address and has TLS, add --ca, --cert and --key"
+                )
             }
             response => response?,
         };
         let body = response.body_mut().read_to_string()?;
-        ensure!(response.status().is_success(), "{}: {}", response.status(), body.trim());
-        let answer = serde_json::from_str(&body)?;
+        let quote = || printable(&format!("{:.QUOTED_CHARS_MAX$}", body.split_whitespace().join(" ")));
+        ensure!(response.status().is_success(), "{}: {}", response.status(), quote());
+        let answer = serde_json::from_str(&body).context("its answer is not an endpoint's status")?;
         Ok((body, answer))
     }
 }

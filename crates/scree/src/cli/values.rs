@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::builder::{PathBufValueParser, TypedValueParser};
 use scree_base::{BadName, NodeId};
 use tokio_rustls::rustls::pki_types::ServerName;
@@ -23,6 +23,16 @@ pub fn address(text: &str) -> Result<SocketAddr> {
 /// One of a list, which may have blanks after its commas.
 pub fn node(text: &str) -> Result<NodeId, BadName> {
     text.trim().parse()
+}
+
+/// A producer's or a reader's. With a stray blank it would be another name, under which all is sent again.
+pub fn name(text: &str) -> Result<String> {
+    ensure!(is_tidy(text), "the name is empty or has stray white space");
+    Ok(text.to_owned())
+}
+
+pub fn is_tidy(text: &str) -> bool {
+    !text.is_empty() && text.trim() == text && !text.contains(|it: char| it.is_control() || it == '\u{feff}')
 }
 
 pub fn days() -> impl TypedValueParser<Value = u32> {

@@ -176,9 +176,9 @@ impl Mesh {
         stderr
     }
 
-    pub fn run(&self, arguments: &str, input: &str) -> Output {
+    pub fn run(&self, arguments: &str, input: impl AsRef<[u8]>) -> Output {
         let mut stdin = tempfile::tempfile().unwrap();
-        stdin.write_all(input.as_bytes()).and_then(|()| stdin.rewind()).unwrap();
+        stdin.write_all(input.as_ref()).and_then(|()| stdin.rewind()).unwrap();
         self.command(arguments).stdin(stdin).output().unwrap()
     }
 }

@@ -288,3 +288,14 @@ fn a_read_that_may_be_behind_does_not_take_recent_damage_for_the_end() {
     mesh.start("sender");
     assert_eq!(mesh.succeed("read", ""), mesh.succeed("read --allow-behind", ""));
 }
+
+#[test]
+fn confirm_takes_positions_as_an_editor_saves_them() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| stream.readers = ["scada"].map(String::from).into());
+    mesh.start_all();
+    mesh.succeed("send", "a\nb\n");
+    mesh.succeed("confirm --as scada", "\u{feff}1\r\n\r\n 2 \r\n");
+    wait_until("both are confirmed", || mesh.status("receiver")["confirmed_through"] == 2);
+    mesh.fail("confirm --as scada", "2\ntwo\n", "line 2 of the input: \"two\" is not a position");
+}

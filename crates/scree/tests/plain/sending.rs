@@ -171,3 +171,47 @@ fn a_waiting_producer_is_told_that_the_stream_has_stopped() {
     mesh.start("receiver");
     send.fail("the sender refused");
 }
+
+#[test]
+fn a_line_is_sent_without_its_ending_and_byte_order_mark_and_is_otherwise_unaltered() {
+    let (mesh, longest) = (Mesh::running(), "x".repeat(scree_api::PAYLOAD_BYTES_MAX));
+    fs::write(mesh.path("marked"), "\u{feff}a\r\n").unwrap();
+    fs::write(mesh.path("wide"), b"\xff\xfea\0\n\0").unwrap();
+    let longest_line = format!("\u{feff}{longest}\r\n");
+    let table: [(&str, &[u8], &[&str]); 6] = [
+        ("send", "\u{feff}open 17\r\n\r\n\u{feff}close 4\n".as_bytes(), &["open 17", "", "close 4"]),
+        ("send", "\u{feff}".as_bytes(), &[]),
+        ("send", longest_line.as_bytes(), &[&longest]),
+        ("send", b"caf\xe9 \na\0b\n\xff\xfe\x01\na\rb\r\r\n", &[r"caf\xe9 ", r"a\x00b", r"\xff\xfe\x01", r"a\rb\r"]),
+        ("send --unterminated", "\u{feff}a".as_bytes(), &["a"]),
+        ("send --files", "\u{feff}marked\r\nwide\r\n".as_bytes(), &[r"\xef\xbb\xbfa\r\n", r"\xff\xfea\x00\n\x00"]),
+    ];
+    for (command, input, _) in table {
+        assert!(mesh.run(command, input).status.success(), "{}", input.escape_ascii());
+    }
+    let printed = mesh.succeed("read --long", "");
+    let payloads = Vec::from_iter(printed.lines().map(|line| line.rsplit('\t').next().unwrap()));
+    assert_eq!(payloads, table.map(|(.., payloads)| payloads).concat());
+}
+
+#[test]
+fn no_half_of_utf16_is_sent() {
+    let mesh = Mesh::running();
+    let texts = [("", "\u{feff}開 17\n"), ("", "open 17\n"), ("", "\r\n"), ("a\n", "\u{feff}b\r\n"), ("a\n", "b\r\n")];
+    for order in [u16::to_le_bytes, u16::to_be_bytes] {
+        for (narrow, wide) in texts {
+            let output = mesh.run("send", Vec::from_iter(narrow.bytes().chain(wide.encode_utf16().flat_map(order))));
+            assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("UTF-16"), "{wide:?}");
+        }
+    }
+    assert_eq!(mesh.succeed("read", ""), "a\n".repeat(4));
+}
+
+#[test]
+fn a_name_with_a_stray_blank_does_not_send_all_again() {
+    let mesh = Mesh::init();
+    for name in ["", "p ", "p\r", "\u{feff}p"] {
+        let output = mesh.command("send").args(["--resume", name]).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("stray white space"), "{name:?}");
+    }
+}

@@ -1,0 +1,49 @@
+//! A client's certificates and key.
+
+use tokio_rustls::rustls::crypto::ring;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::sign::CertifiedKey;
+use tokio_rustls::rustls::{Error, RootCertStore};
+
+/// What a client needs for an endpoint that has TLS, all in PEM form.
+#[derive(Clone)]
+pub struct Tls {
+    /// The authority that signed the endpoint's certificate.
+    pub ca: Vec<u8>,
+    pub certificate: Vec<u8>,
+    pub key: Vec<u8>,
+}
+
+/// None quotes the content.
+#[derive(Debug, thiserror::Error)]
+pub enum BadTls {
+    #[error("the authority is not a certificate in PEM form, saved as UTF-8")]
+    Authority,
+    #[error("the client's certificate is not one in PEM form, saved as UTF-8")]
+    Certificate,
+    #[error("the key is not an unencrypted RSA, ECDSA or Ed25519 key in PEM form, saved as UTF-8")]
+    Key,
+    #[error("the key does not match the certificate")]
+    Mismatch,
+}
+
+impl Tls {
+    /// The same as clean PEM. TLS libraries skip a block behind a byte order mark, and some panic at a wrong key.
+    pub fn checked(&self) -> Result<Tls, BadTls> {
+        let clean = |text| pem::encode_many(&pem::parse_many(text).unwrap_or_default()).into_bytes();
+        let tls = Tls { ca: clean(&self.ca), certificate: clean(&self.certificate), key: clean(&self.key) };
+        let certificates = |text| Vec::from_iter(CertificateDer::pem_slice_iter(text).flatten());
+        if let (0, _) = RootCertStore::empty().add_parsable_certificates(certificates(&tls.ca)) {
+            return Err(BadTls::Authority);
+        }
+        let key = PrivateKeyDer::from_pem_slice(&tls.key).map_err(|_| BadTls::Key)?;
+        #[allow(deprecated, reason = "the endpoints have no other ciphers")]
+        match CertifiedKey::from_der(certificates(&tls.certificate), key, &ring::default_provider()) {
+            Ok(_) => Ok(tls),
+            Err(Error::InconsistentKeys(_)) => Err(BadTls::Mismatch),
+            Err(Error::NoCertificatesPresented | Error::InvalidCertificate(_)) => Err(BadTls::Certificate),
+            Err(_) => Err(BadTls::Key),
+        }
+    }
+}

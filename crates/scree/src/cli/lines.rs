@@ -1,0 +1,60 @@
+//! Standard input as lines. A line ends with LF or CRLF, has no byte order mark, and may hold any other bytes.
+
+use anyhow::{Result, ensure};
+use scree_api::PAYLOAD_BYTES_MAX;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader, Stdin};
+
+/// Each read of standard input crosses to another thread, so one should be able to fill a request.
+const BUFFER_BYTES: usize = 1 << 20;
+const UTF8_BOM: &[u8] = b"\xef\xbb\xbf";
+const UTF16_BOMS: [&[u8]; 2] = [b"\xff\xfe", b"\xfe\xff"];
+const RAW_BYTES_MAX: usize = UTF8_BOM.len() + PAYLOAD_BYTES_MAX + b"\r\n".len();
+
+pub struct Lines {
+    input: BufReader<Stdin>,
+    number: u64,
+}
+
+pub struct Line {
+    pub bytes: Vec<u8>,
+    /// Only the last line can lack its newline.
+    pub is_whole: bool,
+}
+
+impl Lines {
+    pub fn of_stdin() -> Lines {
+        Lines { input: BufReader::with_capacity(BUFFER_BYTES, tokio::io::stdin()), number: 0 }
+    }
+
+    pub async fn next(&mut self) -> Result<Option<Line>> {
+        self.number += 1;
+        let mut bytes = Vec::new();
+        (&mut self.input).take(RAW_BYTES_MAX as u64).read_until(b'\n', &mut bytes).await?;
+        // On any line, since `cat` keeps the mark of each file.
+        if bytes.starts_with(UTF8_BOM) {
+            bytes.drain(..UTF8_BOM.len());
+        }
+        if bytes.is_empty() {
+            return Ok(None);
+        }
+        let is_whole = bytes.pop_if(|last| *last == b'\n').is_some();
+        bytes.pop_if(|last| is_whole && *last == b'\r');
+        ensure!(!self.is_utf16(&bytes), "it is in UTF-16: save it as UTF-8, or pass it through `iconv -f UTF-16`");
+        ensure!(bytes.len() <= PAYLOAD_BYTES_MAX, "a line may have at most {PAYLOAD_BYTES_MAX} bytes");
+        Ok(Some(Line { bytes, is_whole }))
+    }
+
+    /// For an error about the line that was asked for last.
+    pub fn place(&self) -> String {
+        format!("line {} of the input", self.number)
+    }
+
+    /// Such text is refused and not decoded, since the same bytes could be binary, which must never be altered.
+    /// PowerShell's `>>` appends it with no mark.
+    fn is_utf16(&self, line: &[u8]) -> bool {
+        let after_mark = UTF16_BOMS.iter().find_map(|mark| line.strip_prefix(*mark));
+        let text = after_mark.unwrap_or(line);
+        let is_wide_ascii = text.rchunks_exact(2).all(|unit| matches!(unit, [b' '..=b'~' | b'\t' | b'\r', 0]));
+        (self.number == 1 && after_mark.is_some()) || (is_wide_ascii && (text.len() >= 4 || text.ends_with(b"\r\0")))
+    }
+}

@@ -1,0 +1,62 @@
+"""The Python package in a forked child. `run` plays these with the oldest grpcio too."""
+
+import pickle
+import subprocess
+import sys
+
+import pytest
+import scree
+from conftest import PATIENCE_S
+from scripted import Scripted
+
+PROGRAM = """
+import os, scree, signal, sys
+def connect():
+    return scree.Producer(sys.argv[1], "plant"), scree.Reader(sys.argv[1])
+def use(producer, reader):
+    producer.flush(producer.send(b"open 17"))
+    next(reader)
+producer, reader = connect()
+use(producer, reader)
+{before}
+if os.fork() == 0:
+    signal.alarm(30)
+    try:
+        {child}
+        print("works", flush=True)
+    except scree.Error as error:
+        print(error, flush=True)
+    os._exit(0)
+assert os.wait()[1] == 0
+{after}
+"""
+
+
+def fork(stack, **parts):
+    command = [sys.executable, "-c", PROGRAM.format(**parts), Scripted(stack).address]
+    return subprocess.check_output(command, text=True, timeout=PATIENCE_S)
+
+
+@pytest.mark.parametrize(
+    ("child", "word"),
+    [
+        ("producer.send(b'')", "fork"),
+        ("producer.flush()", "fork"),
+        ("next(reader)", "fork"),
+        ("reader.confirm('scada', 1)", "fork"),
+        ("connect()", "fork"),
+        ("producer.close(); reader.close(); connect()", "fork"),
+        ("producer.close(); reader.close()", "works"),
+    ],
+)
+def test_a_child_is_told_of_the_fork_and_its_parent_goes_on(stack, child, word):
+    assert word in fork(stack, before="", child=child, after="use(producer, reader); producer.close(); reader.close()")
+
+
+def test_a_child_makes_its_own_clients_once_those_of_its_parent_are_closed(stack):
+    assert fork(stack, before="producer.close(); reader.close()", child="use(*connect())", after="") == "works\n"
+
+
+def test_a_refusal_can_be_handed_to_another_process():
+    refusal = pickle.loads(pickle.dumps(scree.Refused("NOT_FOUND", "why")))
+    assert (refusal.code, str(refusal)) == ("NOT_FOUND", "NOT_FOUND: why")
