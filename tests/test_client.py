@@ -79,6 +79,15 @@ def test_a_full_window_pushes_back_and_nothing_refused_is_lost(make_mesh):
     assert read_all(mesh) == [payload(seq) for seq in range(1, 101)]
 
 
+def test_messages_are_still_accepted_after_a_long_wait_for_a_receipt(mesh):
+    mesh.inject("link_down", links="all")
+    with closing(scree.Producer(mesh.sender_api, "plant")) as producer:
+        with pytest.raises(TimeoutError):
+            producer.flush(producer.send(b"open 17"), timeout=4 * scree._producer._SILENCE_MAX_S)
+        producer.send(b"close 4")
+        eventually(lambda: mesh.get("/status")["synced_through"] == 2)
+
+
 def test_millions_of_empty_messages_do_not_overfill_a_request(mesh):
     total = 2_200_000
     mesh.inject("kill", nodes=["receiver"])

@@ -58,3 +58,7 @@ The anchor cannot tell either. It knows that the log went further, which is wher
 
 A tester of the operator's tools read that `unsaved_lost` was named only once the restored backlog was saved. The anchor has forgotten those positions by then, so a restart in between named nothing.
 They are now named as soon as the logs agree (`they_are_named_before_the_backups_own_backlog_is_saved`, which failed before). A sender that is killed within the second before it logs that still says nothing.
+
+## Ended by the ring
+
+The anchor now has the unsaved batches themselves, so nothing has to tell such a folder from a backup ([journal](../ring.md)). The tag and the trailers are gone.

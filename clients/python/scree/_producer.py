@@ -24,6 +24,8 @@ _SMALL_REQUEST_BYTES, _REQUEST_BYTES_MAX = 16 << 10, 1 << 20
 _BUFFERED_BYTES_MAX = 4 << 20
 # What protobuf adds to a short payload.
 _FRAMING_BYTES = 2
+# A call that owes an answer is asked for one after this long, and given up after as long again.
+_SILENCE_MAX_S = 3
 
 
 def dated_name(label: str) -> str:
@@ -165,6 +167,7 @@ class Producer:
                     if not answer.ByteSize():
                         return "the answer is not a sender's, or is one of a version that is too old"
                     with self._lock:
+                        call.is_silent = call.is_asked = False
                         if answer.refusal.reason != Refusal.CATCHING_UP:
                             self._handle_counts(answer, call)
                         if answer.HasField("refusal") and (why := self._handle_refusal(answer.refusal, call)):
@@ -180,15 +183,25 @@ class Producer:
                 self._changed.notify_all()
 
     def _requests(self, call: "_Call") -> Iterator[SubmitRequest]:
-        """The first is empty, and says where the call starts."""
+        """The first is empty, and says where the call starts.
+
+        If a proxy ends a call with no status, grpcio says so only once the requests have ended too. So they end when
+        a question goes unanswered. A call that is merely slow is still answered until its messages are saved.
+        """
         yield SubmitRequest(producer=self.name, first_seq=1, after=self._start)
         while True:
             with self._lock:
-                self._changed.wait_for(lambda: call.is_over or call.is_short_of(self._backlog.last_seq))
-                if call.is_over:
+                call.is_silent = True
+                is_due = self._changed.wait_for(
+                    lambda: call.is_over or call.is_short_of(self._backlog.last_seq), _SILENCE_MAX_S
+                )
+                if not is_due and (not call.is_silent or self._has_proof_of(self._backlog.last_seq)):
+                    continue
+                if call.is_over or (call.is_asked and not is_due):
                     return
                 first_seq = call.sent_through + 1
-                payloads = self._backlog.batch(first_seq, min(self._batch_max, call.room()), call.request_bytes())
+                messages_max, call.is_asked = min(self._batch_max, call.room()) if is_due else 0, not is_due
+                payloads = self._backlog.batch(first_seq, messages_max, call.request_bytes())
                 call.sent_through += len(payloads)
                 call.sent_bytes += sum(map(len, payloads))
                 call.batch_largest = max(call.batch_largest, len(payloads))
@@ -257,6 +270,9 @@ class _Call:
     batch_largest: int = 0
     sent_bytes: int = 0
     began: float = field(default_factory=time.monotonic)
+    #: Any answer clears these two.
+    is_silent: bool = False
+    is_asked: bool = False
     is_over: bool = False
 
     def is_short_of(self, seq: int) -> bool:

@@ -2,6 +2,8 @@
 
 use std::io;
 
+use crate::Syncing;
+
 /// The page cache reads no less, and direct reads that are aligned to it suit every device.
 pub(crate) const PAGE_BYTES: usize = 4096;
 
@@ -12,6 +14,10 @@ pub trait Disk: Send + Sync {
     fn create(&self, name: &str) -> io::Result<Box<dyn File>>;
     /// Opens for reading and writing.
     fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
+    /// Needs no right to write.
+    fn open_to_read(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.open(name)
+    }
     /// Opens for reading what the device holds, and not what the page cache remembers of it.
     fn open_uncached(&self, name: &str) -> io::Result<Box<dyn File>> {
         self.open(name)
@@ -33,6 +39,10 @@ pub trait File: Send + Sync {
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// After a failure the unsynced writes may still be readable, yet never reach the disk unless written again.
     fn sync(&self) -> io::Result<()>;
+    /// The same, but a disk that takes time returns before it is done.
+    fn begin_sync(&self) -> io::Result<Syncing> {
+        self.sync().map(|()| Syncing::done())
+    }
     /// Differs between any two files of one disk that are open at the same time.
     fn identity(&self) -> io::Result<u64> {
         Ok(0)
