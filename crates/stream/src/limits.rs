@@ -4,6 +4,8 @@ use std::time::Duration;
 
 /// Longer payloads are refused as too large.
 pub const PAYLOAD_BYTES_MAX: usize = 64 << 10;
+/// So are longer attributes of one message, as a batch has them.
+pub const ATTRIBUTES_BYTES_MAX: usize = 32 << 10;
 /// A name's length is one byte in a batch. Longer names are refused as too large.
 pub const PRODUCER_NAME_BYTES_MAX: usize = u8::MAX as usize;
 /// Of names without a date. Such a count can never be forgotten, or a resend would be output twice. At about 80 bytes
@@ -14,9 +16,6 @@ pub const DATED_PRODUCERS_MAX: u32 = 1 << 18;
 /// A checkpoint remembers this many starts of a sender, which outlasts a day of crashes. An older backup is compared only by the log,
 /// and refused if that is pruned.
 pub const SEAMS_MAX: usize = 1 << 16;
-/// An anchor remembers this many lives of its sender, which fit one page. If more in a row die between their bid and their
-/// agreement, the last that agreed passes for another machine's.
-pub const OWN_LIVES_MAX: usize = 255;
 /// What one step of a lookup reads of the sender's log, give or take a segment.
 pub const LOOKUP_BYTES: usize = 64 << 20;
 
@@ -53,7 +52,9 @@ pub const SCRUB_APPENDED_BYTES_MAX: usize = 8 << 20;
 /// The registers and the open files are checked after each pass, and after this many tendings of a longer one.
 pub const SCRUB_SMALL_FILES: u32 = 300;
 /// The folder is listed once in this many tendings, to see that no file has gone.
-pub const SCRUB_LISTING: u32 = 20;
+pub const SCRUB_LISTING: usize = 20;
+/// A long log is listed less often, so that this many names fall to each tending.
+pub const SCRUB_LISTED_FILES: usize = 500;
 /// After a start, each tending opens this many files, to see that a restore has left all of them readable.
 pub const SCRUB_OPENED_FILES: usize = 1024;
 /// Tendings without scrubbing between two passes, or a short log would be read without end.
@@ -96,15 +97,11 @@ pub const RETRY_PERIOD: Duration = Duration::from_millis(250);
 pub const PROBE_PERIOD: Duration = Duration::from_secs(1);
 /// Bookmarks beyond the sender's counts that it is asking about. One that makes way is asked about anew.
 pub const CLAIMS_MAX: usize = 10_000;
-/// How long a sender or a receiver that has taken over may stay silent while the one before it is waiting.
+/// A sender that has had a session leaves one that outbids it this long to finish its handshake.
 pub const TAKEOVER_PATIENCE: Duration = Duration::from_secs(5);
-/// A sender whose promise was withdrawn leaves the stream to the other for so many times as long as it held that up.
-pub const LAGGARD_RESTS: u32 = 3;
-/// Senders that have lost the promise, and are remembered. The earliest is forgotten.
-pub const LOSERS_MAX: usize = 16;
-
-/// A receiver that has been serving waits this long for its last sender, before it takes a newcomer's stop for its own.
-pub const STOP_PATIENCE: Duration = Duration::from_secs(2);
+/// The shortest and the longest wait of a sender that has been outbid.
+pub const BID_BACKOFF_MIN: Duration = Duration::from_millis(100);
+pub const BID_BACKOFF_MAX: Duration = Duration::from_secs(80);
 
 /// An end believes in this many epochs for each serial of its charter. So the charter that retires a stolen key
 /// leaves room above whatever the thief has bid.
@@ -112,6 +109,6 @@ pub const EPOCHS_PER_SERIAL: u64 = 1 << 40;
 /// It also believes in this many above its own, since a new root key begins the serials anew.
 pub const EPOCH_LEAP_MAX: u64 = 1 << 8;
 
-const _: () = assert!(PAYLOAD_BYTES_MAX + PRODUCER_NAME_BYTES_MAX + 128 <= BATCH_BYTES_TARGET);
+const _: () = assert!(PAYLOAD_BYTES_MAX + ATTRIBUTES_BYTES_MAX + PRODUCER_NAME_BYTES_MAX + 128 <= BATCH_BYTES_TARGET);
 const _: () = assert!(BATCH_BYTES_TARGET <= BATCH_BYTES_MAX && PIECE_BYTES <= BATCH_BYTES_MAX);
 const _: () = assert!(BATCH_BYTES_MAX <= scree_log::RECORD_BYTES_MAX && BATCH_BYTES_MAX <= COMMIT_BYTES_MAX);

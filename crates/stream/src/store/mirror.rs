@@ -49,7 +49,7 @@ impl Mirror {
     /// Writes nothing. `log` has the batches that the data folder holds after its `checkpoint`.
     pub fn open(
         anchor: Arc<dyn Disk>,
-        (marks, lineage): (Option<RingMarks>, Lineage),
+        (marks, lineage, is_overruled): (Option<RingMarks>, Lineage, bool),
         (checkpoint, log): (Option<Mark>, Vec<Batch>),
         salt: u64,
     ) -> Result<(Mirror, Unsaved), OpenError> {
@@ -59,7 +59,7 @@ impl Mirror {
         let found = parsed.collect::<io::Result<Vec<Batch>>>().map_err(OpenError::of_anchor)?;
         let noted = marks.map(|marks| Noted::find(marks, &found, &log)).unwrap_or_default();
         let is_short = noted.missing_through > checkpoint.map_or(0, |start| start.position);
-        if is_short && contents.has_read_errors && !lineage.is_overruled {
+        if is_short && contents.has_read_errors && !is_overruled {
             let detail = format!("read errors in its file {} may hide messages that the log lacks", Ring::NAME);
             return Err(OpenError::UnreadableAnchor(io::Error::other(detail)));
         }
