@@ -16,6 +16,7 @@ import grpc
 import pytest
 import scree
 from conftest import PATIENCE_S, PlainMesh, eventually, fetch, issue, run_scree
+from either import PYTHON, RUST, assert_fails
 from google.protobuf.descriptor_pb2 import FileDescriptorProto
 from grpc_health.v1.health_pb2 import HealthCheckRequest, HealthCheckResponse
 from grpc_health.v1.health_pb2_grpc import HealthStub
@@ -160,6 +161,11 @@ def test_a_reader_does_not_go_on_in_a_history_that_was_rolled_back(mesh, folder)
             next(reader)
     with scree.Reader(mesh.receiver_api, after=gone) as reader, pytest.raises(scree.Refused, match="position 2"):
         next(reader)
+    with scree.Reader(mesh.receiver_api, 3) as reader, pytest.raises(scree.Refused, match="mark"):
+        next(reader)
+    for client in (RUST, PYTHON):
+        assert client.run("read", mesh.receiver_api).stdout == "first\nnew 2\nnew 3\n"
+    assert_fails(RUST.run("read", mesh.receiver_api, "--from", "3"), "mark")
     with scree.Reader(mesh.receiver_api, after=kept) as reader:
         assert next(reader).payload == b"new 2"
 

@@ -38,7 +38,6 @@ No test plays a dropper in the full `corvane` siege. Paths that [carry nothing](
 **Suspected, and not shown,** so without a test:
 
 - A read error at a start passes for an anchor without its note, which could let a backup pass for current.
-- The Rust reader may repeat a confirmation with a mark that does not cover it, if it began before its own `after`.
 - A real link of 8 Mbit/s and 100 ms that lost 1% got 27% from 40 to 80 s, which may have been its warm-up.
 
 **Seen, and without a test:** a slow copy over a running, displaced end can have [a small file put back](w13-folder-goes-back.md). A start whose reads all fail names the files as damaged.
@@ -285,6 +284,7 @@ A bug is fixed unless it is [listed above](#open).
 
 ### Others
 
+- [`send` signed byte order marks, a forked producer lost messages, a mark went back, and proxies ended clients](../clients-and-proxies.md)
 - [An MTU black hole, calls and answers from the wrong address, and QUIC between address families](../addresses.md)
 - [Misread hosts, a PEM file that lost its first block, a retired key behind a link, and a refused secret mount](../operators-input.md)
 - [The earlier program opened folders that it would misread](format-3.md)

@@ -79,10 +79,7 @@ impl Issue {
 }
 
 fn file_stem(text: &str) -> Result<String> {
-    ensure!(
-        values::is_tidy(text) && !text.contains('/'),
-        "expected a name for two files, with no `/` or stray white space"
-    );
+    ensure!(is_tidy(text) && !text.contains('/'), "expected a name for two files, with no `/` or stray white space");
     Ok(text.to_owned())
 }
 
@@ -92,8 +89,12 @@ fn host_pattern(text: &str) -> Result<String> {
 }
 
 fn name_pattern(text: &str) -> Result<String> {
-    values::name(text)?;
+    ensure!(is_tidy(text), "the name is empty or has stray white space");
     ensure!(!text.contains(','), "a comma makes no list here: repeat the option for each name");
     ensure!(!text.strip_suffix('*').unwrap_or(text).contains('*'), "a `*` can only be at the end");
     Ok(text.to_owned())
+}
+
+fn is_tidy(text: &str) -> bool {
+    !text.is_empty() && text.trim() == text && !text.contains(char::is_control)
 }

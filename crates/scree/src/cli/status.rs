@@ -73,7 +73,7 @@ impl Status {
         let mut response = match agent.get(format!("{address}/status")).call() {
             Err(ureq::Error::Protocol(_)) if tls.is_none() => {
                 bail!(
-                    "it does not answer in plain HTTP. If it is the admin address and has TLS, add --ca, --cert and --key"
+                    "it does not answer in plain HTTP. Is it the admin address? If it has TLS, add --ca, --cert and --key"
                 )
             }
             response => response?,

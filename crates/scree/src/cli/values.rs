@@ -27,12 +27,9 @@ pub fn node(text: &str) -> Result<NodeId, BadName> {
 
 /// A producer's or a reader's. With a stray blank it would be another name, under which all is sent again.
 pub fn name(text: &str) -> Result<String> {
-    ensure!(is_tidy(text), "the name is empty or has stray white space");
+    let trimmed = text.trim().trim_start_matches('\u{feff}');
+    ensure!(!text.is_empty() && trimmed == text, "the name is empty or has stray white space");
     Ok(text.to_owned())
-}
-
-pub fn is_tidy(text: &str) -> bool {
-    !text.is_empty() && text.trim() == text && !text.contains(|it: char| it.is_control() || it == '\u{feff}')
 }
 
 pub fn days() -> impl TypedValueParser<Value = u32> {

@@ -235,8 +235,8 @@ fn one_message_is_never_printed_as_two_lines() {
     for (index, line_break) in breaks.iter().enumerate() {
         fs::write(mesh.path("note"), format!("do not{line_break}open 17")).unwrap();
         let harmless = "\u{2026}\u{145}\t\r\n";
-        mesh.succeed("send", harmless);
-        mesh.succeed("send --files", "note\n");
+        fs::write(mesh.path("harmless"), harmless.trim_end_matches('\n')).unwrap();
+        mesh.succeed("send --files", "harmless\nnote\n");
         let read = format!("read --from {}", 2 * index + 1);
         mesh.fail(&read, "", &format!("position {} has a line break", 2 * index + 2));
         assert_eq!(mesh.run(&read, "").stdout, harmless.as_bytes());

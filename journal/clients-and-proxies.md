@@ -1,0 +1,51 @@
+# Clients on ordinary networks
+
+Bug reports of similar systems were tried on the clients. A proxy's error page ended the Rust client, a forked Python producer numbered messages that went nowhere, and `send` signed
+byte order marks. To find the rest of each kind, one table of replies was played to both clients by a scripted HTTP/2 server (`tests/test_replies.py`).
+
+## What ends a client
+
+Each client had a list of codes to retry, and the lists differed. tonic parses an error page as messages and calls that `INTERNAL`, which Rust did not retry.
+
+| option | outcome |
+|---|---|
+| add `INTERNAL` to Rust's list | not built. It mends the one report, but a page of 403 is `INTERNAL` too, so Rust would wait for ever where Python fails. `DEADLINE_EXCEEDED` and `RESOURCE_EXHAUSTED` from a proxy would still end both |
+| retry every page, 404 too | not built. It suits an ingress that drops its route during a restart, but a wrong address would hang, and Python could tell a page from a status only by its words |
+| **list the refusals, and drop the body of a page** | both follow gRPC's own mapping of HTTP statuses |
+
+Other faults of the kind, all mended:
+
+- tonic panics at a malformed `grpc-status-details-bin`, so that header is removed. Its least version is now the one that was tested to notice an end with no status.
+- Rust's first call had no time limit, and passed on a 503. Python's failed on a 404, so a proxy that routed only Scree's services shut it out.
+- Both believed any position and any count. `next_seq = 0` overflowed, and a refusal of a later version ended Python's producer.
+- grpcio can hand over a page of 200 as one empty message, which passed for a sender that is too old.
+- If a reply ends with neither a status nor a reset, grpcio keeps a two-way call open until its requests end. The producer hung. Ending the requests after any silence was the first idea, but then nothing
+  more is accepted while the mesh is down. So it asks first, and ends them only if that goes unanswered.
+- Python's calls waited for a connection, and so never learnt why there was none. Now a health check waits, and the real call fails with the cause.
+- In Rust, an address that accepted connections and then said nothing hid the name's others. They now take turns.
+
+Left as they are: grpcio takes a message that is cut short and followed by status OK for a clean end, though no proxy that we tried sends that. Neither client times its calls to an endpoint that is silent behind a gRPC proxy.
+
+## Forks
+
+An inherited client has no threads, so using it raises. The first guess was that a child could make its own. Six children each tried, with the parent's producer open or closed:
+
+| grpcio | open | closed, or never made |
+|---|---|---|
+| 1.66.0 | a first call timed out | all work |
+| 1.76.0 | all still hung after 5 s | all work |
+| 1.86.1 | all work, though gRPC says that it skipped its fork handlers | all work |
+
+So a new client is refused too if any was open at the fork, with every version. `Refused` could not be unpickled, which a pool of processes needs.
+
+## The mark that went back
+
+It was suspected that a reader which began before its own `after` repeats a confirmation with a mark that does not cover it. Rust did: position 3 with the mark of 1
+(`crates/api/tests/reminders.rs`). After a rollback between the two, that confirms messages which nobody has read. Python repeated each request whole, but made a first confirmation with the earlier mark.
+Both now keep the later mark.
+
+## Windows text
+
+Files that must be text are decoded by their byte order mark. The lines of `send` may be binary, and decoding would alter one that begins with `FF FE`, so UTF-16 is refused.
+The mark alone does not find it all, since text that is appended has none. Refusing every zero byte would, but it stops binary lines that work today. The rule between those refuses a line that is all ASCII with zeros
+between. UTF-16 with no mark and with other characters in a line cannot be told from binary, and that line is sent.
