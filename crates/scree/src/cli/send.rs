@@ -32,7 +32,7 @@ pub struct Send {
     #[arg(long)]
     unterminated: bool,
     /// The start of the producer's name. The rest is random, so that no run is taken for a repeat of another
-    #[arg(long, default_value = "send", value_parser = values::name)]
+    #[arg(long, default_value = "send")]
     label: String,
     /// Finish a run that failed. Give it the same input again: what the sender already has is compared, and skipped
     #[arg(long, value_name = "PRODUCER", conflicts_with = "label", value_parser = values::name)]
