@@ -19,6 +19,7 @@ Other faults of the kind, all mended:
 - Rust's first call had no time limit, and passed on a 503. Python's failed on a 404, so a proxy that routed only Scree's services shut it out.
 - Both believed any position and any count. `next_seq = 0` overflowed, and a refusal of a later version ended Python's producer.
 - grpcio can hand over a page of 200 as one empty message, which passed for a sender that is too old.
+- On busy cores grpcio once reported a page of 404 as `UNKNOWN`. A running client just calls again, and now the first call does too.
 - If a reply ends with neither a status nor a reset, grpcio keeps a two-way call open until its requests end. The producer hung. Ending the requests after any silence was the first idea, but then nothing
   more is accepted while the mesh is down. So it asks first, and ends them only if that goes unanswered.
 - Python's calls waited for a connection, and so never learnt why there was none. Now a health check waits, and the real call fails with the cause.

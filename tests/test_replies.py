@@ -8,6 +8,8 @@ from scree.scree_pb2 import ConfirmRequest, ReadResponse, Refusal
 from scripted import STREAM, Scripted, data, go_away, head, message, page, reset, saved, status, trailers
 
 METHODS = {"send": "Submit", "read": "Read", "confirm": "Confirm"}
+# A proxy gives the same page to each call, and grpcio now and then loses the HTTP status of one.
+EVERY_TIME = 100
 BAD_DETAILS = ("grpc-status-details-bin", "!")
 # Each follows the headers of a call that began well.
 CUTS = {
@@ -52,19 +54,21 @@ def test_a_cut_read_goes_on_where_it_was(stack, client, cut):
 @cases(("reply", "word"), REFUSALS)
 def test_a_refusal_ends_the_client_with_its_reason(stack, client, reply, word):
     for verb, method in METHODS.items():
-        assert_fails(client.run(verb, Scripted(stack, **{method: [reply]}).address), word)
+        assert_fails(
+            client.run(verb, Scripted(stack, **{method: [reply] * (EVERY_TIME if word.isdigit() else 1)}).address), word
+        )
 
 
 @both_clients
 @cases("reply", {"page 503": page(503), "page 200": page(200), "silence": []})
 def test_the_first_connection_must_reach_an_endpoint(stack, client, reply):
-    assert_fails(client.run("read", Scripted(stack, Check=[reply]).address), "cannot reach")
+    assert_fails(client.run("read", Scripted(stack, Check=[reply] * EVERY_TIME).address), "cannot reach")
 
 
 @both_clients
 @pytest.mark.parametrize("code", [403, 404])
 def test_a_proxy_need_not_pass_the_health_check(stack, client, code):
-    assert client.run("read", Scripted(stack, Check=[page(code)]).address).stdout == "1\n2\n3\n"
+    assert client.run("read", Scripted(stack, Check=[page(code)] * EVERY_TIME).address).stdout == "1\n2\n3\n"
 
 
 @both_clients

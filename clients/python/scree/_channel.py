@@ -71,13 +71,9 @@ class Connection:
         # A channel's wait is fixed, and it connects only when it is used.
         self._channels = {wait_s: _open(target, credentials, wait_s, sizes_window) for wait_s in _ANSWER_WAITS_S}
         self._unclosed.add(self)
-        try:
-            self._check_health(_FIRST_CALL_WAIT_MAX_S, wait_for_ready=False)
-        except grpc.RpcError as error:
-            # A proxy may refuse this call and pass the others.
-            if error.code() not in _REFUSALS:
-                self.close()
-                raise Unreachable(f"cannot reach {address}: {error.details()}") from None
+        if outage := self._find_outage():
+            self.close()
+            raise Unreachable(f"cannot reach {address}: {outage.details()}")
 
     @property
     def channel(self) -> grpc.Channel:
@@ -117,6 +113,17 @@ class Connection:
         for channel in self._channels.values():
             channel.close()
         self._unclosed.discard(self)
+
+    def _find_outage(self, tries: int = 3) -> grpc.RpcError | None:
+        try:
+            self._check_health(_FIRST_CALL_WAIT_MAX_S, wait_for_ready=False)
+        except grpc.RpcError as error:
+            # Now and then grpcio loses the HTTP status of an error page.
+            if error.code() == grpc.StatusCode.UNKNOWN and tries > 1:
+                return self._find_outage(tries - 1)
+            # A proxy may refuse this call and pass the others.
+            return None if error.code() in _REFUSALS else error
+        return None
 
     def _check_health(self, timeout_s: float, *, wait_for_ready: bool) -> None:
         check: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary("/grpc.health.v1.Health/Check")

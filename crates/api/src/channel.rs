@@ -74,6 +74,9 @@ async fn connect_once(endpoint: &Endpoint, dialler: Dialler) -> Result<Channel, 
     let mut health = HealthClient::new(screened(channel.clone()));
     match timeout(FIRST_CALL_WAIT_MAX, health.check(HealthCheckRequest::default())).await {
         Err(_) => Err("it does not answer".into()),
+        Ok(Err(status)) if status.source().is_some() => {
+            Err(format!("{}. Is that an endpoint's API, and are the TLS files right?", root_cause(&status)).into())
+        }
         Ok(Err(status)) if is_transient(&status) => Err(status.into()),
         // A proxy may refuse this call and pass the others.
         Ok(_) => Ok(channel),
