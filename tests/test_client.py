@@ -16,6 +16,7 @@ import grpc
 import pytest
 import scree
 from conftest import PATIENCE_S, PlainMesh, eventually, fetch, issue, run_scree
+from either import PYTHON, RUST, assert_fails
 from google.protobuf.descriptor_pb2 import FileDescriptorProto
 from grpc_health.v1.health_pb2 import HealthCheckRequest, HealthCheckResponse
 from grpc_health.v1.health_pb2_grpc import HealthStub
@@ -77,6 +78,15 @@ def test_a_full_window_pushes_back_and_nothing_refused_is_lost(make_mesh):
             producer.send(b"one too many", timeout=0.1)
         mesh.inject("link_up", links="all")
     assert read_all(mesh) == [payload(seq) for seq in range(1, 101)]
+
+
+def test_messages_are_still_accepted_after_a_long_wait_for_a_receipt(mesh):
+    mesh.inject("link_down", links="all")
+    with closing(scree.Producer(mesh.sender_api, "plant")) as producer:
+        with pytest.raises(TimeoutError):
+            producer.flush(producer.send(b"open 17"), timeout=4 * scree._producer._SILENCE_MAX_S)
+        producer.send(b"close 4")
+        eventually(lambda: mesh.get("/status")["synced_through"] == 2)
 
 
 def test_millions_of_empty_messages_do_not_overfill_a_request(mesh):
@@ -151,6 +161,11 @@ def test_a_reader_does_not_go_on_in_a_history_that_was_rolled_back(mesh, folder)
             next(reader)
     with scree.Reader(mesh.receiver_api, after=gone) as reader, pytest.raises(scree.Refused, match="position 2"):
         next(reader)
+    with scree.Reader(mesh.receiver_api, 3) as reader, pytest.raises(scree.Refused, match="mark"):
+        next(reader)
+    for client in (RUST, PYTHON):
+        assert client.run("read", mesh.receiver_api).stdout == "first\nnew 2\nnew 3\n"
+    assert_fails(RUST.run("read", mesh.receiver_api, "--from", "3"), "mark")
     with scree.Reader(mesh.receiver_api, after=kept) as reader:
         assert next(reader).payload == b"new 2"
 

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::builder::{PathBufValueParser, TypedValueParser};
 use scree_base::{BadName, NodeId};
 use tokio_rustls::rustls::pki_types::ServerName;
@@ -23,6 +23,13 @@ pub fn address(text: &str) -> Result<SocketAddr> {
 /// One of a list, which may have blanks after its commas.
 pub fn node(text: &str) -> Result<NodeId, BadName> {
     text.trim().parse()
+}
+
+/// A producer's or a reader's. With a stray blank it would be another name, under which all is sent again.
+pub fn name(text: &str) -> Result<String> {
+    let trimmed = text.trim().trim_start_matches('\u{feff}');
+    ensure!(!text.is_empty() && trimmed == text, "the name is empty or has stray white space");
+    Ok(text.to_owned())
 }
 
 pub fn days() -> impl TypedValueParser<Value = u32> {
