@@ -1,0 +1,119 @@
+//! What the log is made of.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use scree_base::Life;
+use scree_log::{RECORD_BYTES_MAX, Span};
+
+use crate::limits::{ENTRY_OVERHEAD_BYTES, INCARNATION_MAX, NOTE_BYTES_MAX, NUMBER_MAX, STATE_BYTES_MAX};
+
+/// The log as it stands after an entry. Two logs with one point are equal up to there, which index and term alone
+/// do not show: after a majority has lost its disks, a term can be won twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Point {
+    pub index: u64,
+    pub term: u64,
+    /// Of the stream's last message.
+    pub position: u64,
+    /// The incarnation that was granted after the last cold election, or 0.
+    pub granted: u32,
+    /// Of all entries so far. It guards against accidents, and not against a member that lies.
+    pub digest: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Entry {
+    pub point: Point,
+    pub kind: Kind,
+    pub body: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Kind {
+    /// The application's next `count` messages. Only these are stored in segments.
+    Batch { count: u32 },
+    /// Something small and rare of the application's, such as a session.
+    Note,
+    /// The body replaces the application's state, and the stream goes on after `position`. Once it is committed it
+    /// becomes the snapshot, and only then may a batch follow.
+    Adopt { position: u64 },
+    /// The first of each term. Its random `id` sets the digest apart from that of any other winner's.
+    Elected { term: u64, id: u64, is_cold: bool },
+    /// It was proposed after this life began. So a life that holds it has all that its seat ever helped to commit.
+    Join(Life),
+    /// The far end has granted this number.
+    Incarnation(u32),
+}
+
+/// The application's state at a committed point.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Snapshot {
+    pub point: Point,
+    pub state: Bytes,
+}
+
+pub fn incarnation_of(term: u64) -> u32 {
+    (term >> 32) as u32
+}
+
+impl Point {
+    /// The entry that follows, or `None` if no log may go on so.
+    pub fn next(self, kind: Kind, body: Bytes) -> Option<Entry> {
+        let mut point = Point { index: self.index + 1, ..self };
+        let is_valid = match kind {
+            Kind::Batch { count } => {
+                point.position += u64::from(count);
+                count > 0 && body.len() <= RECORD_BYTES_MAX
+            }
+            Kind::Note => body.len() <= NOTE_BYTES_MAX,
+            Kind::Adopt { position } => {
+                point.position = position;
+                body.len() <= STATE_BYTES_MAX
+            }
+            Kind::Elected { term, is_cold, .. } => {
+                (point.term, point.granted) = (term, if is_cold { 0 } else { self.granted });
+                term > self.term && body.is_empty()
+            }
+            Kind::Join(_) => body.is_empty(),
+            Kind::Incarnation(number) => {
+                point.granted = number;
+                number > incarnation_of(self.term).max(self.granted) && body.is_empty()
+            }
+        };
+        // A CRC of the body is many times faster than a hash of it.
+        let mut hasher = blake3::Hasher::new();
+        (self.digest, kind, body.len() as u64, crc32fast::hash(&body)).serialize(&mut hasher).expect("it is memory");
+        point.digest = u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("it has 32"));
+        (is_valid && point.is_valid()).then_some(Entry { point, kind, body })
+    }
+
+    pub(crate) fn is_valid(self) -> bool {
+        self.index.max(self.term).max(self.position) <= NUMBER_MAX
+            && self.granted <= INCARNATION_MAX
+            && (self.index.min(self.term) > 0 || self == Point::default())
+    }
+
+    /// Its term is of an incarnation that was granted after the last cold election.
+    pub(crate) fn is_renewed(self) -> bool {
+        (1..=incarnation_of(self.term)).contains(&self.granted)
+    }
+}
+
+impl Entry {
+    /// The positions of a batch.
+    pub fn span(&self) -> Option<Span> {
+        let Kind::Batch { count } = self.kind else { return None };
+        Some(Span::new(self.point.position + 1 - u64::from(count), self.point.position))
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        ENTRY_OVERHEAD_BYTES + self.body.len()
+    }
+}
+
+impl Snapshot {
+    /// That of a folder which holds no stream.
+    pub fn is_blank(&self) -> bool {
+        self.point.index == 0
+    }
+}

@@ -1,0 +1,34 @@
+//! One log on 1, 3 or 5 members, by Raft, on disks that may come back old or empty.
+//!
+//! A [`Member`] is the protocol, and does no IO. A [`Store`] runs its jobs against a disk. The application proposes
+//! batches and notes at the leader, and applies the [`Event`]s at every member.
+//!
+//! Raft assumes that a disk keeps what it has synced. Here no member trusts its disk after a start:
+//!
+//! 1. Each start, a *life*, begins as *recovering*. It is *current* once it has synced a committed entry that names it.
+//! 2. A current candidate wins with a majority of current members. Any candidate wins with all members, which is a
+//!    *cold* election.
+//! 3. A recovering member's acknowledgements count only for a leader that it has helped to elect in a cold election.
+//! 4. Each message is for one life, and a member grants only a vote that raises its term.
+//! 5. After a cold election the group takes no batch before it has elected a leader in a new *incarnation*, the upper
+//!    half of the term. The number comes from outside, since all of the group's disks may be old.
+//! 6. Members work together only under the same [`Roster`], and pass on the newest.
+//!
+//! So a committed batch lasts as long as the members that have lost data, and are not yet current again, are a minority.
+#![forbid(unsafe_code)]
+
+mod entry;
+mod job;
+mod limits;
+mod member;
+mod replica;
+mod roster;
+mod store;
+pub mod wire;
+
+pub use entry::{Entry, Kind, Point, Snapshot};
+pub use job::{Done, Job, Worker};
+pub use limits::{FRAME_BYTES_MAX, NOTE_BYTES_MAX, SOFT_STATE_BYTES_MAX, STATE_BYTES_MAX};
+pub use member::{BadFrame, Config, Event, Member, MemberReport, Read, Refusal, Report, Standing, Transmit, Wait};
+pub use roster::{BadRoster, Holder, Roster, Seat};
+pub use store::{OnDamage, OpenError, Recovered, Store, found};

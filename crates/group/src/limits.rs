@@ -1,0 +1,50 @@
+//! Every bound and period.
+
+use std::ops::Range;
+use std::time::Duration;
+
+/// Time is counted in ticks that the member has run. So a pause of the whole site times nobody out.
+pub const TICK: Duration = Duration::from_millis(10);
+pub const HEARTBEAT_TICKS: u64 = 2;
+pub const ELECTION_TICKS: Range<u64> = 15..30;
+/// Each lost campaign doubles the timeout, so that even a voter that needs seconds to sync is waited for.
+pub const ELECTION_DOUBLINGS_MAX: u32 = 4;
+/// A member that has heard its leader this recently helps nobody to depose it.
+pub const LEASE_TICKS: u64 = 12;
+/// A peer counts as gone after this, and a leader without a majority steps down.
+pub const SILENCE_TICKS: u64 = 30;
+/// A write that takes longer has stalled.
+pub const STALL_TICKS: u64 = 25;
+/// After this the leader gives a handover up, and takes proposals again.
+pub const HANDOVER_TICKS: u64 = 50;
+pub const DISK_RETRY_TICKS: u64 = 25;
+pub const RESET_RETRY_TICKS: u64 = 100;
+const _: () = assert!(LEASE_TICKS + HEARTBEAT_TICKS < ELECTION_TICKS.start);
+
+/// Notes are kept in a register, which is written whole.
+pub const NOTE_BYTES_MAX: usize = 64 << 10;
+/// It goes to each peer with every heartbeat.
+pub const SOFT_STATE_BYTES_MAX: usize = 64 << 10;
+/// Room for a checkpoint with as many producers' names as a stream allows.
+pub const STATE_BYTES_MAX: usize = 256 << 20;
+/// An append ends with the entry that reaches this.
+pub const APPEND_BYTES: usize = 1 << 20;
+pub const FRAME_BYTES_MAX: usize = STATE_BYTES_MAX + 2 * APPEND_BYTES;
+/// What an entry is charged beyond its body, so that each bound on bytes bounds the count too.
+pub const ENTRY_OVERHEAD_BYTES: usize = 256;
+pub const APPEND_ENTRIES_MAX: usize = APPEND_BYTES / ENTRY_OVERHEAD_BYTES + 1;
+/// To one follower. Further entries wait, and then share an append.
+pub const APPENDS_IN_FLIGHT_MAX: usize = 256;
+/// Proposals are refused beyond this. It is 50 ms at 600 MB/s.
+pub const UNCOMMITTED_BYTES_MAX: usize = 32 << 20;
+/// A member whose disk is this far behind takes no more entries.
+pub const UNSYNCED_BYTES_MAX: usize = 64 << 20;
+const _: () = assert!(UNCOMMITTED_BYTES_MAX < UNSYNCED_BYTES_MAX);
+/// Bounds the buffer that one write is copied into.
+pub const WRITE_BYTES: usize = 8 << 20;
+/// Messages that wait for a sync or to be polled. More are dropped, as a network might.
+pub const MESSAGES_QUEUED_MAX: usize = 4096;
+
+/// No term, index or position on the wire is higher, so none overflows.
+pub const NUMBER_MAX: u64 = 1 << 62;
+pub const INCARNATION_MAX: u32 = (NUMBER_MAX >> 32) as u32 - 1;

@@ -1,0 +1,169 @@
+//! When a member campaigns, whom it votes for, and when it has won.
+
+use rand::Rng;
+use scree_base::PublicKey;
+
+use super::peer::{Grant, is_within};
+use super::{Member, Refusal};
+use crate::limits::{ELECTION_DOUBLINGS_MAX, ELECTION_TICKS, HEARTBEAT_TICKS, LEASE_TICKS, NUMBER_MAX};
+use crate::replica::{Barrier, Cargo, Id, Round};
+use crate::roster::Seat;
+use crate::wire::{Body, Campaign, Header};
+
+#[derive(Default)]
+pub struct Election {
+    term: u64,
+    /// The timer stands still until the term is synced, or slow disks would never finish an election.
+    term_stored: Barrier,
+    ticks_left: u64,
+    /// Since it last knew a leader.
+    lost_campaigns: u32,
+    leader_heard_at: Option<u64>,
+    /// A bit for each seat that the operator has told this member to do without. It is never stored.
+    excused: u8,
+}
+
+impl Election {
+    pub fn new(term: u64) -> Election {
+        Election { term, ..Election::default() }
+    }
+
+    pub fn excused(&self) -> u8 {
+        self.excused
+    }
+
+    pub fn is_excused(&self, seat: Seat) -> bool {
+        self.excused & 1 << seat != 0
+    }
+
+    pub fn withdraw_excuse(&mut self, seat: Seat) {
+        self.excused &= !(1 << seat);
+    }
+}
+
+impl Member {
+    /// Lets a group that waits for a seat elect without it. **What only that seat has accepted is then lost.**
+    /// Each of the others must be told. It lapses once the seat is heard from or the group has recovered.
+    pub fn excuse(&mut self, seat: Seat) -> Result<(), Refusal> {
+        let wait = self.wait().filter(|wait| wait.absent.contains(&seat)).ok_or(Refusal::NotAwaited)?;
+        if seat == self.seat || self.peers[seat].is_heard(self.tick) {
+            return Err(Refusal::StillRuns);
+        }
+        wait.may_excuse.then(|| self.election.excused |= 1 << seat).ok_or(Refusal::NoMajority)
+    }
+
+    /// A hint from the transport that a peer has closed its connection, as a process does that dies. If that was the
+    /// leader, the election need not wait for a timeout. A wrong hint costs only a pre-vote.
+    pub fn handle_hangup(&mut self, from: &PublicKey) {
+        let Some(leader) = self.leader().filter(|&leader| leader != self.seat) else { return };
+        if self.config.roster.seat_of(from) == Some(leader) {
+            let turn = (self.seat + self.peers.len() - leader - 1) % self.peers.len();
+            (self.election.leader_heard_at, self.election.ticks_left) = (None, turn as u64 * (HEARTBEAT_TICKS + 1));
+        }
+    }
+
+    pub(super) fn tick_election(&mut self) {
+        if !self.replica.writes.has_passed(self.election.term_stored) {
+            return;
+        }
+        self.election.ticks_left = self.election.ticks_left.saturating_sub(1);
+        if self.election.ticks_left > 0 {
+            return;
+        }
+        self.election.lost_campaigns += u32::from(self.replica.round().is_some_and(|round| !round.is_pre_vote));
+        self.replica.stand_down();
+        if self.replica.writes.is_idle() {
+            self.restart_timer();
+            self.peers.iter_mut().for_each(|peer| peer.grant = None);
+            if self.could_win() {
+                self.replica.campaign();
+            }
+        }
+    }
+
+    pub(super) fn note_leader(&mut self) {
+        (self.election.leader_heard_at, self.election.lost_campaigns) = (Some(self.tick), 0);
+        self.restart_timer();
+    }
+
+    pub(super) fn note_term(&mut self) {
+        let term = self.replica.term();
+        if std::mem::replace(&mut self.election.term, term) != term {
+            self.election.term_stored = self.replica.writes.barrier();
+            self.restart_timer();
+        }
+        if self.leader().is_some() && self.replica.is_current() && self.replica.committed().term == term {
+            (self.election.excused, self.election.lost_campaigns) = (0, 0);
+        }
+    }
+
+    pub(super) fn handle_election(&mut self, seat: Seat, header: Header, body: &Body) {
+        match *body {
+            Body::Vote { is_pre_vote, is_granted: true, excused } => {
+                let round = Round { term: header.term, is_pre_vote };
+                if self.replica.round() == Some(round) {
+                    self.peers[seat].grant = Some(Grant { round, was_current: header.is_current, excused });
+                }
+                return;
+            }
+            Body::VoteRequest { campaign, .. } if campaign != Campaign::Handover && self.has_lease() => return,
+            // An earlier life may have voted in this term, and a restored candidate may have won it before.
+            Body::VoteRequest { campaign, .. } if header.term <= self.replica.term() => {
+                let refusal = Body::Vote { is_pre_vote: campaign == Campaign::PreVote, is_granted: false, excused: 0 };
+                return self.send(seat, refusal, Vec::new());
+            }
+            Body::VoteRequest { campaign: Campaign::PreVote, last_index, last_term } => {
+                self.weigh_rival(seat, (last_term, last_index));
+            }
+            _ => {}
+        }
+        self.replica.handle(Id::voter(seat), header.term, body, Cargo::None);
+    }
+
+    /// Raft sees no grant before there are enough: a majority of current members, or all that are not excused.
+    pub(super) fn tally(&mut self) {
+        let can_lead = self.replica.writes.is_idle() && self.replica.tail().end().index < NUMBER_MAX;
+        let Some(round) = self.replica.round().filter(|_| can_lead) else { return };
+        let grant = |seat: Seat| self.peers[seat].grant.filter(|grant| grant.round == round);
+        let voters: Vec<Seat> = self.others().filter(|&seat| grant(seat).is_some()).collect();
+        let is_warm =
+            self.replica.is_current() && self.has_majority(|seat| grant(seat).is_some_and(|it| it.was_current));
+        let excused = self.others().filter_map(grant).fold(self.election.excused, |by_all, it| by_all & it.excused);
+        let is_unanimous = self.others().all(|seat| voters.contains(&seat) || excused & 1 << seat != 0);
+        if is_warm || is_unanimous && self.has_majority(|seat| voters.contains(&seat)) {
+            if !is_warm && !round.is_pre_vote {
+                voters.iter().for_each(|&seat| self.peers[seat].elected_in = Some(round.term));
+            }
+            self.replica.win(round, &voters, !is_warm);
+        }
+    }
+
+    fn has_lease(&self) -> bool {
+        self.replica.leads() || is_within(self.election.leader_heard_at, LEASE_TICKS, self.tick)
+    }
+
+    /// A member with a better log need not wait for its own timeout. Of two that ask at once, one gives way.
+    fn weigh_rival(&mut self, seat: Seat, rank: (u64, u64)) {
+        let end = self.replica.tail().end();
+        match self.replica.round() {
+            None if rank < (end.term, end.index) => self.election.ticks_left = 0,
+            Some(round) if round.is_pre_vote && (rank, self.seat) > ((end.term, end.index), seat) => {
+                self.replica.stand_down();
+            }
+            _ => {}
+        }
+    }
+
+    /// A cold election is the last resort, since the group then needs the far end before it takes a batch.
+    fn could_win(&self) -> bool {
+        if self.sound_members() >= self.config.roster.majority() {
+            return self.replica.is_current();
+        }
+        self.others().all(|seat| self.peers[seat].is_working(self.tick) || self.election.is_excused(seat))
+    }
+
+    fn restart_timer(&mut self) {
+        let doublings = self.election.lost_campaigns.min(ELECTION_DOUBLINGS_MAX);
+        self.election.ticks_left = self.replica.rng.random_range(ELECTION_TICKS) << doublings;
+    }
+}

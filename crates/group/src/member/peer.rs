@@ -1,0 +1,61 @@
+//! What a member knows of another's life. A new life starts with a blank record.
+
+use bytes::Bytes;
+use scree_base::Life;
+
+use crate::limits::SILENCE_TICKS;
+use crate::replica::Round;
+use crate::wire::Status;
+
+#[derive(Clone, Default)]
+pub struct Peer {
+    pub life: Option<Life>,
+    pub is_current: bool,
+    /// The tick of its last message under this member's roster.
+    pub heard_at: Option<u64>,
+    /// The serial in its last message, if that was under another roster.
+    pub other_roster: Option<u64>,
+    pub status: Option<Status>,
+    pub soft_state: Bytes,
+    pub grant: Option<Grant>,
+    /// The last term that it has helped this member to win in a cold election.
+    pub elected_in: Option<u64>,
+    /// Kept by a leader, and blank at the start of each term.
+    pub follower: Follower,
+}
+
+#[derive(Clone, Copy)]
+pub struct Grant {
+    pub round: Round,
+    pub was_current: bool,
+    pub excused: u8,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Follower {
+    /// The index of the entry that names its life.
+    pub join: Option<u64>,
+    /// The tick of its last answer that counted.
+    pub answered_at: Option<u64>,
+    pub has_diverged: bool,
+    pub reset_at: Option<u64>,
+}
+
+impl Peer {
+    pub fn is_heard(&self, tick: u64) -> bool {
+        is_within(self.heard_at, SILENCE_TICKS, tick)
+    }
+
+    /// It can vote and acknowledge, for all that this member knows.
+    pub fn is_working(&self, tick: u64) -> bool {
+        self.is_heard(tick) && !self.status.is_some_and(|status| status.is_stalled)
+    }
+
+    pub fn is_sound(&self, tick: u64) -> bool {
+        self.is_current && self.is_working(tick)
+    }
+}
+
+pub fn is_within(then: Option<u64>, ticks: u64, now: u64) -> bool {
+    then.is_some_and(|then| now - then < ticks)
+}

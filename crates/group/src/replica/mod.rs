@@ -1,0 +1,323 @@
+//! Plain Raft: the library, the log in memory, and the writes that follow from both. It knows nothing of time.
+
+mod library;
+mod tail;
+mod writes;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use raft::eraftpb::{self, Message, MessageType, MessageType::*};
+use raft::{Raft, StateRole};
+use rand::Rng;
+use rand_chacha::ChaCha20Rng;
+use scree_base::Life;
+
+pub use self::library::Id;
+use self::library::View;
+use self::tail::Tail;
+pub use self::writes::{Barrier, Writes};
+use crate::entry::{Entry, Kind, Point, Snapshot};
+use crate::job::{Done, Step};
+use crate::roster::Seat;
+use crate::store::Recovered;
+use crate::wire::Body;
+
+/// Invariant between calls: the tail has every entry that the library has, and `writes` leads the disk to the same.
+pub struct Replica {
+    raft: Raft<View>,
+    pub writes: Writes,
+    pub rng: ChaCha20Rng,
+    life: Life,
+    /// The index of the first entry that names this life.
+    join: Option<u64>,
+    is_current: bool,
+    stored_term: u64,
+    /// How the election that is being won is logged. A lone member's are all cold.
+    is_cold: bool,
+    outgoing: VecDeque<Outgoing>,
+}
+
+pub struct Outgoing {
+    pub to: Id,
+    pub term: u64,
+    pub body: Body,
+    pub blobs: Vec<Bytes>,
+}
+
+/// One call for votes.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Round {
+    pub term: u64,
+    pub is_pre_vote: bool,
+}
+
+/// The bodies that belong to a message.
+pub enum Cargo {
+    None,
+    Entries(Vec<Entry>),
+    Snapshot(Snapshot),
+}
+
+impl Replica {
+    pub fn new(seat: Seat, seats: usize, recovered: Recovered, mut rng: ChaCha20Rng) -> Replica {
+        let mut tail = Tail::new(recovered.snapshot);
+        recovered.entries.into_iter().for_each(|entry| tail.push(entry));
+        let term = recovered.term.max(tail.end().term);
+        Replica {
+            writes: Writes::new(tail.end()),
+            raft: library::start(seat, seats, term, tail),
+            life: Life::draw(&mut rng),
+            rng,
+            join: None,
+            is_current: false,
+            stored_term: term,
+            is_cold: true,
+            outgoing: VecDeque::new(),
+        }
+    }
+
+    pub fn life(&self) -> Life {
+        self.life
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.is_current
+    }
+
+    pub fn tail(&self) -> &Tail {
+        &self.raft.store().tail
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raft.term
+    }
+
+    pub fn committed(&self) -> Point {
+        self.tail().point(self.raft.raft_log.committed).expect("only what is committed is compacted")
+    }
+
+    /// The others have committed what this disk has yet to sync.
+    pub fn is_overtaken(&self) -> bool {
+        self.raft.raft_log.committed > self.raft.raft_log.persisted
+    }
+
+    pub fn leads(&self) -> bool {
+        self.raft.state == StateRole::Leader
+    }
+
+    pub fn leader(&self) -> Option<Seat> {
+        Id::from_number(self.raft.leader_id).map(|id| id.seat)
+    }
+
+    pub fn is_handing_over(&self) -> bool {
+        self.raft.lead_transferee.is_some()
+    }
+
+    /// How far the leader knows a voter's log to be its own.
+    pub fn matched(&self, seat: Seat) -> u64 {
+        self.raft.prs().get(Id::voter(seat).number()).expect("each seat has a voter").matched
+    }
+
+    pub fn round(&self) -> Option<Round> {
+        match self.raft.state {
+            StateRole::PreCandidate => Some(Round { term: self.term() + 1, is_pre_vote: true }),
+            StateRole::Candidate => Some(Round { term: self.term(), is_pre_vote: false }),
+            StateRole::Follower | StateRole::Leader => None,
+        }
+    }
+
+    /// Whether the leader's log has a point that Raft would take for this log's, or could not make it so.
+    pub fn contradicts(&self, point: Point) -> bool {
+        let is_beyond_repair = |own: Point| own.term == point.term || own.index <= self.raft.raft_log.committed;
+        self.tail().point(point.index).is_some_and(|own| own != point && is_beyond_repair(own))
+    }
+
+    pub fn handle(&mut self, from: Id, term: u64, body: &Body, cargo: Cargo) {
+        let entries = if let Cargo::Entries(entries) = &cargo { &entries[..] } else { &[] };
+        if let Some(message) = self.raft.store().incoming(body, entries) {
+            self.step(Message { from: from.number(), term, ..message }, cargo);
+        }
+    }
+
+    /// Says whether more of the log is synced.
+    pub fn handle_done(&mut self, done: Done) -> bool {
+        let Some(end) = self.writes.handle_done(done) else { return false };
+        if self.tail().holds(end) {
+            self.drive(Cargo::None, |raft| raft.on_persist_entries(end.index, end.term));
+        }
+        true
+    }
+
+    pub fn poll_outgoing(&mut self) -> Option<Outgoing> {
+        self.outgoing.pop_front()
+    }
+
+    /// The newest ReadIndex that a majority has confirmed since the last call.
+    pub fn poll_read(&mut self) -> Option<u64> {
+        self.raft.read_states.drain(..).next_back().map(|state| library::read_number(&state.request_ctx))
+    }
+
+    pub fn campaign(&mut self) {
+        assert!(self.writes.is_idle(), "a lone member wins at once, and a new leader's log must be synced");
+        self.prompt(MsgHup, 0);
+    }
+
+    /// Shows the library the grants that were kept from it until there were enough.
+    pub fn win(&mut self, round: Round, voters: &[Seat], is_cold: bool) {
+        self.is_cold = is_cold;
+        let grant = Body::Vote { is_pre_vote: round.is_pre_vote, is_granted: true, excused: 0 };
+        voters.iter().for_each(|&seat| self.handle(Id::voter(seat), round.term, &grant, Cargo::None));
+    }
+
+    /// Stops leading, campaigning or following anybody.
+    pub fn stand_down(&mut self) {
+        self.drive(Cargo::None, |raft| raft.become_follower(raft.term, raft::INVALID_ID));
+    }
+
+    /// Has the leader stand for the first term of an incarnation.
+    pub fn campaign_in(&mut self, incarnation: u32) {
+        let term = u64::from(incarnation) << 32;
+        assert!(term > self.term() && self.writes.is_idle());
+        self.raft.become_follower(term, raft::INVALID_ID);
+        self.is_cold = false;
+        self.prompt(MsgTimeoutNow, 0);
+    }
+
+    pub fn propose(&mut self, entry: Entry) {
+        let point = entry.point;
+        let message =
+            Message { msg_type: MsgPropose, entries: vec![library::outline(point)].into(), ..Message::default() };
+        self.step(message, Cargo::Entries(vec![entry]));
+        assert_eq!(self.tail().end(), point, "a leader that is not handing over takes every proposal");
+    }
+
+    pub fn heartbeat(&mut self) {
+        self.prompt(MsgBeat, 0);
+    }
+
+    pub fn begin_read(&mut self, read: u64) {
+        let entries = vec![eraftpb::Entry { data: library::read_context(read), ..Default::default() }].into();
+        self.step(Message { msg_type: MsgReadIndex, entries, ..Message::default() }, Cargo::None);
+    }
+
+    pub fn hand_over(&mut self, to: Seat) {
+        self.prompt(MsgTransferLeader, Id::voter(to).number());
+    }
+
+    pub fn give_up_handover(&mut self) {
+        self.raft.abort_leader_transfer();
+    }
+
+    /// Has the leader find out anew what a seat holds. Raft believes that a follower keeps what it has acknowledged.
+    pub fn probe(&mut self, id: Id) {
+        if !self.leads() {
+            return;
+        }
+        let next = self.tail().end().index + 1;
+        for is_voter in [false, true] {
+            let progress = self.raft.mut_prs().get_mut(Id { is_voter, ..id }.number()).expect("each peer has both");
+            *progress = raft::Progress::new(next, crate::limits::APPENDS_IN_FLIGHT_MAX);
+        }
+        self.drive(Cargo::None, |raft| raft.send_append(id.number()));
+    }
+
+    pub fn compact(&mut self, snapshot: Snapshot, slack_bytes: usize) {
+        assert!(snapshot.point.index <= self.raft.raft_log.committed, "a snapshot holds only what is committed");
+        let synced = self.raft.raft_log.persisted;
+        self.raft.mut_store().tail.compact(snapshot.clone(), synced, slack_bytes);
+        self.writes.compact(snapshot);
+    }
+
+    /// Replaces the whole log. Raft has not ordered that loss, so a new life begins.
+    pub fn reset(&mut self, term: u64, snapshot: Snapshot) {
+        assert!(term >= self.term());
+        let (own, seats) =
+            (Id::from_number(self.raft.id).expect("it has a seat"), self.raft.store().members.voters.len());
+        self.writes.push(Step::Term(term));
+        self.writes.reset(snapshot.clone());
+        self.raft = library::start(own.seat, seats, term, Tail::new(snapshot));
+        (self.life, self.join, self.is_current, self.stored_term) = (Life::draw(&mut self.rng), None, false, term);
+    }
+
+    fn prompt(&mut self, msg_type: MessageType, from: u64) {
+        self.step(Message { msg_type, from, ..Message::default() }, Cargo::None);
+    }
+
+    fn step(&mut self, message: Message, cargo: Cargo) {
+        self.drive(cargo, |raft| raft.step(message).expect("only a proposal can be refused"));
+    }
+
+    /// Calls the library, and restores the invariant.
+    fn drive(&mut self, cargo: Cargo, call: impl FnOnce(&mut Raft<View>)) {
+        let committed = self.raft.raft_log.committed;
+        call(&mut self.raft);
+        // The vote needs no storing, since no member grants one in a term that it has reached.
+        if std::mem::replace(&mut self.stored_term, self.raft.term) != self.raft.term {
+            self.writes.push(Step::Term(self.raft.term));
+        }
+        match cargo {
+            Cargo::Snapshot(snapshot) if self.raft.snap().is_some() => self.install(committed, snapshot),
+            Cargo::Entries(entries) => self.take_entries(entries),
+            _ => self.take_entries(Vec::new()),
+        }
+        self.take_messages();
+        self.adopt_if_committed();
+        // The library would look among unapplied entries for changes of its configuration, of which there are none.
+        let log = &mut self.raft.raft_log;
+        log.applied = log.committed;
+        self.is_current |= self.join.is_some_and(|join| join <= log.committed.min(log.persisted));
+    }
+
+    fn install(&mut self, committed: u64, snapshot: Snapshot) {
+        self.cut_after(committed);
+        self.raft.raft_log.stable_snap(snapshot.point.index);
+        self.raft.mut_store().tail = Tail::new(snapshot.clone());
+        self.writes.install(snapshot);
+    }
+
+    /// The library has appended the last of those that were `offered`, or the first entry of a term that it has won.
+    fn take_entries(&mut self, mut offered: Vec<Entry>) {
+        let Some(first) = self.raft.raft_log.unstable_entries().first().map(|entry| entry.index) else { return };
+        if offered.is_empty() {
+            let kind = Kind::Elected { term: self.term(), id: self.rng.random(), is_cold: self.is_cold };
+            offered.push(self.tail().end().next(kind, Bytes::new()).expect("the term is new"));
+        }
+        self.cut_after(first - 1);
+        for entry in offered.into_iter().filter(|entry| entry.point.index >= first) {
+            self.adopt_if_committed();
+            self.join = self.join.or((entry.kind == Kind::Join(self.life)).then_some(entry.point.index));
+            self.writes.append(&entry);
+            self.raft.mut_store().tail.push(entry);
+        }
+        let end = self.tail().end();
+        self.raft.raft_log.stable_entries(end.index, end.term);
+    }
+
+    fn take_messages(&mut self) {
+        for message in std::mem::take(&mut self.raft.msgs) {
+            if message.msg_type == MsgSnapshot {
+                // The append that follows shows whether it has arrived.
+                let sent = Message { msg_type: MsgSnapStatus, from: message.to, ..Message::default() };
+                self.raft.step(sent).expect("it is no proposal");
+            }
+            let (to, term) = (Id::from_number(message.to).expect("it is for a peer"), message.term);
+            let translated = self.raft.store().outgoing(&message);
+            self.outgoing.extend(translated.map(|(body, blobs)| Outgoing { to, term, body, blobs }));
+        }
+    }
+
+    fn cut_after(&mut self, index: u64) {
+        if index < self.tail().end().index {
+            self.join.take_if(|join| *join > index);
+            self.writes.push(self.raft.mut_store().tail.cut_after(index));
+        }
+    }
+
+    fn adopt_if_committed(&mut self) {
+        let committed = self.raft.raft_log.committed;
+        if let Some(snapshot) = self.raft.mut_store().tail.adopt(committed) {
+            self.writes.adopt(snapshot);
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! The queue between the log in memory and the disk. Whatever gathers during one job forms the next.
+
+use std::collections::VecDeque;
+
+use scree_log::Record;
+
+use crate::entry::{Entry, Point, Snapshot};
+use crate::job::{Done, Job, Step, Worker};
+use crate::limits::{DISK_RETRY_TICKS, STALL_TICKS, UNSYNCED_BYTES_MAX, WRITE_BYTES};
+
+#[derive(Default)]
+pub struct Writes {
+    steps: VecDeque<Step>,
+    queued_bytes: usize,
+    running_bytes: usize,
+    /// Jobs of the commit worker.
+    begun: Barrier,
+    done: Barrier,
+    synced: Point,
+    snapshots: u64,
+    /// It may not overtake the writes before it.
+    compaction: Option<(Barrier, Step)>,
+    workers: [Slot; 2],
+}
+
+/// Stands for all that was queued at some moment.
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+pub struct Barrier(u64);
+
+#[derive(Default)]
+struct Slot {
+    /// For how many ticks its job has been unfinished.
+    age: Option<u64>,
+    /// A job that has failed, and the age at which it is tried again.
+    retry: Option<(u64, Job)>,
+    failure: Option<String>,
+}
+
+impl Writes {
+    pub fn new(synced: Point) -> Writes {
+        Writes { synced, ..Writes::default() }
+    }
+
+    pub fn push(&mut self, step: Step) {
+        // Elections may go on for ever around a member whose disk hangs.
+        self.steps.pop_back_if(|last| matches!((last, &step), (Step::Term(_), Step::Term(_))));
+        self.steps.push_back(step);
+    }
+
+    pub fn append(&mut self, entry: &Entry) {
+        self.queued_bytes += entry.bytes();
+        let Some(span) = entry.span() else { return self.push(Step::Entry(entry.clone())) };
+        let record = Record { span, body: entry.body.clone() };
+        match self.steps.back_mut() {
+            Some(Step::Batches { records, bytes }) if *bytes < WRITE_BYTES => {
+                records.push(record);
+                *bytes += entry.bytes();
+            }
+            _ => self.push(Step::Batches { records: vec![record], bytes: entry.bytes() }),
+        }
+    }
+
+    pub fn compact(&mut self, snapshot: Snapshot) {
+        self.compaction = Some((self.barrier(), Step::Compact { version: self.next_version(), snapshot }));
+    }
+
+    pub fn adopt(&mut self, snapshot: Snapshot) {
+        let version = self.next_version();
+        self.push(Step::Adopt { version, snapshot });
+    }
+
+    pub fn install(&mut self, snapshot: Snapshot) {
+        self.queued_bytes += snapshot.state.len();
+        let version = self.next_version();
+        self.push(Step::Install { version, snapshot });
+    }
+
+    pub fn reset(&mut self, snapshot: Snapshot) {
+        let version = self.next_version();
+        self.push(Step::Clear { version });
+        self.install(snapshot);
+    }
+
+    /// `end` is that of the log in memory.
+    pub fn poll_job(&mut self, worker: Worker, end: Point) -> Option<Job> {
+        let slot = &mut self.workers[worker as usize];
+        if let Some(age) = slot.age {
+            return slot.retry.take_if(|(due, _)| *due <= age).map(|(_, job)| job);
+        }
+        let steps = match worker {
+            Worker::Commit if self.steps.is_empty() => return None,
+            Worker::Commit => {
+                self.begun.0 += 1;
+                self.running_bytes = std::mem::take(&mut self.queued_bytes);
+                std::mem::take(&mut self.steps)
+            }
+            Worker::Background => [self.compaction.take_if(|(barrier, _)| *barrier <= self.done)?.1].into(),
+        };
+        slot.age = Some(0);
+        Some(Job { worker, steps, end })
+    }
+
+    /// Gives the end of the log, if this job has synced it.
+    pub fn handle_done(&mut self, Done { job, result }: Done) -> Option<Point> {
+        let slot = &mut self.workers[job.worker as usize];
+        let age = slot.age.expect("the job was this member's");
+        if let Err(error) = result {
+            (slot.failure, slot.retry) = (Some(error.to_string()), Some((age + DISK_RETRY_TICKS, job)));
+            return None;
+        }
+        *slot = Slot::default();
+        (job.worker == Worker::Commit).then(|| {
+            (self.done, self.running_bytes, self.synced) = (self.begun, 0, job.end);
+            job.end
+        })
+    }
+
+    pub fn tick(&mut self) {
+        self.workers.iter_mut().flat_map(|slot| &mut slot.age).for_each(|age| *age += 1);
+    }
+
+    pub fn barrier(&self) -> Barrier {
+        Barrier(self.begun.0 + u64::from(!self.steps.is_empty()))
+    }
+
+    pub fn has_passed(&self, barrier: Barrier) -> bool {
+        barrier <= self.done
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.has_passed(self.barrier())
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.queued_bytes + self.running_bytes >= UNSYNCED_BYTES_MAX
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.workers[Worker::Commit as usize].age >= Some(STALL_TICKS)
+    }
+
+    pub fn synced(&self) -> Point {
+        self.synced
+    }
+
+    pub fn failure(&self) -> Option<&str> {
+        self.workers.iter().find_map(|slot| slot.failure.as_deref())
+    }
+
+    fn next_version(&mut self) -> u64 {
+        self.snapshots += 1;
+        self.snapshots
+    }
+}

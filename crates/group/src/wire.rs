@@ -1,0 +1,143 @@
+//! What members say to each other. A frame is a header, a body and the blobs' lengths in Borsh, and then the blobs.
+//!
+//! Blobs are never copied, in either direction.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use scree_base::{Lane, Life, Malformed, Rope, Signed};
+
+use crate::entry::{Kind, Point};
+use crate::limits::{APPEND_ENTRIES_MAX, NUMBER_MAX, SOFT_STATE_BYTES_MAX, STATE_BYTES_MAX};
+use crate::roster::Roster;
+pub use crate::roster::RosterId;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Message {
+    pub header: Header,
+    pub body: Body,
+    pub blobs: Vec<Bytes>,
+}
+
+/// The author as it was when the message was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    pub roster: RosterId,
+    pub life: Life,
+    pub is_current: bool,
+    /// In a pre-vote and its grant, the term that the candidate would have.
+    pub term: u64,
+    /// Any other life takes only a status or a roster.
+    pub to: Option<Life>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Body {
+    /// From each member to each other, as often as heartbeats. The blob is its soft state.
+    Status(Status),
+    /// For a member that has an older one.
+    Roster(Signed<Roster>),
+    VoteRequest {
+        campaign: Campaign,
+        last_index: u64,
+        last_term: u64,
+    },
+    /// `excused` has a bit for each seat that the voter was told to do without.
+    Vote {
+        is_pre_vote: bool,
+        is_granted: bool,
+        excused: u8,
+    },
+    /// Each entry has a blob.
+    Append {
+        after: Point,
+        committed: u64,
+        entries: Vec<Kind>,
+    },
+    /// The follower has synced all up to here.
+    Ack(Point),
+    /// The follower lacks what an append was to follow.
+    Reject {
+        index: u64,
+        hint_index: u64,
+        hint_term: u64,
+    },
+    /// The follower's log is of another history, which Raft cannot repair.
+    Diverged,
+    /// `read` is the newest ReadIndex under way, or 0.
+    Heartbeat {
+        committed: Point,
+        read: u64,
+    },
+    HeartbeatReply {
+        read: u64,
+    },
+    /// The blob is the state.
+    Snapshot(Point),
+    /// A snapshot for a follower that has diverged. It replaces all that the follower has.
+    Reset(Point),
+    /// Ends a handover: the follower campaigns at once.
+    TakeOver,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Campaign {
+    /// Asks whether an election could be won, and changes no term.
+    PreVote,
+    Election,
+    /// An election that the leader has asked for.
+    Handover,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Status {
+    /// The author's clock, which orders the statuses of one life.
+    pub tick: u64,
+    pub synced: Point,
+    pub is_stalled: bool,
+    /// Its disk is so far behind that it takes no entries.
+    pub is_full: bool,
+}
+
+impl Message {
+    pub fn encode(self) -> Rope {
+        let lengths: Vec<u32> = self.blobs.iter().map(|blob| blob.len() as u32).collect();
+        let front = scree_base::encode(&(self.header, self.body, lengths));
+        std::iter::once(front.into()).chain(self.blobs).collect()
+    }
+
+    pub fn decode(frame: &Bytes) -> Result<Message, Malformed> {
+        let mut rest = &frame[..];
+        let (header, body, lengths) = <(Header, Body, Vec<u32>)>::deserialize(&mut rest).map_err(|_| Malformed)?;
+        if !body.is_valid(header.term, &lengths) {
+            return Err(Malformed);
+        }
+        let blob = |&length| rest.split_off(..length as usize).map(|blob| frame.slice_ref(blob)).ok_or(Malformed);
+        let blobs = lengths.iter().map(blob).collect::<Result<_, _>>()?;
+        rest.is_empty().then_some(Message { header, body, blobs }).ok_or(Malformed)
+    }
+}
+
+impl Body {
+    pub fn lane(&self) -> Lane {
+        if matches!(self, Body::Append { .. } | Body::Snapshot(_) | Body::Reset(_)) { Lane::Bulk } else { Lane::Live }
+    }
+
+    fn is_valid(&self, term: u64, blobs: &[u32]) -> bool {
+        let fits = |point: &Point| point.is_valid() && point.term <= term;
+        let has_one_blob = |bytes_max| matches!(*blobs, [bytes] if bytes as usize <= bytes_max);
+        let has_shape = match self {
+            Body::Status(_) => has_one_blob(SOFT_STATE_BYTES_MAX),
+            Body::Append { after, entries, .. } => {
+                let is_later = |kind: &Kind| matches!(*kind, Kind::Elected { term: won, .. } if won > term);
+                let has_blobs = entries.len() == blobs.len() && entries.len() <= APPEND_ENTRIES_MAX;
+                fits(after) && has_blobs && !entries.iter().any(is_later)
+            }
+            Body::Snapshot(point) => fits(point) && point.index > 0 && has_one_blob(STATE_BYTES_MAX),
+            Body::Reset(point) => fits(point) && has_one_blob(STATE_BYTES_MAX),
+            Body::Reject { hint_index, .. } => *hint_index <= NUMBER_MAX && blobs.is_empty(),
+            _ => blobs.is_empty(),
+        };
+        // Raft takes a message of term 0 for one of its own.
+        has_shape && term <= NUMBER_MAX && (term > 0 || matches!(self, Body::Status(_) | Body::Roster(_)))
+    }
+}

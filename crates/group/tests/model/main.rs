@@ -1,0 +1,115 @@
+//! Bounded, exhaustive checks of the rules for a lost or restored site. Each weakened rule must break a promise.
+//!
+//! `cargo test --release -p scree-group --test model -- --include-ignored --nocapture` adds the long cases, and prints
+//! the counterexamples.
+
+mod search;
+mod sessions;
+mod site;
+
+use search::{Outcome, search};
+use sessions::{STALE_END, STALE_SESSION, Sessions};
+use site::Fault::{self, Any, Excuse, FarSiteLost, OldDisk, OldSite};
+use site::{LOSS, MISMATCH, Rule, Site};
+
+/// The faults of the counterexamples below.
+const STORIES: [&[Fault]; 5] = [
+    &[OldSite, OldDisk],
+    &[FarSiteLost, OldSite, OldDisk],
+    &[OldDisk, OldDisk],
+    &[OldSite, Excuse, OldDisk],
+    &[OldDisk, Excuse],
+];
+
+fn site(rule: Rule, faults: &'static [Fault]) -> Outcome<usize> {
+    assert!(STORIES.contains(&faults), "the whole rules must be checked within the same bounds");
+    search(&Site { rule, elections: 3, messages: 1, faults })
+}
+
+fn sessions(rule: sessions::Rule) -> Outcome<usize> {
+    search(&Sessions { rule, leaders: 2, receivers: 2, messages: 2 })
+}
+
+#[test]
+fn the_rules_hold_in_every_story() {
+    assert!(STORIES.iter().all(|faults| site(Rule::Whole, faults).is_ok()));
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes"]
+fn the_rules_hold_for_any_three_faults() {
+    search(&Site { rule: Rule::Whole, elections: 3, messages: 2, faults: &[Any; 3] }).unwrap();
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes"]
+fn the_rules_hold_for_four_elections() {
+    search(&Site { rule: Rule::Whole, elections: 4, messages: 2, faults: &[Any; 2] }).unwrap();
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes"]
+fn sessions_hold_among_three_leaders_and_three_receivers() {
+    search(&Sessions { rule: sessions::Rule::Whole, leaders: 3, receivers: 3, messages: 2 }).unwrap();
+}
+
+#[test]
+fn a_restored_site_that_keeps_its_incarnation_loses_to_a_later_backup() {
+    assert_eq!(site(Rule::RenewsOnlyToAdopt, &[OldSite, OldDisk]), Err(LOSS));
+}
+
+#[test]
+fn a_cold_election_that_is_not_logged_is_forgotten_at_the_next() {
+    assert_eq!(site(Rule::ColdIsNotLogged, &[OldSite, OldDisk]), Err(LOSS));
+}
+
+#[test]
+fn a_site_that_numbers_itself_uses_a_number_twice() {
+    assert_eq!(site(Rule::NumbersItself, &[OldSite, OldDisk]), Err(LOSS));
+}
+
+#[test]
+fn a_far_end_that_does_not_relearn_grants_a_number_twice() {
+    assert_eq!(site(Rule::FarEndDoesNotRelearn, &[FarSiteLost, OldSite, OldDisk]), Err(LOSS));
+}
+
+#[test]
+fn batches_taken_before_an_election_in_the_new_incarnation_lose_to_a_backup() {
+    assert_eq!(site(Rule::NoElectionInIncarnation, &[OldSite, OldDisk]), Err(LOSS));
+}
+
+#[test]
+fn dropping_the_log_on_meeting_a_higher_incarnation_loses_messages() {
+    assert_eq!(site(Rule::DropsOnMeeting, &[OldDisk, OldDisk]), Err(LOSS));
+}
+
+#[test]
+fn an_excuse_without_a_new_incarnation_loses_to_the_excused() {
+    assert_eq!(site(Rule::ExcuseIsWarm, &[OldSite, Excuse, OldDisk]), Err(LOSS));
+}
+
+#[test]
+fn index_and_term_do_not_name_an_entry_after_a_disaster() {
+    assert_eq!(site(Rule::NoEntryIds, &[OldDisk, Excuse]), Err(MISMATCH));
+}
+
+#[test]
+fn a_checkpoint_may_be_of_an_abandoned_history() {
+    assert_eq!(site(Rule::TrustsCheckpoints, &[OldDisk, Excuse]), Err(MISMATCH));
+}
+
+#[test]
+fn a_deposed_sender_misleads_no_receiver() {
+    sessions(sessions::Rule::Whole).unwrap();
+}
+
+#[test]
+fn a_session_that_is_not_committed_misleads_an_emptied_receiver() {
+    assert_eq!(sessions(sessions::Rule::SessionIsNotCommitted), Err(STALE_SESSION));
+}
+
+#[test]
+fn an_echo_needs_a_read_index_that_began_after_its_question() {
+    assert_eq!(sessions(sessions::Rule::NoReadIndex), Err(STALE_END));
+    assert_eq!(sessions(sessions::Rule::EarlierReadIndex), Err(STALE_END));
+}

@@ -1,0 +1,21 @@
+//! Runs the product's members and stores on a virtual clock, a bad network and simulated disks. A seed replays a run.
+//!
+//! A [`World`] is driven by a test, or by [`play`] with random faults. In both, a broken promise is a panic.
+#![forbid(unsafe_code)]
+
+mod application;
+mod checker;
+mod counted;
+mod machine;
+mod nemesis;
+mod network;
+mod world;
+
+pub use application::State;
+pub use checker::Tally;
+pub use nemesis::play;
+pub use network::{Fate, Weather};
+pub use world::World;
+
+/// The virtual clock's unit.
+pub type Millis = u64;

@@ -1,0 +1,98 @@
+//! Replacing a member, and growing a group.
+
+use scree_base::{NodeId, SecretKey};
+use scree_group::{BadRoster, Standing};
+use scree_log::SimDisk;
+
+use crate::{commit, cut_off, elects, ends_with, tell};
+
+/// The old machine is only cut off. Only the leader is told, and the others lose their disks afterwards.
+fn replaced_machine_finds_no_majority<const SEATS: usize>() {
+    tell::<SEATS>(|world, machines| {
+        let (leader, old, others) = (machines[0], machines[1], &machines[2..2 + SEATS / 2]);
+        world.issue(old..old + 1);
+        cut_off(world, &[old]);
+        let roster = world.signed_roster();
+        world.member(leader).handle_roster(roster).unwrap();
+        world.start(SEATS);
+        world.recover(2000);
+        for &machine in others {
+            world.restore(machine, &SimDisk::default());
+            world.recover(2000);
+        }
+        let side = [others, &[old]].concat();
+        cut_off(world, &side);
+        assert!(!elects(world, &side));
+        let accepted = commit(world, &[leader]);
+        ends_with(world, accepted);
+    });
+}
+
+#[test]
+fn a_replaced_machine_does_not_split_a_group_of_three() {
+    replaced_machine_finds_no_majority::<3>();
+}
+
+#[test]
+fn a_replaced_machine_does_not_split_a_group_of_five() {
+    replaced_machine_finds_no_majority::<5>();
+}
+
+#[test]
+fn a_roster_outlasts_a_power_cut_and_retires_its_old_key_for_good() {
+    tell(|world, all @ [leader, old, third]| {
+        world.issue(old..old + 1);
+        let roster = world.signed_roster();
+        [leader, old].into_iter().for_each(|machine| world.member(machine).handle_roster(roster.clone()).unwrap());
+        world.run(100);
+        assert_eq!(world.member(old).report().members[old].standing, Standing::Retired);
+        all.into_iter().for_each(|machine| world.restart(machine));
+        assert!(world.machines[old].process.is_none());
+        assert_eq!(world.member(third).roster(), &roster);
+    });
+}
+
+#[test]
+fn a_bad_roster_is_refused() {
+    tell(|world, [leader, _, _]| {
+        let offer = |world: &mut scree_group_sim::World| {
+            let roster = world.signed_roster();
+            world.member(leader).handle_roster(roster)
+        };
+        world.issue(3..4);
+        assert_eq!(offer(world), Err(BadRoster::Shape));
+        world.issue(4..5);
+        assert_eq!(offer(world), Err(BadRoster::NeedsRestart));
+        world.roster.end = NodeId::RECEIVER;
+        assert_eq!(offer(world), Err(BadRoster::Foreign));
+        (world.roster.end, world.root) = (NodeId::SENDER, SecretKey::from_seed([1; 32]));
+        assert_eq!(offer(world), Err(BadRoster::Foreign));
+    });
+}
+
+#[test]
+fn a_lone_end_grows_to_three_and_to_five_with_no_loss() {
+    tell(|world, [_]| {
+        for seats in [1, 3] {
+            let accepted = world.checker.committed();
+            world.issue(seats..seats + 2);
+            (seats..seats + 2).for_each(|newcomer| world.start(newcomer));
+            assert!(!elects(world, &[seats, seats + 1]));
+            for machine in 0..seats {
+                world.machines[machine].config.roster = world.signed_roster();
+                world.restart(machine);
+            }
+            ends_with(world, accepted);
+        }
+    });
+}
+
+#[test]
+fn a_founded_folder_without_entries_beats_empty_ones() {
+    for seed in 0..50 {
+        let mut world = scree_group_sim::World::new(seed, 3);
+        (0..3).for_each(|machine| world.start(machine));
+        assert!(elects(&mut world, &[0, 1, 2]));
+        assert_eq!(world.member(0).leader(), Some(0));
+    }
+}

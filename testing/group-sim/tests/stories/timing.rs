@@ -1,0 +1,131 @@
+//! How long things take on the virtual clock, where a frame takes 1 ms. `--nocapture` prints the figures.
+
+use scree_group_sim::{Millis, World};
+
+use crate::{cut_off, tell};
+
+/// The longest wait from a fault at the leader to the next commit by another, over 200 seeds.
+fn longest_wait(name: &str, seats: usize, sync_time: Millis, fault: impl Fn(&mut World, usize)) -> Millis {
+    let wait = |seed| {
+        let mut world = World::running(seed, seats);
+        world.run(50 + seed % 20);
+        world.machines.iter_mut().for_each(|machine| machine.sync_time = sync_time);
+        let leader = world.leader().unwrap();
+        fault(&mut world, leader);
+        world.commit_among(&Vec::from_iter((0..seats).filter(|&it| it != leader)), 60_000).unwrap()
+    };
+    let mut waits: Vec<Millis> = (0..200).map(wait).collect();
+    waits.sort_unstable();
+    println!("{name}, {seats} seats, syncs of {sync_time} ms: median {} ms, longest {} ms", waits[100], waits[199]);
+    waits[199]
+}
+
+#[test]
+fn a_leader_that_loses_power_is_replaced_within_a_second() {
+    assert!([3, 5].into_iter().all(|seats| longest_wait("power cut", seats, 1, World::cut_power) < 1000));
+}
+
+#[test]
+fn a_leader_whose_connections_close_is_replaced_without_a_timeout() {
+    let kill = |world: &mut World, leader: usize| {
+        world.machines[leader].kill();
+        world.run(1);
+        let key = world.machines[leader].config.key;
+        world.machines.iter_mut().flat_map(|it| &mut it.process).for_each(|it| it.member.handle_hangup(&key));
+    };
+    assert!([3, 5].into_iter().all(|seats| longest_wait("kill", seats, 1, kill) < 100));
+}
+
+#[test]
+fn elections_do_not_starve_on_slow_disks() {
+    for seats in [3, 5] {
+        assert!(longest_wait("power cut", seats, 30, World::cut_power) < 2000);
+        assert!(longest_wait("power cut", seats, 80, World::cut_power) < 5000);
+        assert!(longest_wait("power cut", seats, 300, World::cut_power) < 20_000);
+    }
+}
+
+#[test]
+fn a_candidate_with_a_fast_disk_learns_to_wait_for_a_slow_voter() {
+    tell(|world, [leader, fast, slow]| {
+        cut_off(world, &[slow]);
+        world.commit_among(&[leader], 100).unwrap();
+        cut_off(world, &[leader]);
+        world.machines[slow].sync_time = 300;
+        assert!(world.commit_among(&[fast], 20_000).is_some());
+    });
+}
+
+#[test]
+fn a_handover_takes_no_timeout() {
+    let hand_over = |world: &mut World, leader| assert!(world.member(leader).hand_over(None).is_ok());
+    assert!(longest_wait("handover", 3, 1, hand_over) < 50);
+}
+
+#[test]
+fn a_handover_to_a_member_that_dies_is_given_up() {
+    tell(|world, [leader, heir, _]| {
+        world.cut_power(heir);
+        world.member(leader).hand_over(Some(heir)).unwrap();
+        assert!(world.commit_among(&[leader], 600).is_some());
+    });
+}
+
+#[test]
+fn a_commit_takes_one_sync_and_one_round_trip_and_proposals_overlap() {
+    tell(|world, [leader, _, _]| {
+        world.run(500);
+        world.recover(1000);
+        world.machines.iter_mut().for_each(|machine| machine.sync_time = 20);
+        let last = (0..10).map(|_| world.propose(leader, 1).unwrap()).max().unwrap();
+        assert_eq!(world.run_until(100, |world| world.checker.committed() == last), Some(23));
+    });
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_commits_on_and_hands_over() {
+    tell(|world, all @ [leader, _, _]| {
+        world.machines[leader].disk_hangs_until = Millis::MAX;
+        (0..200).for_each(|_| assert!(world.commit_among(&all, 50).is_some()));
+        assert_ne!(world.leader().unwrap(), leader);
+    });
+}
+
+fn keeps_its_leader(fault: impl Fn(&mut World, [usize; 3])) {
+    tell(|world, all @ [leader, _, _]| {
+        let term = world.member(leader).report().term;
+        world.propose(leader, 1).unwrap();
+        fault(world, all);
+        world.run(3000);
+        world.network.heal();
+        world.recover(1000);
+        assert_eq!(world.member(leader).report().term, term);
+    });
+}
+
+#[test]
+fn a_stall_of_all_disks_deposes_no_leader() {
+    keeps_its_leader(|world, [leader, ..]| {
+        world.machines.iter_mut().for_each(|machine| machine.disk_hangs_until = world.now + 600);
+        world.machines[leader].disk_hangs_until += 50;
+    });
+}
+
+#[test]
+fn nor_does_a_pause_of_all_members() {
+    keeps_its_leader(|world, [leader, ..]| {
+        world.machines.iter_mut().for_each(|machine| machine.paused_until = world.now + 2000);
+        world.machines[leader].paused_until += 50;
+    });
+}
+
+#[test]
+fn nor_does_a_follower_that_is_cut_off_or_restarts_or_mistakes_a_hangup() {
+    keeps_its_leader(|world, [_, follower, _]| cut_off(world, &[follower]));
+    keeps_its_leader(|world, [leader, follower, _]| assert!(world.network.cuts.insert((leader, follower))));
+    keeps_its_leader(|world, [_, follower, _]| world.restart(follower));
+    keeps_its_leader(|world, [leader, follower, _]| {
+        let key = world.machines[leader].config.key;
+        world.member(follower).handle_hangup(&key);
+    });
+}
