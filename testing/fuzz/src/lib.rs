@@ -7,6 +7,7 @@
 mod cast;
 mod clock;
 mod decoders;
+mod group;
 mod port;
 mod quic;
 mod relay;
@@ -30,7 +31,7 @@ pub struct Target {
 /// Borsh reserves up to 1 MiB on the word of a length field. No decoder may take much more than that.
 const DECODER_HEAP_BYTES_MAX: usize = (1 << 20) + (256 << 10);
 
-pub const TARGETS: [Target; 19] = [
+pub const TARGETS: [Target; 21] = [
     Target::decoder("frame", link::frame, link::frame_seeds),
     Target::decoder("connection", link::connection, link::connection_seeds),
     Target::decoder("record", account::record, account::record_seeds),
@@ -41,6 +42,8 @@ pub const TARGETS: [Target; 19] = [
     Target::decoder("stream", stream::message, stream::message_seeds),
     Target::decoder("config", files::config, files::config_seeds),
     Target::decoder("keys", files::keys, files::keys_seeds),
+    Target::decoder("group", group::message, group::message_seeds),
+    Target { name: "member", run: group::member, seeds: Vec::new, heap_bytes_max: group::HEAP_BYTES_MAX },
     Target { name: "log", run: log::folder, seeds: log::folder_seeds, heap_bytes_max: log::HEAP_BYTES_MAX },
     Target { name: "parity", run: quic::parity::datagrams, seeds: Vec::new, heap_bytes_max: quic::HEAP_BYTES_MAX },
     Target { name: "calls", run: quic::calls::first_packets, seeds: Vec::new, heap_bytes_max: quic::HEAP_BYTES_MAX },

@@ -17,7 +17,7 @@ mod tests;
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 
 use bytes::Bytes;
 use scree_base::Signed;
@@ -39,8 +39,8 @@ struct Shared {
     snapshots: Mutex<Snapshots>,
     /// The index of the stored snapshot, which a commit can read while the next is being written.
     compacted: AtomicU64,
-    /// A segment cannot be cut while it is being sealed.
-    sealing: Mutex<()>,
+    /// A segment cannot be cut while it is being sealed. The cut is the writer, so that it goes ahead of more tending.
+    sealing: RwLock<()>,
 }
 
 /// What a start finds, for [`Member::new`](crate::Member::new). All of it is synced.
@@ -101,7 +101,7 @@ impl Store {
         let dropped = Some(Span::new(position + 1, log.reach())).filter(|_| is_damaged);
         let (index, (term, roster)) = (snapshot.point.index + entries.len() as u64, head.promises());
         let (head, snapshots, compacted) = (head.into(), snapshots.into(), snapshot.point.index.into());
-        let store = Store(Arc::new(Shared { log, head, snapshots, compacted, sealing: Mutex::default() }));
+        let store = Store(Arc::new(Shared { log, head, snapshots, compacted, sealing: RwLock::default() }));
         // What is left over would otherwise be counted into the log that grows over it.
         store.take(&Step::Cut { index, position: Some(position) })?;
         lock(&store.0.head).sync(snapshot.point.index)?;
@@ -116,8 +116,13 @@ impl Store {
 
     /// To be called in place of [`Log::tend`], off the commit worker's thread.
     pub fn tend(&self) -> io::Result<bool> {
-        let _sealing = lock(&self.0.sealing);
+        let _sealing = self.0.sealing.read();
         self.0.log.tend()
+    }
+
+    /// The point of the stored snapshot. A start needs no batch up to there, so those may be pruned.
+    pub fn compacted(&self) -> Point {
+        lock(&self.0.snapshots).point()
     }
 
     fn take_all(&self, job: &mut Job) -> io::Result<()> {
@@ -181,7 +186,7 @@ impl Store {
             // A position of another history can lie within a batch of this one.
             position = Cursor::new(&self.0.log, position + 1).read()?.map_or(position, |record| record.span.first - 1);
         }
-        let _sealing = lock(&self.0.sealing);
+        let _sealing = self.0.sealing.write();
         self.0.log.cut_after(position)
     }
 }

@@ -72,7 +72,6 @@ fn what_a_member_said_while_recovering_does_not_count_once_it_is_current() {
         world.machines[deposed].paused_until = Millis::MAX;
         let accepted = commit(world, &[restored, fourth, fifth]);
         cut_off(world, &[fourth, fifth]);
-        world.run(10);
         world.restore(restored, &backup);
         world.machines[deposed].paused_until = 0;
         world.run(60);

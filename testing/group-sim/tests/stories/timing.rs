@@ -39,9 +39,9 @@ fn a_leader_whose_connections_close_is_replaced_without_a_timeout() {
 #[test]
 fn elections_do_not_starve_on_slow_disks() {
     for seats in [3, 5] {
-        assert!(longest_wait("power cut", seats, 30, World::cut_power) < 2000);
-        assert!(longest_wait("power cut", seats, 80, World::cut_power) < 5000);
-        assert!(longest_wait("power cut", seats, 300, World::cut_power) < 20_000);
+        assert!(longest_wait("power cut", seats, 30, World::cut_power) < 1000);
+        assert!(longest_wait("power cut", seats, 80, World::cut_power) < 2000);
+        assert!(longest_wait("power cut", seats, 300, World::cut_power) < 5000);
     }
 }
 

@@ -1,0 +1,158 @@
+//! Accepts the other members' connections, and reads their frames.
+
+use std::io::{self, ErrorKind, Read};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use rustls::{ServerConnection, Stream};
+use scree_base::{Lane, PublicKey};
+use scree_group::FRAME_BYTES_MAX;
+use scree_net::Tls;
+
+use crate::{Arrival, GREETING, PATIENCE};
+
+/// One more closes the oldest. So callers that say nothing cannot keep a member out.
+const HANDSHAKES_MAX: usize = 32;
+/// After an error, such as too many open files.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
+
+type Deliver = Box<dyn Fn(Arrival) + Send + Sync>;
+
+pub struct Listener {
+    shared: Arc<Shared>,
+    thread: Option<JoinHandle<()>>,
+}
+
+struct Shared {
+    socket: TcpListener,
+    tls: Arc<Tls>,
+    deliver: Deliver,
+    table: Mutex<Table>,
+}
+
+#[derive(Default)]
+struct Table {
+    keys: Vec<PublicKey>,
+    /// Oldest first. Each key has at most one for each lane.
+    callers: Vec<Caller>,
+    is_closed: bool,
+}
+
+/// Dropping it ends its thread.
+struct Caller {
+    socket: Arc<TcpStream>,
+    identity: Option<(PublicKey, Lane)>,
+}
+
+impl Listener {
+    pub fn start(socket: TcpListener, tls: Arc<Tls>, deliver: Deliver) -> io::Result<Listener> {
+        let shared = Arc::new(Shared { socket, tls, deliver, table: Mutex::default() });
+        let accepting = shared.clone();
+        let thread = thread::Builder::new().name("group-listen".into()).spawn(move || accepting.accept_all())?;
+        Ok(Listener { shared, thread: Some(thread) })
+    }
+
+    pub fn admit_only(&self, keys: Vec<PublicKey>) {
+        let mut table = self.shared.table();
+        table.callers.retain(|caller| caller.identity.is_none_or(|(key, _)| keys.contains(&key)));
+        table.keys = keys;
+    }
+}
+
+impl Drop for Listener {
+    fn drop(&mut self) {
+        self.shared.table().is_closed = true;
+        rustix::net::shutdown(&self.shared.socket, rustix::net::Shutdown::Both).ok();
+        self.thread.take().map(JoinHandle::join);
+        self.shared.table().callers.clear();
+    }
+}
+
+impl Drop for Caller {
+    fn drop(&mut self) {
+        self.socket.shutdown(Shutdown::Both).ok();
+    }
+}
+
+impl Table {
+    fn remove(&mut self, socket: &Arc<TcpStream>) -> Option<Caller> {
+        self.callers.extract_if(.., |caller| Arc::ptr_eq(&caller.socket, socket)).next()
+    }
+
+    /// `None` if the connection was closed, or its key retired, during the handshake.
+    fn identify(&mut self, socket: &Arc<TcpStream>, key: PublicKey, lane: Lane) -> Option<()> {
+        let mut caller = self.remove(socket).filter(|_| self.keys.contains(&key))?;
+        caller.identity = Some((key, lane));
+        self.callers.retain(|earlier| earlier.identity != caller.identity);
+        self.callers.push(caller);
+        Some(())
+    }
+}
+
+impl Shared {
+    fn table(&self) -> MutexGuard<'_, Table> {
+        self.table.lock().expect("no thread panics while it holds the table")
+    }
+
+    fn accept_all(self: Arc<Shared>) {
+        while !self.table().is_closed {
+            if let Err(error) = self.clone().accept() {
+                tracing::debug!(%error, "cannot accept a member's connection");
+                thread::sleep(ACCEPT_PAUSE);
+            }
+        }
+    }
+
+    fn accept(self: Arc<Shared>) -> io::Result<()> {
+        let (socket, address) = self.socket.accept()?;
+        let (socket, mut table) = (Arc::new(socket), self.table());
+        if table.callers.iter().filter(|caller| caller.identity.is_none()).count() == HANDSHAKES_MAX {
+            table.callers.extract_if(.., |caller| caller.identity.is_none()).next();
+        }
+        table.callers.push(Caller { socket: socket.clone(), identity: None });
+        drop(table);
+        let serve = move || {
+            let outcome = self.read_all(&socket);
+            tracing::debug!(?outcome, %address, "a connection to the members' port has ended");
+            let identity = self.table().remove(&socket).and_then(|caller| caller.identity);
+            if let Some((key, Lane::Live)) = identity {
+                (self.deliver)(Arrival::Hangup(key));
+            }
+        };
+        thread::Builder::new().name("group-in".into()).spawn(serve).map(drop)
+    }
+
+    fn read_all(&self, socket: &Arc<TcpStream>) -> io::Result<()> {
+        socket.set_nodelay(true)?;
+        socket.set_read_timeout(Some(PATIENCE))?;
+        let config = self.tls.server_config(&self.table().keys).map(Arc::new);
+        let (mut connection, mut wire) = (config.and_then(ServerConnection::new).map_err(io::Error::other)?, &**socket);
+        let mut stream = Stream::new(&mut connection, &mut wire);
+        let Ok((GREETING, lane)) = scree_base::decode(&read_array::<{ GREETING.len() + 1 }>(&mut stream)?) else {
+            return Err(io::Error::other("it speaks another protocol or version"));
+        };
+        // A raw public key ends with the key itself.
+        let key = stream.conn.peer_certificates().and_then(|chain| chain.first()?.last_chunk().copied());
+        let key = PublicKey(key.ok_or(ErrorKind::PermissionDenied)?);
+        self.table().identify(socket, key, lane).ok_or(ErrorKind::PermissionDenied)?;
+        socket.set_read_timeout(None)?;
+        loop {
+            let length = u32::from_le_bytes(read_array(&mut stream)?) as usize;
+            if length > FRAME_BYTES_MAX {
+                return Err(io::Error::other("its frame is too long"));
+            }
+            let mut frame = Vec::with_capacity(length);
+            if stream.by_ref().take(length as u64).read_to_end(&mut frame)? < length {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            (self.deliver)(Arrival::Frame(key, frame.into()));
+        }
+    }
+}
+
+fn read_array<const BYTES: usize>(stream: &mut impl Read) -> io::Result<[u8; BYTES]> {
+    let mut bytes = [0; BYTES];
+    stream.read_exact(&mut bytes).map(|()| bytes)
+}

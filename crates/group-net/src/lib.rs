@@ -1,0 +1,80 @@
+//! Carries a group's frames between its members, over TLS that is pinned to the keys in the roster.
+//!
+//! A member dials each other once for each lane, and only writes to what it has dialled. So no heartbeat waits behind
+//! a snapshot. Each connection has a thread, which keeps encryption off the member's own.
+//!
+//! After the handshake come [`GREETING`] and the lane, and then frames, each behind its length as a `u32`.
+#![forbid(unsafe_code)]
+
+mod inbound;
+mod outbound;
+
+use std::io;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use scree_base::{Lane, PerLane, PublicKey, SecretKey};
+use scree_group::{Holder, Roster, Transmit};
+use scree_net::Tls;
+
+use crate::inbound::Listener;
+use crate::outbound::Link;
+
+/// It names the version, and sets these connections apart from the mesh's, which have the same keys.
+pub const GREETING: [u8; 13] = *b"scree 1 group";
+/// A connection that makes no progress for this long is dialled anew, since TCP's own retries grow to minutes.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Dropping it closes all connections.
+pub struct Transport {
+    key: PublicKey,
+    tls: Arc<Tls>,
+    listener: Listener,
+    links: Vec<(Holder, PerLane<Link>)>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Arrival {
+    /// For [`scree_group::Member::handle_frame`].
+    Frame(PublicKey, Bytes),
+    /// For [`scree_group::Member::handle_hangup`].
+    Hangup(PublicKey),
+}
+
+impl Transport {
+    /// `deliver` runs on the connections' threads. While it blocks, nothing more is read from that connection.
+    pub fn start(
+        key: &SecretKey,
+        roster: &Roster,
+        socket: TcpListener,
+        deliver: impl Fn(Arrival) + Send + Sync + 'static,
+    ) -> io::Result<Transport> {
+        let tls = Arc::new(Tls::new(key));
+        let listener = Listener::start(socket, tls.clone(), Box::new(deliver))?;
+        let mut transport = Transport { key: key.public().signing, tls, listener, links: Vec::new() };
+        transport.set_roster(roster).map(|()| transport)
+    }
+
+    /// Cuts off the keys that it lacks, and dials its new ones. Other connections stay.
+    pub fn set_roster(&mut self, roster: &Roster) -> io::Result<()> {
+        let peers = roster.seats.iter().filter(|holder| holder.key != self.key);
+        self.listener.admit_only(peers.clone().map(|peer| peer.key).collect());
+        self.links.retain(|(peer, _)| roster.seats.contains(peer));
+        for &peer in peers {
+            if self.links.iter().all(|(linked, _)| *linked != peer) {
+                let link = |lane| Link::start(self.tls.clone(), peer, lane);
+                self.links.push((peer, PerLane([link(Lane::Live)?, link(Lane::Bulk)?])));
+            }
+        }
+        Ok(())
+    }
+
+    /// Never blocks. The frame is dropped if its peer cannot be reached, or is too far behind.
+    pub fn send(&self, Transmit { to, lane, frame }: Transmit) {
+        if let Some((_, links)) = self.links.iter().find(|(peer, _)| peer.key == to) {
+            links[lane].send(frame);
+        }
+    }
+}
