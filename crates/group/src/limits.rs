@@ -23,6 +23,8 @@ const _: () = assert!(LEASE_TICKS + HEARTBEAT_TICKS < ELECTION_TICKS.start);
 
 /// Notes are kept in a register, which is written whole.
 pub const NOTE_BYTES_MAX: usize = 64 << 10;
+/// A log that takes no more batches has this much room for notes, without which it might never be compacted.
+pub const NOTES_BEYOND_BYTES_MAX: usize = 2 * scree_log::RECORD_BYTES_MAX;
 /// It goes to each peer with every heartbeat.
 pub const SOFT_STATE_BYTES_MAX: usize = 64 << 10;
 /// Room for a checkpoint with as many producers' names as a stream allows.

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Plants each bug in a scratch copy of HEAD, and fails unless the random seeds or a story catch it.
+# Plants each bug in a scratch copy of HEAD, and fails unless the random seeds or a named test catch it.
 set -eu
 seeds=${1:-1000}
 cd "$(dirname "$0")"
@@ -12,11 +12,11 @@ export RUSTFLAGS=-Awarnings CARGO_TARGET_DIR=target RUST_BACKTRACE=0
 
 # Succeeds if anything fails.
 is_caught() {
-    cargo test --quiet --package scree-group-sim --test stories --no-run || exit
+    cargo test --quiet -p scree-group -p scree-group-sim --lib --test stories --no-run || exit
     by_seeds=$(target/debug/scree-group-sim --seeds "$seeds" 2> /dev/null | grep -c '^seed')
-    by_stories=$(cargo test --package scree-group-sim --test stories 2> /dev/null | grep -c '\.\.\. FAILED$')
-    echo "$1: $by_seeds of $seeds seeds, and $by_stories stories"
-    [ $((by_seeds + by_stories)) -gt 0 ]
+    by_tests=$(cargo test -p scree-group -p scree-group-sim --lib --test stories 2> /dev/null | grep -c '\.\.\. FAILED$')
+    echo "$1: $by_seeds of $seeds seeds, and $by_tests tests"
+    [ $((by_seeds + by_tests)) -gt 0 ]
 }
 
 status=0

@@ -31,6 +31,8 @@ pub struct Application {
     machine: usize,
     /// How many there had been at its start. One that has outlived a later disaster was given up for lost.
     disasters: u32,
+    /// What had been committed at its start, unless the group was recovering from a disaster.
+    owed: State,
     pub state: State,
     pub point: Point,
     /// Of the last snapshot that it was given. The segments must have every batch beyond.
@@ -45,6 +47,17 @@ struct Lead {
     reads: VecDeque<(Read, State)>,
 }
 
+/// What a batch begins with.
+pub fn tie_to(before: Point) -> [u8; 8] {
+    before.digest.to_le_bytes()
+}
+
+/// How many of the entries come before the first batch that is out of its place.
+pub fn vet(snapshot: &Snapshot, entries: &[Entry]) -> usize {
+    let befores = [snapshot.point].into_iter().chain(entries.iter().map(|entry| entry.point));
+    befores.zip(entries).take_while(|(before, it)| it.span().is_none() || it.body.starts_with(&tie_to(*before))).count()
+}
+
 impl State {
     fn after(self, messages: u32, body: &[u8]) -> State {
         let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one((self.hash, body));
@@ -54,11 +67,17 @@ impl State {
 
 impl Application {
     pub fn new(machine: usize, checker: &Checker) -> Application {
-        Application { machine, disasters: checker.disasters, ..Application::default() }
+        let owed = if checker.is_recovering() { State::default() } else { checker.committed() };
+        Application { machine, disasters: checker.disasters, owed, ..Application::default() }
     }
 
     pub fn is_given_up(&self, checker: &Checker) -> bool {
         self.disasters < checker.disasters
+    }
+
+    /// It lacks something that was committed before it started, and so must not be current.
+    pub fn is_behind(&self, checker: &Checker) -> bool {
+        self.state.count < self.owed.count && !self.is_given_up(checker)
     }
 
     pub fn handle_event(&mut self, event: Event, checker: &mut Checker, far: &FarEnd) {
@@ -96,13 +115,13 @@ impl Application {
         body: Bytes,
         checker: &mut Checker,
     ) -> Result<State, Refusal> {
-        match messages {
+        let point = match messages {
             0 => member.takes_batches().and_then(|()| member.propose_note(body.clone())),
             _ => member.propose_batch(messages, body.clone()),
         }?;
         let proposed = &mut self.lead.as_mut().expect("only a leader takes proposals").proposed;
         let before = std::mem::replace(proposed, proposed.after(messages, &body));
-        checker.note_proposal(before, body, *proposed);
+        checker.note_proposal(before, body, *proposed, point);
         Ok(*proposed)
     }
 

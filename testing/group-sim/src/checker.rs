@@ -3,18 +3,31 @@
 //! A disaster, in which a majority's disks go back or a seat is excused, forgives all that is not saved. The promises
 //! hold again from the first incarnation that is granted afterwards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use scree_group::{Point, Recovered};
 
 use crate::State;
 
 /// How often each thing happened.
 pub type Tally = BTreeMap<&'static str, u64>;
 
+/// What a machine has told its peers that it has synced.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Promise {
+    pub term: u64,
+    /// Acknowledged in that term.
+    pub index: u64,
+    /// The index of the furthest snapshot that it was sent. What that covers may go before it is stored.
+    pub covered: u64,
+}
+
 pub struct Checker {
     /// Every state that was ever proposed, with the one before and the body that leads to it.
     proposals: BTreeMap<State, (State, Bytes)>,
+    /// Of the points that proposals were given.
+    digests: BTreeSet<u64>,
     /// What is committed, by count.
     history: Vec<State>,
     leaders: BTreeMap<u64, usize>,
@@ -29,6 +42,7 @@ impl Default for Checker {
     fn default() -> Checker {
         Checker {
             proposals: BTreeMap::new(),
+            digests: BTreeSet::new(),
             history: vec![State::default()],
             leaders: BTreeMap::new(),
             first_term: 1 << 32,
@@ -71,7 +85,8 @@ impl Checker {
         })
     }
 
-    pub fn note_proposal(&mut self, before: State, body: Bytes, after: State) {
+    pub fn note_proposal(&mut self, before: State, body: Bytes, after: State, point: Point) {
+        self.digests.insert(point.digest);
         self.proposals.insert(after, (before, body));
     }
 
@@ -106,6 +121,20 @@ impl Checker {
                 self.count("entries committed");
             }
         }
+    }
+
+    pub fn check_start(&self, recovered: &Recovered, promise: Promise) {
+        let end = recovered.snapshot.point.index + recovered.entries.len() as u64;
+        assert!(
+            (recovered.term, end.max(promise.covered)) >= (promise.term, promise.index),
+            "a vote or an acknowledgement was not synced: {promise:?}, but term {} and index {end}",
+            recovered.term
+        );
+        let mut batches = recovered.entries.iter().filter(|entry| entry.span().is_some());
+        assert!(
+            batches.all(|batch| self.digests.contains(&batch.point.digest)),
+            "a batch has changed its index or term"
+        );
     }
 
     pub fn check_read(&mut self, committed_at_begin: State, state: State) {

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use rand::Rng;
 use scree_base::Instant;
+use scree_group::wire::{Body, Message};
 use scree_group::{BadRoster, Config, Done, Job, Member, OnDamage, Standing, Store, Worker};
 use scree_log::{Cursor, Log, SimDisk};
 
 use crate::Millis;
-use crate::application::Application;
-use crate::checker::Checker;
+use crate::application::{Application, vet};
+use crate::checker::{Checker, Promise};
 use crate::counted::Counted;
 
 const SEGMENT_BYTES: u64 = 4096;
@@ -24,6 +25,7 @@ pub struct Machine {
     pub paused_until: Millis,
     /// It has lost data, and has not been current since.
     pub is_old: bool,
+    pub promise: Promise,
 }
 
 pub struct Process {
@@ -47,28 +49,44 @@ fn instant(now: Millis) -> Instant {
 
 impl Machine {
     pub fn new(config: Config, sync_time: Millis) -> Machine {
-        let disk = SimDisk::default();
-        Machine { config, disk, process: None, sync_time, disk_hangs_until: 0, paused_until: 0, is_old: false }
+        let (disk, promise) = Default::default();
+        Machine { config, disk, promise, process: None, sync_time, disk_hangs_until: 0, paused_until: 0, is_old: false }
     }
 
     /// It stays down if it has been replaced and knows, or if the disk's crash falls within the start.
-    pub fn start(&mut self, now: Millis, application: Application, rng: &mut impl Rng) {
+    pub fn start(&mut self, now: Millis, application: Application, checker: &Checker, rng: &mut impl Rng) {
         assert!(self.process.is_none());
         let disk = Arc::new(Counted::new(self.disk.clone()));
         let opened = Log::open(disk.clone(), SEGMENT_BYTES, rng.random()).map_err(Into::into).and_then(|log| {
             // Only a disk that was tampered with may look damaged.
-            let on_damage = if self.is_old { OnDamage::Truncate } else { OnDamage::Refuse };
-            Store::open(disk.clone(), log.clone(), on_damage).map(|opened| (log, opened))
+            let opened = if self.is_old {
+                Store::open_vetting(disk.clone(), log.clone(), OnDamage::Truncate, vet)
+            } else {
+                Store::open(disk.clone(), log.clone(), OnDamage::Refuse)
+            };
+            opened.map(|opened| (log, opened))
         });
         if self.disk.has_crashed() {
             return self.cut_power(rng);
         }
         let (log, (store, recovered)) = opened.expect("a folder must open");
+        checker.check_start(&recovered, self.promise);
         disk.take_syncs();
         self.process = match Member::new(instant(now), self.config.clone(), recovered, rng.random()) {
             Err(BadRoster::NotSeated(_)) => None,
             member => Some(Process { member: member.unwrap(), application, disk, log, store, workers: [None, None] }),
         };
+    }
+
+    pub fn note_sent(&mut self, Message { header, body, .. }: &Message) {
+        let index = match body {
+            Body::Ack(point) => point.index,
+            Body::Vote { is_pre_vote: false, .. } => 0,
+            _ => return,
+        };
+        if (header.term, index) > (self.promise.term, self.promise.index) {
+            self.promise = Promise { term: header.term, index, ..self.promise };
+        }
     }
 
     pub fn kill(&mut self) {

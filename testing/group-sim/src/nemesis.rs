@@ -2,8 +2,10 @@
 //!
 //! Outside a disaster, the seats that have lost data and are not yet current again stay a minority.
 
+use std::collections::BTreeSet;
+
 use rand::Rng;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use scree_log::{Disk, SimDisk};
 
 use crate::machine::Process;
@@ -15,7 +17,7 @@ const CALM: Millis = 15_000;
 
 type Fault = fn(&mut Nemesis, usize) -> Option<()>;
 
-const FAULTS: [(&str, Fault); 19] = [
+const FAULTS: [(&str, Fault); 20] = [
     ("kills", Nemesis::kill),
     ("power cuts", Nemesis::cut_power),
     ("power cuts of the site", Nemesis::cut_all_power),
@@ -28,6 +30,7 @@ const FAULTS: [(&str, Fault); 19] = [
     ("syncs failed", Nemesis::fail_syncs),
     ("disks emptied", Nemesis::empty_disk),
     ("disks rolled back", Nemesis::roll_back),
+    ("backups of two moments", Nemesis::mix_files),
     ("segments damaged", Nemesis::damage),
     ("handovers", Nemesis::hand_over),
     ("false hangups", Nemesis::hang_up),
@@ -39,7 +42,8 @@ const FAULTS: [(&str, Fault); 19] = [
 
 struct Nemesis {
     world: World,
-    backups: Vec<SimDisk>,
+    /// Each with the machine that it is of.
+    backups: Vec<(usize, SimDisk)>,
     /// The operator excuses these seats until the group has recovered.
     excused: Vec<usize>,
 }
@@ -104,7 +108,9 @@ impl Nemesis {
         let (machine, world) = (self.victim(), &mut self.world);
         match world.rng.random_range(0..1000) {
             0..25 if world.machines[machine].process.is_none() => world.start(machine),
-            25..29 if !world.machines[machine].is_old => self.backups.push(world.machines[machine].disk.snapshot()),
+            25..29 if !world.machines[machine].is_old => {
+                self.backups.push((machine, world.machines[machine].disk.snapshot()))
+            }
             29 => world.network.heal(),
             30 => world.network.release(),
             31 => world.network.weather = Weather::default(),
@@ -174,7 +180,7 @@ impl Nemesis {
 
     fn backup(&mut self) -> SimDisk {
         let recent = if self.world.rng.random() { self.backups.len().saturating_sub(4) } else { 0 };
-        self.backups[recent..].choose(&mut self.world.rng).cloned().unwrap_or_default()
+        self.backups[recent..].choose(&mut self.world.rng).cloned().unwrap_or_default().1
     }
 
     fn kill(&mut self, machine: usize) -> Option<()> {
@@ -239,6 +245,26 @@ impl Nemesis {
     fn roll_back(&mut self, machine: usize) -> Option<()> {
         let backup = self.backup();
         self.may_lose_data(machine).map(|()| self.world.restore(machine, &backup))
+    }
+
+    /// A backup that was copied file by file while the member ran.
+    fn mix_files(&mut self, machine: usize) -> Option<()> {
+        self.may_lose_data(machine)?;
+        let earlier = self.backups.iter().rfind(|(of, disk)| *of == machine && disk.open("snapshot.1").is_ok())?;
+        let mut disks = [earlier.1.snapshot(), self.world.machines[machine].disk.snapshot()];
+        disks[1].open("snapshot.1").ok()?;
+        disks.shuffle(&mut self.world.rng);
+        // The two copies of a register go together, or both might be torn.
+        let stem = |name: &str| name.rsplit_once('.').map(|(stem, _)| stem.to_owned());
+        let stems: BTreeSet<_> = disks[0].list().ok()?.iter().map(|name| stem(name)).collect();
+        let chosen: Vec<_> = stems.into_iter().filter(|_| self.world.rng.random()).collect();
+        for name in disks[1].list().ok()?.iter().filter(|name| chosen.contains(&stem(name))) {
+            let (from, to) = (disks[1].open(name).ok()?, disks[0].create(name).ok()?);
+            let mut bytes = vec![0; from.size().ok()? as usize];
+            from.read_at(0, &mut bytes).and_then(|_| to.truncate(0)).and_then(|()| to.write_at(0, &bytes)).ok()?;
+        }
+        self.world.restore(machine, &disks[0]);
+        Some(())
     }
 
     fn damage(&mut self, machine: usize) -> Option<()> {

@@ -10,7 +10,7 @@ use scree_group::wire::{Body, Message};
 use scree_group::{BadFrame, BadRoster, Config, Holder, Member, Refusal, Roster, Seat};
 use scree_log::SimDisk;
 
-use crate::application::{Application, FarEnd};
+use crate::application::{Application, FarEnd, tie_to};
 use crate::checker::Checker;
 use crate::machine::{Machine, Process};
 use crate::network::{Frame, Network};
@@ -92,7 +92,7 @@ impl World {
     }
 
     pub fn start(&mut self, machine: usize) {
-        self.machines[machine].start(self.now, Application::new(machine, &self.checker), &mut self.rng);
+        self.machines[machine].start(self.now, Application::new(machine, &self.checker), &self.checker, &mut self.rng);
     }
 
     pub fn cut_power(&mut self, machine: usize) {
@@ -106,7 +106,8 @@ impl World {
 
     pub fn restore(&mut self, machine: usize, backup: &SimDisk) {
         self.machines[machine].kill();
-        (self.machines[machine].disk, self.machines[machine].is_old) = (backup.snapshot(), true);
+        let Machine { disk, is_old, promise, .. } = &mut self.machines[machine];
+        (*disk, *is_old, *promise) = (backup.snapshot(), true, Default::default());
         self.start(machine);
     }
 
@@ -125,7 +126,8 @@ impl World {
     /// Gives the state that the batch leads to. No messages make it a note.
     pub fn propose(&mut self, machine: usize, messages: u32) -> Result<State, Refusal> {
         let body = self.rng.random::<[u8; 8]>().repeat(self.rng.random_range(1..12));
-        self.propose_body(machine, messages, body.into())
+        let before = self.machines[machine].process.as_ref().ok_or(Refusal::NotLeader)?.member.end();
+        self.propose_body(machine, messages, [&tie_to(before)[..], &body].concat().into())
     }
 
     pub fn propose_body(&mut self, machine: usize, messages: u32, body: Bytes) -> Result<State, Refusal> {
@@ -201,6 +203,17 @@ impl World {
         }
     }
 
+    fn observe(&mut self, from: usize, to: usize, message: &Message) {
+        self.machines[from].note_sent(message);
+        let (what, covered) = match message.body {
+            Body::Snapshot(point) => ("snapshots sent", point.index),
+            Body::Reset(_) => ("resets sent", u64::MAX),
+            _ => return,
+        };
+        self.checker.count(what);
+        self.machines[to].promise.covered = self.machines[to].promise.covered.max(covered);
+    }
+
     fn run_machine(&mut self, from: usize) {
         let machine = &mut self.machines[from];
         let log_bytes_max = machine.config.log_bytes_max;
@@ -215,6 +228,10 @@ impl World {
             application.compact(member);
         }
         let transmits: Vec<_> = std::iter::from_fn(|| member.poll_transmit()).collect();
+        assert!(
+            !application.is_behind(&self.checker) || !machine.is_current(),
+            "a member is current before it has caught up"
+        );
         machine.is_old = machine.is_old && !machine.is_current();
         if machine.disk.has_crashed() {
             self.checker.count("crashes within a write");
@@ -223,11 +240,7 @@ impl World {
         for transmit in transmits {
             let to = self.machines.iter().position(|machine| machine.config.key == transmit.to).unwrap();
             let bytes = transmit.frame.join();
-            match Message::decode(&bytes).unwrap().body {
-                Body::Snapshot(_) => self.checker.count("snapshots sent"),
-                Body::Reset(_) => self.checker.count("resets sent"),
-                _ => {}
-            }
+            self.observe(from, to, &Message::decode(&bytes).unwrap());
             self.network.send(self.now, Frame { from, to, bytes }, &mut self.rng);
         }
     }

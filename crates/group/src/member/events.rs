@@ -1,7 +1,7 @@
 //! What the application is told. Events are worked out when they are polled, so none pile up.
 
 use super::{Member, Refusal};
-use crate::entry::{Entry, Snapshot};
+use crate::entry::{Entry, Point, Snapshot};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -81,7 +81,7 @@ impl Member {
     }
 
     /// The last point that is both committed and in this member's own segments. `None` while a snapshot is written.
-    pub fn stored(&self) -> Option<crate::Point> {
+    pub fn stored(&self) -> Option<Point> {
         let (synced, committed) = (self.replica.writes.synced(), self.replica.committed());
         self.replica.tail().holds(synced).then_some(if synced.index < committed.index { synced } else { committed })
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use super::Member;
 use crate::entry::{Kind, Point, Snapshot, incarnation_of};
-use crate::limits::UNCOMMITTED_BYTES_MAX;
+use crate::limits::{NOTES_BEYOND_BYTES_MAX, UNCOMMITTED_BYTES_MAX};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
@@ -47,6 +47,11 @@ impl Member {
         } else {
             Ok(())
         }
+    }
+
+    /// The point that the next proposal will follow.
+    pub fn end(&self) -> Point {
+        self.replica.tail().end()
     }
 
     /// The stream's next `count` messages. Any number of proposals may be under way.
@@ -108,11 +113,12 @@ impl Member {
 
     fn takes_proposals(&self) -> Result<(), Refusal> {
         let uncommitted_bytes = self.replica.tail().bytes_after(self.replica.committed().index);
+        let is_overlong = self.log_bytes().saturating_sub(NOTES_BEYOND_BYTES_MAX) >= self.config.log_bytes_max;
         if !self.is_serving() {
             Err(Refusal::NotLeader)
         } else if self.replica.is_handing_over() {
             Err(Refusal::HandingOver)
-        } else if uncommitted_bytes >= UNCOMMITTED_BYTES_MAX || self.replica.writes.is_full() {
+        } else if uncommitted_bytes >= UNCOMMITTED_BYTES_MAX || is_overlong || self.replica.writes.is_full() {
             Err(Refusal::Full)
         } else {
             Ok(())

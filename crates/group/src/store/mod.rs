@@ -45,10 +45,10 @@ struct Shared {
 
 /// What a start finds, for [`Member::new`](crate::Member::new). All of it is synced.
 pub struct Recovered {
-    pub(crate) term: u64,
-    pub(crate) roster: Option<Signed<Roster>>,
-    pub(crate) snapshot: Snapshot,
-    pub(crate) entries: Vec<Entry>,
+    pub term: u64,
+    pub roster: Option<Signed<Roster>>,
+    pub snapshot: Snapshot,
+    pub entries: Vec<Entry>,
     /// The positions that were given up since they are damaged, or follow damage.
     pub dropped: Option<Span>,
 }
@@ -88,13 +88,26 @@ pub fn found(disk: Arc<dyn Disk>, position: u64, state: Bytes) -> Result<(), Ope
 impl Store {
     /// `log` must be that of `disk`. Beyond the snapshot's position only this store may write to it.
     pub fn open(disk: Arc<dyn Disk>, log: Log, on_damage: OnDamage) -> Result<(Store, Recovered), OpenError> {
+        Store::open_vetting(disk, log, on_damage, |_, entries| entries.len())
+    }
+
+    /// The same, but `vet` says how many of the entries belong together, and the rest count as damage.
+    ///
+    /// No crash leaves a batch under the wrong index or term, but a backup of files from different moments can. Only
+    /// the batch's own bytes can show that, such as by naming the [`Member::end`](crate::Member::end) that it followed.
+    pub fn open_vetting(
+        disk: Arc<dyn Disk>,
+        log: Log,
+        on_damage: OnDamage,
+        vet: impl FnOnce(&Snapshot, &[Entry]) -> usize,
+    ) -> Result<(Store, Recovered), OpenError> {
         let (snapshots, snapshot) = Snapshots::open(disk.clone())?;
         if snapshot.is_none() && log.reach() > 0 {
             return Err(OpenError::NoSnapshot);
         }
         let (head, snapshot) = (Head::open(disk, &log)?, snapshot.unwrap_or_default());
         let recovery::Replay { entries, position, is_damaged } =
-            recovery::replay(&log, snapshot.point, head.entries())?;
+            recovery::replay(&log, snapshot.point, head.entries(), |entries| vet(&snapshot, entries))?;
         if (is_damaged || log.has_unreadable_end()) && on_damage == OnDamage::Refuse {
             return Err(OpenError::Damaged(position));
         }
@@ -105,6 +118,8 @@ impl Store {
         // What is left over would otherwise be counted into the log that grows over it.
         store.take(&Step::Cut { index, position: Some(position) })?;
         lock(&store.0.head).sync(snapshot.point.index)?;
+        // In a backup the snapshot can be later than the register.
+        let term = term.max(snapshot.point.term);
         Ok((store, Recovered { term, roster, snapshot, entries, dropped }))
     }
 

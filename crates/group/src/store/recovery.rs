@@ -15,7 +15,12 @@ pub struct Replay {
 }
 
 /// Follows the log from `start` for as long as it has no gap. `registered` are the entries that are not batches.
-pub fn replay(log: &Log, start: Point, registered: &[Entry]) -> io::Result<Replay> {
+pub fn replay(
+    log: &Log,
+    start: Point,
+    registered: &[Entry],
+    vet: impl FnOnce(&[Entry]) -> usize,
+) -> io::Result<Replay> {
     let is_adoption = |entry: &Entry| matches!(entry.kind, Kind::Adopt { .. });
     // A crash has come between an adoption's snapshot and its cut.
     let is_cut_due = registered.iter().any(|entry| entry.point == start && is_adoption(entry));
@@ -39,6 +44,7 @@ pub fn replay(log: &Log, start: Point, registered: &[Entry]) -> io::Result<Repla
         end = entry.point;
         entries.push(entry);
     }
+    entries.truncate(vet(&entries));
     let position = entries.iter().rev().find_map(Entry::span).map_or(start.position, |span| span.last);
     Ok(Replay { entries, position, is_damaged: log.reach() > position && !is_cut_due })
 }

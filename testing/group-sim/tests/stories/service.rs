@@ -111,6 +111,16 @@ fn memory_is_bounded_while_disks_hang() {
 }
 
 #[test]
+fn a_log_that_is_not_compacted_refuses_batches_and_then_notes() {
+    tell(|world, [lone]| {
+        let (member, body) = (world.member(lone), Bytes::from(vec![0; 16 << 10]));
+        assert_eq!(std::iter::from_fn(|| member.propose_batch(1, body.clone()).ok()).count(), 4);
+        assert_eq!(std::iter::from_fn(|| member.propose_note(body.clone()).ok()).count(), 252);
+        assert_eq!(member.takes_batches(), Err(Refusal::Full));
+    });
+}
+
+#[test]
 fn soft_state_reaches_the_others_with_the_next_heartbeat_and_outlasts_its_author() {
     tell(|world, [leader, follower, _]| {
         world.member(leader).set_soft_state("routes".into()).unwrap();
