@@ -32,6 +32,7 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 - [Pruned or lost, bad sectors, and readers that claim too much](losses.md). One floor for both ends made a loss look like pruning.
 - [What a restart waits for](restart-time.md). Readers are served before the outage's backlog has arrived.
 - [Old files count only once the hash chain ties them](old-files.md). Two batches of each file are read, and nothing is cut on a guess.
+- [Groups: Raft on disks that go back](groups.md). The core, its checks, and the plan for wiring it into the endpoints.
 - [Slow transfers: nothing is given up for being late](slow-transfers.md). A probe finds lost items, in place of two timeouts.
 
 ## Routing

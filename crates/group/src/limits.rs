@@ -17,6 +17,10 @@ pub const SILENCE_TICKS: u64 = 30;
 pub const STALL_TICKS: u64 = 25;
 /// After this the leader gives a handover up, and takes proposals again.
 pub const HANDOVER_TICKS: u64 = 50;
+/// A leader that commits nothing for this long, among sound members, makes way. A transport has dialled anew by then.
+pub const STUCK_TICKS: u64 = 300;
+/// For how long it then leaves the election to the others, although its log is the longest.
+pub const ABSTAIN_TICKS: u64 = 200;
 pub const DISK_RETRY_TICKS: u64 = 25;
 pub const RESET_RETRY_TICKS: u64 = 100;
 const _: () = assert!(LEASE_TICKS + HEARTBEAT_TICKS < ELECTION_TICKS.start);

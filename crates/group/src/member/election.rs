@@ -5,7 +5,7 @@ use scree_base::PublicKey;
 
 use super::peer::{Grant, is_within};
 use super::{Member, Refusal};
-use crate::limits::{ELECTION_DOUBLINGS_MAX, ELECTION_TICKS, HEARTBEAT_TICKS, LEASE_TICKS, NUMBER_MAX};
+use crate::limits::{ABSTAIN_TICKS, ELECTION_DOUBLINGS_MAX, ELECTION_TICKS, HEARTBEAT_TICKS, LEASE_TICKS, NUMBER_MAX};
 use crate::replica::{Barrier, Cargo, Id, Round};
 use crate::roster::Seat;
 use crate::wire::{Body, Campaign, Header};
@@ -19,6 +19,7 @@ pub struct Election {
     /// Since it last knew a leader.
     lost_campaigns: u32,
     leader_heard_at: Option<u64>,
+    abstained_at: Option<u64>,
     /// A bit for each seat that the operator has told this member to do without. It is never stored.
     excused: u8,
 }
@@ -75,10 +76,15 @@ impl Member {
         if self.replica.writes.is_idle() {
             self.restart_timer();
             self.peers.iter_mut().for_each(|peer| peer.grant = None);
-            if self.could_win() {
+            if self.could_win() && !is_within(self.election.abstained_at, ABSTAIN_TICKS, self.tick) {
                 self.replica.campaign();
             }
         }
+    }
+
+    pub(super) fn abstain(&mut self) {
+        self.election.abstained_at = Some(self.tick);
+        self.replica.stand_down();
     }
 
     pub(super) fn note_leader(&mut self) {

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use super::peer::{Follower, is_within};
 use super::{Member, Refusal};
 use crate::entry::Kind;
-use crate::limits::{HANDOVER_TICKS, HEARTBEAT_TICKS, RESET_RETRY_TICKS, SILENCE_TICKS, STALL_TICKS};
+use crate::limits::{HANDOVER_TICKS, HEARTBEAT_TICKS, RESET_RETRY_TICKS, SILENCE_TICKS, STALL_TICKS, STUCK_TICKS};
 use crate::roster::Seat;
 use crate::wire::Body;
 
@@ -18,6 +18,8 @@ pub struct Reign {
     handover_at: Option<u64>,
     /// For how long the others have been committing without this member's disk.
     overtaken_ticks: u64,
+    /// The commit index, and for how long it has stood still with no disk to blame.
+    stuck: (u64, u64),
 }
 
 impl Reign {
@@ -52,6 +54,9 @@ impl Member {
     }
 
     pub(super) fn tick_leader(&mut self) {
+        if self.is_stuck() {
+            return self.abstain();
+        }
         let tick = self.tick;
         let is_followed =
             self.has_majority(|seat| is_within(self.peers[seat].follower.answered_at, SILENCE_TICKS, tick));
@@ -82,6 +87,18 @@ impl Member {
             self.others().for_each(|seat| self.reset_if_diverged(seat));
             self.enter_incarnation();
         }
+    }
+
+    /// Heartbeats can pass where appends do not, as on a link that drops only large packets.
+    fn is_stuck(&mut self) -> bool {
+        let (tail, committed) = (self.replica.tail(), self.replica.committed().index);
+        let sound_peers = self.others().filter(|&seat| self.peers[seat].is_sound(self.tick)).count();
+        // An adoption can take as long as any snapshot.
+        let is_due =
+            committed < tail.end().index && !tail.is_adopting() && sound_peers >= self.config.roster.majority();
+        let stuck = &mut self.reign.as_mut().expect("it leads").stuck;
+        *stuck = (committed, if is_due && stuck.0 == committed { stuck.1 + 1 } else { 0 });
+        stuck.1 >= STUCK_TICKS
     }
 
     fn propose_joins(&mut self) {

@@ -63,7 +63,7 @@ impl Replica {
     pub fn new(seat: Seat, seats: usize, recovered: Recovered, mut rng: ChaCha20Rng) -> Replica {
         let mut tail = Tail::new(recovered.snapshot);
         recovered.entries.into_iter().for_each(|entry| tail.push(entry));
-        let term = recovered.term.max(tail.end().term);
+        let term = recovered.term;
         Replica {
             writes: Writes::new(tail.end()),
             raft: library::start(seat, seats, term, tail),

@@ -119,7 +119,7 @@ impl Store {
         store.take(&Step::Cut { index, position: Some(position) })?;
         lock(&store.0.head).sync(snapshot.point.index)?;
         // In a backup the snapshot can be later than the register.
-        let term = term.max(snapshot.point.term);
+        let term = term.max(entries.last().map_or(snapshot.point, |entry| entry.point).term);
         Ok((store, Recovered { term, roster, snapshot, entries, dropped }))
     }
 

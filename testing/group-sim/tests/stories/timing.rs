@@ -1,6 +1,7 @@
 //! How long things take on the virtual clock, where a frame takes 1 ms. `--nocapture` prints the figures.
 
-use scree_group_sim::{Millis, World};
+use scree_base::Lane;
+use scree_group_sim::{Fate, Millis, World};
 
 use crate::{cut_off, tell};
 
@@ -88,6 +89,17 @@ fn a_leader_whose_disk_hangs_commits_on_and_hands_over() {
         world.machines[leader].disk_hangs_until = Millis::MAX;
         (0..200).for_each(|_| assert!(world.commit_among(&all, 50).is_some()));
         assert_ne!(world.leader().unwrap(), leader);
+    });
+}
+
+#[test]
+fn a_leader_whose_heartbeats_pass_and_whose_appends_do_not_makes_way() {
+    tell(|world, all @ [leader, _, _]| {
+        world.network.filter(move |from, _, message| match message.body.lane() {
+            Lane::Bulk if from == leader => Fate::Drop,
+            _ => Fate::Pass,
+        });
+        assert!(world.commit_among(&all, 4000).is_some());
     });
 }
 
