@@ -26,16 +26,24 @@ pub struct Register {
 enum Found {
     Absent,
     Damaged,
+    /// It may be intact, once the read errors have passed.
+    Unreadable,
     Intact(Vec<u8>),
 }
 
 impl Register {
-    /// Gives the value too, if one was ever stored. It is an error if both copies are damaged.
+    /// Gives the value too, if one was ever stored. The error is of the kind `InvalidData` only if both copies were
+    /// read, and are damaged.
     pub fn open(disk: Arc<dyn Disk>, name: &str) -> io::Result<(Register, Option<Vec<u8>>)> {
         let copies = [format!("{name}.0"), format!("{name}.1")];
         let (first, value) = match [read(disk.open(&copies[0]))?, read(disk.open(&copies[1]))?] {
             [Found::Intact(value), _] => (0, Some(value)),
             [_, Found::Intact(value)] => (1, Some(value)),
+            [Found::Unreadable, _] | [_, Found::Unreadable] => {
+                return Err(io::Error::other(format!(
+                    "the disk fails to read {name}.0 or {name}.1, and gives no intact copy"
+                )));
+            }
             // The second copy is made only once the first is synced.
             [_, Found::Absent] => (0, None),
             _ => return Err(io::Error::new(ErrorKind::InvalidData, format!("both copies of {name} are damaged"))),
@@ -88,14 +96,16 @@ impl Register {
 
     /// Far cheaper than [`Register::mend`].
     pub fn lacks_a_copy(&self) -> bool {
-        self.copies.iter().any(|name| self.disk.open(name).is_err_and(|error| error.kind() == ErrorKind::NotFound))
+        self.copies
+            .iter()
+            .any(|name| self.disk.open_to_read(name).is_err_and(|error| error.kind() == ErrorKind::NotFound))
     }
 
     /// Whether a copy is not of the last store. It reads only the lengths and the checksums.
     pub fn is_replaced(&self) -> bool {
         let Some((length, checksum)) = self.last_frame else { return false };
         let read_frame = |name: &String| {
-            let (file, mut frame) = (self.disk.open(name)?, ([0; 8], [0; 4]));
+            let (file, mut frame) = (self.disk.open_to_read(name)?, ([0; 8], [0; 4]));
             file.read_at(0, &mut frame.0)?;
             file.read_at(8 + length, &mut frame.1).map(|_| frame)
         };
@@ -104,7 +114,7 @@ impl Register {
 
     /// What the copies hold now, whoever has put it there.
     pub fn found(&self) -> impl Iterator<Item = Vec<u8>> {
-        self.copies.iter().filter_map(|name| match read(self.disk.open(name)) {
+        self.copies.iter().filter_map(|name| match read(self.disk.open_to_read(name)) {
             Ok(Found::Intact(value)) => Some(value),
             _ => None,
         })
@@ -166,12 +176,12 @@ impl Register {
 fn read(opened: io::Result<Box<dyn File>>) -> io::Result<Found> {
     let file = match opened {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Found::Absent),
-        Err(error) if salvage::is_damage(&error) => return Ok(Found::Damaged),
+        Err(error) if salvage::is_damage(&error) => return Ok(Found::Unreadable),
         opened => opened?,
     };
     let mut bytes = vec![0; file.size()? as usize];
-    salvage::read(&*file, 0, &mut bytes)?;
-    Ok(decode(&bytes).map_or(Found::Damaged, |value| Found::Intact(value.to_vec())))
+    let bad = salvage::read(&*file, 0, &mut bytes)?.bad_until.map_or(Found::Damaged, |_| Found::Unreadable);
+    Ok(decode(&bytes).map_or(bad, |value| Found::Intact(value.to_vec())))
 }
 
 pub(crate) fn encode(value: &[u8]) -> Vec<u8> {

@@ -53,10 +53,9 @@ fn an_appender_leaves_a_file_that_it_cannot_write_to() {
         let log = open(&disk, 0);
         log.tend().unwrap();
         spoil(&disk, &disk.list().unwrap()[0], offset);
-        let mut appender = Appender::urgent(&log);
+        let mut appender = Appender::urgent(&log).vouching();
         for position in 1..=RECORDS {
             appender.append(&[record(position)]).or_else(|_| appender.append(&[record(position)])).unwrap();
-            appender.vouch().or_else(|_| appender.vouch()).unwrap();
         }
         assert_eq!(scree_log::unvouched(&disk).unwrap(), []);
         assert_eq!(readable(&open(&disk, 1)).len() as u64, RECORDS);
@@ -88,7 +87,7 @@ fn a_register_that_cannot_be_read_at_all_is_left_as_it_is() {
     Register::open(Arc::new(disk.clone()), "value").unwrap().0.store(b"x").unwrap();
     ["value.0", "value.1"].into_iter().for_each(|copy| spoil(&disk, copy, 0));
     let error = Register::open(Arc::new(disk.clone()), "value").err().unwrap();
-    assert_eq!((error.kind(), is_sound(&disk)), (std::io::ErrorKind::InvalidData, false));
+    assert_eq!((error.kind(), is_sound(&disk)), (std::io::ErrorKind::Other, false));
 }
 
 #[test]
