@@ -7,9 +7,9 @@
 mod cast;
 mod clock;
 mod decoders;
-mod group;
 mod port;
 mod quic;
+mod raft;
 mod relay;
 mod script;
 
@@ -42,8 +42,8 @@ pub const TARGETS: [Target; 21] = [
     Target::decoder("stream", stream::message, stream::message_seeds),
     Target::decoder("config", files::config, files::config_seeds),
     Target::decoder("keys", files::keys, files::keys_seeds),
-    Target::decoder("group", group::message, group::message_seeds),
-    Target { name: "member", run: group::member, seeds: Vec::new, heap_bytes_max: group::HEAP_BYTES_MAX },
+    Target::decoder("raft", raft::message, raft::message_seeds),
+    Target { name: "member", run: raft::member, seeds: Vec::new, heap_bytes_max: raft::HEAP_BYTES_MAX },
     Target { name: "log", run: log::folder, seeds: log::folder_seeds, heap_bytes_max: log::HEAP_BYTES_MAX },
     Target { name: "parity", run: quic::parity::datagrams, seeds: Vec::new, heap_bytes_max: quic::HEAP_BYTES_MAX },
     Target { name: "calls", run: quic::calls::first_packets, seeds: Vec::new, heap_bytes_max: quic::HEAP_BYTES_MAX },

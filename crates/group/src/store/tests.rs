@@ -198,3 +198,32 @@ fn a_lone_folder_is_left_alone_until_it_is_founded_and_then_keeps_its_tail() {
     assert_eq!((recovered.snapshot.point.index, recovered.snapshot.point.term), (1, 1));
     assert!(recovered.entries.iter().map(|entry| &entry.body).eq([4, 6, 7].map(|at| &log[at].body)));
 }
+
+/// A backup has the segments from before a cut, and the register from after. Gives the point that the log ended at.
+fn backup_of_two_moments(rng: &mut impl Rng) -> (SimDisk, Point) {
+    let (disk, store, log) = folder(rng);
+    let (backup, first) = (disk.snapshot(), extend(log[1].point, &[elected(4)]).remove(0));
+    run(&store, vec![Step::Cut { index: 3, position: Some(3) }, Step::Entry(first.clone())]).result.unwrap();
+    let register = |disk: &SimDisk| scree_log::Register::open(Arc::new(disk.clone()), "raft").unwrap();
+    register(&backup).0.store(&register(&disk).1.unwrap()).unwrap();
+    (backup, first.point)
+}
+
+#[test]
+fn vetting_finds_the_dead_batches_in_a_backup_of_two_moments() {
+    let (backup, expected) = backup_of_two_moments(&mut ChaCha8Rng::seed_from_u64(1));
+    let is_tied = |pair: &&[Entry]| pair[1].span().is_none() || pair[1].body[..8] == pair[0].point.digest.to_le_bytes();
+    let vet = |_: &Snapshot, entries: &[Entry]| 1 + entries.windows(2).take_while(is_tied).count();
+    let log = Log::open(Arc::new(backup.clone()), 400, [0; 32]).unwrap();
+    assert_eq!(end(&Store::open_vetting(Arc::new(backup), log, OnDamage::Truncate, vet).unwrap().1), expected);
+}
+
+/// An open gap, which `journal/groups.md` says how to close.
+#[test]
+#[should_panic = "dead batches count as the new term's"]
+fn so_should_a_start_without_it() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    let (backup, expected) = backup_of_two_moments(rng);
+    let recovered = open(&backup, OnDamage::Truncate, rng).unwrap().1;
+    assert_eq!(end(&recovered), expected, "dead batches count as the new term's");
+}
