@@ -317,22 +317,26 @@ fn a_receiver_whose_disk_fills_while_it_catches_up_prunes_all_the_same() -> Outc
 fn world_with_a_full_disk(end: usize) -> Result<World, Violation> {
     let mut world = World::new(1, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() }, 3);
     world.followers.clear();
-    world.twins.guests.push("filler");
     world.run_until("two copies", |world| world.is_healthy())?;
     // Pruning is to free more than the five pages of an anchor's note, as on any real disk.
     assert_eq!(sender(&mut world).handle_submit("filler", 1, &[[7; 20_000]]), None);
+    world.twins.guests.push("filler");
     offer(&mut world, 300)?;
     world.run_for(A_WHILE)?;
     let disk = [&world.sites[0].host.disk, &world.receiver.disk][end];
     disk.set_capacity(Some(disk.used_bytes()));
-    // Not by the dice, which now and then draw a message that is larger than the whole disk.
-    for seq in 2..=130 {
-        sender(&mut world).handle_submit("filler", seq, &[[7; 50]]);
-        world.step()?;
-    }
+    submit_filler(&mut world, 2..=130)?;
     world.run_until("a full disk", |world| world.reports()[end].as_ref().unwrap().state == State::StorageFailed)?;
     world.run_for(Duration::from_millis(500))?;
     Ok(world)
+}
+
+/// Not by the dice, which now and then draw a message that is larger than the whole disk.
+fn submit_filler(world: &mut World, mut seqs: std::ops::RangeInclusive<u64>) -> Outcome {
+    seqs.try_for_each(|seq| {
+        sender(world).handle_submit("filler", seq, &[[7; 50]]);
+        world.step()
+    })
 }
 
 fn demand_a_cure(world: &mut World) -> Outcome {
@@ -590,8 +594,10 @@ fn a_full_disk_is_cured_although_it_has_to_take_a_new_anchor() {
     let world = &mut world_with_a_full_disk(1).unwrap();
     world.receiver.anchor = world.receiver.disk.clone();
     world.receiver.disk.remove("reserve").unwrap();
-    world.receiver.disk.set_capacity(Some(world.receiver.disk.used_bytes()));
-    world.start_sender(0).and(world.start_receiver()).unwrap();
+    // The room of a spare, which the dice may not have left it.
+    world.receiver.disk.set_capacity(Some(world.receiver.disk.used_bytes() + settings().segment_bytes));
+    world.replace_key(NodeId::RECEIVER);
+    world.start_receiver().unwrap();
     // The start has freed the spare, which would be room enough.
     world.receiver.disk.set_capacity(Some(world.receiver.disk.used_bytes()));
     demand_a_cure(world).unwrap();
@@ -637,6 +643,9 @@ fn read_at_a_full_receiver(is_old: bool, anchor: Anchor) -> Result<(Report, bool
         Anchor::Lost => world.receiver.anchor = SimDisk::default(),
         Anchor::Restored => world.receiver.anchor = old_anchor,
     }
+    if !matches!(anchor, Anchor::Kept) {
+        world.receiver.overrule().unwrap();
+    }
     world.start_sender(0).unwrap();
     restart_receiver_on(world, disk.clone());
     disk.set_capacity(Some(disk.used_bytes()));
@@ -681,7 +690,9 @@ fn a_restored_receiver_that_fills_before_it_has_the_refusals_is_cured() -> Outco
         receiver(world).refuse_reader("reader", 1).unwrap_err();
         world.run_until("the reset", |world| receiver(world).reset_reader("reader").is_ok())?;
         world.start_sender(0).unwrap();
-        offer(world, 100).and_then(|()| world.run_for(A_WHILE))?;
+        world.run_until("two copies", |world| world.is_healthy())?;
+        world.twins.guests.push("filler");
+        submit_filler(world, 1..=100).and_then(|()| world.run_for(A_WHILE))?;
         world.receiver.kill();
         offer(world, backlog)?;
         let sent = world.forward.history().len();
@@ -766,6 +777,7 @@ fn world_with_the_only_copy_damaged(have_arrived: bool) -> Result<World, Violati
     world.back.flush();
     (world.forward.weather.is_blocked, world.back.weather.is_blocked) = (false, false);
     world.receiver = Host::new(SimDisk::default());
+    world.receiver.overrule().unwrap();
     world.replace_sender_disk(0, damaged);
     lose_the_ring(&world);
     Ok(world)
@@ -805,6 +817,8 @@ fn an_operator_can_give_up_the_damaged_messages_and_keep_the_rest() -> Outcome {
     // That voids what was only accepted.
     world.sites[0].disk_id = u32::MAX;
     restart_sender_on(world, disk);
+    world.run_until("two copies", |world| world.is_healthy())?;
+    world.receiver.allow_plain_clients().and_then(|()| world.start_receiver()).unwrap();
     drain(world)?;
     read_again(world, false)
 }

@@ -37,10 +37,10 @@ struct State {
 
 impl Reach {
     /// An anchor that has a generation has a note too. Without it a backup would pass for current.
-    pub fn open(anchor: Arc<dyn Disk>, lineage: Lineage) -> Result<Reach, OpenError> {
+    pub fn open(anchor: Arc<dyn Disk>, lineage: Lineage, is_overruled: bool) -> Result<Reach, OpenError> {
         let mut file = NoteFile::new(anchor);
         let (found, is_lost) = match file.read(lineage.anchor != Generation::default()) {
-            Err(_) if lineage.is_overruled => (None, true),
+            Err(_) if is_overruled => (None, true),
             found => (found.map_err(OpenError::of_anchor)?, false),
         };
         let note = found.unwrap_or_default();
@@ -56,7 +56,7 @@ impl Reach {
 
     pub fn is_beyond(&self, position: u64) -> bool {
         let written = self.written();
-        written.position_in(lock(&self.0).generation) > position
+        written.generation == lock(&self.0).generation && written.position > position
     }
 
     /// In any generation.
@@ -68,10 +68,6 @@ impl Reach {
     /// With the generation that it was noted in.
     pub fn saved(&self) -> Option<(Generation, Saved)> {
         lock(&self.0).note.saved
-    }
-
-    pub fn joined(&self) -> Generation {
-        lock(&self.0).note.joined
     }
 
     pub fn ring(&self) -> Option<RingMarks> {
