@@ -2,7 +2,7 @@
 
 **Summary.** An endpoint is to become a group of 1, 3 or 5 members. The core of that is built: `crates/group` (member and store),
 `crates/group-net` (transport) and `testing/group-sim`. **No endpoint uses it yet.** Between real processes it replaces a killed leader
-in 30 to 60 ms, and a silent one in about 0.2 s. This entry has the decisions, the figures, [one open gap](#open), and [the plan for the wiring](#the-wiring).
+in 30 to 60 ms, and a silent one in about 0.2 s. This entry has the decisions, the figures, [two open gaps](#open), and [the plan for the wiring](#the-wiring).
 
 ## The problem
 
@@ -108,6 +108,7 @@ Each of twelve weakenings has a counterexample. Two of them are duties of the wi
 A breadth-first search from a fresh site ran out of 20 GB, since the counterexamples took up to seven elections. From a site with a past they take three.
 
 **The simulation** passed seeds 100,000 to 119,999, with 9.2 million entries committed and 2.9 million reads.
+After changes to the log had shifted its timing, **one of the same 20,000 failed:** 107,484, by [the second gap](#open). The counts are of the first run.
 
 | fault | times | fault | times |
 |---|---|---|---|
@@ -117,7 +118,7 @@ A breadth-first search from a fresh site ran out of 20 GB, since the counterexam
 | partitions and one-way cuts | 272,109 | seats excused | 23,691 |
 | pauses and hung disks | 350,109 | members replaced, groups grown | 40,214 |
 
-**Planted bugs.** All 22 are caught. Of 1,000 random seeds, between 4 and 1,000 catch each of 17. Five need a timing that those seeds did not hit, and only a named story catches them:
+**Planted bugs.** All 22 are caught. Of 1,000 random seeds, between 1 and 1,000 catch each of 17. Five need a timing that those seeds did not hit, and only a named story catches them:
 `any-life-will-do`, `counts-stale-acks`, `repeats-votes`, `reset-keeps-its-life` and `read-shares-an-earlier-round`.
 The first checker looked only at what was committed. It missed two bugs altogether, and an acknowledgement before its sync showed in 1.5% of seeds. Comparing each start
 with what the machine had promised made that 61%.
@@ -130,6 +131,15 @@ Without that, 5 seeds of 6,000 lost or invented an entry. A receiver's batches h
 
 So step 1 below is a precondition. `store::tests::so_should_a_start_without_it` is expected to fail until then.
 
+**Machines that all lack the news can elect under a retired roster.** In seed 107,484 one seat was excused and another replaced, and both old machines ran on. The third, which had the
+new roster only on its disk, was emptied. The three won a cold election without what had been accepted since. Replacing a majority in turn allows the same, and then two old machines that are still current need no third.
+Nothing that they hold can tell them, and an entry in the log would not either. So the memory must be outside the data folders:
+
+- The far end must commit the roster's serial with each session, and give neither a session nor an incarnation to a lower one (step 4).
+- `excuse` and the next `member replace` must wait until each remaining member has the roster in its config (step 6).
+
+Neither is modelled yet. The story `membership::nor_should_it_before` is expected to fail until then.
+
 Other limits:
 
 - Notes live in a register that is written whole. A sender compacts only what is saved, so it grows with each session of an outage. Notes must stay rare.
@@ -141,7 +151,7 @@ Other limits:
 
 | | in the core | left to the wiring |
 |---|---|---|
-| 1. A replaced machine | all, by the roster | the office signs a `Roster` with each charter |
+| 1. A replaced machine | a minority of replaced machines | the office signs a `Roster` with each charter; retired rosters, above |
 | 2. One backup erases messages | cold elections are logged; no batch before an election in a granted incarnation | the far end grants and remembers numbers |
 | 3. A term won twice | all | hiding old segments below a snapshot |
 | 4. A crash relabels batches | all, for crashes | mixed backups, above |
@@ -157,7 +167,7 @@ Other limits:
 
 ## The wiring
 
-This is against 812dbccb, and none of it has been run. Short paths are under `crates/stream/src`. [The example](../crates/group-net/examples/failover/member.rs) shows the calling order.
+This is against d157cc70, and none of it has been run. Short paths are under `crates/stream/src`. [The example](../crates/group-net/examples/failover/member.rs) shows the calling order.
 
 **1. Close the gap.** Each write of `crates/log/src/appender.rs` has entries without a span. Let the caller give one an 8-byte tag, in the same write as its records, and let a start
 read the tags. `Step::Batches` passes the digest of the point before its first batch, and `store/recovery.rs` of the group ends the log at a tag that differs. That costs no sync. Then delete `open_vetting`.
@@ -176,7 +186,7 @@ and seam, so `Sender::open` and `Receiver::open` must be split at `Recovered`. A
 | `Commit` | becomes | done at |
 |---|---|---|
 | `Append` | `propose_batch` for each record | `Event::Commit` of the last. Readers get only up to `Member::stored` |
-| `Term`, `Lineage`, `Stop`; refusals, resets and exclusions | `propose_note`. Evidence can exceed a note, so commit the name and fetch the rest | `Event::Commit` |
+| `Term`, `Lineage`, `Anchor`; refusals, resets and exclusions | `propose_note`. Evidence can exceed a note, so commit the name and fetch the rest | `Event::Commit` |
 | `Adopt` | `propose_adoption` | `Event::Restore` with its point |
 | `Restore` | nothing, since the tail is committed. After an adoption, `propose_batch` for those that stay | the last commit |
 | `Saved`, `Vouch`, `EndDoubt` | nothing | at once |
@@ -187,7 +197,7 @@ must become one. Decide that first.
 
 **4. Sessions.** `Claim` and `Grant` in `wire.rs` each gain the author's `Member::incarnation`, whether it needs a new one, and the number that it grants. Each end commits a note with the session and
 the far end's number before it acts. The number granted is one above both. An end that needs one adopts first if it must, and then calls `propose_incarnation`. It will step down and lead again, which takes a second session.
-Both ends may be cold at once, which is why notes need no incarnation. Echoes, `sender/clearance.rs`, the counts for a new call, and the end that a reader is told all wait for a `begin_read` made after the question arrived.
+`recovery/admission.rs` must take a group's notes for its anchor. Both ends may be cold at once, which is why notes need no incarnation. Echoes, `sender/clearance.rs`, the counts for a new call, and the end that a reader is told all wait for a `begin_read` made after the question arrived.
 
 **5. Backfill between members.** A snapshot leaves a hole, and a newcomer has nothing else.
 

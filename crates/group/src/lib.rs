@@ -15,6 +15,7 @@
 //! 6. Members work together only under the same [`Roster`], and pass on the newest.
 //!
 //! So a committed batch lasts as long as the members that have lost data, and are not yet current again, are a minority.
+//! `journal/groups.md` names two gaps in that, which must be closed before an endpoint relies on it.
 #![forbid(unsafe_code)]
 
 mod entry;

@@ -96,3 +96,36 @@ fn a_founded_folder_without_entries_beats_empty_ones() {
         assert_eq!(world.member(0).leader(), Some(0));
     }
 }
+
+/// Two machines are replaced in turn, and run on without hearing of it. Then the third loses its disk beside them.
+fn last_of_a_roster_is_emptied(has_roster_in_config: bool) {
+    tell(|world, all @ [last, second, third]| {
+        for (old, newcomer) in [(second, 3), (third, 4)] {
+            world.issue(old..old + 1);
+            world.isolate(&[old]);
+            let roster = world.signed_roster();
+            world.member(last).handle_roster(roster).unwrap();
+            world.start(newcomer);
+            world.recover(2000);
+        }
+        if has_roster_in_config {
+            world.machines[last].config.roster = world.signed_roster();
+        }
+        cut_off(world, &all);
+        world.restore(last, &SimDisk::default());
+        [second, third].into_iter().for_each(|machine| world.restart(machine));
+        assert!(!elects(world, &all), "a retired roster elects");
+    });
+}
+
+#[test]
+fn a_retired_roster_elects_nobody_once_the_configs_have_the_new_one() {
+    last_of_a_roster_is_emptied(true);
+}
+
+/// An open gap, which `journal/groups.md` says how to close.
+#[test]
+#[should_panic = "a retired roster elects"]
+fn nor_should_it_before() {
+    last_of_a_roster_is_emptied(false);
+}
