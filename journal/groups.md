@@ -132,7 +132,7 @@ Without that, 5 seeds of 6,000 lost or invented an entry. A receiver's batches h
 So step 1 below is a precondition. `store::tests::so_should_a_start_without_it` is expected to fail until then.
 
 **Machines that all lack the news can elect under a retired roster.** In seed 107,484 one seat was excused and another replaced, and both old machines ran on. The third, which had the
-new roster only on its disk, was emptied. The three won a cold election without what had been accepted since. Replacing a majority in turn allows the same, and then two old machines that are still current need no third.
+new roster only on its disk, was emptied. The three won a cold election without what had been accepted since. Replacing a majority at once allows the same, and then two old machines that are still current need no third.
 Nothing that they hold can tell them, and an entry in the log would not either. So the memory must be outside the data folders:
 
 - The far end must commit the roster's serial with each session, and give neither a session nor an incarnation to a lower one (step 4).

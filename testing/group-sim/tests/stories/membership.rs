@@ -97,17 +97,15 @@ fn a_founded_folder_without_entries_beats_empty_ones() {
     }
 }
 
-/// Two machines are replaced in turn, and run on without hearing of it. Then the third loses its disk beside them.
+/// Two machines are replaced at once, and run on without hearing of it. Then the third loses its disk beside them.
 fn last_of_a_roster_is_emptied(has_roster_in_config: bool) {
     tell(|world, all @ [last, second, third]| {
-        for (old, newcomer) in [(second, 3), (third, 4)] {
-            world.issue(old..old + 1);
-            world.isolate(&[old]);
-            let roster = world.signed_roster();
-            world.member(last).handle_roster(roster).unwrap();
-            world.start(newcomer);
-            world.recover(2000);
-        }
+        [second, third].into_iter().for_each(|old| world.issue(old..old + 1));
+        cut_off(world, &[second, third]);
+        let roster = world.signed_roster();
+        world.member(last).handle_roster(roster).unwrap();
+        [3, 4].into_iter().for_each(|newcomer| world.start(newcomer));
+        world.recover(5000);
         if has_roster_in_config {
             world.machines[last].config.roster = world.signed_roster();
         }
