@@ -33,6 +33,7 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 - [A second copy of the unsaved batches](ring.md). A ring in the anchor, what its syncs cost, and read errors that passed for absence.
 - [What a restart waits for](restart-time.md). Readers are served before the outage's backlog has arrived.
 - [Old files count only once the hash chain ties them](old-files.md). Two batches of each file are read, and nothing is cut on a guess.
+- [Groups: Raft on disks that go back](groups.md). The core, its checks, and the plan for wiring it into the endpoints.
 - [Slow transfers: nothing is given up for being late](slow-transfers.md). A probe finds lost items, in place of two timeouts.
 
 ## Routing
