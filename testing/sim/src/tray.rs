@@ -10,6 +10,8 @@ use scree_mesh::{Connection, Input, Output, Side};
 /// With this much waiting for the port, the connections are not read.
 const UNHEARD_BYTES_MAX: usize = 8 * PACKET_DATA_BYTES_MAX;
 const INPUT_OVERHEAD_BYTES: usize = 1 << 10;
+/// A timeout of the port waits for a look at the connections if the last is older.
+const LOOK_AGE_MAX: Duration = Duration::from_millis(2);
 
 /// A turn is played in one go, so each thing has the time before which the other thread must not see it.
 #[derive(Default)]
@@ -21,6 +23,9 @@ pub struct Tray {
     heard: usize,
     /// Which input announced the latest connection dialled to each neighbour.
     connected_as: BTreeMap<Connection, usize>,
+    looked_at: Duration,
+    /// When the port began to wait for a look.
+    look_wanted_at: Option<Duration>,
 }
 
 impl Tray {
@@ -60,6 +65,19 @@ impl Tray {
 
     pub fn next_output_at(&self) -> Option<Duration> {
         self.outputs.front().map(|&(at, ..)| at)
+    }
+
+    /// Whether the port has to put off its turn.
+    pub fn wants_look(&mut self, now: Duration, has_timeout: bool) -> bool {
+        let since = self.look_wanted_at.or(has_timeout.then_some(now));
+        self.look_wanted_at = since.filter(|&since| self.looked_at + LOOK_AGE_MAX < since && !self.is_full());
+        self.look_wanted_at.is_some()
+    }
+
+    /// Returns whether the port waits for it.
+    pub fn note_look(&mut self, now: Duration) -> bool {
+        self.looked_at = now;
+        self.look_wanted_at.is_some()
     }
 
     pub fn is_full(&self) -> bool {

@@ -34,7 +34,7 @@ impl Background {
             (placement.machine(NodeId::SENDER), Work::Stream, at_load(SENDER_GRPC)),
             (placement.machine(NodeId::RECEIVER), Work::Stream, at_load(RECEIVER_GRPC)),
         ];
-        programs.extend(placement.is_one_host().then_some((0, Work::OtherPrograms, at_load(LOAD_CLIENTS))));
+        programs.extend((!placement.is_rented()).then_some((0, Work::OtherPrograms, at_load(LOAD_CLIENTS))));
         programs.extend((0..placement.count).map(|machine| (machine, Work::OtherPrograms, other_cores)));
         let mut all = Vec::new();
         for (machine, work, cores) in programs {

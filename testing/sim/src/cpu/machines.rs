@@ -1,8 +1,10 @@
 //! The machines that a mesh runs on, by name.
 
 use std::num::NonZeroUsize;
+use std::ops::Range;
 use std::str::FromStr;
 
+use rand::Rng;
 use scree_base::NodeId;
 use scree_faults::Shape;
 
@@ -11,6 +13,9 @@ const MACHINES_PER_SITE: usize = 4;
 const RELAYS_PER_FLEET_MACHINE: usize = 200;
 /// The sender's and the receiver's come first.
 const ENDPOINT_MACHINES: usize = 2;
+/// The time of a signature on 22 of them, against the host that the prices are from.
+const RENTED_SLOWNESS: Range<f64> = 1.15..1.65;
+/// The tunnels' MTU is 60,000.
 const TUNNEL_SEGMENT_BYTES: usize = 59_948;
 const NEARBY: Shape = Shape { delay_ms: 1.0, jitter_ms: 0.0, loss: 0.0, mbit_s: None };
 const BETWEEN_SITES: Shape = Shape { delay_ms: 4.0, jitter_ms: 1.0, loss: 0.001, mbit_s: None };
@@ -56,13 +61,18 @@ impl Placement {
         Placement { machines, count }
     }
 
-    pub fn is_one_host(self) -> bool {
-        matches!(self.machines, Machines::Host(_))
+    /// Such machines tunnel their traffic, differ in speed, and lose time to their hosts.
+    pub fn is_rented(self) -> bool {
+        !matches!(self.machines, Machines::Host(_))
+    }
+
+    pub fn draw_slowness(self, rng: &mut impl Rng) -> f64 {
+        if self.is_rented() { rng.random_range(RENTED_SLOWNESS) } else { 1.0 }
     }
 
     pub fn machine(self, node: NodeId) -> usize {
         match node.index().checked_sub(ENDPOINT_MACHINES) {
-            _ if self.is_one_host() => 0,
+            _ if !self.is_rented() => 0,
             None => node.index(),
             Some(relay) => ENDPOINT_MACHINES + relay % (self.count - ENDPOINT_MACHINES),
         }
@@ -79,7 +89,7 @@ impl Placement {
 
     /// What a segment of TCP holds, unless it is Ethernet's.
     pub fn segment_bytes(self) -> Option<usize> {
-        (!self.is_one_host()).then_some(TUNNEL_SEGMENT_BYTES)
+        self.is_rented().then_some(TUNNEL_SEGMENT_BYTES)
     }
 
     /// The machines' own network. A shape in the workload replaces it.

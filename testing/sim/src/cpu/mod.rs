@@ -6,16 +6,21 @@ pub mod background;
 mod machines;
 pub mod meter;
 pub mod prices;
+mod steal;
 mod usage;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 use scree_base::NodeId;
 
 use crate::Stage;
 use crate::agenda::{Agenda, Alarm};
 pub use machines::{Machines, Placement};
+use steal::Steal;
+pub use steal::exponential;
 use usage::Books;
 pub use usage::Usage;
 
@@ -47,6 +52,7 @@ pub struct Scheduler {
     mesh_threads: Vec<State>,
     other_threads: BTreeMap<Thread, State>,
     books: Books,
+    rng: ChaCha8Rng,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -56,6 +62,9 @@ enum Entry {
 }
 
 struct Machine {
+    /// What its processor takes, as a multiple of the prices.
+    slowness: f64,
+    steal: Option<Steal>,
     /// For each core.
     free_at: Vec<Duration>,
     /// With the time since when each has waited.
@@ -88,14 +97,21 @@ impl Thread {
 
 impl Scheduler {
     /// Only what is done in the `measured` span counts as [`Usage`].
-    pub fn new(placement: Option<Placement>, nodes: usize, measured: [Duration; 2]) -> Scheduler {
-        let cores = placement.into_iter().flat_map(|it| (0..it.count).map(move |machine| it.cores(machine)));
-        let machine =
-            |cores| Machine { free_at: vec![Duration::ZERO; cores], queue: VecDeque::new(), alarm: Alarm::default() };
+    pub fn new(placement: Option<Placement>, nodes: usize, measured: [Duration; 2], seed: u64) -> Scheduler {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed.rotate_left(32));
+        let machines = placement.into_iter().flat_map(|placement| (0..placement.count).map(move |it| (placement, it)));
+        let machine = |(placement, number): (Placement, usize)| Machine {
+            slowness: placement.draw_slowness(&mut rng),
+            steal: placement.is_rented().then(Steal::default),
+            free_at: vec![Duration::ZERO; placement.cores(number)],
+            queue: VecDeque::new(),
+            alarm: Alarm::default(),
+        };
         Scheduler {
             placement,
             agenda: Agenda::new(),
-            machines: cores.map(machine).collect(),
+            machines: machines.map(machine).collect(),
+            rng,
             mesh_threads: vec![State::default(); nodes],
             other_threads: BTreeMap::new(),
             books: Books::new(measured),
@@ -126,15 +142,11 @@ impl Scheduler {
         let thread = match (self.agenda.pop()?, self.placement) {
             (Entry::Wake(thread), _) if !self.state(thread).alarm.rings(now) => None,
             (Entry::Wake(thread), None) => Some(thread),
-            (Entry::Wake(thread), Some(placement)) => {
-                self.state(thread).is_queued = true;
-                self.machines[thread.machine(placement)].queue.push_back((thread, now));
-                self.dispatch(now, thread.machine(placement))
-            }
+            (Entry::Wake(thread), Some(placement)) => self.enqueue(now, thread, thread.machine(placement)),
             (Entry::CoreFree(machine), _) if !self.machines[machine].alarm.rings(now) => None,
             (Entry::CoreFree(machine), _) => self.dispatch(now, machine),
         }?;
-        meter::begin(now, self.placement.is_some().into());
+        meter::begin(now, self.placement.map_or(0.0, |placement| self.machines[thread.machine(placement)].slowness));
         Some(thread)
     }
 
@@ -143,12 +155,25 @@ impl Scheduler {
         self.state(thread).busy_until = end;
         let Some(placement) = self.placement else { return };
         self.books.note_turn(now, thread, end - now);
-        *self.machines[thread.machine(placement)].first_free() = end;
+        let machine = &mut self.machines[thread.machine(placement)];
+        *machine.first_free() = end;
+        machine.steal.iter_mut().for_each(|steal| steal.note_work(end - now));
         self.await_core(now, thread.machine(placement));
     }
 
     pub fn usage(&self, now: Duration) -> Option<Usage> {
         self.placement.map(|_| self.books.usage(now))
+    }
+
+    fn enqueue(&mut self, now: Duration, thread: Thread, machine: usize) -> Option<Thread> {
+        if let Some(stall) = self.machines[machine].steal.as_mut().and_then(|steal| steal.stall(now, &mut self.rng)) {
+            self.state(thread).busy_until = now + stall;
+            self.wake(thread, now);
+            return None;
+        }
+        self.state(thread).is_queued = true;
+        self.machines[machine].queue.push_back((thread, now));
+        self.dispatch(now, machine)
     }
 
     fn dispatch(&mut self, now: Duration, machine: usize) -> Option<Thread> {

@@ -137,7 +137,7 @@ impl<E: Ends> Simulation<E> {
             now: Duration::ZERO,
             agenda: Agenda::new(),
             network,
-            scheduler: Scheduler::new(placement, keys.len(), [load.warmup_s, load.seconds].map(time_at)),
+            scheduler: Scheduler::new(placement, keys.len(), [load.warmup_s, load.seconds].map(time_at), options.seed),
             background: background.unwrap_or_default(),
             connections_made: 0,
             cores: Cores::new(options.cores.map_or(0, NonZeroUsize::get)),

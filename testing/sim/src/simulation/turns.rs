@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use rand::Rng;
 use scree_base::{Instant, NodeId};
 use scree_mesh::trace::Decision;
 use scree_mesh::{Input, Machine, Output, Side, trace};
@@ -10,7 +9,7 @@ use scree_mesh::{Input, Machine, Output, Side, trace};
 use super::{Network, Simulation};
 use crate::cores::output_work;
 use crate::costs::processor_time;
-use crate::cpu::{Thread, meter, prices};
+use crate::cpu::{Thread, exponential, meter, prices};
 use crate::process::Process;
 use crate::relays::Relays;
 use crate::stages::{Batch, STAGES};
@@ -59,7 +58,7 @@ impl<E: Ends> Simulation<E> {
         }
         let wait = match self.options.jitter {
             mean if mean.is_zero() || !matches!(thread, Thread::Mesh(_)) => Duration::ZERO,
-            mean => mean.mul_f64(-(1.0 - self.rng.random::<f64>()).ln()),
+            mean => mean.mul_f64(exponential(&mut self.rng)),
         };
         self.scheduler.wake(thread, at + wait);
     }
@@ -85,6 +84,12 @@ impl<E: Ends> Simulation<E> {
         }
         assert!(!process.count_turn(now), "{node} spins at {now:?}");
         prices::TURN.charge(1);
+        if let Some(tray) = &mut process.tray {
+            let timeout = self.ends.port(node).and_then(Machine::poll_timeout);
+            if tray.wants_look(now, timeout.is_some_and(|deadline| deadline <= process.clock.read(now))) {
+                return wakes.push((Thread::Links(node), meter::now()));
+            }
+        }
         self.relays.brief_gang(now);
         self.hear(node, wakes);
         let clock = running(&mut self.processes, node).clock.read(meter::now());
@@ -159,6 +164,7 @@ impl<E: Ends> Simulation<E> {
             transports.receive(|input| inputs.push(input));
             inputs.iter().for_each(|input| note_connection(input, &mut self.connections_made));
             inputs.into_iter().for_each(|input| tray.push_input(meter::now(), input));
+            wakes.extend(tray.note_look(self.now).then(|| (Thread::Mesh(node), meter::now())));
         }
         std::iter::from_fn(|| tray.pop_output(meter::now())).for_each(|output| transports.handle_output(output));
         let due = transports.flush().filter(|_| !tray.is_full()).into_iter().chain(tray.next_output_at()).min();

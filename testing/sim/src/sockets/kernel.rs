@@ -30,6 +30,8 @@ pub struct Kernel(Arc<Mutex<State>>);
 
 pub(super) struct State {
     node: NodeId,
+    /// Whether a batch of datagrams passes the kernel in one piece.
+    has_offload: bool,
     clock: Option<Clock>,
     /// The standard library's time at which the node's clock reads zero. Only differences from it are ever used.
     epoch: Instant,
@@ -77,11 +79,12 @@ fn node_at(address: SocketAddr) -> NodeId {
 }
 
 impl Kernel {
-    pub(super) fn new(node: NodeId, seed: u64) -> Kernel {
+    pub(super) fn new(node: NodeId, has_offload: bool, seed: u64) -> Kernel {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(node.index() as u64);
         Kernel(Arc::new(Mutex::new(State {
             node,
+            has_offload,
             clock: None,
             epoch: Instant::now(),
             rng,
@@ -264,8 +267,9 @@ impl Datagrams for Kernel {
         prices::QUIC_BATCH.charge(1);
         prices::QUIC_BYTE.charge(batch.bytes.len());
         prices::UDP_SEND.charge(1);
-        prices::UDP_SEND_DATAGRAM.charge(batch.datagrams().len());
         let mut state = self.lock();
+        let price = if state.has_offload { prices::UDP_SEND_DATAGRAM } else { prices::UDP_SEND_LONE_DATAGRAM };
+        price.charge(batch.datagrams().len());
         state.traffic.bytes += batch.bytes.len() as u64;
         let link = [state.node, node_at(to.address)];
         state.call(Call::Send(Volley { link, sent: meter::now(), bytes: batch.bytes.into(), stride: batch.stride }));
@@ -274,11 +278,13 @@ impl Datagrams for Kernel {
 
     fn receive(&mut self, mut deliver: impl FnMut(Remote, Batch)) {
         let mut turn_bytes = 0;
+        let price =
+            if self.lock().has_offload { prices::UDP_RECEIVE_DATAGRAM } else { prices::UDP_RECEIVE_LONE_DATAGRAM };
         while turn_bytes < DATAGRAM_BYTES_PER_TURN {
             let Some(volley) = self.lock().volleys.pop_front() else { break };
             turn_bytes += volley.bytes.len();
             prices::UDP_RECEIVE.charge(1);
-            prices::UDP_RECEIVE_DATAGRAM.charge(volley.datagrams());
+            price.charge(volley.datagrams());
             prices::QUIC_BATCH.charge(1);
             prices::QUIC_BYTE.charge(volley.bytes.len());
             deliver(address(volley.link[0]).into(), Batch { bytes: &volley.bytes, stride: volley.stride });

@@ -48,6 +48,7 @@ impl Tunnel {
     pub fn pop(&mut self) -> Option<Event> {
         let Job { packets, bytes, then } = self.queue.pop_front()?;
         self.packets -= packets;
+        prices::TUNNEL_BATCH.charge(1);
         prices::TUNNEL_PACKET.charge(packets);
         prices::TUNNEL_BYTE.charge(bytes);
         then

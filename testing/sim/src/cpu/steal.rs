@@ -1,0 +1,41 @@
+//! A rented machine shares its host, which now and then gives a core to somebody else.
+
+use std::time::Duration;
+
+use rand::Rng;
+
+/// Stolen time for each second of work, as the machines' kernels counted it.
+const SHARE_MEAN: f64 = 0.17;
+/// About how long a machine kept its share.
+const SPELL: Duration = Duration::from_secs(10);
+/// Assumed: a time slice of the host.
+const STALL_MEAN: Duration = Duration::from_millis(3);
+
+#[derive(Default)]
+pub struct Steal {
+    share: f64,
+    spell_ends: Duration,
+    /// In seconds. It is below zero after a stall, until enough work has made up for that.
+    owed: f64,
+}
+
+impl Steal {
+    pub fn note_work(&mut self, time: Duration) {
+        self.owed += self.share * time.as_secs_f64();
+    }
+
+    /// How long a thread that wakes now is held up, if at all.
+    pub fn stall(&mut self, now: Duration, rng: &mut impl Rng) -> Option<Duration> {
+        if self.spell_ends <= now {
+            (self.share, self.spell_ends) = (SHARE_MEAN * exponential(rng), now + SPELL);
+        }
+        let stall = (self.owed > 0.0).then(|| STALL_MEAN.mul_f64(exponential(rng)))?;
+        self.owed -= stall.as_secs_f64();
+        Some(stall)
+    }
+}
+
+/// With a mean of one.
+pub fn exponential(rng: &mut impl Rng) -> f64 {
+    -(1.0 - rng.random::<f64>()).ln()
+}
