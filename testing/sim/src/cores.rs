@@ -1,5 +1,5 @@
-//! A machine whose few cores all nodes share, as they do in the lab. There a flood or a wave of dials makes every node
-//! late, and that lateness is what the protocol then measures.
+//! A few cores that all nodes share, for the model of the transports. A flood or a wave of dials then makes every node
+//! late. It charges for frames and dials alone; [`crate::Machines`] has the measured costs.
 
 use std::time::Duration;
 

@@ -44,7 +44,7 @@ pub trait Ends {
     fn awaits(&self, _: NodeId, _: Stage) -> bool {
         false
     }
-    /// Returns the bytes of its new messages.
+    /// Returns the bytes that it writes to the disk.
     fn begin_batch(&mut self, _: NodeId, _: Stage) -> usize {
         0
     }

@@ -1,7 +1,8 @@
 //! A deterministic simulator that runs Scree's own protocol code on a virtual clock.
 //!
-//! A run follows from its workload, its [`Options`] and the commit. Links behave as TCP and QUIC would, but computing
-//! takes no time, so waits are lower bounds of those that real processes see.
+//! A run follows from its workload, its [`Options`] and the commit. By default the transports are modelled and work
+//! takes no time, which is quick and too kind. [`Links`] puts the product's own transports on a simulated kernel, and
+//! [`Machines`] has each thread pay for its work and wait for a core.
 #![forbid(unsafe_code)]
 
 mod agenda;

@@ -15,6 +15,8 @@ use crate::{Boot, Ends, Score, Stage};
 
 /// An item is closed once it has reached this size.
 const ITEM_BYTES_MAX: usize = 256 << 10;
+/// And a commit, this one.
+const COMMIT_BYTES_MAX: usize = 8 << 20;
 
 /// What a message passes on its way, beside the mesh, and then its receipt.
 const ROUTE: [(NodeId, Stage); 5] = [
@@ -86,7 +88,7 @@ impl Ends for Ports {
 
     fn offer(&mut self, due: Due) {
         self.unsaved.push_back(due);
-        self.reach(SUBMITTED, self.saved + self.unsaved.len() as u64);
+        self.submit();
     }
 
     fn tend(&mut self, node: NodeId, now: Duration, clock: Instant, score: &mut Score) {
@@ -120,10 +122,16 @@ impl Ends for Ports {
     }
 
     fn begin_batch(&mut self, node: NodeId, stage: Stage) -> usize {
-        places(node, stage).for_each(|place| self.gates[place].taken = self.gates[place].came);
-        let gates = places(node, stage).filter(|&place| place < RECEIPTED).map(|place| self.gates[place]);
-        let numbers = gates.flat_map(|gate| gate.passed..gate.taken);
-        numbers.map(|number| self.unsaved[(number - self.saved) as usize].bytes as usize).sum()
+        let mut bytes = 0;
+        for place in places(node, stage) {
+            let gate = &mut self.gates[place];
+            gate.taken = if let LOGGED | STORED = place { gate.passed } else { gate.came };
+            while gate.taken < gate.came && bytes < COMMIT_BYTES_MAX {
+                bytes += self.unsaved[(gate.taken - self.saved) as usize].bytes as usize;
+                gate.taken += 1;
+            }
+        }
+        bytes
     }
 
     fn end_batch(&mut self, node: NodeId, stage: Stage, now: Duration, score: &mut Score) -> bool {
@@ -144,6 +152,11 @@ impl Ends for Ports {
 }
 
 impl Ports {
+    /// The sender refuses what is beyond its window.
+    fn submit(&mut self) {
+        self.reach(SUBMITTED, self.saved + self.window.min(self.unsaved.len() as u64));
+    }
+
     /// So many messages in all have come to this place of the route.
     fn reach(&mut self, place: usize, count: u64) {
         self.gates[place].came = count.max(self.gates[place].came);
@@ -228,6 +241,7 @@ impl Ports {
             score.note_saved(now, due);
         }
         self.sent = self.sent.max(self.saved);
+        self.submit();
     }
 
     fn rewind(&mut self) {

@@ -32,12 +32,16 @@ fn lossy_links_move_to_quic_and_so_keep_up() {
 }
 
 #[test]
-fn tunnels_that_pay_for_each_packet_hold_quic_back_and_not_tcp() {
-    let [(tcp, _), (quic, usage)] =
-        [Links::Tcp, Links::Quic].map(|links| play(chain(80_000.0, None), options(links, Some("sites"))));
-    assert!(tcp.saved_per_s > 78_000.0 && quic.saved_per_s < 70_000.0, "{tcp:?} {quic:?}");
-    let usage = usage.unwrap();
-    assert!(usage.busiest_threads[0].0.contains("tunnel"), "{usage:?}");
+fn rented_machines_stall_and_pay_for_each_datagram() {
+    let shape = Shape { delay_ms: 2.0, ..Shape::default() };
+    let [own, tcp, quic] =
+        [(Links::Quic, "host32"), (Links::Tcp, "sites"), (Links::Quic, "sites")].map(|(links, name)| {
+            let (figures, usage) = play(chain(10_000.0, Some(shape)), options(links, Some(name)));
+            (figures.wait_p99_ms - figures.wait_p50_ms, usage.unwrap().cores_by_work)
+        });
+    assert!(quic.0 > 3.0 * own.0, "{quic:?} against {own:?}");
+    assert!(quic.1[&Work::Sockets] > 1.5 * tcp.1[&Work::Sockets], "{quic:?} against {tcp:?}");
+    assert!(tcp.1[&Work::Tunnels] > 0.1 && !own.1.contains_key(&Work::Tunnels), "{tcp:?} and {own:?}");
 }
 
 #[test]
@@ -45,7 +49,7 @@ fn threads_wait_once_the_cores_are_short_and_never_get_more_than_there_are() {
     let on = |machines, other_cores| {
         let shape = Shape { delay_ms: 2.0, ..Shape::default() };
         let options = Options { other_cores, ..options(Links::Auto, Some(machines)) };
-        let (figures, usage) = play(chain(10_000.0, Some(shape)), options);
+        let (figures, usage) = play(chain(40_000.0, Some(shape)), options);
         (figures.wait_p50_ms, usage.unwrap())
     };
     let (ample_wait, ample) = on("host32", 0.0);

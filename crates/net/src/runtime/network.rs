@@ -6,10 +6,9 @@ use std::time::Instant;
 
 use scree_mesh::{Input, Output};
 
-use crate::select::dual::DualLinks;
-use crate::{Carrier, Dual, Identity, Wire};
+use crate::Identity;
 
-/// Any [`Wire`], with TLS on top, or a [`Dual`] that has QUIC as well.
+/// Any [`crate::Wire`], with TLS on top, or a [`crate::Dual`] that has QUIC as well.
 pub trait Network {
     type Links: Transport;
 
@@ -31,12 +30,4 @@ pub trait Transport: Send + 'static {
 
     /// Ends the connections that a link or a key of the earlier identity was needed for, and keeps the others.
     fn reload(&mut self, identity: Identity);
-}
-
-impl<W: Wire> Network for W {
-    type Links = DualLinks<W, ()>;
-
-    fn into_links(self, identity: Identity, connection_bytes: usize) -> DualLinks<W, ()> {
-        Dual { wire: self, datagrams: (), only: Some(Carrier::Tcp) }.into_links(identity, connection_bytes)
-    }
 }

@@ -77,6 +77,14 @@ impl<W: Wire, D: Datagrams> Network for Dual<W, D> {
     }
 }
 
+impl<W: Wire> Network for W {
+    type Links = DualLinks<W, ()>;
+
+    fn into_links(self, identity: Identity, connection_bytes: usize) -> DualLinks<W, ()> {
+        Dual { wire: self, datagrams: (), only: Some(Carrier::Tcp) }.into_links(identity, connection_bytes)
+    }
+}
+
 impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
     fn waker(&self) -> Waker {
         self.tcp.waker()

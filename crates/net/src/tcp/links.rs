@@ -1,5 +1,6 @@
 //! A node's sockets over TCP: turns frames into bytes and back, and makes and answers inquiries.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{ErrorKind, IoSlice};
 use std::task::Waker;
@@ -31,6 +32,11 @@ const UNCHECKED_BYTES_MAX: usize = 64 << 10;
 /// What one connection may deliver before the others have had their turn: two packets.
 const READ_BYTES_PER_TURN: usize = 192 << 10;
 
+thread_local! {
+    /// The thread's and not the node's, since a simulator has 200,000 nodes on one.
+    static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES_PER_TURN]);
+}
+
 pub(crate) struct Links<W> {
     wire: W,
     system: System,
@@ -44,7 +50,6 @@ pub(crate) struct Links<W> {
     holding: BTreeSet<SocketId>,
     unchecked_bytes: usize,
     ready: Vec<Ready>,
-    scratch: Box<[u8]>,
     warnings: Warnings,
 }
 
@@ -69,7 +74,6 @@ impl<W: Wire> Links<W> {
             holding: BTreeSet::new(),
             unchecked_bytes: 0,
             ready: Vec::new(),
-            scratch: vec![0; READ_BYTES_PER_TURN].into(),
             warnings: Warnings::new(),
         }
     }
@@ -234,10 +238,11 @@ impl<W: Wire> Links<W> {
             if let Ok(voucher) = answer[..].try_into() {
                 return peers.handle_voucher(now, *node, voucher);
             }
-            match self.wire.read(socket, &mut self.scratch[..size_of::<Voucher>() - answer.len()]) {
+            let mut piece = Voucher::default();
+            match self.wire.read(socket, &mut piece[..size_of::<Voucher>() - answer.len()]) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return,
                 Ok(0) | Err(_) => self.close(peers, socket),
-                Ok(count) => answer.extend_from_slice(&self.scratch[..count]),
+                Ok(count) => answer.extend_from_slice(&piece[..count]),
             }
         }
     }
@@ -245,7 +250,7 @@ impl<W: Wire> Links<W> {
     fn read(&mut self, peers: &mut Peers, now: Instant, socket: SocketId) {
         let Some((_, connection)) = self.sockets.get_mut(&socket) else { return self.read_voucher(peers, now, socket) };
         let (mut frames, held_bytes) = (Vec::new(), connection.held_bytes());
-        let outcome = connection.read(&mut self.wire, &mut self.scratch, &mut frames);
+        let outcome = SCRATCH.with_borrow_mut(|scratch| connection.read(&mut self.wire, scratch, &mut frames));
         // An attempt that the caller has already given up must not replace a connection that works.
         if connection.is_authenticated() && outcome.is_ok() {
             peers.adopt(now, (Tcp, socket));

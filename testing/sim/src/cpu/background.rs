@@ -9,10 +9,11 @@ use scree_base::NodeId;
 use super::meter::{Price, Work};
 use super::{Placement, Thread};
 
-/// Each is in cores: at no load, and for each Gbit/s. Batches grow with the load, so the first is most.
-const SENDER_GRPC: [f64; 2] = [0.9, 0.2];
-const RECEIVER_GRPC: [f64; 2] = [0.2, 0.15];
-const LOAD_CLIENTS: [f64; 2] = [1.1, 0.6];
+/// The loads at which the cores below were measured.
+const LOADS_MBIT_S: [f64; 4] = [0.0, 33.0, 328.0, 1900.0];
+const SENDER_GRPC: [f64; 4] = [0.0, 0.21, 1.0, 1.3];
+const RECEIVER_GRPC: [f64; 4] = [0.0, 0.05, 0.25, 0.55];
+const LOAD_CLIENTS: [f64; 4] = [0.0, 0.29, 1.3, 1.7];
 
 const CORES_PER_THREAD_MAX: f64 = 0.5;
 const PERIOD_US: Range<u64> = 250..750;
@@ -29,7 +30,7 @@ pub struct Background {
 impl Background {
     /// `other_cores` are taken on each machine.
     pub fn all(placement: Placement, load_mbit_s: f64, other_cores: f64) -> Vec<Background> {
-        let at_load = |[idle, per_gbit_s]: [f64; 2]| idle + per_gbit_s * load_mbit_s / 1e3;
+        let at_load = |cores| interpolate(cores, load_mbit_s);
         let mut programs = vec![
             (placement.machine(NodeId::SENDER), Work::Stream, at_load(SENDER_GRPC)),
             (placement.machine(NodeId::RECEIVER), Work::Stream, at_load(RECEIVER_GRPC)),
@@ -53,4 +54,9 @@ impl Background {
         Price(self.work, work.as_nanos() as f64).charge(1);
         now + Duration::from_micros(rng.random_range(PERIOD_US))
     }
+}
+
+fn interpolate(cores: [f64; 4], mbit_s: f64) -> f64 {
+    let steps = LOADS_MBIT_S.windows(2).zip(cores.windows(2));
+    steps.map(|(load, cores)| (cores[1] - cores[0]) * ((mbit_s - load[0]) / (load[1] - load[0])).clamp(0.0, 1.0)).sum()
 }

@@ -17,6 +17,7 @@ const ENDPOINT_MACHINES: usize = 2;
 const RENTED_SLOWNESS: Range<f64> = 1.15..1.65;
 /// The tunnels' MTU is 60,000.
 const TUNNEL_SEGMENT_BYTES: usize = 59_948;
+/// The least round trip between two machines is 2 ms.
 const NEARBY: Shape = Shape { delay_ms: 1.0, jitter_ms: 0.0, loss: 0.0, mbit_s: None };
 const BETWEEN_SITES: Shape = Shape { delay_ms: 4.0, jitter_ms: 1.0, loss: 0.001, mbit_s: None };
 
@@ -25,7 +26,7 @@ pub enum Machines {
     /// `host32`, `host12` and so on: all nodes and the load share so many cores, as in the lab.
     Host(NonZeroUsize),
     /// `sites`: the relays are dealt in turn to five sites of four 4-core machines, and each endpoint has 8 cores.
-    /// Each machine tunnels its traffic on its own cores, and pays for each packet.
+    /// They are rented: they tunnel their traffic on their own cores, pay for each datagram, and stall.
     Sites,
     /// `fleet`: such machines in one site, with one core for every 200 relays.
     Fleet,

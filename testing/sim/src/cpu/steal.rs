@@ -8,8 +8,8 @@ use rand::Rng;
 const SHARE_MEAN: f64 = 0.17;
 /// About how long a machine kept its share.
 const SPELL: Duration = Duration::from_secs(10);
-/// Assumed: a time slice of the host.
-const STALL_MEAN: Duration = Duration::from_millis(3);
+/// Not measured. It is fitted to the waits of `corvane` with default settings (`journal/collapse-on-machines.md`).
+const STALL_MEAN: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub struct Steal {

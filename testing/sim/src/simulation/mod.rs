@@ -42,13 +42,13 @@ pub struct Options {
     pub seed: u64,
     pub settings: Settings,
     pub links: Links,
-    /// Charges work to their cores. That needs the product's transports, and [`crate::use_cheap_signatures`].
+    /// Charges work to their cores. That needs the product's transports, and implies [`crate::use_cheap_signatures`].
     pub machines: Option<Machines>,
     /// What other programs take of each of the `machines`.
     pub other_cores: f64,
     /// The mean of the random wait for a core before each of a node's turns.
     pub jitter: Duration,
-    /// How many cores all nodes share. By default work takes no time.
+    /// How many cores all nodes share under [`Links::Model`], at rough prices.
     pub cores: Option<NonZeroUsize>,
     /// Keeps the sender's decisions for [`Simulation::take_trace`].
     pub trace: bool,

@@ -7,6 +7,9 @@ use super::tcp::Piece;
 use super::{Delivery, Event};
 use crate::cpu::prices;
 
+/// Assumed: the usual length of a device's queue.
+const PACKETS_MAX: usize = 1000;
+
 #[derive(Default)]
 pub(super) struct Tunnel {
     queue: VecDeque<Job>,
@@ -25,7 +28,7 @@ impl Tunnel {
     pub fn push(&mut self, mut event: Event, segment_bytes: usize) -> usize {
         let (packets, bytes, acknowledgements) = match &mut event {
             Event::Departed(_, Call::Send(volley)) | Event::Delivered(Delivery::Volley(volley)) => {
-                volley.bytes.truncate(prices::TUNNEL_PACKETS_MAX.saturating_sub(self.packets) * volley.stride);
+                volley.bytes.truncate(PACKETS_MAX.saturating_sub(self.packets) * volley.stride);
                 (volley.datagrams(), volley.bytes.len(), 0)
             }
             Event::Departed(_, Call::Write(_, bytes)) | Event::Delivered(Delivery::Piece(_, Piece::Data(bytes))) => {

@@ -109,6 +109,15 @@ fn a_path_of_200_relays_is_used() {
     Case::new(0.25, 200.0).chain(200, 2.0).share_from(150.0).assert_holds();
 }
 
+/// Over the model of the transports this path holds. Real processes fail as these do.
+#[test]
+#[should_panic(expected = "a long gap, and only a share of")]
+fn a_path_of_200_relays_is_used_over_the_real_transports() {
+    let mut case = Case::new(1.0, 200.0).chain(200, 2.0).share_from(150.0);
+    case.options.links = scree_sim::Links::Auto;
+    case.assert_holds();
+}
+
 /// A chunk alone needs 16 s for that path. Before the router's trials had a bound, spreading waited behind a hundred.
 #[test]
 fn trials_do_not_queue_before_the_first_message_on_a_path_of_200_relays() {

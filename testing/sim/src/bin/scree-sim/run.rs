@@ -26,11 +26,15 @@ pub struct Run {
     /// Messages a second, in place of the workload's
     #[arg(long)]
     rate: Option<f64>,
-    /// What carries the frames
+    // The product's transports gain their real faults, and `machines` real waits: `field` has a p99 of about 220 ms
+    // without them and 400 with them, as measured. They are off because a run takes two to three times as long; turn
+    // them on for any figure that is to hold on machines. See journal/truthful-simulator.md.
+    /// What carries the frames. With --machines the default is auto
+    #[arg(env = "SCREE_SIM_LINKS")]
     #[arg(long, value_enum, default_value = "model", default_value_if("machines", ArgPredicate::IsPresent, "auto"))]
     links: Links,
     /// Charges CPU, and has threads wait for the cores of: host32 (or any other number), sites or fleet
-    #[arg(long, conflicts_with_all = ["real_signatures", "cores"])]
+    #[arg(long, env = "SCREE_SIM_MACHINES", conflicts_with_all = ["real_signatures", "cores"])]
     machines: Option<Machines>,
     /// The cores that other programs take on each machine
     #[arg(long, default_value_t = 0, requires = "machines")]
@@ -38,7 +42,7 @@ pub struct Run {
     /// The mean wait for a core before each turn of a node
     #[arg(long, default_value_t = 0)]
     jitter_us: u64,
-    /// Has all nodes share this many cores, as in the lab
+    /// With modelled links, has all nodes share this many cores at rough prices
     #[arg(long)]
     cores: Option<NonZeroUsize>,
     /// The ports' settings as JSON, such as '{"fast_router":false}'
@@ -134,6 +138,7 @@ impl Run {
 
     fn options(&self) -> Result<Options> {
         ensure!(self.machines.is_none() || self.links != Links::Model, "--machines cannot charge for --links model");
+        ensure!(self.cores.is_none() || self.links == Links::Model, "--cores needs --links model; use --machines");
         let settings = self.settings.as_deref().map(serde_json::from_str).transpose().context("bad --settings")?;
         let (jitter, trace) = (Duration::from_micros(self.jitter_us), self.trace.is_some());
         Ok(Options {
