@@ -15,8 +15,8 @@ use crate::{Boot, Ends, Score, Stage};
 
 /// An item is closed once it has reached this size.
 const ITEM_BYTES_MAX: usize = 256 << 10;
-/// And a commit, this one.
-const COMMIT_BYTES_MAX: usize = 8 << 20;
+/// And a commit at this size, as in the stream.
+const COMMIT_BYTES_MAX: usize = 4 << 20;
 
 /// What a message passes on its way, beside the mesh, and then its receipt.
 const ROUTE: [(NodeId, Stage); 5] = [
