@@ -5,14 +5,10 @@
 //! than twice what they have taken. That reads no clock, so a delay that varies does not pass for a narrow path.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
-use scree_base::{Instant, Rope};
+use scree_base::Rope;
 
-use crate::limits::{
-    BULK_AHEAD_LOOKS_MAX, BULK_LOOK_MIN, BULK_RECALLED_BYTES_MIN, BULK_SLOW_LOOKS, BULK_WINDOW_BYTES_MIN,
-};
-use crate::outbox::Outbox;
+use crate::limits::BULK_WINDOW_BYTES_MIN;
 
 #[derive(Debug, Default)]
 pub struct Bulk {
@@ -24,19 +20,6 @@ pub struct Bulk {
     placed_bytes: usize,
     /// From a recall until all bulk has arrived.
     window_bytes: Option<usize>,
-}
-
-/// Notices a path that is too narrow for its bulk. It delivers steadily, which a path that stalls does not, and far too
-/// slowly for what has left.
-#[derive(Debug, Default)]
-pub struct Narrowing {
-    looked_at: Instant,
-    delivered_bytes: u64,
-    slow_looks: u32,
-    /// The path's, without the queue of bulk. Only a packet that left before that can show it to have become longer.
-    round_trip: Duration,
-    /// When no bulk was last under way.
-    unloaded_at: Instant,
 }
 
 impl Bulk {
@@ -79,27 +62,6 @@ impl Bulk {
 
     pub fn into_held(self) -> impl Iterator<Item = (Rope, u32)> {
         self.held.into_iter()
-    }
-}
-
-impl Narrowing {
-    pub fn handle_answer(&mut self, now: Instant, sent_at: Instant) {
-        self.round_trip = if sent_at <= self.unloaded_at { now - sent_at } else { self.round_trip.min(now - sent_at) };
-    }
-
-    /// Says whether to recall the bulk. `delivered_bytes` counts from the port's start.
-    pub fn poll(&mut self, now: Instant, delivered_bytes: u64, outbox: &Outbox) -> bool {
-        if !outbox.has_placed_bulk() {
-            self.unloaded_at = now;
-        }
-        if now - self.looked_at < self.round_trip.max(BULK_LOOK_MIN) {
-            return false;
-        }
-        let bytes = delivered_bytes - std::mem::replace(&mut self.delivered_bytes, delivered_bytes);
-        let is_slow =
-            bytes > 0 && outbox.bulk_ahead_bytes() > BULK_RECALLED_BYTES_MIN.max(bytes * BULK_AHEAD_LOOKS_MAX);
-        (self.looked_at, self.slow_looks) = (now, if is_slow { self.slow_looks + 1 } else { 0 });
-        self.slow_looks >= BULK_SLOW_LOOKS
     }
 }
 
