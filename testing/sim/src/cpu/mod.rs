@@ -102,7 +102,7 @@ impl Scheduler {
         let machines = placement.into_iter().flat_map(|placement| (0..placement.count).map(move |it| (placement, it)));
         let machine = |(placement, number): (Placement, usize)| Machine {
             slowness: placement.draw_slowness(&mut rng),
-            steal: placement.is_rented().then(Steal::default),
+            steal: placement.steal_share().map(Steal::new),
             free_at: vec![Duration::ZERO; placement.cores(number)],
             queue: VecDeque::new(),
             alarm: Alarm::default(),
