@@ -16,6 +16,7 @@ mod read;
 mod service;
 mod submit;
 mod switchboard;
+mod upgrade;
 mod watch;
 
 use std::sync::Arc;
@@ -26,13 +27,13 @@ use scree_base::{NodeId, Verified};
 use scree_log::Disk;
 use scree_mesh::{Event, Port};
 use scree_net::{Apart, EventLoop, Handle, Identity, Network};
-use scree_node::{Config, process, reload};
-use scree_stream::{Fence, Receiver, Sender};
+use scree_node::{Config, reload};
+use scree_stream::{Receiver, Sender, Stop};
 use tonic::service::Routes;
 
 use self::admin::Admin;
-use self::data::lock_anchor;
 pub use self::data::{check_data, lock_data, lock_used_anchor};
+use self::data::{lock_anchor, open_stream};
 use self::driver::{Driver, Role};
 use self::exclusions::Exclusions;
 use self::papers::Papers;
@@ -59,14 +60,16 @@ pub fn run_endpoint(
     let mesh = EventLoop::new(port.with_guarantee_bytes(config.guarantee_bytes), Apart(network), identity);
     let exclusions = Exclusions::start(disk.clone(), mesh.handle())?;
     let unreadable = || format!("cannot open the log in {}", endpoint.data.display());
-    let (node, settings, seed) = (charter.node, endpoint.stream.clone(), rand::random());
-    if node == NodeId::SENDER {
-        let (sender, store) = Sender::open(disk, anchor, &charter, key, settings, seed).with_context(unreadable)?;
+    let settings = || endpoint.stream.clone();
+    if charter.node == NodeId::SENDER {
+        let open = || Sender::open(disk.clone(), anchor.clone(), &charter, key.clone(), settings(), rand::random());
+        let (sender, store) = open_stream(&*disk, open).with_context(unreadable)?;
         let driver =
             Driver::start(submit::Sending::new(sender, &endpoint.stream), &store, mesh.handle(), mesh.clock())?;
         serve(config, papers, submit::service(driver.clone(), store), driver, exclusions, mesh, on_ready)
     } else {
-        let (receiver, store) = Receiver::open(disk, anchor, &charter, key, settings, seed).with_context(unreadable)?;
+        let open = || Receiver::open(disk.clone(), anchor.clone(), &charter, key.clone(), settings(), rand::random());
+        let (receiver, store) = open_stream(&*disk, open).with_context(unreadable)?;
         let driver = Driver::start(read::Receiving::new(receiver), &store, mesh.handle(), mesh.clock())?;
         serve(config, papers, read::service(driver.clone(), store), driver, exclusions, mesh, on_ready)
     }
@@ -100,10 +103,6 @@ fn serve<R: Role>(
     tracing::info!(api = %config.api, admin = %format_args!("{scheme}://{}", config.admin), "serving");
     on_ready();
     run_mesh(mesh, &driver, &exclusions)?;
-    if driver.report().fence == Some(Fence::Lifted) {
-        tracing::warn!("this sender has saved messages that the stream has lost, and starts again to take it back");
-        return Err(process::start_again());
-    }
     // Only a fenced endpoint gets here. It stays to tell its clients and its operator why.
     loop {
         std::thread::park();
@@ -129,7 +128,7 @@ fn run_mesh(mesh: EventLoop<Port, impl Network>, driver: &Driver<impl Role>, exc
 
 /// Relays cannot tell a fenced endpoint from its successor, whose links and packets it would otherwise go on taking.
 async fn leave_mesh_once_fenced<R: Role>(driver: Arc<Driver<R>>, mesh: Handle<Port>) {
-    while driver.report().fence.is_none_or(|fence| fence == Fence::Provisional) {
+    while !driver.report().stop.is_some_and(Stop::is_dismissal) {
         tokio::time::sleep(STATE_CHECK_GAP).await;
     }
     mesh.stop();

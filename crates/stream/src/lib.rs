@@ -14,6 +14,7 @@ mod inbox;
 mod job;
 mod limits;
 mod mark;
+mod message;
 mod outbox;
 mod producers;
 mod reader;
@@ -27,18 +28,22 @@ mod settings;
 mod store;
 pub mod wire;
 
-pub use batch::{Batch, Message};
+pub use batch::Batch;
 pub use checkpoint::Checkpoint;
 pub use endpoint::{Endpoint, PortCall};
 pub use job::{Done, Job, Worker};
-pub use limits::{DATED_PRODUCERS_MAX, PAYLOAD_BYTES_MAX, PRODUCER_NAME_BYTES_MAX, PRODUCERS_MAX, SEAMS_MAX};
+pub use limits::{
+    ATTRIBUTES_BYTES_MAX, DATED_PRODUCERS_MAX, PAYLOAD_BYTES_MAX, PRODUCER_NAME_BYTES_MAX, PRODUCERS_MAX, SEAMS_MAX,
+};
 pub use mark::{Digest, Mark, ShortDigest, StreamId};
+pub use message::{Attributes, Content, Draft, Message};
 pub use producers::{Count, ProducerId};
-pub use reader::{Horizon, Question, ReadError, Reader, Seen};
+pub use reader::{Horizon, NeedsMark, Question, ReadError, Reader, Seen};
 pub use receipt::{BadReceipt, Receipt, verify_receipt};
 pub use receiver::{ConfirmError, Receiver};
-pub use report::{Fence, Report, State, Stop};
+pub use recovery::admission::Meeting;
+pub use report::{Report, State, Stop};
 pub use retention::Overreach;
 pub use sender::{Answer, Bookmark, Fill, Reason, Refusal, Resend, Sender, Verification, Verifier};
 pub use settings::Settings;
-pub use store::{FORMAT, OpenError, Store, found, found_keeping, holds_anchor, overrule, reinstate};
+pub use store::{FORMAT, OpenError, Store, allow_plain_clients, found, found_keeping, overrule, ring_bytes_max};

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
-use scree_base::{Instant, decode};
+use scree_base::{Instant, NodeId, decode};
 use scree_log::SimDisk;
 use scree_stream::wire::{ReceiverStatus, SenderStatus, Session};
-use scree_stream::{Fence, OpenError, Reason, Receiver, Report, Sender, Settings, State, found_keeping};
+use scree_stream::{OpenError, Reason, Receiver, Report, Sender, Settings, State, found_keeping};
 
 use crate::clients::{Checker, Follower, Producers, Server, Twins, Violation, require};
 use crate::{Channel, Dice, Host, Keys, Tally};
@@ -48,7 +48,7 @@ pub struct World {
 /// A sender's machine, and its producers.
 pub struct Site {
     pub host: Host<Sender>,
-    /// Changes whenever the disk is replaced, since that voids what was only accepted.
+    /// Goes with the anchor. What was accepted under one must be output, whatever becomes of the data folder.
     pub disk_id: u32,
     producers: Option<Producers>,
     /// Which of all the senders' starts its process had.
@@ -122,13 +122,25 @@ impl World {
     pub fn replace_sender_disk(&mut self, site: usize, disk: SimDisk) {
         self.sites[site].host.kill();
         self.add_site(disk);
-        self.sites[site].host.anchor = self.sites.swap_remove(site).host.anchor;
+        let (Site { host, disk_id, is_holder, is_overtaken, .. }, new) =
+            (self.sites.swap_remove(site), &mut self.sites[site]);
+        (new.host.anchor, new.disk_id, new.is_holder, new.is_overtaken) =
+            (host.anchor, disk_id, is_holder, is_overtaken);
     }
 
     /// The receiver is not started. `synced` is how far it had synced when the backup was taken.
     pub fn restore_receiver(&mut self, disk: SimDisk, synced: u64) {
         self.receiver.replace_disk(disk);
         self.receiver_synced = synced;
+    }
+
+    /// Running ends take the new charters, and hear nothing more that was sent under the old.
+    pub fn replace_key(&mut self, end: NodeId) {
+        self.keys.replace(end);
+        self.sites.iter_mut().for_each(|site| site.host.reload(&self.keys, NodeId::SENDER));
+        self.standby.iter_mut().chain([&mut self.receiver]).for_each(|host| host.reload(&self.keys, NodeId::RECEIVER));
+        self.forward.forget();
+        self.back.forget();
     }
 
     pub fn start_sender(&mut self, site: usize) -> Result<(), OpenError> {
@@ -148,12 +160,13 @@ impl World {
         self.now += STEP;
         let arrivals = self.back.take_arrivals(self.now, &mut self.dice);
         for site in 0..self.sites.len() {
-            self.sites[site].host.deliver(&arrivals);
-            self.sites[site].host.step(self.now, &mut self.forward, &mut self.dice);
-            if self.sites[site].host.report().is_some_and(|report| report.fence == Some(Fence::Lifted)) {
-                self.sites[site].host.kill();
-                // If that fails it is down, like any other.
-                let _ = self.start_sender(site);
+            let host = &mut self.sites[site].host;
+            let [own, far] = [&host.own_keys, &self.receiver.own_keys].map(|keys| keys.as_ref().unwrap_or(&self.keys));
+            if own.fit(far) {
+                host.deliver(&arrivals);
+                host.step(self.now, &mut self.forward, &mut self.dice);
+            } else {
+                host.step(self.now, &mut Channel::default(), &mut self.dice);
             }
             self.excuse_if_overtaken(site);
             self.produce(site)?;
@@ -216,7 +229,10 @@ impl World {
     fn is_anchored_with(&self, receiver: &Host<Receiver>) -> bool {
         let is_anchored = |status: ReceiverStatus| {
             let grant = status.grant?;
-            Some(Some(grant.session) == self.sites[0].session() && Some(grant.lineage.anchor) == status.granted)
+            Some(
+                Some(grant.session) == self.sites[0].session()
+                    && Some(grant.testimony.lineage.anchor) == status.granted,
+            )
         };
         status_of(receiver).and_then(is_anchored).unwrap_or(false)
     }
@@ -298,6 +314,7 @@ fn refusal_event(reason: Reason) -> &'static str {
         Reason::CatchingUp => "refused: catching up",
         Reason::StorageFailed => "refused: storage failed",
         Reason::Stopped => "refused: stopped",
+        Reason::NeedsBookmark => "refused: needs a bookmark",
         _ => "refused: bad request",
     }
 }

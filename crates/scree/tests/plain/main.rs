@@ -1,6 +1,7 @@
 //! The `scree` binary as an operator uses it, with no lab code involved.
 
 mod access;
+mod anchor;
 mod bad_input;
 mod clients;
 mod frames;
@@ -14,6 +15,7 @@ mod membership;
 mod mesh;
 mod mob;
 mod reading;
+mod replacements;
 mod restores;
 mod saved_files;
 mod sending;
