@@ -16,8 +16,8 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 - A *wait* runs from when a message is due to be submitted until it is saved. p50, p99 and p99.9 are its percentiles.
 - The reference workloads have 600 relays, and offer 40,000 messages of 1 KB a second. `calm` has no
   faults. In `corvane`, the main attack, 400 relays are corrupt and every link keeps going down and up.
-- *Simulated* figures come from `scree-sim`, in which computing takes no time. They rank designs, and real waits are
-  longer. *Cheap signatures* means a keyed hash in place of Ed25519, which runs faster.
+- *Simulated* figures come from `scree-sim`, in which computing takes no time unless the entry names machines. They rank
+  designs, and real waits are longer. *Cheap signatures* means a keyed hash in place of Ed25519, which runs faster.
 - Real figures come from real processes, under the *lab*'s checker or the independent one, the *audit*. Many were taken
   on a shared machine, and then its load average is given.
 - Under attack one run differs much from the next, so `a / b / c` in a cell gives one figure for each seed or run.
@@ -100,6 +100,9 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 ## Testing
 
 - [A simulator that runs the real code](simulator.md). The product's code on a virtual clock.
+- [Real transports and CPU in the simulator](truthful-simulator.md). Measured prices, and simulated against measured figures, misses included.
+- [What a packet costs on rented machines](packet-cost-on-machines.md). Far less than was assumed.
+- [Why coding over QUIC collapses there](collapse-on-machines.md). Stalls and lone datagrams fill the router's window. No core is full.
 - [Jitter and shared lines](shared-lines.md). One model for the lab and the simulator, set against real machines.
 - [What a lost packet costs in the model](tcp-loss-model.md). Set against a kernel, it was too harsh when busy and too kind when idle.
 - [Cheap signatures that cannot reach the product](cheap-signatures.md). Why the switch is a function that the linker drops, and not a cargo feature.

@@ -6,7 +6,7 @@ than a real network, so its figures rank designs and are not results.
 
 **Since then.** Later tuning used a private build with cheap signatures, and they are now
 [the default](cheap-signatures.md). The model has gained [slow start on lossy links](lossy-links.md#what-a-node-goes-by) and
-[resets](narrowing.md#what-a-kernel-does).
+[resets](narrowing.md#what-a-kernel-does). It can now [run the real transports and charge for CPU](truthful-simulator.md).
 
 ## The problem
 

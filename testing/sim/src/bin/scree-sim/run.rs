@@ -26,8 +26,8 @@ pub struct Run {
     /// Messages a second, in place of the workload's
     #[arg(long)]
     rate: Option<f64>,
-    // The product's transports gain their real faults, and `machines` real waits: `field` has a p99 of about 220 ms
-    // without them and 400 with them, as measured. They are off because a run takes two to three times as long; turn
+    // The product's transports gain their real faults, and `machines` real waits: `field` has a p99 of 220-290 ms
+    // without them and 370-560 with them, as measured. They are off because a run takes three times as long; turn
     // them on for any figure that is to hold on machines. See journal/truthful-simulator.md.
     /// What carries the frames. With --machines the default is auto
     #[arg(env = "SCREE_SIM_LINKS")]
