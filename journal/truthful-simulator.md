@@ -18,7 +18,7 @@ The simulator's QUIC had no window, and work took no time. So it could not judge
 | Time and chance | The wire hands up a `System`. Its seed reaches quinn's generator and one nonce | Seeding keys, cookies and connection ids too. They change bytes but no lengths, so a run replays without |
 | Ciphers | The real ones | Cheap ones. The profile is flat: AES and handshakes are under a fifth of a run |
 | Costs | Counted steps at measured prices | The simulator's own CPU time. It does not replay, and has warm caches and no kernel |
-| Cores | One queue for each machine, and no preemption | A queue for each core. Not built, and the first thing to try for the misses below |
+| Cores | One queue for each machine, and no preemption | Threads that wait for one particular core (1526a76e). It changed little, as below |
 | The model of the transports | It stays, as the default and for the older tests | Deleting it. 20 s of `field` take 23 to 31 s with it, and 70 to 104 without |
 
 With the model and no machines, 8 s of `field` gave the same digest, frames and connections as at 521c1bca.
@@ -35,7 +35,7 @@ first comparison on the rows below, and not changed after it. [`prices.rs`](../t
 guesses, from benchmarks with warm caches, gave `field` 7.2 cores where it takes 11. With all 32 cores busy, calls cost 10 to 50% more again.
 
 The times of syncs, of the clients' hops and of waking, and the cores of gRPC and the load, are estimates from profiles of 5d7c667, whose
-seven syncs they model. Only the length of a stall is fitted, and `host32` has none.
+seven syncs they model. Only the length of a stall is fitted, and `host32` has none. The rows of `busy` are from 0f260c60.
 
 ## Simulated against measured
 
@@ -71,9 +71,10 @@ Short tails come out 10 to 20% too low, so leave that much room under a target. 
 | `ceiling` on 32 quiet cores, saved a second | 275,000-307,000 | 389,000-390,000, and 387,000-388,000 when 800,000 are offered |
 | `ceiling` on 13 cores | 71,000-101,000; again 139,000 | `host13` 220,000-239,000; `busy13` 165,000-199,000; `host13 --other-cores 3` 155,000-160,000 |
 
-The cliff is there, but comes later: with six other cores of 16, one seed of an earlier build had a p99 of 4,014. The likely cause is the
-queue. Real relays waited 190 to 270 µs for each turn while a fifth of the 16 cores was not theirs, and one queue has next to no wait at that load.
-So too few packets are late: on `ceiling` the sender calls about 1% lost at most, and the real one 6 to 15%. **Judge overload with real processes.**
+The cliff is there, but comes later: with six other cores of 16, one seed of an earlier build had a p99 of 4,014. Too few packets are late:
+on seed 1 of `ceiling` the sender calls about 1% lost at most, and the real one 6 to 15%. I blamed the single queue, since real relays waited 190 to 270 µs for each turn
+while a fifth of the 16 cores was not theirs. But with `X_STICKY=1` at 1526a76e, `busy16` gave 441-589 and `busy13` 184,000-195,000. Preemption in mid-turn, the
+endpoint's lock and a shared disk are still untried. **Judge overload with real processes.**
 
 **Narrow lines** now fail as real ones do. This is the share of the line over four relays in a row, from 30 to 90 s, on three seeds and in one run of the lab:
 

@@ -134,22 +134,15 @@ impl Volley {
         let (sent_ns, peer) = decode::<Stamp>(stamp).ok().filter(|&(_, peer)| links.is_neighbour(peer))?;
         let now = clock::now();
         let sent = if links.is_abroad(peer) { now } else { Duration::from_nanos(sent_ns).min(now) };
-        let link = links.incoming(peer);
-        let (mut bytes, mut leaves) = (Vec::with_capacity(datagrams.len() * first.len()), None);
-        for (_, datagram) in datagrams {
-            if let Some(time) = link.send_datagram(sent, datagram.len()) {
-                bytes.extend_from_slice(datagram);
-                leaves = Some(time);
-            }
-        }
-        Some((leaves? + link.draw_delay(), Volley { peer, from, sent, bytes, stride: first.len(), landed: false }))
+        let mut bytes = Vec::with_capacity(datagrams.len() * first.len());
+        datagrams.iter().for_each(|(_, datagram)| bytes.extend_from_slice(datagram));
+        let reaches = links.incoming(peer).send_volley(sent, &mut bytes, first.len())?;
+        Some((reaches, Volley { peer, from, sent, bytes, stride: first.len(), landed: false }))
     }
 
     /// Cuts off what the line has no room for. Returns when the rest has crossed it, if anything is left.
     fn land(&mut self, at: Duration, link: &Link) -> Option<Duration> {
-        let crossed = self.bytes.chunks(self.stride.max(1)).map_while(|it| link.land_datagram(at, it.len()));
-        let (last, arrives) = crossed.enumerate().last()?;
-        self.bytes.truncate((last + 1) * self.stride);
+        let arrives = link.land_volley(at, &mut self.bytes, self.stride)?;
         self.landed = true;
         Some(arrives)
     }
