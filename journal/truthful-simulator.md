@@ -21,7 +21,7 @@ The simulator's QUIC had no window, and work took no time. So it could not judge
 | Cores | One queue for each machine, and no preemption | Threads that wait for one particular core (1526a76e). It changed little, as below |
 | The model of the transports | It stays, as the default and for the older tests | Deleting it. 20 s of `field` take 23 to 31 s with it, and 70 to 104 without |
 
-With the model and no machines, 8 s of `field` gave the same digest, frames and connections as at 521c1bca.
+With the model and no machines, four workloads gave the same digests and frames at 0f260c60 as at 5d7c667. They included overload and a restart.
 
 ## The prices
 

@@ -42,6 +42,9 @@ fn main() -> Result<ExitCode> {
         scree_sim::use_cheap_signatures();
     }
     let held = match command {
+        Command::Run(run) if real_signatures && run.machines.is_some() => {
+            bail!("--machines cannot charge for --real-signatures")
+        }
         Command::Run(run) if whole => run.play::<Streams>()?,
         Command::Run(run) => run.play::<Ports>()?,
         Command::Chaos(chaos) if whole => chaos.play::<Streams>(),

@@ -34,8 +34,8 @@ pub struct Run {
     #[arg(long, value_enum, default_value = "model", default_value_if("machines", ArgPredicate::IsPresent, "auto"))]
     links: Links,
     /// Charges CPU, and has threads wait for the cores of: host32 or busy32 (with any number), sites or fleet
-    #[arg(long, env = "SCREE_SIM_MACHINES", conflicts_with_all = ["real_signatures", "cores"])]
-    machines: Option<Machines>,
+    #[arg(long, env = "SCREE_SIM_MACHINES")]
+    pub machines: Option<Machines>,
     /// The cores that other programs take on each machine
     #[arg(long, default_value_t = 0, requires = "machines")]
     other_cores: u8,
