@@ -3,6 +3,7 @@
 use std::num::NonZeroUsize;
 use std::str::FromStr;
 
+use rand::Rng;
 use scree_base::NodeId;
 use scree_faults::Shape;
 
@@ -11,7 +12,9 @@ const MACHINES_PER_SITE: usize = 4;
 const RELAYS_PER_FLEET_MACHINE: usize = 200;
 /// The sender's and the receiver's come first.
 const ENDPOINT_MACHINES: usize = 2;
+/// The tunnels' MTU is 60,000.
 const TUNNEL_SEGMENT_BYTES: usize = 59_948;
+/// The least round trip between two machines is 2 ms.
 const NEARBY: Shape = Shape { delay_ms: 1.0, jitter_ms: 0.0, loss: 0.0, mbit_s: None };
 const BETWEEN_SITES: Shape = Shape { delay_ms: 4.0, jitter_ms: 1.0, loss: 0.001, mbit_s: None };
 
@@ -19,8 +22,10 @@ const BETWEEN_SITES: Shape = Shape { delay_ms: 4.0, jitter_ms: 1.0, loss: 0.001,
 pub enum Machines {
     /// `host32`, `host12` and so on: all nodes and the load share so many cores, as in the lab.
     Host(NonZeroUsize),
+    /// `busy16` and so on: the same, while other work fills the rest of that host.
+    Busy(NonZeroUsize),
     /// `sites`: the relays are dealt in turn to five sites of four 4-core machines, and each endpoint has 8 cores.
-    /// Each machine tunnels its traffic on its own cores, and pays for each packet.
+    /// They are rented: they tunnel their traffic on their own cores, pay for each datagram, and stall.
     Sites,
     /// `fleet`: such machines in one site, with one core for every 200 relays.
     Fleet,
@@ -30,11 +35,13 @@ impl FromStr for Machines {
     type Err = &'static str;
 
     fn from_str(name: &str) -> Result<Machines, Self::Err> {
-        match (name, name.strip_prefix("host").map(str::parse)) {
-            (_, Some(Ok(cores))) => Ok(Machines::Host(cores)),
-            ("sites", _) => Ok(Machines::Sites),
-            ("fleet", _) => Ok(Machines::Fleet),
-            _ => Err("it must be sites, fleet, or host with a number of cores, such as host32"),
+        let cores = |kind| name.strip_prefix(kind)?.parse().ok();
+        match (name, cores("host"), cores("busy")) {
+            (_, Some(cores), _) => Ok(Machines::Host(cores)),
+            (.., Some(cores)) => Ok(Machines::Busy(cores)),
+            ("sites", ..) => Ok(Machines::Sites),
+            ("fleet", ..) => Ok(Machines::Fleet),
+            _ => Err("it must be sites, fleet, or host or busy with a number of cores, such as host32"),
         }
     }
 }
@@ -49,20 +56,39 @@ pub struct Placement {
 impl Placement {
     pub fn new(machines: Machines, relays: usize) -> Placement {
         let count = match machines {
-            Machines::Host(_) => 1,
+            Machines::Host(_) | Machines::Busy(_) => 1,
             Machines::Sites => ENDPOINT_MACHINES + SITES * MACHINES_PER_SITE,
             Machines::Fleet => ENDPOINT_MACHINES + relays.div_ceil(RELAYS_PER_FLEET_MACHINE),
         };
         Placement { machines, count }
     }
 
-    pub fn is_one_host(self) -> bool {
-        matches!(self.machines, Machines::Host(_))
+    /// Such machines tunnel their traffic, and have no segmentation offload.
+    pub fn is_rented(self) -> bool {
+        matches!(self.machines, Machines::Sites | Machines::Fleet)
+    }
+
+    /// The measured time to verify a signature there, as a multiple of its price.
+    pub fn draw_slowness(self, rng: &mut impl Rng) -> f64 {
+        match self.machines {
+            Machines::Host(_) => 1.0,
+            Machines::Busy(_) => 1.13,
+            Machines::Sites | Machines::Fleet => rng.random_range(1.15..1.65),
+        }
+    }
+
+    /// The mean stolen time for each second of work, as the machines' kernels counted it.
+    pub fn steal_share(self) -> Option<f64> {
+        match self.machines {
+            Machines::Host(_) => None,
+            Machines::Busy(_) => Some(0.04),
+            Machines::Sites | Machines::Fleet => Some(0.17),
+        }
     }
 
     pub fn machine(self, node: NodeId) -> usize {
         match node.index().checked_sub(ENDPOINT_MACHINES) {
-            _ if self.is_one_host() => 0,
+            _ if !self.is_rented() => 0,
             None => node.index(),
             Some(relay) => ENDPOINT_MACHINES + relay % (self.count - ENDPOINT_MACHINES),
         }
@@ -70,7 +96,7 @@ impl Placement {
 
     pub fn cores(self, machine: usize) -> usize {
         match self.machines {
-            Machines::Host(cores) => cores.get(),
+            Machines::Host(cores) | Machines::Busy(cores) => cores.get(),
             _ if machine < ENDPOINT_MACHINES => 8,
             Machines::Sites => 4,
             Machines::Fleet => 1,
@@ -79,7 +105,7 @@ impl Placement {
 
     /// What a segment of TCP holds, unless it is Ethernet's.
     pub fn segment_bytes(self) -> Option<usize> {
-        (!self.is_one_host()).then_some(TUNNEL_SEGMENT_BYTES)
+        self.is_rented().then_some(TUNNEL_SEGMENT_BYTES)
     }
 
     /// The machines' own network. A shape in the workload replaces it.
