@@ -70,3 +70,14 @@ def test_a_workload_outlasts_every_kind_of_fault(folder, links, options):
     assert figures["messages_saved"] == figures["messages_due"] > 0
     assert figures["wait_max_ms"] > 1000
     assert figures["network"]["sent_packets"] > figures["network"]["delivered_packets"] > 4000
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 3, reason="three machines need three cores")
+def test_nodes_keep_to_their_machines_which_pay_for_each_packet(make_mesh, monkeypatch):
+    monkeypatch.setenv("SCREE_LAB_NETWORK", "kernel --machines 1 --endpoint-cores 1 --packet-us 1000")
+    mesh = make_mesh()
+    cores = [os.sched_getaffinity(mesh.pid(node)) for node in ["sender", "receiver", "r0"]]
+    assert cores == [{core} for core in sorted(os.sched_getaffinity(0))[:3]]
+    # A thousand packets a second are 12 Mbit/s.
+    assert 0 < flow(mesh)["mbit_s"] < 12
+    assert json.loads(fetch(f"{mesh.injector}/network"))["bottleneck"] == "machines"
