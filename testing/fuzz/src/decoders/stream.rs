@@ -3,12 +3,12 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use scree_base::{NodeId, PerLane, encode};
+use scree_base::{NodeId, PerLane, decode, encode};
 use scree_stream::wire::{
-    Ballot, Claim, Echo, Extent, Floors, Generation, Grant, Holdings, Item, Kind, Lack, Limits, Loss, Partial,
-    ReceiverStatus, Refill, SenderStatus, Session, Standing, Verdict, Want,
+    Ballot, Claim, Echo, Extent, Floors, Generation, Grant, Holdings, Item, Kind, LifeId, Limits, Loss, Partial,
+    ReceiverStatus, Refill, Reused, SenderStatus, Session, Speaker, Standing, Testimony, Tip, Verdict, Want,
 };
-use scree_stream::{Batch, Mark, Receipt, Stop, StreamId, verify_receipt};
+use scree_stream::{Attributes, Batch, Checkpoint, Mark, Receipt, Stop, StreamId, verify_receipt};
 
 use super::{CAST, CORRUPT, decode_exactly};
 use crate::cast::life;
@@ -49,7 +49,11 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         want: Some(Want { id: 5, first: 6, last: 7, credit_bytes: 8 }),
         refusals_version: 1,
     };
-    let (verdict, echo) = (Verdict::Open(Extent { due: 9, head: 10, is_far_old: true }), Echo::default());
+    let (output, reused) = (Tip { position: 9, seam: 24.try_into().ok() }, Some(Reused { first: 3, last: 4 }));
+    let (verdict, echo) = (
+        Verdict::Open(Extent { due: 9, head: 10, is_far_old: true, has_far_forgotten: false, output, reused }),
+        Echo::default(),
+    );
     let standing = Some(Standing {
         session,
         generation: Generation { epoch: 20, turn: 21 },
@@ -67,12 +71,14 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         has_doubtful_tail: true,
         seam: 19.try_into().ok(),
         is_hiding: false,
-        agreed: Some(ballot),
-        lineage: generation.lineage(),
-        anchored_position: 9,
-        anchored_seam: 24.try_into().ok(),
-        is_borrowed: false,
-        lack: Lack::Open { first: 3, last: 4 },
+        agreed_epoch: 2,
+        testimony: Testimony {
+            lineage: generation.lineage(),
+            output,
+            overrule: Some(generation),
+            reused,
+            ..Testimony::default()
+        },
         is_open: true,
         echo,
         confirmed: 13,
@@ -83,22 +89,25 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         probed: PerLane([17, 18]),
         holdings,
     };
-    let (stream, promised, granted) = (Some(STREAM), Some(ballot), Some(generation));
-    let idle =
-        ReceiverStatus { stream, promised, agreed: None, withdrawn_epoch: 1, challenge: session, granted, grant: None };
+    let (speaker, promised, granted) =
+        (Speaker { stream: Some(STREAM), ..Speaker::default() }, Some(ballot), Some(generation));
+    let idle = ReceiverStatus {
+        speaker,
+        promised,
+        agreed: None,
+        dismissed: Some(LifeId::of(life(4))),
+        challenge: session,
+        granted,
+        grant: None,
+    };
     let refill = Kind::Refill(Refill { want: 5, first: 1, last: 2, floors, finds: 3 });
     let item = |kind| Item { session, number: 18, kind, body: first_batch().into() }.encode().join().into();
     vec![
         encode(&SenderStatus {
-            claim: Some(Claim {
-                ballot,
-                challenge: session,
-                turn: 11,
-                folder: Generation { epoch: 22, turn: 23 },
-                anchor: generation,
-            }),
+            speaker,
+            claim: Some(Claim { ballot, challenge: session, turn: 11, anchor: generation, confirmed: generation }),
             standing,
-            displaced: Some(session),
+            dismissed: Some(session),
         }),
         encode(&ReceiverStatus { agreed: promised, grant: Some(grant), ..idle }),
         item(refill),
@@ -106,6 +115,29 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         encode(&idle),
         item(Kind::Batch(Mark::origin(STREAM).digest)),
     ]
+}
+
+/// A checkpoint comes back from its encoding, whether it was read or has been advanced by any batch.
+pub fn batch(input: &[u8]) {
+    let advanced = Batch::parse(Bytes::copy_from_slice(input)).map(|batch| {
+        assert!(!batch.span().is_empty() && (batch.payload_bytes as usize) < input.len());
+        let mut checkpoint = Checkpoint { mark: batch.before, ..Checkpoint::origin(STREAM) };
+        checkpoint.advance(&batch);
+        checkpoint
+    });
+    for checkpoint in advanced.into_iter().chain(decode::<Checkpoint>(input)) {
+        assert_eq!(decode(&encode(&checkpoint)), Ok(checkpoint));
+    }
+}
+
+pub fn batch_seeds() -> Vec<Vec<u8>> {
+    let headers = vec![("unit".to_owned(), Some("kV".into())), ("unit".to_owned(), None)];
+    let attributes = Attributes { deadline_unix_us: Some(6), key: Some("17".into()), headers, ..Attributes::default() };
+    let signs = ((0u8, 4u64, 0u32), (0u8, 5u64, 1u32 << 30));
+    let run = (*b"\x01p", 1u64, 1u32 << 31 | 1, (1u32 << 31 | 4, *b"open", attributes), 3u128, 0u8);
+    let (latest, mut checkpoint) = (encode(&(Mark::origin(STREAM), signs, run, [0u8; 13])), Checkpoint::origin(STREAM));
+    checkpoint.advance(&Batch::parse(latest.clone().into()).expect("the seed is valid"));
+    vec![first_batch(), latest, encode(&checkpoint)]
 }
 
 /// Two messages of one producer: in a run of format 1, and in one with a checksum and a date.

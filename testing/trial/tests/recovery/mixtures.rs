@@ -81,6 +81,7 @@ fn late_ties_vouch_for_no_file_of_an_abandoned_history() -> Outcome {
         let world = &mut new_world(2);
         restart_sender_on(world, senders);
         restart_receiver_on(world, receivers);
+        choose_rollback(world)?;
         world.run_until("the rollback", |world| world.is_healthy())?;
         save(world, "true", 3..9)?;
         [restart_receiver_on, restart_sender_on][usize::from(is_senders)](world, backup);
@@ -276,8 +277,11 @@ fn a_rollback_names_what_a_dead_backlog_replaces_and_all_beyond_it_in_any_sessio
         let world = &mut quiet_world(2, settings());
         (world.sites[0].host, world.receiver) =
             (Host { anchor: anchor.clone(), ..Host::new(backup.clone()) }, receivers);
+        if !has_anchor {
+            world.replace_key(NodeId::SENDER);
+        }
         world.start_sender(0).and(world.start_receiver()).unwrap();
-        assert_eq!(await_stop(world)?, Stop::Outdated);
+        assert_eq!(await_stop(world)?, if has_anchor || backlog < 6 { Stop::Outdated } else { Stop::Unvouched });
         overrule(Arc::new(backup), Arc::new(anchor)).unwrap();
         world.start_sender(0).unwrap();
         world.run_until("the backlog", |world| world.reports()[1].as_ref().unwrap().synced_through > 2)?;
@@ -398,6 +402,7 @@ fn a_slow_backup_with_the_last_generation_refills_no_empty_sender() -> Outcome {
         copy(&world.receiver.disk, &backup, |name| name.starts_with("generation") || name.starts_with("term"));
         let lost = if loses_senders_anchor { &mut world.sites[0].host.anchor } else { &mut world.receiver.anchor };
         *lost = SimDisk::default();
+        world.replace_key(if loses_senders_anchor { NodeId::SENDER } else { NodeId::RECEIVER });
         restart_sender_on(world, SimDisk::default());
         restart_receiver_on(world, backup);
         world.run_for(A_WHILE)?;
@@ -433,6 +438,31 @@ fn an_operator_can_give_up_what_follows_a_gap_in_the_receivers_only_copy() -> Ou
     world.start_receiver().unwrap();
     world.run_until("two copies", |world| world.is_healthy())?;
     assert_eq!(Vec::from_iter(sender_report(world).rolled_back.iter()), [Span::new(2, 3)]);
+    Ok(())
+}
+
+/// An end that is cut off puts its own back, if a slow copy brings them before the checkpoint and the generation.
+#[test]
+fn no_earlier_small_file_spoils_the_only_copy_of_a_pruned_log() -> Outcome {
+    let choices = ["term", "ties", "doubt", "floor", "retention", "alarms", "term ties doubt floor retention alarms"];
+    for (end, choice) in (0..2).flat_map(|end| choices.map(|choice| (end, choice))) {
+        let world = &mut quiet_world(1, Settings { keep_bytes: Some(5000), ..settings() });
+        save_each(world, "true", 1..=2)?;
+        let earlier = snapshots(world)[end].clone();
+        world.start_sender(0).and(world.start_receiver()).unwrap();
+        save_each(world, "true", 3..=12)?;
+        let mut folders = snapshots(world);
+        let is_chosen = |name: &&String| choice.split(' ').any(|part| name.starts_with(part));
+        earlier.list().unwrap().iter().filter(is_chosen).for_each(|it| copy_file(&earlier, &folders[end], it).unwrap());
+        folders[1 - end] = SimDisk::default();
+        let [senders, receivers] = folders;
+        restart_sender_on(world, senders);
+        restart_receiver_on(world, receivers);
+        world.run_for(3 * A_WHILE)?;
+        assert_eq!(sender(world).handle_submit("p", 13, &[b"true"]), None, "{end} {choice}");
+        world.run_for(A_WHILE)?;
+        assert!((11..=13).all(|position| begins_with(world, position, "true")), "{end} {choice}");
+    }
     Ok(())
 }
 
@@ -647,6 +677,7 @@ fn roll_back([senders, receivers]: [SimDisk; 2], settings: Settings) -> World {
     let mut world = quiet_world(2, settings);
     restart_sender_on(&mut world, senders);
     restart_receiver_on(&mut world, receivers);
+    choose_rollback(&mut world).unwrap();
     world
 }
 
@@ -692,6 +723,7 @@ fn world_after_a_rollback(is_late: fn(&str) -> bool) -> Result<(World, u64, SimD
     world.followers.clear();
     restart_sender_on(&mut world, sender_disk);
     restart_receiver_on(&mut world, receiver_disk.snapshot());
+    choose_rollback(&mut world)?;
     world.run_until("service", |world| world.is_healthy())?;
     Ok((world, end, receiver_disk))
 }
