@@ -2,7 +2,7 @@
 
 Bug reports of similar systems were replayed on three hosts round a router, each a network namespace. Three stopped the stream: a tunnel of MTU 1,420 with ICMP
 filtered, a relay on its host's second address behind firewalls, and QUIC between families. Reading the libraries gave two more: a wildcard listener answered from
-the wrong address, and every error of `sendmsg` was thrown away. `tests/test_addresses.py` now plays the kind.
+the wrong address, and every error of `sendmsg` was thrown away. `tests/test_addresses.py` now plays the kind: 12 of its 21 tests fail on 5d7c667.
 
 ## The black hole
 
@@ -19,6 +19,7 @@ Only the last option was built. The others fell by reasoning.
 The first design remembered the smaller size for ten minutes, as RFC 4821 does. But an outage that hits a young connection looks the same in `TCP_INFO`, and where
 links flap every few seconds they would all drift to 536 bytes. So nothing is remembered: the size depends only on the stalls in a row just before. The price is one
 stall for each new connection over a real black hole. With the start of the mesh included, 200 messages took about 1 s at an MTU of 1,420 or 1,280, and 3 s at 576.
+On flapping links that lose 0.1% and have no black hole, 7 of 269 connections that were given up passed for one. Under 1% of the sockets that were sampled had 1,220 bytes, and none 536.
 
 QUIC's datagrams are 1,235 bytes over IPv4, and their size is part of the parity's format. Below that they are now fragmented. If such a path also drops
 silently, QUIC's handshake fails, and the link stays on TCP. With `--links quic` it does not work.
