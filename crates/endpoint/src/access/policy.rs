@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use scree_node::expiry::Expiry;
-use scree_node::key_file;
-use scree_node::{EndpointConfig, TlsConfig};
+use scree_node::{EndpointConfig, TlsConfig, pem_file};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -86,20 +85,22 @@ impl Credential {
     }
 }
 
-fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
-    let certificates = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-    let certificates = certificates.with_context(|| format!("cannot read the certificate {}", path.display()))?;
-    ensure!(!certificates.is_empty(), "{} holds no certificate in PEM form", path.display());
+pub(super) fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let pem = pem_file::read_certificates(path)?;
+    let certificates: Vec<_> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>()?;
+    for certificate in &certificates {
+        parse(certificate).with_context(|| format!("{} is damaged", path.display()))?;
+    }
     Ok(certificates)
 }
 
 /// The parser's own error is left out, since it can quote the file.
 fn read_key(path: &Path) -> Result<PrivateKeyDer<'static>> {
-    let pem = key_file::read_private(path)?;
-    PrivateKeyDer::from_pem_slice(&pem).map_err(|_| anyhow!("{} holds no private key in PEM form", path.display()))
+    let pem = pem_file::read_key(path)?.into_bytes();
+    PrivateKeyDer::from_pem_slice(&pem).map_err(|_| anyhow!("{} holds no private key for TLS", path.display()))
 }
 
-fn parse<'a>(der: &'a CertificateDer) -> Result<X509Certificate<'a>> {
+pub(super) fn parse<'a>(der: &'a CertificateDer) -> Result<X509Certificate<'a>> {
     Ok(x509_parser::parse_x509_certificate(der).context("a certificate is malformed")?.1)
 }
 
@@ -108,9 +109,10 @@ fn expiry(certificate: &X509Certificate) -> Expiry {
     Expiry { unix_s, what: format!("the TLS certificate {}", certificate.subject()) }
 }
 
-/// Tools differ in case, colons and leading zeros.
+/// Tools differ in case, colons, blanks and leading zeros.
 fn plain_serial(serial: &str) -> Result<String> {
-    let digits = serial.replace(':', "").to_ascii_lowercase();
-    ensure!(digits.bytes().all(|digit| digit.is_ascii_hexdigit()), "{serial:?} is not a serial number in hexadecimal");
+    let digits = serial.replace([':', ' '], "").to_ascii_lowercase();
+    let is_hexadecimal = !digits.is_empty() && digits.bytes().all(|digit| digit.is_ascii_hexdigit());
+    ensure!(is_hexadecimal, "{serial:?} is not a serial number in hexadecimal");
     Ok(digits.trim_start_matches('0').to_owned())
 }
