@@ -166,7 +166,7 @@ impl Scheduler {
     }
 
     fn enqueue(&mut self, now: Duration, thread: Thread, machine: usize) -> Option<Thread> {
-        if let Some(stall) = self.machines[machine].steal.as_mut().and_then(|steal| steal.stall(now, &mut self.rng)) {
+        if let Some(stall) = self.machines[machine].steal.as_mut().and_then(|steal| steal.stall(now, machine, &mut self.rng)) {
             self.state(thread).busy_until = now + stall;
             self.wake(thread, now);
             return None;

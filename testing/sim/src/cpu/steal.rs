@@ -25,11 +25,12 @@ impl Steal {
     }
 
     /// How long a thread that wakes now is held up, if at all.
-    pub fn stall(&mut self, now: Duration, rng: &mut impl Rng) -> Option<Duration> {
+    pub fn stall(&mut self, now: Duration, machine: usize, rng: &mut impl Rng) -> Option<Duration> {
         if self.spell_ends <= now {
-            (self.share, self.spell_ends) = (SHARE_MEAN * exponential(rng), now + SPELL);
+            (self.share, self.spell_ends) = (scree_base::knob!("STEAL", SHARE_MEAN) * exponential(rng), now + SPELL);
         }
-        let stall = (self.owed > 0.0).then(|| STALL_MEAN.mul_f64(exponential(rng)))?;
+        self.share = if machine == 0 { scree_base::knob!("SENDER_STEAL", self.share) } else { self.share };
+        let stall = (self.owed > 0.0).then(|| STALL_MEAN.mul_f64(scree_base::knob!("STALL", 1.0) * exponential(rng)))?;
         self.owed -= stall.as_secs_f64();
         Some(stall)
     }

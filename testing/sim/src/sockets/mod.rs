@@ -61,7 +61,7 @@ enum Delivery {
 
 impl Sockets {
     pub fn new(nodes: usize, wires: Wires, placement: Option<Placement>, seed: u64) -> Sockets {
-        let has_offload = !placement.is_some_and(Placement::is_rented);
+        let has_offload = scree_base::knob!("OFFLOAD") || !placement.is_some_and(Placement::is_rented);
         let kernels = (0..nodes).map(|index| Kernel::new(NodeId::from_index(index), has_offload, seed)).collect();
         let (events, events_made, flows, reached, tunnels, woken) = Default::default();
         Sockets { wires, placement, kernels, events, events_made, flows, reached, tunnels, woken }
