@@ -1,7 +1,6 @@
 //! The machines that a mesh runs on, by name.
 
 use std::num::NonZeroUsize;
-use std::ops::Range;
 use std::str::FromStr;
 
 use rand::Rng;
@@ -13,8 +12,6 @@ const MACHINES_PER_SITE: usize = 4;
 const RELAYS_PER_FLEET_MACHINE: usize = 200;
 /// The sender's and the receiver's come first.
 const ENDPOINT_MACHINES: usize = 2;
-/// The time of a signature on 22 of them, against the host that the prices are from.
-const RENTED_SLOWNESS: Range<f64> = 1.15..1.65;
 /// The tunnels' MTU is 60,000.
 const TUNNEL_SEGMENT_BYTES: usize = 59_948;
 /// The least round trip between two machines is 2 ms.
@@ -25,6 +22,8 @@ const BETWEEN_SITES: Shape = Shape { delay_ms: 4.0, jitter_ms: 1.0, loss: 0.001,
 pub enum Machines {
     /// `host32`, `host12` and so on: all nodes and the load share so many cores, as in the lab.
     Host(NonZeroUsize),
+    /// `busy16` and so on: the same, while other work fills the rest of that host.
+    Busy(NonZeroUsize),
     /// `sites`: the relays are dealt in turn to five sites of four 4-core machines, and each endpoint has 8 cores.
     /// They are rented: they tunnel their traffic on their own cores, pay for each datagram, and stall.
     Sites,
@@ -36,11 +35,13 @@ impl FromStr for Machines {
     type Err = &'static str;
 
     fn from_str(name: &str) -> Result<Machines, Self::Err> {
-        match (name, name.strip_prefix("host").map(str::parse)) {
-            (_, Some(Ok(cores))) => Ok(Machines::Host(cores)),
-            ("sites", _) => Ok(Machines::Sites),
-            ("fleet", _) => Ok(Machines::Fleet),
-            _ => Err("it must be sites, fleet, or host with a number of cores, such as host32"),
+        let cores = |kind| name.strip_prefix(kind)?.parse().ok();
+        match (name, cores("host"), cores("busy")) {
+            (_, Some(cores), _) => Ok(Machines::Host(cores)),
+            (.., Some(cores)) => Ok(Machines::Busy(cores)),
+            ("sites", ..) => Ok(Machines::Sites),
+            ("fleet", ..) => Ok(Machines::Fleet),
+            _ => Err("it must be sites, fleet, or host or busy with a number of cores, such as host32"),
         }
     }
 }
@@ -55,20 +56,34 @@ pub struct Placement {
 impl Placement {
     pub fn new(machines: Machines, relays: usize) -> Placement {
         let count = match machines {
-            Machines::Host(_) => 1,
+            Machines::Host(_) | Machines::Busy(_) => 1,
             Machines::Sites => ENDPOINT_MACHINES + SITES * MACHINES_PER_SITE,
             Machines::Fleet => ENDPOINT_MACHINES + relays.div_ceil(RELAYS_PER_FLEET_MACHINE),
         };
         Placement { machines, count }
     }
 
-    /// Such machines tunnel their traffic, differ in speed, and lose time to their hosts.
+    /// Such machines tunnel their traffic, and have no segmentation offload.
     pub fn is_rented(self) -> bool {
-        !matches!(self.machines, Machines::Host(_))
+        matches!(self.machines, Machines::Sites | Machines::Fleet)
     }
 
+    /// The measured time to verify a signature there, as a multiple of its price.
     pub fn draw_slowness(self, rng: &mut impl Rng) -> f64 {
-        if self.is_rented() { rng.random_range(RENTED_SLOWNESS) } else { 1.0 }
+        match self.machines {
+            Machines::Host(_) => 1.0,
+            Machines::Busy(_) => 1.13,
+            Machines::Sites | Machines::Fleet => rng.random_range(1.15..1.65),
+        }
+    }
+
+    /// The mean stolen time for each second of work, as the machines' kernels counted it.
+    pub fn steal_share(self) -> Option<f64> {
+        match self.machines {
+            Machines::Host(_) => None,
+            Machines::Busy(_) => Some(0.04),
+            Machines::Sites | Machines::Fleet => Some(0.17),
+        }
     }
 
     pub fn machine(self, node: NodeId) -> usize {
@@ -81,7 +96,7 @@ impl Placement {
 
     pub fn cores(self, machine: usize) -> usize {
         match self.machines {
-            Machines::Host(cores) => cores.get(),
+            Machines::Host(cores) | Machines::Busy(cores) => cores.get(),
             _ if machine < ENDPOINT_MACHINES => 8,
             Machines::Sites => 4,
             Machines::Fleet => 1,

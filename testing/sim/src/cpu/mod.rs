@@ -102,7 +102,7 @@ impl Scheduler {
         let machines = placement.into_iter().flat_map(|placement| (0..placement.count).map(move |it| (placement, it)));
         let machine = |(placement, number): (Placement, usize)| Machine {
             slowness: placement.draw_slowness(&mut rng),
-            steal: placement.is_rented().then(Steal::default),
+            steal: placement.steal_share().map(Steal::new),
             free_at: vec![Duration::ZERO; placement.cores(number)],
             queue: VecDeque::new(),
             alarm: Alarm::default(),
@@ -170,6 +170,15 @@ impl Scheduler {
             self.state(thread).busy_until = now + stall;
             self.wake(thread, now);
             return None;
+        }
+        // On a busy host the kernel does not search for an idle core, so a thread that wakes waits for one particular core.
+        if scree_base::knob!("STICKY") && self.state(thread).busy_until < now {
+            let free_at = *rand::seq::IndexedRandom::choose(&self.machines[machine].free_at[..], &mut self.rng).unwrap();
+            if now < free_at {
+                self.state(thread).busy_until = free_at;
+                self.wake(thread, now);
+                return None;
+            }
         }
         self.state(thread).is_queued = true;
         self.machines[machine].queue.push_back((thread, now));

@@ -1,18 +1,17 @@
-//! A rented machine shares its host, which now and then gives a core to somebody else.
+//! A virtual machine shares its host, which now and then gives a core to somebody else.
 
 use std::time::Duration;
 
 use rand::Rng;
 
-/// Stolen time for each second of work, as the machines' kernels counted it.
-const SHARE_MEAN: f64 = 0.17;
 /// About how long a machine kept its share.
 const SPELL: Duration = Duration::from_secs(10);
 /// Not measured. It is fitted to the waits of `corvane` with default settings (`journal/collapse-on-machines.md`).
 const STALL_MEAN: Duration = Duration::from_millis(5);
 
-#[derive(Default)]
 pub struct Steal {
+    share_mean: f64,
+    /// Stolen time for each second of work.
     share: f64,
     spell_ends: Duration,
     /// In seconds. It is below zero after a stall, until enough work has made up for that.
@@ -20,6 +19,10 @@ pub struct Steal {
 }
 
 impl Steal {
+    pub fn new(share_mean: f64) -> Steal {
+        Steal { share_mean, share: 0.0, spell_ends: Duration::ZERO, owed: 0.0 }
+    }
+
     pub fn note_work(&mut self, time: Duration) {
         self.owed += self.share * time.as_secs_f64();
     }
@@ -27,7 +30,7 @@ impl Steal {
     /// How long a thread that wakes now is held up, if at all.
     pub fn stall(&mut self, now: Duration, machine: usize, rng: &mut impl Rng) -> Option<Duration> {
         if self.spell_ends <= now {
-            (self.share, self.spell_ends) = (scree_base::knob!("STEAL", SHARE_MEAN) * exponential(rng), now + SPELL);
+            (self.share, self.spell_ends) = (scree_base::knob!("STEAL", self.share_mean) * exponential(rng), now + SPELL);
         }
         self.share = if machine == 0 { scree_base::knob!("SENDER_STEAL", self.share) } else { self.share };
         let stall = (self.owed > 0.0).then(|| STALL_MEAN.mul_f64(scree_base::knob!("STALL", 1.0) * exponential(rng)))?;
