@@ -22,14 +22,14 @@ pub fn replace_signatures(stand_in: StandIn) {
 
 pub(crate) fn sign(key: &SigningKey, message: &[u8]) -> [u8; 64] {
     match STAND_IN.get_or_init(|| None) {
-        None => key.sign(message).to_bytes(),
+        None => { crate::probe::count("n_sign", 1); crate::probe::time("t_sign", || key.sign(message).to_bytes()) }
         Some(stand_in) => stand_in(&PublicKey(key.verifying_key().to_bytes()), message),
     }
 }
 
 pub(crate) fn verify(key: &PublicKey, message: &[u8], signature: &[u8; 64]) -> Result<(), BadSignature> {
     let holds = match STAND_IN.get_or_init(|| None) {
-        None => VerifyingKey::from_bytes(&key.0).and_then(|key| key.verify_strict(message, &signature.into())).is_ok(),
+        None => { crate::probe::count("n_verify", 1); crate::probe::time("t_verify", || VerifyingKey::from_bytes(&key.0).and_then(|key| key.verify_strict(message, &signature.into())).is_ok()) }
         Some(stand_in) => stand_in(key, message) == *signature,
     };
     holds.then_some(()).ok_or(BadSignature)

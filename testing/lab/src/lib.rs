@@ -19,6 +19,7 @@ mod puppet;
 pub mod run;
 mod squat;
 mod tether;
+mod timed;
 mod usage;
 mod wire;
 

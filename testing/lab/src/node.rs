@@ -47,8 +47,8 @@ pub fn run(args: &Args) -> Result<()> {
     tcp.wake_on(&std::io::stdin())?;
     let datagrams = FaultyDatagrams::new(Udp::beside(&tcp)?, &identity.charter, board.clone(), lines.clone());
     let wire = Dual {
-        wire: FaultyWire::new(tcp, &identity.charter, board.clone(), lines),
-        datagrams,
+        wire: crate::timed::Timed(FaultyWire::new(tcp, &identity.charter, board.clone(), lines)),
+        datagrams: crate::timed::Timed(datagrams),
         only: forced_carrier()?,
     };
 

@@ -5,7 +5,8 @@ use std::sync::mpsc;
 use std::task::Waker;
 
 use scree_base::{Charter, Instant, SecretKey, Verified};
-use scree_mesh::Machine;
+use scree_base::probe::{count, time};
+use scree_mesh::{Input, Machine, Output};
 
 use crate::runtime::network::Transport;
 use crate::{Identity, Network};
@@ -39,6 +40,8 @@ impl<M: Machine, N: Network> EventLoop<M, N> {
     /// block.
     pub fn run(mut self, mut tend: impl FnMut(&mut M, Instant)) -> io::Result<()> {
         while !self.is_stopped {
+            scree_base::probe::dump();
+            count("n_turn", 1);
             self.transmit(&mut tend);
             self.receive()?;
             self.obey(self.clock.now());
@@ -49,8 +52,9 @@ impl<M: Machine, N: Network> EventLoop<M, N> {
     fn transmit(&mut self, tend: &mut impl FnMut(&mut M, Instant)) {
         let real_now = std::time::Instant::now();
         let now = self.clock.reading(real_now);
-        tend(&mut self.machine, now);
-        while let Some(output) = self.machine.poll_output(now) {
+        let mut first = true;
+        while let Some(output) = time("t_machine", || { if std::mem::take(&mut first) { tend(&mut self.machine, now) }; self.machine.poll_output(now) }) {
+            if let Output::Send(_, it) = &output { count("n_out", 1); count("n_out_bytes", it.head.len() + it.body.len()); }
             self.links.handle_output(real_now, output);
         }
         self.links.flush();
@@ -58,11 +62,15 @@ impl<M: Machine, N: Network> EventLoop<M, N> {
 
     /// Timeouts are judged by the time of waking, so a pause of this process in mid-turn is not taken for silence.
     fn receive(&mut self) -> io::Result<()> {
-        let woken = self.links.wait(self.machine.poll_timeout().and_then(|deadline| self.clock.real(deadline)))?;
+        let deadline = self.machine.poll_timeout().and_then(|deadline| self.clock.real(deadline));
+        let woken = self.links.wait(deadline)?;
         let now = self.clock.reading(woken);
-        self.links.receive(woken, |input| self.machine.handle_input(now, input));
+        self.links.receive(woken, |input| {
+            match &input { Input::Frame(_, it) => { count("n_in", 1); count("n_in_bytes", it.len()) } Input::Connected(_) => count("n_connected", 1), _ => {} }
+            time("t_machine", || self.machine.handle_input(now, input))
+        });
         if self.machine.poll_timeout().is_some_and(|deadline| deadline <= now) {
-            self.machine.handle_timeout(now);
+            time("t_machine", || self.machine.handle_timeout(now));
         }
         Ok(())
     }
