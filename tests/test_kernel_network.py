@@ -47,8 +47,8 @@ def test_a_flow_needs_a_link(mesh):
         flow(mesh, sink="receiver")
 
 
-@pytest.mark.parametrize(("links", "mtu"), [("tcp", 1500), ("quic", 1500), ("quic", 1000)])
-def test_a_workload_outlasts_every_kind_of_fault(folder, links, mtu):
+@pytest.mark.parametrize(("links", "options"), [("tcp", ""), ("quic", ""), ("quic", "--mtu 1000 --no-offload")])
+def test_a_workload_outlasts_every_kind_of_fault(folder, links, options):
     write_topology(folder / "topology.json", TWO_ROUTES)
     load = {"seconds": 4, "warmup_s": 0, "rate": [[0, 1000]], "producers": 2, "zipf": 1, "sizes": [[1024, 1]]}
     (folder / "load.json").write_text(json.dumps(load | {"connected": [[0, 4]], "honest_rtt_ms": 12}))
@@ -63,7 +63,7 @@ def test_a_workload_outlasts_every_kind_of_fault(folder, links, mtu):
         {"at": 3, "do": "start", "nodes": ["receiver", "r0"], "disk": "kept"},
     ]
     (folder / "faults.jsonl").write_text("\n".join(map(json.dumps, faults)))
-    environment = os.environ | {"SCREE_LAB_LINKS": links, "SCREE_LAB_NETWORK": f"kernel --mtu {mtu}"}
+    environment = os.environ | {"SCREE_LAB_LINKS": links, "SCREE_LAB_NETWORK": f"kernel {options}"}
     command = [PROGRAMS / "scree-lab", "run", "--workload", folder, "--json", folder / "figures.json"]
     subprocess.run(command, env=environment, check=True)
     figures = json.loads((folder / "figures.json").read_text())

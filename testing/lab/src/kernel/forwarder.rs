@@ -31,7 +31,7 @@ use crate::wire::Links;
 /// Packets that leave a queue within this time arrive together, with the last.
 const COALESCING_TIME: Duration = Duration::from_micros(250);
 /// From one device, before the others and the packets that are due have their turn.
-const READS_PER_TURN: usize = 16;
+const READS_PER_TURN: usize = 64;
 /// A forwarder that is further behind drops what is due, so that its memory is bounded.
 const LATENESS_MAX: Duration = Duration::from_millis(250);
 const TIMER_SLACK_NS: u64 = 20_000;
@@ -80,7 +80,6 @@ struct Parcel {
 }
 
 impl Forwarder {
-    /// A forwarder that fails ends the process, and so the mesh.
     pub fn spawn(network: Arc<Network>, number: usize, cores: CpuSet) -> Result<()> {
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
         let doorbell = &network.mailboxes[number].doorbell;
@@ -95,13 +94,7 @@ impl Forwarder {
         }
         let (buffer, (reached, tally)) = (vec![0; TRAIN_BYTES_MAX].into(), Default::default());
         let forwarder = Forwarder { network, number, epoll, links, reached, buffer, tally };
-        std::thread::Builder::new().name(format!("forwarder {number}")).spawn(move || {
-            if let Err(error) = forwarder.run(&cores) {
-                eprintln!("scree-lab: cannot forward packets: {error:#}");
-                std::process::exit(2);
-            }
-        })?;
-        Ok(())
+        Ok(super::spawn(format!("forwarder {number}"), move || forwarder.run(&cores))?)
     }
 
     fn run(mut self, cores: &CpuSet) -> Result<()> {

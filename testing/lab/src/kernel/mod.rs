@@ -9,9 +9,11 @@ mod forwarder;
 mod namespace;
 mod packet;
 mod settings;
+mod steal;
 mod strain;
 
 use std::fs::{self, File};
+use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -58,7 +60,7 @@ impl Network {
         let placement = settings.placement()?;
         let host = |(index, (board, neighbours))| {
             let node = NodeId::from_index(index);
-            let (namespace, device) = Namespace::create(ip(node), settings.mtu)?;
+            let (namespace, device) = Namespace::create(ip(node), settings.mtu, !settings.no_offload)?;
             Ok(Host { namespace, device, board, neighbours, forwarder: placement.forwarder_of(node) })
         };
         let hosts = nodes.into_iter().enumerate().map(host).collect::<Result<_>>();
@@ -66,6 +68,9 @@ impl Network {
         let mailboxes = placement.forwarders.iter().map(|_| Mailbox::new()).collect::<Result<_>>()?;
         let network = Arc::new(Network { settings, hosts, mailboxes, lines });
         for (number, cores) in placement.forwarders.into_iter().enumerate() {
+            if network.settings.steal_percent > 0 {
+                steal::start(&cores, f64::from(network.settings.steal_percent) / 100.0)?;
+            }
             Forwarder::spawn(network.clone(), number, cores)?;
         }
         if let Some(path) = network.settings.report.clone() {
@@ -101,6 +106,17 @@ impl Network {
 /// Where the node listens for its neighbours.
 pub fn address(node: NodeId) -> SocketAddr {
     (ip(node), LINK_PORT).into()
+}
+
+/// If the thread fails it ends the process, and so the mesh.
+fn spawn(name: String, work: impl FnOnce() -> Result<()> + Send + 'static) -> io::Result<()> {
+    let thread = std::thread::Builder::new().name(name.clone()).spawn(move || {
+        if let Err(error) = work() {
+            eprintln!("scree-lab: the thread `{name}` failed: {error:#}");
+            std::process::exit(2);
+        }
+    });
+    thread.map(drop)
 }
 
 fn ip(node: NodeId) -> Ipv4Addr {

@@ -12,6 +12,8 @@ use anyhow::{Context, Result, ensure};
 use nix::sched::{CloneFlags, setns, unshare};
 
 const DEVICE: &str = "mesh";
+/// As a network card's.
+const QUEUE_TRAINS: usize = 1000;
 const CURRENT: &str = "/proc/thread-self/ns/net";
 /// Among a device's counts in `/proc/net/dev`.
 const SEND_DROPS_COLUMN: usize = 11;
@@ -25,12 +27,13 @@ pub struct Namespace {
 
 impl Namespace {
     /// Returns it with the far side of its one device, which does not block.
-    pub(super) fn create(ip: Ipv4Addr, mtu: u16) -> Result<(Namespace, File)> {
+    pub(super) fn create(ip: Ipv4Addr, mtu: u16, has_offload: bool) -> Result<(Namespace, File)> {
         come_back(|| {
             unshare(CloneFlags::CLONE_NEWNET)?;
-            let device = open_device()?;
+            let device = open_device(has_offload)?;
             let mut setup = Command::new("ip").args(["-batch", "-"]).stdin(Stdio::piped()).spawn().context("ip")?;
-            let script = format!("address add {ip}/8 dev {DEVICE}\nlink set {DEVICE} mtu {mtu} up\n");
+            let script =
+                format!("address add {ip}/8 dev {DEVICE}\nlink set {DEVICE} mtu {mtu} txqueuelen {QUEUE_TRAINS} up\n");
             setup.stdin.take().expect("it is piped").write_all(script.as_bytes())?;
             ensure!(setup.wait()?.success(), "cannot set up the device");
             Ok((Namespace::current()?, device))
@@ -79,12 +82,13 @@ fn come_back<T>(work: impl FnOnce() -> T) -> io::Result<T> {
     enter(home).map(|()| outcome)
 }
 
-/// Like a network card, it takes and gives up to 64 KiB of a flow's packets at once, and sees to their checksums.
+/// Like a network card, it sees to checksums, and with offload takes and gives up to 64 KiB of a flow's packets at once.
 /// It outlasts its file and goes with the namespace, since closing 600 files that each remove a device takes half a minute.
 #[expect(unsafe_code, reason = "a TUN device is made by ioctls")]
-fn open_device() -> io::Result<File> {
+fn open_device(has_offload: bool) -> io::Result<File> {
     let file = File::options().read(true).write(true).custom_flags(libc::O_NONBLOCK).open("/dev/net/tun")?;
-    let offloads = libc::c_ulong::from(libc::TUN_F_CSUM | libc::TUN_F_TSO4 | libc::TUN_F_USO4 | libc::TUN_F_USO6);
+    let segmentation = if has_offload { libc::TUN_F_TSO4 | libc::TUN_F_USO4 | libc::TUN_F_USO6 } else { 0 };
+    let offloads = libc::c_ulong::from(libc::TUN_F_CSUM | segmentation);
     // SAFETY: zeros are a valid `ifreq`, and the first call touches nothing beyond it. The others take a number.
     let has_failed = unsafe {
         let mut request: libc::ifreq = std::mem::zeroed();

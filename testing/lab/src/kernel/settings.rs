@@ -40,6 +40,12 @@ pub struct Settings {
     /// The CPU time that a machine burns for each packet that it sends or receives, on one thread.
     #[arg(long, default_value_t = 0, requires = "machines")]
     pub packet_us: u16,
+    /// On average each machine stands still for this much of the time that it runs, in stalls of about 5 ms.
+    #[arg(long, default_value_t = 0, requires = "machines", value_parser = clap::value_parser!(u8).range(..=50))]
+    pub steal_percent: u8,
+    /// Devices take and give one packet at a time.
+    #[arg(long)]
+    pub no_offload: bool,
     /// Writes what `GET /network` answers here, every second.
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
@@ -64,8 +70,7 @@ impl Settings {
 
     /// Divides the cores that the calling thread may use.
     pub fn placement(&self) -> Result<Placement> {
-        let allowed = sched_getaffinity(None)?;
-        self.divide(&Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core))))
+        self.divide(&list(&sched_getaffinity(None)?))
     }
 
     fn divide(&self, cores: &[usize]) -> Result<Placement> {
@@ -98,7 +103,11 @@ impl Placement {
     }
 }
 
-fn set(cores: &[usize]) -> CpuSet {
+pub(super) fn list(cores: &CpuSet) -> Vec<usize> {
+    (0..CpuSet::MAX_CPU).filter(|&core| cores.is_set(core)).collect()
+}
+
+pub(super) fn set(cores: &[usize]) -> CpuSet {
     let mut set = CpuSet::new();
     cores.iter().for_each(|&core| set.set(core));
     set
