@@ -10,6 +10,7 @@ use scree_log::{Appender, Cursor, Log, Span, Spans};
 
 use super::ages::Ages;
 use super::memory::Memory;
+use super::pruned::{Pruned, SeamedFloors};
 use super::retries::Retries;
 use super::scrubber::{Scrubbed, Scrubber};
 use super::stamps::Released;
@@ -27,6 +28,7 @@ pub struct Chores {
     limits: Limits,
     memory: Memory,
     ages: Ages,
+    pruned: Pruned,
     prunable_through: u64,
     filler: Appender,
     /// Spares reading back the batch that was last filled in.
@@ -40,7 +42,7 @@ pub struct Chores {
 }
 
 impl Chores {
-    pub fn new(node: NodeId, log: &Log, settings: &Settings, memory: Memory, ages: Ages) -> Chores {
+    pub fn new(node: NodeId, log: &Log, settings: &Settings, memory: Memory, ages: Ages, pruned: Pruned) -> Chores {
         let (filler, fetcher) = (Appender::background(log), Cursor::new(log, 1));
         let scrubber = Scrubber::new(log, memory.damaged());
         let (log, limits) = (log.clone(), Limits::of(settings));
@@ -51,6 +53,7 @@ impl Chores {
             limits,
             memory,
             ages,
+            pruned,
             prunable_through,
             filler,
             filled,
@@ -132,6 +135,7 @@ impl Chores {
             reserve.spend_on(|| self.memory.keep_pruning(floors.at_most(needless), confirmations.clone())),
             self.retries.tend(&self.log, Span::new(self.memory.floors().receiver + 1, needless)),
             self.prune(&tend, needless),
+            if is_current { self.anchor_floors(store) } else { Ok(()) },
             store.watch_head(),
             store.watch_anchor(),
             self.memory.watch(is_current).and(store.watch_registers(is_current)),
@@ -167,6 +171,11 @@ impl Chores {
             self.log.drop_oldest()?;
         }
         Ok(())
+    }
+
+    fn anchor_floors(&mut self, store: &Store) -> io::Result<()> {
+        let floors = lock(&store.0.checkpoint).get().and_then(|it| SeamedFloors::of(self.memory.floors(), it));
+        floors.map_or(Ok(()), |floors| self.pruned.keep(floors))
     }
 
     /// How far the log is beyond either limit. A backlog counts for neither, since the receiver does not have it.

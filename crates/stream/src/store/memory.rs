@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::NodeId;
-use scree_log::{Disk, Span, Spans};
+use scree_log::{Disk, Span, Spans, is_full};
 
 use super::anchor::of_anchor;
 use super::kept::Kept;
@@ -103,6 +103,13 @@ impl Memory {
         let Floors { sender, receiver } = self.floors();
         let floors = Floors { sender: sender.min(highest.sender), receiver: receiver.min(highest.receiver) };
         if floors == self.floors() { Ok(()) } else { self.keep(floors, self.confirmations()) }
+    }
+
+    /// For a start, which a full disk must not hold up.
+    pub fn raise_floors(&mut self, mut floors: Floors) -> io::Result<()> {
+        floors.raise(self.floors());
+        let kept = if floors == self.floors() { Ok(()) } else { self.keep(floors, self.confirmations()) };
+        kept.or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })
     }
 
     pub fn keep_alarms(&mut self, damaged: &Spans, retention: &Retention) -> io::Result<()> {

@@ -217,7 +217,7 @@ impl Ties {
         let mut firsts = Vec::new();
         for writer in self.loose_at(mark.position) {
             let has_it = self.batch_of(writer, mark.position)?.is_some_and(|batch| batch.end == mark)
-                || self.batch_of(writer, mark.position + 1)?.is_some_and(|batch| batch.before == mark);
+                || self.batch_of(writer, mark.position.saturating_add(1))?.is_some_and(|batch| batch.before == mark);
             if let Some(loose) = self.loose.get(&writer).filter(|_| has_it) {
                 firsts.extend(loose.spans.iter().map(|span| span.first).filter(|&first| first <= mark.position));
                 let marks = self.tie(writer, mark.position);
@@ -229,7 +229,8 @@ impl Ties {
 
     /// The writers that may have the mark at `position`, and something loose up to there.
     fn loose_at(&self, position: u64) -> BTreeSet<Writer> {
-        let writers = self.log.files_in(Span::new(position, position + 1)).into_iter().map(|(writer, _)| writer);
+        let writers =
+            self.log.files_in(Span::new(position, position.saturating_add(1))).into_iter().map(|(writer, _)| writer);
         writers.filter(|writer| self.loose.get(writer).is_some_and(|loose| loose.begins_by(position))).collect()
     }
 

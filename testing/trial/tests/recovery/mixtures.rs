@@ -462,6 +462,10 @@ fn no_earlier_small_file_spoils_the_only_copy_of_a_pruned_log() -> Outcome {
         assert_eq!(sender(world).handle_submit("p", 13, &[b"true"]), None, "{end} {choice}");
         world.run_for(A_WHILE)?;
         assert!((11..=13).all(|position| begins_with(world, position, "true")), "{end} {choice}");
+        assert!(
+            world.reports().into_iter().flatten().all(|it| it.lost.is_empty()),
+            "{end} {choice}: pruned is not lost"
+        );
     }
     Ok(())
 }
