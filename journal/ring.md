@@ -71,3 +71,6 @@ The same mistake was in these places, and is mended:
 
 The trial's checker now excuses an accepted message only if the anchor changes. It catches a ring that is not synced in 5 of 200 seeds, and
 one that releases a batch early in 8.
+
+A tester removed the note and put an old data folder back. The error advised removing the anchor, and with it an intact ring. It now advises an
+overrule, and the ring has its own salt so that it can be read without the note.

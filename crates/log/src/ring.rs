@@ -1,6 +1,6 @@
 //! One file for records that are needed only for a while. Their room is then used again.
 //!
-//! The file is a row of blocks, each filled from its start with entries like a segment's. A block is taken again once
+//! The file is a row of blocks, each with the salt and then entries like a segment's. A block is taken again once
 //! all of its records are released, and the file grows only when none is free. So it is as large as the most that it has
 //! had to hold, and no setting fixes its size.
 //!
@@ -15,6 +15,7 @@ use crate::{Disk, File, Span, Syncing, is_damage, or_if_gone, replace};
 
 /// No record crosses the end of a block.
 const BLOCK_BYTES: u64 = 2 * RECORD_BYTES_MAX as u64;
+const SALT_BYTES: u64 = 8;
 
 pub struct Ring {
     disk: Arc<dyn Disk>,
@@ -56,7 +57,8 @@ impl Ring {
     pub fn bytes_max(bytes: u64, records: u64, record_bytes: u64) -> u64 {
         let entries = bytes.saturating_add(records.saturating_mul(HEADER_BYTES as u64));
         // The oldest block and the newest are used only in part.
-        (entries.div_ceil(BLOCK_BYTES - record_bytes - HEADER_BYTES as u64) + 2).saturating_mul(BLOCK_BYTES)
+        (entries.div_ceil(BLOCK_BYTES - SALT_BYTES - record_bytes - HEADER_BYTES as u64) + 2)
+            .saturating_mul(BLOCK_BYTES)
     }
 
     /// Writes nothing. `last` is the salt of the last write, and the position after which records are wanted.
@@ -79,6 +81,15 @@ impl Ring {
         };
         let records = ring.held.iter().map(|placed| placed.record.clone()).collect();
         Ok((ring, RingContents { records, has_read_errors }))
+    }
+
+    /// For a start that has lost its own note of the salt. No checksum covers this one, but a wrong one finds nothing.
+    pub fn stored_salt(disk: &dyn Disk) -> io::Result<Option<u64>> {
+        let mut salt = [0; SALT_BYTES as usize];
+        match disk.open(Ring::NAME).and_then(|file| file.read_at(0, &mut salt)) {
+            Err(error) if is_lost(&error) => Ok(None),
+            read => read.map(|_| Some(u64::from_le_bytes(salt))),
+        }
     }
 
     /// That of the records which it holds, and of the last write.
@@ -184,7 +195,7 @@ impl Ring {
         let mut placed = Placed { offset: self.next, record: record.clone() };
         if placed.end() > placed.offset.next_multiple_of(BLOCK_BYTES) {
             let free = self.counts.iter().position(|&count| count == 0).unwrap_or(self.counts.len());
-            placed.offset = free as u64 * BLOCK_BYTES;
+            placed.offset = free as u64 * BLOCK_BYTES + SALT_BYTES;
         }
         *self.count_at(placed.offset) += 1;
         self.next = placed.end();
@@ -236,6 +247,9 @@ impl Placed {
 
 fn write(file: &dyn File, buffer: &mut Vec<u8>, salt: u64, placed: &[Placed]) -> io::Result<()> {
     placed.chunk_by(|one, next| one.end() == next.offset).try_for_each(|run| {
+        if run[0].offset % BLOCK_BYTES == SALT_BYTES {
+            file.write_at(run[0].offset - SALT_BYTES, &salt.to_le_bytes())?;
+        }
         encode(buffer, salt, run);
         file.write_at(run[0].offset, buffer)
     })

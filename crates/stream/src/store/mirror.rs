@@ -53,11 +53,14 @@ impl Mirror {
         (checkpoint, log): (Option<Mark>, Vec<Batch>),
         salt: u64,
     ) -> Result<(Mirror, Unsaved), OpenError> {
-        let last = marks.map(|marks| (marks.salt, marks.base.position));
+        let last = match marks {
+            None if is_overruled => Ring::stored_salt(&*anchor).map_err(OpenError::of_anchor)?.map(|salt| (salt, 0)),
+            _ => marks.map(|marks| (marks.salt, marks.base.position)),
+        };
         let (ring, contents) = Ring::open(anchor, last, salt).map_err(OpenError::of_anchor)?;
         let parsed = contents.records.into_iter().map(|record| Batch::parse(record.body).map_err(invalid));
         let found = parsed.collect::<io::Result<Vec<Batch>>>().map_err(OpenError::of_anchor)?;
-        let noted = marks.map(|marks| Noted::find(marks, &found, &log)).unwrap_or_default();
+        let noted = marks.map_or_else(|| Noted::salvage(&found), |marks| Noted::find(marks, &found, &log));
         let is_short = noted.missing_through > checkpoint.map_or(0, |start| start.position);
         if is_short && contents.has_read_errors && !is_overruled {
             let detail = format!("read errors in its file {} may hide messages that the log lacks", Ring::NAME);

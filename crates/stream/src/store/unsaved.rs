@@ -35,6 +35,15 @@ pub struct Unsaved {
 }
 
 impl Noted {
+    /// An operator has said to go on without the note. The ring's furthest batch then stands in for its mark.
+    pub fn salvage(ring: &[Batch]) -> Noted {
+        let first = ring.iter().map(|batch| batch.before).min_by_key(|mark| mark.position);
+        let last = ring.iter().map(|batch| batch.end).max_by_key(|mark| mark.position);
+        let Some((base, head)) = first.zip(last) else { return Noted::default() };
+        let marks = RingMarks { salt: 0, base, synced: head, head, is_agreed: false };
+        Noted { batches: Noted::find(marks, ring, &[]).batches, ..Noted::default() }
+    }
+
     pub fn find(marks: RingMarks, ring: &[Batch], log: &[Batch]) -> Noted {
         let by_end: BTreeMap<_, _> = ring.iter().chain(log).map(|batch| (batch.end.digest.0, batch)).collect();
         let ending_at =

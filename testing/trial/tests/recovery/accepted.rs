@@ -361,6 +361,18 @@ fn an_overrule_gets_past_a_note_that_stays_unreadable() -> Outcome {
 }
 
 #[test]
+fn an_overrule_keeps_what_the_ring_has_although_the_note_and_the_data_folder_are_gone() -> Outcome {
+    let world = &mut world_with_last_words_in_a_new_file()?;
+    world.replace_sender_disk(0, SimDisk::default());
+    let Host { disk, anchor, .. } = &world.sites[0].host;
+    anchor.remove("reach").unwrap();
+    overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
+    world.forward.flush();
+    world.start_sender(0).unwrap();
+    demand_a_whole_log(world, 3)
+}
+
+#[test]
 fn bad_sectors_in_the_spare_do_not_stop_the_sender() -> Outcome {
     for spoiled in [0..1, 0..300, 1900..2000] {
         let world = &mut world_with_last_words()?;
