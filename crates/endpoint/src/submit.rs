@@ -40,11 +40,12 @@ pub struct Sending {
     sender: Sender,
     switchboard: Switchboard,
     gauge: Gauge,
+    has_logged_loss: bool,
 }
 
 impl Sending {
     pub fn new(sender: Sender, settings: &Settings) -> Sending {
-        Sending { sender, switchboard: Switchboard::default(), gauge: Gauge::new(settings) }
+        Sending { sender, switchboard: Switchboard::default(), gauge: Gauge::new(settings), has_logged_loss: false }
     }
 
     /// Gives the refusal, if the answer is one.
@@ -68,12 +69,36 @@ impl Role for Sending {
         while let Some((producer, answer)) = self.sender.poll_answer() {
             self.switchboard.announce(producer, &answer);
         }
+        self.has_logged_loss = self.has_logged_loss || log_loss(&self.sender);
         self.gauge.handle_fill(now, self.sender.fill());
     }
 
     fn gauge(&mut self) -> Option<&mut Gauge> {
         Some(&mut self.gauge)
     }
+}
+
+/// Says whether there is one. It is logged a round trip before the anchors forget it, so no crash can hide it.
+fn log_loss(sender: &Sender) -> bool {
+    if !sender.has_given_up_messages() {
+        return false;
+    }
+    let report = sender.report();
+    for span in report.rolled_back.iter() {
+        tracing::warn!(
+            reason = "rolled_back",
+            "Both data folders have gone back, and positions {span} will go to other messages. \
+             What they held may have been saved and read."
+        );
+    }
+    for span in report.unsaved_lost.iter() {
+        tracing::warn!(
+            reason = "unsaved_lost",
+            "Positions {span} were written here and never saved, and have been given up. \
+             Producers must resend what was accepted there."
+        );
+    }
+    true
 }
 
 pub fn service(driver: Arc<Driver<Sending>>, store: Store) -> Routes {

@@ -93,9 +93,14 @@ pub enum Stop {
          the wrong one"
     )]
     OtherStream,
-    #[error("the two logs hold different histories at or before position {position}")]
+    #[error(
+        "the two logs hold different histories at or before position {position}; empty or restore the wrong data folder, and restart both ends"
+    )]
     Forked { position: u64 },
-    #[error("the receiver once held up to position {last}, but {first} is damaged there and the sender lacks it")]
+    #[error(
+        "the receiver once held up to position {last}, but {first} is damaged there and the sender lacks it; \
+         restore the sender's data folder, or see \"Saved messages lost\" in docs/operations.md"
+    )]
     Lost { first: u64, last: u64 },
     #[error(
         "the sender's log is damaged {}, which the receiver lacks; if read errors were the cause, restart it; \

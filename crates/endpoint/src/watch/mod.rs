@@ -130,12 +130,10 @@ impl<R: Role> Watch<R> {
         let mut ticks = tokio::time::interval(SAMPLE_GAP);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut findings, mut workers) = (Vec::new(), Workers::new(clients.metrics()));
-        let mut has_told_loss = false;
         let mut announce = || {
-            let Status { summary, report } = self.status();
+            let Status { summary, .. } = self.status();
             let before = std::mem::replace(&mut findings, summary.findings);
             log_changes(&before, &findings);
-            has_told_loss = has_told_loss || log_unsaved_loss(&report);
         };
         loop {
             ticks.tick().await;
@@ -274,29 +272,6 @@ impl Samples {
         self.waits.0 += &waits.0;
         self.report = report;
     }
-}
-
-/// Says whether there is one. It is no finding, since nothing is left for an operator to mend.
-fn log_unsaved_loss(report: &Report) -> bool {
-    if let Some(span) = report.rolled_back.iter().next() {
-        tracing::warn!(
-            reason = "rolled_back",
-            "Both data folders have gone back, and positions {} to {} will go to other messages. \
-             What they held may have been saved and read.",
-            span.first,
-            span.last
-        );
-        return true;
-    }
-    let Some(span) = report.unsaved_lost.iter().next() else { return false };
-    tracing::warn!(
-        reason = "unsaved_lost",
-        "Positions {} to {} were written here and never saved, and the data folder no longer has them. \
-         Producers must resend what was accepted there.",
-        span.first,
-        span.last
-    );
-    true
 }
 
 fn log_changes(before: &[Finding], after: &[Finding]) {

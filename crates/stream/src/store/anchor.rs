@@ -71,6 +71,11 @@ impl Anchor {
         let is_foreign = found.stream.zip(stream).is_some_and(|(anchored, own)| anchored != own);
         let record = if is_foreign { Record::default() } else { found };
         let kept_state = Kept::<Padded>::open(anchor, "session").map_err(refuse)?;
+        if kept.get().is_none() && kept_state.get().is_some_and(|it| it.0.generation != Generation::default()) {
+            return Err(OpenError::DamagedAnchor(io::Error::other(
+                "the anchor has lost its files anchor.0 and anchor.1",
+            )));
+        }
         // Of another stream's state only an operator's orders count, and they cover none of its generations.
         let anew = |AnchorState { id, overrule, bookmarks, .. }| AnchorState {
             id,

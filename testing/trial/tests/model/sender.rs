@@ -85,8 +85,16 @@ impl State {
 
     /// Keeps its own log if the receiver's is part of it, and otherwise adopts the receiver's.
     fn open(&mut self, index: usize, Grant { claim, log: far, is_hiding, .. }: Grant) {
+        let has_clone = self.senders.len() > 1;
         let sender = &mut self.senders[index];
         let own = sender.disk.log.filter(|&own| far.is_none_or(|far| far.is_prefix_of(own)));
+        // One whose accepted messages a clone has replaced stops, and leaves the stream to that.
+        if has_clone
+            && !sender.is_ready
+            && far.is_some_and(|far| !sender.owed.agrees_with(far) && self.saved.is_prefix_of(far))
+        {
+            return sender.is_fenced = true;
+        }
         self.has_stopped |= own.is_none() && (far.is_none() || sender.is_ready);
         sender.disk.log = own.or(far);
         if sender.is_ready && (!is_hiding || self.flaw == Some(Flaw::SavedWhileHidden)) {

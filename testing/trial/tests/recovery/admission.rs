@@ -231,3 +231,11 @@ fn a_fenced_copy_of_a_sender_that_restarts_drops_nothing_and_demands_bookmarks()
     }
     Ok(())
 }
+
+#[test]
+fn an_anchor_that_has_lost_only_its_record_does_not_pass_for_whole() -> Outcome {
+    let world = &mut world()?;
+    scree_log::Register::discard(&world.sites[0].host.anchor, "anchor").unwrap();
+    assert!(matches!(world.start_sender(0), Err(scree_stream::OpenError::DamagedAnchor(_))));
+    Ok(())
+}
