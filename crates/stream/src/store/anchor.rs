@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use scree_log::Disk;
+use scree_log::{Disk, Register};
 
 use super::OpenError;
 use super::kept::Kept;
@@ -71,6 +71,11 @@ impl Anchor {
         let is_foreign = found.stream.zip(stream).is_some_and(|(anchored, own)| anchored != own);
         let record = if is_foreign { Record::default() } else { found };
         let kept_state = Kept::<Padded>::open(anchor, "session").map_err(refuse)?;
+        if kept.get().is_none() && kept_state.get().is_some_and(|it| it.0.generation != Generation::default()) {
+            return Err(OpenError::DamagedAnchor(io::Error::other(
+                "the anchor has lost its files anchor.0 and anchor.1",
+            )));
+        }
         // Of another stream's state only an operator's orders count, and they cover none of its generations.
         let anew = |AnchorState { id, overrule, bookmarks, .. }| AnchorState {
             id,
@@ -80,6 +85,21 @@ impl Anchor {
         };
         let state = kept_state.get().map(|&Padded(it)| if is_foreign { anew(it) } else { it });
         Ok(Anchor { kept, record, is_foreign, folder: Kept::open(data, "generation")?, kept_state, state })
+    }
+
+    /// Precedes an overrule. Begins anew either pair that is damaged or gone, and notes that the anchor has forgotten.
+    pub fn give_up_lost_files(anchor: &Arc<dyn Disk>, stream: Option<StreamId>) -> io::Result<()> {
+        let (mut record, is_record_damaged) = open_or_give_up::<Record>(anchor, "anchor").map_err(of_anchor)?;
+        let (mut state, is_state_damaged) = open_or_give_up::<Padded>(anchor, "session").map_err(of_anchor)?;
+        let generations = [record.get().map(|it| it.generation), state.get().map(|it| it.0.generation)];
+        let generation = generations.into_iter().flatten().max().unwrap_or_default();
+        if is_record_damaged || is_state_damaged || generations.contains(&None) && generation != Generation::default() {
+            let kept = state.get().map(|it| it.0).unwrap_or_default();
+            state.update(Padded(AnchorState { has_missed_sessions: true, ..kept })).map_err(of_anchor)?;
+            let kept = record.get().copied().unwrap_or(Record { stream, generation, ..Record::default() });
+            record.update(kept).map_err(of_anchor)?;
+        }
+        Ok(())
     }
 
     /// As a start finds it. What commits have noted counts, unless a later session has settled that.
@@ -108,11 +128,12 @@ impl Anchor {
     }
 
     /// It covers what this machine has known of, or has stopped for, in the data folder's stream.
-    pub fn overrule(&mut self) -> io::Result<()> {
+    pub fn overrule(&mut self, has_lost_note: bool) -> io::Result<()> {
         let state = self.kept_state.get().map(|it| it.0).unwrap_or_default();
         let known = state.generation.max(self.record.generation).max(state.stopped_beside);
         let overrule = Some(if self.is_foreign { Generation::default() } else { known });
-        self.kept_state.update(Padded(AnchorState { overrule, ..state })).map_err(of_anchor)
+        let has_missed_sessions = state.has_missed_sessions || has_lost_note;
+        self.kept_state.update(Padded(AnchorState { overrule, has_missed_sessions, ..state })).map_err(of_anchor)
     }
 
     pub fn allow_plain_clients(&mut self) -> io::Result<()> {
@@ -186,6 +207,15 @@ impl Anchor {
         let state = self.state.map_or(Ok(()), |state| self.kept_state.update(Padded(state)));
         state.and_then(|()| self.kept.update(self.record)).map_err(of_anchor)
     }
+}
+
+/// Also says whether both copies were damaged.
+fn open_or_give_up<T: BorshSerialize + BorshDeserialize>(
+    disk: &Arc<dyn Disk>,
+    name: &str,
+) -> io::Result<(Kept<T>, bool)> {
+    let is_damaged = Register::open(disk.clone(), name).is_err_and(|error| error.kind() == io::ErrorKind::InvalidData);
+    Ok((Kept::open_or_discard(disk.clone(), name)?, is_damaged))
 }
 
 pub fn of_anchor(error: io::Error) -> io::Error {

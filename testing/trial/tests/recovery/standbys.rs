@@ -801,6 +801,7 @@ fn nothing_is_saved_that_an_anchor_has_failed_to_note() -> Outcome {
         assert_eq!(world.checker.output(), output, "seed {seed}");
         anchor.fail_syncs(0);
         world.run_until("more to be read", |world| world.checker.output() > output)?;
+        world.load = 0.0;
         drain(world)?;
     }
     Ok(())
