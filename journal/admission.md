@@ -40,7 +40,7 @@ A group can meet it by saying that it has caught up.
 
 - A log that ended before the anchor's last life began was taken for an earlier backup. That of an abandoned history passed so, and a plain reader resumed in it. The sender's anchor now keeps where its last 24 lives ended, and all that those cannot prove counts as reused.
 - An overrule beside another stream's folder wiped the anchor's note, and with it accepted messages. It now changes nothing else.
-- `allow_behind` read another stream's folder, which the anchor knew for that.
+- `allow_behind` read another stream's folder, which the anchor knew for that, and a backup of an abandoned history.
 - A refusal from before the upgrade never got into the anchor.
 - A kill within a second of a rollback left it unnamed. It is now logged before the anchors forget.
 - An anchor that had lost only `anchor.0` and `.1` kept its id, and its note was ignored. It now counts as damaged.

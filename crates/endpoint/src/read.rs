@@ -356,9 +356,10 @@ fn encode_error(error: ReadError) -> Status {
     match error {
         ReadError::Pruned { .. } | ReadError::Ahead { .. } => Status::out_of_range(message),
         ReadError::Lost { .. } => Status::data_loss(message),
-        ReadError::Stopped(..) | ReadError::OtherHistory { .. } | ReadError::NeedsMark(_) => {
-            Status::failed_precondition(message)
-        }
+        ReadError::Stopped(..)
+        | ReadError::OtherHistory { .. }
+        | ReadError::NeedsMark(_)
+        | ReadError::Unproven { .. } => Status::failed_precondition(message),
         ReadError::Disk(..) => Status::unavailable(message),
     }
 }

@@ -34,6 +34,8 @@ pub struct Horizon {
     pub(crate) head: Option<Mark>,
     pub(crate) stop: Option<Stop>,
     pub(crate) is_foreign: bool,
+    /// Nothing from here on is read before a sender has agreed.
+    pub(crate) unproven_from: Option<u64>,
     pub(crate) reused: Option<Reused>,
     pub(crate) floor: u64,
     pub(crate) lost: Spans,
@@ -84,6 +86,10 @@ pub enum ReadError {
          stream, or both disks were rolled back"
     )]
     OtherHistory { position: u64 },
+    #[error(
+        "this data folder may have messages that were rolled back at position {position}, and no sender has agreed with it"
+    )]
+    Unproven { position: u64 },
     #[error(transparent)]
     NeedsMark(#[from] NeedsMark),
     #[error("positions {span} were saved, and are lost: neither end has them intact any more")]
@@ -238,6 +244,9 @@ impl Reader {
         match horizon.stop {
             Some(stop) if !self.allow_behind || position > head => Err(ReadError::Stopped(stop)),
             _ if horizon.is_foreign && self.allow_behind => Err(ReadError::Stopped(Stop::OtherStream)),
+            _ if self.allow_behind && horizon.unproven_from.is_some_and(|first| first <= position) => {
+                Err(ReadError::Unproven { position })
+            }
             _ if horizon.caught_up && position - 1 > head => Err(ReadError::Ahead { position, head }),
             _ => Ok(horizon.is_serving || self.allow_behind),
         }
@@ -245,7 +254,8 @@ impl Reader {
 
     fn read_through(&mut self, horizon: &Horizon, bytes_max: usize) -> io::Result<Vec<Message>> {
         let (mut messages, mut bytes) = (Vec::new(), 0);
-        while self.position() <= horizon.through && (bytes < bytes_max || messages.is_empty()) {
+        let through = horizon.unproven_from.map_or(horizon.through, |first| horizon.through.min(first - 1));
+        while self.position() <= through && (bytes < bytes_max || messages.is_empty()) {
             let first = self.position();
             let Some(record) = self.next_record(horizon)? else { break };
             unpack(&record.body, first, &mut messages).map_err(invalid)?;

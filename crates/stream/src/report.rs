@@ -145,8 +145,9 @@ pub enum Stop {
     )]
     Unvouched,
     #[error(
-        "the sender has accepted messages within positions {first} to {last} that neither log nor its anchor has any \
-         more, or that another sender has replaced; restore its newest folder, or to give them up, so that \
+        "the sender has accepted messages within positions {first} to {last} that do not follow on from \
+         either log; start it on its newest data folder, or move this one aside and start it on \
+         an empty one; if it stops again, then to give them up, so that \
          producers must resend them, stop it and run `scree reinstate --overrule`"
     )]
     AcceptedMissing { first: u64, last: u64 },

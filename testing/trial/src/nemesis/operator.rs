@@ -119,7 +119,10 @@ impl Nemesis {
         }
         if world.receiver.report().is_some_and(|report| report.refuses_plain_clients) {
             require!(self.has_overruled, "false alarm", "the receiver demands marks");
-            world.tally.add("marks waived", world.receiver.allow_plain_clients().is_ok().into());
+            // Before that the sender's anchor would bring the demand back.
+            if world.is_healthy() {
+                world.tally.add("marks waived", world.receiver.allow_plain_clients().is_ok().into());
+            }
         }
         Ok(())
     }

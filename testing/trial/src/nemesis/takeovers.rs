@@ -111,8 +111,10 @@ impl Nemesis {
 
     /// Retires or overrules whichever receiver is dismissed, and keeps the other running.
     pub(super) fn attend_standby(&mut self, world: &mut World) -> Result<(), Violation> {
-        if is_dismissed(&world.receiver) {
+        if is_dismissed(&world.receiver) && world.standby.is_some() {
+            // Unlike real readers the followers ask for no echo, so they are not sent to a process that was left behind.
             world.change_receivers();
+            world.receiver.kill();
         }
         if let Some(mut dismissed) = world.standby.take_if(|standby| is_dismissed(standby)) {
             world.tally.note("receivers fenced");

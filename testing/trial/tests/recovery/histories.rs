@@ -219,6 +219,20 @@ fn such_a_history_is_taken_only_on_purpose_whatever_its_length_and_its_end() -> 
     Ok(())
 }
 
+#[test]
+fn a_reader_that_may_be_behind_gets_nothing_of_an_abandoned_history() -> Outcome {
+    for (dead, live) in [(20, 100), (100, 20), (20, 0)] {
+        let (world, [_, backup]) = &mut world_after_a_rollback(dead, live, None)?;
+        world.sites[0].host.kill();
+        world.start_receiver().unwrap();
+        assert!(read(world, COMMON + live.min(1), true).is_ok_and(|it| it > 0));
+        restart_receiver_on(world, backup.snapshot());
+        assert!(read(world, COMMON, true).is_ok_and(|it| it == 1));
+        assert!(matches!(read(world, COMMON + 1, true), Err(ReadError::Unproven { .. })));
+    }
+    Ok(())
+}
+
 /// It is shorter than the stream, as an earlier backup would be.
 #[test]
 fn a_rollback_to_an_abandoned_history_is_named_from_the_fork() -> Outcome {

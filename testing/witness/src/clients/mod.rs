@@ -124,10 +124,12 @@ impl Clients {
     }
 
     /// Reads from the start what the receiver has, whether or not it has heard from the sender. Gives how much that was.
-    pub fn read_behind(&self) -> Result<u64> {
+    pub fn read_behind(&self, may_have_holes: bool) -> Result<u64> {
         let read = || self.runtime.block_on(reader::read_behind(&self.shared));
         let (end, next) = until_unbroken("the receiver shows what it has", read)?;
-        ensure!(end == ReadEnd::Complete, "a read with allow_behind ended at {next} with {end:?}");
+        let is_at_hole =
+            may_have_holes && matches!(&end, ReadEnd::Fatal(why) if why.contains("are missing or damaged here"));
+        ensure!(end == ReadEnd::Complete || is_at_hole, "a read with allow_behind ended at {next} with {end:?}");
         Ok(next - 1)
     }
 

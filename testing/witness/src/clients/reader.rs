@@ -32,6 +32,9 @@ pub async fn probe(shared: Arc<Shared>, first: u64) {
     }
 }
 
+/// How long the receiver keeps a reader that may be behind at a hole, before it refuses.
+const HOLE_WAIT: std::time::Duration = std::time::Duration::from_secs(10);
+
 pub async fn read_to_end(shared: &Shared, from: u64) -> (ReadEnd, u64) {
     read_once(shared, ReadRequest { from_position: from, stop_at_end: true, ..ReadRequest::default() }).await
 }
@@ -81,8 +84,9 @@ async fn read(shared: &Shared, request: ReadRequest, on_progress: impl FnMut(u64
 
 async fn take_output(shared: &Shared, call: u64, request: ReadRequest, mut on_progress: impl FnMut(u64)) -> Result<()> {
     let mut client = ReceiverClient::new(shared.connect(&shared.receiver).await?);
+    let patience = if request.allow_behind { SILENCE_MAX + HOLE_WAIT } else { SILENCE_MAX };
     let mut responses = timeout(SILENCE_MAX, client.read(request)).await??.into_inner();
-    while let Some(response) = timeout(SILENCE_MAX, responses.message()).await?? {
+    while let Some(response) = timeout(patience, responses.message()).await?? {
         note_output(shared, call, &response.messages);
         if let Some(last) = response.messages.last() {
             on_progress(last.position);

@@ -66,7 +66,8 @@ fn lose_receipts(lab: &Lab, clients: &Clients) -> Result<u64> {
 /// It first runs without a path, so that it has only its own disk to go by.
 fn restart_receiver(lab: &Lab, clients: &Clients, disk: Disk, saved: u64) -> Result<()> {
     lab.cut_power(clients, RECEIVER, disk)?;
-    let held = clients.read_behind()?;
+    // A snapshot of a running folder can miss a file.
+    let held = clients.read_behind(disk == Disk::Snapshot)?;
     ensure!(disk != Disk::Kept || held >= saved, "a current disk shows {held} of {saved} saved messages");
     let (end, next) = clients.read(1);
     ensure!(next == 1, "a receiver that had heard from no sender served up to {next}, and then {end:?}");
