@@ -30,7 +30,7 @@ A group can meet it by saying that it has caught up.
 - **Two blank anchors.** The model lost a receiver, let its replacement take a checkpoint, and then lost the sender. Neither anchor knew anything, and output positions were used again.
   An end now notes that its anchor has missed sessions before it takes a checkpoint.
 - **A new sender knew of no receiver** until the first confirmation, so a second blank one passed. It now takes over the generation that the receiver's anchor had. With both, the model holds in 14 million states.
-- **Receipts waited for the confirmation,** which cost each start a round trip. Only a stream's first session needs that. Taking the wait out also took out that for the sender's own anchor, which 7 of 2,000 seeds caught. It is now a planted bug.
+- **Receipts waited for the confirmation,** which cost each start a round trip. Only a stream's first session needs that. Taking the wait out also took out that for the sender's own anchor, which 7 of 2,000 seeds caught.
 - **A sender took its own backlog for a sign that it had been put back,** and demanded bookmarks, in 4 of 600 seeds.
 - **A start made a debt of a batch that was only in the page cache,** after a failed sync. A power cut then stopped the sender for nothing, in 12 of 20,000 seeds. Only what the note calls synced is now stored.
 - **A copy of a receiver still called itself caught up** after a sender had found it behind and stopped, in one of those seeds. Readers got the stop, and no answer.

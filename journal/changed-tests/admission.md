@@ -43,6 +43,6 @@ The trial's overrule also allows plain clients, since its producers give no book
 | The trial | Keeps clones, standbys, displacements and ambushes, and adds machines that are replaced or put back. Its operator overrules only after a change of machines. Any `rolled_back`, and any needless demand for bookmarks or marks, fails the seed. A dismissed process repeats no status. Marks are waived only once all is healthy (seed 31013569), and a receiver that takes the place of a dismissed one is restarted (seed 60001010) |
 | The handshake's model | No withdrawals, and no stored fence: a restarted clone whose accepted messages were replaced stops, as in the product. `OvertakesSuccessor` takes the place of `NoRise` and `NoFreeEpoch` |
 | The anchors' model | Runs `Meeting::check`, and also loses whole machines. `JoinsAtOnce` and `AnchorsEarly` went with the rule on folders' generations; four flaws are new |
-| Planted bugs | Three are written for the new code, and `unanchored-receipt` is new |
+| Planted bugs | Three are written for the new code |
 | `fuzz/tests/formats.rs` | The digest of version 10 |
 | The drill `shown-not-saved` | On a snapshot, which can be torn, a read may end in the refusal at a hole. The witness waits for that |

@@ -43,8 +43,8 @@ impl Follower {
                 (self.position, self.reader) = (first_kept, None);
                 Ok(())
             }
-            // The operator judges these.
-            Err(ReadError::Stopped(_) | ReadError::NeedsMark(_)) => Ok(()),
+            // The operator judges the stops, and the overrule that the others need.
+            Err(ReadError::Stopped(_) | ReadError::NeedsMark(_) | ReadError::Unproven { .. }) => Ok(()),
             Err(error) => Err(Violation { check: "unreadable", detail: error.to_string() }),
         }
     }
