@@ -93,9 +93,14 @@ pub enum Stop {
          the wrong one"
     )]
     OtherStream,
-    #[error("the two logs hold different histories at or before position {position}")]
+    #[error(
+        "the two logs hold different histories at or before position {position}; empty or restore the wrong data folder, and restart both ends"
+    )]
     Forked { position: u64 },
-    #[error("the receiver once held up to position {last}, but {first} is damaged there and the sender lacks it")]
+    #[error(
+        "the receiver once held up to position {last}, but {first} is damaged there and the sender lacks it; \
+         restore the sender's data folder, or see \"Saved messages lost\" in docs/operations.md"
+    )]
     Lost { first: u64, last: u64 },
     #[error(
         "the sender's log is damaged {}, which the receiver lacks; if read errors were the cause, restart it; \
@@ -140,8 +145,9 @@ pub enum Stop {
     )]
     Unvouched,
     #[error(
-        "the sender has accepted messages within positions {first} to {last} that neither log nor its anchor has any \
-         more, or that another sender has replaced; restore its newest folder, or to give them up, so that \
+        "the sender has accepted messages within positions {first} to {last} that do not follow on from \
+         either log; start it on its newest data folder, or move this one aside and start it on \
+         an empty one; if it stops again, then to give them up, so that \
          producers must resend them, stop it and run `scree reinstate --overrule`"
     )]
     AcceptedMissing { first: u64, last: u64 },
