@@ -30,6 +30,7 @@ fn a_fixed_set_passes_and_reaches_the_rare_branches() {
         "disks rolled back",
         "handshakes replayed",
         "lookups",
+        "machines put back",
         "machines replaced",
         "marks waived",
         "overrules",

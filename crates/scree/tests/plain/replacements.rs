@@ -144,6 +144,24 @@ fn a_pair_of_backups_waits_for_an_overrule_and_then_no_reader_skips_a_message() 
     mesh.fail("read --from 4", "", "mark");
 }
 
+#[test]
+fn nor_does_a_reader_go_on_in_another_stream_at_the_same_address() {
+    let (mut mesh, mut other) = (Mesh::running(), Mesh::init());
+    let (mut follow, output) = (mesh.command("read --follow"), mesh.path("output"));
+    let mut reader = Process(follow.stdout(fs::File::create(&output).unwrap()).stderr(Stdio::piped()).spawn().unwrap());
+    mesh.succeed("send", "first\n");
+    wait_until("the reader has begun", || fs::read_to_string(&output).unwrap() == "first\n");
+    kill_process(Pid::from_child(&reader.0), Signal::STOP).unwrap();
+
+    mesh.kill("receiver");
+    other.configure("receiver", |config| config.endpoint.as_mut().unwrap().api = mesh.api("receiver"));
+    other.start_all();
+    other.succeed("send", "first\nother 2\n");
+    kill_process(Pid::from_child(&reader.0), Signal::CONT).unwrap();
+    reader.fail("a message at position 1 that the stream does not have");
+    assert_eq!(fs::read_to_string(&output).unwrap(), "first\n");
+}
+
 /// One message is saved. The spare has the end's key, and neither data nor an anchor.
 fn mesh_with_a_spare(End { old, new, relays, far }: End) -> Mesh {
     let (mut mesh, first_port) = (Mesh::init(), Mesh::empty("tcp").first_port);

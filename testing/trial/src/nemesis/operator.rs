@@ -88,8 +88,9 @@ impl Nemesis {
             Some(stop) if needs_word(stop) && self.may_need_word() => {
                 self.note_overrule(world.sites[site].host.overrule(), world);
             }
+            // On its own anchor, the ring must mend it.
             Some(Stop::Damaged { first, last })
-                if self.impaired == Some(End::Sender) && self.is_damaged(first, last) =>
+                if self.has_changed_machines && self.impaired == Some(End::Sender) && self.is_damaged(first, last) =>
             {
                 world.tally.note("damage to unsaved data reported");
                 world.replace_sender_disk(site, SimDisk::default());

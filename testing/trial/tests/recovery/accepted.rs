@@ -42,6 +42,8 @@ fn the_ring_makes_up_for_any_harm_to_the_log() -> Outcome {
     for_each_harm(|world, harm, seq| {
         harm(&world.sites[0].host.disk);
         demand_saved(world, seq)?;
+        demand_a_whole_log(world, seq)?;
+        world.sites[0].host.disk.heal_sectors();
         demand_a_whole_log(world, seq)
     })
 }
@@ -89,21 +91,43 @@ fn harm_to_the_log_of_a_running_sender_loses_nothing() -> Outcome {
     Ok(())
 }
 
+/// At the first start, and at the next. Neither may spoil what a cure of the log's file brings back.
 #[test]
 fn harm_to_both_is_not_passed_over_in_silence() -> Outcome {
-    for_each_harm(|world, harm, _| {
-        let Host { disk, anchor, .. } = &world.sites[0].host;
-        [disk, anchor].into_iter().for_each(harm);
+    for_each_harm(|world, harm, seq| {
+        harm(&world.sites[0].host.anchor);
+        demand_a_stop_until_the_log_is_cured(world, harm, seq)
+    })
+}
+
+#[test]
+fn nor_is_harm_to_the_log_once_the_ring_is_gone() -> Outcome {
+    for_each_harm(|world, harm, seq| {
+        lose_the_ring(world);
+        demand_a_stop_until_the_log_is_cured(world, harm, seq)
+    })
+}
+
+fn demand_a_stop_until_the_log_is_cured(world: &mut World, harm: &dyn Fn(&SimDisk), seq: u64) -> Outcome {
+    let (disk, sound) = (world.sites[0].host.disk.clone(), world.sites[0].host.disk.snapshot());
+    let altered = sound.snapshot();
+    [&disk, &altered].into_iter().for_each(harm);
+    for _ in 0..2 {
         match world.start_sender(0) {
             Err(error) => assert!(matches!(error, OpenError::UnreadableAnchor(_)), "{error}"),
             Ok(()) => {
                 world.run_for(A_WHILE)?;
-                let report = sender_report(world);
-                assert!(report.stop.is_some(), "an accepted message has gone in silence");
+                let stop = sender_report(world).stop;
+                assert!(matches!(stop, Some(Stop::Damaged { .. } | Stop::AcceptedMissing { .. })), "{stop:?}");
             }
         }
-        Ok(())
-    })
+    }
+    world.sites[0].host.kill();
+    // Read errors pass, and only a file whose bytes have changed is put back.
+    [&disk, &altered, &world.sites[0].host.anchor].into_iter().for_each(SimDisk::heal_sectors);
+    let is_altered = |name: &&String| altered.open(name).is_err() || content(&altered, name) != content(&sound, name);
+    sound.list().unwrap().iter().filter(is_altered).for_each(|name| copy_file(&sound, &disk, name).unwrap());
+    demand_saved(world, seq)
 }
 
 #[test]
@@ -302,17 +326,12 @@ fn a_smaller_window_keeps_what_the_ring_holds() -> Outcome {
     demand_saved(world, 200)
 }
 
-/// The folder is a backup and the receiver's is empty, which only the anchor can tell.
 #[test]
 fn an_anchor_that_cannot_be_read_lets_no_backup_pass_and_is_left_as_it_is() -> Outcome {
     for names in [&["reach"][..], &["ring"], &["anchor.0", "anchor.1"]] {
-        let world = &mut world()?;
-        let backup = world.sites[0].host.disk.snapshot();
-        add_last_words(world)?;
+        let world = &mut world_that_only_the_senders_anchor_knows_to_be_old(true)?;
         let (anchor, before) = (world.sites[0].host.anchor.clone(), world.sites[0].host.anchor.snapshot());
         names.iter().for_each(|name| spoil(&anchor, name, 0..size(&anchor, name)));
-        restart_receiver_on(world, SimDisk::default());
-        world.replace_sender_disk(0, backup);
         assert!(matches!(world.start_sender(0), Err(OpenError::UnreadableAnchor(_) | OpenError::Disk(_))), "{names:?}");
         anchor.heal_sectors();
         assert!(names.iter().all(|name| content(&anchor, name) == content(&before, name)));
@@ -324,13 +343,11 @@ fn an_anchor_that_cannot_be_read_lets_no_backup_pass_and_is_left_as_it_is() -> O
 
 #[test]
 fn no_harm_to_the_note_lets_a_backup_pass() -> Outcome {
-    for (harm, page) in HARMS.into_iter().flat_map(|harm| (0..5).map(move |page| (harm, page))) {
-        let world = &mut world()?;
-        let backup = world.sites[0].host.disk.snapshot();
-        add_last_words(world)?;
+    let harms = HARMS.into_iter().flat_map(|harm| (0..5).map(move |page| (harm, page)));
+    for (case, ((harm, page), has_unsaved)) in harms.flat_map(|harm| [(harm, true), (harm, false)]).enumerate() {
+        println!("harm {}, page {page}, unsaved {has_unsaved}", case / 10);
+        let world = &mut world_that_only_the_senders_anchor_knows_to_be_old(has_unsaved)?;
         harm(&world.sites[0].host.anchor, "reach", 4096 * page + 100);
-        restart_receiver_on(world, SimDisk::default());
-        world.replace_sender_disk(0, backup);
         match world.start_sender(0) {
             Ok(()) => assert_eq!(await_stop(world)?, Stop::Outdated),
             Err(error) => assert!(matches!(error, OpenError::UnreadableAnchor(_) | OpenError::DamagedAnchor(_))),
@@ -531,6 +548,24 @@ fn size(disk: &SimDisk, name: &str) -> u64 {
 fn world_with_last_words() -> Result<World, Violation> {
     let mut world = world()?;
     add_last_words(&mut world).map(|()| world)
+}
+
+/// The sender is down. Its data folder and the receiver's whole machine are from before a saved message.
+fn world_that_only_the_senders_anchor_knows_to_be_old(has_unsaved: bool) -> Result<World, Violation> {
+    let mut world = world()?;
+    let backup = world.sites[0].host.disk.snapshot();
+    let image = Host { anchor: world.receiver.anchor.snapshot(), ..Host::new(world.receiver.disk.snapshot()) };
+    offer(&mut world, 20).and_then(|()| drain(&mut world))?;
+    if has_unsaved {
+        accept_unsent(&mut world, LAST_WORDS);
+    }
+    world.followers.clear();
+    world.forward.forget();
+    world.back.forget();
+    world.replace_sender_disk(0, backup);
+    world.receiver = image;
+    world.start_receiver().unwrap();
+    Ok(world)
 }
 
 /// They share a new segment with a saved message, and have not been sent.

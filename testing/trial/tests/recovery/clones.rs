@@ -259,6 +259,27 @@ fn a_message_that_is_numbered_from_an_old_count_never_passes_for_saved() -> Outc
     Ok(())
 }
 
+/// Such a copy passes for a restart, so it demands no bookmark, and a plain call may still be misled.
+#[test]
+fn beside_a_copy_of_the_current_anchor_a_bookmark_shows_up_an_old_count() -> Outcome {
+    let world = &mut World::new(1, settings(), 0);
+    (world.followers, world.twins.guests) = (Vec::new(), vec!["p"]);
+    world.run_until("two copies", |world| world.is_healthy()).and_then(|()| world.run_for(A_WHILE))?;
+    let Host { disk, anchor, .. } = &world.sites[0].host;
+    let copy = Host { anchor: anchor.snapshot(), ..Host::new(disk.snapshot()) };
+    let mut first = std::mem::replace(&mut world.sites[0].host, copy);
+    world.start_sender(0).unwrap();
+    let send = |sender: &mut Sender, payload: &str| {
+        sender.handle_verified_submit(&mut Verifier::new("p", Bookmark::default()), 1, &[payload])
+    };
+    world.run_until("it to be saved", |world| send(sender(world), "open 17").is_some_and(|it| it.saved.seq == 1))?;
+
+    let old = first.process.as_mut().unwrap().endpoint.handle_submit("p", 1, &[[]; 0]).unwrap();
+    assert_eq!((old.saved.seq, old.refusal), (0, None));
+    assert_eq!(reason(send(sender(world), "close 4")), Some(Reason::Conflict));
+    Ok(())
+}
+
 /// The first sender has been outbid by its clone, which runs at the second site.
 fn world_with_a_fenced_sender() -> Result<World, Violation> {
     let mut world = world()?;

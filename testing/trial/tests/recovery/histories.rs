@@ -205,10 +205,8 @@ fn such_a_history_is_taken_only_on_purpose_whatever_its_length_and_its_end() -> 
         restart_sender_on(world, senders);
         restart_receiver_on(world, receivers);
         watch_for_dead_messages(world)?;
-        assert!(
-            matches!(sender_report(world).stop, Some(Stop::Outdated | Stop::Unvouched)),
-            "{dead} messages at end {end}"
-        );
+        let stop = if dead == 10 { Stop::Outdated } else { Stop::Unvouched };
+        assert_eq!(sender_report(world).stop, Some(stop), "{dead} messages at end {end}");
 
         overrule_the_receiver(world);
         world.run_until("the refill", |world| world.is_healthy())?;

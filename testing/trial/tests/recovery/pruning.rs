@@ -593,11 +593,14 @@ fn a_disk_that_an_earlier_version_has_filled_is_cured() -> Outcome {
 fn a_full_disk_is_cured_although_it_has_to_take_a_new_anchor() {
     let world = &mut world_with_a_full_disk(1).unwrap();
     world.receiver.anchor = world.receiver.disk.clone();
+    world.sites[0].host.anchor = SimDisk::default();
+    for disk in [&world.sites[0].host.disk, &world.receiver.disk] {
+        scree_log::Register::discard(disk, "generation").unwrap();
+    }
     world.receiver.disk.remove("reserve").unwrap();
     // The room of a spare, which the dice may not have left it.
     world.receiver.disk.set_capacity(Some(world.receiver.disk.used_bytes() + settings().segment_bytes));
-    world.replace_key(NodeId::RECEIVER);
-    world.start_receiver().unwrap();
+    world.start_sender(0).and(world.start_receiver()).unwrap();
     // The start has freed the spare, which would be room enough.
     world.receiver.disk.set_capacity(Some(world.receiver.disk.used_bytes()));
     demand_a_cure(world).unwrap();

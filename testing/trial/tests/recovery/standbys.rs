@@ -733,8 +733,7 @@ fn a_standby_receiver_gives_no_unsaved_positions_to_an_emptied_sender() -> Outco
     (world.receiver, world.back.weather.is_blocked) = (standby, false);
     world.start_receiver().unwrap();
     restart_sender_on(world, SimDisk::default());
-    assert_refused(world, Stop::OtherAnchor)?;
-    Ok(())
+    assert_refused_under_either_key(world)
 }
 
 /// The first receiver has output a backlog from an earlier generation, and its receipts may never have arrived.
@@ -764,7 +763,7 @@ fn a_standby_receiver_gives_no_positions_that_were_output_to_an_emptied_sender()
         restart_sender_on(world, SimDisk::default());
         match has_served {
             true => assert_eq!(await_stop(world)?, Stop::Unvouched),
-            false => assert_refused(world, Stop::OtherAnchor)?,
+            false => assert_refused_under_either_key(world)?,
         }
     }
     Ok(())
@@ -915,7 +914,7 @@ fn a_receiver_that_is_paused_twice_still_refills_the_sender() -> Outcome {
         assert!(lost.is_empty());
         world.run_until("the return", |world| sender_report(world).refilled_bytes > refilled_bytes)?;
     }
-    world.run_until("the end of the loss", |world| sender_report(world).lost.is_empty())
+    world.run_until("the end of the refill", |world| world.is_healthy() && sender_report(world).lost.is_empty())
 }
 
 #[test]
@@ -981,7 +980,8 @@ fn a_displaced_receiver_names_no_end_and_refuses_no_reader() -> Outcome {
     // The standby is gone for good, and so the first takes the stream back.
     world.receiver.kill();
     world.standby = Some(displaced);
-    overrule_sender(world, 0);
+    world.start_sender(0).unwrap();
+    overrule_stop(world, Stop::Unvouched)?;
     offer(world, 50)?;
     drain(world)?;
     assert!(horizon(receiver(world)).caught_up && horizon(receiver(world)).through > seen);
@@ -1168,6 +1168,14 @@ fn assert_refused(world: &mut World, stop: Stop) -> Outcome {
     assert_eq!((state, sessions, has_refused_far_end), (State::CatchingUp, 0, true));
     assert_eq!(receiver(world).report().stop, Some(stop));
     Ok(())
+}
+
+/// A new key gets it past the first refusal, and not past a sender that has restarted.
+fn assert_refused_under_either_key(world: &mut World) -> Outcome {
+    assert_refused(world, Stop::OtherAnchor)?;
+    world.replace_key(NodeId::RECEIVER);
+    world.start_receiver().unwrap();
+    await_stop(world).map(|stop| assert!(matches!(stop, Stop::Outdated | Stop::Unvouched), "{stop}"))
 }
 
 /// At the first sender, in the next so many.
