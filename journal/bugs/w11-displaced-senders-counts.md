@@ -80,3 +80,4 @@ In five runs, three of them with restarts of the relay, the stream bore out ever
 ## Mended by [new rules](../admission.md)
 
 The successor refuses calls without a bookmark, so no message that was numbered from an old count passes for saved.
+A clone with the current anchor cannot know that it is a successor, and still misleads a plain call. The README has that among the limits.

@@ -40,7 +40,7 @@ The trial's overrule also allows plain clients, since its producers give no book
 
 | | change |
 |---|---|
-| The trial | Keeps clones, standbys, displacements and ambushes, and adds machines that are replaced or put back. Its operator overrules only after a change of machines. Any `rolled_back`, and any needless demand for bookmarks or marks, fails the seed. A dismissed process repeats no status |
+| The trial | Keeps clones, standbys, displacements and ambushes, and adds machines that are replaced or put back. Its operator overrules only after a change of machines. Any `rolled_back` fails the seed, and so does a demand for bookmarks without a change of machines, or for marks before the first overrule. A dismissed process repeats no status |
 | The handshake's model | No withdrawals, and no stored fence. `OvertakesSuccessor` takes the place of `NoRise` and `NoFreeEpoch` |
 | The anchors' model | Runs `Meeting::check`, and also loses whole machines. `JoinsAtOnce` and `AnchorsEarly` went with the rule on folders' generations; four flaws are new |
 | Planted bugs | Three are written for the new code, and `unanchored-receipt` is new |
