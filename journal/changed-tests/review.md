@@ -46,6 +46,7 @@ All of these pass.
 ## By reading only
 
 The drills play the same faults, but for the restart in `twins-on-own-paths`, and excuse less than before. The anchors' model has more faults and one more property. The handshake's has lost only what the product has.
+`nothing_is_saved_that_an_anchor...` still demands progress under load, and only its drain is now without.
 The simulator's two other changes are sound. The tests in `plain/replacements.rs` demand what their names say; of their scripts, only the one above was compared line by line.
 
-The seven planted bugs that are new or rewritten were put in behind switches. Each failed some of 200 seeds, and none failed without one. `unsynced-ring` failed only 3, so other dice may hide it. The other patches apply, and were not run.
+The seven planted bugs that are new or rewritten were put in behind switches. Each failed some of 200 seeds, and none failed without one. `unsynced-ring` failed only 3, so other dice may hide it. `unanchored-receipt` had failed 28 when its run was ended, after four minutes. The other patches apply, and were not run.
