@@ -21,6 +21,9 @@ links flap every few seconds they would all drift to 536 bytes. So nothing is re
 stall for each new connection over a real black hole. With the start of the mesh included, 200 messages took about 1 s at an MTU of 1,420 or 1,280, and 3 s at 576.
 On flapping links that lose 0.1% and have no black hole, 7 of 269 connections that were given up passed for one. Under 1% of the sockets that were sampled had 1,220 bytes, and none 536.
 
+**Open:** the size lasts as long as its connection. After 10 s of a policer of 20 KB/s, the connection that carried the stream had 536 bytes. After 10 s of 40% loss three of four had 1,220,
+and after a full outage none was small (one run each). A mend would dial with full segments now and then, and give up the small connection only once that one has carried some.
+
 QUIC's datagrams are 1,235 bytes over IPv4, and their size is part of the parity's format. Below that they are now fragmented. If such a path also drops
 silently, QUIC's handshake fails, and the link stays on TCP. With `--links quic` it does not work.
 
@@ -31,6 +34,8 @@ each dial the other, so one remote has two connections, which can have different
 
 A bind before `connect` reserves a port for each connection, which 600 relays on one host would exhaust. `IP_BIND_ADDRESS_NO_PORT` avoids that.
 A wildcard listener cannot call from its charter's address, since a charter has only the neighbours' addresses.
+
+**Open:** a relay between two networks may listen on an address to which one neighbour has no route. At 5d7c667 its own calls over TCP left from the other address, and opened the link. Now they get no answer.
 
 ## Failures to send
 

@@ -25,7 +25,18 @@ Other faults of the kind, all mended:
 - Python's calls waited for a connection, and so never learnt why there was none. Now a health check waits, and the real call fails with the cause.
 - In Rust, an address that accepted connections and then said nothing hid the name's others. They now take turns.
 
-Left as they are: grpcio takes a message that is cut short and followed by status OK for a clean end, though no proxy that we tried sends that. Neither client times its calls to an endpoint that is silent behind a gRPC proxy.
+Left as it is: neither client times its calls to an endpoint that is silent behind a gRPC proxy.
+
+## A false end
+
+grpcio takes a message that is cut short and followed by status OK for a clean end, though no proxy that we tried sends that. Only the last option was built.
+
+| option | outcome |
+|---|---|
+| ask until a call yields nothing | never ends on a busy stream |
+| always ask once more | the second call can be cut too. It also moves the end, and waits for the sender again |
+| an empty last response | programs may count on each response having a message |
+| **name the end in a trailer** | exact, and costs no call. Without the trailer, as when a proxy makes up the status, Python asks once more, and believes a second OK |
 
 ## Forks
 
@@ -37,7 +48,16 @@ An inherited client has no threads, so using it raises. The first guess was that
 | 1.76.0 | all still hung after 5 s | all work |
 | 1.86.1 | all work, though gRPC says that it skipped its fork handlers | all work |
 
-So a new client is refused too if any was open at the fork, with every version. `Refused` could not be unpickled, which a pool of processes needs.
+At first a new client was therefore refused with every version, which broke pre-fork servers that had worked. Then twelve children tried beside an idle parent, and twelve beside a busy one:
+
+| grpcio | outcome |
+|---|---|
+| 1.78.0 | first calls time out, and some children crash |
+| 1.80.0 | 3 of 24 crash |
+| 1.82.1, 1.84.0, 1.86.1 | all work |
+| 1.86.1 with `GRPC_ENABLE_FORK_SUPPORT=0` (idle only) | all hang |
+
+So it is refused only before 1.82, or with that setting. `Refused` could not be unpickled, which a pool of processes needs.
 
 ## The mark that went back
 
@@ -49,4 +69,7 @@ Both now keep the later mark.
 
 Files that must be text are decoded by their byte order mark. The lines of `send` may be binary, and decoding would alter one that begins with `FF FE`, so UTF-16 is refused.
 The mark alone does not find it all, since text that is appended has none. Refusing every zero byte would, but it stops binary lines that work today. The rule between those refuses a line that is all ASCII with zeros
-between. UTF-16 with no mark and with other characters in a line cannot be told from binary, and that line is sent.
+between, or that ends with UTF-16's CRLF. Without the latter, an appended `öffne 17` was signed as binary. UTF-16 that has no mark, no CR and other characters cannot be told from binary, and is sent.
+
+A file with CR alone failed as one line without a newline, and the error advised `--unterminated`, which signed all its commands as one message. It is now refused by name.
+A CR within a line that ends with LF is still sent, since formats such as HL7 have them.

@@ -154,3 +154,21 @@ def test_a_local_firewall_is_reported(hosts):
     hosts.firewall("sender", "output", f"udp dport {LINK_PORTS} drop")
     hosts.start_mesh("quic")
     eventually(lambda: re.search("cannot send to 10.0.3.2:.*not permitted", hosts.log("sender")))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/addresses.md")
+def test_a_node_calls_from_another_address_where_its_own_gets_no_answer(hosts):
+    add_second_addresses(hosts)
+    hosts.run("receiver", "ip route add unreachable 10.0.3.9")
+    hosts.start_mesh("auto", "10.0.1.2,10.0.2.2,10.0.3.9")
+    hosts.assert_saves()
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="journal/addresses.md")
+def test_segments_grow_again_once_large_packets_cross(hosts):
+    hosts.firewall("router", "forward", "meta length > 576 drop")
+    hosts.start_mesh("tcp")
+    hosts.assert_saves()
+    hosts.run("router", "nft flush ruleset")
+    hosts.assert_saves()
+    hosts.run("r0", "sockets=$(ss -tin); ! echo $sockets | grep -q ' mss:5.. '")

@@ -4,11 +4,13 @@ import pickle
 import subprocess
 import sys
 
+import grpc
 import pytest
 import scree
 from conftest import PATIENCE_S
 from scripted import Scripted
 
+OWN_CLIENTS = "fork" if grpc.__version__ == "1.66.0" else "works"
 PROGRAM = """
 import os, scree, signal, sys
 def connect():
@@ -44,13 +46,18 @@ def fork(stack, **parts):
         ("producer.flush()", "fork"),
         ("next(reader)", "fork"),
         ("reader.confirm('scada', 1)", "fork"),
-        ("connect()", "fork"),
-        ("producer.close(); reader.close(); connect()", "fork"),
+        ("use(*connect())", OWN_CLIENTS),
+        ("producer.close(); reader.close(); use(*connect())", OWN_CLIENTS),
         ("producer.close(); reader.close()", "works"),
     ],
 )
 def test_a_child_is_told_of_the_fork_and_its_parent_goes_on(stack, child, word):
     assert word in fork(stack, before="", child=child, after="use(producer, reader); producer.close(); reader.close()")
+
+
+def test_a_child_does_not_hang_where_fork_support_is_switched_off(stack, monkeypatch):
+    monkeypatch.setenv("GRPC_ENABLE_FORK_SUPPORT", "0")
+    assert "GRPC_ENABLE_FORK_SUPPORT" in fork(stack, before="", child="use(*connect())", after="")
 
 
 def test_a_child_makes_its_own_clients_once_those_of_its_parent_are_closed(stack):

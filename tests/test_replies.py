@@ -1,10 +1,11 @@
 """What both clients make of replies that no sound endpoint gives."""
 
+import grpc
 import pytest
 import scree
 from conftest import eventually
 from either import assert_fails, both_clients, cases
-from scree.scree_pb2 import ConfirmRequest, ReadResponse, Refusal
+from scree.scree_pb2 import ConfirmRequest, ReadRequest, ReadResponse, Refusal
 from scripted import STREAM, Scripted, data, go_away, head, message, page, reset, saved, status, trailers
 
 METHODS = {"send": "Submit", "read": "Read", "confirm": "Confirm"}
@@ -15,6 +16,7 @@ BAD_DETAILS = ("grpc-status-details-bin", "!")
 CUTS = {
     "an end with no status": [data(b"", end=True)],
     "an end within a message": [data(b"\0\0\0\0\x09ab", end=True)],
+    "status OK within a message": [data(b"\0\0\0\0\x09ab"), trailers(0)],
     "a page in place of a message": [data(b"<html></html>", end=True)],
     "malformed details at the end": [trailers(14, BAD_DETAILS)],
     **{f"reset {code}": [reset(code)] for code in (0, 2, 7, 8, 11)},
@@ -48,6 +50,21 @@ def test_a_cut_read_goes_on_where_it_was(stack, client, cut):
     server = Scripted(stack, Read=[[head(), message(ReadResponse(messages=STREAM[:1])), *cut]])
     result = client.run("read", server.address)
     assert (result.returncode, result.stdout) == (0, "1\n2\n3\n"), result.stderr
+
+
+@both_clients
+def test_a_read_does_not_end_short_of_the_end_that_is_named(stack, client):
+    cut = [head(), data(b"\0\0\0\0\x09ab"), trailers(0, ("scree-end", "3"))]
+    assert client.run("read", Scripted(stack, Read=[cut] * 5).address).stdout == "1\n2\n3\n"
+
+
+def test_the_receiver_names_the_end(mesh):
+    mesh.send(b"1", b"2")
+    with grpc.insecure_channel(mesh.receiver_api) as channel:
+        read = channel.unary_stream("/scree.v1.Receiver/Read", ReadRequest.SerializeToString, ReadResponse.FromString)
+        call = read(ReadRequest(from_position=1, stop_at_end=True))
+        assert sum(len(response.messages) for response in call) == 2
+        assert ("scree-end", "2") in call.trailing_metadata()
 
 
 @both_clients

@@ -61,8 +61,9 @@ class Connection:
     _unclosed: ClassVar[set["Connection"]] = set()
 
     def __init__(self, address: str, tls: Tls | None, *, sizes_window: bool):
-        if any(connection.is_inherited() for connection in self._unclosed.copy()):
-            raise Error(f"gRPC can hang in a process that was forked while a client was open: {_FORK_ADVICE}")
+        if any(connection.is_inherited() for connection in self._unclosed.copy()) and not _grpc_survives_forks():
+            need = "grpcio 1.82 or later, with GRPC_ENABLE_FORK_SUPPORT left on"
+            raise Error(f"a client was open when this process was forked, which needs {need}; or else {_FORK_ADVICE}")
         self._wait_s, self._pid = _ANSWER_WAITS_S[0], os.getpid()
         try:
             target, credentials = _target(address, tls), load_credentials(tls) if tls else None
@@ -85,7 +86,7 @@ class Connection:
 
     def refuse_if_inherited(self) -> None:
         if self.is_inherited():
-            raise Error(f"this client works only in the process that made it: {_FORK_ADVICE}")
+            raise Error("this client works only in the process that made it: make a new one after a fork")
 
     def recover(self) -> None:
         """Follows each failed call. In many versions of grpcio a new connection gets nowhere unless a call waits for
@@ -128,6 +129,12 @@ class Connection:
     def _check_health(self, timeout_s: float, *, wait_for_ready: bool) -> None:
         check: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary("/grpc.health.v1.Health/Check")
         check(b"", timeout_s, wait_for_ready=wait_for_ready)
+
+
+def _grpc_survives_forks() -> bool:
+    """Otherwise a child's own channels hang or crash. See journal/clients-and-proxies.md."""
+    is_on = os.environ.get("GRPC_ENABLE_FORK_SUPPORT", "1").lower() in ("1", "true", "yes")
+    return is_on and tuple(map(int, grpc.__version__.split(".")[:2])) >= (1, 82)
 
 
 def _target(address: str, tls: Tls | None) -> str:

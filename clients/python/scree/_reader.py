@@ -5,7 +5,7 @@ import math
 import threading
 import time
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Generator, Iterator, Sequence
 from queue import Empty, SimpleQueue
 from typing import Self
 
@@ -225,16 +225,21 @@ class _Feed:
             self._answered.put(None)
 
     def _follow(self) -> Iterator[Sequence[Message]]:
+        """grpcio takes a message that is cut short before status OK for a clean end. So an end counts only if the
+        position that the receiver names has been reached. If none is named, it takes a second call that ends well."""
+        has_ended = False
         while not self.is_closed:
             try:
-                yield from self._call()
-                if self._request.stop_at_end:
+                end = yield from self._call()
+                if self._request.stop_at_end and (has_ended if end is None else self._request.from_position > end):
                     return
+                has_ended = True
             except grpc.RpcError as error:
                 self._handle_failure(error)
             self._connection.recover()
 
-    def _call(self) -> Iterator[Sequence[Message]]:
+    def _call(self) -> Generator[Sequence[Message], None, int | None]:
+        """Returns the position that the receiver names as the end."""
         call = self._connection.channel.unary_stream(_READ, ReadRequest.SerializeToString, ReadResponse.FromString)
         responses = call(self._request)
         with self._connection.watch(responses):
@@ -247,6 +252,8 @@ class _Feed:
                     if (mark := _mark_of(messages[-1])) and mark.position > self._request.after.position:
                         self._request.after.CopyFrom(mark)
                     yield messages
+        end = dict(responses.trailing_metadata() or ()).get("scree-end", "")
+        return int(end) if end.isdigit() else None
 
 
 def _mark_of(message: Message | None) -> Mark | None:

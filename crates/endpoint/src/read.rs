@@ -202,6 +202,13 @@ impl receiver_server::Receiver for Service {
     }
 }
 
+/// Status OK, with a trailer by which a client can tell that it has had all.
+fn clean_end(position: u64) -> Status {
+    let mut status = Status::ok("");
+    status.metadata_mut().insert("scree-end", position.into());
+    status
+}
+
 /// Every reader is served from the log at its own pace, so the receiver buffers nothing for a slow one.
 async fn follow(
     service: &Service,
@@ -250,9 +257,9 @@ async fn follow(
                 "the mark cannot be checked: this receiver ends at {end}"
             )));
         }
-        if end.is_some_and(|end| reader.has_passed(end)) {
+        if let Some(end) = end.filter(|&end| reader.has_passed(end)) {
             let damage = |span| format!("this is not the end: damage keeps positions {span} from being read here");
-            return cut_off.map(damage).map(Status::failed_precondition).map_or(Ok(()), Err);
+            return Err(cut_off.map(damage).map_or_else(|| clean_end(end), Status::failed_precondition));
         }
         if dry {
             let hole = request.allow_behind.then(|| reader.hole(through)).flatten();

@@ -40,6 +40,10 @@ impl Lines {
         let is_whole = bytes.pop_if(|last| *last == b'\n').is_some();
         bytes.pop_if(|last| is_whole && *last == b'\r');
         ensure!(!self.is_utf16(&bytes), "it is in UTF-16: save it as UTF-8, or pass it through `iconv -f UTF-16`");
+        ensure!(
+            is_whole || !bytes.trim_ascii_end().contains(&b'\r'),
+            "it has CR in place of newlines: save it with LF or CRLF, or pass it through `tr '\\r' '\\n'`"
+        );
         ensure!(bytes.len() <= PAYLOAD_BYTES_MAX, "a line may have at most {PAYLOAD_BYTES_MAX} bytes");
         Ok(Some(Line { bytes, is_whole }))
     }
@@ -50,11 +54,11 @@ impl Lines {
     }
 
     /// Such text is refused and not decoded, since the same bytes could be binary, which must never be altered.
-    /// PowerShell's `>>` appends it with no mark.
+    /// PowerShell's `>>` appends it with no mark, but with CRLF.
     fn is_utf16(&self, line: &[u8]) -> bool {
         let after_mark = UTF16_BOMS.iter().find_map(|mark| line.strip_prefix(*mark));
         let text = after_mark.unwrap_or(line);
         let is_wide_ascii = text.rchunks_exact(2).all(|unit| matches!(unit, [b' '..=b'~' | b'\t' | b'\r', 0]));
-        (self.number == 1 && after_mark.is_some()) || (is_wide_ascii && (text.len() >= 4 || text.ends_with(b"\r\0")))
+        (self.number == 1 && after_mark.is_some()) || text.ends_with(b"\r\0") || (is_wide_ascii && text.len() >= 4)
     }
 }

@@ -199,12 +199,24 @@ fn no_half_of_utf16_is_sent() {
     let mesh = Mesh::running();
     let texts = [("", "\u{feff}開 17\n"), ("", "open 17\n"), ("", "\r\n"), ("a\n", "\u{feff}b\r\n"), ("a\n", "b\r\n")];
     for order in [u16::to_le_bytes, u16::to_be_bytes] {
-        for (narrow, wide) in texts {
+        for (narrow, wide) in texts.into_iter().chain([("", "öffne 17\r\n"), ("", "開 17\r\n")]) {
             let output = mesh.run("send", Vec::from_iter(narrow.bytes().chain(wide.encode_utf16().flat_map(order))));
             assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("UTF-16"), "{wide:?}");
         }
     }
     assert_eq!(mesh.succeed("read", ""), "a\n".repeat(4));
+}
+
+#[test]
+fn lines_that_end_with_cr_alone_are_not_sent_as_one_message() {
+    let mesh = Mesh::running();
+    for command in ["send", "send --unterminated"] {
+        for input in ["open 17\rclose 4", "open 17\rclose 4\r", &"open 17\r".repeat(8200)] {
+            let output = mesh.run(command, input);
+            assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("CR in place"));
+        }
+    }
+    assert_eq!(mesh.succeed("read", ""), "");
 }
 
 #[test]
