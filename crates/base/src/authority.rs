@@ -83,7 +83,7 @@ impl Authority {
             return Err(BadTopology::Seats(end, seats));
         }
         assert!([0, seats].contains(&peer_addresses.len()));
-        for (node, &Seat { keys, address }) in (1..).map_while(|seat| end.member(seat)).zip(further) {
+        for (node, &Seat { keys, address }) in end.seats().skip(1).zip(further) {
             self.certificates.push(self.root.sign(Certificate { node, keys }));
             self.addresses.extend(address.map(|address| (node, address)));
         }
@@ -125,7 +125,7 @@ impl Authority {
     }
 
     fn members(&self, end: NodeId) -> impl Iterator<Item = NodeId> {
-        (0..).map_while(move |seat| end.member(seat).filter(|&member| seat == 0 || self.certificate(member).is_some()))
+        end.seats().take_while(|&member| member.seat() == 0 || self.certificate(member).is_some())
     }
 
     fn certificate(&self, node: NodeId) -> Option<&Signed<Certificate>> {

@@ -91,7 +91,7 @@ impl Charter {
 
     /// Those of the end that `node` belongs to, by seat. A relay or a lone end is its own only member.
     pub fn members(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
-        (0..).map_while(move |seat| node.member(seat).filter(|&member| self.certificate(member).is_some()))
+        node.seats().take_while(|&member| self.certificate(member).is_some())
     }
 
     /// Whether `node` belongs to an end with several members.

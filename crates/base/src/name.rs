@@ -63,6 +63,11 @@ impl NodeId {
         if seat < seats { Some(NodeId(self.end().0 + ((seat as u32) << Self::SEAT_SHIFT))) } else { None }
     }
 
+    /// All members that the same end can have, by seat.
+    pub fn seats(self) -> impl Iterator<Item = NodeId> {
+        (0..).map_while(move |seat| self.member(seat))
+    }
+
     /// The other end of the stream, or `None` for a relay.
     pub const fn far_end(self) -> Option<NodeId> {
         match self.end() {
@@ -128,8 +133,21 @@ impl From<NodeId> for String {
 pub struct Life(u128);
 
 impl Life {
+    /// Lies between the term and 48 random bits.
+    const TERM_MARK: u16 = 0x7e63;
+
     pub fn draw(rng: &mut impl Rng) -> Life {
         Life(rng.random())
+    }
+
+    /// One term of a group's leader. So all that the leader signs names its term.
+    pub fn draw_in_term(term: u64, rng: &mut impl Rng) -> Life {
+        Life(u128::from(term) << 64 | u128::from(Self::TERM_MARK) << 48 | u128::from(rng.random::<u64>() >> 16))
+    }
+
+    /// Only speed may depend on it, since one in 65,536 of a lone end's lives seems to have one too.
+    pub fn term(self) -> Option<u64> {
+        ((self.0 >> 48) as u16 == Self::TERM_MARK).then_some((self.0 >> 64) as u64)
     }
 }
 

@@ -28,6 +28,6 @@ pub mod wire;
 pub use account::{BadEvidence, Conviction, Docket, Evidence, Exclusion, Verdict};
 pub use limits::FRAME_BYTES_MAX;
 pub use machine::{Connection, Input, Machine, Output, Side, Transmit};
-pub use port::{Event, Port, Settings, Survey};
+pub use port::{Event, Port, Routes, Settings, Survey};
 pub use relay::Relay;
 pub use router::{RelaySurvey, Standing, Traffic};

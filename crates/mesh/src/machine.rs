@@ -37,7 +37,8 @@ pub struct Connection {
 pub enum Side {
     /// A node has one at a time to each neighbour.
     Dialled,
-    /// A *call*. A few in one neighbour's name can be open at once. A later one has a higher number.
+    /// A *call*. A few in one neighbour's name can be open at once. A later one has a higher number, whichever
+    /// member of a group it is from.
     Accepted(u32),
 }
 
@@ -71,6 +72,13 @@ pub enum Output {
     /// Drops the connection and what is queued on it. For a dialled one, also the dials that are under way.
     Close(Connection),
     Send(Connection, Transmit),
+}
+
+impl Output {
+    /// Whether it is void once that connection has ended, and must not reach the next.
+    pub(crate) fn ends_with(&self, connection: Connection) -> bool {
+        matches!(self, Output::Send(to, _) | Output::Close(to) if *to == connection)
+    }
 }
 
 /// One frame, `head` followed by `body`. It comes in two parts so that a packet's body is never copied.

@@ -73,7 +73,7 @@ impl Ledger {
 
     /// Whether `claim` says that `taker` has taken a packet from this life.
     pub fn check_address(&self, claim: &Custody, taker: NodeId) -> Result<(), Misbehavior> {
-        let addressed = (claim.taker, claim.giver, claim.giver_life) == (taker, self.node, self.life);
+        let addressed = (claim.taker, claim.giver, claim.giver_life) == (taker, self.node.end(), self.life);
         (addressed && claim.link.covers(claim.packet.into())).then_some(()).ok_or(Misbehavior::FalseCustody)
     }
 

@@ -9,6 +9,7 @@ use crate::wire::PacketId;
 /// "I have taken this packet from you."
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Custody {
+    /// The relay or member that signs. The giver is a relay or an end.
     pub taker: NodeId,
     pub life: Life,
     pub serial: u64,

@@ -78,7 +78,7 @@ impl Rota {
 }
 
 pub fn hub(charter: &Charter) -> Hub<'_> {
-    (charter.node.is_relay() && charter.neighbours.len() > BEACON_DIALS_MAX).then_some(&charter.neighbours)
+    (charter.node.is_relay() && charter.links().len() > BEACON_DIALS_MAX).then_some(charter.links())
 }
 
 #[cfg(test)]

@@ -2,19 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use scree_base::{Charter, Instant, NodeId, PublicKey, Signed, Verified};
+use itertools::Itertools;
+use scree_base::{Charter, Instant, NodeId, Signed, Verified};
 
 use super::feed::Feed;
 use super::rota::{Merit, Rota, hub};
 use super::store::{Held, Store};
 use super::tuning::{REDIAL_INTERVAL, ROUND_LEASE, TICK};
 use crate::limits::{DELIVERY_BYTES_MAX, KEEP_TIME};
+use crate::scheduled::ClockName;
+use crate::wire::label::sealer;
 use crate::wire::{Beacon, Chunk, Extent, Floor, Frame, Misbehavior, RoundId, Share, verify_endpoint};
 use crate::{Connection, Output, Side};
 
 #[derive(Debug, Default)]
 pub struct Spreader {
-    /// One for each key of each origin that has had a round, as with the clocks.
+    /// One for each [`ClockName`] that has had a round.
     lanes: Vec<Lane>,
     dialled: BTreeSet<NodeId>,
     rota: Rota,
@@ -45,9 +48,9 @@ struct Lane {
 }
 
 impl Spreader {
-    /// `beacon` is the newest under its key. It begins, renews or ends a round.
-    pub fn handle_beacon(&mut self, now: Instant, beacon: &Verified<Beacon>) {
-        let is_its = |lane: &&mut Lane| lane.name() == (beacon.origin, beacon.signer());
+    /// `beacon` is the newest of its clock. It begins, renews or ends a round.
+    pub fn handle_beacon(&mut self, now: Instant, charter: &Charter, beacon: &Verified<Beacon>) {
+        let is_its = |lane: &&mut Lane| ClockName::of(charter, &lane.beacon) == ClockName::of(charter, beacon);
         match self.lanes.iter_mut().find(is_its) {
             Some(lane) if *lane.beacon == **beacon => return,
             Some(lane) => (lane.beacon, lane.heard_at) = (beacon.clone(), now),
@@ -63,6 +66,7 @@ impl Spreader {
     /// and an origin begins a new round.
     pub fn reload(&mut self, now: Instant, charter: &Charter) {
         self.lanes.retain(|lane| verify_endpoint(charter, lane.beacon.origin, lane.beacon.signed().clone()).is_some());
+        self.lanes = self.lanes.drain(..).unique_by(|lane| ClockName::of(charter, &lane.beacon)).collect();
         for lane in &mut self.lanes {
             lane.feeds.retain(|&peer, _| charter.is_neighbour(peer));
             lane.hold(now, None);
@@ -71,7 +75,7 @@ impl Spreader {
     }
 
     pub fn handle_connection(&mut self, now: Instant, connection: Connection, is_open: bool) {
-        self.outputs.retain(|output| !matches!(output, Output::Send(to, _) | Output::Close(to) if *to == connection));
+        self.outputs.retain(|output| !output.ends_with(connection));
         if connection.side == Side::Dialled {
             _ = if is_open { self.dialled.insert(connection.peer) } else { self.dialled.remove(&connection.peer) };
             let feeds = self.lanes.iter_mut().filter_map(|lane| lane.feeds.get_mut(&connection.peer));
@@ -82,6 +86,11 @@ impl Spreader {
     /// `None` unless this node is in the round.
     pub fn extent(&self, round: RoundId) -> Option<Extent> {
         self.store(round).map(Store::extent)
+    }
+
+    /// The member that spreads it, if this node is in the round.
+    pub fn signer(&self, round: RoundId) -> Option<NodeId> {
+        self.lanes.iter().find(|lane| lane.round() == Some(round)).map(|lane| lane.beacon.origin)
     }
 
     /// Of the latest note in that round, or 0.
@@ -107,37 +116,38 @@ impl Spreader {
         share: Share,
     ) -> Result<Option<News>, Misbehavior> {
         let Some(lane) = self.lanes.iter_mut().find(|lane| lane.round() == Some(round)) else { return Ok(None) };
-        let (store, is_own) = (lane.store.as_mut().expect("it has a round"), giver == charter.node);
+        let (store, is_own) = (lane.store.as_mut().expect("it has a round"), giver == charter.node.end());
         let news = match share {
             Share::Floor(item) if item.unverified().number > store.extent().floor => {
                 if !is_own {
-                    check_floor(charter, round, round.origin.far_end(), &item)?;
+                    let signer = round.origin.far_end().and_then(|end| sealer(charter, end, &item.unverified().sealed));
+                    check_floor(charter, round, signer, &item)?;
                 }
-                let news = (round.origin == charter.node).then(|| News::Floor(item.unverified().clone()));
+                let news = (round.origin == charter.node.end()).then(|| News::Floor(item.unverified().clone()));
                 store.raise(Held { item, giver });
                 self.rota.handle_merit(giver, Merit::BroughtFloor);
                 news
             }
             Share::Chunk(item) if store.wants(&item) => {
                 if !is_own {
-                    check_chunk(charter, round, &item)?;
+                    check_chunk(charter, round, lane.beacon.origin, &item)?;
                 }
-                let news = (round.origin.far_end() == Some(charter.node)).then(|| News::Chunk(item.clone()));
+                let news = (round.origin.far_end() == Some(charter.node.end())).then(|| News::Chunk(item.clone()));
                 store.push(Held { item, giver });
                 self.rota.handle_merit(giver, Merit::BroughtChunk);
                 news
             }
             Share::Note(item) if item.unverified().number > store.note_number() => {
                 if !is_own {
-                    check_floor(charter, round, Some(round.origin), &item)?;
+                    check_floor(charter, round, Some(lane.beacon.origin), &item)?;
                 }
                 let note = store.note.insert(item).unverified();
-                (round.origin.far_end() == Some(charter.node)).then(|| News::Note(note.clone()))
+                (round.origin.far_end() == Some(charter.node.end())).then(|| News::Note(note.clone()))
             }
             _ => return Ok(None),
         };
         for &peer in self.dialled.iter().filter(|&&peer| self.rota.serves(hub(charter), peer)) {
-            lane.write(now, [charter.node, peer], &mut self.outputs);
+            lane.write(now, [charter.node.end(), peer], &mut self.outputs);
         }
         Ok(news)
     }
@@ -172,7 +182,7 @@ impl Spreader {
             return;
         }
         self.outputs.extend(self.rota.turn(now, hub(charter), &self.dialled).into_iter().map(Output::Dial));
-        for &peer in charter.neighbours.iter().filter(|&&peer| self.rota.serves(hub(charter), peer)) {
+        for &peer in charter.links().iter().filter(|&&peer| self.rota.serves(hub(charter), peer)) {
             let connection = Connection::dialled(peer);
             self.outputs.extend(keeps.then_some(Output::Keep(connection)));
             if !self.dialled.contains(&peer) {
@@ -180,7 +190,7 @@ impl Spreader {
             } else if self.lanes.iter().any(|lane| lane.feeds.get(&peer).is_some_and(|feed| feed.is_stuck(now))) {
                 self.outputs.push_back(Output::Close(connection));
             } else {
-                self.lanes.iter_mut().for_each(|lane| lane.write(now, [charter.node, peer], &mut self.outputs));
+                self.lanes.iter_mut().for_each(|lane| lane.write(now, [charter.node.end(), peer], &mut self.outputs));
             }
         }
     }
@@ -211,10 +221,6 @@ impl Spreader {
 }
 
 impl Lane {
-    fn name(&self) -> (NodeId, &PublicKey) {
-        (self.beacon.origin, self.beacon.signer())
-    }
-
     fn round(&self) -> Option<RoundId> {
         self.store.as_ref().map(|store| store.round)
     }
@@ -248,8 +254,8 @@ fn check_floor(
     verified.map(drop).ok_or(Misbehavior::ForgedDelivery)
 }
 
-fn check_chunk(charter: &Charter, round: RoundId, chunk: &Chunk) -> Result<(), Misbehavior> {
+fn check_chunk(charter: &Charter, round: RoundId, signer: NodeId, chunk: &Chunk) -> Result<(), Misbehavior> {
     let header = Some(chunk.header.clone()).filter(|header| header.unverified().round == round);
-    let header = header.and_then(|it| verify_endpoint(charter, round.origin, it)).ok_or(Misbehavior::ForgedPacket)?;
+    let header = header.and_then(|it| verify_endpoint(charter, signer, it)).ok_or(Misbehavior::ForgedPacket)?;
     if blake3::hash(&chunk.body) == header.body_hash { Ok(()) } else { Err(Misbehavior::AlteredBody) }
 }

@@ -2,7 +2,11 @@
 //!
 //! An earlier life is outbid at once. One that bids again still runs, and if each answered the other at once, neither
 //! would keep the relays for a round trip.
+//!
+//! In a group the terms decide. A lower one is always outbid at once. A higher one has its turn first, in which a deposed
+//! leader steps down. One that still leads after that belongs to a group that has lost its terms.
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -29,11 +33,17 @@ pub enum Need {
 }
 
 impl Rivalry {
-    /// Says whether to outbid `rival` now, which has the newest beacon.
-    pub fn poll_bid(&mut self, now: Instant, rival: Life, need: Need, round_trip: Duration) -> bool {
+    /// Says whether to outbid `rival` now, which has the newest beacon. `term` compares its term with this life's.
+    pub fn poll_bid(
+        &mut self,
+        now: Instant,
+        (rival, term): (Life, Ordering),
+        need: Need,
+        round_trip: Duration,
+    ) -> bool {
         let (waited, turn) = (now - *self.yielded_at.get_or_insert(now), YIELD_MIN.max(YIELD_RTTS * round_trip));
         let is_due = match need {
-            _ if !self.outbid.contains(&rival) => true,
+            _ if term.is_lt() || term.is_eq() && !self.outbid.contains(&rival) => true,
             Need::Nothing => false,
             Need::Touch => waited >= YIELD_IDLE_TIMES * turn,
             Need::News => waited >= turn,

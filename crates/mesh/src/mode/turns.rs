@@ -188,6 +188,10 @@ impl Default for Lessons {
 }
 
 impl Turns {
+    pub fn new(now: Instant) -> Turns {
+        Turns { observed: (now, Progress::default()), ..Turns::default() }
+    }
+
     pub fn layer(&self) -> Layer {
         self.turn.layer
     }

@@ -19,6 +19,7 @@ const RECENT_WAYS_MAX: usize = 2;
 #[derive(Clone, Copy, Debug)]
 pub struct WayBack {
     pub packet: PacketId,
+    pub origin: NodeId,
     pub life: Life,
     pub proof: Proof,
     /// Of its last piece.

@@ -9,13 +9,13 @@ use itertools::Itertools;
 use scree_base::{Instant, Life, NodeId};
 
 use super::presence::Stamp;
-use super::seal::{Status, Ticket};
+use super::seal::{Readers, Status, Ticket};
 use super::{Port, TICK};
 use crate::Connection;
 use crate::mode::{Layer, Need, Progress, Rivalry, RoundTrip, Turns};
 use crate::outbox::Outbox;
 use crate::scheduled::tuning::{HINT_BYTES, LINE_RATE, MBIT_S, MEMORY_MIN};
-use crate::scheduled::{Backlog, Beacons, Ladder, Plan};
+use crate::scheduled::{Backlog, Beacons, ClockName, Ladder, Plan};
 use crate::wire::{Answer, Course, Delivery, Mac, Mode, PacketId, VerifiedPacket};
 
 #[derive(Debug, Default)]
@@ -52,6 +52,10 @@ pub struct Confirmation {
 struct Admitted<'a>(&'a mut Outbox, Option<Ticket>);
 
 impl Guarantee {
+    pub fn in_term(now: Instant, term: u64) -> Guarantee {
+        Guarantee { turns: Turns::new(now), beacons: Beacons::in_term(term), active_since: now, ..Guarantee::default() }
+    }
+
     pub fn layer(&self) -> Layer {
         self.layer
     }
@@ -143,14 +147,16 @@ impl Port {
     pub(super) fn send_beacon(&mut self, now: Instant) {
         let (origin, layer, is_exclusive) = (self.slide.charter.node, self.layer(), self.guarantee.turns.is_leading());
         let (key, life) = (self.slide.key.public().signing, self.slide.ledger.life());
-        let known = self.slide.forwarder.newest_beacon_under(origin, &key).map(|known| **known);
+        let (charter, clock) = (&self.slide.charter, ClockName::new(&self.slide.charter, origin, &key));
+        let known = self.slide.forwarder.newest_beacon_under(charter, clock).map(|known| **known);
         // Relays that follow an earlier life's clock have turned our packets away, through no fault of any link. Nor
         // does a round outlast a new charter, or a pause of this node that is longer than its lease.
         let rival = known.filter(|known| known.life != life);
         if let Some(rival) = rival {
             self.abandon_ladder_flights();
             let (need, round_trip) = (self.need(now), self.guarantee.round_trip());
-            if !self.guarantee.rivalry.poll_bid(now, rival.life, need, round_trip) {
+            let [theirs, own] = [rival.life, life].map(|life| life.term().filter(|_| self.is_member));
+            if !self.guarantee.rivalry.poll_bid(now, (rival.life, theirs.cmp(&own)), need, round_trip) {
                 return;
             }
             self.guarantee.bid_version = self.status.version;
@@ -187,7 +193,7 @@ impl Port {
 
     /// At the far end.
     pub(super) fn handle_timed_packet(&mut self, now: Instant, giver: Connection, packet: VerifiedPacket) {
-        let (id, life) = (packet.id(), packet.life);
+        let (id, origin) = (packet.id(), (packet.origin, packet.life));
         self.slide.forward(now, &packet, Some(giver), None);
         // Only a path that has worked for the far end gets much data, and it will most likely serve the other way too.
         if let Some((ladder, timetable)) = self.guarantee.ladder.as_mut().zip(packet.timetable())
@@ -197,16 +203,24 @@ impl Port {
                 .hint(&timetable.stops.iter().rev().map(|stop| stop.node).filter(|node| node.is_relay()).collect_vec());
         }
         if self.unpack(now, packet).is_some() {
-            let sealed = self.confirm(now, life, Some(id), &[]);
+            let sealed = self.confirm(now, origin, Some(id), &[]);
             self.slide.forwarder.deliver(now, self.slide.key.sign(Delivery { packet: id, sealed }));
         }
     }
 
-    /// For that life of the far end. `tail` is sealed with it.
-    pub(super) fn confirm(&mut self, now: Instant, life: Life, about: Option<PacketId>, tail: &[u8]) -> Bytes {
+    /// For that member and life of the far end. `tail` is sealed with it.
+    pub(super) fn confirm(
+        &mut self,
+        now: Instant,
+        (member, life): (NodeId, Life),
+        about: Option<PacketId>,
+        tail: &[u8],
+    ) -> Bytes {
         let (ticket, through) = self.inbox.standing(life);
         let (status, stamp) = (self.status.clone(), self.presence.stamp(now));
-        self.seal.seal(about, &Confirmation { ticket, through, status, stamp }, |plain| plain.extend(tail))
+        self.seal.seal(Readers::One(member), about, &Confirmation { ticket, through, status, stamp }, |plain| {
+            plain.extend(tail)
+        })
     }
 
     /// It answers something that was sent at that time, under the present ticket.
@@ -254,7 +268,7 @@ impl Port {
 
     /// The fast router needs no clock, but a twin's claim keeps it off the relays.
     fn need(&self, now: Instant) -> Need {
-        let is_claimed = self.slide.forwarder.claim_of(now, self.slide.charter.node).is_some();
+        let is_claimed = self.slide.forwarder.claim_of(now, self.ends()[0]).is_some();
         if !self.is_active() || self.layer() == Layer::Fast && !is_claimed {
             Need::Nothing
         } else if self.outbox.is_empty() && self.status.version == self.guarantee.bid_version {
@@ -336,7 +350,7 @@ impl Port {
     /// Every packet under way was sent under the present ticket, since a new one abandons them.
     fn handle_delivery(&mut self, now: Instant, Delivery { packet, sealed }: &Delivery) {
         let Some(sent_at) = self.guarantee.ladder.as_ref().and_then(|ladder| ladder.sent_at(*packet)) else { return };
-        let opened = self.seal.open::<Confirmation>(Some(*packet), sealed.clone());
+        let opened = self.open::<Confirmation>(now, Some(*packet), sealed.clone());
         let Some((life, confirmation, _)) = opened else { return };
         let (is_admitted, mut fresh_bytes) = (self.ticket == Some(confirmation.ticket), 0);
         let is_astray = self.is_twin(life, sent_at) && !self.outbox.is_empty();

@@ -2,13 +2,19 @@
 //!
 //! Items are of use only to the *partner*, which is in this end's session. A life that has been seen to run beside the
 //! partner is a *twin*: statuses pass to it and from it, but a path that ends there delivers nothing.
+//!
+//! A group's leader has a life for each term. It is *deposed*, and not heard at all, while a later one is seen to run.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use scree_base::{Instant, Life};
 
 use super::seal::Status;
 use crate::limits::LIVES_MAX;
+
+/// A term counts for this long after its last sign of life, since a group that has lost its disks goes back to lower ones.
+const TERM_LEASE: Duration = Duration::from_secs(2);
 
 /// The one whose status was last given comes first.
 #[derive(Debug, Default)]
@@ -45,6 +51,11 @@ impl Lives {
     /// It has had something that this end sent at that time.
     pub fn handle_sign(&mut self, life: Life, at: Instant) {
         self.0.iter_mut().filter(|known| known.life == life).for_each(|known| known.alive_at = known.alive_at.max(at));
+    }
+
+    pub fn is_deposed(&self, now: Instant, life: Life) -> bool {
+        let runs = |known: &&Known| known.alive_at > Instant::START && now < known.alive_at + TERM_LEASE;
+        self.0.iter().filter(runs).any(|known| known.life.term() > life.term())
     }
 
     pub fn partner(&self, session: u16) -> Option<Life> {

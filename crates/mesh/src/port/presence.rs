@@ -27,9 +27,8 @@ pub struct Presence {
 }
 
 impl Presence {
-    pub fn new(life: Life) -> Presence {
+    pub fn new(start: Instant, life: Life) -> Presence {
         let first_stamp = decode(&encode(&life)[..4]).expect("any four bytes are a number");
-        let start = Instant::START;
         Presence { first_stamp, echo: (Stamp::default(), start), vouched_until: start, seen_at: start }
     }
 

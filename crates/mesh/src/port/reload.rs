@@ -13,7 +13,7 @@ impl Port {
     /// `charter` must be of the same node and root, and accept `key`.
     pub fn reload(&mut self, now: Instant, charter: Verified<Charter>, key: SecretKey) {
         let has_new_key = key.public() != self.slide.key.public();
-        self.seal.rekey(&key, charter.accepted_keys(self.far_end));
+        self.seal.rekey(&key, Port::far_keys(&charter));
         let earlier = self.slide.reload(now, charter, key);
         let has_new_links = earlier.topology != self.slide.charter.topology;
         if has_new_key || has_new_links {
@@ -41,6 +41,7 @@ impl Port {
     fn start_afresh(&mut self, relay: NodeId) {
         self.router.start_afresh(relay);
         self.drop_ladder();
+        self.routes = Default::default();
         self.exclusions.retain(|&(excluded, _)| excluded != relay);
     }
 }

@@ -6,6 +6,7 @@ use scree_base::{Instant, decode, encode};
 
 use super::Port;
 use super::guarantee::Confirmation;
+use super::seal::Readers;
 use crate::flood::tuning::{CHUNK_DATA_BYTES_MAX, FLOOR_INTERVAL};
 use crate::flood::{News, Source};
 use crate::mode::Layer;
@@ -40,7 +41,7 @@ impl Port {
             self.slide.share(now, round, Share::Chunk(Chunk { header: self.slide.key.sign(header), body: body.bytes }));
         }
         if self.spreading.source.poll_note(now) {
-            let sealed = self.seal.seal(None, &(&self.status, self.presence.echo()), |_| {});
+            let sealed = self.seal.seal(Readers::All, None, &(&self.status, self.presence.echo()), |_| {});
             let note = Floor { round, number: now.since_start().as_micros() as u64, sealed };
             self.slide.share(now, round, Share::Note(self.slide.key.sign(note)));
         }
@@ -52,8 +53,9 @@ impl Port {
         }
         self.spreading.floor_at = now + FLOOR_INTERVAL;
         for round in std::mem::take(&mut self.spreading.owed) {
-            if let Some(extent) = self.slide.spreader.extent(round) {
-                let sealed = self.confirm(now, round.life, None, &encode(&self.slide.spreader.note_number(round)));
+            if let Some((extent, signer)) = self.slide.spreader.extent(round).zip(self.slide.spreader.signer(round)) {
+                let sealed =
+                    self.confirm(now, (signer, round.life), None, &encode(&self.slide.spreader.note_number(round)));
                 let floor = self.slide.key.sign(Floor { round, number: extent.end, sealed });
                 self.slide.share(now, round, Share::Floor(floor));
             }
@@ -72,7 +74,7 @@ impl Port {
                 self.spreading.owed.push(round);
             }
             News::Note(note) => {
-                if let Some((life, (status, echo), _)) = self.seal.open(None, note.sealed) {
+                if let Some((life, (status, echo), _)) = self.open(now, None, note.sealed) {
                     self.presence.handle_packet(now, echo).into_iter().for_each(|at| self.lives.handle_sign(life, at));
                     self.handle_status(now, life, status);
                 }
@@ -95,11 +97,7 @@ impl Port {
     }
 
     fn own_round(&self) -> RoundId {
-        RoundId {
-            origin: self.slide.charter.node,
-            life: self.slide.ledger.life(),
-            number: self.spreading.source.round(),
-        }
+        RoundId { origin: self.ends()[0], life: self.slide.ledger.life(), number: self.spreading.source.round() }
     }
 
     /// Only the present round's count. So each was signed since the present ticket was taken up.
@@ -107,7 +105,7 @@ impl Port {
         if self.layer() == Layer::Spreading
             && round == self.own_round()
             && let Some(cut_at) = self.spreading.source.handle_floor(now, number)
-            && let Some((life, confirmation, note_number)) = self.seal.open::<Confirmation>(None, sealed)
+            && let Some((life, confirmation, note_number)) = self.open::<Confirmation>(now, None, sealed)
         {
             let noted_at = Instant::START + Duration::from_micros(decode(&note_number).unwrap_or(0));
             self.handle_confirmation(now, cut_at.max(noted_at), life, confirmation);

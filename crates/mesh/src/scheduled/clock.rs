@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use scree_base::{Instant, Life, NodeId, PublicKey, Verified};
+use scree_base::{Charter, Instant, Life, NodeId, PublicKey, Verified};
 
 use super::tuning::{BEACON_INTERVAL, BEACON_LEASE, BEACONS_KEPT};
 use crate::wire::{Beacon, Mode};
@@ -19,6 +19,21 @@ pub struct Clock {
     heard_at: Instant,
     /// By how many microseconds the latest beacons were ahead of the node's own clock.
     offsets: VecDeque<i128>,
+}
+
+/// Says which beacons are compared. A group has one clock, so that a leader can undo what its predecessors ordered. A
+/// lone end has one for each key, since it cannot outbid a beacon under a key that it has retired.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ClockName(NodeId, Option<[u8; 32]>);
+
+impl ClockName {
+    pub fn new(charter: &Charter, origin: NodeId, key: &PublicKey) -> ClockName {
+        ClockName(origin.end(), (!charter.is_group(origin)).then_some(key.0))
+    }
+
+    pub fn of(charter: &Charter, beacon: &Verified<Beacon>) -> ClockName {
+        ClockName::new(charter, beacon.origin, beacon.signer())
+    }
 }
 
 impl Clock {
@@ -39,8 +54,8 @@ impl Clock {
         &self.newest
     }
 
-    pub fn is_of(&self, origin: NodeId, key: &PublicKey) -> bool {
-        self.newest.origin == origin && self.newest.signer() == key
+    pub fn name(&self, charter: &Charter) -> ClockName {
+        ClockName::of(charter, &self.newest)
     }
 
     pub fn is_exclusive(&self, now: Instant) -> bool {
@@ -63,9 +78,15 @@ impl Clock {
 pub struct Beacons {
     latest: Option<(Beacon, Instant)>,
     was_working: bool,
+    epoch_min: u64,
 }
 
 impl Beacons {
+    /// One beacon then outbids those of all earlier terms, also those that relays have held back.
+    pub fn in_term(term: u64) -> Beacons {
+        Beacons { epoch_min: term, ..Beacons::default() }
+    }
+
     /// `known` is the newest beacon in this origin's name that the node has heard of.
     pub fn poll(
         &mut self,
@@ -80,7 +101,7 @@ impl Beacons {
         if !is_outbid && !has_changed && self.poll_timeout().is_none_or(|due| now < due) {
             return None;
         }
-        let epoch = known.map_or(0, |known| known.epoch + u64::from(is_outbid));
+        let epoch = known.map_or(0, |known| known.epoch.saturating_add(is_outbid.into())).max(self.epoch_min);
         let time_us = micros(now).max(self.latest.map_or(0, |(latest, _)| latest.time_us + 1));
         let beacon = Beacon { origin, epoch, life, time_us, mode };
         self.latest = Some((beacon, now));

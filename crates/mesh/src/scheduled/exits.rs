@@ -55,7 +55,7 @@ struct Exit {
 
 impl Exits {
     pub fn handle_connection(&mut self, now: Instant, connection: Connection, is_open: bool) {
-        self.outputs.retain(|output| !matches!(output, Output::Send(to, _) | Output::Close(to) if *to == connection));
+        self.outputs.retain(|output| !output.ends_with(connection));
         _ = if is_open { self.open.insert(connection) } else { self.open.remove(&connection) };
         if let Some(exit) = self.exits.get_mut(&way(connection)) {
             if exit.connection == Some(connection) {

@@ -3,15 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use itertools::Itertools;
-use scree_base::{Charter, Instant, NodeId, PublicKey, Signed, Verified};
+use scree_base::{Charter, Instant, NodeId, Signed, Verified};
 
-use super::clock::Clock;
+use super::clock::{Clock, ClockName};
 use super::exits::{Exits, Slot, Way};
 use super::tuning::{
     BEACON_DIALS_MAX, CLOCK_LAG_MAX, HELD_BYTES_MAX, SHED_PACKETS_MAX, SILENCE_MAX, SLACK, TRANSIT_BYTES, WINDOW_ONE_IN,
 };
 use crate::account::{Discard, Ledger};
 use crate::limits::{CONNECTION_BYTES_MAX, DELIVERY_BYTES_MAX, RAISED_CONNECTION_BYTES_MAX};
+use crate::wire::label::sealer;
 use crate::wire::{
     Answer, Beacon, Delivery, Frame, Header, Mac, Micros, Misbehavior, Mode, PacketId, ReportKey, Timetable,
     VerifiedPacket, verify_endpoint,
@@ -24,8 +25,7 @@ pub struct Forwarder {
     pub held_bytes_max: Option<usize>,
     /// What spreading holds comes out of that.
     lent_bytes: usize,
-    /// One for each key of each origin. An origin cannot outbid a beacon under a key that it has retired, so during a
-    /// rotation the two keys' beacons are not compared.
+    /// One for each [`ClockName`].
     clocks: Vec<Clock>,
     transits: BTreeMap<PacketId, Transit>,
     /// The last makes way.
@@ -87,21 +87,26 @@ impl Forwarder {
 
     /// What this origin has lately ordered, if it has claimed the mesh.
     pub fn claim_of(&self, now: Instant, origin: NodeId) -> Option<Mode> {
-        let claims = self.clocks.iter().filter(|clock| clock.newest().origin == origin && clock.is_exclusive(now));
+        let claims =
+            self.clocks.iter().filter(|clock| clock.newest().origin.end() == origin && clock.is_exclusive(now));
         claims.map(|clock| clock.newest().mode).max()
     }
 
-    /// The newest under each key of each origin.
+    /// The newest of each clock.
     pub fn beacons(&self) -> impl Iterator<Item = &Verified<Beacon>> {
         self.clocks.iter().map(Clock::newest)
     }
 
     pub fn newest_beacon(&self, origin: NodeId) -> Option<&Beacon> {
-        self.clocks.iter().map(|clock| &**clock.newest()).filter(|beacon| beacon.origin == origin).max()
+        self.clocks
+            .iter()
+            .map(|clock| &**clock.newest())
+            .filter(|beacon| beacon.origin.end() == origin)
+            .max_by_key(|it| it.rank())
     }
 
-    pub fn newest_beacon_under(&self, origin: NodeId, key: &PublicKey) -> Option<&Verified<Beacon>> {
-        self.clocks.iter().find(|clock| clock.is_of(origin, key)).map(Clock::newest)
+    pub fn newest_beacon_under(&self, charter: &Charter, name: ClockName) -> Option<&Verified<Beacon>> {
+        self.clocks.iter().find(|clock| clock.name(charter) == name).map(Clock::newest)
     }
 
     pub fn connection_bytes_max(&self) -> usize {
@@ -128,6 +133,7 @@ impl Forwarder {
     pub fn reload(&mut self, charter: &Charter) {
         self.clocks
             .retain(|clock| verify_endpoint(charter, clock.newest().origin, clock.newest().signed().clone()).is_some());
+        self.clocks = self.clocks.drain(..).unique_by(|clock| clock.name(charter)).collect();
     }
 
     /// A neighbour gets the beacon ahead of any packet.
@@ -148,32 +154,32 @@ impl Forwarder {
         beacon: Signed<Beacon>,
         may_check: impl FnOnce() -> bool,
     ) -> Result<(), Misbehavior> {
-        let origin = beacon.unverified().origin;
+        let (origin, rank) = (beacon.unverified().origin, beacon.unverified().rank());
         let checked = || verify_endpoint(charter, origin, beacon.clone()).ok_or(Misbehavior::ForgedBeacon);
         // Most beacons are repeats, and need no check.
         let key = match charter.accepted_keys(origin).exactly_one() {
             Ok(keys) => keys.signing,
             Err(_) if self.clocks.iter().any(|clock| *clock.newest().signed() == beacon) => return Ok(()),
-            Err(_) if self.newest_beacon(origin) >= Some(beacon.unverified()) && !may_check() => return Ok(()),
+            Err(_) if self.newest_beacon(origin.end()).map(Beacon::rank) >= Some(rank) && !may_check() => return Ok(()),
             Err(_) => *checked()?.signer(),
         };
-        if let Some(newest) = self.newest_beacon_under(origin, &key).filter(|&newest| **newest >= *beacon.unverified())
-        {
-            if let Some(from) = from.filter(|_| **newest > *beacon.unverified()) {
+        let name = ClockName::new(charter, origin, &key);
+        if let Some(newest) = self.newest_beacon_under(charter, name).filter(|newest| newest.rank() >= rank) {
+            if let Some(from) = from.filter(|_| newest.rank() > rank) {
                 self.exits.send_now(from, Frame::Beacon(newest.signed().clone()).encode());
             }
             return Ok(());
         }
-        match self.clocks.iter_mut().find(|clock| clock.is_of(origin, &key)) {
+        match self.clocks.iter_mut().find(|clock| clock.name(charter) == name) {
             Some(clock) => clock.advance(now, checked()?),
             None => self.clocks.push(Clock::new(now, checked()?)),
         }
         let frame = Frame::Beacon(beacon).encode();
         // An endpoint passes on the far end's too, so that it is told if that one is a replay.
-        for &peer in charter.neighbours.iter().filter(|_| charter.node != origin || from.is_none()) {
+        for &peer in charter.links().iter().filter(|_| charter.node.end() != origin.end() || from.is_none()) {
             if self.exits.is_open(Connection::dialled(peer)) {
                 self.exits.send_now(Connection::dialled(peer), frame.clone());
-            } else if charter.neighbours.len() <= BEACON_DIALS_MAX {
+            } else if charter.links().len() <= BEACON_DIALS_MAX {
                 self.exits.dial_if_closed(now, Way::On(peer));
             }
         }
@@ -260,7 +266,8 @@ impl Forwarder {
                 let is_sound = claim.packet == packet && claim.sealed.len() <= DELIVERY_BYTES_MAX;
                 let far_end = transit.origin.far_end().filter(|_| is_sound);
                 far_end
-                    .and_then(|far_end| verify_endpoint(custodian.charter, far_end, delivery.clone()))
+                    .and_then(|far_end| sealer(custodian.charter, far_end, &claim.sealed))
+                    .and_then(|member| verify_endpoint(custodian.charter, member, delivery.clone()))
                     .ok_or(Misbehavior::ForgedDelivery)?;
                 self.deliver(now, delivery);
             }
@@ -333,7 +340,7 @@ impl Forwarder {
         (giver, key): (Option<Connection>, Option<ReportKey>),
     ) -> Option<(Transit, Slot)> {
         let timetable = packet.timetable()?;
-        let (position, local) = (timetable.position(charter.node)?, |ms| self.local(packet, timetable, ms));
+        let (position, local) = (timetable.position(charter.node.end())?, |ms| self.local(packet, timetable, ms));
         let (here, next) = (timetable.stops[position], timetable.stops.get(position + 1));
         let (booked_at, answer_at) = (local(here.forward_ms)?, local(here.back_ms)?);
         let is_late = giver.is_some() && now > booked_at;

@@ -21,7 +21,7 @@ pub mod tuning;
 mod window;
 
 pub use claims::Backlog;
-pub use clock::Beacons;
+pub use clock::{Beacons, ClockName};
 pub use forwarder::{Custodian, Forwarder};
 pub use ladder::{Ladder, Plan};
 pub(crate) use window::Window;

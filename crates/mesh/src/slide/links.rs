@@ -47,6 +47,15 @@ pub enum Rank {
 }
 
 impl Links {
+    /// For a new life on the same connections, where pongs to this one's pings may still come.
+    pub fn successor(&self) -> Links {
+        Links { pings: self.pings, ..Links::default() }
+    }
+
+    pub fn connections(&self) -> impl Iterator<Item = Connection> {
+        self.open.keys().copied()
+    }
+
     pub fn get(&self, peer: NodeId) -> Option<&Link> {
         self.links.get(&peer)
     }
@@ -154,7 +163,7 @@ impl Links {
         } else {
             self.open.remove(&connection);
         }
-        self.outputs.retain(|output| !matches!(output, Output::Send(to, _) | Output::Close(to) if *to == connection));
+        self.outputs.retain(|output| !output.ends_with(connection));
     }
 
     /// Returns the neighbours whose links have gone down, or whose connections it has given up.

@@ -7,6 +7,7 @@ mod rate;
 mod replay;
 mod reporting;
 mod spreading;
+mod switch;
 mod taking;
 mod timed;
 mod transit;
@@ -21,6 +22,7 @@ pub use rate::RateCap;
 pub use replay::Seen;
 pub use reporting::Returned;
 use scree_base::{Charter, Instant, Life, NodeId, PublicKeys, SecretKey, Signed, Verified};
+use switch::{LONE_TERM, Switch};
 use transit::Transits;
 
 use crate::account::{Discard, Ledger, Record};
@@ -51,6 +53,8 @@ pub struct Slide {
     /// By the other side's exchange key.
     report_keys: BTreeMap<[u8; 32], ReportKey>,
     returned: VecDeque<Returned>,
+    /// Only at a member of a group, and at a group's neighbours.
+    switch: Option<Switch>,
 }
 
 pub enum Arrival {
@@ -78,7 +82,9 @@ pub struct Giver {
 
 impl Slide {
     pub fn new(charter: Verified<Charter>, key: SecretKey, life: Life) -> Slide {
+        let term = LONE_TERM.filter(|_| !charter.is_group(charter.node));
         Slide {
+            switch: (term.is_none() || is_beside_group(&charter)).then(|| Switch::new(&charter, term, [].into_iter())),
             ledger: Ledger::new(charter.node, life),
             charter,
             key,
@@ -103,7 +109,15 @@ impl Slide {
         self.report_keys.clear();
         self.forwarder.reload(&self.charter);
         self.spreader.reload(now, &self.charter);
-        for &peer in &earlier.neighbours {
+        match &mut self.switch {
+            Some(switch) => switch.reload(&self.charter),
+            None if is_beside_group(&self.charter) => {
+                self.switch = Some(Switch::new(&self.charter, LONE_TERM, self.links.connections()));
+            }
+            None => {}
+        }
+        self.drain_switch(now);
+        for &peer in earlier.links() {
             if !self.charter.is_neighbour(peer) {
                 self.links.calls(peer).into_iter().for_each(|call| self.links.close(now, call));
                 self.close(now, Connection::dialled(peer));
@@ -112,27 +126,45 @@ impl Slide {
         earlier
     }
 
+    /// In which this node leads. `None` at a follower.
+    pub fn term(&self) -> Option<u64> {
+        self.switch.as_ref().map_or(LONE_TERM, Switch::term)
+    }
+
+    /// For a follower.
+    pub fn lead(&mut self, now: Instant, term: u64, life: Life) {
+        self.ledger = Ledger::new(self.charter.node, life);
+        self.switch.iter_mut().for_each(|switch| switch.set_term(now, Some(term)));
+        self.drain_switch(now);
+    }
+
+    /// For a new one, which takes over the connections of a `leader` that steps down.
+    pub fn follow_after(&mut self, now: Instant, leader: &mut Slide) {
+        (self.switch, self.links) = (leader.switch.take(), leader.links.successor());
+        self.forwarder.held_bytes_max = leader.forwarder.held_bytes_max;
+        self.switch.iter_mut().for_each(|switch| switch.set_term(now, None));
+    }
+
+    /// The links that a follower is to keep up before any others.
+    pub fn prefer(&mut self, links: impl Iterator<Item = NodeId>) {
+        if let Some(switch) = &mut self.switch {
+            switch.prefer(&self.charter, links);
+        }
+    }
+
     pub fn handle_input(&mut self, now: Instant, input: Input) -> Option<Arrival> {
         let (Input::Connected(from) | Input::Disconnected(from) | Input::Frame(from, _)) = input;
         if !self.charter.is_neighbour(from.peer) {
             return None;
         }
-        let Input::Frame(_, bytes) = input else {
-            self.handle_connection(now, from, matches!(input, Input::Connected(_)));
-            return None;
-        };
-        self.links.allowance(from)?;
-        let handled = Frame::decode(bytes).and_then(|frame| self.handle_frame(now, from, frame));
-        handled.unwrap_or_else(|_| {
-            if from.side == Side::Dialled {
-                self.links.entry(from.peer).dial_again_at = now + MUTE_TIME;
-            }
-            self.close(now, from);
-            None
-        })
+        let Some(switch) = &mut self.switch else { return self.handle_link_input(now, input) };
+        switch.handle_input(now, input);
+        self.drain_switch(now)
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
+        self.switch.iter_mut().for_each(|switch| switch.handle_timeout(now));
+        self.drain_switch(now);
         for peer in self.links.handle_timeout(now) {
             self.handle_link_change(now, peer);
         }
@@ -162,14 +194,70 @@ impl Slide {
         })
     }
 
-    /// A connection that any layer closes is gone for all.
     pub fn poll_output(&mut self, now: Instant) -> Option<Output> {
+        loop {
+            let Some(switch) = &mut self.switch else { return self.poll_link_output(now) };
+            if let Some(output) = switch.poll_output() {
+                return Some(output);
+            }
+            let output = self.poll_link_output(now)?;
+            self.switch.as_mut()?.handle_output(now, output);
+            self.drain_switch(now);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        [
+            self.transits.poll_timeout(),
+            self.links.poll_timeout(),
+            self.forwarder.poll_timeout(),
+            self.spreader.poll_timeout(),
+            self.switch.as_ref().and_then(Switch::poll_timeout),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
+    }
+
+    /// As routes name it.
+    fn node(&self) -> NodeId {
+        self.charter.node.end()
+    }
+
+    /// Only the last input can be a frame.
+    fn drain_switch(&mut self, now: Instant) -> Option<Arrival> {
+        let mut arrival = None;
+        while let Some(input) = self.switch.as_mut().and_then(Switch::poll_input) {
+            arrival = self.handle_link_input(now, input);
+        }
+        arrival
+    }
+
+    fn handle_link_input(&mut self, now: Instant, input: Input) -> Option<Arrival> {
+        let (Input::Connected(from) | Input::Disconnected(from) | Input::Frame(from, _)) = input;
+        let Input::Frame(_, bytes) = input else {
+            self.handle_connection(now, from, matches!(input, Input::Connected(_)));
+            return None;
+        };
+        self.links.allowance(from)?;
+        let handled = Frame::decode(bytes).and_then(|frame| self.handle_frame(now, from, frame));
+        handled.unwrap_or_else(|_| {
+            if from.side == Side::Dialled {
+                self.links.entry(from.peer).dial_again_at = now + MUTE_TIME;
+            }
+            self.close(now, from);
+            None
+        })
+    }
+
+    /// A connection that any layer closes is gone for all.
+    fn poll_link_output(&mut self, now: Instant) -> Option<Output> {
         let mut output = match self.links.poll_output() {
             Some(output) => output,
             None => match self.forwarder.poll_output().or_else(|| self.spreader.poll_output())? {
                 Output::Close(connection) => {
                     self.close(now, connection);
-                    return self.poll_output(now);
+                    return self.poll_link_output(now);
                 }
                 output => output,
             },
@@ -185,18 +273,6 @@ impl Slide {
             Output::Dial(_) | Output::Keep(_) => {}
         }
         Some(output)
-    }
-
-    pub fn poll_timeout(&self) -> Option<Instant> {
-        [
-            self.transits.poll_timeout(),
-            self.links.poll_timeout(),
-            self.forwarder.poll_timeout(),
-            self.spreader.poll_timeout(),
-        ]
-        .into_iter()
-        .flatten()
-        .min()
     }
 
     fn handle_connection(&mut self, now: Instant, connection: Connection, connected: bool) {
@@ -231,7 +307,7 @@ impl Slide {
             Frame::Beacon(beacon) => self.handle_beacon(now, Some(from), beacon)?,
             Frame::Share { round, serial, share } => return self.handle_share(now, from, (round, serial), share),
             Frame::Has { round, serial, has } => {
-                self.spreader.handle_answer(now, [self.charter.node, peer], (round, serial), has);
+                self.spreader.handle_answer(now, [self.node(), peer], (round, serial), has);
             }
             Frame::Flood(_) if self.forwarder.is_exclusive(now) => {}
 
@@ -247,6 +323,9 @@ impl Slide {
             }
             Frame::Report { packet, report } => self.handle_report(now, peer, packet, report)?,
             Frame::Ping(number) => _ = self.reply(now, from, &Frame::Pong(number)),
+            // This node's charter is older than the neighbour's, and has no group yet.
+            Frame::Heartbeat => _ = self.reply(now, from, &Frame::Role { term: LONE_TERM }),
+            Frame::Role { .. } => {}
             Frame::Pong(number) => {
                 let reply = self.links.handle_reply(now, peer, Subject::Ping(number));
                 return Ok(reply.map(|reply| Arrival::Pong { peer, rtt: reply.rtt, queue: reply.queue }));
@@ -268,4 +347,8 @@ impl Slide {
         }
         self.transits = Transits::default();
     }
+}
+
+fn is_beside_group(charter: &Charter) -> bool {
+    charter.links().len() < charter.neighbours.len()
 }

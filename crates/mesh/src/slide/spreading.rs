@@ -9,7 +9,7 @@ use crate::wire::{Frame, Misbehavior, RoundId, Share};
 impl Slide {
     /// An endpoint's own chunk or floor.
     pub fn share(&mut self, now: Instant, round: RoundId, share: Share) {
-        let taken = self.spreader.handle_share(now, &self.charter, (self.charter.node, round), share);
+        let taken = self.spreader.handle_share(now, &self.charter, (self.charter.node.end(), round), share);
         taken.expect("a node does not check its own work");
     }
 

@@ -17,7 +17,7 @@ impl Slide {
         packet: Packet,
     ) -> Result<Option<Arrival>, Misbehavior> {
         let header = packet.header.unverified();
-        header.corridor().and_then(|it| it.exit(giver.call.peer, self.charter.node)).ok_or(Misbehavior::OffCourse)?;
+        header.corridor().and_then(|it| it.exit(giver.call.peer, self.node())).ok_or(Misbehavior::OffCourse)?;
         if !self.seen.is_new(header) || self.forwarder.is_exclusive(now) {
             if self.reply(now, giver.call, &Frame::Received { packet: header.id() }) {
                 self.add_giver(now, header.id(), giver.call);
@@ -50,8 +50,8 @@ impl Slide {
         call: Connection,
         packet: Packet,
     ) -> Result<Option<Arrival>, Misbehavior> {
-        let (header, node) = (packet.header.unverified(), self.charter.node);
-        if !matches!(&header.course, Course::Flood(flood) if flood.may_cross(call.peer, node) && node != header.origin)
+        let (header, node) = (packet.header.unverified(), self.node());
+        if !matches!(&header.course, Course::Flood(flood) if flood.may_cross(call.peer, node) && node != header.origin.end())
         {
             return Err(Misbehavior::OffCourse);
         }

@@ -34,7 +34,7 @@ impl Slide {
         let may_check =
             || from.is_none_or(|from| self.links.allowance(from).is_some_and(|it| it.beacons.allow(now, 1)));
         self.forwarder.handle_beacon(now, &self.charter, from, beacon, may_check)?;
-        self.forwarder.beacons().for_each(|newest| self.spreader.handle_beacon(now, newest));
+        self.forwarder.beacons().for_each(|newest| self.spreader.handle_beacon(now, &self.charter, newest));
         if !was_exclusive && self.forwarder.is_exclusive(now) {
             self.make_way(now);
         }
@@ -49,7 +49,7 @@ impl Slide {
         packet: Packet,
     ) -> Result<Option<Arrival>, Misbehavior> {
         let header = packet.header.unverified();
-        if !self.forwarder.wants(now, (giver.peer, self.charter.node), header)? {
+        if !self.forwarder.wants(now, (giver.peer, self.node()), header)? {
             self.links.send(giver, &Frame::Received { packet: header.id() });
             return Ok(None);
         }

@@ -53,12 +53,22 @@ pub enum Frame {
         serial: u64,
         has: Option<Extent>,
     },
+    /// Only to or from a member of a group. Answered with `Role`.
+    Heartbeat,
+    /// A member also sends it unasked, on each new call and at each change.
+    Role {
+        /// In which it leads. `None` from a follower.
+        term: Option<u64>,
+    },
 }
 
 impl Frame {
     /// Whether it goes to the end that was dialled, or is an answer and goes back. `None` if it can go either way.
     pub fn is_outward(&self) -> Option<bool> {
-        let is_outward = matches!(self, Frame::Offer { .. } | Frame::Flood(_) | Frame::Ping(_) | Frame::Share { .. });
+        let is_outward = matches!(
+            self,
+            Frame::Offer { .. } | Frame::Flood(_) | Frame::Ping(_) | Frame::Share { .. } | Frame::Heartbeat
+        );
         (!matches!(self, Frame::Received { .. } | Frame::Beacon(_))).then_some(is_outward)
     }
 

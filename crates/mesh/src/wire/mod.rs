@@ -2,6 +2,7 @@
 
 mod course;
 mod frame;
+pub(crate) mod label;
 mod packet;
 mod report;
 mod spread;
@@ -63,7 +64,7 @@ pub fn ms(span: Micros) -> f64 {
     f64::from(span.0) / 1e3
 }
 
-/// Under any key that the charter accepts of that endpoint.
+/// Under any key that the charter accepts of that member.
 pub(crate) fn verify_endpoint<T: Signable + Clone>(
     charter: &Charter,
     endpoint: NodeId,

@@ -19,6 +19,7 @@ pub struct Packet {
 /// Copies of one body have a header each, and count as different packets.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Header {
+    /// The member that has signed it. The course names only its end.
     pub origin: NodeId,
     pub life: Life,
     pub serial: u64,

@@ -7,6 +7,7 @@ use scree_base::{Life, NodeId, Signable, Signed};
 /// One unbroken run of chunks. It lasts while the origin's newest beacon names it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RoundId {
+    /// An end. The beacon says which of its members signs.
     pub origin: NodeId,
     pub life: Life,
     pub number: u64,

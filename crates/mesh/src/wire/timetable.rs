@@ -58,6 +58,7 @@ impl Signable for Delivery {
 /// An origin's clock, which every relay passes on to all its neighbours. The fields are in order of precedence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Beacon {
+    /// The member that has signed it.
     pub origin: NodeId,
     /// An origin that hears a beacon of an earlier life outbids it, so that neither needs a disk.
     pub epoch: u64,
@@ -77,13 +78,18 @@ pub enum Mode {
 }
 
 impl Beacon {
+    /// Of two beacons of one end the higher counts, whichever members they are from.
+    pub fn rank(&self) -> Beacon {
+        Beacon { origin: self.origin.end(), ..*self }
+    }
+
     pub fn is_exclusive(&self) -> bool {
         matches!(self.mode, Mode::Exclusive | Mode::Spreading { is_exclusive: true, .. })
     }
 
     pub fn round(&self) -> Option<RoundId> {
         let Mode::Spreading { round, .. } = self.mode else { return None };
-        Some(RoundId { origin: self.origin, life: self.life, number: round })
+        Some(RoundId { origin: self.origin.end(), life: self.life, number: round })
     }
 }
 

@@ -268,8 +268,12 @@ impl Peers {
 
     fn make_room(&mut self, newcomer: NodeId) {
         let connected = self.peers.iter().filter(|(_, peer)| !peer.connections.is_empty());
-        if connected.clone().count() > neighbours_max(self.node) || self.connections.len() > CONNECTIONS_MAX {
-            let weakest = connected.filter(|&(&node, _)| node != newcomer).min_by_key(|(_, peer)| peer.rank);
+        // An end counts once, or a group would push out links that the guarantee relies on.
+        let neighbours = connected.clone().filter(|(node, _)| node.seat() == 0).count();
+        if neighbours > neighbours_max(self.node) || self.connections.len() > CONNECTIONS_MAX {
+            let weakest = connected
+                .filter(|&(&node, _)| node != newcomer)
+                .min_by_key(|(node, peer)| (node.seat() > 0, peer.rank));
             let sockets = weakest.into_iter().flat_map(|(_, peer)| &peer.connections).map(|open| open.socket);
             sockets.collect::<Vec<_>>().into_iter().for_each(|socket| self.close(socket));
         }
@@ -341,6 +345,18 @@ mod tests {
         let calls = [1000, 1001].map(|number| (Tcp, SocketId(number)));
         calls.into_iter().for_each(|socket| peers.begin(now, NEIGHBOUR, socket, Purpose::Call(cookie)));
         assert_eq!(calls.map(|socket| peers.attempts.contains_key(&socket)), [true, false]);
+    }
+
+    #[test]
+    fn further_members_take_no_other_neighbours_place() {
+        let (now, mut peers) = (Instant::now(), Peers::new(NodeId::relay(600)));
+        let nodes: Vec<_> = NodeId::SENDER.seats().chain((0..RELAY_NEIGHBOURS_MAX as u32).map(NodeId::relay)).collect();
+        for (number, &node) in nodes.iter().enumerate() {
+            assert_eq!(peers.connections.len(), number);
+            peers.begin(now, node, (Tcp, SocketId(number)), Purpose::Call(Cookie::draw()));
+            peers.adopt(now, (Tcp, SocketId(number)));
+        }
+        assert_eq!(peers.connections.len(), nodes.len() - 1);
     }
 
     /// Calls once, and answers the inquiry with the voucher of the `own` cookie.

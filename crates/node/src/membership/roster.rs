@@ -112,7 +112,7 @@ impl Roster {
 
     /// The members of the end that `node` belongs to, up to the first seat that is empty.
     fn seats(&self, node: NodeId) -> impl Iterator<Item = &Member> {
-        (0..).map_while(move |seat| self.members.get(&node.member(seat)?))
+        node.seats().map_while(|member| self.members.get(&member))
     }
 
     fn check_seats(&self) -> Result<()> {

@@ -1,0 +1,88 @@
+//! A member of a group follows or leads. To the rest of the mesh each term is a new life of its end.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools;
+use rand::Rng;
+use scree_base::{Instant, Life, Malformed, NodeId, decode, encode};
+
+use super::guarantee::Guarantee;
+use super::presence::Presence;
+use super::seal::Seal;
+use super::{Port, TOLD_TERM_MAX};
+use crate::limits::{ROUTES_BYTES_MAX, SHARED_EXCLUSIONS_MAX};
+use crate::router::Summary;
+
+/// What a leader has learnt of the mesh. Only speed depends on it, so it may be lost, late or repeated.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Routes {
+    router: Summary,
+    /// With the seconds that each has left.
+    exclusions: Vec<(NodeId, u32)>,
+}
+
+impl Routes {
+    /// No more than [`ROUTES_BYTES_MAX`].
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encode(self)
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Routes, Malformed> {
+        if bytes.len() <= ROUTES_BYTES_MAX { decode(bytes) } else { Err(Malformed) }
+    }
+}
+
+impl Port {
+    /// A lone end always does. A member starts as a follower.
+    pub fn is_leading(&self) -> bool {
+        self.slide.term().is_some()
+    }
+
+    /// This member has been elected in `term`, which is above 0. It means nothing to a lone end.
+    pub fn lead(&mut self, now: Instant, term: u64) {
+        assert!(term > 0, "nobody is elected in term 0");
+        if !self.is_member || self.slide.term() == Some(term) {
+            return;
+        }
+        self.follow(now);
+        let life = Life::draw_in_term(term, &mut self.rng);
+        self.slide.lead(now, term, life);
+        self.seal = Seal::new(self.slide.charter.node, life, &self.slide.key, Port::far_keys(&self.slide.charter));
+        (self.presence, self.guarantee) = (Presence::new(now, life), Guarantee::in_term(now, term));
+        let (Routes { router, exclusions }, imported_at) = std::mem::take(&mut self.routes);
+        self.router.import(now, &router, now - imported_at);
+        for (relay, left_s) in exclusions {
+            self.exclude(relay, (imported_at + Duration::from_secs(left_s.into())).min(now + TOLD_TERM_MAX));
+        }
+    }
+
+    /// Steps down. Items, events, the status and the session are dropped, as by a restart, and only the connections and
+    /// the routes are kept. It means nothing to a lone end.
+    pub fn follow(&mut self, now: Instant) {
+        if !self.is_member || !self.is_leading() {
+            return;
+        }
+        let (charter, key) = (self.slide.charter.clone(), self.slide.key.clone());
+        let mut follower = Port::new(charter, key, self.settings.clone(), self.rng.random());
+        follower.is_member = true;
+        follower.slide.follow_after(now, &mut self.slide);
+        follower.import_routes(now, self.export_routes(now));
+        *self = follower;
+    }
+
+    /// For the leader to send to its followers, several times a second.
+    pub fn export_routes(&self, now: Instant) -> Routes {
+        let running = self.router.exclusions(now).k_largest_by_key(SHARED_EXCLUSIONS_MAX, |&(_, left)| left);
+        let exclusions = running.map(|(relay, left)| (relay, left.as_secs().try_into().unwrap_or(u32::MAX))).collect();
+        Routes { router: self.router.export(), exclusions }
+    }
+
+    /// A follower keeps the latest, and starts from them when it is elected. A leader ignores them.
+    pub fn import_routes(&mut self, now: Instant, routes: Routes) {
+        if !self.is_leading() {
+            self.slide.prefer(routes.router.takers_of(self.ends()[0]));
+            self.routes = (routes, now);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! What one router hands another of the same end, so that the second need not search.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools;
+use scree_base::{Instant, NodeId};
+
+use super::graph::GOAL;
+use super::reputation::Relay;
+use super::tuning::*;
+use super::{Router, micros, ms};
+use crate::limits::{SHARED_LINKS_MAX, SHARED_RELAYS_MAX};
+use crate::wire::Micros;
+
+/// Every value of it is fit to be imported.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Summary {
+    /// Of the usual path. The round trip is 0 if nothing has been acknowledged.
+    rtt: Micros,
+    hops: u8,
+    /// Of data, which decides the number of copies.
+    loss: Share,
+    /// Those that have last brought an acknowledgement, the latest first.
+    links: Vec<(NodeId, NodeId, Micros)>,
+    /// Those about which most is known, each with its doubt for small packets and for data, and its strikes.
+    relays: Vec<(NodeId, [Share; 3])>,
+}
+
+/// From 0 to 1.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+struct Share(u16);
+
+impl Summary {
+    pub fn takers_of(&self, giver: NodeId) -> impl Iterator<Item = NodeId> {
+        self.links.iter().filter(move |&&(from, ..)| from == giver).map(|&(_, to, _)| to)
+    }
+}
+
+impl Router {
+    pub fn export(&self) -> Summary {
+        let (graph, reputation) = (&self.map.graph, &self.map.reputation);
+        // Positive floats are ordered as their bits are.
+        let up = (0..graph.head.len()).filter(|&edge| reputation.is_up(edge));
+        let latest = up.k_largest_by_key(SHARED_LINKS_MAX, |&edge| reputation.heard_at(edge).to_bits());
+        let link = |edge| (graph.ends(edge)[0], graph.ends(edge)[1], micros(self.map.delays.base(edge)));
+        let unknown = Relay::default().beliefs();
+        let news = |beliefs: [f64; 3]| beliefs.iter().zip(unknown).map(|(it, prior)| (it - prior).abs()).sum::<f64>();
+        let relays =
+            (GOAL + 1..graph.names.len()).map(|vertex| (graph.names[vertex], reputation.relay(vertex).beliefs()));
+        let known = relays.k_largest_by_key(SHARED_RELAYS_MAX, |&(_, beliefs)| news(beliefs).to_bits());
+        let (base, hops) = self.budget.path();
+        Summary {
+            rtt: micros(base),
+            hops: hops.round() as u8,
+            loss: self.budget.miss.into(),
+            links: latest.map(link).collect(),
+            relays: known.map(|(relay, beliefs)| (relay, beliefs.map(Share::from))).collect(),
+        }
+    }
+
+    /// For a router that has sent nothing yet. A summary of a great `age` is worse than none, since it puts off the first
+    /// flood.
+    pub fn import(&mut self, now: Instant, summary: &Summary, age: Duration) {
+        if summary.rtt == Micros(0) || ms(age.into()) > SHORT_MEMORY {
+            return;
+        }
+        if self.topology.is_large() {
+            let links = summary.links.iter().map(|&(from, to, _)| (from, to));
+            self.redraw_with(links.clone().map(|(_, to)| to).collect(), links.collect());
+        }
+        self.budget.handle_path(ms(summary.rtt), summary.hops.max(1).into());
+        self.budget.miss = summary.loss.into();
+        self.advance(now);
+        let map = &mut self.map;
+        for &(from, to, rtt) in &summary.links {
+            if let Some(edge) = map.graph.edge(from, to) {
+                map.reputation.handle_up(&[edge]);
+                map.delays.handle_told_time(edge, ms(rtt.max(Micros(10))));
+            }
+        }
+        for &(relay, beliefs) in summary.relays.iter().filter(|(relay, _)| relay.is_relay()) {
+            if let Some(vertex) = map.graph.vertex(relay) {
+                map.reputation.set_beliefs(vertex, beliefs.map(f64::from));
+            }
+        }
+    }
+}
+
+impl From<f64> for Share {
+    fn from(share: f64) -> Share {
+        Share((share * f64::from(u16::MAX)).round() as u16)
+    }
+}
+
+impl From<Share> for f64 {
+    fn from(Share(share): Share) -> f64 {
+        f64::from(share) / f64::from(u16::MAX)
+    }
+}
