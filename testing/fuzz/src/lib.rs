@@ -1,4 +1,4 @@
-//! Fuzz targets for every decoder, for a relay among hostile neighbours, and for a port among lying relays.
+//! Fuzz targets for every decoder, for a relay among hostile neighbours, for a port among lying relays, and for groups.
 //!
 //! A target takes any bytes, and panics only if it has found a bug. The `explore` script looks for new inputs with
 //! libFuzzer, and `cargo test` replays those that were kept. Keys and signatures are real throughout.
@@ -7,6 +7,7 @@
 mod cast;
 mod clock;
 mod decoders;
+mod group;
 mod port;
 mod quic;
 mod relay;
@@ -30,7 +31,7 @@ pub struct Target {
 /// Borsh reserves up to 1 MiB on the word of a length field. No decoder may take much more than that.
 const DECODER_HEAP_BYTES_MAX: usize = (1 << 20) + (256 << 10);
 
-pub const TARGETS: [Target; 19] = [
+pub const TARGETS: [Target; 20] = [
     Target::decoder("frame", link::frame, link::frame_seeds),
     Target::decoder("connection", link::connection, link::connection_seeds),
     Target::decoder("record", account::record, account::record_seeds),
@@ -50,6 +51,7 @@ pub const TARGETS: [Target; 19] = [
     Target { name: "spread", run: spreading::run, seeds: spreading::seeds, heap_bytes_max: spreading::HEAP_BYTES_MAX },
     Target { name: "ladder", run: port::ladder, seeds: Vec::new, heap_bytes_max: port::HEAP_BYTES_MAX },
     Target { name: "port", run: port::run, seeds: Vec::new, heap_bytes_max: port::HEAP_BYTES_MAX },
+    Target { name: "group", run: group::run, seeds: Vec::new, heap_bytes_max: group::HEAP_BYTES_MAX },
 ];
 
 impl Target {

@@ -72,6 +72,7 @@ impl Router {
         self.budget.handle_path(ms(summary.rtt), summary.hops.max(1).into());
         self.budget.miss = summary.loss.into();
         self.advance(now);
+        self.moved_at = self.map.now;
         let map = &mut self.map;
         for &(from, to, rtt) in &summary.links {
             if let Some(edge) = map.graph.edge(from, to) {
