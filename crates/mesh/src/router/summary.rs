@@ -72,7 +72,7 @@ impl Router {
         self.budget.handle_path(ms(summary.rtt), summary.hops.max(1).into());
         self.budget.miss = summary.loss.into();
         self.advance(now);
-        self.moved_at = self.map.now;
+        (self.moved_at, self.is_cut_off) = (self.map.now, false);
         let map = &mut self.map;
         for &(from, to, rtt) in &summary.links {
             if let Some(edge) = map.graph.edge(from, to) {
