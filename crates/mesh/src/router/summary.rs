@@ -1,4 +1,4 @@
-//! What one router hands another of the same end, so that the second need not search.
+//! What one router hands another of the same end, so that the second needs neither a search nor a slow start.
 
 use std::time::Duration;
 
@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use scree_base::{Instant, NodeId};
 
+use super::budget::Pace;
 use super::graph::GOAL;
 use super::reputation::Relay;
 use super::tuning::*;
@@ -16,11 +17,14 @@ use crate::wire::Micros;
 /// Every value of it is fit to be imported.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Summary {
-    /// Of the usual path. The round trip is 0 if nothing has been acknowledged.
-    rtt: Micros,
-    hops: u8,
+    /// `None` if nothing has been acknowledged.
+    pace: Option<Pace>,
+    /// That the line was held to, if it has been full. The members' lines are taken to be alike.
+    line_rate: Option<u32>,
     /// Of data, which decides the number of copies.
     loss: Share,
+    /// Of the acknowledgements' times, in RTTs.
+    deviation: Share,
     /// Those that have last brought an acknowledgement, the latest first.
     links: Vec<(NodeId, NodeId, Micros)>,
     /// Those about which most is known, each with its doubt for small packets and for data, and its strikes.
@@ -49,29 +53,28 @@ impl Router {
         let relays =
             (GOAL + 1..graph.names.len()).map(|vertex| (graph.names[vertex], reputation.relay(vertex).beliefs()));
         let known = relays.k_largest_by_key(SHARED_RELAYS_MAX, |&(_, beliefs)| news(beliefs).to_bits());
-        let (base, hops) = self.budget.path();
         Summary {
-            rtt: micros(base),
-            hops: hops.round() as u8,
+            pace: self.budget.export(),
+            line_rate: self.line.limit().map(|rate| rate as u32),
+            deviation: self.map.delays.deviation.into(),
             loss: self.budget.miss.into(),
             links: latest.map(link).collect(),
             relays: known.map(|(relay, beliefs)| (relay, beliefs.map(Share::from))).collect(),
         }
     }
 
-    /// For a router that has sent nothing yet. A summary of a great `age` is worse than none, since it puts off the first
-    /// flood.
+    /// For a router that has sent nothing yet. A summary of a great `age` is ignored, since its rate could swamp a mesh
+    /// that has changed.
     pub fn import(&mut self, now: Instant, summary: &Summary, age: Duration) {
-        if summary.rtt == Micros(0) || ms(age.into()) > SHORT_MEMORY {
-            return;
-        }
+        let Some(pace) = summary.pace.filter(|_| ms(age.into()) <= SHORT_MEMORY) else { return };
         if self.topology.is_large() {
             let links = summary.links.iter().map(|&(from, to, _)| (from, to));
             self.redraw_with(links.clone().map(|(_, to)| to).collect(), links.collect());
         }
-        self.budget.handle_path(ms(summary.rtt), summary.hops.max(1).into());
-        self.budget.miss = summary.loss.into();
+        self.budget.import(pace);
+        (self.budget.miss, self.map.delays.deviation) = (summary.loss.into(), summary.deviation.into());
         self.advance(now);
+        summary.line_rate.into_iter().for_each(|rate| self.line.assume_limit(self.map.now, rate.into()));
         (self.moved_at, self.is_cut_off) = (self.map.now, false);
         let map = &mut self.map;
         for &(from, to, rtt) in &summary.links {
