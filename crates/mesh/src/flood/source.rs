@@ -19,6 +19,8 @@ use crate::outbox::length;
 pub struct Source {
     round: u64,
     floor: u64,
+    /// Of the data in the chunks below it.
+    confirmed_end: u64,
     /// From the floor on.
     unconfirmed: VecDeque<Cut>,
     unconfirmed_bytes: usize,
@@ -53,7 +55,7 @@ impl Source {
     /// All that is under way is given up.
     pub fn begin_round(&mut self) {
         (self.round, self.floor, self.cut_at) = (self.round + 1, 0, None);
-        (self.unconfirmed, self.unconfirmed_bytes) = (VecDeque::new(), 0);
+        (self.unconfirmed, self.unconfirmed_bytes, self.confirmed_end) = (VecDeque::new(), 0, 0);
     }
 
     /// The trouble is over, and what was learnt in it may not hold for the next.
@@ -116,6 +118,7 @@ impl Source {
         let &Cut { at: cut_at, ahead_bytes, .. } = self.unconfirmed.get(count.checked_sub(1)?)?;
         let was_filled = 2 * self.unconfirmed_bytes >= self.window_bytes();
         self.spread_bytes += self.unconfirmed.range(..count).map(|cut| cut.data_bytes as u64).sum::<u64>();
+        self.confirmed_end = self.unconfirmed.range(..count).fold(self.confirmed_end, |end, cut| end.max(cut.data_end));
         let bytes: usize = self.unconfirmed.drain(..count).map(|cut| cut.weight_bytes).sum();
         (self.floor, self.unconfirmed_bytes) = (floor, self.unconfirmed_bytes - bytes);
         let rate = ahead_bytes as f64 / CHUNK_TIME.max(now - cut_at).as_secs_f64();
@@ -134,6 +137,11 @@ impl Source {
         let needless = self.unconfirmed.iter().take_while(|cut| cut.data_end <= through);
         let bytes: usize = needless.map(|cut| cut.data_bytes).sum();
         bytes > WINDOW_BYTES_FIRST.max((self.rate * OVERTAKEN_TIME.as_secs_f64()) as usize)
+    }
+
+    /// Whether relays have dropped chunks whose data is still unacknowledged.
+    pub fn has_gap(&self, through: u64) -> bool {
+        through < self.confirmed_end
     }
 
     /// It opens with the round's first floor, which shows that the far end is there, and what it has already.

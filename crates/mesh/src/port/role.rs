@@ -86,3 +86,65 @@ impl Port {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use scree_base::{Authority, Seat, SecretKey, Topology};
+
+    use super::*;
+    use crate::limits::{WARM_LINKS_MAX, WORKING_NODES_MAX};
+    use crate::wire::Frame;
+    use crate::{Connection, Input, Machine, Output, Settings};
+
+    const NOW: Instant = Instant::START;
+    const RELAYS: u32 = 4 * WORKING_NODES_MAX as u32;
+
+    /// Each relay links the two ends.
+    fn sender_in_a_large_mesh() -> Port {
+        let links = (0..RELAYS).map(NodeId::relay).flat_map(|it| [(NodeId::SENDER, it), (it, NodeId::RECEIVER)]);
+        let (topology, key) = (Topology { relays: RELAYS, links: links.collect() }, SecretKey::from_seed([1; 32]));
+        let lone = Authority::new(key.clone(), topology, |_| key.public()).unwrap();
+        let group = lone.with_group(NodeId::SENDER, &[Seat { keys: key.public(), address: None }; 2], Vec::new());
+        let charter = group.unwrap().charter(NodeId::SENDER).verify(&key.public().signing).unwrap();
+        Port::new(charter, key, Settings::default(), [0; 32])
+    }
+
+    fn outputs(port: &mut Port, now: Instant) -> Vec<Output> {
+        port.handle_timeout(now);
+        std::iter::from_fn(|| port.poll_output(now)).collect()
+    }
+
+    #[test]
+    fn the_fullest_routes_keep_to_their_bound() {
+        let mut port = sender_in_a_large_mesh();
+        port.lead(NOW, 1);
+        for relay in (0..RELAYS).map(NodeId::relay) {
+            port.exclude(relay, NOW + Duration::from_secs(30));
+            port.router.hint(&[relay]);
+        }
+        let bytes = port.export_routes(NOW).to_bytes();
+        assert!(bytes.len() > ROUTES_BYTES_MAX * 9 / 10 && Routes::from_bytes(&bytes).is_ok());
+    }
+
+    #[test]
+    fn a_follower_keeps_few_links_up_and_starts_on_the_leaders_path_outside_its_own_working_set() {
+        let mut port = sender_in_a_large_mesh();
+        let known = port.survey(NOW).relays.iter().map(|it| it.relay).collect_vec();
+        let relay = (0..RELAYS).map(NodeId::relay).rfind(|relay| !known.contains(relay)).unwrap();
+        let pace = Some((20_000u32, [2u8; 2], [4000u32; 3]));
+        let links = vec![(NodeId::SENDER, relay, 10_000u32), (relay, NodeId::RECEIVER, 10_000)];
+        let routes = encode(&(pace, None::<u32>, [0u16; 2], links, [0u32; 2]));
+        port.import_routes(NOW, Routes::from_bytes(&routes).unwrap());
+        let dialled = |output| if let Output::Dial(peer) = output { Some(peer) } else { None };
+        let dials = outputs(&mut port, NOW).into_iter().filter_map(dialled).collect_vec();
+        assert!(dials.len() == WARM_LINKS_MAX && dials.contains(&relay));
+
+        port.handle_input(NOW, Input::Connected(Connection::dialled(relay)));
+        port.lead(NOW, 1);
+        let is_offer = |output| match output {
+            Output::Send(to, frame) => to.peer == relay && matches!(Frame::decode(frame.head), Ok(Frame::Offer { .. })),
+            _ => false,
+        };
+        assert!((0..10).flat_map(|ms| outputs(&mut port, NOW + Duration::from_millis(ms))).any(is_offer));
+    }
+}

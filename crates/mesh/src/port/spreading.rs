@@ -102,16 +102,20 @@ impl Port {
 
     /// Only the present round's count. So each was signed since the present ticket was taken up.
     fn handle_floor(&mut self, now: Instant, Floor { round, number, sealed }: Floor) {
-        if self.layer() == Layer::Spreading
-            && round == self.own_round()
-            && let Some(cut_at) = self.spreading.source.handle_floor(now, number)
-            && let Some((life, confirmation, note_number)) = self.open::<Confirmation>(now, None, sealed)
-        {
+        let is_present = self.layer() == Layer::Spreading && round == self.own_round();
+        let Some(cut_at) = is_present.then(|| self.spreading.source.handle_floor(now, number)).flatten() else {
+            return;
+        };
+        if let Some((life, confirmation, note_number)) = self.open::<Confirmation>(now, None, sealed) {
             let noted_at = Instant::START + Duration::from_micros(decode(&note_number).unwrap_or(0));
             self.handle_confirmation(now, cut_at.max(noted_at), life, confirmation);
             if self.spreading.source.is_overtaken(self.outbox.through()) {
                 self.restart_round();
             }
+        }
+        // A deposed leader may have signed for chunks that its successor lacks.
+        if self.spreading.source.has_gap(self.outbox.through()) && self.slide.charter.is_group(self.far_end) {
+            self.restart_round();
         }
     }
 }

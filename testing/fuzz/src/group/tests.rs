@@ -3,7 +3,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use scree_base::NodeId;
 use scree_mesh::mode::Layer;
-use scree_mesh::wire::Frame;
+use scree_mesh::wire::{Frame, Share};
 use scree_mesh::{Connection, Event, Input, Machine, Settings, Side, Standing};
 
 use super::mesh::{DELAY, Mesh};
@@ -227,6 +227,23 @@ fn a_deposed_leader_that_wakes_does_not_bid_before_it_has_had_time_to_step_down(
         mesh.wait(DELAY);
         assert_eq!(clock_holder(&mut mesh, R0), sender(1));
     }
+}
+
+#[test]
+fn a_deposed_receivers_floor_does_not_keep_chunks_from_its_successor() {
+    let mut mesh = running(2, [3, 3], Layer::Spreading);
+    mesh.elect(receiver(1), 6);
+    assert!(mesh.carry(sender(0), receiver(1), 2 * SECOND).is_some());
+    mesh.wait(AT_ONCE);
+    let usual = std::mem::replace(&mut mesh.carries, |sent| {
+        sent.from != R0 || !matches!(sent.frame, Frame::Share { share: Share::Chunk(_), .. })
+    });
+    assert!(mesh.carry(sender(0), receiver(1), AT_ONCE).is_none());
+    let hoard = overheard(&mesh, R0);
+    mesh.squat(R1, receiver(0), hoard);
+    mesh.wait(AT_ONCE);
+    mesh.carries = usual;
+    assert!(mesh.carry(sender(0), receiver(1), 2 * SECOND).is_some());
 }
 
 #[test]
