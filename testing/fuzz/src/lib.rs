@@ -40,6 +40,7 @@ pub const TARGETS: [Target; 20] = [
     Target::decoder("archive", archive::files, Vec::new),
     Target::decoder("receipt", stream::receipt, stream::receipt_seeds),
     Target::decoder("stream", stream::message, stream::message_seeds),
+    Target::decoder("batch", stream::batch, stream::batch_seeds),
     Target::decoder("config", files::config, files::config_seeds),
     Target::decoder("keys", files::keys, files::keys_seeds),
     Target { name: "log", run: log::folder, seeds: log::folder_seeds, heap_bytes_max: log::HEAP_BYTES_MAX },
