@@ -32,7 +32,7 @@ enum Step {
     Elect(u8),
     /// As in a group that has lost its disks.
     ElectInAnyTerm(u8, u8),
-    StepDown(u8),
+    Follow(u8),
     Send(u8, u8),
     Brief {
         leader: u8,
@@ -110,7 +110,7 @@ impl Mesh {
             Step::Wait { centiseconds } => self.wait(Duration::from_millis(10 * u64::from(centiseconds))),
             Step::Elect(member) => self.elect(node(member), term),
             Step::ElectInAnyTerm(member, term) => self.elect(node(member), 1 + u64::from(term)),
-            Step::StepDown(member) => self.step_down(node(member)),
+            Step::Follow(member) => self.step_down(node(member)),
             Step::Send(member, size) => {
                 if let Some(port) = self.ports.get_mut(&node(member)) {
                     port.send(vec![size; 1 + 100 * usize::from(size)].into(), 0);
