@@ -120,13 +120,15 @@ impl Mesh {
         self.open.retain(|&(owner, _), _| owner != node);
     }
 
-    /// A thief of that relay's key calls `to` in its name, and sends these frames.
+    /// A thief of that relay's key calls `to` in its name, once for each frame, since any may have it cut off.
     pub fn squat(&mut self, relay: NodeId, to: NodeId, frames: impl IntoIterator<Item = Bytes>) {
         assert!(relay.is_relay() && relay.index() < self.topology.node_count());
-        let (now, call) = (self.clock.now, Connection { peer: relay, side: Side::Accepted(self.next_number()) });
-        let frames = frames.into_iter().map(|frame| Input::Frame(call, frame));
-        for input in [Input::Connected(call)].into_iter().chain(frames).chain([Input::Disconnected(call)]) {
-            self.machine(to).into_iter().for_each(|machine| machine.handle_input(now, input.clone()));
+        for frame in frames {
+            let (now, call) = (self.clock.now, Connection { peer: relay, side: Side::Accepted(self.next_number()) });
+            let Some(machine) = self.machine(to) else { return };
+            for input in [Input::Connected(call), Input::Frame(call, frame), Input::Disconnected(call)] {
+                machine.handle_input(now, input);
+            }
         }
     }
 

@@ -174,7 +174,7 @@ fn packets_that_were_held_back_do_not_bring_back_a_deposed_leader() {
         }
         mesh.wait(3 * SECOND);
         mesh.events.clear();
-        hoard.into_iter().for_each(|frame| mesh.squat(R0, R1, [frame]));
+        mesh.squat(R0, R1, hoard);
         mesh.wait(AT_ONCE);
         mesh.events.len()
     };
@@ -187,6 +187,7 @@ fn one_beacon_outbids_all_that_relays_have_held_back_of_earlier_terms() {
     mesh.carries = |sent| !matches!(sent.frame, Frame::Beacon(_)) || sent.from.is_relay();
     for term in 6..10 {
         mesh.elect(sender(2), term);
+        mesh.squat(R0, sender(2), overheard(&mesh, R0));
         mesh.wait(AT_ONCE);
     }
     let hoard = overheard(&mesh, sender(2));
@@ -210,7 +211,7 @@ fn a_dead_leaders_claim_on_the_mesh_does_not_hold_up_its_successors_router() {
     mesh.elect(sender(1), 6);
     assert!(mesh.carry(sender(1), receiver(0), SECOND).is_some());
     mesh.start(R1);
-    hoard.into_iter().for_each(|frame| mesh.squat(R0, R1, [frame]));
+    mesh.squat(R0, R1, hoard);
     assert_eq!(clock_holder(&mut mesh, R1), sender(0));
     assert!(mesh.carry(sender(1), receiver(0), 2 * SECOND).is_some());
     assert_eq!((clock_holder(&mut mesh, R1), layer_of(&mesh, sender(1))), (sender(1), Layer::Fast));
