@@ -69,6 +69,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Records with no allowance](evidence.md). Held packets would be a place to hide losses. Its pause for a record is overtaken by [corridors](corridors.md).
 - [Where evidence is kept](exclusion-archive.md). Three designs for a list that the adversary makes grow.
 - [Changing keys and members under a running stream](changing-keys.md). Both keys count for a while, and no date stops a node.
+- [Members in the mesh](members-in-the-mesh.md). One switch below all layers, terms that may go back, and what warms a follower.
 - [A second review, as the holder of 400 keys](security-review.md). What three readers found, and what held.
 
 ## Links
