@@ -1,4 +1,4 @@
-//! What one router hands another of the same end, so that the second needs neither a search nor a slow start.
+//! What one router hands another, so that the second needs no slow start, nor an answer to its first flood.
 
 use std::time::Duration;
 
@@ -75,7 +75,6 @@ impl Router {
         (self.budget.miss, self.map.delays.deviation) = (summary.loss.into(), summary.deviation.into());
         self.advance(now);
         summary.line_rate.into_iter().for_each(|rate| self.line.assume_limit(self.map.now, rate.into()));
-        (self.moved_at, self.is_cut_off) = (self.map.now, false);
         let map = &mut self.map;
         for &(from, to, rtt) in &summary.links {
             if let Some(edge) = map.graph.edge(from, to) {

@@ -270,13 +270,14 @@ fn a_follower_with_fresh_routes_needs_no_flood_and_keeps_to_the_exclusions() {
         mesh.ports.get_mut(&sender(0)).unwrap().exclude(R1, mesh.clock.now + 30 * SECOND);
         age.and_then(|_| mesh.brief(sender(0), sender(1), None));
         mesh.cut_power(sender(0));
+        mesh.carries = |sent| !matches!(sent.frame, Frame::Flood(_));
         mesh.wait(age.unwrap_or(AT_ONCE));
         mesh.elect(sender(1), 6);
-        mesh.carry(sender(1), receiver(0), SECOND).unwrap();
+        let is_quick = mesh.carry(sender(1), receiver(0), AT_ONCE / 4).is_some();
         let survey = mesh.ports[&sender(1)].survey(mesh.clock.now);
         assert_eq!(survey.layer, Layer::Fast);
-        (survey.traffic.floods, matches!(survey.relays[1].standing, Standing::Excluded | Standing::OnParole))
+        (is_quick, matches!(survey.relays[1].standing, Standing::Excluded | Standing::OnParole))
     };
     let ages = [None, Some(AT_ONCE), Some(10 * SECOND), Some(40 * SECOND)];
-    assert_eq!(ages.map(successor), [(1, false), (0, true), (1, true), (1, false)]);
+    assert_eq!(ages.map(successor), [(false, false), (true, true), (false, true), (false, false)]);
 }
