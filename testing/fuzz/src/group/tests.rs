@@ -264,16 +264,21 @@ fn a_lone_end_goes_on_while_the_others_learn_that_it_is_to_grow() {
 }
 
 #[test]
-fn a_follower_with_fresh_routes_needs_no_flood_and_keeps_to_the_exclusions() {
+fn a_follower_with_fresh_routes_needs_no_slow_start_and_keeps_to_the_exclusions() {
+    let round_trip = 6 * DELAY;
     let successor = |age: Option<Duration>| {
         let mut mesh = running(2, [3, 3], Layer::Fast);
+        for _ in 0..100 {
+            mesh.ports.get_mut(&sender(0)).unwrap().send(vec![0; 80_000].into(), 0);
+            mesh.wait(DELAY);
+        }
         mesh.ports.get_mut(&sender(0)).unwrap().exclude(R1, mesh.clock.now + 30 * SECOND);
         age.and_then(|_| mesh.brief(sender(0), sender(1), None));
         mesh.cut_power(sender(0));
-        mesh.carries = |sent| !matches!(sent.frame, Frame::Flood(_));
         mesh.wait(age.unwrap_or(AT_ONCE));
         mesh.elect(sender(1), 6);
-        let is_quick = mesh.carry(sender(1), receiver(0), AT_ONCE / 4).is_some();
+        mesh.ports.get_mut(&sender(1)).unwrap().send(vec![0; 3_000_000].into(), 0);
+        let is_quick = mesh.carry(sender(1), receiver(0), SECOND).unwrap() < 8 * round_trip;
         let survey = mesh.ports[&sender(1)].survey(mesh.clock.now);
         assert_eq!(survey.layer, Layer::Fast);
         (is_quick, matches!(survey.relays[1].standing, Standing::Excluded | Standing::OnParole))
