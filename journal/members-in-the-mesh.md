@@ -55,7 +55,42 @@ outbid it. The leader does not send a beacon at each election to prevent that, s
 
 ## Warm followers
 
-MEASUREMENT
+The simulator has one machine for each end, so commit 0b25bff7 emulates a failover: the end follows for 0.3 s, has its stream restarted
+after a power cut, and leads again in a new term. `bench/failover-emulated` there plays two at each end in 16 s, with the whole stream.
+That is kinder than a real one. The successor has the leader's own connections with their open windows, and the relays are told of the step down.
+
+The longest wait around a failover of the **sender** follows, in seconds and with the 0.3 s included. Each is the median and range of six, from three seeds.
+
+| the successor has | `corvane` | `field` |
+|---|---|---|
+| nothing: a restart | 0.62 (0.57-0.80) | 2.38 (2.21-2.49) |
+| its links | 0.96 (0.89-1.01) | 1.88 (1.64-2.51) |
+| and paths, delays, doubts and exclusions | 0.95 (0.91-0.98) | 1.90 (1.48-2.69) |
+| and the pace and the line's limit | 0.53 (0.51-0.56) | 1.61 (1.06-1.87) |
+| **and one packet until the first answer** | **0.52** (0.50-0.57) | **1.35** (0.73-2.06), of 14 |
+| everything: a mere pause, which is the bound | 0.45 (0.41-0.49) | 0.81 (0.73-1.06) |
+
+For the **receiver**, a restart gave 0.48 (0.44-0.54) and 1.49 (1.20-1.90), the chosen design 0.44 (0.44-0.46) and 0.79 (0.55-1.43, of 14), and a pause 0.42 and 0.74.
+
+**Paths alone gained nothing,** though they were what the plan had asked for. A trace showed the successor on a good path at once, sending 4 KB in its
+first round trip and doubling from there, since a backlog of over 2 MB is taken for the end of a pause. What a follower needs is the rate.
+Why warm links alone are slower than a restart on `corvane` was not traced further.
+
+**Sparing the successor its first flood was wrong.** The fourth row without it gave 0.58 on `corvane`, and 1.67 (1.00-3.44) on `field`. Leaving out the line's limit too gave 2.38 (1.45-3.44).
+
+**At full pace the successor sent its backlog before the far end would take any of it,** and its handshake took longer. Over the same 14 failovers of `field`:
+
+| | median | worst | over 1.5 s |
+|---|---|---|---|
+| the fourth row | 1.55 | 2.44 | 7 |
+| the pace, the line and the exclusions, with no paths, delays or doubts | 1.34 | 2.11 | 2 |
+| the fifth row | 1.35 | 2.06 | 5 |
+
+So on these meshes paths still show no gain, since one flood finds as good ones, and so few runs cannot show that they do no harm. They are kept for
+meshes too large to flood at once, where they also carry the working set over. That was tested but not timed.
+
+**The aim of no wait over 1.5 s on `field` is not met.** In the runs that were traced, the router was losing 26 to 44% of its packets there before the failover, with the oldest data up to
+half a second old, and its pace at the limit of the line. So it has little to spare for a backlog.
 
 ## Left for the wiring
 
