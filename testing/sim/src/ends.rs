@@ -25,6 +25,10 @@ pub trait Ends {
 
     fn start(&mut self, boot: Boot, disk: Disk);
     fn kill(&mut self, node: NodeId, unsynced: Unsynced);
+    fn port_mut(&mut self, _: NodeId) -> &mut Port {
+        unimplemented!()
+    }
+
     fn snapshot(&mut self, node: NodeId);
 
     /// Hands a message to its producer, who keeps at it until it is saved.

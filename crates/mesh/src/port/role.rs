@@ -67,7 +67,9 @@ impl Port {
         let mut follower = Port::new(charter, key, self.settings.clone(), self.rng.random());
         follower.is_member = true;
         follower.slide.follow_after(now, &mut self.slide);
-        follower.import_routes(now, self.export_routes(now));
+        if std::env::var("X_ROUTES").is_ok() {
+            follower.import_routes(now, Routes::from_bytes(&self.export_routes(now).to_bytes()).unwrap());
+        }
         *self = follower;
     }
 

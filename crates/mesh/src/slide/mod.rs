@@ -350,5 +350,5 @@ impl Slide {
 }
 
 fn is_beside_group(charter: &Charter) -> bool {
-    charter.links().len() < charter.neighbours.len()
+    charter.links().iter().take(2).any(|&it| charter.is_group(it))
 }

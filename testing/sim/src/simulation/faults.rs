@@ -67,7 +67,21 @@ impl<E: Ends> Simulation<E> {
             Fault::Line { mbit_s, .. } => self.network.lines.set(node, mbit_s),
             Fault::Pause { .. } => self.set_paused(node, true),
             Fault::Resume { .. } => self.set_paused(node, false),
-            Fault::Snapshot { .. } if !node.is_relay() => self.ends.snapshot(node),
+            // One snapshot makes the end follow. The next restarts its stream, and has it lead.
+            Fault::Snapshot { .. } if !node.is_relay() => {
+                let clock = self.clock(node);
+                if self.ends.port_mut(node).is_leading() {
+                    return self.ends.port_mut(node).follow(clock);
+                }
+                let (charter, key) = (charter(&self.authority, &self.root, node), self.keys[node.index()].clone());
+                let spare = scree_mesh::Port::new(charter.clone(), key.clone(), Default::default(), [0; 32]);
+                let mut port = std::mem::replace(self.ends.port_mut(node), spare);
+                self.ends.kill(node, scree_faults::Unsynced::Lost);
+                let boot = crate::Boot { charter, key, settings: Default::default(), seed: [0; 32] };
+                self.ends.start(boot, scree_faults::Disk::Kept);
+                port.lead(clock, 2 + self.now.as_secs());
+                *self.ends.port_mut(node) = port;
+            }
             _ => {}
         }
     }

@@ -86,6 +86,13 @@ impl Ends for Streams {
         }
     }
 
+    fn port_mut(&mut self, node: NodeId) -> &mut Port {
+        match node {
+            NodeId::SENDER => &mut self.sender.running.as_mut().unwrap().port,
+            _ => &mut self.receiver.running.as_mut().unwrap().port,
+        }
+    }
+
     fn snapshot(&mut self, node: NodeId) {
         match node {
             NodeId::SENDER => self.sender.snapshot(),

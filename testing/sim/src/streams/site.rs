@@ -55,7 +55,8 @@ impl<E: Endpoint> Site<E> {
         }
         let opened = open(Arc::new(self.disk.clone()), &boot.charter, boot.key.clone());
         let (endpoint, store) = opened.expect("no crash leaves a disk that cannot be opened");
-        let port = Port::new(boot.charter, boot.key, boot.settings, boot.seed);
+        let mut port = Port::new(boot.charter, boot.key, boot.settings, boot.seed);
+        port.lead(Instant::START, 1);
         self.running = Some(Running { port, endpoint, store, wake_at: None, item_bytes: 0, jobs: [None, None] });
     }
 
