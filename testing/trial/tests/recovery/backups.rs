@@ -234,9 +234,8 @@ fn output_without_a_receipt_leaves_no_trace_in_the_senders_anchor() -> Outcome {
     world.run_until("two copies", |world| world.is_healthy())
 }
 
-/// Known issue. Its receipts never arrived, so the sender's anchor holds it to no more than it has.
+/// Its receipts never arrived, so only the sender's ring still has those messages.
 #[test]
-#[should_panic(expected = "a position that was read was given to another message")]
 fn a_receiver_that_is_put_back_with_its_anchor_gives_no_positions_that_were_output_to_an_emptied_sender() {
     let world = &mut world().unwrap();
     let receiver = Host { anchor: world.receiver.anchor.snapshot(), ..Host::new(world.receiver.disk.snapshot()) };
@@ -244,14 +243,20 @@ fn a_receiver_that_is_put_back_with_its_anchor_gives_no_positions_that_were_outp
     world.back.weather.is_blocked = true;
     offer(world, 20).and_then(|()| world.run_for(A_WHILE)).unwrap();
     assert!(world.checker.output() > saved && sender_report(world).saved_through == saved);
-    let emptied = Host { anchor: world.sites[0].host.anchor.snapshot(), ..Host::new(SimDisk::default()) };
 
-    let world = &mut World::new(2, settings(), 0);
-    (world.sites[0].host, world.receiver, world.twins.guests) = (emptied, receiver, vec!["late"]);
-    world.followers.clear();
-    world.start_sender(0).and(world.start_receiver()).unwrap();
-    world.run_until("a verdict", |world| world.is_healthy() || sender_report(world).stop.is_some()).unwrap();
-    sender(world).handle_submit("late", 1, &[b"close 4"]);
-    world.run_for(A_WHILE).unwrap();
-    assert!(sender_report(world).saved_through <= saved, "a position that was read was given to another message");
+    // They are given no chance to resend.
+    let emptied = Host { anchor: world.sites[0].host.anchor.snapshot(), ..Host::new(SimDisk::default()) };
+    let later = &mut World::new(2, settings(), 0);
+    (later.sites[0].host, later.receiver, later.twins.guests) = (emptied, receiver, vec!["late"]);
+    later.followers.clear();
+    later.start_sender(0).and(later.start_receiver()).unwrap();
+    later.run_until("two copies", |world| world.is_healthy()).unwrap();
+    assert_eq!(sender(later).handle_submit("late", 1, &[b"close 4"]), None);
+    later.run_for(A_WHILE).unwrap();
+    let [before, after] = [world, later].map(|world| {
+        let Process { endpoint, store, .. } = world.receiver.process.as_ref().unwrap();
+        store.reader(saved + 1, false).read(&endpoint.horizon(), usize::MAX).unwrap()
+    });
+    assert!(after.starts_with(&before), "a position that was read was given to another message");
+    assert_eq!(after.len(), before.len() + 1);
 }
