@@ -16,8 +16,8 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 - A *wait* runs from when a message is due to be submitted until it is saved. p50, p99 and p99.9 are its percentiles.
 - The reference workloads have 600 relays, and offer 40,000 messages of 1 KB a second. `calm` has no
   faults. In `corvane`, the main attack, 400 relays are corrupt and every link keeps going down and up.
-- *Simulated* figures come from `scree-sim`, in which computing takes no time. They rank designs, and real waits are
-  longer. *Cheap signatures* means a keyed hash in place of Ed25519, which runs faster.
+- *Simulated* figures come from `scree-sim`, in which computing takes no time unless the entry names machines. They rank
+  designs, and real waits are longer. *Cheap signatures* means a keyed hash in place of Ed25519, which runs faster.
 - Real figures come from real processes, under the *lab*'s checker or the independent one, the *audit*. Many were taken
   on a shared machine, and then its load average is given.
 - Under attack one run differs much from the next, so `a / b / c` in a cell gives one figure for each seed or run.
@@ -30,8 +30,10 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 - [A second sync before every receipt](second-sync.md). A backup can hold a write that never became part of the stream.
 - [Two gaps in recovery: a late fence, and saved data that was hidden](fencing-and-doubt.md). Two rare faults that had been written down as limits.
 - [Pruned or lost, bad sectors, and readers that claim too much](losses.md). One floor for both ends made a loss look like pruning.
+- [A second copy of the unsaved batches](ring.md). A ring in the anchor, what its syncs cost, and read errors that passed for absence.
 - [What a restart waits for](restart-time.md). Readers are served before the outage's backlog has arrived.
 - [Old files count only once the hash chain ties them](old-files.md). Two batches of each file are read, and nothing is cut on a guess.
+- [Groups: Raft on disks that go back](groups.md). The core, its checks, and the plan for wiring it into the endpoints.
 - [Slow transfers: nothing is given up for being late](slow-transfers.md). A probe finds lost items, in place of two timeouts.
 
 ## Routing
@@ -95,12 +97,16 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [What operators type and save](operators-input.md). One reader for files, strict addresses, and a check that follows the start.
 - [Watching without slowing the stream](watching.md). One sample a second, and a limit on requests.
 - [The Python client](python-client.md). Pure Python, and no producer's name twice.
+- [Clients on ordinary networks](clients-and-proxies.md). Only a refusal ends a client; forks, names and Windows text.
 - [Two producers under one name](twins.md). A checksum for each name, which the sender compares for each call.
 - [Forgetting producers' names](forgetting-names.md). By count and by the date in the name, never by a clock.
 
 ## Testing
 
 - [A simulator that runs the real code](simulator.md). The product's code on a virtual clock.
+- [Real transports and CPU in the simulator](truthful-simulator.md). Measured prices, and simulated against measured figures, misses included.
+- [What a packet costs on rented machines](packet-cost-on-machines.md). Far less than was assumed.
+- [Why coding over QUIC collapses there](collapse-on-machines.md). Stalls and lone datagrams fill the router's window. No core is full.
 - [Jitter and shared lines](shared-lines.md). One model for the lab and the simulator, set against real machines.
 - [What a lost packet costs in the model](tcp-loss-model.md). Set against a kernel, it was too harsh when busy and too kind when idle.
 - [Cheap signatures that cannot reach the product](cheap-signatures.md). Why the switch is a function that the linker drops, and not a cargo feature.

@@ -47,8 +47,8 @@ def test_a_flow_needs_a_link(mesh):
         flow(mesh, sink="receiver")
 
 
-@pytest.mark.parametrize(("links", "mtu"), [("tcp", 1500), ("quic", 1500), ("quic", 1000)])
-def test_a_workload_outlasts_every_kind_of_fault(folder, links, mtu):
+@pytest.mark.parametrize(("links", "options"), [("tcp", ""), ("quic", ""), ("quic", "--mtu 1000 --no-offload")])
+def test_a_workload_outlasts_every_kind_of_fault(folder, links, options):
     write_topology(folder / "topology.json", TWO_ROUTES)
     load = {"seconds": 4, "warmup_s": 0, "rate": [[0, 1000]], "producers": 2, "zipf": 1, "sizes": [[1024, 1]]}
     (folder / "load.json").write_text(json.dumps(load | {"connected": [[0, 4]], "honest_rtt_ms": 12}))
@@ -63,10 +63,21 @@ def test_a_workload_outlasts_every_kind_of_fault(folder, links, mtu):
         {"at": 3, "do": "start", "nodes": ["receiver", "r0"], "disk": "kept"},
     ]
     (folder / "faults.jsonl").write_text("\n".join(map(json.dumps, faults)))
-    environment = os.environ | {"SCREE_LAB_LINKS": links, "SCREE_LAB_NETWORK": f"kernel --mtu {mtu}"}
+    environment = os.environ | {"SCREE_LAB_LINKS": links, "SCREE_LAB_NETWORK": f"kernel {options}"}
     command = [PROGRAMS / "scree-lab", "run", "--workload", folder, "--json", folder / "figures.json"]
     subprocess.run(command, env=environment, check=True)
     figures = json.loads((folder / "figures.json").read_text())
     assert figures["messages_saved"] == figures["messages_due"] > 0
     assert figures["wait_max_ms"] > 1000
     assert figures["network"]["sent_packets"] > figures["network"]["delivered_packets"] > 4000
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 3, reason="three machines need three cores")
+def test_nodes_keep_to_their_machines_which_pay_for_each_packet(make_mesh, monkeypatch):
+    monkeypatch.setenv("SCREE_LAB_NETWORK", "kernel --machines 1 --endpoint-cores 1 --packet-us 1000")
+    mesh = make_mesh()
+    cores = [os.sched_getaffinity(mesh.pid(node)) for node in ["sender", "receiver", "r0"]]
+    assert cores == [{core} for core in sorted(os.sched_getaffinity(0))[:3]]
+    # A thousand packets a second are 12 Mbit/s.
+    assert 0 < flow(mesh)["mbit_s"] < 12
+    assert json.loads(fetch(f"{mesh.injector}/network"))["bottleneck"] == "machines"

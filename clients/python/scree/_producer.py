@@ -10,7 +10,9 @@ from typing import Self
 
 import grpc
 
-from ._channel import CALL_OPTIONS, RETRY_GAP_S, Connection, Error, Refused, Tls, raise_unless_transient
+from ._channel import RETRY_GAP_S, Connection, raise_unless_transient
+from ._errors import Error, Refused
+from ._tls import Tls
 from .scree_pb2 import Bookmark, Refusal, SubmitRequest, SubmitResponse
 
 PAYLOAD_BYTES_MAX = 64 << 10
@@ -22,6 +24,8 @@ _SMALL_REQUEST_BYTES, _REQUEST_BYTES_MAX = 16 << 10, 1 << 20
 _BUFFERED_BYTES_MAX = 4 << 20
 # What protobuf adds to a short payload.
 _FRAMING_BYTES = 2
+# A call that owes an answer is asked for one after this long, and given up after as long again.
+_SILENCE_MAX_S = 3
 
 
 def dated_name(label: str) -> str:
@@ -30,7 +34,8 @@ def dated_name(label: str) -> str:
 
 
 class Producer:
-    """Numbers its messages, and keeps each until the receiver has signed for it. Any thread may use it.
+    """Numbers its messages, and keeps each until the receiver has signed for it. Any thread may use it, but no
+    forked child.
 
     The name must be new, unless `after` gives an earlier run's `bookmark`: the program then repeats what it may have
     sent after that. `first_seq` does the same with a number alone, before which all must be saved, but can fail once
@@ -81,6 +86,7 @@ class Producer:
 
         If a signal's handler raises, it may have been taken or not. So limit the wait with `timeout`, and not an alarm.
         """
+        self._connection.refuse_if_inherited()
         payload = bytes(memoryview(payload))
         if len(payload) > PAYLOAD_BYTES_MAX:
             raise ValueError(f"a message has {len(payload)} bytes, and the limit is {PAYLOAD_BYTES_MAX}")
@@ -93,21 +99,23 @@ class Producer:
 
     def flush(self, seq: int | None = None, timeout: float | None = None) -> None:
         """Waits until message `seq` is saved, or else all that were sent. After a `TimeoutError` they still may be."""
+        self._connection.refuse_if_inherited()
         with self._lock:
             goal = self._backlog.last_seq if seq is None else seq
             self._wait(lambda: self._has_proof_of(goal) or self._is_stuck(), timeout)
-            if not self._has_proof_of(goal):
+            if self._unverifiable and not self._has_proof_of(goal):
                 raise Refused("UNVERIFIABLE", self._unverifiable.detail)
 
     def close(self) -> None:
         """Stops resending. What was not saved may still arrive, or not."""
-        self._fail(Error("the producer is closed"))
-        self._connection.close()
+        if not self._connection.is_inherited():
+            self._fail(Error("the producer is closed"))
+            self._connection.close()
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, error_type, *_) -> None:
+    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
         """Waits until all is saved, unless the block has raised."""
         try:
             if error_type is None:
@@ -137,7 +145,7 @@ class Producer:
         try:
             while not self._failure:
                 self.obstacle = self._call()
-                self._pause()
+                self._connection.recover()
         except Exception as failure:  # noqa: BLE001 - it is raised again in the threads that wait.
             self._fail(failure)
 
@@ -147,15 +155,19 @@ class Producer:
 
     def _call(self) -> str:
         """Returns why it ended."""
-        call = _Call()
+        call = _Call(sent_through=self._start.seq)
         submit = self._connection.channel.stream_stream(
             "/scree.v1.Sender/Submit", SubmitRequest.SerializeToString, SubmitResponse.FromString
         )
-        answers = submit(self._requests(call), **CALL_OPTIONS)
+        answers = submit(self._requests(call))
         try:
             with self._connection.watch(answers):
                 for answer in answers:
+                    # grpcio makes an empty message of a body that is not gRPC.
+                    if not answer.ByteSize():
+                        return "the answer is not a sender's, or is one of a version that is too old"
                     with self._lock:
+                        call.is_silent = call.is_asked = False
                         if answer.refusal.reason != Refusal.CATCHING_UP:
                             self._handle_counts(answer, call)
                         if answer.HasField("refusal") and (why := self._handle_refusal(answer.refusal, call)):
@@ -171,15 +183,25 @@ class Producer:
                 self._changed.notify_all()
 
     def _requests(self, call: "_Call") -> Iterator[SubmitRequest]:
-        """The first is empty, and says where the call starts."""
+        """The first is empty, and says where the call starts.
+
+        If a proxy ends a call with no status, grpcio says so only once the requests have ended too. So they end when
+        a question goes unanswered. A call that is merely slow is still answered until its messages are saved.
+        """
         yield SubmitRequest(producer=self.name, first_seq=1, after=self._start)
         while True:
             with self._lock:
-                self._changed.wait_for(lambda: call.is_over or call.is_short_of(self._backlog.last_seq))
-                if call.is_over:
+                call.is_silent = True
+                is_due = self._changed.wait_for(
+                    lambda: call.is_over or call.is_short_of(self._backlog.last_seq), _SILENCE_MAX_S
+                )
+                if not is_due and (not call.is_silent or self._has_proof_of(self._backlog.last_seq)):
+                    continue
+                if call.is_over or (call.is_asked and not is_due):
                     return
                 first_seq = call.sent_through + 1
-                payloads = self._backlog.batch(first_seq, min(self._batch_max, call.room()), call.request_bytes())
+                messages_max, call.is_asked = min(self._batch_max, call.room()) if is_due else 0, not is_due
+                payloads = self._backlog.batch(first_seq, messages_max, call.request_bytes())
                 call.sent_through += len(payloads)
                 call.sent_bytes += sum(map(len, payloads))
                 call.batch_largest = max(call.batch_largest, len(payloads))
@@ -189,17 +211,19 @@ class Producer:
         accepted, saved = answer.accepted_through, max(self.saved_through, self._start.seq)
         if not answer.HasField("verified_through"):
             raise Error("the sender is too old to tell whose messages it has saved")
+        if max(answer.bookmark.seq, answer.verified_through) > self._backlog.last_seq:
+            raise Error("the sender vouches for messages that it was never sent")
         if self._must_be_new and accepted:
             raise Error(f"the sender already has {accepted} messages from {self.name}: take a new name, or resume")
         if accepted < saved:
             raise Error(f"{saved} messages should be saved, but the sender knows of only {accepted}")
         self._must_be_new = False
         call.note_accepted(accepted)
-        if call.sent_through is None:
-            call.sent_through = self._start.seq
+        call.may_send = True
         if answer.HasField("bookmark") and answer.bookmark.seq >= self._start.seq:
             self._start = answer.bookmark
             self._backlog.release_through(self._start.seq)
+            call.sent_through = max(call.sent_through, self._start.seq)
         # A number alone claims only that so many are saved. A checksum also says which.
         proven_through = answer.verified_through if self.bookmark.checksum else answer.saved_through
         if answer.verified_through > self.saved_through:
@@ -211,15 +235,15 @@ class Producer:
 
     def _handle_refusal(self, refusal: Refusal, call: "_Call") -> str | None:
         """Returns why the call must end, if it must."""
-        reason = Refusal.Reason.Name(refusal.reason)
+        reason = Refusal.Reason.Name(refusal.reason if refusal.reason in Refusal.Reason.values() else 0)
         why = f"{reason}: {refusal.detail}"
         match refusal.reason:
             case Refusal.WINDOW_FULL:  # A new call would have to send the whole window again.
                 call.allowance = max(1, (call.sent_through - refusal.next_seq + 1) // 2)
-                self.obstacle, call.sent_through = why, None
+                self.obstacle, call.may_send = why, False
                 self._changed.notify_all()
                 self._pause()
-                call.sent_through = refusal.next_seq - 1
+                call.sent_through, call.may_send = max(refusal.next_seq - 1, self._start.seq), True
             case Refusal.OUT_OF_SEQUENCE:  # That is how the requests behind a refused one fare.
                 pass
             case Refusal.UNVERIFIABLE if self._start.checksum:
@@ -236,8 +260,9 @@ class Producer:
 
 @dataclass
 class _Call:
-    #: `None` until the sender has answered, and during a pause.
-    sent_through: int | None = None
+    sent_through: int
+    #: Not until the sender has answered, nor during a pause.
+    may_send: bool = False
     accepted_through: int = 0
     #: How many may be sent beyond that. It halves with each WINDOW_FULL and grows with each message accepted, so that
     #: other producers cannot keep a request from ever fitting.
@@ -245,10 +270,13 @@ class _Call:
     batch_largest: int = 0
     sent_bytes: int = 0
     began: float = field(default_factory=time.monotonic)
+    #: Any answer clears these two.
+    is_silent: bool = False
+    is_asked: bool = False
     is_over: bool = False
 
     def is_short_of(self, seq: int) -> bool:
-        return self.sent_through is not None and self.sent_through < seq and self.room() > 0
+        return self.may_send and self.sent_through < seq and self.room() > 0
 
     def room(self) -> int:
         return self.accepted_through + self.allowance - self.sent_through
@@ -286,7 +314,8 @@ class _Backlog:
 
     def batch(self, first_seq: int, messages_max: int, bytes_max: float) -> list[bytes]:
         """As many as fit one request, and at least one."""
-        payloads, size = [], 0
+        payloads: list[bytes] = []
+        size = 0
         for seq in range(first_seq, min(first_seq + messages_max, self.last_seq + 1)):
             size += _FRAMING_BYTES + len(self._payloads[seq])
             if payloads and size > bytes_max:

@@ -235,8 +235,8 @@ fn one_message_is_never_printed_as_two_lines() {
     for (index, line_break) in breaks.iter().enumerate() {
         fs::write(mesh.path("note"), format!("do not{line_break}open 17")).unwrap();
         let harmless = "\u{2026}\u{145}\t\r\n";
-        mesh.succeed("send", harmless);
-        mesh.succeed("send --files", "note\n");
+        fs::write(mesh.path("harmless"), harmless.trim_end_matches('\n')).unwrap();
+        mesh.succeed("send --files", "harmless\nnote\n");
         let read = format!("read --from {}", 2 * index + 1);
         mesh.fail(&read, "", &format!("position {} has a line break", 2 * index + 2));
         assert_eq!(mesh.run(&read, "").stdout, harmless.as_bytes());
@@ -293,4 +293,15 @@ fn a_read_that_may_be_behind_does_not_take_recent_damage_for_the_end() {
     assert_eq!(mesh.run("read --allow-behind", "").stdout, b"open 17\n");
     mesh.start("sender");
     assert_eq!(mesh.succeed("read", ""), mesh.succeed("read --allow-behind", ""));
+}
+
+#[test]
+fn confirm_takes_positions_as_an_editor_saves_them() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| stream.readers = ["scada"].map(String::from).into());
+    mesh.start_all();
+    mesh.succeed("send", "a\nb\n");
+    mesh.succeed("confirm --as scada", "\u{feff}1\r\n\r\n 2 \r\n");
+    wait_until("both are confirmed", || mesh.status("receiver")["confirmed_through"] == 2);
+    mesh.fail("confirm --as scada", "2\ntwo\n", "line 2 of the input: \"two\" is not a position");
 }

@@ -65,7 +65,10 @@ impl Mirror {
         }
         let logged = log.iter().map(|batch| batch.end.digest.0).collect();
         let is_log_later = lineage.folder > lineage.anchor || marks.is_none_or(|marks| !marks.is_agreed);
-        let unsaved = Unsaved::merge(checkpoint, log, noted.batches, is_log_later);
+        let unsaved = Unsaved {
+            all_noted: noted.batches.clone(),
+            ..Unsaved::merge(checkpoint, log, noted.batches, is_log_later)
+        };
         let (head, has_dead_branch) = (noted.head, unsaved.dead_after.is_some());
         Ok((Mirror { ring, is_settled: false, head, logged, has_dead_branch, scrub: Scrub::default() }, unsaved))
     }
@@ -83,7 +86,8 @@ impl Mirror {
         }
         let (marks, is_whole) = self.keep_only(reach, checkpoint, &batches)?;
         let is_agreed = reach.ring().is_some_and(|marks| marks.is_agreed);
-        if is_whole { reach.note_ring(RingMarks { is_agreed, ..marks }) } else { Ok(()) }
+        let noted = if is_whole { reach.note_ring(RingMarks { is_agreed, ..marks }) } else { Ok(()) };
+        noted.or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })
     }
 
     /// The stream goes on with just these batches after `saved`. A full disk does not hold that up, since they are in
