@@ -41,12 +41,15 @@ No test plays a dropper in the full `corvane` siege. Paths that [carry nothing](
 
 **Suspected, and not shown,** so without a test:
 
-- A read error at a start passes for an anchor without its note, which could let a backup pass for current.
 - A real link of 8 Mbit/s and 100 ms that lost 1% got 27% from 40 to 80 s, which may have been its warm-up.
 
-**Seen:** a slow copy over a running, displaced end can have [a small file put back](w13-folder-goes-back.md). That hides no message, but pruned positions may be reported as lost.
+**Seen, and without a test:** on a crowded machine the stream can stay behind for 15 to over 40 s after an outage, and a refill can trickle for minutes. 5d7c667 does the latter too.
+
+The core of groups, which no endpoint uses yet, has [two open losses](../groups.md#open) of its own.
 
 ## What the fixes cost
+
+This is about the fixes up to 5d7c667. [Those of format 4](../cost-of-format-4.md) have their own entry.
 
 The endpoints speak version 9, and must be upgraded together. Relays must be upgraded for [spreading](g4-stolen-keys.md) to cross them. Data folders become format 3, which the earlier program refuses. Each endpoint needs a folder for its anchor, on another disk that is as quick.
 Without the sender, a read ends only with `--allow-behind`. "Saved" [waits for a sync of the anchor](n11-dead-history-before-a-checkpoint.md), and more restores need `--overrule`. A data folder has [one more register](w2-history-of-the-ties.md).

@@ -52,4 +52,4 @@ That is mended: a checkpoint counts as later only if this end's own leads to it 
 After a rollback, the disk of the longer history was mounted under either running end. Its checkpoint was left alone, and all its messages were read after an overrule. Nothing was found.
 
 **Since format 4** a small file that is put back no longer hides a message, since [the hash chain](../old-files.md) makes up for old ties. `no_earlier_small_file_spoils_the_only_copy_of_a_pruned_log`
-puts each back in turn, and all together, beside an empty far end: the stream goes on, and what was kept is read. An old floor had pruned positions reported as lost, so the anchor now has the floors too. They count only with a seam, and so not for positions of formats 1 and 2.
+puts each back in turn, and all together, beside an empty far end: the stream goes on, and what was kept is read. An old floor had pruned positions reported as lost, so the anchor now has the floors too. They count until their positions are written again. For positions of formats 1 and 2, which have no seam, only a unit test shows that.

@@ -21,8 +21,9 @@ pub struct Pruned(Kept<SeamedFloors>);
 pub struct SeamedFloors {
     stream: StreamId,
     floors: Floors,
-    /// Of the life that wrote the higher floor, which is the sender's.
-    seam: Seam,
+    /// Of the life that wrote the higher floor, which is the sender's. Positions of formats 1 and 2 have none,
+    /// and get one if they are ever written again.
+    seam: Option<Seam>,
 }
 
 impl Pruned {
@@ -44,6 +45,30 @@ impl Pruned {
 impl SeamedFloors {
     /// A checkpoint that ends before the floor names the life that wrote its end. A life writes one chain.
     pub fn of(floors: Floors, checkpoint: &Checkpoint) -> Option<SeamedFloors> {
-        Some(SeamedFloors { stream: checkpoint.stream, floors, seam: checkpoint.counts.seams.at(floors.sender)? })
+        let seam = checkpoint.counts.seams.at(floors.sender);
+        (floors.sender > 0).then_some(SeamedFloors { stream: checkpoint.stream, floors, seam })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use scree_log::SimDisk;
+
+    use super::*;
+
+    #[test]
+    fn floors_count_with_or_without_a_seam_until_their_positions_are_written_again() {
+        for first_seam in [None, Seam::new(1)] {
+            let mut checkpoint = Checkpoint::origin(StreamId([1; 16]));
+            first_seam.into_iter().for_each(|seam| checkpoint.counts.seams.insert(0, seam));
+            let (anchor, floors) = (Arc::new(SimDisk::default()), Floors { sender: 100, receiver: 80 });
+            Pruned::open(anchor.clone()).unwrap().keep(SeamedFloors::of(floors, &checkpoint).unwrap()).unwrap();
+
+            let pruned = Pruned::open(anchor).unwrap();
+            checkpoint.counts.seams.insert(100, Seam::new(2).unwrap());
+            assert_eq!(pruned.floors_in(&checkpoint), floors);
+            checkpoint.counts.seams.insert(99, Seam::new(3).unwrap());
+            assert_eq!(pruned.floors_in(&checkpoint), Floors::default());
+        }
     }
 }
