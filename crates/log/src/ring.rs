@@ -233,7 +233,12 @@ impl Ring {
     }
 
     fn renew(&mut self) -> io::Result<()> {
-        replace(&*self.disk, Ring::NAME, |new| write(new, &mut self.buffer, self.salt, self.held.make_contiguous()))?;
+        replace(&*self.disk, Ring::NAME, |new| {
+            if std::env::var_os("X_ZEROS").is_some() {
+                (0..32).try_for_each(|mib| new.write_at(mib << 20, &vec![0; 1 << 20]))?;
+            }
+            write(new, &mut self.buffer, self.salt, self.held.make_contiguous())
+        })?;
         self.file = Some(self.disk.open(Ring::NAME)?);
         Ok(())
     }

@@ -76,6 +76,10 @@ fn serve(args: &Args, config: &Config, identity: Identity, network: impl Network
         return Ok(EventLoop::new(relay, network, identity).run(|_, _| {})?);
     };
     let disk: Arc<dyn Disk> = Arc::new(VolatileDisk::new(Folder::lock(&endpoint.data)?, Undo::beside(&endpoint.data))?);
+    if std::env::var_os("X_PLAIN").is_some() {
+        let anchor = Arc::new(lock_anchor(config, &disk)?);
+        return scree_endpoint::run_endpoint(config, identity, network, [disk, anchor], || board.add(Gauge::Starts, 1));
+    }
     let anchor = VolatileDisk::new(lock_anchor(config, &disk)?, Undo::beside(&anchor_path(config)?))?;
     scree_endpoint::run_endpoint(config, identity, network, [disk, Arc::new(anchor)], || board.add(Gauge::Starts, 1))
 }
