@@ -47,6 +47,9 @@ No test plays a dropper in the full `corvane` siege. Paths that [carry nothing](
 
 The core of groups, which no endpoint uses yet, has [two open losses](../groups.md#open) of its own.
 
+**Seen with twins:** after a takeover, a restart of the receiver can leave the mesh at a trickle for a minute, so that two `twins` drills run out of time. It trickled at 5d7c667 too.
+Of two running copies of one receiver, anchor included, a restarted sender can dismiss the current one and then stop beside the other. That has no test.
+
 ## What the fixes cost
 
 This is about the fixes up to 5d7c667. [Those of format 4](../cost-of-format-4.md) have their own entry.
