@@ -166,9 +166,9 @@ def test_a_node_calls_from_another_address_where_its_own_gets_no_answer(hosts):
 
 @pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="journal/addresses.md")
 def test_segments_grow_again_once_large_packets_cross(hosts):
-    hosts.firewall("router", "forward", "meta length > 576 drop")
+    hosts.firewall("router", "forward", "meta length > 1420 drop")
     hosts.start_mesh("tcp")
     hosts.assert_saves()
     hosts.run("router", "nft flush ruleset")
     hosts.assert_saves()
-    hosts.run("r0", "sockets=$(ss -tin); ! echo $sockets | grep -q ' mss:5.. '")
+    hosts.run("r0", "sockets=$(ss -tin); ! echo $sockets | grep -qE ' mss:(5|12).. '")

@@ -195,13 +195,15 @@ class _Feed:
             return False
         return True
 
-    def _call_confirm(self, request: ConfirmRequest) -> None:
-        self._connection.channel.unary_unary(_CONFIRM, ConfirmRequest.SerializeToString)(request)
+    def _call_confirm(self, request: ConfirmRequest) -> bool:
+        """Says whether a whole answer came."""
+        return self._connection.channel.unary_unary(_CONFIRM, ConfirmRequest.SerializeToString)(request) is not None
 
     def _confirm(self, request: ConfirmRequest) -> None:
         while not self.is_closed:
             try:
-                return self._call_confirm(request)
+                if self._call_confirm(request):
+                    return
             except grpc.RpcError as error:
                 self._handle_failure(error)
             self._connection.recover()
