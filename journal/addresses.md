@@ -35,7 +35,8 @@ each dial the other, so one remote has two connections, which can have different
 A bind before `connect` reserves a port for each connection, which 600 relays on one host would exhaust. `IP_BIND_ADDRESS_NO_PORT` avoids that.
 A wildcard listener cannot call from its charter's address, since a charter has only the neighbours' addresses.
 
-**Open:** a relay between two networks may listen on an address to which one neighbour has no route. At 5d7c667 its own calls over TCP left from the other address, and opened the link. Now they get no answer.
+A relay between two networks may listen on an address to which one neighbour has no route. At 5d7c667 its own calls over TCP left from the other address, and opened the link. Calls from `listen` got no answer, and the stream stopped.
+So every third dial in a row that meets silence leaves its source to the routes. A refusal ends the run, so a neighbour that is restarting still sees only `listen`. QUIC never worked there, and is unchanged.
 
 ## Failures to send
 

@@ -156,7 +156,6 @@ def test_a_local_firewall_is_reported(hosts):
     eventually(lambda: re.search("cannot send to 10.0.3.2:.*not permitted", hosts.log("sender")))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/addresses.md")
 def test_a_node_calls_from_another_address_where_its_own_gets_no_answer(hosts):
     add_second_addresses(hosts)
     hosts.run("receiver", "ip route add unreachable 10.0.3.9")

@@ -36,6 +36,9 @@ const EVENTS_PER_WAIT_MAX: usize = 512;
 /// A socket that is closed with more unsent is reset. The kernel would keep that for minutes, and a neighbour that does
 /// not read could leave megabytes there with each call.
 const LINGERING_BYTES_MAX: u32 = 1 << 10;
+/// Of a run of dials that meet silence, each so many leaves its source to the host's routes. On a host between two
+/// networks, the neighbour may have no route back to the listener's address.
+const DIALS_PER_ROUTED_SOURCE: u64 = 3;
 
 const LISTENER: Token = Token(0);
 const WAKER: Token = Token(1);
@@ -53,6 +56,8 @@ pub struct Tcp {
     /// The listener's, in canonical form.
     address: SocketAddr,
     black_holes: BlackHoles,
+    /// For each neighbour, the dials since one was last accepted or refused.
+    silent_dials: BTreeMap<NodeId, u64>,
     calls_waiting: bool,
     datagrams_waiting: Arc<AtomicBool>,
     preambles: Preambles,
@@ -102,6 +107,7 @@ impl Tcp {
             poll,
             address: canonical(listener.local_addr()?),
             black_holes: BlackHoles::default(),
+            silent_dials: BTreeMap::new(),
             listener,
             calls_waiting: false,
             datagrams_waiting: Arc::default(),
@@ -126,7 +132,7 @@ impl Tcp {
         self.address
     }
 
-    fn connect(&self, peer: NodeId, address: SocketAddr) -> io::Result<TcpStream> {
+    fn connect(&mut self, peer: NodeId, address: SocketAddr) -> io::Result<TcpStream> {
         let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
         let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
         let socket = rustix::net::socket_with(family, SocketType::STREAM, flags, None)?;
@@ -135,7 +141,9 @@ impl Tcp {
         if let Some(bytes) = self.black_holes.segment_bytes_max(peer) {
             setsockopt(&socket, sockopt::TcpMaxSeg, &bytes)?;
         }
-        if can_call_from(self.address, address) {
+        let dials = self.silent_dials.entry(peer).or_default();
+        *dials += 1;
+        if can_call_from(self.address, address) && !dials.is_multiple_of(DIALS_PER_ROUTED_SOURCE) {
             let mut source = self.address;
             source.set_port(0);
             // Otherwise each connection would take a port for itself, and a busy host would run out of them.
@@ -294,6 +302,9 @@ impl Wire for Tcp {
                 self.datagrams_waiting.store(true, Relaxed);
             }
             if let Some(socket) = self.sockets.get_mut(&id) {
+                if let Some(peer) = socket.callee.filter(|_| !socket.unsent_preamble.is_empty()) {
+                    self.silent_dials.remove(&peer);
+                }
                 socket.hung_up |= hung_up;
                 if event.is_readable() || hung_up {
                     socket.drained = false;
