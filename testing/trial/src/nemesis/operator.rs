@@ -88,8 +88,9 @@ impl Nemesis {
             Some(stop) if needs_word(stop) && self.may_need_word() => {
                 self.note_overrule(world.sites[site].host.overrule(), world);
             }
+            // On its own anchor, the ring must mend it.
             Some(Stop::Damaged { first, last })
-                if self.impaired == Some(End::Sender) && self.is_damaged(first, last) =>
+                if self.has_changed_machines && self.impaired == Some(End::Sender) && self.is_damaged(first, last) =>
             {
                 world.tally.note("damage to unsaved data reported");
                 world.replace_sender_disk(site, SimDisk::default());
@@ -119,7 +120,10 @@ impl Nemesis {
         }
         if world.receiver.report().is_some_and(|report| report.refuses_plain_clients) {
             require!(self.has_overruled, "false alarm", "the receiver demands marks");
-            world.tally.add("marks waived", world.receiver.allow_plain_clients().is_ok().into());
+            // Before that the sender's anchor would bring the demand back.
+            if world.is_healthy() {
+                world.tally.add("marks waived", world.receiver.allow_plain_clients().is_ok().into());
+            }
         }
         Ok(())
     }

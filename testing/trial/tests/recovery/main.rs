@@ -5,6 +5,7 @@ mod admission;
 mod backups;
 mod clones;
 mod damage;
+mod damaged_anchors;
 mod histories;
 mod inputs;
 mod losses;
