@@ -20,6 +20,7 @@ The first design remembered the smaller size for ten minutes, as RFC 4821 does. 
 links flap every few seconds they would all drift to 536 bytes. So nothing is remembered: the size depends only on the stalls in a row just before. The price is one
 stall for each new connection over a real black hole. With the start of the mesh included, 200 messages took about 1 s at an MTU of 1,420 or 1,280, and 3 s at 576.
 On flapping links that lose 0.1% and have no black hole, 7 of 269 connections that were given up passed for one. Under 1% of the sockets that were sampled had 1,220 bytes, and none 536.
+On busy cores, ten runs at 576 with `--links tcp` took 4 to 44 s, and half of them over 12. The cause was not traced. Any reset that does not look like a black hole starts the count again.
 
 **Open:** the size lasts as long as its connection. After 10 s of a policer of 20 KB/s, the connection that carried the stream had 536 bytes. After 10 s of 40% loss three of four had 1,220,
 and after a full outage none was small (one run each). A mend would dial with full segments now and then, and give up the small connection only once that one has carried some.
