@@ -121,6 +121,18 @@ mod tests {
     }
 
     #[test]
+    fn bulk_holds_up_a_message_and_not_a_probe() {
+        let mut outbox = Outbox::default();
+        push_bulk(&mut outbox);
+        outbox.read(&(0..10 << 10), &mut Vec::new());
+        outbox.push_if_idle(Lane::Live, vec![1].into());
+        assert_eq!(outbox.bulk_ahead_bytes(), 0);
+        outbox.push(vec![2].into(), 1);
+        outbox.push_if_idle(Lane::Live, vec![3].into());
+        assert_eq!(outbox.bulk_ahead_bytes(), 8 << 10);
+    }
+
+    #[test]
     fn the_offer_doubles_while_all_is_taken_and_follows_a_narrowing() {
         assert_eq!(offers(&[1 << 20; 4]), [34, 68, 136, 272]);
         let narrowed = offers(&[[1 << 20; 4].as_slice(), &[16 << 10; 20]].concat());

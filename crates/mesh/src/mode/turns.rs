@@ -88,6 +88,8 @@ struct Turn {
     time_caught_up: Duration,
     /// The backlog when it began, or was last renewed, or the router was last not behind.
     backlog_bytes: u64,
+    /// Since then.
+    offered_bytes: u64,
     was_renewed: bool,
     /// When spreading's first floor came.
     heard_after: Option<Duration>,
@@ -264,7 +266,7 @@ impl Turns {
 
     fn judge_router(&mut self, step: Step) {
         if self.turn.time_behind.is_zero() {
-            self.turn.backlog_bytes = self.backlog_bytes();
+            (self.turn.backlog_bytes, self.turn.offered_bytes) = (self.backlog_bytes(), 0);
         }
         let reserve = (2 * self.lessons.ladder_time).clamp(LADDER_CREDIT, UNSPREAD_MAX / 2);
         let is_overdue = self.lessons.unspread + reserve >= UNSPREAD_MAX;
@@ -379,12 +381,17 @@ impl Turns {
 
     /// A layer that has worked off a tenth of the backlog is let go on. A full window hides the producers' backlog, so
     /// one that carries half of what they used to offer is too, but only once: they may offer far more by now.
+    ///
+    /// Any trickle shrinks a backlog to which little is added, as while a sender catches up. Below the ample rate a layer
+    /// must then have worked off half, so that one more turn will finish it.
     fn renew(&mut self) -> bool {
         let (backlog_bytes, turn) = (self.backlog_bytes(), &mut self.turn);
         let meets_demand = !turn.was_renewed && turn.rate.get() > turn.bar.max(RATE_SHARE_OWED * self.offer.get());
-        let is_gaining = (backlog_bytes < turn.backlog_bytes / 10 * 9 || meets_demand) && turn.time_caught_up.is_zero();
+        let may_be_trickle = turn.offered_bytes < turn.backlog_bytes / 10 && turn.rate.get() < AMPLE_RATE;
+        let left_bytes_max = if may_be_trickle { turn.backlog_bytes / 2 } else { turn.backlog_bytes / 10 * 9 };
+        let is_gaining = (backlog_bytes < left_bytes_max || meets_demand) && turn.time_caught_up.is_zero();
         if is_gaining {
-            (turn.backlog_bytes, turn.was_renewed) = (backlog_bytes, true);
+            (turn.backlog_bytes, turn.offered_bytes, turn.was_renewed) = (backlog_bytes, 0, true);
             (turn.length, turn.time_behind) = Default::default();
         }
         is_gaining
@@ -458,6 +465,7 @@ impl Turn {
     fn count(&mut self, step: Step) {
         (self.length, self.delivered_bytes) = (self.length + step.length, self.delivered_bytes + step.delivered_bytes);
         self.spread_bytes += step.spread_bytes;
+        self.offered_bytes += step.offered_bytes;
         self.rate.add(step, if self.layer == Layer::Spreading { step.spread_bytes } else { step.delivered_bytes });
         if step.is_behind {
             let paid = Duration::from_secs_f64(step.advance_bytes as f64 / self.bar);
