@@ -23,6 +23,7 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [G7](g7-choosing-dropper.md) | a dropper that picks idle links, or pleads a detour | `a_dropper_that_picks_packets...`, `a_dropper_that_pleads_a_detour...` | one try named honest relays |
 | [S1](s1-reader-that-seldom-confirms.md) | with small segments, a failed commit outgrows the room that a full receiver can lend it | `so_it_does_for_one_of_many_segments` | not tried |
 | [N17](n17-old-sender-fences-the-only-copy.md) | a stray sender with a copy of the current anchor, or another stream's folder, shows its stop at the receiver for 5 s | `nor_does_that_of_one_with_a_copy_of_the_anchor` | mended for every other stray |
+| [A long start](../backlogs-on-narrow-paths.md) | a sender answers no producer until its backlog is saved, now after a lost disk too | `its_producers_hear_what_is_saved...` | not tried |
 | [N40](n40-receiver-off-the-ladder.md) | without the fast router a second receiver is not heard | `a_second_receiver_off_the_senders_path_is_heard` | not tried |
 | [S2](s2-gang-slows-a-refill.md) | a gang that delays packets holds a refill to 4 MB/s | `a_refill_is_quick_beside_a_gang_that_delays_it` | not tried |
 | [S2](s2-refill-holds-up-stream.md) | live messages wait 7 s beside a refill, on a link that narrows under the guarantee | `..._narrows_under_the_guarantee` | mended from 24 s in the simulator, but not over the kernel's TCP |
@@ -35,7 +36,7 @@ Worst first. Each test that is named runs, and is expected to fail.
 
 No test plays a dropper in the full `corvane` siege. Paths that [carry nothing](../../docs/protocol.md#known-weaknesses), such as a link of 20 kbit/s, have no test.
 
-**Tests that hold by a thin margin:** a change to the mesh draws their runs anew. `among_scapegoats` and `calm_on_a_real_network` miss on some seeds, `a_path_with_a_round_trip_of_half_a_minute_is_used` did on 6 of 12, `a_sweep_through_all_relays...` on 16 of 32, and `a_slow_refill_ends` has about a second to spare. After one such change in eight, `among_scapegoats_on_every_seed` will find no seed that fails.
+**Tests that hold by a thin margin:** a change to the mesh draws their runs anew. `among_scapegoats` and `calm_on_a_real_network` miss on some seeds, `a_path_with_a_round_trip_of_half_a_minute_is_used` did on 6 of 12, `a_sweep_through_all_relays...` on 16 of 32, and `a_slow_refill_ends` has about two seconds to spare. After one such change in eight, `among_scapegoats_on_every_seed` will find no seed that fails.
 
 **Suspected, and not shown,** so without a test:
 

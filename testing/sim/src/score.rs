@@ -89,6 +89,10 @@ impl Score {
         self.meter.due - self.meter.saved
     }
 
+    pub fn output(&self) -> u64 {
+        self.meter.output
+    }
+
     pub fn exclusions(&self) -> &[Exclusion] {
         &self.exclusions
     }

@@ -129,7 +129,8 @@ fn one_crash_does_not_leave_a_relay_shunned_for_long() {
     assert!(survey.relays.iter().any(|it| it.relay == relay && it.standing == Standing::Trusted), "{survey:?}");
 }
 
-/// Only floods pass the sinkhole. One fetches the challenge, one the grant and one the agreement.
+/// Only floods pass the sinkhole. One fetches the challenge, one the grant and one the agreement. In a
+/// stream's first session a fourth fetches word that the receiver's anchor knows this sender, before it takes a message.
 #[test]
 fn the_handshake_takes_one_flood_for_each_step() {
     let relay = NodeId::relay(0);
@@ -138,9 +139,14 @@ fn the_handshake_takes_one_flood_for_each_step() {
     workload.add(0.0, Fault::Shape { links: Links::All, shape: Shape { delay_ms: 2.0, ..Shape::default() } });
     workload.add(0.0, Fault::Corrupt { relays: vec![relay], corruption: Attack::Sinkhole.into() });
     let mut simulation = Simulation::<Streams>::new(workload, Options::new(1));
-    let has_data = (1..300).any(|step| {
-        simulation.run_until(f64::from(step) / 100.0);
-        simulation.survey().unwrap().undelivered_bytes > 0
-    });
-    assert_eq!((has_data, simulation.survey().unwrap().traffic.floods), (true, 3));
+    for floods in [4, 3] {
+        let start = simulation.seconds().max(0.0);
+        let has_data = (1..300).any(|step| {
+            simulation.run_until(start + f64::from(step) / 100.0);
+            simulation.survey().unwrap().undelivered_bytes > 0
+        });
+        assert_eq!((has_data, simulation.survey().unwrap().traffic.floods), (true, floods));
+        simulation.apply(&Fault::Kill { nodes: vec![NodeId::SENDER, NodeId::RECEIVER], unsynced: Unsynced::Lost });
+        simulation.apply(&Fault::Start { nodes: vec![NodeId::SENDER, NodeId::RECEIVER], disk: Disk::Kept });
+    }
 }

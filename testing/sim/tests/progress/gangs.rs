@@ -55,10 +55,15 @@ fn a_path_of_twelve_seconds_is_used_while_no_floor_is_lent() {
 }
 
 /// Known issue. The lent floor keeps spreading's turns too short for this path, until a long trial finds it.
+/// About one seed in twelve finds it in time.
 #[test]
 #[should_panic(expected = "no long gap, and only a share of")]
 fn a_path_of_twelve_seconds_is_soon_used_behind_a_lent_floor() {
-    slow_healed_path(300.0, 12.0, &[Molasses, Ghost, Lend { per_s: 0 }]).share_from(165.0).assert_holds();
+    for seed in 1..=4 {
+        let mut case = slow_healed_path(300.0, 12.0, &[Molasses, Ghost, Lend { per_s: 0 }]);
+        case.options.seed = seed;
+        case.share_from(165.0).assert_holds();
+    }
 }
 
 /// Two relays of the path have 400 more neighbours, which come first in their charters.
