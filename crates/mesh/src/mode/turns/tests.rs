@@ -197,12 +197,11 @@ fn a_router_that_works_off_the_backlog_goes_on() {
 #[test]
 fn a_router_that_is_offered_nothing_more_goes_on_only_if_it_is_half_done_or_quick() {
     let goes_on = |burst_bytes: u64, rate: u64| {
-        let turns = turns_by(80, |_, now, progress| {
-            progress.end = burst_bytes * u64::from(now.since_start().as_secs() >= 4);
-            progress.silence = if progress.end == 0 { Duration::MAX } else { Duration::ZERO };
+        let turns = turns_by(80, |_, _, progress| {
+            progress.end = burst_bytes;
             deliver(progress, rate);
         });
-        turns.iter().all(|&(layer, _)| layer == Fast)
+        turns.is_empty()
     };
     assert!(!goes_on(10_000_000, 50_000));
     assert!(goes_on(10_000_000, 100_000));
