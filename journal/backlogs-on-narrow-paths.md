@@ -1,7 +1,7 @@
 # Backlogs on narrow paths
 
 **Summary.** [The new rules of admission](admission.md) and [the ring](ring.md) made two simulated cases slower. The causes were older
-weaknesses of the mesh, and three changes there make up for both. Nothing changes on the wire. All figures are simulated.
+weaknesses of the mesh, and three changes there restore the rates. Nothing changes on the wire. All figures are simulated.
 
 ## A slow refill
 
@@ -31,11 +31,17 @@ A layer to whose backlog less than a tenth was added must now have worked off ha
 | with the new rules, 6 seeds | 26-59%, three under a third | 56-70% |
 | **with that rule,** and the status left out, 12 seeds | 40-60% | 66-74% |
 
-The rule was not measured alone. By reading, it costs a refill of two to ten minutes, below 110 Mbit/s, one or two rounds of the other layers.
+The rule was not measured alone. Those runs had it in every turn, which took a batch that crosses by floods alone from 470 to 626 s. So it holds only until spreading has set a bar.
+By reading, it costs a refill of two to ten minutes, below 110 Mbit/s, one round of the other layers.
 
-**Open:** those producers hear nothing for about three minutes, although the stream moves. A restart on a kept disk always did that.
+**A regression is left, and open:** those producers hear nothing for about three minutes, although the stream moves. A restart on a kept disk always did that.
 The cure is to answer once all is saved that either anchor has seen saved. But `Intake` begins with no unsaved messages, and its presence also tells
 the handshake that the sender has caught up, so the model and the trial must go with it.
+
+## Repeats after a restart
+
+With the runs drawn anew, `it_is_used_again_after_a_power_cut_at_either_end` had a gap of 32 s. The sender sent all that it had not noted as saved, even if the grant's receipt covered it.
+Those repeats were whole items, so they paid for a trickling router's turn, and output nothing. They are now skipped. The longest gap in the first 40 s was 27 to 36 s on three seeds, and is 11 to 16 s on six.
 
 ## The fourth flood
 

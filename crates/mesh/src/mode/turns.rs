@@ -382,12 +382,13 @@ impl Turns {
     /// A layer that has worked off a tenth of the backlog is let go on. A full window hides the producers' backlog, so
     /// one that carries half of what they used to offer is too, but only once: they may offer far more by now.
     ///
-    /// Any trickle shrinks a backlog to which little is added, as while a sender catches up. Below the ample rate a layer
-    /// must then have worked off half, so that one more turn will finish it.
+    /// Any trickle shrinks a backlog to which little is added, as while a sender catches up. Until spreading has set a
+    /// bar, a layer below the ample rate must then have worked off half, so that one more turn will finish it.
     fn renew(&mut self) -> bool {
         let (backlog_bytes, turn) = (self.backlog_bytes(), &mut self.turn);
         let meets_demand = !turn.was_renewed && turn.rate.get() > turn.bar.max(RATE_SHARE_OWED * self.offer.get());
-        let may_be_trickle = turn.offered_bytes < turn.backlog_bytes / 10 && turn.rate.get() < AMPLE_RATE;
+        let is_unproven = self.lessons.spreading_rate.is_none() && turn.rate.get() < AMPLE_RATE;
+        let may_be_trickle = is_unproven && turn.offered_bytes < turn.backlog_bytes / 10;
         let left_bytes_max = if may_be_trickle { turn.backlog_bytes / 2 } else { turn.backlog_bytes / 10 * 9 };
         let is_gaining = (backlog_bytes < left_bytes_max || meets_demand) && turn.time_caught_up.is_zero();
         if is_gaining {
