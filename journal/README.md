@@ -71,6 +71,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Records with no allowance](evidence.md). Held packets would be a place to hide losses. Its pause for a record is overtaken by [corridors](corridors.md).
 - [Where evidence is kept](exclusion-archive.md). Three designs for a list that the adversary makes grow.
 - [Changing keys and members under a running stream](changing-keys.md). Both keys count for a while, and no date stops a node.
+- [Members in the mesh](members-in-the-mesh.md). One switch below all layers, terms that may go back, and what warms a follower.
 - [A second review, as the holder of 400 keys](security-review.md). What three readers found, and what held.
 
 ## Links
@@ -123,6 +124,10 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Thirty minutes under attack](soak.md). What grows with the age of a stream.
 - [Earlier checks](earlier-checks.md). Runs of the first router, on one machine and on seven.
 - [When a session opens](admission.md). Three rules in place of standbys, and what the model found in them.
+<<<<<<< HEAD
 - [Backlogs on narrow paths](backlogs-on-narrow-paths.md). A status in every packet, and a trickle that kept its turn.
 - [Tests that were changed](changed-tests.md). Each change to a fault test, and whether it is as strict.
+=======
+- [Tests that were changed](changed-tests.md). Each change to a fault test, and whether it is as strict. [Those since 5d7c667](changed-tests/review.md) had a review of their own.
+>>>>>>> 0b4088552f0db270f5d902180a1a9974e358a08f
 - [Fuzzing code that is mostly signatures](fuzzing.md). Real keys, and inputs that say what to sign.

@@ -30,6 +30,8 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [S4](s4-backup-with-a-gap.md) | a standby, or a sender that has lost its anchor, on a backup with a gap stops as damaged | `a_standby_goes_on_from_a_backup_with_a_gap...` | it is just like a damaged disk that was moved |
 | [S4](s4-restore-over-a-long-log.md) | with no sound milestone, a restore over a long log has it read into memory | `..._both_copies_of_the_milestone_are_damaged` | four ways were weighed, and none was sound |
 | [S3](s3-takeovers.md) | a twin with the same key at another address gets no items | `a_twin_at_another_address...` | relays cannot tell it from a thief |
+| [addresses](../addresses.md#source-addresses) | no call leaves from another address where `listen` gets no answer | `test_a_node_calls_from_another_address...` | it came with calling from `listen` |
+| [addresses](../addresses.md#the-black-hole) | a connection keeps its small segments after their cause has gone | `test_segments_grow_again_once_large_packets_cross` | not tried |
 | [T3](t3-lucky-router.md) | the wait among scapegoats, which no promise bounds | `among_scapegoats_on_every_seed` | tried, and partly mended |
 | [G9](g9-extreme-links.md) | ten slow links that pass only floods, which the promise does not cover | one in `trickle.rs` | |
 | [T1](t1-starved-cores.md) | some tests fail when many more run at once than there are cores | **none**: it depends on the machine | |
@@ -40,12 +42,15 @@ No test plays a dropper in the full `corvane` siege. Paths that [carry nothing](
 
 **Suspected, and not shown,** so without a test:
 
-- A read error at a start passes for an anchor without its note, which could let a backup pass for current.
 - A real link of 8 Mbit/s and 100 ms that lost 1% got 27% from 40 to 80 s, which may have been its warm-up.
 
-**Seen:** a slow copy over a running, displaced end can have [a small file put back](w13-folder-goes-back.md). That hides no message, but pruned positions may be reported as lost.
+**Seen, and without a test:** on a crowded machine the stream can stay behind for 15 to over 40 s after an outage, and a refill can trickle for minutes. 5d7c667 does the latter too.
+
+The core of groups, which no endpoint uses yet, has [two open losses](../groups.md#open) of its own.
 
 ## What the fixes cost
+
+This is about the fixes up to 5d7c667. [Those of format 4](../cost-of-format-4.md) have their own entry.
 
 The endpoints speak version 9, and must be upgraded together. Relays must be upgraded for [spreading](g4-stolen-keys.md) to cross them. Data folders become format 3, which the earlier program refuses. Each endpoint needs a folder for its anchor, on another disk that is as quick.
 Without the sender, a read ends only with `--allow-behind`. "Saved" [waits for a sync of the anchor](n11-dead-history-before-a-checkpoint.md), and more restores need `--overrule`. A data folder has [one more register](w2-history-of-the-ties.md).

@@ -20,3 +20,4 @@ Most demanded a stop or a warning where an accepted message had lost its only co
 | the trial's checker | it excused what was accepted at each change of the sender's data disk | it excuses only a change of anchor. Syncs of the anchors now fail too |
 | `storage::overruling_finds_an_anchor_that_is_kept_with_the_data` | no anchor stays there | `anchor::an_anchor_in_the_data_folder_is_moved_out_by_the_first_start` |
 | the drill `rot-in-the-only-copy` | it demanded a stop, and excused the accepted messages | the same rot, with nothing excused |
+| `standbys::nothing_is_saved_that_an_anchor_has_failed_to_note` | it waited for the drain under load, and so for a moment at which nothing happened to be under way | the load ends before the drain |

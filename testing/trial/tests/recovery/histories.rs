@@ -205,16 +205,28 @@ fn such_a_history_is_taken_only_on_purpose_whatever_its_length_and_its_end() -> 
         restart_sender_on(world, senders);
         restart_receiver_on(world, receivers);
         watch_for_dead_messages(world)?;
-        assert!(
-            matches!(sender_report(world).stop, Some(Stop::Outdated | Stop::Unvouched)),
-            "{dead} messages at end {end}"
-        );
+        let stop = if dead == 10 { Stop::Outdated } else { Stop::Unvouched };
+        assert_eq!(sender_report(world).stop, Some(stop), "{dead} messages at end {end}");
 
         overrule_the_receiver(world);
         world.run_until("the refill", |world| world.is_healthy())?;
         restart_both_with(world, restart_sender_on, SimDisk::default());
         world.run_until("a plain refill", |world| world.is_healthy())?;
         assert_eq!(sender_report(world).saved_through, COMMON + dead);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_reader_that_may_be_behind_gets_nothing_of_an_abandoned_history() -> Outcome {
+    for (dead, live) in [(20, 100), (100, 20), (20, 0)] {
+        let (world, [_, backup]) = &mut world_after_a_rollback(dead, live, None)?;
+        world.sites[0].host.kill();
+        world.start_receiver().unwrap();
+        assert!(read(world, COMMON + live.min(1), true).is_ok_and(|it| it > 0));
+        restart_receiver_on(world, backup.snapshot());
+        assert!(read(world, COMMON, true).is_ok_and(|it| it == 1));
+        assert!(matches!(read(world, COMMON + 1, true), Err(ReadError::Unproven { .. })));
     }
     Ok(())
 }
