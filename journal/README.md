@@ -124,10 +124,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Thirty minutes under attack](soak.md). What grows with the age of a stream.
 - [Earlier checks](earlier-checks.md). Runs of the first router, on one machine and on seven.
 - [When a session opens](admission.md). Three rules in place of standbys, and what the model found in them.
-<<<<<<< HEAD
 - [Backlogs on narrow paths](backlogs-on-narrow-paths.md). A status in every packet, and a trickle that kept its turn.
 - [Tests that were changed](changed-tests.md). Each change to a fault test, and whether it is as strict.
-=======
 - [Tests that were changed](changed-tests.md). Each change to a fault test, and whether it is as strict. [Those since 5d7c667](changed-tests/review.md) had a review of their own.
->>>>>>> 0b4088552f0db270f5d902180a1a9974e358a08f
 - [Fuzzing code that is mostly signatures](fuzzing.md). Real keys, and inputs that say what to sign.
