@@ -125,6 +125,5 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Earlier checks](earlier-checks.md). Runs of the first router, on one machine and on seven.
 - [When a session opens](admission.md). Three rules in place of standbys, and what the model found in them.
 - [Backlogs on narrow paths](backlogs-on-narrow-paths.md). A status in every packet, and a trickle that kept its turn.
-- [Tests that were changed](changed-tests.md). Each change to a fault test, and whether it is as strict.
 - [Tests that were changed](changed-tests.md). Each change to a fault test, and whether it is as strict. [Those since 5d7c667](changed-tests/review.md) had a review of their own.
 - [Fuzzing code that is mostly signatures](fuzzing.md). Real keys, and inputs that say what to sign.
