@@ -10,6 +10,32 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 
 [The bugs](bugs/README.md) have a list of their own, with one file for each.
 
+## Where the work stands
+
+| step | state |
+|---|---|
+| 1. No loss, no wrong answer | Built: [the ring](ring.md), [admission](admission.md), [old files](old-files.md), [format 4](format-4.md). [Its check](checking-format-4.md) lists what is left, and [its cost](cost-of-format-4.md) is measured |
+| 2. Groups | [The core](groups.md) and [members in the mesh](members-in-the-mesh.md) are built. **No endpoint uses them,** and the core has [two open losses](groups.md#open). Both entries end with the plan for the wiring |
+| 3. Real networks | Only the rigs: [the simulator](truthful-simulator.md) and [the kernel network](kernel-network.md) reproduce the prototype's gain and [its collapse](collapse-on-machines.md). The prototype is 1526a76, on today's layout |
+| 4. The roofline | Not begun, but commits no longer slow down with the log's length |
+| 6. Ordinary networks, hosts and files | Built: [addresses](addresses.md), [clients](clients-and-proxies.md), [input](operators-input.md). Pacing, warm TCP links and QUIC's recovery of its MTU wait for step 3 |
+| 8. Control rooms | Batches have a time and room for attributes. The API has neither |
+| 11. Layout and manual | The files are moved. Left: sessions apart from gRPC, one token bucket and one meter, the field's words for identifiers, and the manual |
+| 5, 7, 9, 10 | Not begun |
+
+**Next, in this order:** close the two losses of the groups' core, and wire it in. Redesign the data path. Build the membership log.
+
+What those need to know:
+
+- The receiver's longest status fills all 512 bytes. A group needs one anchor id for all its members, and counts as having caught up.
+- An emulated failover of the sender on `field` missed 1.5 s in 5 of 14 runs. Handing over the rate helped, and handing over the paths did not.
+- On rented machines no core was full in the collapse. Stolen time and the router's window cause it. One receiving machine took at most about 60 MB/s from one peer, and three others 88.
+- The simulator's default is still the imitation of the transports, without CPU. Set `SCREE_SIM_LINKS` and `SCREE_SIM_MACHINES`. It misses the collapse of `ceiling`, and `stages.rs` counts the syncs of 5d7c667.
+- The kernel network collapses further than real machines do, so it cannot choose the transport alone.
+- A sender that has lost its disk tells producers nothing until the ring's whole backlog is saved. On a narrow path that is minutes, and worse than at 5d7c667.
+- `Turns::renew` gained one more condition, for a backlog that only shrinks. Step 5's arbiter should replace it.
+- Old formats are read in `store/migration.rs`, but also in the decoders, `reach/format3.rs` and the endpoint's `upgrade.rs`.
+
 ## How to read the figures
 
 - A figure belongs to the code of its day. [The benchmarks](../docs/benchmarks.md) have the present ones.

@@ -1,6 +1,6 @@
 # What the ring and format 4 cost
 
-**Summary.** Medians, CPU and the top rate are about as before. **The tail is worse:** two of three runs of `calm` had a p99 that was 20 to 38 ms higher, and the cause is not known.
+**Summary.** Medians, CPU and the top rate are about as before. On one machine three runs had a much longer tail than 5d7c667. On another, six runs of `calm` had none, so a stall of that disk is likely, and not proved.
 
 5d7c667 and 0d780fb ran in turn on a machine of 32 cores, with seeds 63101 to 63103. No run had a violation. Both data folders and both anchors shared one disk.
 The host was contended during the first seed: its cores waited 115 s in all under the old commit and 163 s under the new. For the second that was 12 and 32 s, and for the third 1 s each.
@@ -15,10 +15,18 @@ The host was contended during the first seed: its cores waited 115 s in all unde
 
 `ceiling` saved 230,000 / 319,000 / 302,000 messages a second before, and 242,000 / 325,000 / 289,000 after.
 
-The changes were measured only together. There are three suspects for the tail:
+The changes were measured only together.
 
-| suspect | how to tell |
-|---|---|
-| Twice the bytes, and three flushes for each commit, on one disk | put the anchors on another |
-| The lab's undo log copies the ring's old bytes, so that a power cut can bring them back | give the lab's anchor a plain folder |
-| The ring grows on demand, and a growing file is slower to sync | write its first blocks in advance |
+## Looking for the tail
+
+I suspected the lab's undo log, which copies the ring's old bytes, and the ring's growth. 60f5dc5 has a switch for each. It ran `calm --seconds 12` in turn with 5d7c667 on a
+fresh machine, with seeds 63201 to 63203. Both were built without link-time optimisation.
+
+| | median, ms | p99, ms |
+|---|---|---|
+| 5d7c667, six runs | 35.6-38.9 | 40.9-44.4 |
+| the new code, six runs | 37.0-38.9 | 42.2-43.5 |
+| without the anchor's undo log, three runs | 36.7-38.2 | 42.2-43.5 |
+| with 32 MiB of the ring written in advance, three runs | 37.4-38.9 | 42.6-45.3 |
+
+The tail did not come back, and neither switch gains anything. The sender writes twice the bytes, so it may still suffer more from a disk that is near its limit. Two disks were not tried.
