@@ -81,10 +81,10 @@ impl Mesh {
 
         let mut family = Family::start(program, &dir)?;
         let addresses = Addresses {
-            sender_api: plan.apis[0],
-            receiver_api: plan.apis[1],
-            sender_admin: format!("http://{}", plan.admins[0]),
-            receiver_admin: format!("http://{}", plan.admins[1]),
+            sender_api: apis[0],
+            receiver_api: apis[1],
+            sender_admin: format!("http://{}", admins[0]),
+            receiver_admin: format!("http://{}", admins[1]),
             injector: format!("http://{}", family.injector_address()?),
             root_key: scree_node::root_key_path(&dir),
         };
@@ -123,7 +123,7 @@ impl Retention {
     ) -> scree::Plan {
         let Retention { window: window_messages, keep_bytes } = *self;
         let stream = scree_stream::Settings { window_messages, keep_bytes, ..Default::default() };
-        scree::Plan { topology: topology.clone(), addresses, apis, admins, stream, mesh: Default::default() }
+        scree::Plan { stream, ..scree::Plan::new(topology.clone(), addresses, apis, admins) }
     }
 }
 
