@@ -138,7 +138,7 @@ impl<R: Role> Driver<R> {
     fn call_port(&self, machine: &mut impl Endpoint) {
         let calls: Vec<PortCall> = std::iter::from_fn(|| machine.poll_port()).collect();
         if !calls.is_empty() {
-            self.port.call(|port, _| calls.into_iter().for_each(|call| apply(call, port)));
+            self.port.call(|port, now| calls.into_iter().for_each(|call| apply(call, port, now)));
         }
     }
 
@@ -188,7 +188,7 @@ fn feed(event: Event, machine: &mut impl Endpoint, now: Instant) {
     }
 }
 
-fn apply(call: PortCall, port: &mut Port) {
+fn apply(call: PortCall, port: &mut Port, now: Instant) {
     match call {
         PortCall::Send { lane, item, payload_bytes } => port.send_in(lane, item, payload_bytes),
         PortCall::SendIfIdle(lane, item) => port.send_if_idle(lane, item),
@@ -196,6 +196,8 @@ fn apply(call: PortCall, port: &mut Port) {
         PortCall::ClearBulk => port.clear_bulk(),
         PortCall::Join(session) => port.join(session),
         PortCall::SetStatus(status) => port.set_status(status),
+        PortCall::Lead(term) => port.lead(now, term),
+        PortCall::Follow => port.follow(now),
     }
 }
 

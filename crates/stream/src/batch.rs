@@ -82,18 +82,18 @@ pub fn whole_requests(batches: &[Batch]) -> &[Batch] {
 }
 
 /// As many whole requests as go into one commit, or else the first.
-pub fn commit_group<'a>(batches: impl Iterator<Item = &'a Batch>) -> Vec<Record> {
-    let (mut records, mut bytes, mut whole) = (Vec::new(), 0, 0);
+pub fn commit_group<'a>(batches: impl Iterator<Item = &'a Batch>) -> Vec<Batch> {
+    let (mut group, mut bytes, mut whole) = (Vec::new(), 0, 0);
     for batch in batches {
         bytes += batch.bytes.len();
         if bytes > COMMIT_BYTES_MAX && whole > 0 {
             break;
         }
-        records.push(batch.record());
-        whole = if batch.is_continued { whole } else { records.len() };
+        group.push(batch.clone());
+        whole = if batch.is_continued { whole } else { group.len() };
     }
-    records.truncate(whole);
-    records
+    group.truncate(whole);
+    group
 }
 
 /// Adds a batch's messages from position `first` on to `out`.

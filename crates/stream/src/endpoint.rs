@@ -1,9 +1,19 @@
 //! What the two ends have in common, for whoever runs them.
 
-use bytes::Bytes;
-use scree_base::{Charter, Instant, Lane, Rope, SecretKey, Verified};
+use std::sync::Arc;
 
-use crate::{Done, Job, Report, Worker};
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use scree_base::{Charter, Instant, Lane, NodeId, Rope, SecretKey, Verified};
+use scree_log::Disk;
+
+use crate::backfill::Keeper;
+use crate::identity::Identity;
+use crate::recovery::anchored::Anchoring;
+use crate::recovery::tenure::Tenure;
+use crate::store::Recovered;
+use crate::{Done, Job, OpenError, Report, Settings, Store, Worker};
 
 /// A [`Sender`](crate::Sender) or a [`Receiver`](crate::Receiver).
 ///
@@ -24,6 +34,48 @@ pub trait Endpoint {
     fn report(&self) -> Report;
 }
 
+/// What a [`Seated`](crate::Seated) needs of a sender or a receiver. None of it is of use outside this crate.
+pub trait Machine: Endpoint + Sized {
+    const END: NodeId;
+
+    fn new(parts: Parts) -> Self;
+    fn keeper(&self) -> &Keeper;
+    fn keeper_mut(&mut self) -> &mut Keeper;
+    fn into_keeper(self) -> Keeper;
+    /// Only a group's leader has one.
+    fn tenure(&mut self) -> &mut Tenure;
+    fn anchoring(&mut self) -> &mut Anchoring;
+    /// Of a leader's own disk, for as long as it lasts. The group tries its writes again by itself.
+    fn set_disk_failure(&mut self, failure: Option<String>);
+    fn saved_position(&self) -> u64;
+    fn is_stopped(&self) -> bool;
+}
+
+/// What a machine starts from.
+pub struct Parts {
+    pub identity: Identity,
+    pub settings: Settings,
+    pub recovered: Recovered,
+    pub keeper: Keeper,
+    pub tenure: Option<Tenure>,
+    pub rng: ChaCha20Rng,
+}
+
+/// Starts a lone end from its two disks.
+pub fn open<E: Machine>(
+    [disk, anchor]: [Arc<dyn Disk>; 2],
+    charter: &Charter,
+    key: SecretKey,
+    settings: Settings,
+    seed: [u8; 32],
+) -> Result<(E, Store), OpenError> {
+    let identity = Identity::new(E::END, charter, key)?;
+    let mut rng = ChaCha20Rng::from_seed(seed);
+    let (store, recovered) = Store::open(E::END, disk, anchor, &settings, rng.random())?;
+    let keeper = Keeper::new(E::END, recovered.retention.clone(), recovered.holes.clone());
+    Ok((E::new(Parts { identity, settings, recovered, keeper, tenure: None, rng }), store))
+}
+
 /// To be made in order.
 #[derive(Clone, Debug)]
 pub enum PortCall {
@@ -41,4 +93,8 @@ pub enum PortCall {
     /// Items are for the far end that has joined this session too, and not for another machine with its key. 0 is none.
     Join(u16),
     SetStatus(Bytes),
+    /// This member of a group has been elected in that term, which is above 0. To the mesh that is a new life.
+    Lead(u64),
+    /// It has stepped down, so its items and its status are void.
+    Follow,
 }

@@ -23,6 +23,7 @@ mod receiver;
 mod recovery;
 mod report;
 mod retention;
+mod seated;
 mod sender;
 mod settings;
 mod store;
@@ -30,10 +31,11 @@ pub mod wire;
 
 pub use batch::Batch;
 pub use checkpoint::Checkpoint;
-pub use endpoint::{Endpoint, PortCall};
+pub use endpoint::{Endpoint, Machine, PortCall};
 pub use job::{Done, Job, Worker};
 pub use limits::{
-    ATTRIBUTES_BYTES_MAX, DATED_PRODUCERS_MAX, PAYLOAD_BYTES_MAX, PRODUCER_NAME_BYTES_MAX, PRODUCERS_MAX, SEAMS_MAX,
+    ATTRIBUTES_BYTES_MAX, DATED_PRODUCERS_MAX, EXTRA_BYTES_MAX, PAYLOAD_BYTES_MAX, PRODUCER_NAME_BYTES_MAX,
+    PRODUCERS_MAX, SEAMS_MAX,
 };
 pub use mark::{Digest, Mark, ShortDigest, StreamId};
 pub use message::{Attributes, Content, Draft, Message};
@@ -44,6 +46,7 @@ pub use receiver::{ConfirmError, Receiver};
 pub use recovery::admission::Meeting;
 pub use report::{Report, State, Stop};
 pub use retention::Overreach;
+pub use seated::{Lease, Seated};
 pub use sender::{Answer, Bookmark, Fill, Reason, Refusal, Resend, Sender, Verification, Verifier};
 pub use settings::Settings;
 pub use store::{FORMAT, OpenError, Store, allow_plain_clients, found, found_keeping, overrule, ring_bytes_max};

@@ -76,6 +76,8 @@ pub enum State {
     /// It goes on trying, and resumes by itself.
     StorageFailed,
     Stopped,
+    /// It is a member of a group, and does not lead.
+    Following,
 }
 
 /// Why carrying on could give a wrong answer.

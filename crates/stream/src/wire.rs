@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use scree_base::{Lane, Life, Malformed, PerLane, Rope, Signed};
+pub use scree_group::{Incarnation, Introduction};
 
 use crate::checkpoint::Seal;
 pub use crate::recovery::admission::{Reused, Testimony, Tip};
@@ -42,6 +43,8 @@ pub struct Speaker {
     pub holder: Holder,
     /// An operator has told it to take its end, whichever machine had that.
     pub is_overruled: bool,
+    /// Unless it is a lone end.
+    pub group: Option<Introduction>,
 }
 
 impl Speaker {
@@ -86,6 +89,8 @@ pub struct Standing {
     pub verdict: Verdict,
     /// The sender's folder and its anchor have this session's generation. No batch is sent before that.
     pub is_anchored: bool,
+    /// For a receiver's group that has started cold.
+    pub incarnation: Option<Incarnation>,
     pub echo: Echo,
     /// How many of the receiver's items had arrived by each lane's last probe.
     pub probed: PerLane<u64>,
@@ -172,6 +177,8 @@ pub struct Grant {
     pub testimony: Testimony,
     /// It has heard that this session is open, has synced that, and has the newest list of refused readers.
     pub is_open: bool,
+    /// For a sender's group that has started cold.
+    pub incarnation: Option<Incarnation>,
     pub echo: Echo,
     /// Every named reader has confirmed this position.
     pub confirmed: u64,

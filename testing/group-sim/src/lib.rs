@@ -14,7 +14,7 @@ mod world;
 pub use application::State;
 pub use checker::Tally;
 pub use nemesis::play;
-pub use network::{Fate, Network, Weather};
+pub use network::{Fate, Frame, Network, Weather};
 pub use world::World;
 
 /// The virtual clock's unit.

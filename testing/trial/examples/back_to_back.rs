@@ -122,7 +122,7 @@ impl<E: Endpoint> Runner<E> {
                     self.endpoint.handle_item(now, item.join())
                 }
                 Input::Far(PortCall::SetStatus(status)) => self.endpoint.handle_status(now, status),
-                Input::Far(PortCall::Clear | PortCall::ClearBulk | PortCall::Join(_)) => {}
+                Input::Far(_) => {}
                 Input::Done(done) => self.endpoint.handle_done(now, done),
             }
         }

@@ -6,9 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use scree_base::{Instant, NodeId};
-use scree_log::SimDisk;
+use scree_log::{Disk, SimDisk};
 use scree_stream::{
-    Done, Endpoint, Job, OpenError, PortCall, Receiver, Report, Sender, Settings, Stop, Store, Worker,
+    Done, Endpoint, Job, Machine, OpenError, PortCall, Receiver, Report, Seated, Sender, Settings, Stop, Store, Worker,
     allow_plain_clients, overrule,
 };
 
@@ -18,23 +18,37 @@ use crate::{Channel, Dice, Keys, Parcel};
 /// A port repeats its status for ever.
 const STATUS_PERIOD: Duration = Duration::from_millis(100);
 /// What a port takes.
-const STATUS_BYTES_MAX: usize = 512;
+const STATUS_BYTES_MAX: usize = 544;
+
+/// The data folder and the anchor.
+type Disks = [Arc<dyn Disk>; 2];
+type Started<E> = Result<(E, Store), OpenError>;
 
 pub trait Role: Endpoint + Sized {
-    fn start(host: &Host<Self>, keys: &Keys, settings: Settings, seed: [u8; 32]) -> Result<(Self, Store), OpenError>;
+    fn start(disks: Disks, keys: &Keys, settings: Settings, seed: [u8; 32]) -> Started<Self>;
 }
 
 impl Role for Sender {
-    fn start(host: &Host<Self>, keys: &Keys, settings: Settings, seed: [u8; 32]) -> Result<(Self, Store), OpenError> {
+    fn start([disk, anchor]: Disks, keys: &Keys, settings: Settings, seed: [u8; 32]) -> Started<Self> {
         let (charter, key) = keys.of(NodeId::SENDER);
-        Sender::open(Arc::new(host.disk.clone()), Arc::new(host.anchor.clone()), charter, key, settings, seed)
+        Sender::open(disk, anchor, charter, key, settings, seed)
     }
 }
 
 impl Role for Receiver {
-    fn start(host: &Host<Self>, keys: &Keys, settings: Settings, seed: [u8; 32]) -> Result<(Self, Store), OpenError> {
+    fn start([disk, anchor]: Disks, keys: &Keys, settings: Settings, seed: [u8; 32]) -> Started<Self> {
         let (charter, key) = keys.of(NodeId::RECEIVER);
-        Receiver::open(Arc::new(host.disk.clone()), Arc::new(host.anchor.clone()), charter, key, settings, seed)
+        Receiver::open(disk, anchor, charter, key, settings, seed)
+    }
+}
+
+impl<E: Machine + Role> Role for Seated<E> {
+    fn start([disk, anchor]: Disks, keys: &Keys, settings: Settings, seed: [u8; 32]) -> Started<Self> {
+        let (charter, key) = keys.of(E::END);
+        match keys.roster(E::END) {
+            Some(roster) => Seated::open(Instant::START, disk, Some(anchor), charter, key, roster, settings, seed),
+            None => E::start([disk, anchor], keys, settings, seed).map(|(lone, store)| (Seated::lone(lone), store)),
+        }
     }
 }
 
@@ -95,8 +109,9 @@ impl<E: Role> Host<E> {
 
     pub fn start(&mut self, keys: &Keys, settings: &Settings, dice: &mut Dice) -> Result<(), OpenError> {
         self.anchor.crash_after(None);
+        let disks: Disks = [Arc::new(self.disk.clone()), Arc::new(self.anchor.clone())];
         let (endpoint, store) =
-            E::start(self, self.own_keys.as_ref().unwrap_or(keys), settings.clone(), dice.random())?;
+            E::start(disks, self.own_keys.as_ref().unwrap_or(keys), settings.clone(), dice.random())?;
         let workers = [(Worker::Commit, Stage::Idle), (Worker::Background, Stage::Idle)];
         let (inbox, asker, repeat_at) = (Vec::new(), Asker::default(), Instant::START);
         self.process =
@@ -206,6 +221,7 @@ impl<E: Endpoint> Process<E> {
                 PortCall::Clear => out.clear(),
                 PortCall::ClearBulk => out.clear_bulk(),
                 PortCall::Join(_) => {}
+                PortCall::Lead(_) | PortCall::Follow => (self.status, self.heard, self.asker) = Default::default(),
                 PortCall::SetStatus(status) => {
                     assert!(status.len() <= STATUS_BYTES_MAX);
                     out.send(now, Parcel::Status(self.status.insert(status).clone()), dice);

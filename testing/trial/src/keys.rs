@@ -1,24 +1,54 @@
 //! A mesh of nothing but the two ends.
 
-use scree_base::{Authority, Charter, NodeId, PublicKey, SecretKey, Topology, Verified};
+use std::net::SocketAddr;
+
+use scree_base::{Authority, Charter, NodeId, PublicKey, Seat, SecretKey, Topology, Verified};
+use scree_group::{Holder, Roster};
+
+const ENDS: [NodeId; 2] = [NodeId::SENDER, NodeId::RECEIVER];
 
 #[derive(Clone)]
 pub struct Keys {
     pub root: PublicKey,
-    seeds: [u8; 2],
-    charters: [Verified<Charter>; 2],
-    keys: [SecretKey; 2],
+    /// Whose they are, in a group.
+    seat: usize,
+    /// By end, and then by seat.
+    seeds: [Vec<u8>; 2],
+    papers: [Vec<(Verified<Charter>, SecretKey)>; 2],
 }
 
 impl Keys {
     pub fn of(&self, end: NodeId) -> (&Verified<Charter>, SecretKey) {
-        (&self.charters[end.index()], self.keys[end.index()].clone())
+        let (charter, key) = &self.papers[end.index()][self.seat];
+        (charter, key.clone())
+    }
+
+    pub fn of_seat(&self, seat: usize) -> Keys {
+        Keys { seat, ..self.clone() }
     }
 
     /// Gives that end a new key, and retires its old one.
     pub fn replace(&mut self, end: NodeId) {
-        self.seeds[end.index()] += 2;
-        *self = Keys::from_seeds(self.seeds);
+        self.seeds[end.index()][0] += 2;
+        *self = Keys::from_seeds(self.seeds.clone());
+    }
+
+    /// Gives each of these seats a new key. The end grows if it lacks them.
+    pub fn seat_anew(&mut self, end: NodeId, seats: impl IntoIterator<Item = usize>) {
+        for seat in seats {
+            let (seed, seeds) = (self.serial() + 1, &mut self.seeds[end.index()]);
+            seeds.resize(seeds.len().max(seat + 1), 0);
+            seeds[seat] = seed;
+        }
+        *self = Keys::from_seeds(self.seeds.clone());
+    }
+
+    /// `None` for a lone end.
+    pub fn roster(&self, end: NodeId) -> Option<Verified<Roster>> {
+        let address = SocketAddr::from(([127, 0, 0, 1], 1));
+        let papers = Some(&self.papers[end.index()]).filter(|papers| papers.len() > 1)?;
+        let seats = papers.iter().map(|(_, key)| Holder { key: key.public().signing, address }).collect();
+        root_key().sign(Roster { end, serial: self.serial().into(), seats }).verify(&self.root).ok()
     }
 
     /// Whether machines under these two sets of charters can open each other's packets.
@@ -26,18 +56,33 @@ impl Keys {
         self.seeds == other.seeds
     }
 
-    fn from_seeds(seeds: [u8; 2]) -> Keys {
-        let (root_key, keys) = (SecretKey::from_seed([0; 32]), seeds.map(|seed| SecretKey::from_seed([seed; 32])));
-        let root = root_key.public().signing;
+    fn serial(&self) -> u8 {
+        *self.seeds.iter().flatten().max().expect("each end has a key")
+    }
+
+    fn from_seeds(seeds: [Vec<u8>; 2]) -> Keys {
+        let root = root_key().public().signing;
+        let keys = seeds.each_ref().map(|seeds| Vec::from_iter(seeds.iter().map(|&it| SecretKey::from_seed([it; 32]))));
         let topology = Topology { relays: 0, links: vec![(NodeId::SENDER, NodeId::RECEIVER)] };
-        let authority = Authority::new(root_key, topology, |end| keys[end.index()].public()).expect("it is valid");
-        let charter = |end| authority.charter(end).verify(&root).expect("it was just signed");
-        Keys { root, seeds, charters: [NodeId::SENDER, NodeId::RECEIVER].map(charter), keys }
+        let mut authority =
+            Authority::new(root_key(), topology, |end| keys[end.index()][0].public()).expect("it is valid");
+        for (end, keys) in ENDS.into_iter().zip(&keys).filter(|(_, keys)| keys.len() > 1) {
+            let further: Vec<Seat> = keys[1..].iter().map(|key| Seat { keys: key.public(), address: None }).collect();
+            authority = authority.with_group(end, &further, Vec::new()).expect("it has 3 or 5 seats");
+        }
+        let charter = |node| authority.charter(node).verify(&root).expect("it was just signed");
+        let of_end =
+            |end: NodeId| keys[end.index()].iter().zip(end.seats()).map(|(key, it)| (charter(it), key.clone()));
+        Keys { root, seat: 0, seeds, papers: ENDS.map(|end| of_end(end).collect()) }
     }
 }
 
 impl Default for Keys {
     fn default() -> Keys {
-        Keys::from_seeds([1, 2])
+        Keys::from_seeds([vec![1], vec![2]])
     }
+}
+
+fn root_key() -> SecretKey {
+    SecretKey::from_seed([0; 32])
 }

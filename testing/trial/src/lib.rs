@@ -3,10 +3,12 @@
 //! A [`World`] runs the product's sender and receiver on simulated disks, over a [`Channel`] that is worse than any
 //! port. [`run_trial`] sets every fault on it, then leaves it alone and demands that it finishes.
 //! All the while the [`clients`] submit and read, and a checker holds what they are told against the promises.
+//! [`groups`] does the same with several machines at an end.
 #![forbid(unsafe_code)]
 
 mod channel;
 pub mod clients;
+pub mod groups;
 mod host;
 mod keys;
 mod nemesis;

@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use std::thread;
 
 use clap::Parser;
-use scree_trial::{Tally, run_trial};
+use scree_trial::{Tally, groups, run_trial};
 
 /// Faults both ends of the stream from seeds, and checks the promises. Exits 1 if any seed fails.
 #[derive(Parser)]
@@ -17,15 +17,18 @@ struct Args {
     /// How many seeds to run.
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
+    /// Play ends of 1, 3 and 5 members, in place of lone ends and their standbys.
+    #[arg(long)]
+    groups: bool,
 }
 
 fn main() -> ExitCode {
-    let Args { from, seeds } = Args::parse();
+    let Args { from, seeds, groups } = Args::parse();
     let (queue, results) = (Mutex::new(from..from + seeds), Mutex::new(Results::default()));
     let next_seed = || queue.lock().expect("nothing panics with the lock").next();
     let work = || {
         while let Some(seed) = next_seed() {
-            let outcome = run_caught(seed);
+            let outcome = run_caught(seed, groups);
             results.lock().expect("nothing panics with the lock").note(seed, outcome);
         }
     };
@@ -40,8 +43,8 @@ fn main() -> ExitCode {
 }
 
 /// An assertion in the product fails its seed, and the other seeds still run.
-fn run_caught(seed: u64) -> Result<Tally, String> {
-    match catch_unwind(|| run_trial(seed)) {
+fn run_caught(seed: u64, has_groups: bool) -> Result<Tally, String> {
+    match catch_unwind(|| if has_groups { groups::run_trial(seed) } else { run_trial(seed) }) {
         Ok(outcome) => outcome.map_err(|violation| violation.to_string()),
         Err(_) => Err("panic".to_owned()),
     }

@@ -10,10 +10,10 @@ use crate::clients::{Expiry, Follower, Violation, require};
 use crate::nemesis::Nemesis;
 use crate::{Dice, Tally, World};
 
-const STORM: Duration = Duration::from_secs(20);
-const CALM_MAX: Duration = Duration::from_secs(600);
+pub const STORM: Duration = Duration::from_secs(20);
+pub const CALM_MAX: Duration = Duration::from_secs(600);
 /// The chance, in each step, that the operator looks in.
-const ATTENTION: f64 = 0.04;
+pub const ATTENTION: f64 = 0.04;
 
 pub fn run_trial(seed: u64) -> Result<Tally, Violation> {
     // The world has dice of its own, which must not roll the same.
@@ -35,7 +35,7 @@ pub fn run_trial(seed: u64) -> Result<Tally, Violation> {
 }
 
 /// Small enough that windows fill, segments roll and pruning bites.
-fn draw_settings(dice: &mut Dice) -> Settings {
+pub fn draw_settings(dice: &mut Dice) -> Settings {
     let prunes = dice.random_bool(0.3);
     Settings {
         window_messages: 1 << dice.random_range(3..9),

@@ -7,15 +7,15 @@ use rand::{Rng, SeedableRng};
 use scree_base::{Instant, NodeId, decode};
 use scree_log::SimDisk;
 use scree_stream::wire::{ReceiverStatus, SenderStatus, Session};
-use scree_stream::{OpenError, Reason, Receiver, Report, Sender, Settings, State, found_keeping};
+use scree_stream::{OpenError, Receiver, Report, Sender, Settings, State, found_keeping};
 
 use crate::clients::{Checker, Follower, Producers, Server, Twins, Violation, require};
 use crate::{Channel, Dice, Host, Keys, Tally};
 
-const STEP: Duration = Duration::from_millis(5);
-const WAIT_MAX: Duration = Duration::from_secs(600);
+pub const STEP: Duration = Duration::from_millis(5);
+pub const WAIT_MAX: Duration = Duration::from_secs(600);
 /// So few that a short run forgets names.
-const DATED_PRODUCERS_MAX: u32 = 3;
+pub const DATED_PRODUCERS_MAX: u32 = 3;
 
 pub struct World {
     pub now: Instant,
@@ -176,8 +176,7 @@ impl World {
         for host in [&mut self.receiver].into_iter().chain(&mut self.standby) {
             host.deliver(&arrivals);
             host.step(self.now, &mut self.back, &mut self.dice);
-            let receipt = status_of(host).and_then(|status| status.grant?.receipt);
-            self.checker.note_signed(receipt.map_or(0, |receipt| receipt.unverified().mark.position));
+            self.checker.note_signed(signed_by(host));
             if let Some(process) = host.running(self.now) {
                 process.asker.step(&mut process.endpoint, &self.checker, &mut self.dice)?;
             }
@@ -274,12 +273,7 @@ impl World {
         if !*is_displaced {
             self.twins.step(server, &mut self.dice, &mut self.tally)?;
         }
-        let fresh = if self.dice.random_bool(self.load) { self.dice.random_range(1..5) } else { 0 };
-        if self.checker.producers() > 0 && (fresh > 0 || self.dice.random_bool(0.1)) {
-            producers.submit(&mut process.endpoint, &mut self.checker, fresh, &mut self.dice)?;
-        }
-        producers.refusals.drain(..).for_each(|reason| self.tally.note(refusal_event(reason)));
-        Ok(())
+        producers.step(&mut process.endpoint, self.load, &mut self.checker, &mut self.dice, &mut self.tally)
     }
 
     /// A receiver that is being displaced falls behind unawares, so beside a standby it has only its `asker`.
@@ -304,17 +298,11 @@ impl World {
     }
 }
 
-fn status_of(receiver: &Host<Receiver>) -> Option<ReceiverStatus> {
-    decode(receiver.process.as_ref()?.status.as_ref()?).ok()
+/// The position of the receipt in its status, or 0.
+pub fn signed_by<E>(receiver: &Host<E>) -> u64 {
+    status_of(receiver).and_then(|status| status.grant?.receipt).map_or(0, |it| it.unverified().mark.position)
 }
 
-fn refusal_event(reason: Reason) -> &'static str {
-    match reason {
-        Reason::WindowFull => "refused: window full",
-        Reason::CatchingUp => "refused: catching up",
-        Reason::StorageFailed => "refused: storage failed",
-        Reason::Stopped => "refused: stopped",
-        Reason::NeedsBookmark => "refused: needs a bookmark",
-        _ => "refused: bad request",
-    }
+fn status_of<E>(receiver: &Host<E>) -> Option<ReceiverStatus> {
+    decode(receiver.process.as_ref()?.status.as_ref()?).ok()
 }

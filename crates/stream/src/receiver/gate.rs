@@ -67,6 +67,11 @@ impl Gate {
         Some((claim, holder))
     }
 
+    /// An earlier leader of this group has granted that session.
+    pub fn inherit(&mut self, generation: Generation) {
+        self.granted = Some(generation);
+    }
+
     /// `None` while a claim waits. The sender would answer the new challenge, and so undo its own claim.
     pub fn status(&self, speaker: Speaker, grant: Option<Grant>) -> Option<ReceiverStatus> {
         (self.waiting.is_none() && self.stop.is_none()).then_some(ReceiverStatus {

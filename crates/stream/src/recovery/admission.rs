@@ -63,6 +63,9 @@ pub struct Meeting {
     pub ancestry: Ancestry,
     /// The last generation that it knows the receiver's anchor to have noted.
     pub confirmed: Generation,
+    /// The sender is a group that has started cold. Its log may end in batches that a backup caught before they were
+    /// committed, and that the stream went on without.
+    pub may_have_dead_tail: bool,
 }
 
 /// The log that a session would go on from.
@@ -74,7 +77,7 @@ pub struct Outline {
 }
 
 /// What the anchors are to remember of a session, and what has been given up for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Terms {
     pub output: Tip,
     pub accepted: Tip,
@@ -123,7 +126,8 @@ impl Meeting {
         if !self.is_vouched_for() && !self.is_overruled() {
             return Err(Stop::Unvouched);
         }
-        let unsaved = self.lacked_of_accepted(first_lacked).filter(|_| is_binding(&self.sender));
+        let unsaved =
+            self.lacked_of_accepted(first_lacked).filter(|_| is_binding(&self.sender) && !self.may_have_dead_tail);
         unsaved.map_or(Ok(()), |Span { first, last }| Err(Stop::AcceptedMissing { first, last }))
     }
 

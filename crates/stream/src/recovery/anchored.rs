@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::PublicKey;
+use scree_group::{Incarnation, Introduction, Witness};
 
 use super::admission::{Ancestry, Reused, Testimony, Tip};
 use super::lineage::{Generation, Lineage};
@@ -22,6 +23,11 @@ pub struct Holder {
     /// A random number, drawn when the anchor is made.
     pub anchor_id: [u8; 6],
     pub key: KeyId,
+}
+
+impl Holder {
+    /// A group speaks with one voice, whichever member leads.
+    pub const GROUP: Holder = Holder { anchor_id: [u8::MAX; 6], key: KeyId([u8::MAX; 4]) };
 }
 
 /// Whether the sender takes calls without a bookmark.
@@ -59,14 +65,16 @@ pub struct AnchorState {
     pub bookmarks: Bookmarks,
     /// The sender's.
     pub ancestry: Ancestry,
+    /// What a group at the far end cannot remember for itself, since all of its disks may go back.
+    pub witness: Witness,
 }
 
 impl AnchorState {
     /// A key dies with its anchor. So another machine may speak for the far end only once the charter has retired the
-    /// last one's key, or on an operator's word.
-    pub fn admits(&self, far: Holder, is_overruled: bool, far_keys: &[PublicKey]) -> bool {
+    /// last one's key.
+    pub fn admits(&self, far: Holder, far_keys: &[PublicKey]) -> bool {
         let is_in_office = |partner: &Holder| is_among(partner.key, far_keys);
-        is_overruled || self.partner.filter(is_in_office).is_none_or(|partner| partner.anchor_id == far.anchor_id)
+        self.partner.filter(is_in_office).is_none_or(|partner| partner.anchor_id == far.anchor_id)
     }
 
     /// The partner may change its key in the midst of a session.
@@ -74,6 +82,17 @@ impl AnchorState {
         if self.partner.is_some_and(|partner| partner.anchor_id == far.anchor_id) && is_among(far.key, far_keys) {
             self.partner = Some(far);
         }
+    }
+
+    /// Once for each session, since each call uses up a number. It must be synced before it is told.
+    pub fn grant_incarnation(&mut self, far: Option<Introduction>) -> Option<Incarnation> {
+        self.witness.admit(far?).ok()?
+    }
+
+    pub fn allowing_plain_clients(self) -> AnchorState {
+        // The place of the fork stays, since a later rollback may go back to the abandoned side of it.
+        let reused = self.reused.map(|reused| Reused { last: 0, ..reused });
+        AnchorState { bookmarks: Bookmarks::Waived, reused, ..self }
     }
 
     pub fn note_stop(&mut self, far: Generation) {
@@ -104,9 +123,10 @@ pub struct Anchoring {
 }
 
 impl Anchoring {
-    pub fn new(state: AnchorState, lineage: Lineage) -> Anchoring {
+    /// A lone end's start has changed the state. A group's `is_committed` as it stands.
+    pub fn new(state: AnchorState, lineage: Lineage, is_committed: bool) -> Anchoring {
         let lineage = Lineage { anchor: state.generation, ..lineage };
-        Anchoring { state, lineage, synced_state: None, synced_lineage: lineage }
+        Anchoring { state, lineage, synced_state: is_committed.then_some(state), synced_lineage: lineage }
     }
 
     /// Of a process that has just started.
@@ -138,6 +158,10 @@ impl Anchoring {
 
     pub fn unsynced_lineage(&self) -> Option<Lineage> {
         Some(self.lineage).filter(|&lineage| lineage != self.synced_lineage)
+    }
+
+    pub fn is_witness_synced(&self) -> bool {
+        self.synced_state.as_ref().is_some_and(|synced| synced.witness == self.state.witness)
     }
 
     pub fn is_synced(&self) -> bool {

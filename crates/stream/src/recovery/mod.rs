@@ -5,3 +5,4 @@ pub mod anchored;
 pub mod lineage;
 pub mod reconcile;
 pub mod seams;
+pub mod tenure;

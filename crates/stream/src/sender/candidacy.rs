@@ -12,8 +12,12 @@ use crate::wire::{Ballot, Claim, Generation, Grant, LifeId, ReceiverStatus, Sess
 pub struct Candidacy {
     life: Life,
     term: Term,
+    /// The last bid before this life.
+    found: Option<Ballot>,
     /// A bid is on disk before it is made, so that ballots rise as long as either end's disk is current.
     synced: Term,
+    /// Of the session that an earlier leader of this group has left, and whether the receiver has since been heard in it.
+    inherited: Option<(Ballot, bool)>,
     /// The sessions granted to this life.
     turn: u32,
     /// The receiver's, as last heard. It may be a replay, in which case claiming it does nothing.
@@ -43,7 +47,9 @@ impl Candidacy {
         Candidacy {
             life,
             term,
+            found: term.ballot,
             synced: term,
+            inherited: None,
             turn: 0,
             challenge: None,
             is_out_of_step: true,
@@ -53,6 +59,11 @@ impl Candidacy {
             backoff: BID_BACKOFF_MIN,
             stop: None,
         }
+    }
+
+    /// No bid is made while that ballot's session lasts.
+    pub fn inherit(&mut self, ballot: Ballot) {
+        self.inherited = Some((ballot, false));
     }
 
     /// The ballots of another stream's receiver say nothing of this stream. They are outbid, so that both ends hear why.
@@ -76,6 +87,13 @@ impl Candidacy {
             // That may be a replay from before both anchors were lost. If so, it must not stop the next life too.
             self.bid();
             return Heard::Dismissed;
+        }
+        if let Some((ballot, is_heard)) = &mut self.inherited
+            && let Some(grant) = status.grant.as_ref().filter(|_| status.promised == Some(*ballot))
+            && Some(grant.session) == session
+        {
+            (*is_heard, self.is_out_of_step) = (true, false);
+            return Heard::SameSession(grant.clone());
         }
         if self.own_ballot().is_none() {
             self.bid();
@@ -119,12 +137,12 @@ impl Candidacy {
         self.bid_at
     }
 
-    /// Gives the new session's generation.
-    pub fn note_won(&mut self) -> Generation {
+    /// Gives the new session's ballot and generation.
+    pub fn note_won(&mut self) -> (Ballot, Generation) {
         let generation = self.generation();
         self.turn += 1;
         (self.is_out_of_step, self.is_broken) = (false, false);
-        generation
+        (self.own_ballot().expect("it has bid"), generation)
     }
 
     pub fn agreed_epoch(&self) -> u64 {
@@ -133,7 +151,7 @@ impl Candidacy {
 
     /// That goes to disk ahead of the first new batch.
     pub fn note_agreed(&mut self, far_agreed_epoch: u64) {
-        if far_agreed_epoch == self.epoch() {
+        if far_agreed_epoch == self.epoch() && self.own_ballot().is_some() {
             (self.term.agreed, self.backoff) = (self.own_ballot(), BID_BACKOFF_MIN);
         }
     }
@@ -141,6 +159,9 @@ impl Candidacy {
     /// Asks for a new session. The sender stays in the old one until it has that.
     pub fn note_broken(&mut self) {
         self.is_broken = true;
+        if self.own_ballot().is_none() {
+            self.bid();
+        }
     }
 
     pub fn claim(&self, anchor: Generation, confirmed: Generation) -> Option<Claim> {
@@ -185,12 +206,12 @@ impl Candidacy {
 
     /// Until then this life has given no answer.
     fn has_served(&self) -> bool {
-        self.term.agreed.is_some_and(|ballot| ballot.life == self.life)
+        self.term.agreed.is_some_and(|ballot| ballot.life == self.life) || matches!(self.inherited, Some((_, true)))
     }
 
-    /// A mere promise is not enough, since its holder may be dead.
+    /// A mere promise is not enough, since its holder may be dead. Nor is a bid of this group's earlier leaders.
     fn is_succeeded(&self, status: &ReceiverStatus) -> bool {
-        status.agreed.filter(|ballot| ballot.life != self.life) > self.term.agreed
+        status.agreed.filter(|ballot| ballot.life != self.life) > self.term.agreed.max(self.found)
     }
 
     fn is_outbid(&self) -> bool {

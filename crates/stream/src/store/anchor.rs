@@ -137,10 +137,7 @@ impl Anchor {
     }
 
     pub fn allow_plain_clients(&mut self) -> io::Result<()> {
-        let state = self.state.unwrap_or_default();
-        // The place of the fork stays, since a later rollback may go back to the abandoned side of it.
-        let reused = state.reused.map(|reused| Reused { last: 0, ..reused });
-        self.keep_state(AnchorState { bookmarks: Bookmarks::Waived, reused, ..state })
+        self.keep_state(self.state.unwrap_or_default().allowing_plain_clients())
     }
 
     pub fn stream(&self) -> Option<StreamId> {

@@ -5,8 +5,9 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use scree_base::{NodeId, PerLane, decode, encode};
 use scree_stream::wire::{
-    Ballot, Claim, Echo, Extent, Floors, Generation, Grant, Holdings, Item, Kind, LifeId, Limits, Loss, Partial,
-    ReceiverStatus, Refill, Reused, SenderStatus, Session, Speaker, Standing, Testimony, Tip, Verdict, Want,
+    Ballot, Claim, Echo, Extent, Floors, Generation, Grant, Holdings, Incarnation, Introduction, Item, Kind, LifeId,
+    Limits, Loss, Partial, ReceiverStatus, Refill, Reused, SenderStatus, Session, Speaker, Standing, Testimony, Tip,
+    Verdict, Want,
 };
 use scree_stream::{Attributes, Batch, Checkpoint, Mark, Receipt, Stop, StreamId, verify_receipt};
 
@@ -59,6 +60,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         generation: Generation { epoch: 20, turn: 21 },
         verdict,
         is_anchored: true,
+        incarnation: Some(Incarnation { number: 25, roster: 26 }),
         echo,
         probed: PerLane([15, 16]),
         holdings,
@@ -80,6 +82,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
             ..Testimony::default()
         },
         is_open: true,
+        incarnation: None,
         echo,
         confirmed: 13,
         limits: Limits::default(),
@@ -89,8 +92,9 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         probed: PerLane([17, 18]),
         holdings,
     };
+    let group = Some(Introduction { root: [27; 4], roster: 26, incarnation: 24, needs_incarnation: true });
     let (speaker, promised, granted) =
-        (Speaker { stream: Some(STREAM), ..Speaker::default() }, Some(ballot), Some(generation));
+        (Speaker { stream: Some(STREAM), group, ..Speaker::default() }, Some(ballot), Some(generation));
     let idle = ReceiverStatus {
         speaker,
         promised,

@@ -110,6 +110,8 @@ impl<E: Endpoint> Running<E> {
                 PortCall::ClearBulk => self.port.clear_bulk(),
                 PortCall::Join(session) => self.port.join(session),
                 PortCall::SetStatus(status) => self.port.set_status(status),
+                PortCall::Lead(term) => self.port.lead(clock, term),
+                PortCall::Follow => self.port.follow(clock),
             }
         }
         let timeout = self.endpoint.poll_timeout().map(|deadline| now + (deadline - clock));

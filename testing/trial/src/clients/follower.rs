@@ -36,6 +36,17 @@ impl Follower {
         checker: &mut Checker,
     ) -> Result<(), Violation> {
         checker.check_horizon(horizon)?;
+        self.read_on(store, horizon, bytes_max, checker)
+    }
+
+    /// The same from a receiver that may have fallen behind.
+    pub(crate) fn read_on(
+        &mut self,
+        store: &Store,
+        horizon: &Horizon,
+        bytes_max: usize,
+        checker: &mut Checker,
+    ) -> Result<(), Violation> {
         let reader = self.reader.get_or_insert_with(|| store.reader(self.position, self.allow_behind));
         match reader.read(horizon, bytes_max) {
             Ok(messages) => messages.iter().try_for_each(|message| self.take(message, checker)),

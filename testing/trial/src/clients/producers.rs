@@ -4,6 +4,7 @@ use rand::Rng;
 use scree_stream::{Answer, ProducerId, Reason, Sender};
 
 use super::{Checker, Violation, payload, producer_name, require};
+use crate::{Dice, Tally};
 
 /// Make a new one whenever the sender starts. Producers ask where they stand, then send on from there.
 pub struct Producers {
@@ -25,6 +26,23 @@ impl Producers {
     pub fn new(checker: &Checker, disk: u32) -> Producers {
         let call = |id| Call { producer: ProducerId::of(&producer_name(id)), next_seq: None, saved: checker.saved(id) };
         Producers { disk, calls: (0..checker.producers()).map(call).collect(), refusals: Vec::new() }
+    }
+
+    /// Perhaps makes a request. `load` is the chance that it has new messages.
+    pub(crate) fn step(
+        &mut self,
+        sender: &mut Sender,
+        load: f64,
+        checker: &mut Checker,
+        dice: &mut Dice,
+        tally: &mut Tally,
+    ) -> Result<(), Violation> {
+        let fresh = if dice.random_bool(load) { dice.random_range(1..5) } else { 0 };
+        if checker.producers() > 0 && (fresh > 0 || dice.random_bool(0.1)) {
+            self.submit(sender, checker, fresh, dice)?;
+        }
+        self.refusals.drain(..).for_each(|reason| tally.note(refusal_event(reason)));
+        Ok(())
     }
 
     /// One producer makes one request: what it has to resend, and up to `fresh` messages that are new.
@@ -84,5 +102,16 @@ impl Call {
         let last = seq_max.min(next + dice.random_range(0..6));
         self.next_seq = Some(next.max(last + 1));
         (next - repeats, last)
+    }
+}
+
+fn refusal_event(reason: Reason) -> &'static str {
+    match reason {
+        Reason::WindowFull => "refused: window full",
+        Reason::CatchingUp => "refused: catching up",
+        Reason::StorageFailed => "refused: storage failed",
+        Reason::Stopped => "refused: stopped",
+        Reason::NeedsBookmark => "refused: needs a bookmark",
+        _ => "refused: bad request",
     }
 }

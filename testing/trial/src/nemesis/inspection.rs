@@ -21,6 +21,21 @@ pub fn is_intact<E: Role>(host: &Host<E>, signed: Mark) -> bool {
         && shows_all(&process.store, &report)
 }
 
+/// The same for a seat of a group, which has other registers.
+pub fn is_readable<E: Role>(host: &Host<E>) -> bool {
+    let (Some(process), Some(report), disk) = (&host.process, host.report(), &host.disk) else { return false };
+    let is_intact = |name: &str| content(disk, &format!("{name}.0")) == content(disk, &format!("{name}.1"));
+    disk.list()
+        .iter()
+        .flatten()
+        .filter_map(|name| name.strip_suffix(".0"))
+        .filter(|it| !it.ends_with("milestone"))
+        .all(is_intact)
+        && has_sound_open_files(disk)
+        && has_all_positions(&log_of(disk), report.pruned_through, report.synced_through)
+        && shows_all(&process.store, &report)
+}
+
 /// The positions that no file has, although a later one is there. Files that were copied at different times leave those.
 pub fn gaps(disk: &SimDisk) -> Spans {
     let log = sifted_log_of(disk);

@@ -12,14 +12,15 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use scree_log::{Disk, SimDisk, Spans};
 
-use crate::{Weather, World};
-use backup::SlowBackup;
-pub use backup::copy_file;
-use mischief::{browse, change_weather, forge_receipt, upset};
+use crate::{Dice, Weather, World};
+pub use backup::{SlowBackup, copy_file};
+pub use inspection::is_readable;
+pub use mischief::upset;
+use mischief::{browse, change_weather, forge_receipt};
 use takeovers::Absence;
 
 /// The name under which the tally counts a fault.
-type Event = &'static str;
+pub type Event = &'static str;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum End {
@@ -165,23 +166,7 @@ impl Nemesis {
     fn rot(&mut self, world: &mut World, end: End, site: usize) -> Option<Event> {
         let disk = disk_of(world, end, site);
         let name = disk.list().ok()?.choose(&mut world.dice).filter(|_| self.impaired.is_none())?.clone();
-        let file = disk.open(&name).ok()?;
-        let bits = file.size().ok().filter(|&size| size > 0)? * 8;
-        file.sync().ok()?;
-        (self.impaired, self.has_damaged) = (Some(end), true);
-        let bit = world.dice.random_range(0..bits);
-        if world.dice.random() {
-            disk.flip_bit(&name, bit);
-            return Some("bits flipped");
-        }
-        (0..world.dice.random_range(1..100))
-            .map(|more| bit / 8 + more)
-            .take_while(|&offset| offset < bits / 8)
-            .for_each(|offset| disk.spoil_sector(&name, offset));
-        if world.dice.random() {
-            disk.evict(&name);
-        }
-        Some("sectors made unreadable")
+        rot(&disk, &name, &mut world.dice).inspect(|_| (self.impaired, self.has_damaged) = (Some(end), true))
     }
 
     fn clone_sender(&mut self, world: &mut World) -> Option<Event> {
@@ -201,6 +186,25 @@ impl Nemesis {
     fn note_gaps(&mut self, disk: &SimDisk) {
         inspection::gaps(disk).iter().for_each(|gap| self.restored_gaps.insert(gap));
     }
+}
+
+pub fn rot(disk: &SimDisk, name: &str, dice: &mut Dice) -> Option<Event> {
+    let file = disk.open(name).ok()?;
+    let bits = file.size().ok().filter(|&size| size > 0)? * 8;
+    file.sync().ok()?;
+    let bit = dice.random_range(0..bits);
+    if dice.random() {
+        disk.flip_bit(name, bit);
+        return Some("bits flipped");
+    }
+    (0..dice.random_range(1..100))
+        .map(|more| bit / 8 + more)
+        .take_while(|&offset| offset < bits / 8)
+        .for_each(|offset| disk.spoil_sector(name, offset));
+    if dice.random() {
+        disk.evict(name);
+    }
+    Some("sectors made unreadable")
 }
 
 fn disk_of(world: &World, end: End, site: usize) -> SimDisk {

@@ -1,0 +1,107 @@
+//! What a sender or a receiver has only if it leads a group.
+//!
+//! A group that has kept a current majority has forgotten nothing. So its next leader needs no handshake, and carries
+//! on with the session that the group has committed. Only the numbering of items begins anew, in a new *leg*.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use scree_base::NodeId;
+use scree_group::{Incarnation, Introduction};
+
+use super::anchored::Anchoring;
+use super::lineage::Generation;
+use crate::wire::{Ballot, Session};
+
+/// One term as leader.
+pub struct Tenure {
+    pub introduction: Introduction,
+    /// By a far end whose log agrees with this group's.
+    pub granted: Option<Incarnation>,
+    term: u64,
+    /// What a successor would find. The outer `None` stands for a commit that is under way.
+    committed: Option<Option<Handoff>>,
+}
+
+/// A session that both ends have anchored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Handoff {
+    pub leg: Leg,
+    pub ballot: Ballot,
+    pub generation: Generation,
+}
+
+/// The part of a session that lies between two failovers, of either end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Leg {
+    /// The challenge that the session began with.
+    first: Session,
+    /// For each end, 0 or a number that rises with the term of its leader.
+    numbers: [u32; 2],
+}
+
+impl Tenure {
+    pub fn new(term: u64, introduction: Introduction, committed: Option<Handoff>) -> Tenure {
+        Tenure { introduction, granted: None, term, committed: Some(committed) }
+    }
+
+    /// All of the group's disks may be old. It anchors no session before it has led in a new incarnation.
+    pub fn is_cold(&self) -> bool {
+        self.introduction.needs_incarnation
+    }
+
+    /// The last leader's session, in a leg of this one's.
+    pub fn inherited(&self, end: NodeId, anchoring: &Anchoring) -> Option<Handoff> {
+        let mut handoff = self.committed.flatten().filter(|it| it.generation.lineage() == anchoring.lineage)?;
+        // A session lies within one incarnation, which is the term's upper half.
+        let (own, number) = (&mut handoff.leg.numbers[end.index()], self.term as u32);
+        (std::mem::replace(own, number) < number).then_some(handoff)
+    }
+
+    pub fn has_committed(&self, handoff: Option<Handoff>) -> bool {
+        self.committed == Some(handoff)
+    }
+
+    /// Says whether `handoff` is news, and so is to be committed now.
+    pub fn begin_commit(&mut self, handoff: Option<Handoff>) -> bool {
+        self.committed.take_if(|committed| *committed != handoff).is_some()
+    }
+
+    pub fn note_committed(&mut self, handoff: Option<Handoff>) {
+        self.committed = Some(handoff);
+    }
+}
+
+impl Leg {
+    pub fn first(challenge: Session) -> Leg {
+        Leg { first: challenge, numbers: [0; 2] }
+    }
+
+    /// Its name in items and statuses. The lower half is the session's, and the upper has the numbers mixed in.
+    pub fn session(self) -> Session {
+        let [sender, receiver] = self.numbers.map(u128::from);
+        Session(self.first.0 ^ sender << 96 ^ receiver << 64)
+    }
+
+    /// The leg with the `far` end's leader of `heard`, unless that is an earlier one. `None` for another session.
+    pub fn following(mut self, far: NodeId, heard: Session) -> Option<Leg> {
+        let mixed = Some(self.first.0 ^ heard.0).filter(|&mixed| mixed as u64 == 0)?;
+        let known = &mut self.numbers[far.index()];
+        *known = (*known).max([mixed >> 96, mixed >> 64][far.index()] as u32);
+        Some(self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failovers_at_both_ends_at_once_lead_to_one_leg() {
+        let first = Leg::first(Session(0x0123_4567_89ab_cdef_0f1e_2d3c_4b5a_6978));
+        let (senders, receivers) = (Leg { numbers: [7, 0], ..first }, Leg { numbers: [0, 3], ..first });
+        let both = Some(Leg { numbers: [7, 3], ..first });
+        assert_eq!(senders.following(NodeId::RECEIVER, receivers.session()), both);
+        assert_eq!(receivers.following(NodeId::SENDER, senders.session()), both);
+        assert_eq!(senders.following(NodeId::SENDER, first.session()), Some(senders));
+        assert_eq!(senders.following(NodeId::RECEIVER, Session(5)), None);
+    }
+}

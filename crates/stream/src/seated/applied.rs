@@ -1,0 +1,166 @@
+//! What a group's committed entries add up to. Every member keeps it, so that any can lead at once.
+
+use std::collections::VecDeque;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use scree_base::{decode, encode};
+use scree_group::{Entry, Kind, Point, Snapshot};
+
+use crate::batch::{Batch, whole_requests};
+use crate::checkpoint::Checkpoint;
+use crate::job::Term;
+use crate::recovery::anchored::AnchorState;
+use crate::recovery::lineage::Lineage;
+use crate::recovery::tenure::Handoff;
+use crate::retention::Refusals;
+use crate::store::{Recovered, decode_state, encode_state};
+
+const OWN: &str = "a member of this group has written it";
+
+#[derive(Default)]
+pub struct Applied {
+    /// As of the last entry.
+    pub notes: Notes,
+    /// The last point up to which all is saved, and the state there. It is the next snapshot.
+    saved_point: Point,
+    saved_notes: Notes,
+    /// `None` until an empty group has adopted the far end's.
+    saved: Option<Checkpoint>,
+    /// The entries after that point.
+    later: VecDeque<Later>,
+}
+
+/// What a lone end has in its anchor and its small files.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Notes {
+    term: Term,
+    lineage: Lineage,
+    pub anchor: AnchorState,
+    pub handoff: Option<Handoff>,
+    pub refusals: Refusals,
+}
+
+/// Replaces one of the [`Notes`].
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum Note {
+    Term(Term),
+    Lineage(Lineage),
+    Anchor(Box<AnchorState>),
+    Handoff(Option<Handoff>),
+    Refusals(Refusals),
+}
+
+struct Later {
+    point: Point,
+    change: Change,
+    /// The last batch so far is the front of a request.
+    is_inside_request: bool,
+}
+
+enum Change {
+    None,
+    Batch(Batch),
+    Note(Note),
+}
+
+impl Applied {
+    pub fn restore(snapshot: &Snapshot) -> Applied {
+        if snapshot.is_blank() {
+            return Applied::default();
+        }
+        let (notes, checkpoint) = decode_state(&snapshot.state).expect(OWN);
+        let notes: Notes = decode(&notes).expect(OWN);
+        let (saved_point, saved, later) = (snapshot.point, Some(checkpoint), VecDeque::new());
+        Applied { saved_notes: notes.clone(), notes, saved_point, saved, later }
+    }
+
+    /// `parsed` spares a leader from reading its own batch again.
+    pub fn apply(&mut self, Entry { point, kind, body }: Entry, parsed: Option<Batch>) {
+        let change = match kind {
+            Kind::Batch { .. } => Change::Batch(parsed.unwrap_or_else(|| Batch::parse(body).expect(OWN))),
+            Kind::Note => Change::Note(decode(&body).expect(OWN)),
+            // All disks may have gone back, so the two ends must compare their logs.
+            Kind::Elected { is_cold: true, .. } => Change::Note(Note::Handoff(None)),
+            _ => Change::None,
+        };
+        let mut is_inside_request = self.later.back().is_some_and(|last| last.is_inside_request);
+        match &change {
+            Change::Batch(batch) => is_inside_request = batch.is_continued,
+            Change::Note(note) => self.notes.apply(note.clone()),
+            Change::None => {}
+        }
+        self.later.push_back(Later { point, change, is_inside_request });
+    }
+
+    /// The receiver has all whole requests up to `position`.
+    pub fn save_through(&mut self, position: u64) {
+        let covered = self.later.partition_point(|it| it.point.position <= position);
+        let whole = self.later.range(..covered).rposition(|it| !it.is_inside_request).map_or(0, |last| last + 1);
+        for Later { point, change, .. } in self.later.drain(..whole) {
+            self.saved_point = point;
+            match change {
+                Change::Batch(batch) => self.saved.as_mut().expect("batches follow a checkpoint").advance(&batch),
+                Change::Note(note) => self.saved_notes.apply(note),
+                Change::None => {}
+            }
+        }
+    }
+
+    pub fn saved(&self) -> Option<&Checkpoint> {
+        self.saved.as_ref()
+    }
+
+    pub fn saved_point(&self) -> Point {
+        self.saved_point
+    }
+
+    /// Of the last entry.
+    pub fn point(&self) -> Point {
+        self.later.back().map_or(self.saved_point, |last| last.point)
+    }
+
+    pub fn snapshot(&self) -> Option<Snapshot> {
+        Some(Snapshot { point: self.saved_point, state: encode_state(&encode(&self.saved_notes), self.saved()?) })
+    }
+
+    /// The state that goes on from `checkpoint`, in place of all batches so far.
+    pub fn adopting(&self, checkpoint: &Checkpoint) -> Bytes {
+        encode_state(&encode(&self.notes), checkpoint)
+    }
+
+    /// What a new leader starts from, as a lone end does from its disks.
+    pub fn recovered(&self) -> Recovered {
+        let batch = |it: &Later| if let Change::Batch(batch) = &it.change { Some(batch.clone()) } else { None };
+        let mut batches: Vec<Batch> = self.later.iter().filter_map(batch).collect();
+        batches.truncate(whole_requests(&batches).len());
+        Recovered {
+            term: self.notes.term,
+            lineage: self.notes.lineage,
+            anchor: self.notes.anchor,
+            has_anchored_refusals: true,
+            checkpoint: self.saved.clone(),
+            batches,
+            own_through: u64::MAX,
+            ..Recovered::default()
+        }
+    }
+}
+
+impl Notes {
+    /// Of a lone end that becomes a group.
+    pub fn of(lone: &Recovered) -> Notes {
+        let Recovered { term, lineage, anchor, .. } = *lone;
+        Notes { term, lineage, anchor, handoff: None, refusals: lone.retention.refusals.clone() }
+    }
+
+    fn apply(&mut self, note: Note) {
+        match note {
+            Note::Term(term) => self.term = term,
+            Note::Lineage(lineage) => self.lineage = lineage,
+            Note::Anchor(anchor) => self.anchor = *anchor,
+            Note::Handoff(handoff) => self.handoff = handoff,
+            Note::Refusals(refusals) => self.refusals = refusals,
+        }
+    }
+}

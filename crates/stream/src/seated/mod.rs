@@ -1,0 +1,204 @@
+//! An end as one process runs it: alone, or as a member of a group.
+//!
+//! Only a group's leader has a [`Sender`](crate::Sender) or a [`Receiver`](crate::Receiver), and a new one for each
+//! term. The group's log stands in for both of a lone end's disks, and the machine's commits become its entries.
+
+mod applied;
+mod proposals;
+mod reign;
+mod replica;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use scree_base::{Charter, Instant, SecretKey, Verified};
+use scree_group::{Member, Read, Roster, Seat, Transmit};
+use scree_log::Disk;
+
+use self::replica::Replica;
+use crate::endpoint::Machine;
+use crate::identity::Identity;
+use crate::limits::EXTRA_BYTES_MAX;
+use crate::recovery::anchored::AnchorState;
+use crate::{Done, Endpoint, Job, OpenError, PortCall, Report, Settings, Store, Worker};
+
+/// Drive it as an [`Endpoint`], and drain [`Seated::poll_transmit`] after all else. Clients talk to [`Seated::leader_mut`].
+pub struct Seated<E>(Place<E>);
+
+enum Place<E> {
+    Lone(E),
+    Member(Box<Replica<E>>),
+}
+
+/// Asks a majority whether this member still leads. It trusts no clock.
+#[derive(Clone, Copy, Debug)]
+pub struct Lease {
+    term: u64,
+    /// `None` if it did not lead.
+    read: Option<Read>,
+}
+
+impl<E: Machine> Seated<E> {
+    pub fn lone(machine: E) -> Seated<E> {
+        Seated(Place::Lone(machine))
+    }
+
+    /// Opens a member's folder, and blocks while it reads the recent part of the log. A lone end's folder becomes a
+    /// member's, for which its `anchor` is needed once. `seed` must be fresh randomness at each start.
+    #[expect(clippy::too_many_arguments, reason = "those of a lone end's `open`, with the time and the roster")]
+    pub fn open(
+        now: Instant,
+        disk: Arc<dyn Disk>,
+        anchor: Option<Arc<dyn Disk>>,
+        charter: &Verified<Charter>,
+        key: SecretKey,
+        roster: Verified<Roster>,
+        settings: Settings,
+        seed: [u8; 32],
+    ) -> Result<(Seated<E>, Store), OpenError> {
+        let identity = Identity::new(E::END, charter, key)?;
+        let (replica, store) = Replica::open(now, (disk, anchor), identity, roster, settings, seed)?;
+        Ok((Seated(Place::Member(replica.into())), store))
+    }
+
+    /// The machine, while this member leads. A lone end always does.
+    pub fn leader(&self) -> Option<&E> {
+        match &self.0 {
+            Place::Lone(machine) => Some(machine),
+            Place::Member(replica) => replica.reign().filter(|it| it.may_answer()).map(|it| &it.machine),
+        }
+    }
+
+    pub fn leader_mut(&mut self) -> Option<&mut E> {
+        match &mut self.0 {
+            Place::Lone(machine) => Some(machine),
+            Place::Member(replica) => replica.reign_mut().filter(|it| it.may_answer()).map(|it| &mut it.machine),
+        }
+    }
+
+    /// Of that machine, so a call must end when it changes. A lone end's is 0.
+    pub fn term(&self) -> Option<u64> {
+        self.leader().map(|_| self.replica().and_then(Replica::reign).map_or(0, |reign| reign.term))
+    }
+
+    /// A deposed leader's counts are old. So the first request of a call, and any that only asks for the counts, may go
+    /// to the machine only once a lease [is confirmed](Seated::is_confirmed) that was asked for after it arrived.
+    pub fn ask_group(&mut self) -> Lease {
+        let term = self.term().unwrap_or(0);
+        Lease { term, read: self.replica_mut().and_then(|replica| replica.member.begin_read().ok()) }
+    }
+
+    /// A lone end's is at once. A member's never is after its term has ended.
+    pub fn is_confirmed(&self, Lease { term, read }: Lease) -> bool {
+        let Some(replica) = self.replica() else { return true };
+        replica.reign().is_some_and(|reign| reign.term == term && read.is_some() && read <= reign.confirmed)
+    }
+
+    /// What [`overrule`](crate::overrule) is to a lone end. Says whether this member leads a group, and so has taken
+    /// the order. It hands over once that is committed.
+    pub fn overrule(&mut self) -> bool {
+        self.order(|anchor| anchor.overrule = Some(anchor.generation.max(anchor.stopped_beside)))
+    }
+
+    /// The same for [`allow_plain_clients`](crate::allow_plain_clients).
+    pub fn allow_plain_clients(&mut self) -> bool {
+        self.order(|anchor| *anchor = anchor.allowing_plain_clients())
+    }
+
+    /// `None` for a lone end.
+    pub fn member(&self) -> Option<&Member> {
+        self.replica().map(|replica| &replica.member)
+    }
+
+    /// For frames from the other members, and for an operator's orders.
+    pub fn with_member<T>(&mut self, now: Instant, feed: impl FnOnce(&mut Member) -> T) -> Option<T> {
+        let replica = self.replica_mut()?;
+        let result = feed(&mut replica.member);
+        replica.settle(now);
+        Some(result)
+    }
+
+    pub fn poll_transmit(&mut self) -> Option<Transmit> {
+        self.replica_mut()?.member.poll_transmit()
+    }
+
+    /// Replaces what goes to the other members with each heartbeat. It is neither stored nor sure to arrive.
+    pub fn set_extra(&mut self, extra: Bytes) {
+        assert!(extra.len() <= EXTRA_BYTES_MAX, "{} bytes do not fit a heartbeat", extra.len());
+        if let Some(replica) = self.replica_mut() {
+            replica.extra = extra;
+        }
+    }
+
+    /// The newest that has come from that member since it started. Empty if none has.
+    pub fn extra(&self, seat: Seat) -> Bytes {
+        self.replica().map(|replica| replica.extra_of(seat)).unwrap_or_default()
+    }
+
+    fn order(&mut self, change: impl FnOnce(&mut AnchorState)) -> bool {
+        let Some(reign) = self.replica_mut().and_then(Replica::reign_mut) else { return false };
+        change(&mut reign.machine.anchoring().state);
+        reign.is_resigning = true;
+        true
+    }
+
+    fn replica(&self) -> Option<&Replica<E>> {
+        if let Place::Member(replica) = &self.0 { Some(replica) } else { None }
+    }
+
+    fn replica_mut(&mut self) -> Option<&mut Replica<E>> {
+        if let Place::Member(replica) = &mut self.0 { Some(replica) } else { None }
+    }
+
+    fn endpoint(&self) -> &dyn Endpoint {
+        match &self.0 {
+            Place::Lone(machine) => machine,
+            Place::Member(replica) => &**replica,
+        }
+    }
+
+    fn endpoint_mut(&mut self) -> &mut dyn Endpoint {
+        match &mut self.0 {
+            Place::Lone(machine) => machine,
+            Place::Member(replica) => &mut **replica,
+        }
+    }
+}
+
+impl<E: Machine> Endpoint for Seated<E> {
+    fn handle_item(&mut self, now: Instant, item: Bytes) {
+        self.endpoint_mut().handle_item(now, item);
+    }
+
+    fn handle_status(&mut self, now: Instant, status: Bytes) {
+        self.endpoint_mut().handle_status(now, status);
+    }
+
+    fn handle_done(&mut self, now: Instant, done: Done) {
+        self.endpoint_mut().handle_done(now, done);
+    }
+
+    fn handle_timeout(&mut self, now: Instant) {
+        self.endpoint_mut().handle_timeout(now);
+    }
+
+    fn poll_job(&mut self, now: Instant, worker: Worker) -> Option<Job> {
+        self.endpoint_mut().poll_job(now, worker)
+    }
+
+    fn poll_port(&mut self) -> Option<PortCall> {
+        self.endpoint_mut().poll_port()
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        self.endpoint().poll_timeout()
+    }
+
+    fn reload(&mut self, charter: &Verified<Charter>, key: SecretKey) {
+        self.endpoint_mut().reload(charter, key);
+    }
+
+    fn report(&self) -> Report {
+        self.endpoint().report()
+    }
+}

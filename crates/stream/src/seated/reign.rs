@@ -1,0 +1,128 @@
+//! One term as leader: the machine, and what waits for a majority to confirm that it still leads.
+//!
+//! A leader that was deposed may not know. Its batches and receipts are true all the same, since they are committed.
+//! What could be stale is a claim, a verdict, an echo or a stop. The first three are all in the sender's status, or in
+//! answer to it. So that status waits for a ReadIndex before it leaves a group, and after it has reached one.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use scree_base::{Instant, NodeId};
+use scree_group::{Introduction, Member, Read};
+
+use super::applied::Applied;
+use super::proposals::Proposals;
+use crate::endpoint::Machine;
+use crate::job::{Outcome, Task};
+use crate::{Done, Job, PortCall, Worker};
+
+pub struct Reign<E> {
+    pub term: u64,
+    pub machine: E,
+    pub proposals: Proposals,
+    pub confirmed: Option<Read>,
+    statuses: Held<Bytes>,
+    /// The far end refuses all earlier rosters for good, so it hears only of one that a majority has.
+    introductions: Held<Introduction>,
+    last_introduction: Introduction,
+    /// Began after the machine had stopped.
+    stop_check: Option<Read>,
+    has_proposed_incarnation: bool,
+    /// An operator's order takes effect in the next machine, as it does at a lone end's next start.
+    pub is_resigning: bool,
+}
+
+/// Values of which only the newest matters, each until a ReadIndex has ended that began after it came.
+struct Held<T>(VecDeque<(Read, T)>);
+
+impl<E: Machine> Reign<E> {
+    pub fn new(term: u64, mut machine: E) -> Reign<E> {
+        Reign {
+            term,
+            last_introduction: machine.tenure().introduction,
+            machine,
+            proposals: Proposals::default(),
+            confirmed: None,
+            statuses: Held(VecDeque::new()),
+            introductions: Held(VecDeque::new()),
+            stop_check: None,
+            has_proposed_incarnation: false,
+            is_resigning: false,
+        }
+    }
+
+    /// A deposed leader takes its successor for a rival, and stops. Clients must not hear of that.
+    pub fn may_answer(&self) -> bool {
+        !self.machine.is_stopped() || self.stop_check.is_some() && self.stop_check <= self.confirmed
+    }
+
+    pub fn handle_status(&mut self, now: Instant, status: Bytes, member: &mut Member) {
+        match E::END {
+            NodeId::SENDER => self.machine.handle_status(now, status),
+            _ => self.statuses.push(member, status),
+        }
+    }
+
+    pub fn poll_port(&mut self, member: &mut Member) -> Option<PortCall> {
+        match (E::END, self.machine.poll_port()) {
+            (NodeId::SENDER, Some(PortCall::SetStatus(status))) => self.statuses.push(member, status),
+            (NodeId::SENDER, None) => {}
+            (_, call) => return call,
+        }
+        self.statuses.pop(self.confirmed).map(PortCall::SetStatus)
+    }
+
+    /// Tells the machine what the group has done.
+    pub fn settle(&mut self, now: Instant, member: &mut Member, applied: &Applied) {
+        while let Some(commit) = self.proposals.poll_done(member, applied) {
+            self.machine.handle_done(now, Done(Outcome::Commit(Ok(commit))));
+        }
+        while E::END == NodeId::RECEIVER
+            && let Some(status) = self.statuses.pop(self.confirmed)
+        {
+            self.machine.handle_status(now, status);
+        }
+        while let Some(introduction) = self.introductions.pop(self.confirmed) {
+            self.machine.tenure().introduction = introduction;
+        }
+        let is_stopped = self.machine.is_stopped();
+        self.stop_check = if is_stopped { self.stop_check.or_else(|| member.begin_read().ok()) } else { None };
+    }
+
+    pub fn tick(&mut self, member: &mut Member) {
+        self.machine.set_disk_failure(member.report().disk_failure);
+        if self.is_resigning && self.machine.anchoring().is_synced() {
+            member.hand_over(None).ok();
+        }
+        let Introduction { root, roster, .. } = member.introduction();
+        let introduction = Introduction { root, roster, ..self.last_introduction };
+        if std::mem::replace(&mut self.last_introduction, introduction) != introduction {
+            self.introductions.push(member, introduction);
+        }
+    }
+
+    /// Hands the group what the machine has to commit.
+    pub fn propose(&mut self, now: Instant, member: &mut Member, applied: &Applied) {
+        self.proposals.propose(member, applied, || match self.machine.poll_job(now, Worker::Commit)? {
+            Job(Task::Commit(commit)) => Some(commit),
+            _ => unreachable!("that worker gets only commits"),
+        });
+        self.proposals.propose_refusals(member, applied, &self.machine.keeper_mut().retention.refusals);
+        if let Some(incarnation) = self.machine.tenure().granted.filter(|_| !self.has_proposed_incarnation) {
+            self.has_proposed_incarnation = member.propose_incarnation(incarnation).is_ok();
+        }
+    }
+}
+
+impl<T> Held<T> {
+    fn push(&mut self, member: &mut Member, value: T) {
+        if let Ok(read) = member.begin_read() {
+            self.0.pop_back_if(|(last, _)| *last == read);
+            self.0.push_back((read, value));
+        }
+    }
+
+    fn pop(&mut self, confirmed: Option<Read>) -> Option<T> {
+        self.0.pop_front_if(|(read, _)| Some(*read) <= confirmed).map(|(_, value)| value)
+    }
+}

@@ -1,0 +1,300 @@
+//! One member of a group. It applies the log, and runs a sender or a receiver while it leads.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use scree_base::{Charter, Instant, NodeId, SecretKey, Verified, decode, encode};
+use scree_group::{Config, Event, Member, Roster, Seat};
+use scree_log::Disk;
+
+use super::applied::{Applied, Notes};
+use super::reign::Reign;
+use crate::backfill::Keeper;
+use crate::endpoint::{Machine, Parts};
+use crate::identity::Identity;
+use crate::job::{Outcome, Task};
+use crate::limits::{GROUP_SLACK_BYTES, group_log_bytes_max};
+use crate::outbox::Outbox;
+use crate::recovery::tenure::Tenure;
+use crate::{Done, Endpoint, Job, OpenError, PortCall, Report, Settings, State, Store, Worker};
+
+/// The soft state begins with a leader's term and the last position that it knows to be saved.
+const PROGRESS_BYTES: usize = 16;
+
+pub struct Replica<E> {
+    pub member: Member,
+    /// The rest of the soft state.
+    pub extra: Bytes,
+    /// `None` only while it changes.
+    role: Option<Role<E>>,
+    applied: Applied,
+    /// The index of the member's snapshot.
+    compacted: u64,
+    /// The commit worker has a job. What arrives meanwhile forms the next batch.
+    is_writing: bool,
+    is_tending: bool,
+    /// They go ahead of the machine's.
+    calls: VecDeque<PortCall>,
+    identity: Identity,
+    settings: Settings,
+    rng: ChaCha20Rng,
+}
+
+enum Role<E> {
+    Follower(Box<Keeper>),
+    /// Its machine has the keeper.
+    Leader(Box<Reign<E>>),
+}
+
+impl<E: Machine> Replica<E> {
+    pub fn open(
+        now: Instant,
+        (disk, anchor): (Arc<dyn Disk>, Option<Arc<dyn Disk>>),
+        identity: Identity,
+        roster: Verified<Roster>,
+        settings: Settings,
+        seed: [u8; 32],
+    ) -> Result<(Replica<E>, Store), OpenError> {
+        let mut rng = ChaCha20Rng::from_seed(seed);
+        let (store, recovered, keeper) =
+            Store::open_member(E::END, disk, anchor, &settings, rng.random(), |lone| encode(&Notes::of(lone)))?;
+        let (key, log_bytes_max) = (identity.key.public().signing, group_log_bytes_max(&settings));
+        let config = Config { key, roster, log_bytes_max, slack_bytes: GROUP_SLACK_BYTES };
+        let mut replica = Replica {
+            member: Member::new(now, config, recovered, rng.random())?,
+            extra: Bytes::new(),
+            role: Some(Role::Follower(keeper.into())),
+            applied: Applied::default(),
+            compacted: 0,
+            is_writing: false,
+            is_tending: false,
+            calls: VecDeque::new(),
+            identity,
+            settings,
+            rng,
+        };
+        replica.settle(now);
+        Ok((replica, store))
+    }
+
+    pub fn reign(&self) -> Option<&Reign<E>> {
+        if let Some(Role::Leader(reign)) = &self.role { Some(reign) } else { None }
+    }
+
+    pub fn reign_mut(&mut self) -> Option<&mut Reign<E>> {
+        if let Some(Role::Leader(reign)) = &mut self.role { Some(reign) } else { None }
+    }
+
+    pub fn extra_of(&self, seat: Seat) -> Bytes {
+        let state = self.member.soft_state(seat);
+        state.slice(state.len().min(PROGRESS_BYTES)..)
+    }
+
+    /// Ends every input.
+    pub fn settle(&mut self, now: Instant) {
+        while let Some(event) = self.member.poll_event() {
+            self.handle_event(event);
+        }
+        if let Some(Role::Leader(reign)) = &mut self.role {
+            reign.settle(now, &mut self.member, &self.applied);
+        }
+        self.applied.save_through(self.saved_position());
+        keeper_of(&mut self.role).exchange_with_peers(now, &mut self.member);
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Restore(snapshot) => {
+                (self.applied, self.compacted) = (Applied::restore(&snapshot), snapshot.point.index);
+                keeper_of(&mut self.role).note_adopted(snapshot.point.position, None);
+                self.note_refusals();
+            }
+            Event::Commit(entry) if entry.span().is_some() => {
+                let parsed = self.reign_mut().and_then(|reign| reign.proposals.take_batch(entry.point));
+                if parsed.is_none() {
+                    keeper_of(&mut self.role).note_appended(entry.body.len());
+                }
+                self.applied.apply(entry, parsed);
+            }
+            Event::Commit(entry) => {
+                self.applied.apply(entry, None);
+                self.note_refusals();
+            }
+            Event::Lead { term, .. } => self.lead(term),
+            Event::StepDown => {
+                let mut keeper = self.take_keeper();
+                keeper.follow();
+                self.role = Some(Role::Follower(keeper.into()));
+                self.note_refusals();
+                self.calls.push_back(PortCall::Follow);
+            }
+            Event::Read(read) => self.reign_mut().expect("only a leader reads").confirmed = Some(read),
+        }
+    }
+
+    fn lead(&mut self, term: u64) {
+        let mut keeper = self.take_keeper();
+        keeper.lead();
+        let machine = E::new(Parts {
+            identity: self.identity.clone(),
+            settings: self.settings.clone(),
+            recovered: self.applied.recovered(),
+            keeper,
+            tenure: Some(Tenure::new(term, self.member.introduction(), self.applied.notes.handoff)),
+            rng: ChaCha20Rng::from_seed(self.rng.random()),
+        });
+        self.role = Some(Role::Leader(Reign::new(term, machine).into()));
+        self.calls.push_back(PortCall::Lead(term));
+    }
+
+    fn take_keeper(&mut self) -> Keeper {
+        match self.role.take().expect("it has a role") {
+            Role::Follower(keeper) => *keeper,
+            Role::Leader(reign) => reign.machine.into_keeper(),
+        }
+    }
+
+    fn note_refusals(&mut self) {
+        keeper_of(&mut self.role).note_refusals_committed(self.applied.notes.refusals.clone());
+    }
+
+    /// At the receiver that is all that is committed. A sender's follower has it from the leader whose log it applies.
+    fn saved_position(&self) -> u64 {
+        let told = || {
+            let state = self.member.soft_state(self.member.leader()?);
+            let (term, position): (u64, u64) = decode(state.get(..PROGRESS_BYTES)?).ok()?;
+            (term == self.applied.point().term).then_some(position)
+        };
+        match E::END {
+            NodeId::SENDER => self.reign().map(|reign| reign.machine.saved_position()).or_else(told).unwrap_or(0),
+            _ => u64::MAX,
+        }
+    }
+
+    fn tick(&mut self, now: Instant) {
+        let progress = (self.reign().map_or(0, |reign| reign.term), self.applied.saved_point().position);
+        let state = [&encode(&progress), &self.extra[..]].concat();
+        self.member.set_soft_state(state.into()).expect("the extra part is bounded");
+        self.member.handle_timeout(now);
+        if let Some(Role::Leader(reign)) = &mut self.role {
+            reign.tick(&mut self.member);
+        }
+        let index = self.applied.saved_point().index;
+        if let Some(saved) = self.applied.saved().filter(|_| index > self.compacted)
+            && keeper_of(&mut self.role).take_checkpoint(now, saved)
+        {
+            self.member.compact(self.applied.snapshot().expect("it has a checkpoint"));
+            self.compacted = index;
+        }
+    }
+
+    fn followers_report(&self, keeper: &Keeper) -> Report {
+        let saved = self.applied.saved();
+        Report {
+            stream: saved.map(|saved| saved.stream.to_string()),
+            synced_through: self.applied.point().position,
+            saved_through: self.applied.saved_point().position,
+            producers: saved.map_or(0, |saved| saved.counts.producers()),
+            permanent_producers: saved.map_or(0, |saved| saved.counts.permanent()),
+            state: State::Following,
+            ..keeper.report()
+        }
+    }
+}
+
+fn keeper_of<E: Machine>(role: &mut Option<Role<E>>) -> &mut Keeper {
+    match role.as_mut().expect("it has a role") {
+        Role::Follower(keeper) => keeper,
+        Role::Leader(reign) => reign.machine.keeper_mut(),
+    }
+}
+
+impl<E: Machine> Endpoint for Replica<E> {
+    fn handle_item(&mut self, now: Instant, item: Bytes) {
+        self.reign_mut().into_iter().for_each(|reign| reign.machine.handle_item(now, item.clone()));
+        self.settle(now);
+    }
+
+    fn handle_status(&mut self, now: Instant, status: Bytes) {
+        if let Some(Role::Leader(reign)) = &mut self.role {
+            reign.handle_status(now, status, &mut self.member);
+        }
+        self.settle(now);
+    }
+
+    fn handle_done(&mut self, now: Instant, done: Done) {
+        let is_write = matches!(&done.0, Outcome::Group(done) if done.worker() == scree_group::Worker::Commit);
+        *if is_write { &mut self.is_writing } else { &mut self.is_tending } = false;
+        match (done.0, self.role.as_mut().expect("it has a role")) {
+            (Outcome::Group(done), _) => self.member.handle_done(done),
+            (chore, Role::Leader(reign)) => reign.machine.handle_done(now, Done(chore)),
+            (Outcome::Chore(result, inventory), Role::Follower(keeper)) => {
+                keeper.handle_done(now, result, inventory, &mut Outbox::default());
+            }
+            (Outcome::Commit(_), _) => unreachable!("a member's commits are proposals"),
+        }
+        self.settle(now);
+    }
+
+    fn handle_timeout(&mut self, now: Instant) {
+        if self.member.poll_timeout() <= now {
+            self.tick(now);
+        }
+        self.reign_mut().into_iter().for_each(|reign| reign.machine.handle_timeout(now));
+        self.settle(now);
+    }
+
+    fn poll_job(&mut self, now: Instant, worker: Worker) -> Option<Job> {
+        let of_group = |member: &mut Member, worker| member.poll_job(worker).map(|job| Job(Task::Group(job)));
+        match worker {
+            Worker::Commit if !self.is_writing => {
+                if let Some(Role::Leader(reign)) = &mut self.role {
+                    reign.propose(now, &mut self.member, &self.applied);
+                    reign.settle(now, &mut self.member, &self.applied);
+                }
+                of_group(&mut self.member, scree_group::Worker::Commit).inspect(|_| self.is_writing = true)
+            }
+            Worker::Background if !self.is_tending => {
+                let chore = || match self.role.as_mut()? {
+                    Role::Follower(keeper) => keeper.poll_job(now, None),
+                    Role::Leader(reign) => reign.machine.poll_job(now, worker),
+                };
+                let job = of_group(&mut self.member, scree_group::Worker::Background).or_else(chore);
+                job.inspect(|_| self.is_tending = true)
+            }
+            _ => None,
+        }
+    }
+
+    fn poll_port(&mut self) -> Option<PortCall> {
+        self.calls.pop_front().or_else(|| match self.role.as_mut()? {
+            Role::Leader(reign) => reign.poll_port(&mut self.member),
+            Role::Follower(_) => None,
+        })
+    }
+
+    /// The member ticks so often that no other timer needs a wake-up of its own.
+    fn poll_timeout(&self) -> Option<Instant> {
+        Some(self.member.poll_timeout())
+    }
+
+    fn reload(&mut self, charter: &Verified<Charter>, key: SecretKey) {
+        self.reign_mut().into_iter().for_each(|reign| reign.machine.reload(charter, key.clone()));
+        self.identity.reload(charter, key);
+    }
+
+    fn report(&self) -> Report {
+        let report = match self.role.as_ref().expect("it has a role") {
+            Role::Leader(reign) if reign.may_answer() => reign.machine.report(),
+            Role::Leader(reign) => self.followers_report(reign.machine.keeper()),
+            Role::Follower(keeper) => self.followers_report(keeper),
+        };
+        match self.member.report().disk_failure.filter(|_| report.stop.is_none()) {
+            Some(failure) => report.in_state(None, Some(&format!("the disk failed: {failure}")), true),
+            None => report,
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! The trial with groups: 1, 3 or 5 machines at each end, with a network of their own.
+
+mod end;
+mod nemesis;
+mod world;
+
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use scree_log::SimDisk;
+
+pub use self::end::{End, Leader};
+use self::nemesis::{BULK_MESSAGES, BULK_PRODUCERS, Nemesis};
+pub use self::world::World;
+use crate::clients::{Follower, Violation, require};
+use crate::trial::{ATTENTION, CALM_MAX, STORM, draw_settings};
+use crate::{Dice, Tally};
+
+/// The sender's seats and the receiver's, by the seed.
+const SHAPES: [[usize; 2]; 8] = [[3, 3], [3, 1], [1, 3], [5, 5], [3, 3], [5, 3], [3, 5], [1, 1]];
+
+/// One seed's run: a storm of faults, then a calm in which all must finish.
+pub fn run_trial(seed: u64) -> Result<Tally, Violation> {
+    let mut dice = Dice::seed_from_u64(!seed);
+    let seats = SHAPES[seed as usize % SHAPES.len()];
+    let mut world = World::new(seed, seats, draw_settings(&mut dice), dice.random_range(1..6));
+    let mut nemesis = Nemesis::default();
+    (world.load, world.twins.load) = (dice.random_range(0.02..0.2), dice.random_range(0.0..0.05));
+    world.twins.guests.extend(BULK_PRODUCERS);
+    nemesis.bulk_producers.extend(BULK_PRODUCERS.iter().filter(|_| dice.random_bool(0.1)));
+    let violence = dice.random_range(0.003..0.025);
+    while world.now.since_start() < STORM {
+        if world.dice.random_bool(violence) {
+            nemesis.strike(&mut world);
+        }
+        if world.dice.random_bool(ATTENTION) {
+            nemesis.attend(&mut world)?;
+        }
+        world.step()?;
+    }
+    world.tally.add("messages output in the storm", world.checker.output());
+    (world.load, world.twins.load) = (0.0, 0.0);
+    calm(&mut world, &mut nemesis)?;
+    read_again(&mut world)?;
+    world.tally.add("runs that pruned", world.receivers.report().is_some_and(|it| it.pruned_through > 0).into());
+    read_the_senders_copy(&mut world)?;
+    check_output(&mut world)?;
+    Ok(world.tally)
+}
+
+fn calm(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Violation> {
+    let deadline = world.now + CALM_MAX;
+    loop {
+        nemesis.attend(world)?;
+        nemesis.relent(world);
+        if !nemesis.is_impaired() && world.is_drained() && world.is_healthy() {
+            return Ok(());
+        }
+        require!(world.now < deadline, "stalled", "{}", world.describe());
+        world.run_for(Duration::from_millis(200))?;
+    }
+}
+
+fn read_again(world: &mut World) -> Result<(), Violation> {
+    world.followers.splice(1.., [Follower::new(1, false)]);
+    world.run_until("a second read", |world| world.followers[1].position() > world.checker.output())
+}
+
+/// An empty receiver can get the stream only from the sender's log.
+fn read_the_senders_copy(world: &mut World) -> Result<(), Violation> {
+    for host in &mut world.receivers.hosts {
+        host.kill();
+        host.disk = SimDisk::default();
+    }
+    world.start_all();
+    read_again(world)
+}
+
+fn check_output(world: &mut World) -> Result<(), Violation> {
+    world.tally.add("messages", world.checker.output());
+    for name in BULK_PRODUCERS {
+        let count = world.checker.twin_output.remove(name.as_bytes()).map_or(0, |payloads| payloads.len());
+        require!([0, BULK_MESSAGES].contains(&count), "request torn", "{count} of {name}'s messages are output");
+    }
+    world.checker.check_stream(world.lost_sites)?;
+    world.twins.check(&world.checker.twin_output)
+}

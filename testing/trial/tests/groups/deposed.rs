@@ -1,0 +1,117 @@
+//! A leader that has a successor, does not know, and is joined to the far end by a corrupt relay. This is mend 7.
+
+use scree_log::SimDisk;
+
+use crate::*;
+
+/// The leader sleeps while another carries more messages. Gives its seat.
+fn depose<E: Side>(world: &mut World) -> usize {
+    let (old, never) = (leader::<E>(world), world.now + 1000 * SECOND);
+    E::of(world).hosts[old].paused_until = never;
+    E::of(world).isolate(&[old]);
+    world.run_until("a successor", |world| leader::<E>(world) != old).unwrap();
+    work(world);
+    old
+}
+
+/// It has heard nothing meanwhile.
+fn wake<E: Side>(world: &mut World, seat: usize) {
+    let now = world.now;
+    let host = &mut E::of(world).hosts[seat];
+    host.paused_until = now;
+    host.process.as_mut().unwrap().inbox.clear();
+}
+
+#[test]
+fn it_gets_no_session_with_an_emptied_receiver() {
+    let mut world = running([3, 1]);
+    let old = depose::<Sender>(&mut world);
+    (0..3).filter(|&seat| seat != old).for_each(|seat| world.senders.hosts[seat].kill());
+    let receiver = &mut world.receivers.hosts[0];
+    receiver.kill();
+    receiver.disk = SimDisk::default();
+    world.receivers.start(0, &world.keys, &world.settings, &mut world.dice).unwrap();
+    wake::<Sender>(&mut world, old);
+    world.run_for(MOMENT).unwrap();
+    assert_eq!(world.senders.leader(), Some(old));
+    assert_eq!(world.receivers.report().unwrap().sessions, 0);
+    recover(&mut world);
+}
+
+#[test]
+fn it_is_not_confirmed_for_a_new_call() {
+    let mut world = running([3, 3]);
+    let old = depose::<Sender>(&mut world);
+    let seats = [old, leader::<Sender>(&mut world)];
+    wake::<Sender>(&mut world, old);
+    let leases = seats.map(|seat| (seat, world.senders.hosts[seat].process.as_mut().unwrap().endpoint.ask_group()));
+    world.run_for(MOMENT).unwrap();
+    assert_eq!(world.senders.leaders().count(), 2);
+    let is_confirmed =
+        |(seat, lease): (usize, _)| world.senders.hosts[seat].process.as_ref().unwrap().endpoint.is_confirmed(lease);
+    assert_eq!(leases.map(is_confirmed), [false, true]);
+}
+
+fn names_an_end<E: Side>(is_isolated: bool) -> bool {
+    let mut world = running([3, 3]);
+    let (old, receiver) = (leader::<E>(&mut world), leader::<Receiver>(&mut world));
+    // No successor is heard, so the far end stays with this leader.
+    (0..3).filter(|_| is_isolated).for_each(|seat| E::of(&mut world).isolate(&[seat]));
+    let question = world.receivers.machine(receiver).unwrap().ask();
+    world.run_for(MOMENT).unwrap();
+    assert_eq!(E::of(&mut world).leader(), Some(old));
+    world.receivers.machine(receiver).unwrap().horizon().since(question, 1).caught_up
+}
+
+#[test]
+fn a_reader_is_told_the_end_only_if_both_leaders_have_a_majority() {
+    assert!(names_an_end::<Sender>(false));
+    assert!(!names_an_end::<Sender>(true));
+    assert!(!names_an_end::<Receiver>(true));
+}
+
+#[test]
+fn it_tells_no_client_that_its_successor_has_fenced_it() {
+    let mut world = running([3, 1]);
+    let old = depose::<Sender>(&mut world);
+    world.receivers.hosts[0].kill();
+    world.start_all();
+    work(&mut world);
+    world.senders.hosts[old].paused_until = world.now;
+    world.run_for(MOMENT).unwrap();
+    assert_eq!(world.senders.member(old).unwrap().leader(), Some(old));
+    assert!(world.senders.machine(old).is_none());
+    assert_eq!(world.senders.hosts[old].report().unwrap().stop, None);
+    recover(&mut world);
+}
+
+/// All of a site's machines get successors, and run on with no news of that.
+fn retired_machines_are_refused<E: Side, Far: Side>(seats: [usize; 2]) {
+    let mut world = running(seats);
+    world.keys.seat_anew(E::END, 0..3);
+    let keys = world.keys.clone();
+    (0..3).for_each(|seat| E::of(&mut world).replace(&keys, seat));
+    (3..6).for_each(|host| E::of(&mut world).hosts[host].kill());
+    world.reload();
+    recover(&mut world);
+
+    (0..3).for_each(|seat| E::of(&mut world).hosts[seat].kill());
+    Far::of(&mut world).hosts.iter_mut().for_each(|host| host.kill());
+    let (settings, mut dice) = (world.settings.clone(), world.dice.clone());
+    (3..6).for_each(|host| E::of(&mut world).start(host, &keys, &settings, &mut dice).unwrap());
+    (0..Far::of(&mut world).seats)
+        .for_each(|seat| Far::of(&mut world).start(seat, &keys, &settings, &mut dice).unwrap());
+    world.run_for(5 * SECOND).unwrap();
+    assert!(E::of(&mut world).leader() >= Some(3));
+    let far = Far::of(&mut world).report().unwrap();
+    assert!(far.has_refused_far_end && far.sessions == 0, "{far:?}");
+    recover(&mut world);
+}
+
+#[test]
+fn the_far_end_remembers_the_roster_through_a_restart_and_refuses_an_earlier_one() {
+    for far_seats in [1, 3] {
+        retired_machines_are_refused::<Sender, Receiver>([3, far_seats]);
+        retired_machines_are_refused::<Receiver, Sender>([far_seats, 3]);
+    }
+}

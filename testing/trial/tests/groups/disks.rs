@@ -1,0 +1,134 @@
+//! Members and whole sites that come back on old or empty disks.
+
+use scree_base::NodeId;
+use scree_log::SimDisk;
+use scree_trial::clients::Follower;
+
+use crate::*;
+
+fn backups<E: Side>(world: &mut World) -> Vec<SimDisk> {
+    E::of(world).hosts.iter().map(|host| host.disk.snapshot()).collect()
+}
+
+fn restore<E: Side>(world: &mut World, disks: &[SimDisk]) {
+    world.lost_sites += 1;
+    for (host, disk) in E::of(world).hosts.iter_mut().zip(disks) {
+        host.kill();
+        host.disk = disk.snapshot();
+    }
+}
+
+fn read_all(world: &mut World) {
+    world.followers.splice(1.., [Follower::new(1, false)]);
+    world.run_until("a second read", |world| world.followers[1].position() > world.checker.output()).unwrap();
+}
+
+#[test]
+fn a_laggard_and_an_old_disk_wait_for_the_member_that_has_what_was_accepted() {
+    for is_empty in [false, true] {
+        let mut world = running([3, 3]);
+        let (first, old) = (leader::<Sender>(&mut world), backups::<Sender>(&mut world));
+        let [laggard, restored] = [(first + 1) % 3, (first + 2) % 3];
+        world.senders.isolate(&[laggard]);
+        accept_unsaved(&mut world);
+        [first, restored].into_iter().for_each(|seat| world.senders.kill(world.now, seat));
+        world.senders.hosts[restored].disk = if is_empty { SimDisk::default() } else { old[restored].clone() };
+        world.senders.start(restored, &world.keys, &world.settings, &mut world.dice).unwrap();
+        world.senders.network.heal();
+        world.forward.weather.is_blocked = false;
+        world.run_for(5 * SECOND).unwrap();
+        assert_eq!(world.senders.leader(), None);
+        recover(&mut world);
+        assert_eq!(guests_output(&world), 1);
+    }
+}
+
+#[test]
+fn a_power_cut_of_both_sites_loses_nothing_though_a_disk_of_each_is_lost() {
+    let mut world = running([3, 5]);
+    accept_unsaved(&mut world);
+    let leaders = [leader::<Sender>(&mut world), leader::<Receiver>(&mut world)];
+    world.senders.hosts.iter_mut().for_each(|host| host.cut_power(&mut world.dice));
+    world.receivers.hosts.iter_mut().for_each(|host| host.cut_power(&mut world.dice));
+    (world.senders.hosts[leaders[0]].disk, world.receivers.hosts[leaders[1]].disk) = Default::default();
+    recover(&mut world);
+    assert_eq!(guests_output(&world), 1);
+}
+
+#[test]
+fn each_site_in_turn_is_refilled_from_the_other() {
+    for (seats, is_empty) in [[3, 3], [3, 1], [1, 5]].into_iter().flat_map(|seats| [(seats, false), (seats, true)]) {
+        let mut world = running(seats);
+        let mut old = [backups::<Sender>(&mut world), backups::<Receiver>(&mut world)];
+        old.iter_mut().filter(|_| is_empty).for_each(|disks| disks.fill_with(SimDisk::default));
+        recover(&mut world);
+        restore::<Sender>(&mut world, &old[0]);
+        recover(&mut world);
+        restore::<Receiver>(&mut world, &old[1]);
+        recover(&mut world);
+        read_all(&mut world);
+    }
+}
+
+/// Mend 2.
+#[test]
+fn a_later_backup_on_one_seat_does_not_undo_what_a_restored_site_has_accepted() {
+    for far_seats in [1, 3] {
+        let mut world = running([3, far_seats]);
+        let early = backups::<Sender>(&mut world);
+        for _ in 0..2 {
+            world.senders.hosts.iter_mut().for_each(|host| host.kill());
+            recover(&mut world);
+        }
+        let late = backups::<Sender>(&mut world);
+        // The far end must have the numbers on its disks.
+        world.receivers.hosts.iter_mut().for_each(|host| host.kill());
+        recover(&mut world);
+        restore::<Sender>(&mut world, &early);
+        recover(&mut world);
+        accept_unsaved(&mut world);
+        world.senders.hosts.iter_mut().for_each(|host| host.kill());
+        world.senders.hosts[0].disk = late[0].clone();
+        recover(&mut world);
+        assert_eq!(guests_output(&world), 1);
+    }
+}
+
+#[test]
+fn a_restored_sender_gives_up_a_batch_that_was_never_committed() {
+    let mut world = running([3, 3]);
+    let old = leader::<Sender>(&mut world);
+    world.senders.isolate(&[old]);
+    assert_eq!(machine::<Sender>(&mut world).handle_submit(GUEST, 1, &[b"open"; 200]), None);
+    world.run_for(MOMENT).unwrap();
+    let dead = world.senders.hosts[old].disk.snapshot();
+    world.run_for(SECOND).unwrap();
+    recover(&mut world);
+    restore::<Sender>(&mut world, &[dead.clone(), dead.clone(), dead]);
+    recover(&mut world);
+    assert_eq!(guests_output(&world), 0);
+}
+
+/// Mend 6.
+#[test]
+fn lone_ends_grow_with_no_loss_and_then_do_without_their_first_machines() {
+    let mut world = running([1, 1]);
+    let old_folder = world.senders.hosts[0].disk.snapshot();
+    accept_unsaved(&mut world);
+    world.keys.seat_anew(NodeId::SENDER, 1..3);
+    world.keys.seat_anew(NodeId::RECEIVER, 1..5);
+    world.senders.grow(&world.keys);
+    world.receivers.grow(&world.keys);
+    world.senders.hosts[0].kill();
+    world.receivers.hosts[0].kill();
+    // Only the ring has the message.
+    world.senders.hosts[0].disk = old_folder;
+    world.reload();
+    recover(&mut world);
+    assert_eq!(guests_output(&world), 1);
+    world.senders.kill(world.now, 0);
+    world.receivers.kill(world.now, 0);
+    work(&mut world);
+    world.forward.weather.is_blocked = true;
+    read_all(&mut world);
+}

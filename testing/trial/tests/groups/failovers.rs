@@ -1,0 +1,163 @@
+//! One leader follows another, and no disk is lost.
+
+use scree_base::decode;
+use scree_group::wire::Body;
+use scree_group_sim::Fate;
+use scree_stream::wire::{Item, Kind, SenderStatus};
+use scree_stream::{Batch, ConfirmError, PAYLOAD_BYTES_MAX, Reason};
+use scree_trial::Parcel;
+
+use crate::*;
+
+fn claims(world: &World) -> usize {
+    let is_claim = |status| decode(status).is_ok_and(|status: SenderStatus| status.claim.is_some());
+    world.forward.history().iter().filter(|it| matches!(it, Parcel::Status(status) if is_claim(status))).count()
+}
+
+fn sent_batches(world: &World) -> impl Iterator<Item = Batch> {
+    world.forward.history().iter().filter_map(|parcel| {
+        let Parcel::Item(item) = parcel else { return None };
+        Batch::parse(Item::decode(item).ok().filter(|item| matches!(item.kind, Kind::Batch(_)))?.body).ok()
+    })
+}
+
+fn goes_on_without_a_handshake(seats: [usize; 2], fault: impl Fn(&mut World)) {
+    let mut world = running(seats);
+    let before = claims(&world);
+    for _ in 0..4 {
+        world.load = 0.5;
+        world.run_for(MOMENT).unwrap();
+        fault(&mut world);
+        recover(&mut world);
+    }
+    assert_eq!(claims(&world), before);
+}
+
+#[test]
+fn a_failover_needs_no_handshake_at_either_end_or_at_both() {
+    for far_seats in [1, 3] {
+        goes_on_without_a_handshake([3, far_seats], |world| _ = fail_over::<Sender>(world));
+        goes_on_without_a_handshake([far_seats, 3], |world| _ = fail_over::<Receiver>(world));
+    }
+    goes_on_without_a_handshake([5, 5], |world| {
+        world.senders.kill(world.now, world.senders.leader().unwrap());
+        fail_over::<Receiver>(world);
+    });
+}
+
+/// Mend 8.
+#[test]
+fn a_new_sender_resends_before_it_has_heard_anything_and_gives_counts_only_after() {
+    let mut world = running([3, 3]);
+    accept_unsaved(&mut world);
+    world.back.weather.is_blocked = true;
+    fail_over::<Sender>(&mut world);
+    world.forward.weather.is_blocked = false;
+    world.run_for(SECOND).unwrap();
+    assert_eq!(guests_output(&world), 1);
+    assert_eq!(guests_counts(&mut world).refusal.unwrap().reason, Reason::CatchingUp);
+    recover(&mut world);
+    assert_eq!(guests_counts(&mut world).saved.seq, 1);
+}
+
+/// Mend 9.
+#[test]
+fn a_member_that_is_elected_again_writes_a_new_seam() {
+    let mut world = running([3, 1]);
+    let first = leader::<Sender>(&mut world);
+    for (from, to) in [(first, (first + 1) % 3), ((first + 1) % 3, first)] {
+        world.senders.with_member(world.now, from, |member| member.hand_over(Some(to))).unwrap().unwrap();
+        world.run_until("the handover", |world| world.senders.leader() == Some(to)).unwrap();
+        work(&mut world);
+    }
+    assert_eq!(std::collections::BTreeSet::from_iter(sent_batches(&world).filter_map(|batch| batch.seam)).len(), 3);
+}
+
+#[test]
+fn nothing_is_accepted_or_sent_before_a_majority_has_it_and_appends_overlap() {
+    let mut world = running([3, 3]);
+    let (leader, sent) = (leader::<Sender>(&mut world), sent_batches(&world).count());
+    let entries = |world: &World| world.senders.member(leader).unwrap().end().index;
+    let before = entries(&world);
+    world.senders.network.filter(|_, _, it| if matches!(it.body, Body::Ack(_)) { Fate::Hold } else { Fate::Pass });
+    for seq in 1..=3 {
+        assert_eq!(machine::<Sender>(&mut world).handle_submit(GUEST, seq, &[b"open"]), None);
+        world.run_for(MOMENT).unwrap();
+    }
+    assert_eq!(entries(&world), before + 3);
+    assert_eq!((guests_counts(&mut world).accepted_through, sent_batches(&world).count()), (0, sent));
+    recover(&mut world);
+    assert_eq!(guests_output(&world), 3);
+}
+
+#[test]
+fn nothing_is_output_or_signed_for_before_a_majority_has_it() {
+    let mut world = running([3, 3]);
+    let signed = world.checker.signed();
+    world.receivers.network.filter(|_, _, it| if matches!(it.body, Body::Ack(_)) { Fate::Hold } else { Fate::Pass });
+    assert_eq!(machine::<Sender>(&mut world).handle_submit(GUEST, 1, &[b"open"]), None);
+    world.run_for(SECOND).unwrap();
+    assert_eq!((guests_output(&world), world.checker.signed()), (0, signed));
+    recover(&mut world);
+    assert_eq!(guests_output(&world), 1);
+}
+
+/// The leader dies when only the first of a request's three batches is committed. Gives how much of it is output.
+fn tear_a_request<E: Side>() -> usize {
+    let mut world = running([3, 3]);
+    let (start, leader) = (world.checker.output(), leader::<E>(&mut world));
+    E::of(&mut world).network.filter(move |_, _, message| match message.body {
+        Body::Append { after, .. } if after.position > start && !message.blobs.is_empty() => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    assert_eq!(machine::<Sender>(&mut world).handle_submit(GUEST, 1, &[[7; PAYLOAD_BYTES_MAX].as_slice(); 40]), None);
+    let committed = |world: &mut World| E::of(world).member(leader).unwrap().report().committed.position;
+    world.run_until("its front", |world| committed(world) > start).unwrap();
+    assert!(committed(&mut world) < start + 40);
+    world.run_for(MOMENT).unwrap();
+    assert_eq!(guests_output(&world), 0);
+    E::of(&mut world).hosts[leader].kill();
+    E::of(&mut world).network.heal();
+    work(&mut world);
+    recover(&mut world);
+    guests_output(&world)
+}
+
+#[test]
+fn the_front_of_a_request_is_dropped_by_the_next_sender() {
+    assert_eq!(tear_a_request::<Sender>(), 0);
+}
+
+#[test]
+fn the_next_receiver_gets_a_torn_request_anew() {
+    assert_eq!(tear_a_request::<Receiver>(), 40);
+}
+
+#[test]
+fn a_confirmation_a_refusal_and_its_reset_each_outlast_the_leader_and_its_disk() {
+    let mut world = running([1, 3]);
+    let lose_leader = |world: &mut World| {
+        let old = fail_over::<Receiver>(world);
+        world.receivers.hosts[old].disk = Default::default();
+        world.back.forget();
+        world.back.weather.is_blocked = false;
+        world.start_all();
+        settle(world);
+    };
+    let (confirmed, verdict) =
+        (world.checker.output(), |world: &mut World| machine::<Receiver>(world).check_reader(READER, 0));
+    world.followers.clear();
+    machine::<Receiver>(&mut world).handle_confirm(READER, confirmed).unwrap();
+    world.run_for(MOMENT).unwrap();
+    // The sender would bring the refusal back.
+    world.back.weather.is_blocked = true;
+    assert_eq!(machine::<Receiver>(&mut world).refuse_reader(READER, 1), Err(ConfirmError::Unsynced));
+    world.run_until("the refusal", |world| matches!(verdict(world), Err(ConfirmError::Refused(_)))).unwrap();
+    lose_leader(&mut world);
+    assert!(matches!(verdict(&mut world), Err(ConfirmError::Refused(_))));
+    assert_eq!(world.receivers.report().unwrap().confirmed_through, Some(confirmed));
+
+    world.run_until("the reset", |world| machine::<Receiver>(world).reset_reader(READER).is_ok()).unwrap();
+    lose_leader(&mut world);
+    assert_eq!(verdict(&mut world), Ok(()));
+}
