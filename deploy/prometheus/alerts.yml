@@ -1,4 +1,4 @@
-# Example rules, for a job named "scree" that scrapes both endpoints. Set the limits to suit your mesh.
+# Example rules, for a job named "scree" that scrapes every member of both ends. Set the limits to suit your mesh.
 groups:
   - name: scree
     rules:
@@ -23,6 +23,33 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} reports {{ $labels.reason }}. `scree status` says more."
+
+      - alert: ScreeGroupWaits
+        expr: max by (member) (scree_member_awaited) == 1
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "A group elects no leader without {{ $labels.member }}. `scree status` says what ends the wait."
+
+      - alert: ScreeNoMemberMayFail
+        expr: scree_group_may_fail == 0 and scree_group_leader == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The next failure stops the group that {{ $labels.instance }} leads. `scree status` says who is absent."
+
+      - alert: ScreeMemberLags
+        expr: scree_member_lag_messages > 100000 and on (instance) scree_group_leader == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.member }} is {{ $value }} messages behind its leader."
+
+      - alert: ScreeLeaderKeepsChanging
+        expr: changes(scree_group_term[15m]) > 5
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has seen {{ $value }} elections in 15 minutes. Check its site's network and load."
 
       - alert: ScreeDataLost
         expr: scree_lost_messages > 0

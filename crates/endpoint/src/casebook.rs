@@ -57,14 +57,15 @@ impl Casebook {
     }
 
     /// Returns once the cases are safe.
-    pub fn add(&mut self, cases: &[Case], now_unix_s: u64) -> io::Result<()> {
+    pub fn add(&mut self, cases: &[Case], now_unix_s: u64) -> io::Result<&[Entry]> {
         if self.index.last_volume().len() >= self.volume_cases_max {
             self.archive = open_volume(&self.index.disk, self.index.volumes())?.0;
             self.index.begin_volume(now_unix_s);
         }
         let places = self.archive.append(&cases.iter().map(encode).collect_vec())?;
-        self.index.last_volume().extend(cases.iter().map(|&(exclusion, _)| exclusion).zip(places));
-        Ok(())
+        let volume = self.index.last_volume();
+        volume.extend(cases.iter().map(|&(exclusion, _)| exclusion).zip(places));
+        Ok(&volume[volume.len() - cases.len()..])
     }
 }
 
@@ -139,7 +140,7 @@ fn last_volume(files: &[String]) -> usize {
     files.iter().filter_map(number).max().unwrap_or(0)
 }
 
-fn decode_case(value: &[u8]) -> io::Result<Case> {
+pub fn decode_case(value: &[u8]) -> io::Result<Case> {
     decode(value).map_err(io::Error::other)
 }
 

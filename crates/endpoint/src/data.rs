@@ -62,7 +62,14 @@ pub fn lock_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Folder> {
     Ok(anchor)
 }
 
-/// The same for an operator's command. Outside the unit, that could move the anchor to where the endpoint cannot write.
+/// The anchor that a member still has from its time as a lone end, if any.
+pub fn lock_former_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Option<Arc<dyn Disk>>> {
+    let has_one = anchor_path(config)?.is_dir() || is_earlier(&data.list().context("cannot list the data folder")?);
+    Ok(if has_one { Some(Arc::new(lock_anchor(config, data)?)) } else { None })
+}
+
+/// Like [`lock_anchor`], for an operator's command. Outside the unit, that could move the anchor to where the
+/// endpoint cannot write.
 pub fn lock_used_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Arc<dyn Disk>> {
     let files = data.list().context("cannot list the data folder")?;
     if is_earlier(&files) && upgrade::has_anchor(&files) {
@@ -114,19 +121,23 @@ pub fn note_format(data: &dyn Disk) -> io::Result<()> {
 pub fn check_data(config: &Config, charter: &Verified<Charter>) -> Result<()> {
     let (data, anchor) = (&config.endpoint()?.data, anchor_path(config)?);
     folder::check(data).context("cannot use the data folder")?;
+    if charter.is_group(config.node) {
+        return check(&folder::list(data)?, charter);
+    }
     folder::check(&anchor).context(UNUSABLE_ANCHOR)?;
     let files = folder::list(data)?;
     upgrade::check_room(config, &anchor, is_earlier(&files))?;
     check(&[files, folder::list(&anchor)?].concat(), charter)
 }
 
-/// Checks the folders, and notes the charter in both.
-pub fn claim(data: &dyn Disk, anchor: &dyn Disk, charter: &Verified<Charter>) -> Result<()> {
-    let anchored = or_if_gone(anchor.list(), Vec::new()).context("cannot list the anchor's folder")?;
+/// Checks the folders, and notes the charter in both. A member has no anchor.
+pub fn claim(data: &dyn Disk, anchor: Option<&dyn Disk>, charter: &Verified<Charter>) -> Result<()> {
+    let anchored = anchor.map_or(Ok(Vec::new()), |anchor| or_if_gone(anchor.list(), Vec::new()));
+    let anchored = anchored.context("cannot list the anchor's folder")?;
     let files = data.list().context("cannot list the data folder")?;
     check(&[&files[..], &anchored].concat(), charter)?;
     mark(data, &files, &serials::note(charter));
-    mark(anchor, &anchored, &serials::note(charter));
+    anchor.into_iter().for_each(|anchor| mark(anchor, &anchored, &serials::note(charter)));
     Ok(())
 }
 

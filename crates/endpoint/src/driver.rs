@@ -8,20 +8,28 @@ use std::time::Duration;
 use scree_base::Instant;
 use scree_mesh::{Event, Port};
 use scree_net::{Clock, Handle};
-use scree_stream::{Endpoint, Job, PortCall, Report, Store, Worker};
+use scree_stream::{Endpoint, Job, Machine, PortCall, Report, Settings, Store, Worker};
 use tokio::sync::oneshot;
 
+use super::leadership::Leadership;
 use super::watch::Gauge;
 
 /// A machine together with the clients that wait on it.
-pub trait Role: Send + 'static {
+pub trait Driven: Send + 'static {
+    fn machine(&mut self) -> &mut impl Endpoint;
+
+    /// Passes on to clients and to the other members what has changed.
+    fn publish(&mut self, now: Instant);
+}
+
+/// The sender or the receiver.
+pub trait Role: Driven {
+    type End: Machine;
     /// How many threads serve its clients (`journal/endpoint-threads.md`).
     const CLIENT_THREADS: usize;
 
-    fn machine(&mut self) -> &mut impl Endpoint;
-
-    /// Passes on to clients what has changed.
-    fn publish(&mut self, now: Instant);
+    fn new(leadership: Leadership<Self::End>, settings: &Settings) -> Self;
+    fn leadership(&mut self) -> &mut Leadership<Self::End>;
 
     /// Only the sender has a window to gauge.
     fn gauge(&mut self) -> Option<&mut Gauge> {
@@ -51,7 +59,7 @@ struct State<R> {
     echo: Option<oneshot::Sender<()>>,
 }
 
-impl<R: Role> Driver<R> {
+impl<R: Driven> Driver<R> {
     /// Its threads last as long as the process.
     pub fn start(role: R, store: &Store, port: Handle<Port>, clock: Clock) -> io::Result<Arc<Driver<R>>> {
         let ((commit, commit_jobs), (background, background_jobs)) = (mpsc::channel(), mpsc::channel());

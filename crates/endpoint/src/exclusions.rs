@@ -1,70 +1,100 @@
 //! Turns the port's convictions into terms that outlast a restart. The evidence is kept on disk alone.
 
+use std::collections::HashSet;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use anyhow::{Context, Result};
+use itertools::Itertools;
+use scree_base::PublicKey;
 use scree_log::Disk;
 use scree_mesh::{Conviction, Docket, Evidence, Exclusion, Port};
 use scree_net::Handle;
 use scree_node::expiry::unix_s;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
 use tokio_stream::{Stream, StreamExt};
 
-use super::casebook::{Case, Casebook, Index, VOLUME_CASES_MAX};
+use super::case_exchange::{CaseExchange, CaseId, Update};
+use super::casebook::{Case, Casebook, Entry, Index, VOLUME_CASES_MAX, decode_case};
+use super::peers::{Gossip, Peers};
 
 /// Beyond this many that wait for the clerk or for the disk, a conviction is dropped. A relay that goes on offending
 /// is convicted again.
 const CONVICTIONS_QUEUED_MAX: usize = 1024;
 /// Between appends, whose syncs compete with the stream's for the disk.
 const STORE_GAP: Duration = Duration::from_millis(250);
+/// Between a member's updates to the others, unless it has stored something. A new leader needs about three to catch up.
+const UPDATE_GAP: Duration = Duration::from_millis(100);
+/// Of the other members' updates that wait for the clerk. More are dropped, and what they said is said again.
+const UPDATES_QUEUED_MAX: usize = 16;
 
 /// Only what is on disk, so that no entry vanishes in a crash once it has been shown.
+#[derive(Clone)]
 struct Stored {
     index: Arc<Index>,
     /// Those that were at hand at this start, and all since.
     count: usize,
+    /// Not shown, since a majority of the group may lack them.
+    unshared: Arc<HashSet<CaseId>>,
+}
+
+enum Input {
+    Conviction(Box<Conviction>),
+    Update(PublicKey, Update, OwnedSemaphorePermit),
 }
 
 #[derive(Clone)]
 pub struct Exclusions {
-    convictions: mpsc::SyncSender<Conviction>,
+    inputs: mpsc::SyncSender<Input>,
+    update_room: Arc<Semaphore>,
+    port: Handle<Port>,
     stored: watch::Receiver<Stored>,
     /// Held while the disk is read, so that any number of viewers cost the memory of one volume.
     reading: Arc<Mutex<()>>,
 }
 
 impl Exclusions {
-    pub fn start(disk: Arc<dyn Disk>, port: Handle<Port>) -> Result<Exclusions> {
-        let casebook = Casebook::open(disk, VOLUME_CASES_MAX, unix_s())
+    /// A member of a group shares them with its `peers`.
+    pub fn start(disk: Arc<dyn Disk>, port: Handle<Port>, peers: Option<Arc<Peers>>) -> Result<Exclusions> {
+        let clerk = Clerk::open(disk, port.clone(), peers)
             .context("cannot load the exclusions; to do without, delete the files exclusions*")?;
-        let index = Arc::new(casebook.index().clone());
-        at_hand(&index).for_each(|exclusion| enforce(&port, &exclusion));
-        let (docket, count) = (at_hand(&index).collect(), at_hand(&index).count());
-        let (convictions, queue) = mpsc::sync_channel(CONVICTIONS_QUEUED_MAX);
-        let (publish, stored) = watch::channel(Stored { index, count });
-        let clerk = Clerk { docket, unstored: Vec::new(), casebook, publish, port };
+        let ((inputs, queue), stored) = (mpsc::sync_channel(CONVICTIONS_QUEUED_MAX), clerk.publish.subscribe());
         thread::Builder::new().name("exclusions".into()).spawn(move || clerk.run(&queue))?;
-        Ok(Exclusions { convictions, stored, reading: Arc::default() })
+        let update_room = Arc::new(Semaphore::new(UPDATES_QUEUED_MAX));
+        let exclusions = Exclusions { inputs, update_room, port, stored, reading: Arc::default() };
+        exclusions.enforce_all();
+        Ok(exclusions)
+    }
+
+    /// A port forgets them when it steps down.
+    pub fn enforce_all(&self) {
+        at_hand(&self.stored.borrow().index).for_each(|exclusion| enforce(&self.port, &exclusion));
     }
 
     /// Does not block.
-    pub fn record(&self, conviction: Conviction) {
-        self.convictions.try_send(conviction).ok();
+    pub fn record(&self, conviction: Box<Conviction>) {
+        self.inputs.try_send(Input::Conviction(conviction)).ok();
+    }
+
+    /// Does not block.
+    pub fn handle_update(&self, from: PublicKey, update: Update) {
+        if let Ok(room) = self.update_room.clone().try_acquire_owned() {
+            self.inputs.try_send(Input::Update(from, update, room)).ok();
+        }
     }
 
     /// The newest, and all that still run. Oldest first.
     pub fn recent(&self) -> Vec<Exclusion> {
-        at_hand(&self.stored.borrow().index).collect()
+        let stored = self.stored.borrow();
+        shown(stored.index.at_hand(), &stored.unshared)
     }
 
     /// Every one so far, oldest first and a volume at a time.
     pub fn all(&self) -> impl Stream<Item = io::Result<Vec<Exclusion>>> + use<> {
         let (exclusions, volumes) = (self.clone(), self.stored.borrow().index.volumes());
-        tokio_stream::iter(0..volumes).then(move |number| {
-            exclusions.read(move |index| Ok(index.volume(number)?.iter().map(|&(exclusion, _)| exclusion).collect()))
-        })
+        tokio_stream::iter(0..volumes)
+            .then(move |number| exclusions.read(move |it| Ok(shown(it.index.volume(number)?.iter(), &it.unshared))))
     }
 
     pub fn count(&self) -> usize {
@@ -72,21 +102,21 @@ impl Exclusions {
     }
 
     pub async fn evidence(&self, id: String) -> io::Result<Option<Evidence>> {
-        self.read(move |index| index.evidence(&id)).await
+        self.read(move |stored| stored.index.evidence(&id)).await
     }
 
     fn read<T, F>(&self, read: F) -> impl Future<Output = io::Result<T>> + use<T, F>
     where
         T: Send + 'static,
-        F: FnOnce(&Index) -> io::Result<T> + Send + 'static,
+        F: FnOnce(&Stored) -> io::Result<T> + Send + 'static,
     {
-        let (index, reading) = (self.stored.borrow().index.clone(), self.reading.clone());
+        let (stored, reading) = (self.stored.borrow().clone(), self.reading.clone());
         async move {
             // The turn goes with the work, which outlasts a viewer that hangs up.
             let turn = reading.lock_owned().await;
             let work = move || {
                 let _turn = turn;
-                read(&index)
+                read(&stored)
             };
             tokio::task::spawn_blocking(work).await?
         }
@@ -99,28 +129,68 @@ struct Clerk {
     casebook: Casebook,
     publish: watch::Sender<Stored>,
     port: Handle<Port>,
+    group: Option<(Arc<Peers>, CaseExchange)>,
 }
 
 impl Clerk {
-    fn run(mut self, queue: &mpsc::Receiver<Conviction>) {
-        let mut next_store = Instant::now();
+    fn open(disk: Arc<dyn Disk>, port: Handle<Port>, peers: Option<Arc<Peers>>) -> io::Result<Clerk> {
+        let casebook = Casebook::open(disk, VOLUME_CASES_MAX, unix_s())?;
+        let index = Arc::new(casebook.index().clone());
+        let (mut group, mut unshared) = (peers.map(|peers| (peers, CaseExchange::new(rand::random()))), Arc::default());
+        if let Some((_, exchange)) = &mut group {
+            (0..index.volumes()).try_for_each(|number| index.volume(number).map(|it| note_stored(exchange, &it)))?;
+            unshared = Arc::new(exchange.unshared().clone());
+        }
+        let (docket, count) = (at_hand(&index).collect(), at_hand(&index).count());
+        let publish = watch::Sender::new(Stored { index, count, unshared });
+        Ok(Clerk { docket, unstored: Vec::new(), casebook, publish, port, group })
+    }
+
+    fn run(mut self, queue: &mpsc::Receiver<Input>) {
+        let (mut next_store, mut next_update) = (Instant::now(), Instant::now());
         loop {
-            let until_store = if self.unstored.is_empty() {
-                Duration::MAX
-            } else {
-                next_store.saturating_duration_since(Instant::now())
-            };
-            if until_store.is_zero() {
+            if !self.unstored.is_empty() && next_store <= Instant::now() {
                 self.store().unwrap_or_else(|error| tracing::debug!("cannot store the exclusions yet: {error}"));
-                next_store = Instant::now() + STORE_GAP;
-                continue;
+                (next_store, next_update) = (Instant::now() + STORE_GAP, Instant::now());
             }
-            match queue.recv_timeout(until_store) {
-                Ok(conviction) if self.unstored.len() < CONVICTIONS_QUEUED_MAX => self.sentence(conviction),
+            if next_update <= Instant::now() {
+                self.update_peers();
+                next_update = Instant::now() + UPDATE_GAP;
+            }
+            let due =
+                self.unstored.first().map(|_| next_store).into_iter().chain(self.group.as_ref().map(|_| next_update));
+            match queue.recv_timeout(due.min().map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now())))
+            {
+                Ok(Input::Conviction(conviction)) if self.has_room() => self.sentence(*conviction),
+                Ok(Input::Update(from, update, _room)) => self.handle_update(from, update),
                 Ok(_) | Err(mpsc::RecvTimeoutError::Timeout) => {}
                 Err(mpsc::RecvTimeoutError::Disconnected) => return,
             }
         }
+    }
+
+    fn has_room(&self) -> bool {
+        self.unstored.len() < CONVICTIONS_QUEUED_MAX
+    }
+
+    fn handle_update(&mut self, from: PublicKey, update: Update) {
+        let Some((_, exchange)) = &mut self.group else { return };
+        let cases = exchange.handle_update(from, update).into_iter().filter_map(|case| decode_case(&case).ok());
+        for case in cases.filter(|(exclusion, _)| !exchange.has(CaseId::of(exclusion))).collect_vec() {
+            if self.has_room() && self.unstored.iter().all(|other| CaseId::of(&other.0) != CaseId::of(&case.0)) {
+                enforce(&self.port, &case.0);
+                self.unstored.push(case);
+            }
+        }
+    }
+
+    fn update_peers(&mut self) {
+        let Some((peers, exchange)) = &mut self.group else { return };
+        let keys = peers.keys();
+        if exchange.tally(&keys) {
+            self.publish.send_modify(|stored| stored.unshared = Arc::new(exchange.unshared().clone()));
+        }
+        keys.into_iter().for_each(|key| peers.gossip(key, &Gossip::Cases(exchange.update_for(key))));
     }
 
     fn sentence(&mut self, conviction: Conviction) {
@@ -133,13 +203,27 @@ impl Clerk {
     }
 
     fn store(&mut self) -> io::Result<()> {
-        self.casebook.add(&self.unstored, unix_s())?;
+        let entries = self.casebook.add(&self.unstored, unix_s())?;
+        let unshared = self.group.as_mut().map(|(_, exchange)| {
+            note_stored(exchange, entries);
+            exchange.unshared().clone()
+        });
         let count = self.publish.borrow().count + std::mem::take(&mut self.unstored).len();
         let index = Arc::new(self.casebook.index().clone());
         self.docket = at_hand(&index).collect();
-        self.publish.send_replace(Stored { index, count });
+        self.publish.send_replace(Stored { index, count, unshared: unshared.unwrap_or_default().into() });
         Ok(())
     }
+}
+
+fn note_stored(exchange: &mut CaseExchange, entries: &[Entry]) {
+    entries.iter().for_each(|(exclusion, place)| exchange.handle_stored(CaseId::of(exclusion), place.clone()));
+}
+
+/// A member may have stored them in another order than they began in.
+fn shown<'a>(entries: impl Iterator<Item = &'a Entry>, unshared: &HashSet<CaseId>) -> Vec<Exclusion> {
+    let shared = entries.map(|&(exclusion, _)| exclusion).filter(|it| !unshared.contains(&CaseId::of(it)));
+    shared.sorted_by_key(|exclusion| exclusion.since_unix_s).collect()
 }
 
 fn at_hand(index: &Index) -> impl Iterator<Item = Exclusion> {

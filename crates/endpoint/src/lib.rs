@@ -1,34 +1,40 @@
 //! The sender or the receiver as a running process.
 //!
 //! The stream's machine sits behind a lock, and whichever thread has news for it feeds it: the gRPC threads, the two
-//! disk threads, or the one that brings it what the mesh has delivered and the time. Nobody holds the lock across IO.
+//! disk threads, those that hear the other members, or the one that brings it what the mesh has delivered and the time.
+//! Nobody holds the lock across IO.
 #![forbid(unsafe_code)]
 
 pub mod access;
 mod admin;
+mod case_exchange;
 mod casebook;
 mod data;
 mod driver;
 mod exclusions;
 mod history;
+mod leadership;
+mod member;
 mod papers;
+mod peers;
 mod read;
 mod service;
 mod submit;
 mod switchboard;
+mod term;
 mod upgrade;
 mod watch;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use scree_base::{NodeId, Verified};
+use anyhow::{Context, Result, ensure};
+use scree_base::{Charter, NodeId, SecretKey, Verified};
 use scree_log::Disk;
 use scree_mesh::{Event, Port};
 use scree_net::{Apart, EventLoop, Handle, Identity, Network};
-use scree_node::{Config, reload};
-use scree_stream::{Receiver, Sender, Stop};
+use scree_node::{Config, config, reload};
+use scree_stream::{OpenError, Receiver, Seated, Sender, Settings, Stop, Store};
 use tonic::service::Routes;
 
 use self::admin::Admin;
@@ -36,9 +42,12 @@ use self::data::open_stream;
 pub use self::data::{anchor_path, check_data, lock_anchor, lock_data, lock_folders, lock_used_anchor};
 use self::driver::{Driver, Role};
 use self::exclusions::Exclusions;
+use self::leadership::Leadership;
+use self::member::Joining;
 use self::papers::Papers;
+use self::peers::Peers;
 use self::watch::Watch;
-pub use self::watch::{Finding, Health, Summary};
+pub use self::watch::{Finding, Group, Health, Summary};
 use crate::access::{Guests, for_admins};
 
 /// How long a fenced endpoint may go on troubling its successor in the mesh.
@@ -53,64 +62,103 @@ pub fn run_endpoint(
     [disk, anchor]: [Arc<dyn Disk>; 2],
     on_ready: impl FnOnce(),
 ) -> Result<()> {
-    let papers = Papers::new(config.endpoint()?, identity.charter.clone(), disk.clone(), anchor.clone())?;
-    let (endpoint, Identity { charter, key, .. }) = (config.endpoint()?, identity.clone());
-    let port = Port::new(charter.clone(), key.clone(), endpoint.mesh.clone(), rand::random());
-    let mesh = EventLoop::new(port.with_guarantee_bytes(config.guarantee_bytes), Apart(network), identity);
-    let exclusions = Exclusions::start(disk.clone(), mesh.handle())?;
-    let unreadable = || format!("cannot open the log in {}", endpoint.data.display());
-    let settings = || endpoint.stream.clone();
-    if charter.node == NodeId::SENDER {
-        let open = || Sender::open(disk.clone(), anchor.clone(), &charter, key.clone(), settings(), rand::random());
-        let (sender, store) = open_stream(&*disk, open).with_context(unreadable)?;
-        let driver =
-            Driver::start(submit::Sending::new(sender, &endpoint.stream), &store, mesh.handle(), mesh.clock())?;
-        serve(config, papers, submit::service(driver.clone(), store), driver, exclusions, mesh, on_ready)
-    } else {
-        let open = || Receiver::open(disk.clone(), anchor.clone(), &charter, key.clone(), settings(), rand::random());
-        let (receiver, store) = open_stream(&*disk, open).with_context(unreadable)?;
-        let driver = Driver::start(read::Receiving::new(receiver), &store, mesh.handle(), mesh.clock())?;
-        serve(config, papers, read::service(driver.clone(), store), driver, exclusions, mesh, on_ready)
-    }
+    ensure!(!identity.charter.is_group(config.node), "the charter makes {} one of a group", config.node);
+    run(Start { config, identity, disk, anchor: Some(anchor), joining: None }, network, on_ready)
 }
 
 /// The same for a member of a group, which has no anchor. While `is_isolated` says so, it and its peers are silent to
 /// each other.
 pub fn run_member(
     config: &Config,
-    _identity: Identity,
-    _network: impl Network,
-    _disk: Arc<dyn Disk>,
-    _is_isolated: impl Fn() -> bool + Send + Sync + 'static,
-    _on_ready: impl FnOnce(),
+    identity: Identity,
+    network: impl Network,
+    disk: Arc<dyn Disk>,
+    is_isolated: impl Fn() -> bool + Send + Sync + 'static,
+    on_ready: impl FnOnce(),
 ) -> Result<()> {
-    anyhow::bail!("the charter makes {} one of a group, which this version cannot run", config.node)
+    let address = config.group_address(&identity.charter).context("the charter names no group")?;
+    let socket = config::bind(address, "the other members")?;
+    let joining = Some(Joining { peers: Peers::new(is_isolated), key: identity.key.clone(), socket });
+    run(Start { config, identity, disk, anchor: None, joining }, network, on_ready)
+}
+
+/// A lone end has an anchor, and a member has peers.
+struct Start<'a> {
+    config: &'a Config,
+    identity: Identity,
+    disk: Arc<dyn Disk>,
+    anchor: Option<Arc<dyn Disk>>,
+    joining: Option<Joining>,
+}
+
+type OpenLone<E> = fn(
+    Arc<dyn Disk>,
+    Arc<dyn Disk>,
+    &Verified<Charter>,
+    SecretKey,
+    Settings,
+    [u8; 32],
+) -> Result<(E, Store), OpenError>;
+
+fn run(start: Start, network: impl Network, on_ready: impl FnOnce()) -> Result<()> {
+    if start.config.node.end() == NodeId::SENDER {
+        serve(start, network, Sender::open, submit::service, on_ready)
+    } else {
+        serve(start, network, Receiver::open, read::service, on_ready)
+    }
 }
 
 fn serve<R: Role>(
-    config: &Config,
-    papers: Papers,
-    api: Routes,
-    driver: Arc<Driver<R>>,
-    exclusions: Exclusions,
-    mesh: EventLoop<Port, impl Network>,
+    Start { config, identity, disk, anchor, joining }: Start,
+    network: impl Network,
+    open_lone: OpenLone<R::End>,
+    service: fn(Arc<Driver<R>>, Store) -> Routes,
     on_ready: impl FnOnce(),
 ) -> Result<()> {
+    let (endpoint, Identity { charter, key, .. }) = (config.endpoint()?, identity.clone());
+    let papers = Papers::new(endpoint, charter.clone(), disk.clone(), anchor.clone())?;
+    let port = Port::new(charter.clone(), key.clone(), endpoint.mesh.clone(), rand::random());
+    let mesh = EventLoop::new(port.with_guarantee_bytes(config.guarantee_bytes), Apart(network), identity);
+    let peers = joining.as_ref().map(|joining| joining.peers.clone());
+    let exclusions = Exclusions::start(disk.clone(), mesh.handle(), peers.clone())?;
+    let roster = config.group(&charter)?;
+    let anchor = if roster.is_some() { data::lock_former_anchor(config, &disk)? } else { anchor };
+    let open = || {
+        let (disk, key, settings, seed) = (disk.clone(), key.clone(), endpoint.stream.clone(), rand::random());
+        match (roster.clone(), anchor.clone()) {
+            (Some(roster), anchor) => {
+                Seated::open(mesh.clock().now(), disk, anchor, &charter, key, roster, settings, seed)
+            }
+            (None, anchor) => open_lone(disk, anchor.expect("a lone end has one"), &charter, key, settings, seed)
+                .map(|(machine, store)| (Seated::lone(machine), store)),
+        }
+    };
+    let unreadable = || format!("cannot open the log in {}", endpoint.data.display());
+    let (seated, store) = open_stream(&*disk, open).with_context(unreadable)?;
+    drop(anchor);
+    let role = R::new(Leadership::new(config.node, seated, peers), &endpoint.stream);
+    let driver = Driver::start(role, &store, mesh.handle(), mesh.clock())?;
+    let api = service(driver.clone(), store);
+
     let (reloaded, stream, port) = (papers.clone(), driver.clone(), mesh.handle());
     reload::on_hangup(config, Verified::clone(&papers.charter()), move |config, identity| {
-        reloaded.reload(config.endpoint()?, identity, &stream, &port)
+        reloaded.reload(config, identity, &stream, &port)
     })?;
     let watch = Watch::new(papers.clone(), driver.clone(), exclusions.clone(), config)?;
     let (node, config, access) = (config.node, config.endpoint()?, papers.access.clone());
     let api = watch.add_grpc_services(api)?;
-    let admin = Admin::new(watch.clone(), exclusions.clone(), papers);
-    let (for_clients, for_operators) = ((access.clone(), Guests::of_api(node)), (access.clone(), Guests::of_admin()));
+    let admin = Admin::new(watch.clone(), driver.clone(), exclusions.clone(), papers);
+    let (for_clients, for_operators) =
+        ((access.clone(), Guests::of_api(node.end())), (access.clone(), Guests::of_admin()));
     let clients =
         service::start(config.api, ("clients", R::CLIENT_THREADS), for_clients, |door| service::grpc(door, api))?;
     let operators =
         service::start(config.admin, ("operators", 1), for_operators, |door| for_admins(door, admin.routes()))?;
     operators.spawn(watch.run(mesh.handle(), clients.handle().clone()));
     operators.spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
+    if let Some(joining) = joining {
+        joining.join(driver.clone(), mesh.handle(), exclusions.clone(), operators.handle().clone())?;
+    }
     let scheme = if access.is_some() { "https" } else { "http" };
     tracing::info!(api = %config.api, admin = %format_args!("{scheme}://{}", config.admin), "serving");
     on_ready();
@@ -127,7 +175,7 @@ fn run_mesh(mesh: EventLoop<Port, impl Network>, driver: &Driver<impl Role>, exc
     mesh.run(|port, _| {
         while let Some(event) = port.poll_event() {
             match event {
-                Event::Convicted(conviction) => exclusions.record(*conviction),
+                Event::Convicted(conviction) => exclusions.record(conviction),
                 event => events.push(event),
             }
         }

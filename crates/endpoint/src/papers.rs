@@ -7,13 +7,13 @@ use scree_base::{Charter, Verified};
 use scree_log::Disk;
 use scree_mesh::Port;
 use scree_net::{Handle, Identity};
-use scree_node::EndpointConfig;
 use scree_node::expiry::Expiry;
+use scree_node::{Config, EndpointConfig};
 use scree_stream::Endpoint;
 use tokio::sync::watch;
 
-use super::data;
 use super::driver::{Driver, Role};
+use super::{data, member};
 use crate::access::{Access, Policy};
 
 #[derive(Clone)]
@@ -21,7 +21,8 @@ pub struct Papers {
     pub access: Option<Arc<Access>>,
     charter: watch::Sender<Arc<Verified<Charter>>>,
     disk: Arc<dyn Disk>,
-    anchor: Arc<dyn Disk>,
+    /// A member has none.
+    anchor: Option<Arc<dyn Disk>>,
 }
 
 impl Papers {
@@ -29,10 +30,10 @@ impl Papers {
         config: &EndpointConfig,
         charter: Verified<Charter>,
         disk: Arc<dyn Disk>,
-        anchor: Arc<dyn Disk>,
+        anchor: Option<Arc<dyn Disk>>,
     ) -> Result<Papers> {
         let access = Policy::of(config)?.map(Access::new).map(Arc::new);
-        data::claim(&*disk, &*anchor, &charter)?;
+        data::claim(&*disk, anchor.as_deref(), &charter)?;
         Ok(Papers { access, charter: watch::Sender::new(charter.into()), disk, anchor })
     }
 
@@ -43,7 +44,7 @@ impl Papers {
     /// Puts the notes of the charter and the format back, if they have been removed.
     pub fn note_again(&self) {
         // It refuses only a charter that a reload is about to replace.
-        data::claim(&*self.disk, &*self.anchor, &self.charter()).ok();
+        data::claim(&*self.disk, self.anchor.as_deref(), &self.charter()).ok();
         data::note_format(&*self.disk).ok();
     }
 
@@ -54,14 +55,18 @@ impl Papers {
 
     pub fn reload(
         &self,
-        config: &EndpointConfig,
+        config: &Config,
         identity: Identity,
         driver: &Driver<impl Role>,
         port: &Handle<Port>,
     ) -> Result<()> {
+        let (roster, config) = (config.group(&identity.charter)?, config.endpoint()?);
+        let own_key = |charter: &Charter| charter.keys(charter.node).copied();
+        let is_same_member = roster.is_some() && own_key(&identity.charter) == own_key(&self.charter());
+        ensure!(self.anchor.is_some() || is_same_member, "it takes a restart to give a member another key");
         ensure!(config.tls.is_some() == self.access.is_some(), "it takes a restart to turn TLS on or off");
         let policy = Policy::of(config)?;
-        data::claim(&*self.disk, &*self.anchor, &identity.charter)?;
+        data::claim(&*self.disk, self.anchor.as_deref(), &identity.charter)?;
         if let Some((access, policy)) = self.access.as_ref().zip(policy) {
             access.reload(policy);
         }
@@ -69,6 +74,11 @@ impl Papers {
         // The stream first, so that it knows the key of whatever the port lets in.
         driver.drive(|role, _| role.machine().reload(&identity.charter, identity.key.clone()));
         port.reload(identity, Port::reload);
+        match roster.map(|roster| member::order(driver, |member| member.handle_roster(roster))) {
+            Some(Err(_)) => tracing::warn!("this endpoint goes on alone, and joins its group at its next start"),
+            Some(Ok(Err(error))) => tracing::warn!("the group keeps its members: {error}"),
+            _ => {}
+        }
         Ok(())
     }
 }

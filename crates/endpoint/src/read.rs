@@ -9,15 +9,19 @@ use scree_api::v1::{
 };
 use scree_base::Instant;
 use scree_log::Span;
-use scree_stream::{ConfirmError, Endpoint, Horizon, Message, Question, ReadError, Reader, Receiver, Seen, Store};
+use scree_stream::{
+    ConfirmError, Endpoint, Horizon, Message, Question, ReadError, Reader, Receiver, Seen, Settings, Store,
+};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status};
 
-use super::driver::{Driver, Role};
+use super::driver::{Driven, Driver, Role};
 use super::history::{History, decode_mark};
+use super::leadership::{Leadership, stepped_down};
 use super::service::Allowance;
+use super::term::Term;
 use crate::access::{Right, Rights};
 
 /// A response ends with the message that fills this, so it is well within the 4 MiB that gRPC clients take by default.
@@ -38,27 +42,38 @@ const REFILL_WAIT_MAX: Duration = Duration::from_secs(10);
 const VERDICT_WAIT_MAX: Duration = Duration::from_secs(5);
 
 pub struct Receiving {
-    receiver: Receiver,
-    horizon: watch::Sender<Horizon>,
-}
-
-impl Receiving {
-    pub fn new(receiver: Receiver) -> Receiving {
-        Receiving { horizon: watch::Sender::new(receiver.horizon()), receiver }
-    }
+    leadership: Leadership<Receiver>,
+    /// Of this term, once it has had a reader.
+    horizon: Option<watch::Sender<Horizon>>,
 }
 
 impl Role for Receiving {
+    type End = Receiver;
     const CLIENT_THREADS: usize = 1;
 
+    fn new(leadership: Leadership<Receiver>, _: &Settings) -> Receiving {
+        Receiving { leadership, horizon: None }
+    }
+
+    fn leadership(&mut self) -> &mut Leadership<Receiver> {
+        &mut self.leadership
+    }
+}
+
+impl Driven for Receiving {
     fn machine(&mut self) -> &mut impl Endpoint {
-        &mut self.receiver
+        &mut self.leadership.seated
     }
 
     fn publish(&mut self, _: Instant) {
-        let horizon = self.receiver.horizon();
-        if *self.horizon.borrow() != horizon {
-            self.horizon.send_replace(horizon);
+        if self.leadership.publish() {
+            self.horizon = None;
+        }
+        if let Some((published, receiver)) = self.horizon.as_ref().zip(self.leadership.seated.leader()) {
+            let horizon = receiver.horizon();
+            if *published.borrow() != horizon {
+                published.send_replace(horizon);
+            }
         }
     }
 }
@@ -75,31 +90,53 @@ struct Service {
     history: Arc<History>,
 }
 
-impl Service {
+/// The service for one call.
+struct Call {
+    service: Service,
+    term: Term,
+}
+
+impl Call {
+    async fn begin(service: &Service) -> Result<Call, Status> {
+        let term = Term::current(&service.driver)?;
+        term.confirm(&service.driver).await?;
+        Ok(Call { service: service.clone(), term })
+    }
+
+    fn drive<T>(&self, feed: impl FnOnce(&mut Receiver) -> T) -> Result<T, Status> {
+        self.service.driver.drive(|receiving, _| receiving.leadership.machine(self.term.number).map(feed))
+    }
+
     /// Asks again for a while if the answer is one of `passing`.
     async fn once_past(
         &self,
         passing: &[ConfirmError],
         question: impl Fn(&mut Receiver) -> Result<(), ConfirmError>,
-    ) -> Result<(), ConfirmError> {
-        let ask = || self.driver.drive(|receiving, _| question(&mut receiving.receiver));
+    ) -> Result<Result<(), ConfirmError>, Status> {
         for _ in 0..SYNC_CHECKS_MAX {
-            match ask() {
+            match self.drive(&question)? {
                 Err(error) if passing.contains(&error) => tokio::time::sleep(SYNC_CHECK_GAP).await,
-                answer => return answer,
+                answer => return Ok(answer),
             }
         }
-        ask()
+        self.drive(question)
+    }
+
+    fn subscribe(&self) -> Result<(watch::Receiver<Horizon>, Question), Status> {
+        self.service.driver.drive(|Receiving { leadership, horizon }, _| {
+            let receiver = leadership.machine(self.term.number)?;
+            Ok((horizon.get_or_insert_with(|| watch::Sender::new(receiver.horizon())).subscribe(), receiver.ask()))
+        })
     }
 
     async fn check_confirm(&self, name: &str, position: u64, seen: Seen) -> Result<(), Status> {
         let claimed = position.max(seen.position);
         let check =
             |receiver: &mut Receiver| receiver.check_running().and_then(|()| receiver.check_reader(name, claimed));
-        self.once_past(&[ConfirmError::Unsynced], check).await.map_err(encode_refusal)?;
-        let horizon = self.driver.drive(|receiving, _| receiving.receiver.horizon());
-        let (history, own_name) = (self.history.clone(), name.to_owned());
-        match off_thread(self, move || history.check(&own_name, seen, &horizon)).await? {
+        self.once_past(&[ConfirmError::Unsynced], check).await?.map_err(encode_refusal)?;
+        let horizon = self.drive(|receiver| receiver.horizon())?;
+        let (history, own_name) = (self.service.history.clone(), name.to_owned());
+        match off_thread(&self.service, move || history.check(&own_name, seen, &horizon)).await? {
             Ok(true) => Ok(()),
             // There is nothing left to compare with, and nothing left to prune.
             Err(ReadError::Pruned { position: pruned, .. }) if position <= pruned => Ok(()),
@@ -110,13 +147,12 @@ impl Service {
 
     /// A named reader from another history stays refused, whatever it says next.
     async fn turn_away(&self, name: &str, error: ReadError) -> Status {
-        if let ReadError::OtherHistory { position } = error
-            && let Err(refusal @ ConfirmError::Refused(_)) =
-                self.once_past(&[ConfirmError::Unsynced], |receiver| receiver.refuse_reader(name, position)).await
-        {
-            return encode_refusal(refusal);
+        let ReadError::OtherHistory { position } = error else { return encode_error(error) };
+        match self.once_past(&[ConfirmError::Unsynced], |receiver| receiver.refuse_reader(name, position)).await {
+            Ok(Err(refusal @ ConfirmError::Refused(_))) => encode_refusal(refusal),
+            Ok(_) => encode_error(error),
+            Err(deposed) => deposed,
         }
-        encode_error(error)
     }
 }
 
@@ -135,11 +171,12 @@ impl receiver_server::Receiver for Service {
             return Err(Status::invalid_argument("positions start at 1"));
         }
         let seen = request.after.clone().map(decode_mark).transpose()?;
+        let call = Call::begin(self).await?;
         if !request.reader.is_empty() {
             rights.require(Right::Confirm(&request.reader))?;
             let claimed = (request.from_position - 1).max(seen.map_or(0, |seen| seen.position));
             let check = |receiver: &mut Receiver| receiver.check_reader(&request.reader, claimed);
-            match self.once_past(&[ConfirmError::Unsynced], check).await {
+            match call.once_past(&[ConfirmError::Unsynced], check).await? {
                 // The read waits for that, and ends if the reader turns out to be ahead.
                 Err(ConfirmError::CatchingUp) => {}
                 Err(error @ ConfirmError::Unsynced) if request.allow_behind => {
@@ -150,17 +187,15 @@ impl receiver_server::Receiver for Service {
             }
         }
         let reader = self.store.reader(request.from_position, request.allow_behind).after(seen);
-        let (horizon, question) =
-            self.driver.drive(|receiving, _| (receiving.horizon.subscribe(), receiving.receiver.ask()));
-        let ((responses, stream), service) = (mpsc::channel(1), self.clone());
+        let ((horizon, question), (responses, stream)) = (call.subscribe()?, mpsc::channel(1));
         tokio::spawn(async move {
-            tokio::select! {
-                () = responses.closed() => {}
-                outcome = follow(&service, request, (rights, allowance), reader, horizon, question, &responses) => {
-                    if let Err(status) = outcome {
-                        responses.send(Err(status)).await.ok();
-                    }
-                }
+            let outcome = tokio::select! {
+                () = responses.closed() => Ok(()),
+                status = call.term.clone().await_end() => Err(status),
+                outcome = follow(&call, request, (rights, allowance), reader, horizon, question, &responses) => outcome,
+            };
+            if let Err(status) = outcome {
+                responses.send(Err(status)).await.ok();
             }
         });
         Ok(Response::new(ReceiverStream::new(stream)))
@@ -170,11 +205,12 @@ impl receiver_server::Receiver for Service {
         Rights::of(&request).require(Right::Confirm(&request.get_ref().reader))?;
         let ConfirmRequest { reader, position, after } = request.into_inner();
         let seen = after.map(decode_mark).transpose()?;
+        let call = Call::begin(self).await?;
         if let Some(seen) = seen {
-            self.check_confirm(&reader, position, seen).await?;
+            call.check_confirm(&reader, position, seen).await?;
         }
         let confirm = |receiver: &mut Receiver| receiver.handle_confirm_after(&reader, position, seen);
-        self.once_past(&[ConfirmError::Unsynced], confirm).await.map_err(encode_refusal)?;
+        call.once_past(&[ConfirmError::Unsynced], confirm).await?.map_err(encode_refusal)?;
         Ok(Response::new(ConfirmResponse {}))
     }
 
@@ -185,9 +221,10 @@ impl receiver_server::Receiver for Service {
         Rights::of(&request).require(Right::Admin)?;
         let reader = request.into_inner().reader;
         let passing = [ConfirmError::Unsynced, ConfirmError::CatchingUp];
-        let outcome = self.once_past(&passing, |receiver| receiver.reset_reader(&reader)).await;
+        let call = Call::begin(self).await?;
+        let outcome = call.once_past(&passing, |receiver| receiver.reset_reader(&reader)).await?;
         let is_unshared = outcome == Err(ConfirmError::Unsynced)
-            && self.driver.drive(|receiving, _| receiving.receiver.check_reader(&reader, 0).is_ok());
+            && call.drive(|receiver| receiver.check_reader(&reader, 0).is_ok())?;
         if !is_unshared {
             outcome.map_err(encode_refusal)?;
         }
@@ -211,7 +248,7 @@ fn clean_end(position: u64) -> Status {
 
 /// Every reader is served from the log at its own pace, so the receiver buffers nothing for a slow one.
 async fn follow(
-    service: &Service,
+    call: &Call,
     request: ReadRequest,
     (rights, allowance): (Rights, Allowance),
     mut reader: Reader,
@@ -245,10 +282,11 @@ async fn follow(
         }
         let Horizon { through, cut_off, refilled_bytes, .. } = horizon;
         let outcome;
-        (outcome, reader) = off_thread(service, move || (reader.read(&horizon, RESPONSE_BYTES_MAX), reader)).await?;
+        (outcome, reader) =
+            off_thread(&call.service, move || (reader.read(&horizon, RESPONSE_BYTES_MAX), reader)).await?;
         let messages = match outcome {
             Ok(messages) => messages,
-            Err(error) => return Err(service.turn_away(&request.reader, error).await),
+            Err(error) => return Err(call.turn_away(&request.reader, error).await),
         };
         let dry = messages.is_empty() || reader.position() > through;
         send_batch(messages, &mut response_bytes_max, &allowance, responses).await?;
@@ -293,7 +331,7 @@ impl Stuck {
 }
 
 async fn await_change(horizons: &mut watch::Receiver<Horizon>, stuck: Option<Stuck>) -> Result<(), Status> {
-    let change = async { horizons.changed().await.map_err(|_| Status::unavailable("the receiver is stopping")) };
+    let change = async { horizons.changed().await.map_err(|_| stepped_down()) };
     let Some(Stuck { hole, until, .. }) = stuck else { return change.await };
     tokio::time::timeout_at(until, change).await.map_err(|_| {
         Status::failed_precondition(format!(

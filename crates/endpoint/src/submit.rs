@@ -6,7 +6,10 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, SystemTime};
 
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use futures_util::stream::BoxStream;
+use prost::Message;
 use scree_api::v1::sender_server::{self, SenderServer};
 use scree_api::v1::{self, SubmitRequest, SubmitResponse};
 use scree_base::Instant;
@@ -19,9 +22,11 @@ use tokio_stream::Stream;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 
-use super::driver::{Driver, Role};
+use super::driver::{Driven, Driver, Role};
+use super::leadership::Leadership;
 use super::service::{Allowance, Bypass};
 use super::switchboard::{Mailbox, Switchboard};
+use super::term::Term;
 use super::watch::Gauge;
 use crate::access::{Lease, Right, Rights};
 
@@ -37,17 +42,13 @@ static LOOKUPS: Semaphore = Semaphore::const_new(2);
 const CORRECTION_GAP: Duration = Duration::from_secs(2);
 
 pub struct Sending {
-    sender: Sender,
+    leadership: Leadership<Sender>,
     switchboard: Switchboard,
     gauge: Gauge,
     has_logged_loss: bool,
 }
 
 impl Sending {
-    pub fn new(sender: Sender, settings: &Settings) -> Sending {
-        Sending { sender, switchboard: Switchboard::default(), gauge: Gauge::new(settings), has_logged_loss: false }
-    }
-
     /// Gives the refusal, if the answer is one.
     fn pass_on(&mut self, now: Instant, answer: Option<Answer>, to: &Mailbox, is_behind: bool) -> Option<Refusal> {
         let answer = answer?;
@@ -58,23 +59,39 @@ impl Sending {
 }
 
 impl Role for Sending {
+    type End = Sender;
     /// One receipt is answered on dozens of calls, and with one thread the last of them wait a millisecond or two.
     const CLIENT_THREADS: usize = 2;
 
-    fn machine(&mut self) -> &mut impl Endpoint {
-        &mut self.sender
+    fn new(leadership: Leadership<Sender>, settings: &Settings) -> Sending {
+        Sending { leadership, switchboard: Switchboard::default(), gauge: Gauge::new(settings), has_logged_loss: false }
     }
 
-    fn publish(&mut self, now: Instant) {
-        while let Some((producer, answer)) = self.sender.poll_answer() {
-            self.switchboard.announce(producer, &answer);
-        }
-        self.has_logged_loss = self.has_logged_loss || log_loss(&self.sender);
-        self.gauge.handle_fill(now, self.sender.fill());
+    fn leadership(&mut self) -> &mut Leadership<Sender> {
+        &mut self.leadership
     }
 
     fn gauge(&mut self) -> Option<&mut Gauge> {
         Some(&mut self.gauge)
+    }
+}
+
+impl Driven for Sending {
+    fn machine(&mut self) -> &mut impl Endpoint {
+        &mut self.leadership.seated
+    }
+
+    fn publish(&mut self, now: Instant) {
+        if self.leadership.publish() {
+            (self.switchboard, self.has_logged_loss) = Default::default();
+            self.gauge.handle_fill(now, Default::default());
+        }
+        let Some(sender) = self.leadership.seated.leader_mut() else { return };
+        while let Some((producer, answer)) = sender.poll_answer() {
+            self.switchboard.announce(producer, &answer);
+        }
+        self.has_logged_loss = self.has_logged_loss || log_loss(sender);
+        self.gauge.handle_fill(now, sender.fill());
     }
 }
 
@@ -115,7 +132,11 @@ impl sender_server::Sender for Service {
     type SubmitStream = Call;
 
     async fn submit(&self, request: Request<Streaming<SubmitRequest>>) -> Result<Response<Call>, Status> {
+        let term = Term::current(&self.driver)?;
         Ok(Response::new(Call {
+            term_end: (!term.is_of_lone_end()).then(|| term.clone().await_end().boxed()),
+            term,
+            unconfirmed: None,
             driver: self.driver.clone(),
             store: self.store.clone(),
             rights: Rights::of(&request),
@@ -141,6 +162,10 @@ impl sender_server::Sender for Service {
 struct Call {
     driver: Arc<Driver<Sending>>,
     store: Store,
+    term: Term,
+    term_end: Option<BoxFuture<'static, Status>>,
+    /// A request that waits for the group to confirm the lead.
+    unconfirmed: Option<BoxFuture<'static, Result<SubmitRequest, Status>>>,
     rights: Rights,
     allowance: Allowance,
     /// `None` once the client has closed its side.
@@ -175,7 +200,16 @@ impl Stream for Call {
     type Item = Result<SubmitResponse, Status>;
 
     fn poll_next(mut self: Pin<&mut Call>, context: &mut Context) -> Poll<Option<Self::Item>> {
+        if let Some(Poll::Ready(status)) = self.term_end.as_mut().map(|end| end.poll_unpin(context)) {
+            self.term_end = None;
+            return Poll::Ready(Some(Err(status)));
+        }
         loop {
+            if let Some(request) = &mut self.unconfirmed {
+                let request = ready!(request.poll_unpin(context));
+                self.unconfirmed = None;
+                self.handle_request(request?)?;
+            }
             while self.held.is_some() {
                 ready!(self.poll_lookup(context))?;
             }
@@ -193,7 +227,7 @@ impl Stream for Call {
                 _ => Poll::Pending,
             };
             match next {
-                Poll::Ready(Some(request)) => self.handle_request(request?)?,
+                Poll::Ready(Some(request)) => self.admit(request?)?,
                 Poll::Ready(None) => self.requests = None,
                 Poll::Pending if needs_lookup => ready!(self.poll_lookup(context))?,
                 Poll::Pending => ready!(self.poll_correction(context)),
@@ -203,6 +237,25 @@ impl Stream for Call {
 }
 
 impl Call {
+    /// A deposed leader's counts are old, so a request that asks for the counts waits for the group.
+    fn admit(&mut self, request: SubmitRequest) -> Result<(), Status> {
+        let is_first = self.producer.is_none();
+        if self.term.is_of_lone_end() || !(is_first || request.payloads.is_empty()) {
+            return self.handle_request(request);
+        }
+        let room = self.allowance.hold(request.encoded_len() + size_of_val(&request.payloads[..]))?;
+        let (mut term, driver) = (self.term.clone(), self.driver.clone());
+        self.unconfirmed = Some(Box::pin(async move {
+            term.confirm(&driver).await?;
+            if is_first {
+                term.await_catch_up().await;
+            }
+            drop(room);
+            Ok(request)
+        }));
+        Ok(())
+    }
+
     fn handle_request(&mut self, request: SubmitRequest) -> Result<(), Status> {
         let SubmitRequest { producer, first_seq, payloads, after } = request;
         let producer = producer[..producer.floor_char_boundary(NAME_BYTES_KEPT)].to_owned();
@@ -230,7 +283,7 @@ impl Call {
             if self.resend(&mut resend, last_seq)?.is_pending() {
                 self.held = Some(Held { _room: self.allowance.hold(resend.bytes())?, resend, last_seq });
             }
-        } else if self.submit(first_seq, &payloads) {
+        } else if self.submit(first_seq, &payloads)? {
             last_seq.into_iter().for_each(|last_seq| self.note_passed(last_seq));
         }
         Ok(())
@@ -245,38 +298,41 @@ impl Call {
     fn begin(&mut self, producer: String, after: Option<v1::Bookmark>) -> Result<(), Status> {
         self.rights.require(Right::Submit(&producer))?;
         let after = after.map(decode_bookmark).transpose()?;
-        if after.is_some_and(|after| self.driver.drive(|sending, _| sending.sender.may_be_behind(&producer, after.seq)))
-        {
-            let why = "this sender knows of fewer messages than the bookmark, and asks whether another has taken over";
-            return Err(Status::unavailable(why));
-        }
-        self.verifier = after.map(|after| Verifier::new(&producer, after));
         self.driver.drive(|sending, _| {
-            sending.sender.set_clock(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+            let sender = sending.leadership.machine(self.term.number)?;
+            if after.is_some_and(|after| sender.may_be_behind(&producer, after.seq)) {
+                return Err(Status::unavailable(
+                    "this sender knows of fewer messages than the bookmark, and asks whether another has taken over",
+                ));
+            }
+            sender.set_clock(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
             sending.switchboard.connect(ProducerId::of(&producer), self.mailbox.clone());
-        });
+            Ok(())
+        })?;
+        self.verifier = after.map(|after| Verifier::new(&producer, after));
         self.producer = Some(producer);
         Ok(())
     }
 
     /// Says whether it got past without a refusal.
-    fn submit(&mut self, first_seq: u64, payloads: &[impl AsRef<[u8]>]) -> bool {
+    fn submit(&mut self, first_seq: u64, payloads: &[impl AsRef<[u8]>]) -> Result<bool, Status> {
         let producer = self.producer.as_deref().expect("the call has begun");
         self.driver.drive(|sending, now| {
+            let sender = sending.leadership.machine(self.term.number)?;
             let answer = match &mut self.verifier {
-                Some(verifier) => sending.sender.handle_verified_submit(verifier, first_seq, payloads),
-                None => sending.sender.handle_submit(producer, first_seq, payloads),
+                Some(verifier) => sender.handle_verified_submit(verifier, first_seq, payloads),
+                None => sender.handle_submit(producer, first_seq, payloads),
             };
-            sending.pass_on(now, answer, &self.mailbox, self.is_behind_refusal).is_none()
+            Ok(sending.pass_on(now, answer, &self.mailbox, self.is_behind_refusal).is_none())
         })
     }
 
     /// A difference ends the call ahead of the counts that wait in its mailbox.
     fn resend(&mut self, resend: &mut Resend, last_seq: u64) -> Result<Poll<()>, Status> {
         let refusal = self.driver.drive(|sending, now| {
-            let answer = sending.sender.handle_resend(resend);
-            answer.map(|answer| sending.pass_on(now, answer, &self.mailbox, self.is_behind_refusal))
-        });
+            let answer = sending.leadership.machine(self.term.number)?.handle_resend(resend);
+            Ok::<_, Status>(answer.map(|answer| sending.pass_on(now, answer, &self.mailbox, self.is_behind_refusal)))
+        })?;
         match refusal {
             Poll::Pending => return Ok(Poll::Pending),
             Poll::Ready(Some(refusal)) if resend.differs() => {
@@ -297,7 +353,7 @@ impl Call {
             self.held = self.resend(&mut held.resend, held.last_seq)?.is_pending().then_some(held);
         } else if let Some(verifier) = &mut self.verifier {
             read_log(&self.driver, || verifier.look_up(&self.store))?;
-            self.submit(1, &[[]; 0]);
+            self.submit(1, &[[]; 0])?;
         }
         Poll::Ready(Ok(()))
     }
@@ -307,7 +363,8 @@ impl Call {
         let (Some(gap), Some(producer)) = (&mut self.correction_gap, &self.producer) else { return Poll::Pending };
         ready!(gap.as_mut().poll(context));
         self.correction_gap = self.driver.drive(|sending, _| {
-            let mut answer = sending.sender.handle_submit(producer, Refusal::UNKNOWN_SEQ, &[[]])?;
+            let sender = sending.leadership.machine(self.term.number).ok()?;
+            let mut answer = sender.handle_submit(producer, Refusal::UNKNOWN_SEQ, &[[]])?;
             let refusal = answer.refusal.as_mut()?;
             match refusal.reason {
                 Reason::CatchingUp => return Some(Box::pin(sleep(CORRECTION_GAP))),

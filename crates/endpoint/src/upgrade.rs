@@ -19,7 +19,7 @@ const OTHERS: [&str; 5] = ["reach", "lives.0", "lives.1", "stop.0", "stop.1"];
 /// A first upgrade is refused if the sender's ring could not hold a whole window. Any other start only warns, since
 /// sending the backlog may be what makes room.
 pub fn check_room(config: &Config, path: &Path, is_earlier_format: bool) -> Result<()> {
-    if config.node != NodeId::SENDER {
+    if config.node.end() != NodeId::SENDER {
         return Ok(());
     }
     let unmeasured = || format!("cannot tell how much room there is in {}", path.display());

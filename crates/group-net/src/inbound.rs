@@ -7,11 +7,11 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use rustls::{ServerConnection, Stream};
-use scree_base::{Lane, PublicKey};
+use scree_base::PublicKey;
 use scree_group::FRAME_BYTES_MAX;
 use scree_net::Tls;
 
-use crate::{Arrival, GREETING, PATIENCE};
+use crate::{Arrival, Channel, GREETING, PATIENCE};
 
 /// One more closes the oldest. So callers that say nothing cannot keep a member out.
 const HANDSHAKES_MAX: usize = 32;
@@ -35,7 +35,7 @@ struct Shared {
 #[derive(Default)]
 struct Table {
     keys: Vec<PublicKey>,
-    /// Oldest first. Each key has at most one for each lane.
+    /// Oldest first. Each key has at most one for each channel.
     callers: Vec<Caller>,
     is_closed: bool,
 }
@@ -43,7 +43,7 @@ struct Table {
 /// Dropping it ends its thread.
 struct Caller {
     socket: Arc<TcpStream>,
-    identity: Option<(PublicKey, Lane)>,
+    identity: Option<(PublicKey, Channel)>,
 }
 
 impl Listener {
@@ -82,9 +82,9 @@ impl Table {
     }
 
     /// `None` if the connection was closed, or its key retired, during the handshake.
-    fn identify(&mut self, socket: &Arc<TcpStream>, key: PublicKey, lane: Lane) -> Option<()> {
+    fn identify(&mut self, socket: &Arc<TcpStream>, key: PublicKey, channel: Channel) -> Option<()> {
         let mut caller = self.remove(socket).filter(|_| self.keys.contains(&key))?;
-        caller.identity = Some((key, lane));
+        caller.identity = Some((key, channel));
         self.callers.retain(|earlier| earlier.identity != caller.identity);
         self.callers.push(caller);
         Some(())
@@ -117,7 +117,7 @@ impl Shared {
             let outcome = self.read_all(&socket);
             tracing::debug!(?outcome, %address, "a connection to the members' port has ended");
             let identity = self.table().remove(&socket).and_then(|caller| caller.identity);
-            if let Some((key, Lane::Live)) = identity {
+            if let Some((key, Channel::Live)) = identity {
                 (self.deliver)(Arrival::Hangup(key));
             }
         };
@@ -130,13 +130,13 @@ impl Shared {
         let config = self.tls.server_config(&self.table().keys).map(Arc::new);
         let (mut connection, mut wire) = (config.and_then(ServerConnection::new).map_err(io::Error::other)?, &**socket);
         let mut stream = Stream::new(&mut connection, &mut wire);
-        let Ok((GREETING, lane)) = scree_base::decode(&read_array::<{ GREETING.len() + 1 }>(&mut stream)?) else {
+        let Ok((GREETING, channel)) = scree_base::decode(&read_array::<{ GREETING.len() + 1 }>(&mut stream)?) else {
             return Err(io::Error::other("it speaks another protocol or version"));
         };
         // A raw public key ends with the key itself.
         let key = stream.conn.peer_certificates().and_then(|chain| chain.first()?.last_chunk().copied());
         let key = PublicKey(key.ok_or(ErrorKind::PermissionDenied)?);
-        self.table().identify(socket, key, lane).ok_or(ErrorKind::PermissionDenied)?;
+        self.table().identify(socket, key, channel).ok_or(ErrorKind::PermissionDenied)?;
         socket.set_read_timeout(None)?;
         loop {
             let length = u32::from_le_bytes(read_array(&mut stream)?) as usize;
@@ -147,7 +147,8 @@ impl Shared {
             if stream.by_ref().take(length as u64).read_to_end(&mut frame)? < length {
                 return Err(ErrorKind::UnexpectedEof.into());
             }
-            (self.deliver)(Arrival::Frame(key, frame.into()));
+            let arrival = if channel == Channel::Gossip { Arrival::Gossip } else { Arrival::Frame };
+            (self.deliver)(arrival(key, frame.into()));
         }
     }
 }

@@ -1,9 +1,9 @@
 //! Carries a group's frames between its members, over TLS that is pinned to the keys in the roster.
 //!
-//! A member dials each other once for each lane, and only writes to what it has dialled. So no heartbeat waits behind
-//! a snapshot. Each connection has a thread, which keeps encryption off the member's own.
+//! A member dials each other once for each channel, and only writes to what it has dialled. So no heartbeat waits
+//! behind a snapshot. Each connection has a thread, which keeps encryption off the member's own.
 //!
-//! After the handshake come [`GREETING`] and the lane, and then frames, each behind its length as a `u32`.
+//! After the handshake come [`GREETING`] and the channel, and then frames, each behind its length as a `u32`.
 #![forbid(unsafe_code)]
 
 mod inbound;
@@ -14,8 +14,9 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use scree_base::{Lane, PerLane, PublicKey, SecretKey};
+use scree_base::{Lane, PublicKey, Rope, SecretKey};
 use scree_group::{Holder, Roster, Transmit};
 use scree_net::Tls;
 
@@ -32,7 +33,15 @@ pub struct Transport {
     key: PublicKey,
     tls: Arc<Tls>,
     listener: Listener,
-    links: Vec<(Holder, PerLane<Link>)>,
+    links: Vec<(Holder, [Link; 3])>,
+}
+
+/// The two lanes of a member's frames, and one for the application's.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Channel {
+    Live,
+    Bulk,
+    Gossip,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -41,6 +50,8 @@ pub enum Arrival {
     Frame(PublicKey, Bytes),
     /// For [`scree_group::Member::handle_hangup`].
     Hangup(PublicKey),
+    /// From [`Transport::gossip`].
+    Gossip(PublicKey, Bytes),
 }
 
 impl Transport {
@@ -64,8 +75,8 @@ impl Transport {
         self.links.retain(|(peer, _)| roster.seats.contains(peer));
         for &peer in peers {
             if self.links.iter().all(|(linked, _)| *linked != peer) {
-                let link = |lane| Link::start(self.tls.clone(), peer, lane);
-                self.links.push((peer, PerLane([link(Lane::Live)?, link(Lane::Bulk)?])));
+                let link = |channel| Link::start(self.tls.clone(), peer, channel);
+                self.links.push((peer, [link(Channel::Live)?, link(Channel::Bulk)?, link(Channel::Gossip)?]));
             }
         }
         Ok(())
@@ -73,8 +84,21 @@ impl Transport {
 
     /// Never blocks. The frame is dropped if its peer cannot be reached, or is too far behind.
     pub fn send(&self, Transmit { to, lane, frame }: Transmit) {
+        self.send_on(if lane == Lane::Live { Channel::Live } else { Channel::Bulk }, to, frame);
+    }
+
+    /// The same for what the application has to say, outside the group's log.
+    pub fn gossip(&self, to: PublicKey, frame: Rope) {
+        self.send_on(Channel::Gossip, to, frame);
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = PublicKey> {
+        self.links.iter().map(|(peer, _)| peer.key)
+    }
+
+    fn send_on(&self, channel: Channel, to: PublicKey, frame: Rope) {
         if let Some((_, links)) = self.links.iter().find(|(peer, _)| peer.key == to) {
-            links[lane].send(frame);
+            links[channel as usize].send(frame);
         }
     }
 }

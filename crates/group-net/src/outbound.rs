@@ -1,4 +1,4 @@
-//! One lane to one peer: a bounded queue, and a thread that dials and writes.
+//! One channel to one peer: a bounded queue, and a thread that dials and writes.
 
 use std::io::{self, IoSlice, Write};
 use std::net::TcpStream;
@@ -11,11 +11,11 @@ use std::time::{Duration, Instant};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, sockopt};
 use rustls::Connection;
-use scree_base::{Lane, Rope};
+use scree_base::Rope;
 use scree_group::Holder;
 use scree_net::Tls;
 
-use crate::{GREETING, PATIENCE};
+use crate::{Channel, GREETING, PATIENCE};
 
 /// As much as a follower takes before it has synced. Frames beyond either bound are dropped.
 const QUEUE_BYTES_MAX: usize = 64 << 20;
@@ -33,17 +33,17 @@ pub struct Link {
 struct Writer {
     tls: Arc<Tls>,
     peer: Holder,
-    lane: Lane,
+    channel: Channel,
     frames: Receiver<Rope>,
     queued_bytes: Arc<AtomicUsize>,
     is_dropped: bool,
 }
 
 impl Link {
-    pub fn start(tls: Arc<Tls>, peer: Holder, lane: Lane) -> io::Result<Link> {
+    pub fn start(tls: Arc<Tls>, peer: Holder, channel: Channel) -> io::Result<Link> {
         let (sender, frames) = mpsc::sync_channel(QUEUE_FRAMES_MAX);
         let link = Link { frames: sender, queued_bytes: Arc::default() };
-        let writer = Writer { tls, peer, lane, frames, queued_bytes: link.queued_bytes.clone(), is_dropped: false };
+        let writer = Writer { tls, peer, channel, frames, queued_bytes: link.queued_bytes.clone(), is_dropped: false };
         thread::Builder::new().name("group-out".into()).spawn(|| writer.run()).map(|_| link)
     }
 
@@ -79,13 +79,13 @@ impl Writer {
         if connection.is_handshaking() {
             return Err(io::ErrorKind::TimedOut.into());
         }
-        write(&mut connection, &socket, [&scree_base::encode(&(GREETING, self.lane))[..]].into_iter())?;
+        write(&mut connection, &socket, [&scree_base::encode(&(GREETING, self.channel))[..]].into_iter())?;
         while !self.is_dropped {
             if let Some(frame) = self.take(DIAL_PERIOD) {
                 let length = (frame.len() as u32).to_le_bytes();
                 write(&mut connection, &socket, [&length[..]].into_iter().chain(frame.strands()))?;
             } else if rustix::net::recv(&socket, &mut [0], RecvFlags::DONTWAIT) != Err(Errno::WOULDBLOCK) {
-                // An idle lane must notice that its peer has restarted, or a new leader's first append is lost.
+                // An idle channel must notice that its peer has restarted, or a new leader's first append is lost.
                 return Err(io::ErrorKind::ConnectionAborted.into());
             }
         }

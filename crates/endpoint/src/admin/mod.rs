@@ -1,5 +1,6 @@
-//! The operator's view of an endpoint, over HTTP. It changes nothing.
+//! The operator's view of an endpoint, over HTTP. Only the orders in `group` change anything.
 
+mod group;
 mod pace;
 mod page;
 mod relays;
@@ -20,7 +21,7 @@ use tokio::sync::Mutex;
 use tokio_stream::{StreamExt, once};
 
 use self::relays::Places;
-use super::driver::Role;
+use super::driver::{Driver, Role};
 use super::exclusions::Exclusions;
 use super::papers::Papers;
 use super::watch::{Health, Second, Status, Watch};
@@ -38,10 +39,14 @@ const INDEX: &str = "\
 /layout        where those relays lie between the endpoints
 /exclusions    every exclusion so far
 /evidence/ID   the file that `scree evidence verify` checks
+
+POST /group/handover[/NAME]  passes the lead to another member
+POST /group/excuse/NAME      lets a group that waits for that member go on without it
 ";
 
 pub struct Admin<R> {
     watch: Arc<Watch<R>>,
+    driver: Arc<Driver<R>>,
     exclusions: Exclusions,
     papers: Papers,
     /// Worked out for the first viewer of each charter, by its serial, since a huge mesh takes a moment.
@@ -61,12 +66,12 @@ struct Entry {
 type Failure = (StatusCode, String);
 
 impl<R: Role> Admin<R> {
-    pub fn new(watch: Arc<Watch<R>>, exclusions: Exclusions, papers: Papers) -> Admin<R> {
-        Admin { watch, exclusions, papers, places: Mutex::default() }
+    pub fn new(watch: Arc<Watch<R>>, driver: Arc<Driver<R>>, exclusions: Exclusions, papers: Papers) -> Admin<R> {
+        Admin { watch, driver, exclusions, papers, places: Mutex::default() }
     }
 
     pub fn routes(self) -> Router {
-        let front = if self.papers.charter().node == NodeId::SENDER {
+        let front = if self.papers.charter().node.end() == NodeId::SENDER {
             page::routes()
         } else {
             Router::new().route("/", get(INDEX))
@@ -83,6 +88,7 @@ impl<R: Role> Admin<R> {
             .route("/layout", get(Self::layout))
             .route("/exclusions", get(Self::exclusions))
             .route("/evidence/{id}", get(Self::evidence))
+            .merge(group::routes(self.driver.clone()))
             .fallback((StatusCode::NOT_FOUND, INDEX))
             .with_state(Arc::new(self));
         pace::limit(routes)

@@ -70,9 +70,7 @@ enum Fed {
     Timeout,
 }
 
-impl Role for Probe {
-    const CLIENT_THREADS: usize = 0;
-
+impl Driven for Probe {
     fn machine(&mut self) -> &mut impl Endpoint {
         self
     }

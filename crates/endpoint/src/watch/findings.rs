@@ -1,6 +1,7 @@
 //! Says in words what is wrong. `docs/watching.md` lists the reasons.
 
 use itertools::Itertools;
+use scree_base::NodeId;
 use scree_mesh::Survey;
 use scree_mesh::mode::Layer;
 use scree_node::expiry::Expiry;
@@ -9,6 +10,7 @@ use scree_stream::{Overreach, PRODUCERS_MAX, Reason, Report, State};
 use serde::{Deserialize, Serialize};
 
 use super::gauge::Window;
+use super::group::{Group, MemberState};
 
 /// Longer than the mesh takes to find its way round a failure.
 const SILENCE_S: f32 = 1.5;
@@ -48,6 +50,8 @@ pub struct Finding {
 
 pub struct Facts<'a> {
     pub report: &'a Report,
+    /// With this member's name.
+    pub group: Option<(NodeId, &'a Group)>,
     pub first_expiry: &'a Expiry,
     /// The sender's.
     pub window: Option<&'a Window>,
@@ -90,7 +94,10 @@ impl Facts<'_> {
                 .flatten()
                 .collect();
         }
-        let hold_up = self.stuck().or_else(|| self.silence()).or_else(|| self.catching_up()).or_else(|| self.stall());
+        let hold_up = self.stuck().or_else(|| match self.report.state {
+            State::Following => self.no_leader(),
+            _ => self.silence().or_else(|| self.catching_up()).or_else(|| self.stall()),
+        });
         let all = [
             self.storage(),
             self.hung_disk(),
@@ -99,6 +106,7 @@ impl Facts<'_> {
             self.refusal(),
             self.loss(),
             self.refused_reader(),
+            self.absent_members(),
             self.one_copy(),
             self.moved_anchor(),
             self.fallback(),
@@ -118,6 +126,39 @@ impl Facts<'_> {
             ));
         }
         Some(warning("upkeep_failed", format!("The stream goes on, but the log's {}.", self.report.detail.as_ref()?)))
+    }
+
+    fn no_leader(&self) -> Option<Finding> {
+        let (own, group) = self.group?;
+        if group.members[usize::from(own.seat())].state == MemberState::Retired {
+            return Some(critical(
+                "retired",
+                format!("Another machine has replaced this one as {own}. Switch it off."),
+            ));
+        }
+        if group.waits_for.is_empty() {
+            let words = "This member knows of no leader. If that lasts, check the network between the members.";
+            return group.leader.is_none().then(|| critical("no_leader", words.to_owned()));
+        }
+        let excuse = if group.may_excuse { "excused (`scree group excuse`) or " } else { "" };
+        let words = format!(
+            "The group waits for {}, which may have the only copy of accepted messages. It goes on once each runs on \
+             a working disk and reaches this member, or, at the risk of those messages, is {excuse}replaced \
+             (`scree member replace`).",
+            group.waits_for.iter().join(" and ")
+        );
+        Some(critical("group_waits", words))
+    }
+
+    fn absent_members(&self) -> Option<Finding> {
+        let (_, group) = self.group.filter(|(_, group)| group.leader.is_some())?;
+        let absent = group.members.iter().filter(|member| !member.state.is_current());
+        let absent = absent.map(|member| format!("Member {} {}.", member.name, member.state)).join(" ");
+        let margin = match group.may_fail {
+            0 => "The next failure or restart stops this end.".to_owned(),
+            count => format!("{count} more may fail."),
+        };
+        (!absent.is_empty()).then(|| warning("member_absent", format!("{absent} {margin}")))
     }
 
     fn refused_far_end(&self) -> Option<Finding> {
@@ -308,6 +349,7 @@ mod tests {
         let (report, first_expiry) = (&report, &Expiry { unix_s: u32::MAX.into(), what: String::new() });
         let facts = Facts {
             report,
+            group: None,
             first_expiry,
             window,
             survey,

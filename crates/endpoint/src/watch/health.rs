@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use futures_util::stream::{self, BoxStream, StreamExt};
+use scree_api::LEADER_SERVICE;
+use tokio::time::timeout;
 use tonic::{Request, Response, Status};
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::health_server::Health;
 use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 
-use super::{Role, SAMPLE_GAP, State, Watch};
+use super::{Role, SAMPLE_GAP, Watch};
 
 pub struct Service<R>(pub Arc<Watch<R>>);
 
@@ -17,17 +19,18 @@ impl<R: Role> Health for Service<R> {
     type WatchStream = BoxStream<'static, Result<HealthCheckResponse, Status>>;
 
     async fn check(&self, request: Request<HealthCheckRequest>) -> Result<Response<HealthCheckResponse>, Status> {
-        self.require_known(request)?;
-        Ok(Response::new(answer(&self.0)))
+        Ok(Response::new(answer(self.test_for(request)?(&self.0))))
     }
 
     async fn watch(&self, request: Request<HealthCheckRequest>) -> Result<Response<Self::WatchStream>, Status> {
-        self.require_known(request)?;
-        let changes = stream::unfold((self.0.clone(), None), |(watch, last)| async move {
+        let test = self.test_for(request)?;
+        let changes = stream::unfold((self.0.clone(), None), move |(watch, last)| async move {
+            let mut lead = watch.lead.clone();
             loop {
-                match answer(&watch) {
-                    same if Some(same) == last => tokio::time::sleep(SAMPLE_GAP).await,
-                    new => return Some((Ok(new), (watch, Some(new)))),
+                lead.mark_unchanged();
+                match test(&watch) {
+                    same if Some(same) == last => drop(timeout(SAMPLE_GAP, lead.changed()).await),
+                    new => return Some((Ok(answer(new)), (watch, Some(new)))),
                 }
             }
         });
@@ -36,15 +39,18 @@ impl<R: Role> Health for Service<R> {
 }
 
 impl<R: Role> Service<R> {
-    fn require_known(&self, request: Request<HealthCheckRequest>) -> Result<(), Status> {
-        let is_known = ["", self.0.grpc_service()].contains(&request.get_ref().service.as_str());
-        is_known.then_some(()).ok_or_else(|| Status::not_found("service not registered"))
+    /// Neither takes the stream's lock, since anybody may ask.
+    fn test_for(&self, request: Request<HealthCheckRequest>) -> Result<fn(&Watch<R>) -> bool, Status> {
+        match request.get_ref().service.as_str() {
+            LEADER_SERVICE => Ok(|watch| watch.lead.borrow().term.is_some()),
+            name if ["", self.0.grpc_service()].contains(&name) => {
+                Ok(|watch| watch.is_live() && watch.lead.borrow().is_running)
+            }
+            _ => Err(Status::not_found("service not registered")),
+        }
     }
 }
 
-/// Goes by the last sample, since anybody may ask and the stream's lock is not theirs to take.
-fn answer(watch: &Watch<impl Role>) -> HealthCheckResponse {
-    let is_running = watch.samples().report.state == State::Running;
-    let status = if is_running && watch.is_live() { ServingStatus::Serving } else { ServingStatus::NotServing };
-    HealthCheckResponse { status: status.into() }
+fn answer(is_serving: bool) -> HealthCheckResponse {
+    HealthCheckResponse { status: if is_serving { ServingStatus::Serving } else { ServingStatus::NotServing }.into() }
 }

@@ -6,6 +6,7 @@ use scree_mesh::{Survey, Traffic};
 
 use super::Status;
 use super::gauge::{REFUSAL_NAMES, Waits, Window};
+use super::group::Group;
 use super::summary::Routing;
 
 /// Finest around the waits of a working mesh.
@@ -15,6 +16,9 @@ const WAIT_BUCKETS_MS: [u64; 19] =
 pub fn encode(status: &Status, survey: Option<&Survey>, waits: &Waits, exclusions: usize) -> String {
     let mut families = Families::default();
     families.add_stream(status);
+    if let Some(group) = &status.summary.group {
+        families.add_group(group, group.leader == Some(status.summary.node));
+    }
     if let Some(window) = &status.summary.window {
         families.add_window(window);
         families.add_waits(waits);
@@ -71,6 +75,24 @@ impl Families {
         if let Some(bytes) = summary.disk_free_bytes {
             self.one("disk_free_bytes", "Room left where the log is kept.", bytes as f64);
         }
+    }
+
+    fn add_group(&mut self, group: &Group, leads: bool) {
+        self.one("group_leader", "1 at the member that leads.", f64::from(leads));
+        self.one("group_term", "Rises with each election.", group.term as f64);
+        self.one(
+            "group_may_fail",
+            "Members that may yet fail or restart before the group waits.",
+            group.may_fail as f64,
+        );
+        let names: Vec<String> = group.members.iter().map(|member| member.name.to_string()).collect();
+        let members = || names.iter().map(String::as_str).zip(&group.members);
+        let current = members().map(|(name, member)| (name, f64::from(member.state.is_current())));
+        self.each("member_current", "1 if it counts towards a majority.", "member", current);
+        let awaited = members().map(|(name, member)| (name, f64::from(group.waits_for.contains(&member.name))));
+        self.each("member_awaited", "1 if no leader can be elected without it.", "member", awaited);
+        let lags = members().filter_map(|(name, member)| Some((name, member.lag_messages? as f64)));
+        self.each("member_lag_messages", "Committed, and not yet on its disk.", "member", lags);
     }
 
     fn add_window(&mut self, window: &Window) {

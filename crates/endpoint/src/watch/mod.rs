@@ -5,6 +5,7 @@
 
 mod findings;
 mod gauge;
+mod group;
 mod health;
 mod metrics;
 mod probe;
@@ -23,10 +24,10 @@ use scree_mesh::{Port, Survey};
 use scree_net::Handle;
 use scree_node::Config;
 use scree_node::expiry::unix_s;
-use scree_stream::{Endpoint, Report, State};
+use scree_stream::{Report, State};
 use serde::Serialize;
 use tokio::runtime;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::time::{MissedTickBehavior, timeout};
 use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
@@ -35,6 +36,7 @@ use self::findings::{Ages, Facts};
 pub use self::findings::{Finding, Health};
 pub use self::gauge::Gauge;
 use self::gauge::{Waits, Window};
+pub use self::group::Group;
 use self::probe::Probe;
 use self::summary::Routing;
 pub use self::summary::{Second, Summary};
@@ -42,6 +44,7 @@ use self::workers::Workers;
 use super::data::anchor_path;
 use super::driver::{Driver, Role};
 use super::exclusions::Exclusions;
+use super::leadership::Lead;
 use super::papers::Papers;
 
 /// One point of the history.
@@ -55,6 +58,7 @@ pub struct Watch<R> {
     node: NodeId,
     papers: Papers,
     driver: Arc<Driver<R>>,
+    lead: watch::Receiver<Lead>,
     exclusions: Exclusions,
     probe: Probe,
     has_fast_router: bool,
@@ -91,6 +95,7 @@ impl<R: Role> Watch<R> {
         config: &Config,
     ) -> Result<Arc<Watch<R>>> {
         let (endpoint, anchor) = (config.endpoint()?, anchor_path(config)?);
+        let anchor = Some(anchor).filter(|_| !papers.charter().is_group(config.node));
         let samples = Mutex::new(Samples {
             taken_at: Instant::now(),
             awaited: "watch",
@@ -105,6 +110,7 @@ impl<R: Role> Watch<R> {
         Ok(Arc::new(Watch {
             node: papers.charter().node,
             papers,
+            lead: driver.inspect(|role, _| role.leadership().subscribe()),
             driver,
             exclusions,
             probe: Probe::start(endpoint.data.clone(), anchor, move || noted.note_again())?,
@@ -148,6 +154,8 @@ impl<R: Role> Watch<R> {
     /// The stream's part is read afresh, which takes its lock for about as long as one submission does.
     pub fn status(&self) -> Status {
         let (report, window) = self.read_stream();
+        let group = self.driver.inspect(|role, _| role.leadership().seated.member().map(|member| member.report()));
+        let group = group.map(|report| Group::new(self.node, report));
         let [commit_s, chore_s, read_s] = self.driver.job_ages().map(|age| age.as_secs_f64());
         let probe = self.probe.read();
         let [sample_s, probe_s] = [self.samples().taken_at, probe.taken_at].map(|at| at.elapsed().as_secs_f64());
@@ -155,6 +163,7 @@ impl<R: Role> Watch<R> {
         let delivered_s = samples.delivered_since.map_or(0.0, |since| (samples.taken_at - since).as_secs_f64());
         let findings = Facts {
             report: &report,
+            group: group.as_ref().map(|group| (self.node, group)),
             first_expiry: &first_expiry,
             window: window.as_ref(),
             survey: samples.survey.as_deref(),
@@ -169,6 +178,7 @@ impl<R: Role> Watch<R> {
             node: self.node,
             health: findings.first().map_or(Health::Ok, |finding| finding.health),
             findings,
+            group,
             last_second: samples.history.back().copied().unwrap_or_default(),
             window,
             routing: samples.routing.clone(),
@@ -200,7 +210,8 @@ impl<R: Role> Watch<R> {
 
     /// It serves clients. A sender does so during a stall too, until its window is full.
     pub fn is_ready(&self) -> bool {
-        self.driver.report().state == State::Running && self.is_live()
+        self.driver.inspect(|role, _| role.leadership().report());
+        self.is_live() && self.lead.borrow().is_running
     }
 
     /// Takes a sample once each thread has answered, so that the sample's age tells of any that hangs.
@@ -214,8 +225,8 @@ impl<R: Role> Watch<R> {
         }
         self.samples().awaited = "mesh";
         let (reply, survey) = oneshot::channel();
-        port.call(|port, now| drop(reply.send(port.survey(now))));
-        let survey = survey.await.ok();
+        port.call(|port, now| drop(reply.send(port.is_leading().then(|| port.survey(now)))));
+        let survey = survey.await.ok().flatten();
         self.samples().awaited = "watch";
         self.sample(survey);
     }
@@ -234,13 +245,13 @@ impl<R: Role> Watch<R> {
 
     fn read_stream(&self) -> (Report, Option<Window>) {
         self.driver.inspect(|role, now| {
-            let report = role.machine().report();
+            let report = role.leadership().report();
             (report, role.gauge().map(|gauge| gauge.read(now)))
         })
     }
 
     fn grpc_service(&self) -> &'static str {
-        if self.node == NodeId::SENDER { sender_server::SERVICE_NAME } else { receiver_server::SERVICE_NAME }
+        if self.node.end() == NodeId::SENDER { sender_server::SERVICE_NAME } else { receiver_server::SERVICE_NAME }
     }
 
     fn samples(&self) -> MutexGuard<'_, Samples> {
@@ -251,9 +262,9 @@ impl<R: Role> Watch<R> {
 impl Samples {
     fn add_second(&mut self, report: Report, window: Option<&Window>, waits: &Waits) {
         let span_s = std::mem::replace(&mut self.taken_at, Instant::now()).elapsed().as_secs_f64();
-        // While an endpoint catches up, its positions leap to where the stream already was.
+        // While an endpoint catches up or follows, its positions leap to where the stream already was.
         let rate = |position: fn(&Report) -> u64| match self.report.state {
-            State::CatchingUp => 0.0,
+            State::CatchingUp | State::Following => 0.0,
             _ => (position(&report).saturating_sub(position(&self.report)) as f64 / span_s).round(),
         };
         let second = Second {

@@ -27,11 +27,11 @@ pub struct Reading {
 
 impl Probe {
     /// `tend` is called after each round, and may block on those disks.
-    pub fn start(data: PathBuf, anchor: PathBuf, tend: impl Fn() + Send + 'static) -> io::Result<Probe> {
+    pub fn start(data: PathBuf, anchor: Option<PathBuf>, tend: impl Fn() + Send + 'static) -> io::Result<Probe> {
         let reading = Reading { taken_at: Instant::now(), free_bytes: None, failure: None, has_anchor_moved: false };
         let probe = Probe(Arc::new(Mutex::new(reading)));
-        let (own, home) = (probe.clone(), device(&anchor));
-        thread::Builder::new().name("probe".into()).spawn(move || own.run(&data, &anchor, home, tend))?;
+        let (own, home) = (probe.clone(), anchor.as_deref().and_then(device));
+        thread::Builder::new().name("probe".into()).spawn(move || own.run(&data, anchor.as_deref(), home, tend))?;
         Ok(probe)
     }
 
@@ -39,14 +39,14 @@ impl Probe {
         self.lock().clone()
     }
 
-    fn run(&self, data: &Path, anchor: &Path, home: Option<u64>, tend: impl Fn()) {
+    fn run(&self, data: &Path, anchor: Option<&Path>, home: Option<u64>, tend: impl Fn()) {
         let (mut file, mut has_anchor_moved) = (None, false);
         loop {
             let free_bytes = rustix::fs::statvfs(data).ok().map(|disk| disk.f_bavail * disk.f_frsize);
             self.lock().free_bytes = free_bytes;
             // A file that is kept open would stop an operator from making the anchor's disk read-only.
-            let failure = fault(data, &mut file).or_else(|| fault(anchor, &mut None));
-            has_anchor_moved |= home.zip(device(anchor)).is_some_and(|(home, present)| home != present);
+            let failure = fault(data, &mut file).or_else(|| fault(anchor?, &mut None));
+            has_anchor_moved |= home.zip(anchor.and_then(device)).is_some_and(|(home, present)| home != present);
             *self.lock() = Reading { taken_at: Instant::now(), free_bytes, failure, has_anchor_moved };
             tend();
             thread::sleep(PROBE_GAP);

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::findings::{Finding, Health};
 use super::gauge::Window;
+use super::group::Group;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Summary {
@@ -14,10 +15,12 @@ pub struct Summary {
     /// That of the first finding.
     pub health: Health,
     pub findings: Vec<Finding>,
+    /// As this member sees it. A lone end has none.
+    pub group: Option<Group>,
     pub last_second: Second,
     /// The sender's.
     pub window: Option<Window>,
-    /// As of the last second. Absent while the mesh loop does not run.
+    /// As of the last second. Absent at a follower, and while the mesh loop does not run.
     pub routing: Option<Routing>,
     pub disk_free_bytes: Option<u64>,
     pub charter_serial: u64,

@@ -2,14 +2,14 @@
 
 mod log;
 
-use std::env;
 use std::io::Read;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
+use std::{env, thread};
 
 use anyhow::{Error, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -19,6 +19,8 @@ pub use self::log::{last_words, log_to_stderr, printable};
 
 /// Gets a byte for each SIGHUP from the very start, so that none is lost while a node is still reading its files.
 static HANGUPS: OnceLock<UnixStream> = OnceLock::new();
+/// Whether the next SIGTERM or SIGINT ends the process.
+static ENDS_AT_ONCE: LazyLock<Arc<AtomicBool>> = LazyLock::new(|| Arc::new(AtomicBool::new(true)));
 
 /// Sets up logging, limits and signals. Call it once.
 ///
@@ -29,13 +31,37 @@ pub fn prepare() -> Result<()> {
     log_to_stderr();
     raise_file_limit()?;
     for signal in [SIGTERM, SIGINT] {
-        signal_hook::flag::register_conditional_shutdown(signal, 0, Arc::new(AtomicBool::new(true)))?;
+        signal_hook::flag::register_conditional_shutdown(signal, 0, ENDS_AT_ONCE.clone())?;
     }
     // A limit on file size then fails the write, like a full disk, instead of killing the node.
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
     let (hangups, handler) = UnixStream::pair()?;
     signal_hook::low_level::pipe::register(SIGHUP, handler)?;
     HANGUPS.get_or_init(|| hangups);
+    Ok(())
+}
+
+/// Has the first SIGTERM or SIGINT end the process only once `farewell` has run, or `patience` has run out. A second
+/// one still ends it at once.
+pub fn before_termination(patience: Duration, farewell: impl FnOnce() + Send + 'static) -> Result<()> {
+    let (mut signals, handler) = UnixStream::pair()?;
+    for signal in [SIGTERM, SIGINT] {
+        signal_hook::low_level::pipe::register(signal, handler.try_clone()?)?;
+    }
+    thread::Builder::new().name("farewell".into()).spawn(move || {
+        signals.read_exact(&mut [0]).expect("its other end stays open");
+        ENDS_AT_ONCE.store(true, Ordering::SeqCst);
+        let timer = thread::Builder::new().spawn(move || {
+            thread::sleep(patience);
+            signal_hook::low_level::exit(0)
+        });
+        if timer.is_ok() {
+            farewell();
+            log::flush();
+        }
+        signal_hook::low_level::exit(0)
+    })?;
+    ENDS_AT_ONCE.store(false, Ordering::SeqCst);
     Ok(())
 }
 

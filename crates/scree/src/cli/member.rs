@@ -67,7 +67,12 @@ enum Change {
         /// Where it listens, unless that is where the old one did
         #[arg(long, value_parser = values::address)]
         address: Option<SocketAddr>,
+        /// The same for where a member of a group listens for the others
+        #[arg(long, value_parser = values::address)]
+        peer_address: Option<SocketAddr>,
     },
+    /// Make an end a group of three or five
+    Grow(super::group::Grow),
     /// Put off the expiry of all charters
     Renew {
         #[arg(long, default_value_t = VALID_DAYS, value_parser = values::days())]
@@ -118,7 +123,8 @@ impl Change {
             Change::Move { node, address } => roster.member(node)?.address = address,
             Change::Rekey { node, key } => roster.rekey(node, read_node_key(&key)?)?,
             Change::Retire { endpoint } => roster.retire(endpoint)?,
-            Change::Replace { endpoint, key, address } => {
+            Change::Grow(grow) => grow.apply(roster)?,
+            Change::Replace { endpoint, key, address, peer_address } => {
                 ensure!(!endpoint.is_relay(), "a relay is replaced by `rekey` and `move`");
                 // The old machine may have died in the midst of a rotation.
                 if roster.member(endpoint)?.next_key.is_some() {
@@ -126,6 +132,8 @@ impl Change {
                 }
                 roster.rekey(endpoint, read_node_key(&key)?)?;
                 roster.retire(endpoint)?;
+                let member = roster.member(endpoint)?;
+                member.peer_address = peer_address.or(member.peer_address);
                 return address.map_or(Ok(None), |address| Change::Move { node: endpoint, address }.apply(roster));
             }
             Change::Renew { days } => roster.expires_unix_s = expiry::in_days(days).as_secs(),

@@ -9,7 +9,9 @@ macro_rules! outln {
 }
 
 mod access;
+mod admin;
 mod check;
+mod group;
 mod init;
 mod lines;
 mod member;
@@ -43,6 +45,9 @@ pub enum Command {
     Keygen(upkeep::Keygen),
     /// Change who belongs to the mesh, and issue the charters that say so
     Member(member::Member),
+    /// Hand over the lead of a group, or end its wait for a member
+    #[command(subcommand)]
+    Group(group::Group),
     /// Put a new charter or key in a node's folder, if it fits and is not an old one
     Install(upkeep::Install),
     /// Check a config or a topology, and count its paths
@@ -91,6 +96,7 @@ impl Command {
             Command::Init(init) => init.run(),
             Command::Keygen(keygen) => keygen.run(),
             Command::Member(member) => member.run(),
+            Command::Group(group) => group.run(),
             Command::Install(install) => install.run(),
             Command::Check(check) => check.run(),
             Command::Access(access) => access.run(),

@@ -2,55 +2,34 @@
 
 use std::io::{self, Write};
 use std::process::ExitCode;
-use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
 use itertools::Itertools;
-use scree_api::{Address, Tls};
 use scree_endpoint::{Health, Summary};
-use scree_node::process::printable;
-use serde::Deserialize;
 use serde_json::json;
-use tokio_rustls::rustls::crypto::ring;
-use ureq::tls::{ClientCert, PemItem, PrivateKey, TlsConfig};
 
-use super::tls::TlsOptions;
+use super::admin::{self, Admins, Answer};
 
-/// Within the ten seconds that monitoring systems commonly allow a check.
-const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
-/// Of a refusal, which may be a proxy's whole page.
-const QUOTED_CHARS_MAX: usize = 200;
 /// Follows the three values of [`Health`].
 const UNKNOWN: u8 = 3;
 
 #[derive(clap::Args)]
 #[command(after_help = "Exits 0 if all is well, 1 on a warning, 2 if critical, and 3 if the endpoint does not answer.")]
 pub struct Status {
-    /// An endpoint's admin address. The sender knows the most
-    #[arg(long, default_value = "127.0.0.1:7402")]
-    at: String,
+    #[command(flatten)]
+    admins: Admins,
     // It gains every field, in a form to parse. It is off because a person usually reads this; turn it on in scripts.
     // Nothing was measured. journal/watching.md is about the status.
     /// Print all that the endpoint says, for a program to read
     #[arg(long)]
     json: bool,
-    #[command(flatten)]
-    tls: TlsOptions,
-}
-
-#[derive(Deserialize)]
-struct Answer {
-    #[serde(flatten)]
-    summary: Summary,
-    saved_through: u64,
-    log_bytes: u64,
 }
 
 impl Status {
     pub fn run(self) -> ExitCode {
-        let (text, code) = match self.ask().with_context(|| format!("No status from {}", self.at.trim())) {
-            Ok((body, answer)) => (if self.json { body } else { answer.describe() }, answer.summary.health as u8),
+        let (text, code) = match self.admins.ask().map(|mut answers| answers.swap_remove(0)) {
+            Ok(Answer { json, status, .. }) => {
+                (if self.json { json } else { status.describe() }, status.summary.health as u8)
+            }
             Err(error) if self.json => {
                 let finding = json!({"reason": "unreachable", "health": "unknown", "words": format!("{error:#}.")});
                 (json!({"health": "unknown", "findings": [finding]}).to_string(), UNKNOWN)
@@ -61,32 +40,9 @@ impl Status {
         writeln!(io::stdout(), "{text}").ok();
         ExitCode::from(code)
     }
-
-    fn ask(&self) -> Result<(String, Answer)> {
-        let tls = self.tls.load()?;
-        let address = Address::parse(&self.at, tls.is_some())?;
-        let mut config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).max_redirects(0);
-        if let Some(tls) = &tls {
-            config = config.tls_config(tls_config(&tls.checked()?)?);
-        }
-        let agent = config.timeout_global(Some(ANSWER_WAIT_MAX)).build().new_agent();
-        let mut response = match agent.get(format!("{address}/status")).call() {
-            Err(ureq::Error::Protocol(_)) if tls.is_none() => {
-                bail!(
-                    "it does not answer in plain HTTP. Is it the admin address? If it has TLS, add --ca, --cert and --key"
-                )
-            }
-            response => response?,
-        };
-        let body = response.body_mut().read_to_string()?;
-        let quote = || printable(&format!("{:.QUOTED_CHARS_MAX$}", body.split_whitespace().join(" ")));
-        ensure!(response.status().is_success(), "{}: {}", response.status(), quote());
-        let answer = serde_json::from_str(&body).context("its answer is not an endpoint's status")?;
-        Ok((body, answer))
-    }
 }
 
-impl Answer {
+impl admin::Status {
     /// The first line stands by itself, since a monitoring system may show no more.
     fn describe(&self) -> String {
         let findings = self.summary.findings.iter().map(|finding| match finding.health {
@@ -94,9 +50,19 @@ impl Answer {
             Health::Warning | Health::Ok => format!("WARNING: {}", finding.words),
         });
         let all_well = (self.summary.health == Health::Ok).then(|| "OK: The stream is healthy.".to_owned());
-        let rows = [self.stream_rows(), self.mesh_rows()].concat();
+        let rows = [self.group_rows(), self.stream_rows(), self.mesh_rows()].concat();
         let rows = rows.into_iter().map(|(label, text)| format!("{label:<8} {text}"));
         findings.chain(all_well).chain([String::new()]).chain(rows).join("\n")
+    }
+
+    fn group_rows(&self) -> Vec<(&str, String)> {
+        let Summary { node, group: Some(group), .. } = &self.summary else { return Vec::new() };
+        let members = group.members.iter().map(|member| {
+            let lag = member.lag_messages.map_or(String::new(), |lag| format!("; {lag} messages behind"));
+            ("member", format!("{} {}{lag}", member.name, member.state))
+        });
+        let margin = format!("{} more of {} may fail, as {node} sees it", group.may_fail, group.members.len());
+        [("group", margin)].into_iter().chain(members).collect()
     }
 
     fn stream_rows(&self) -> Vec<(&str, String)> {
@@ -130,18 +96,4 @@ impl Answer {
         let none = routing.lanes.is_empty().then(|| ("lane", "none; searching".to_owned()));
         [("relays", relays)].into_iter().chain(lanes).chain(none).collect()
     }
-}
-
-fn tls_config(tls: &Tls) -> Result<TlsConfig> {
-    let certificates = |pem| -> Vec<_> {
-        let certificate =
-            |item| if let Ok(PemItem::Certificate(certificate)) = item { Some(certificate) } else { None };
-        ureq::tls::parse_pem(pem).filter_map(certificate).collect()
-    };
-    // The parser's own error is left out, since it can quote the file.
-    let key = PrivateKey::from_pem(&tls.key).map_err(|_| anyhow!("--key holds no private key in PEM form"))?;
-    let config = TlsConfig::builder().root_certs(certificates(&tls.ca).into());
-    let config = config.client_cert(Some(ClientCert::new_with_certs(&certificates(&tls.certificate), key)));
-    #[allow(deprecated, reason = "the endpoints have no other ciphers")]
-    Ok(config.unversioned_rustls_crypto_provider(Arc::new(ring::default_provider())).build())
 }

@@ -32,6 +32,7 @@ async function refresh() {
   const [status, history, survey, layout, dossier] = await Promise.all(paths.map(get));
   if (!status || !history) {
     const since = latest ? ` What is shown below is from ${clock(latest.status.last_second.unix_s)}.` : "";
+    drawMembers({});
     return drawVerdict("unknown", [`The sender does not answer.${since}`]);
   }
   if (chosen !== chosenRelay()) return;
@@ -40,6 +41,7 @@ async function refresh() {
     status.health,
     status.health === "ok" ? [allWell(status)] : status.findings.map((finding) => finding.words),
   );
+  drawMembers(status);
   drawFigures(latest);
 }
 
@@ -49,7 +51,8 @@ function get(path) {
     .catch(() => null);
 }
 
-function allWell({ last_second: second, routing }) {
+function allWell({ last_second: second, routing, state, group }) {
+  if (state === "following") return `This member follows. The page of ${group.leader} shows the stream and the mesh.`;
   const flow = second.saved_per_s ? "Messages are being saved as they come." : "Ready, and idle.";
   const routes = Math.min(routing?.copies, routing?.lanes.length);
   return routes > 1 ? `${flow} To outlast losses in the mesh, each packet takes ${routes} routes.` : flow;
@@ -66,15 +69,23 @@ function drawVerdict(health, sentences) {
   );
 }
 
+function drawMembers({ node, group }) {
+  const item = (state, title, words) => html("li", { class: state }, html("b", {}, title), words);
+  const member = ({ name, state, lag_messages: lag }) =>
+    item(state, name === node ? `${name} (this)` : name, state.replace("_", " ") + (lag ? `, ${count(lag)} behind` : ""));
+  const margin = (left) => item(left ? "margin" : "", left || "None", "more may fail");
+  update($("#members"), group ? [...group.members.map(member), margin(group.may_fail)] : []);
+}
+
 function drawFigures({ status, history, survey, layout, dossier, chosen }) {
   const nowS = status.last_second.unix_s;
   $("#position").textContent = `Saved through position ${count(status.saved_through)}`;
   $("#clock").textContent = clock(nowS);
   drawCharts(status, history);
-  // A sender that has been fenced has left the mesh, and knows nothing of it.
+  // A sender that follows, or has been fenced, knows nothing of the mesh.
   const mesh = survey ?? { relays: [], lanes: [] };
   drawMesh(mesh, layout ?? { relays: 0, places: {} }, chosen);
-  if (!survey) $("#routes").textContent = "This sender is not in the mesh";
+  if (!survey) $("#routes").textContent = status.group ? "Only the leader uses the mesh" : "This sender is not in the mesh";
   if (chosen) drawRelay(chosen, dossier, nowS);
   else drawSuspects(mesh);
 }

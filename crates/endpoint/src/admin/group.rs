@@ -1,0 +1,44 @@
+//! An operator's orders to a member of a group. One that is not carried out gets 409, and the reason.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{Path, Request, State};
+use axum::http::StatusCode;
+use axum::http::header::ORIGIN;
+use axum::middleware::map_request;
+use axum::routing::post;
+use scree_base::NodeId;
+
+use super::Failure;
+use crate::driver::{Driver, Role};
+use crate::member;
+
+pub fn routes<R: Role, S>(driver: Arc<Driver<R>>) -> Router<S> {
+    Router::new()
+        .route("/group/handover", post(hand_over))
+        .route("/group/handover/{name}", post(hand_over))
+        .route("/group/excuse/{name}", post(excuse))
+        .route_layer(map_request(refuse_browsers))
+        .with_state(driver)
+}
+
+async fn hand_over<R: Role>(driver: State<Arc<Driver<R>>>, to: Option<Path<NodeId>>) -> Result<String, Failure> {
+    let leader = member::hand_over(&driver, to.map(|to| to.0)).await.map_err(conflict)?;
+    Ok(format!("{leader} leads\n"))
+}
+
+async fn excuse<R: Role>(driver: State<Arc<Driver<R>>>, Path(name): Path<NodeId>) -> Result<String, Failure> {
+    member::excuse(&driver, name).map_err(conflict)?;
+    Ok(format!("{name} is excused\n"))
+}
+
+/// Any web site can have the operator's browser post here, with its certificate.
+async fn refuse_browsers(request: Request) -> Result<Request, Failure> {
+    let is_from_page = request.headers().contains_key(ORIGIN);
+    (!is_from_page).then_some(request).ok_or((StatusCode::FORBIDDEN, "a web page may give no orders\n".to_owned()))
+}
+
+fn conflict(error: anyhow::Error) -> Failure {
+    (StatusCode::CONFLICT, format!("{error:#}\n"))
+}

@@ -1,0 +1,115 @@
+//! Whether this process speaks for its end, and the calls that wait to know. A lone end always does.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use scree_base::NodeId;
+use scree_group::Seat;
+use scree_stream::{Endpoint, Lease, Machine, Report, Seated, State};
+use tokio::sync::{oneshot, watch};
+use tonic::Status;
+
+use super::peers::Peers;
+
+pub struct Leadership<E> {
+    pub seated: Seated<E>,
+    node: NodeId,
+    peers: Option<Arc<Peers>>,
+    /// Of the roster that `peers` go by.
+    roster_serial: Option<u64>,
+    lead: watch::Sender<Lead>,
+    /// Oldest first. They are dropped at the end of the term, which a leader without a majority soon reaches.
+    leases: VecDeque<(Lease, oneshot::Sender<()>)>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Lead {
+    /// While it leads.
+    pub term: Option<u64>,
+    /// It leads, and has caught up. A later failure of the disk, or a stop, shows only from the next report on.
+    pub is_running: bool,
+}
+
+impl<E: Machine> Leadership<E> {
+    pub fn new(node: NodeId, seated: Seated<E>, peers: Option<Arc<Peers>>) -> Leadership<E> {
+        let lead = watch::Sender::new(Lead { term: seated.term(), is_running: false });
+        Leadership { seated, node, peers, roster_serial: None, lead, leases: VecDeque::new() }
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<Lead> {
+        self.lead.subscribe()
+    }
+
+    /// Each term has a new one, which knows nothing of the calls of the last.
+    pub fn machine(&mut self, term: u64) -> Result<&mut E, Status> {
+        if self.seated.term() != Some(term) {
+            return Err(stepped_down());
+        }
+        self.seated.leader_mut().ok_or_else(stepped_down)
+    }
+
+    pub fn term(&self) -> Result<u64, Status> {
+        self.seated.term().ok_or_else(|| {
+            Status::unavailable(match self.leader().filter(|&leader| leader != self.node) {
+                Some(leader) => format!("{} does not lead its group; {leader} does", self.node),
+                None => format!("{} does not lead its group, and knows of no leader", self.node),
+            })
+        })
+    }
+
+    /// As far as this member knows.
+    pub fn leader(&self) -> Option<NodeId> {
+        Some(member_at(self.node, self.seated.member()?.leader()?))
+    }
+
+    /// Is answered once a majority has confirmed the lead, and dropped if the term ends first.
+    pub fn ask_group(&mut self, term: u64) -> Result<oneshot::Receiver<()>, Status> {
+        self.machine(term)?;
+        let (answer, answered) = oneshot::channel();
+        self.leases.push_back((self.seated.ask_group(), answer));
+        Ok(answered)
+    }
+
+    pub fn report(&self) -> Report {
+        let report = self.seated.report();
+        let is_running = report.state == State::Running && self.seated.term().is_some();
+        self.lead.send_if_modified(|lead| std::mem::replace(&mut lead.is_running, is_running) != is_running);
+        report
+    }
+
+    /// Tells peers and calls what has changed. Returns whether the term has.
+    pub fn publish(&mut self) -> bool {
+        self.send_to_peers();
+        let (before, term) = (*self.lead.borrow(), self.seated.term());
+        if term != before.term {
+            before.term.inspect(|term| tracing::info!(term, "stepped down"));
+            term.inspect(|term| tracing::info!(term, "leading"));
+            self.leases.clear();
+            self.lead.send_replace(Lead { term, is_running: false });
+        }
+        if term.is_some() && !self.lead.borrow().is_running {
+            self.report();
+        }
+        while let Some((_, answer)) = self.leases.pop_front_if(|(lease, _)| self.seated.is_confirmed(*lease)) {
+            answer.send(()).ok();
+        }
+        term != before.term
+    }
+
+    fn send_to_peers(&mut self) {
+        let Some((peers, member)) = self.peers.as_ref().zip(self.seated.member()) else { return };
+        let roster = member.roster();
+        if self.roster_serial != Some(roster.serial) && peers.set_roster(roster).is_ok() {
+            self.roster_serial = Some(roster.serial);
+        }
+        std::iter::from_fn(|| self.seated.poll_transmit()).for_each(|transmit| peers.send(transmit));
+    }
+}
+
+pub fn member_at(node: NodeId, seat: Seat) -> NodeId {
+    node.seats().nth(seat).expect("a roster has no more seats than an end")
+}
+
+pub fn stepped_down() -> Status {
+    Status::unavailable("this member leads its group no longer")
+}

@@ -1,0 +1,130 @@
+//! What a member of a group does beyond a lone end: it hears its peers, shares its routes, and hands over the lead.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use scree_base::{NodeId, SecretKey, decode};
+use scree_group::{Member, Refusal, Seat};
+use scree_group_net::Arrival;
+use scree_mesh::{Port, Routes};
+use scree_net::Handle;
+use scree_node::process;
+use tokio::runtime;
+use tokio::time::{Instant, sleep};
+
+use super::driver::{Driver, Role};
+use super::exclusions::Exclusions;
+use super::leadership::member_at;
+use super::peers::{Gossip, Peers};
+
+/// So old are the routes that a successor starts from, at most.
+const ROUTES_GAP: Duration = Duration::from_millis(100);
+/// The heir has half a second to catch up, and then needs two syncs to win.
+const HANDOVER_WAIT_MAX: Duration = Duration::from_secs(2);
+const HANDOVER_CHECK_GAP: Duration = Duration::from_millis(2);
+
+/// A member that is yet to talk to its peers.
+pub struct Joining {
+    pub peers: Arc<Peers>,
+    pub key: SecretKey,
+    pub socket: TcpListener,
+}
+
+impl Joining {
+    /// Its tasks last as long as `runtime`.
+    pub fn join<R: Role>(
+        self,
+        driver: Arc<Driver<R>>,
+        port: Handle<Port>,
+        exclusions: Exclusions,
+        runtime: runtime::Handle,
+    ) -> Result<()> {
+        let mut lead = driver.inspect(|role, _| role.leadership().subscribe());
+        let enforced = exclusions.clone();
+        runtime.spawn(async move {
+            while lead.changed().await.is_ok() {
+                enforced.enforce_all();
+            }
+        });
+        runtime.spawn(share_routes(self.peers.clone(), port.clone()));
+        let (roster, fed) = (order(&driver, |member| member.roster().clone())?, driver.clone());
+        self.peers
+            .connect(&self.key, &roster, self.socket, move |arrival| deliver(arrival, &fed, &port, &exclusions))?;
+        process::before_termination(HANDOVER_WAIT_MAX, move || {
+            let outcome = runtime.block_on(hand_over(&driver, None));
+            if let Some(error) = outcome.err().filter(|error| error.downcast_ref() != Some(&Refusal::NotLeader)) {
+                tracing::warn!("stopping without a handover: {error}");
+            }
+        })
+    }
+}
+
+/// Returns the new leader, once it has been elected. By default that is the member that is furthest.
+pub async fn hand_over(driver: &Driver<impl Role>, to: Option<NodeId>) -> Result<NodeId> {
+    let to = to.map(|name| seat_of(driver, name)).transpose()?;
+    let (own, heir) = order(driver, |member| match member.seat() {
+        own if member.leader() == Some(own) && to == Some(own) => Ok((None, own)),
+        own => member.hand_over(to).map(|heir| (Some(own), heir)),
+    })??;
+    let deadline = Instant::now() + HANDOVER_WAIT_MAX;
+    loop {
+        let (leader, end) = order(driver, |member| (member.leader(), member.roster().end))?;
+        match leader.filter(|&leader| Some(leader) != own) {
+            Some(leader) if to.is_none_or(|to| to == leader) => return Ok(member_at(end, leader)),
+            Some(leader) => bail!("{} has been elected instead", member_at(end, leader)),
+            None if Instant::now() >= deadline => bail!("{} has not taken over; see its status", member_at(end, heir)),
+            None => sleep(HANDOVER_CHECK_GAP).await,
+        }
+    }
+}
+
+pub fn excuse(driver: &Driver<impl Role>, name: NodeId) -> Result<()> {
+    let seat = seat_of(driver, name)?;
+    order(driver, |member| member.excuse(seat))??;
+    tracing::warn!(member = %name, "an operator has excused a member, and given up what only that one has accepted");
+    Ok(())
+}
+
+/// Feeds the member, or fails at a lone end.
+pub fn order<T>(driver: &Driver<impl Role>, feed: impl FnOnce(&mut Member) -> T) -> Result<T> {
+    driver.drive(|role, now| role.leadership().seated.with_member(now, feed)).context("this endpoint is in no group")
+}
+
+fn seat_of(driver: &Driver<impl Role>, name: NodeId) -> Result<Seat> {
+    let (end, seats) = order(driver, |member| (member.roster().end, member.roster().seats.len()))?;
+    let seat = end.seats().take(seats).position(|member| member == name);
+    seat.with_context(|| format!("{name} is no member of the {end}"))
+}
+
+/// Runs on the connection's thread, which saves a wake-up on the way to each commit.
+fn deliver(arrival: Arrival, driver: &Driver<impl Role>, port: &Handle<Port>, exclusions: &Exclusions) {
+    match arrival {
+        Arrival::Frame(from, frame) => {
+            if let Ok(Err(error)) = order(driver, |member| member.handle_frame(&from, &frame)) {
+                tracing::debug!(%error, %from, "dropped a member's frame");
+            }
+        }
+        Arrival::Hangup(from) => drop(order(driver, |member| member.handle_hangup(&from))),
+        Arrival::Gossip(from, frame) => match decode(&frame) {
+            Ok(Gossip::Routes(routes)) => port.call(move |port, now| {
+                Routes::from_bytes(&routes).into_iter().for_each(|routes| port.import_routes(now, routes));
+            }),
+            Ok(Gossip::Cases(update)) => exclusions.handle_update(from, update),
+            Err(error) => tracing::debug!(%error, %from, "dropped a member's gossip"),
+        },
+    }
+}
+
+async fn share_routes(peers: Arc<Peers>, port: Handle<Port>) {
+    loop {
+        sleep(ROUTES_GAP).await;
+        let (reply, routes) = tokio::sync::oneshot::channel();
+        port.call(|port, now| drop(reply.send(port.is_leading().then(|| port.export_routes(now)))));
+        if let Ok(Some(routes)) = routes.await {
+            let gossip = Gossip::Routes(routes.to_bytes());
+            peers.keys().into_iter().for_each(|key| peers.gossip(key, &gossip));
+        }
+    }
+}

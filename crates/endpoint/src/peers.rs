@@ -1,0 +1,79 @@
+//! A member's connections to the others of its group.
+
+use std::io;
+use std::net::TcpListener;
+use std::sync::{Arc, OnceLock, RwLock, RwLockReadGuard};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use scree_base::{PublicKey, SecretKey, encode};
+use scree_group::{Roster, Transmit};
+use scree_group_net::{Arrival, Transport};
+
+use super::case_exchange::Update;
+
+/// Nothing is sent before [`Peers::connect`]. No call blocks.
+pub struct Peers {
+    transport: OnceLock<RwLock<Transport>>,
+    is_isolated: Box<dyn Fn() -> bool + Send + Sync>,
+}
+
+/// What members tell each other outside the group's log. It may be lost.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Gossip {
+    /// The leader's [`scree_mesh::Routes`].
+    Routes(Vec<u8>),
+    Cases(Update),
+}
+
+impl Peers {
+    pub fn new(is_isolated: impl Fn() -> bool + Send + Sync + 'static) -> Arc<Peers> {
+        Arc::new(Peers { transport: OnceLock::new(), is_isolated: Box::new(is_isolated) })
+    }
+
+    pub fn connect(
+        self: &Arc<Peers>,
+        key: &SecretKey,
+        roster: &Roster,
+        socket: TcpListener,
+        deliver: impl Fn(Arrival) + Send + Sync + 'static,
+    ) -> io::Result<()> {
+        let peers = self.clone();
+        let transport = Transport::start(key, roster, socket, move |arrival| {
+            if !(peers.is_isolated)() {
+                deliver(arrival);
+            }
+        })?;
+        self.transport.get_or_init(|| RwLock::new(transport));
+        Ok(())
+    }
+
+    pub fn set_roster(&self, roster: &Roster) -> io::Result<()> {
+        let transport = self.transport.get().ok_or(io::ErrorKind::NotConnected)?;
+        transport.write().expect("nothing panics under this lock").set_roster(roster)
+    }
+
+    pub fn keys(&self) -> Vec<PublicKey> {
+        self.transport().map(|transport| transport.peers().collect()).unwrap_or_default()
+    }
+
+    pub fn send(&self, transmit: Transmit) {
+        if let Some(transport) = self.unless_isolated() {
+            transport.send(transmit);
+        }
+    }
+
+    pub fn gossip(&self, to: PublicKey, gossip: &Gossip) {
+        if let Some(transport) = self.unless_isolated() {
+            transport.gossip(to, Bytes::from(encode(gossip)).into());
+        }
+    }
+
+    fn unless_isolated(&self) -> Option<RwLockReadGuard<'_, Transport>> {
+        self.transport().filter(|_| !(self.is_isolated)())
+    }
+
+    fn transport(&self) -> Option<RwLockReadGuard<'_, Transport>> {
+        Some(self.transport.get()?.read().expect("nothing panics under this lock"))
+    }
+}

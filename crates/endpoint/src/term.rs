@@ -1,0 +1,51 @@
+//! Ties a client's call to the term in which it began.
+
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tonic::Status;
+
+use super::driver::{Driver, Role};
+use super::leadership::{Lead, stepped_down};
+
+/// A new leader catches up in one round trip of the mesh. A client that is refused meanwhile would pause for longer.
+const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub struct Term {
+    pub number: u64,
+    lead: watch::Receiver<Lead>,
+}
+
+impl Term {
+    /// Fails at a member that does not lead.
+    pub fn current(driver: &Driver<impl Role>) -> Result<Term, Status> {
+        driver.inspect(|role, _| Ok(Term { number: role.leadership().term()?, lead: role.leadership().subscribe() }))
+    }
+
+    /// Such a term never ends, and needs no confirming.
+    pub fn is_of_lone_end(&self) -> bool {
+        self.number == 0
+    }
+
+    /// Returns once a majority has shown that no other member had taken over when this was called. So what the machine
+    /// says from then on is no older than the call.
+    pub async fn confirm(&self, driver: &Driver<impl Role>) -> Result<(), Status> {
+        if self.is_of_lone_end() {
+            return Ok(());
+        }
+        driver.drive(|role, _| role.leadership().ask_group(self.number))?.await.map_err(|_| stepped_down())
+    }
+
+    /// Gives a new leader a moment to hear from the far end.
+    pub async fn await_catch_up(&mut self) {
+        let is_over = |lead: &Lead| lead.is_running || lead.term != Some(self.number);
+        tokio::time::timeout(CATCH_UP_WAIT_MAX, self.lead.wait_for(is_over)).await.ok();
+    }
+
+    /// Gives the status for its calls.
+    pub async fn await_end(mut self) -> Status {
+        self.lead.wait_for(|lead| lead.term != Some(self.number)).await.ok();
+        stepped_down()
+    }
+}

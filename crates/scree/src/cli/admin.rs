@@ -1,0 +1,145 @@
+//! Talks to the admin addresses of one end.
+
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use itertools::Itertools;
+use scree_api::{Address, Tls};
+use scree_endpoint::Summary;
+use scree_node::process::printable;
+use serde::Deserialize;
+use tokio_rustls::rustls::crypto::ring;
+use ureq::tls::{ClientCert, PemItem, PrivateKey, TlsConfig};
+
+use super::tls::TlsOptions;
+
+/// Within the ten seconds that monitoring systems commonly allow a check.
+const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
+/// For the other members, once the leader has answered.
+const STRAGGLER_WAIT_MAX: Duration = Duration::from_millis(200);
+/// Of a refusal, which may be a proxy's whole page.
+const QUOTED_CHARS_MAX: usize = 200;
+
+#[derive(clap::Args)]
+pub struct Admins {
+    /// An endpoint's admin address, or those of a group's members with commas between them
+    #[arg(long, default_value = "127.0.0.1:7402")]
+    at: String,
+    #[command(flatten)]
+    tls: TlsOptions,
+}
+
+pub struct Answer {
+    pub admin: Admin,
+    pub json: String,
+    pub status: Status,
+}
+
+#[derive(Deserialize)]
+pub struct Status {
+    #[serde(flatten)]
+    pub summary: Summary,
+    pub saved_through: u64,
+    pub log_bytes: u64,
+}
+
+pub struct Admin {
+    agent: ureq::Agent,
+    address: Address,
+    has_tls: bool,
+}
+
+impl Admins {
+    /// Gives at least one status. The first speaks for the end: the leader's, or else one of the latest term.
+    pub fn ask(&self) -> Result<Vec<Answer>> {
+        self.gather().with_context(|| format!("No status from {}", self.at.trim()))
+    }
+
+    fn gather(&self) -> Result<Vec<Answer>> {
+        let (sender, outcomes) = mpsc::channel();
+        for (index, admin) in self.each()?.into_iter().enumerate() {
+            let sender = sender.clone();
+            thread::Builder::new().spawn(move || drop(sender.send((index, admin.ask()))))?;
+        }
+        drop(sender);
+        let (mut answers, mut errors) = (Vec::<Answer>::new(), Vec::new());
+        let patience = |has_leader| if has_leader { STRAGGLER_WAIT_MAX } else { Duration::MAX };
+        while let Ok((index, outcome)) = outcomes.recv_timeout(patience(answers.iter().any(Answer::leads))) {
+            outcome.map_or_else(|error| errors.push((index, error)), |answer| answers.push(answer));
+        }
+        let reasons = errors.iter().sorted_by_key(|(index, _)| index).map(|(_, error)| format!("{error:#}"));
+        ensure!(!answers.is_empty(), "{}", reasons.dedup().join("; "));
+        let is_one_end = answers.iter().map(|answer| answer.status.summary.node.end()).all_equal();
+        ensure!(is_one_end, "these are addresses of both ends; ask one end at a time");
+        let rank = |answer: &Answer| (answer.leads(), answer.status.summary.group.as_ref().map(|group| group.term));
+        answers.sort_by_key(|answer| (std::cmp::Reverse(rank(answer)), answer.status.summary.node));
+        Ok(answers)
+    }
+
+    fn each(&self) -> Result<Vec<Admin>> {
+        let tls = self.tls.load()?;
+        let addresses = Address::parse_list(&self.at, tls.is_some())?;
+        let mut config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).max_redirects(0);
+        if let Some(tls) = &tls {
+            config = config.tls_config(tls_config(&tls.checked()?)?);
+        }
+        let agent = config.timeout_global(Some(ANSWER_WAIT_MAX)).build().new_agent();
+        Ok(addresses
+            .into_iter()
+            .map(|address| Admin { agent: agent.clone(), address, has_tls: tls.is_some() })
+            .collect())
+    }
+}
+
+impl Answer {
+    /// A lone endpoint does.
+    pub fn leads(&self) -> bool {
+        let Summary { node, group, .. } = &self.status.summary;
+        group.as_ref().is_none_or(|group| group.leader == Some(*node))
+    }
+}
+
+impl Admin {
+    /// Gives the endpoint's words.
+    pub fn order(&self, path: &str) -> Result<String> {
+        let words = self.read(self.agent.post(format!("{}{path}", self.address)).send_empty())?;
+        Ok(printable(words.trim()))
+    }
+
+    fn ask(self) -> Result<Answer> {
+        let json = self.read(self.agent.get(format!("{}/status", self.address)).call())?;
+        let status = serde_json::from_str(&json).context("its answer is not an endpoint's status")?;
+        Ok(Answer { admin: self, json, status })
+    }
+
+    fn read(&self, response: Result<ureq::http::Response<ureq::Body>, ureq::Error>) -> Result<String> {
+        let mut response = match response {
+            Err(ureq::Error::Protocol(_)) if !self.has_tls => {
+                bail!(
+                    "it does not answer in plain HTTP. Is it the admin address? If it has TLS, add --ca, --cert and --key"
+                )
+            }
+            response => response?,
+        };
+        let body = response.body_mut().read_to_string()?;
+        let quote = || printable(&format!("{:.QUOTED_CHARS_MAX$}", body.split_whitespace().join(" ")));
+        ensure!(response.status().is_success(), "{}: {}", response.status(), quote());
+        Ok(body)
+    }
+}
+
+fn tls_config(tls: &Tls) -> Result<TlsConfig> {
+    let certificates = |pem| -> Vec<_> {
+        let certificate =
+            |item| if let Ok(PemItem::Certificate(certificate)) = item { Some(certificate) } else { None };
+        ureq::tls::parse_pem(pem).filter_map(certificate).collect()
+    };
+    // The parser's own error is left out, since it can quote the file.
+    let key = PrivateKey::from_pem(&tls.key).map_err(|_| anyhow!("--key holds no private key in PEM form"))?;
+    let config = TlsConfig::builder().root_certs(certificates(&tls.ca).into());
+    let config = config.client_cert(Some(ClientCert::new_with_certs(&certificates(&tls.certificate), key)));
+    #[allow(deprecated, reason = "the endpoints have no other ciphers")]
+    Ok(config.unversioned_rustls_crypto_provider(Arc::new(ring::default_provider())).build())
+}
