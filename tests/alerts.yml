@@ -18,6 +18,11 @@ tests:
       - {series: 'scree_wait_seconds_bucket{instance="well", le="+Inf"}', values: 0+1000x60}
       - {series: 'scree_exclusions_total{instance="well"}', values: 7x60}
       - {series: 'scree_disk_free_bytes{instance="well"}', values: 100000-1x60}
+      - {series: 'scree_group_leader{instance="well"}', values: 1x60}
+      - {series: 'scree_group_may_fail{instance="well"}', values: 1x4 0 0 1x54}
+      - {series: 'scree_group_term{instance="well"}', values: 1x4 2 3 4x54}
+      - {series: 'scree_member_awaited{instance="well", member="sender.1"}', values: 0x60}
+      - {series: 'scree_member_lag_messages{instance="well", member="sender.1"}', values: 40x4 200000 40x55}
 
       - {series: 'up{job="scree", instance="ill"}', values: 1x9 0x50}
       - {series: 'scree_health{instance="ill"}', values: 0x9 2x50}
@@ -32,6 +37,11 @@ tests:
       - {series: 'scree_wait_seconds_bucket{instance="ill", le="+Inf"}', values: 0x9 0+1000x50}
       - {series: 'scree_exclusions_total{instance="ill"}', values: 0x9 1x50}
       - {series: 'scree_disk_free_bytes{instance="ill"}', values: 100000x9 100000-1000x50}
+      - {series: 'scree_group_leader{instance="ill"}', values: 1x60}
+      - {series: 'scree_group_may_fail{instance="ill"}', values: 1x9 0x50}
+      - {series: 'scree_group_term{instance="ill"}', values: 1x9 2+1x50}
+      - {series: 'scree_member_awaited{instance="ill", member="sender.1"}', values: 0x9 1x50}
+      - {series: 'scree_member_lag_messages{instance="ill", member="sender.1"}', values: 0x9 200000x50}
 
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[9m])', eval_time: 9m, exp_samples: []}
@@ -41,6 +51,10 @@ tests:
           - {labels: '{alertname="ScreeEndpointDown", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeStalledOrRefusing", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeWarning", instance="ill"}', value: 1}
+          - {labels: '{alertname="ScreeGroupWaits", instance="ill"}', value: 1}
+          - {labels: '{alertname="ScreeNoMemberMayFail", instance="ill"}', value: 1}
+          - {labels: '{alertname="ScreeMemberLags", instance="ill"}', value: 1}
+          - {labels: '{alertname="ScreeLeaderKeepsChanging", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeDataLost", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeRolledBack", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeUnsavedLost", instance="ill"}', value: 1}

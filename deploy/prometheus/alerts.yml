@@ -25,11 +25,11 @@ groups:
           summary: "{{ $labels.instance }} reports {{ $labels.reason }}. `scree status` says more."
 
       - alert: ScreeGroupWaits
-        expr: max by (member) (scree_member_awaited) == 1
+        expr: scree_member_awaited == 1
         for: 15s
         labels: {severity: page}
         annotations:
-          summary: "A group elects no leader without {{ $labels.member }}. `scree status` says what ends the wait."
+          summary: "The group of {{ $labels.instance }} elects no leader without {{ $labels.member }}. `scree status` says what ends the wait."
 
       - alert: ScreeNoMemberMayFail
         expr: scree_group_may_fail == 0 and scree_group_leader == 1

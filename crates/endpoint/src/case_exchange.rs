@@ -126,3 +126,79 @@ impl CaseExchange {
         Update { life: self.life, total: self.stored.len(), read, ids, cases }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+    use scree_base::{decode, encode};
+    use scree_log::{Archive, SimDisk};
+
+    use super::*;
+
+    /// Its cases are just their ids.
+    struct Member {
+        exchange: CaseExchange,
+        archive: Archive,
+    }
+
+    impl Member {
+        fn start(life: u64, disk: impl Iterator<Item = CaseId>) -> Member {
+            let archive = Archive::open(Arc::new(SimDisk::default()), "cases", |_, _| Ok(())).unwrap();
+            let mut member = Member { exchange: CaseExchange::new(life), archive };
+            disk.for_each(|id| member.store(id));
+            member
+        }
+
+        fn store(&mut self, id: CaseId) {
+            self.exchange.handle_stored(id, self.archive.append(&[encode(&id)]).unwrap().remove(0));
+        }
+
+        fn shown(&self) -> HashSet<CaseId> {
+            &self.exchange.known - &self.exchange.unshared
+        }
+    }
+
+    fn tell(members: &mut [Member], from: usize, to: usize, is_lost: bool) {
+        let key = |seat: usize| PublicKey([seat as u8; 32]);
+        let update = members[from].exchange.update_for(key(to));
+        if !is_lost {
+            let keys: Vec<_> = (0..members.len()).filter(|&seat| seat != to).map(key).collect();
+            for case in members[to].exchange.handle_update(key(from), update) {
+                members[to].store(decode(&case).unwrap());
+            }
+            members[to].exchange.tally(&keys);
+        }
+    }
+
+    #[test]
+    fn a_case_is_shown_only_once_a_majority_has_stored_it_and_in_the_end_by_all() {
+        for seed in 0..200 {
+            let (mut rng, seats) = (StdRng::seed_from_u64(seed), 3 + 2 * (seed as usize % 2));
+            let mut members: Vec<_> = (0..seats).map(|_| Member::start(rng.random(), [].into_iter())).collect();
+            let mut ever_stored = vec![HashSet::new(); seats];
+            for step in 0..300 {
+                let from = rng.random_range(0..seats);
+                match rng.random_range(0..20) {
+                    0 => {
+                        let stored = std::mem::take(&mut members[from].exchange.stored);
+                        let backup = stored[..rng.random_range(0..=stored.len())].iter().map(|&(id, _)| id);
+                        members[from] = Member::start(rng.random(), backup);
+                    }
+                    1..4 => members[from].store(CaseId([0; 12], step)),
+                    _ => tell(&mut members, from, (from + rng.random_range(1..seats)) % seats, rng.random()),
+                }
+                ever_stored.iter_mut().zip(&members).for_each(|(ever, it)| ever.extend(it.exchange.known.clone()));
+                let holders = |id| ever_stored.iter().filter(|ever| ever.contains(&id)).count();
+                assert!(members.iter().flat_map(Member::shown).all(|id| holders(id) > seats / 2), "seed {seed}");
+            }
+            let all: HashSet<_> = members.iter().flat_map(|member| member.exchange.known.clone()).collect();
+            for (_, from, offset) in itertools::iproduct!(0..5, 0..seats, 1..seats) {
+                tell(&mut members, from, (from + offset) % seats, false);
+            }
+            assert!(!all.is_empty() && members.iter().all(|member| member.shown() == all), "seed {seed}");
+        }
+    }
+}

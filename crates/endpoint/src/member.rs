@@ -52,11 +52,10 @@ impl Joining {
         let (roster, fed) = (order(&driver, |member| member.roster().clone())?, driver.clone());
         self.peers
             .connect(&self.key, &roster, self.socket, move |arrival| deliver(arrival, &fed, &port, &exclusions))?;
-        process::before_termination(HANDOVER_WAIT_MAX, move || {
-            let outcome = runtime.block_on(hand_over(&driver, None));
-            if let Some(error) = outcome.err().filter(|error| error.downcast_ref() != Some(&Refusal::NotLeader)) {
-                tracing::warn!("stopping without a handover: {error}");
-            }
+        process::before_termination(HANDOVER_WAIT_MAX, move || match runtime.block_on(hand_over(&driver, None)) {
+            Ok(heir) => tracing::info!("handed over to {heir}, and stopping"),
+            Err(error) if error.downcast_ref() == Some(&Refusal::NotLeader) => {}
+            Err(error) => tracing::warn!("stopping without a handover: {error}"),
         })
     }
 }

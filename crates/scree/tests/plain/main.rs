@@ -6,6 +6,7 @@ mod bad_input;
 mod clients;
 mod frames;
 mod greed;
+mod groups;
 mod hosts;
 mod lines;
 mod links;

@@ -10,7 +10,9 @@ use std::process::{Child, Command, Output, Stdio};
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
+use itertools::Itertools;
 use rustix::process::{Pid, Signal, kill_process};
+use scree_base::NodeId;
 use scree_node::Config;
 use tempfile::TempDir;
 
@@ -54,7 +56,8 @@ impl Mesh {
     }
 
     pub fn start(&mut self, node: &'static str) {
-        let (role, links) = (if node.ends_with("er") { node.trim_start_matches("new-") } else { "relay" }, self.links);
+        let role = ["sender", "receiver"].into_iter().find(|end| node.contains(end)).unwrap_or("relay");
+        let links = self.links;
         let mut command = self.command(&format!("{role} --config {node}/config.toml --links {links}"));
         let log = fs::File::create(self.path(&format!("{node}.log"))).unwrap();
         self.nodes.insert(node, Process(command.stderr(log).spawn().unwrap()));
@@ -112,6 +115,15 @@ impl Mesh {
         self.config(node).endpoint.unwrap().api
     }
 
+    /// Of all members of that end, with commas between them.
+    fn apis(&self, end: &str) -> String {
+        let members = end.parse::<NodeId>().unwrap().seats().map(|member| member.to_string());
+        members
+            .filter(|member| self.path(member).join("config.toml").exists())
+            .map(|member| self.api(&member))
+            .join(",")
+    }
+
     /// Returns the status code and the body.
     pub fn get(&self, node: &str, path: &str) -> (u16, String) {
         let (code, body) = self.get_bytes(node, path);
@@ -152,8 +164,8 @@ impl Mesh {
         command.current_dir(self.dir.path()).args(arguments.split_whitespace()).stdin(Stdio::null());
         match arguments.split(' ').next() {
             _ if arguments.contains("--to ") || arguments.contains("--at ") => &mut command,
-            Some("send") => command.arg(format!("--to={}", self.api("sender"))),
-            Some("read" | "confirm" | "reset-reader") => command.arg(format!("--at={}", self.api("receiver"))),
+            Some("send") => command.arg(format!("--to={}", self.apis("sender"))),
+            Some("read" | "confirm" | "reset-reader") => command.arg(format!("--at={}", self.apis("receiver"))),
             _ => &mut command,
         };
         command
