@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 
 use scree_base::Signed;
-use scree_log::Record;
+use scree_log::{Record, Tag};
 
 use crate::entry::{Entry, Point, Snapshot};
 use crate::roster::Roster;
@@ -35,14 +35,45 @@ pub struct Done {
     pub(crate) result: io::Result<()>,
 }
 
+impl Job {
+    /// Whether it puts a snapshot in place that the stored log may not lead to.
+    pub fn replaces_state(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step, Step::Adopt { .. } | Step::Install { .. }))
+    }
+}
+
+impl Done {
+    pub fn worker(&self) -> Worker {
+        self.job.worker
+    }
+}
+
+/// Consecutive batches. Each is tagged with its point's digest, so that a start cannot take it for another entry.
+#[derive(Default)]
+pub struct Batches {
+    pub records: Vec<Record>,
+    pub tags: Vec<Tag>,
+    pub bytes: usize,
+}
+
+impl Batches {
+    /// Ignores any other entry than a batch.
+    pub fn push(&mut self, entry: &Entry) {
+        if let Some(span) = entry.span() {
+            self.records.push(Record { span, body: entry.body.clone() });
+            self.tags.push(entry.point.digest);
+            self.bytes += entry.bytes();
+        }
+    }
+}
+
 pub enum Step {
     Term(u64),
     Roster(Signed<Roster>),
-    /// Consecutive ones, for one write and one sync.
-    Batches {
-        records: Vec<Record>,
-        bytes: usize,
-    },
+    /// For one write and one sync.
+    Batches(Batches),
+    /// A second copy of some that were stored before.
+    Rewrite(Batches),
     /// Any but a batch.
     Entry(Entry),
     /// Forgets the entries after `index`. The batches among them, if any, are those after `position`.

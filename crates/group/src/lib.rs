@@ -12,10 +12,11 @@
 //! 4. Each message is for one life, and a member grants only a vote that raises its term.
 //! 5. After a cold election the group takes no batch before it has elected a leader in a new *incarnation*, the upper
 //!    half of the term. The number comes from outside, since all of the group's disks may be old.
-//! 6. Members work together only under the same [`Roster`], and pass on the newest.
+//! 6. Members work together only under the same [`Roster`], and pass on the newest. That retires a key at once. A new
+//!    key counts only for a member whose config has it, and a cold election needs that of every voter.
+//! 7. The far end keeps a [`Witness`], and gives no session to a roster that it has seen replaced.
 //!
 //! So a committed batch lasts as long as the members that have lost data, and are not yet current again, are a minority.
-//! `journal/groups.md` names two gaps in that, which must be closed before an endpoint relies on it.
 #![forbid(unsafe_code)]
 
 mod entry;
@@ -26,10 +27,12 @@ mod replica;
 mod roster;
 mod store;
 pub mod wire;
+mod witness;
 
 pub use entry::{Entry, Kind, Point, Snapshot};
 pub use job::{Done, Job, Worker};
-pub use limits::{FRAME_BYTES_MAX, NOTE_BYTES_MAX, SOFT_STATE_BYTES_MAX, STATE_BYTES_MAX};
+pub use limits::{DIRECT_BYTES_MAX, FRAME_BYTES_MAX, NOTE_BYTES_MAX, SOFT_STATE_BYTES_MAX, STATE_BYTES_MAX};
 pub use member::{BadFrame, Config, Event, Member, MemberReport, Read, Refusal, Report, Standing, Transmit, Wait};
 pub use roster::{BadRoster, Holder, Roster, Seat};
-pub use store::{OnDamage, OpenError, Recovered, Store, found};
+pub use store::{Hooks, OnDamage, OpenError, Recovered, Store, found, found_with_batches, is_founded};
+pub use witness::{Incarnation, Introduction, Superseded, Witness};

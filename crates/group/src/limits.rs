@@ -51,6 +51,11 @@ pub const WRITE_BYTES: usize = 8 << 20;
 /// Messages that wait for a sync or to be polled. More are dropped, as a network might.
 pub const MESSAGES_QUEUED_MAX: usize = 4096;
 
+/// Of one message that the application sends to a peer.
+pub const DIRECT_BYTES_MAX: usize = 2 * scree_log::RECORD_BYTES_MAX;
+/// Such messages that wait to be polled. More are dropped.
+pub const DIRECTS_QUEUED_MAX: usize = 64;
+
 /// No term, index or position on the wire is higher, so none overflows.
 pub const NUMBER_MAX: u64 = 1 << 62;
 pub const INCARNATION_MAX: u32 = (NUMBER_MAX >> 32) as u32 - 1;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use scree_base::{Lane, Life, Malformed, Rope, Signed};
 
 use crate::entry::{Kind, Point};
-use crate::limits::{APPEND_ENTRIES_MAX, NUMBER_MAX, SOFT_STATE_BYTES_MAX, STATE_BYTES_MAX};
+use crate::limits::{APPEND_ENTRIES_MAX, DIRECT_BYTES_MAX, NUMBER_MAX, SOFT_STATE_BYTES_MAX, STATE_BYTES_MAX};
 use crate::roster::Roster;
 pub use crate::roster::RosterId;
 
@@ -41,11 +41,13 @@ pub enum Body {
         last_index: u64,
         last_term: u64,
     },
-    /// `excused` has a bit for each seat that the voter was told to do without.
+    /// `excused` has a bit for each seat that the voter was told to do without. It `is_configured` if its config has
+    /// all of the roster's keys.
     Vote {
         is_pre_vote: bool,
         is_granted: bool,
         excused: u8,
+        is_configured: bool,
     },
     /// Each entry has a blob.
     Append {
@@ -77,6 +79,8 @@ pub enum Body {
     Reset(Point),
     /// Ends a handover: the follower campaigns at once.
     TakeOver,
+    /// The blobs are the application's, and no part of the log.
+    Direct,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -118,8 +122,17 @@ impl Message {
 }
 
 impl Body {
+    /// The member fills in the rest as it sends it.
+    pub(crate) fn vote(is_pre_vote: bool, is_granted: bool) -> Body {
+        Body::Vote { is_pre_vote, is_granted, excused: 0, is_configured: false }
+    }
+
     pub fn lane(&self) -> Lane {
-        if matches!(self, Body::Append { .. } | Body::Snapshot(_) | Body::Reset(_)) { Lane::Bulk } else { Lane::Live }
+        if matches!(self, Body::Append { .. } | Body::Snapshot(_) | Body::Reset(_) | Body::Direct) {
+            Lane::Bulk
+        } else {
+            Lane::Live
+        }
     }
 
     fn is_valid(&self, term: u64, blobs: &[u32]) -> bool {
@@ -134,10 +147,13 @@ impl Body {
             }
             Body::Snapshot(point) => fits(point) && point.index > 0 && has_one_blob(STATE_BYTES_MAX),
             Body::Reset(point) => fits(point) && has_one_blob(STATE_BYTES_MAX),
+            Body::Direct => blobs.iter().map(|&bytes| u64::from(bytes).max(1)).sum::<u64>() <= DIRECT_BYTES_MAX as u64,
             Body::Reject { hint_index, .. } => *hint_index <= NUMBER_MAX && blobs.is_empty(),
             _ => blobs.is_empty(),
         };
         // Raft takes a message of term 0 for one of its own.
-        has_shape && term <= NUMBER_MAX && (term > 0 || matches!(self, Body::Status(_) | Body::Roster(_)))
+        has_shape
+            && term <= NUMBER_MAX
+            && (term > 0 || matches!(self, Body::Status(_) | Body::Roster(_) | Body::Direct))
     }
 }

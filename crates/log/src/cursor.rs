@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 
-use crate::record::{Record, Scanner};
+use crate::record::{Entry, Record, Scanner, Tag};
 use crate::segment::{Segment, SegmentId, open_name};
 use crate::{File, Log, Span, Writer, salvage};
 
@@ -18,6 +18,7 @@ pub struct Cursor {
     place: Option<(SegmentId, Place)>,
     uses_cache: bool,
     writer: Option<Writer>,
+    has_read_errors: bool,
 }
 
 enum Place {
@@ -27,7 +28,7 @@ enum Place {
 
 impl Cursor {
     pub fn new(log: &Log, position: u64) -> Cursor {
-        Cursor { log: log.clone(), position, place: None, uses_cache: true, writer: None }
+        Cursor { log: log.clone(), position, place: None, uses_cache: true, writer: None, has_read_errors: false }
     }
 
     /// Reads what the device holds, and so finds the damage beneath cached pages.
@@ -61,20 +62,29 @@ impl Cursor {
     /// The record that contains the cursor's position, or `None` if the log does not hold it.
     /// Damage that turns up on the way is taken out of [`Log::held`].
     pub fn read(&mut self) -> io::Result<Option<Record>> {
-        while let Some(segment) = self.holder() {
-            match self.scan(&segment)? {
-                Some(record) if record.span.contains(self.position) => {
-                    self.position = record.span.last + 1;
-                    return Ok(Some(record));
-                }
-                later => {
-                    let last = later.map_or(segment.last, |record| segment.last.min(record.span.first - 1));
-                    self.log.index().note_damage(segment.id, Span::new(self.position, last));
-                    self.place = None;
-                }
+        Ok(self.read_entry()?.map(|entry| entry.record))
+    }
+
+    /// Like [`Cursor::read`], but tries each tagged copy of the position until `accept` makes something of one.
+    pub fn read_tagged<T>(&mut self, accept: impl Fn(Record, Tag) -> Option<T>) -> io::Result<Option<T>> {
+        let (position, current) = (self.position, self.place.as_ref().map(|(id, _)| *id));
+        let mut holders: Vec<SegmentId> = self.log.index().holders_of(position).map(|segment| segment.id).collect();
+        holders.sort_by_key(|&id| Some(id) != current);
+        for id in holders {
+            if Some(id) != current {
+                self.place = Some((id, Place::Closed { offset: 0 }));
             }
+            if let Some(found) = self.read_entry()?.and_then(|entry| accept(entry.record, entry.tag?)) {
+                return Ok(Some(found));
+            }
+            self.seek(position);
         }
         Ok(None)
+    }
+
+    /// Whether the device has failed to read something. That counts as damage, and yet may pass.
+    pub fn has_read_errors(&self) -> bool {
+        self.has_read_errors
     }
 
     /// Shows each record that it can read within `span`.
@@ -95,7 +105,7 @@ impl Cursor {
     /// Reads again where the segment was found damaged. Gives what follows from the first record that is intact now.
     pub(crate) fn retry(log: &Log, segment: &Segment, damaged: Span) -> io::Result<Option<Span>> {
         let found = Cursor::uncached(log, damaged.first).scan(segment)?;
-        let rest = found.map(|record| Span::new(record.span.first.max(damaged.first), damaged.last));
+        let rest = found.map(|entry| Span::new(entry.record.span.first.max(damaged.first), damaged.last));
         Ok(rest.filter(|rest| !rest.is_empty()))
     }
 
@@ -106,11 +116,45 @@ impl Cursor {
             let offset = segment.bytes.saturating_sub(tail_bytes);
             let place = Some((segment.id, Place::Closed { offset }));
             let found = Cursor { place, ..Cursor::new(log, position) }.scan(segment)?;
-            match found.filter(|record| record.span.contains(position)) {
+            match found.map(|entry| entry.record).filter(|record| record.span.contains(position)) {
                 None if offset > 0 => tail_bytes = tail_bytes.saturating_mul(4),
                 found => return Ok(found),
             }
         }
+    }
+
+    /// The segment's first intact record that passes the test, of those that end at `position` or later.
+    pub(crate) fn find_in(
+        log: &Log,
+        segment: &Segment,
+        position: u64,
+        test: impl Fn(&Record) -> bool,
+    ) -> io::Result<Option<Record>> {
+        let mut cursor = Cursor::new(log, position);
+        // A file that was cut still has the records beyond its name.
+        while let Some(Entry { record, .. }) = cursor.scan(segment)?.filter(|it| it.record.span.first <= segment.last) {
+            if test(&record) {
+                return Ok(Some(record));
+            }
+        }
+        Ok(None)
+    }
+
+    fn read_entry(&mut self) -> io::Result<Option<Entry>> {
+        while let Some(segment) = self.holder() {
+            match self.scan(&segment)? {
+                Some(entry) if entry.record.span.contains(self.position) => {
+                    self.position = entry.record.span.last + 1;
+                    return Ok(Some(entry));
+                }
+                later => {
+                    let last = later.map_or(segment.last, |entry| segment.last.min(entry.record.span.first - 1));
+                    self.log.index().note_damage(segment.id, Span::new(self.position, last));
+                    self.place = None;
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// In the segments that begin by `last`.
@@ -138,7 +182,7 @@ impl Cursor {
     }
 
     /// The first intact record that is not wholly before the position.
-    fn scan(&mut self, segment: &Segment) -> io::Result<Option<Record>> {
+    fn scan(&mut self, segment: &Segment) -> io::Result<Option<Entry>> {
         if self.place.as_ref().is_none_or(|(id, _)| *id != segment.id) {
             self.place.take().into_iter().for_each(|(left, _)| self.log.note_read(left));
             self.place = Some((segment.id, Place::Closed { offset: 0 }));
@@ -147,16 +191,17 @@ impl Cursor {
             self.place = self.open(id)?.map(|file| (id, Place::Open(Scanner::new(file, id.salt).at(offset))));
         }
         let Some((_, Place::Open(scanner))) = &mut self.place else { return Ok(None) };
-        while let Some(entry) = scanner.next(segment.bytes)? {
-            if !entry.record.span.is_empty() && entry.record.span.last >= self.position {
-                return Ok(Some(entry.record));
+        loop {
+            let entry = scanner.next(segment.bytes)?;
+            self.has_read_errors |= scanner.bad_until > 0;
+            if entry.as_ref().is_none_or(|it| !it.record.span.is_empty() && it.record.span.last >= self.position) {
+                return Ok(entry);
             }
         }
-        Ok(None)
     }
 
     /// The file can be sealed at any moment, so its names are tried in the order in which it has them.
-    fn open(&self, id: SegmentId) -> io::Result<Option<Box<dyn File>>> {
+    fn open(&mut self, id: SegmentId) -> io::Result<Option<Box<dyn File>>> {
         if let Some(file) = self.open_if_there(&open_name(id.salt))? {
             return Ok(Some(file));
         }
@@ -167,9 +212,12 @@ impl Cursor {
         }
     }
 
-    fn open_if_there(&self, name: &str) -> io::Result<Option<Box<dyn File>>> {
+    fn open_if_there(&mut self, name: &str) -> io::Result<Option<Box<dyn File>>> {
         match if self.uses_cache { self.log.disk().open_to_read(name) } else { self.log.disk().open_uncached(name) } {
-            Err(error) if error.kind() == ErrorKind::NotFound || salvage::is_damage(&error) => Ok(None),
+            Err(error) if error.kind() == ErrorKind::NotFound || salvage::is_damage(&error) => {
+                self.has_read_errors |= salvage::is_damage(&error);
+                Ok(None)
+            }
             opened => opened.map(Some),
         }
     }

@@ -44,6 +44,12 @@ impl Index {
         self.by_writer.contains_key(&writer)
     }
 
+    pub fn last_of(&self, writer: Writer) -> Option<u64> {
+        let ids = self.by_writer.get(&writer)?;
+        let from = SegmentId::new(ids.last()?.first.saturating_sub(self.longest), 0);
+        ids.range(from..).filter_map(|&id| self.get(id)).map(|segment| segment.last).max()
+    }
+
     pub fn harmed(&self) -> impl Iterator<Item = &Segment> {
         self.harmed.iter().filter_map(|&id| self.get(id))
     }

@@ -37,7 +37,7 @@ pub use folder::Folder;
 pub use log::Log;
 pub use open_files::{BadFile, OpenFiles};
 pub use origin::Origin;
-pub use record::{RECORD_BYTES_MAX, Record};
+pub use record::{RECORD_BYTES_MAX, Record, Tag};
 pub use recovery::unvouched;
 pub use register::Register;
 pub use ring::{Ring, RingContents};

@@ -10,7 +10,7 @@ use crate::lock::lock;
 use crate::recovery::recover;
 use crate::segment::{Segment, SegmentId, open_name, salt_of_unsealed_name};
 use crate::spare::Spares;
-use crate::{Disk, Origin, Span, Spans, Writer, or_if_gone};
+use crate::{Cursor, Disk, Origin, Record, Span, Spans, Writer, or_if_gone};
 
 /// A walk through all segments takes this many from the index at a time.
 const WALK_SEGMENTS: usize = 256;
@@ -24,6 +24,7 @@ struct Shared {
     index: Mutex<Index>,
     spares: Spares,
     has_unreadable_end: bool,
+    unread_through: u64,
     /// Those that the start could read. If one is aside, then only for a doubt.
     doubted: Vec<SegmentId>,
     /// Segments that their appenders have left, waiting to be sealed.
@@ -48,13 +49,15 @@ impl Log {
         is_in_doubt: impl Fn(u64, Span) -> bool,
     ) -> io::Result<Log> {
         let (mut index, mut has_unreadable_end, mut doubted) = (Index::default(), false, Vec::new());
-        let mut names = disk.list()?;
+        let (mut names, mut unread_through) = (disk.list()?, 0);
         names.sort_unstable();
         for name in names {
             let segment = match salt_of_unsealed_name(&name) {
                 Some(salt) => {
                     let recovery = recover(&*disk, &name, salt, |unvouched| is_in_doubt(salt, unvouched))?;
                     has_unreadable_end |= recovery.has_unreadable_end;
+                    let last = recovery.segment.as_ref().filter(|_| recovery.has_read_errors).map_or(0, |it| it.last);
+                    unread_through = if recovery.may_go_further { u64::MAX } else { unread_through.max(last) };
                     doubted.extend(recovery.segment.iter().filter(|_| !recovery.has_read_errors).map(|it| it.id));
                     recovery.segment
                 }
@@ -73,6 +76,7 @@ impl Log {
             index: Mutex::new(index),
             spares,
             has_unreadable_end,
+            unread_through,
             doubted,
             finished: Mutex::default(),
         })))
@@ -81,6 +85,11 @@ impl Log {
     /// Whether read errors hid from this start how far a file went, so that [`Log::reach`] may be too low.
     pub fn has_unreadable_end(&self) -> bool {
         self.0.has_unreadable_end
+    }
+
+    /// The last position that can be in a file in which this start has met read errors, or 0.
+    pub fn unread_through(&self) -> u64 {
+        self.0.unread_through
     }
 
     /// The positions that are synced, and not known to be damaged.
@@ -128,7 +137,18 @@ impl Log {
 
     /// Of the files that this start makes.
     pub fn writer(&self) -> Writer {
-        self.0.spares.writer
+        self.0.spares.writer()
+    }
+
+    /// Further records go to the files of another writer, whose number is the next. So one writer's records are of one
+    /// history, even if a cut is followed by others.
+    pub fn change_writer(&self) {
+        self.0.spares.change_writer();
+    }
+
+    /// The last position in the writer's files.
+    pub fn last_of(&self, writer: Writer) -> Option<u64> {
+        self.index().last_of(writer)
     }
 
     pub fn has_files_of(&self, writer: Writer) -> bool {
@@ -169,16 +189,15 @@ impl Log {
 
     /// Forgets all after `position`, which must end a record. No appender may be at work above it.
     pub fn cut_after(&self, position: u64) -> io::Result<()> {
-        self.seal_finished()?;
-        let mut doomed: Vec<Segment> =
-            self.index().overlapping(Span::new(position.saturating_add(1), u64::MAX)).cloned().collect();
-        // From the top down, so that a crash on the way leaves no hole.
-        doomed.sort_by_key(|segment| segment.last);
-        while let Some(old) = doomed.pop() {
-            self.shorten(old, position)?;
-            self.0.disk.sync()?;
-        }
-        self.0.disk.sync()
+        self.cut_each(position, |_| Ok(Some(position)))
+    }
+
+    /// Cuts each file before its first record that ends after `position`, and `is_dead`. No appender may be at work there.
+    pub fn cut_where(&self, position: u64, is_dead: impl Fn(&Record) -> bool) -> io::Result<()> {
+        self.cut_each(position, |segment| {
+            let found = Cursor::find_in(self, segment, position + 1, &is_dead)?;
+            Ok(found.map(|record| record.span.first - 1))
+        })
     }
 
     /// Seals the files that the start has left for a doubt.
@@ -297,6 +316,22 @@ impl Log {
     fn evict_before(&self, id: SegmentId) {
         let previous = self.index().range(..id).next_back().map(Segment::sealed_name);
         previous.iter().for_each(|name| self.disk().evict(name));
+    }
+
+    /// `last_kept` is asked for each file that goes beyond `position`, and may leave it whole.
+    fn cut_each(&self, position: u64, last_kept: impl Fn(&Segment) -> io::Result<Option<u64>>) -> io::Result<()> {
+        self.seal_finished()?;
+        let mut doomed: Vec<Segment> =
+            self.index().overlapping(Span::new(position.saturating_add(1), u64::MAX)).cloned().collect();
+        // From the top down, so that a crash on the way leaves no hole.
+        doomed.sort_by_key(|segment| segment.last);
+        while let Some(old) = doomed.pop() {
+            if let Some(last) = last_kept(&old)? {
+                self.shorten(old, last)?;
+                self.0.disk.sync()?;
+            }
+        }
+        self.0.disk.sync()
     }
 
     fn shorten(&self, old: Segment, last: u64) -> io::Result<()> {

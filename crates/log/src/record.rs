@@ -10,6 +10,9 @@ use crate::{File, Span, salvage};
 pub const RECORD_BYTES_MAX: usize = 2 << 20;
 pub(crate) const HEADER_BYTES: usize = 36;
 const MAGIC: [u8; 4] = *b"\xa7Scr";
+/// Set in the length if the body begins with a tag.
+const IS_TAGGED: u32 = 1 << 31;
+const TAG_BYTES: usize = size_of::<Tag>();
 /// Large enough to make the system call cheap, small enough for a thousand readers.
 const READ_BYTES: usize = 256 << 10;
 
@@ -19,10 +22,14 @@ pub struct Record {
     pub body: Bytes,
 }
 
+/// A number that an appender's caller keeps with a record, under the same checksum. Readers do not see it.
+pub type Tag = u64;
+
 /// A record as it lies in a file.
 pub(crate) struct Entry {
     /// Its span is empty if the entry is only there to carry `synced_through`.
     pub record: Record,
+    pub tag: Option<Tag>,
     /// What this file had synced before the entry was written. It tells damage from a torn tail.
     pub synced_through: u64,
     pub offset: u64,
@@ -30,21 +37,36 @@ pub(crate) struct Entry {
 
 impl Entry {
     pub fn end(&self) -> u64 {
-        self.offset + (HEADER_BYTES + self.record.body.len()) as u64
+        self.offset + (HEADER_BYTES + self.tag.map_or(0, |_| TAG_BYTES) + self.record.body.len()) as u64
     }
 }
 
-/// The header's checksum starts from the file's random `salt`, so a client cannot plant a header in a payload.
 pub(crate) fn encode(out: &mut Vec<u8>, salt: u64, span: Span, body: &[u8], synced_through: u64) {
+    encode_tagged(out, salt, span, None, body, synced_through);
+}
+
+/// The header's checksum starts from the file's random `salt`, so a client cannot plant a header in a payload.
+pub(crate) fn encode_tagged(
+    out: &mut Vec<u8>,
+    salt: u64,
+    span: Span,
+    tag: Option<Tag>,
+    body: &[u8],
+    synced_through: u64,
+) {
     assert!(body.len() <= RECORD_BYTES_MAX);
-    let start = out.len();
+    let (start, flag, tag) = (out.len(), tag.map_or(0, |_| IS_TAGGED), tag.map(Tag::to_le_bytes));
+    let (tag, mut checksum) = (tag.as_slice().as_flattened(), crc32fast::Hasher::new());
+    checksum.update(tag);
+    checksum.update(body);
     out.put_slice(&MAGIC);
     out.put_u64_le(span.first);
     out.put_u32_le(u32::try_from(span.last + 1 - span.first).expect("a record covers under 2^32 positions"));
     out.put_u64_le(synced_through);
-    out.put_u32_le(body.len() as u32);
-    out.put_u32_le(crc32fast::hash(body));
+    out.put_u32_le((tag.len() + body.len()) as u32 | flag);
+    out.put_u32_le(checksum.finalize());
     out.put_u32_le(salted_checksum(salt, &out[start..]));
+    out.put_slice(tag);
     out.put_slice(body);
 }
 
@@ -75,6 +97,8 @@ fn salted_checksum(salt: u64, bytes: &[u8]) -> u32 {
 struct Header {
     span: Span,
     synced_through: u64,
+    tag_bytes: usize,
+    /// With the tag.
     body_bytes: usize,
     body_checksum: u32,
 }
@@ -84,13 +108,16 @@ impl Header {
         let (covered, mut checksum) = bytes[..HEADER_BYTES].split_at(HEADER_BYTES - 4);
         let mut fields = covered.strip_prefix(&MAGIC)?;
         let (first, count) = (fields.get_u64_le(), fields.get_u32_le());
+        let (synced_through, length) = (fields.get_u64_le(), fields.get_u32_le());
         let header = Header {
             span: Span::new(first, first.checked_add(count.into())?.checked_sub(1)?),
-            synced_through: fields.get_u64_le(),
-            body_bytes: fields.get_u32_le() as usize,
+            synced_through,
+            tag_bytes: if length & IS_TAGGED == 0 { 0 } else { TAG_BYTES },
+            body_bytes: (length & !IS_TAGGED) as usize,
             body_checksum: fields.get_u32_le(),
         };
-        let plausible = first > 0 && header.synced_through < first && header.body_bytes <= RECORD_BYTES_MAX;
+        let fits = header.body_bytes.checked_sub(header.tag_bytes).is_some_and(|bytes| bytes <= RECORD_BYTES_MAX);
+        let plausible = first > 0 && header.synced_through < first && fits;
         (plausible && checksum.get_u32_le() == salted_checksum(salt, covered)).then_some(header)
     }
 }
@@ -151,7 +178,8 @@ impl Scanner {
         }
         let is_stale = body.is_empty() && offset < self.damaged_until;
         (intact && !is_stale).then_some(Entry {
-            record: Record { span: header.span, body },
+            tag: body[..header.tag_bytes].try_into().ok().map(Tag::from_le_bytes),
+            record: Record { span: header.span, body: body.slice(header.tag_bytes..) },
             synced_through: header.synced_through,
             offset,
         })

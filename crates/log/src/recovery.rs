@@ -60,6 +60,8 @@ pub(crate) struct Recovery {
     /// It runs into a bad sector, with no entry beyond to say how far it went.
     pub has_unreadable_end: bool,
     pub has_read_errors: bool,
+    /// There is one where a further record would begin or lie.
+    pub may_go_further: bool,
 }
 
 /// Seals the file with all that is known to have been synced, and whatever follows that without a gap.
@@ -76,10 +78,11 @@ pub(crate) fn recover(
     let (scan, file) = (scan(disk.open(name)?, salt)?, disk.open(name)?);
     let (extent, has_read_errors, version) = (Extent::of(&scan.traces), scan.bad_until > 0, split_version(name).0);
     let has_unreadable_end = scan.has_unreadable_end(&*file)?;
+    let may_go_further = scan.bad_until > scan.records_end && !is_blank_at(&*file, scan.records_end);
     let Some(extent) = extent else {
         let is_needless = !has_read_errors || is_blank_at(&*file, 0);
         if is_needless { disk.remove(name) } else { disk.rename(name, &aside_name(salt, version)) }?;
-        return Ok(Recovery { segment: None, has_unreadable_end, has_read_errors });
+        return Ok(Recovery { segment: None, has_unreadable_end, has_read_errors, may_go_further });
     };
     let is_aside = has_read_errors || is_in_doubt(Span::new(extent.synced + 1, extent.span.last));
     extent.unsynced.into_iter().try_for_each(|range| write_again(&*file, range))?;
@@ -92,7 +95,7 @@ pub(crate) fn recover(
     if !is_aside {
         file.truncate(extent.bytes)?;
     }
-    Ok(Recovery { segment: Some(segment), has_unreadable_end, has_read_errors })
+    Ok(Recovery { segment: Some(segment), has_unreadable_end, has_read_errors, may_go_further })
 }
 
 /// An entry without its body.

@@ -111,6 +111,11 @@ impl Register {
         self.copies.iter().flat_map(read_frame).any(|frame| frame != (length.to_le_bytes(), checksum))
     }
 
+    /// Whether a copy of the last store has been removed or replaced.
+    pub fn is_tampered_with(&self) -> bool {
+        self.last_frame.is_some() && (self.lacks_a_copy() || self.is_replaced())
+    }
+
     /// What the copies hold now, whoever has put it there.
     pub fn found(&self) -> impl Iterator<Item = Vec<u8>> {
         self.copies.iter().filter_map(|name| match read(self.disk.open_to_read(name)) {

@@ -13,7 +13,8 @@ pub(crate) struct SegmentId {
     pub version: u32,
 }
 
-/// One start of a process. It is the upper half of the salt of each file that it makes.
+/// One start of a process, until it calls [`Log::change_writer`](crate::Log::change_writer). It is the upper half of the
+/// salt of each file that it makes.
 pub type Writer = u32;
 
 impl SegmentId {

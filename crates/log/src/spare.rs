@@ -3,7 +3,7 @@
 //! A sync of blocks that were written before touches no metadata, so it never waits for the file system's journal.
 
 use std::io::{self, ErrorKind};
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use rand::{Rng, SeedableRng};
@@ -45,9 +45,8 @@ impl Blank {
 pub(crate) struct Spares {
     disk: Arc<dyn Disk>,
     pub segment_bytes: u64,
-    pub writer: Writer,
-    /// The lower half of the next salt.
-    serial: AtomicU32,
+    origin: Origin,
+    next_salt: AtomicU64,
     unfinished: Mutex<Option<Blank>>,
     ready: Mutex<Option<Blank>>,
 }
@@ -58,11 +57,23 @@ impl Spares {
         Spares {
             disk,
             segment_bytes,
-            writer,
-            serial: AtomicU32::new(origin.first_serial(writer)),
+            origin,
+            next_salt: AtomicU64::new(first_salt(writer, origin)),
             unfinished: Mutex::default(),
             ready: Mutex::default(),
         }
+    }
+
+    pub fn writer(&self) -> Writer {
+        (self.next_salt.load(Ordering::Relaxed) >> Writer::BITS) as Writer
+    }
+
+    /// A spare has its writer in its name, and so is dropped.
+    pub fn change_writer(&self) {
+        let mut unfinished = lock(&self.unfinished);
+        self.next_salt.store(first_salt(self.writer().wrapping_add(1), self.origin), Ordering::Relaxed);
+        let ready = lock(&self.ready).take();
+        unfinished.take().into_iter().chain(ready).for_each(|blank| self.discard(blank.salt));
     }
 
     pub fn is_ready(&self) -> bool {
@@ -84,7 +95,7 @@ impl Spares {
 
     /// A file that grows as it is written.
     pub fn create(&self) -> io::Result<Blank> {
-        let salt = u64::from(self.writer) << Writer::BITS | u64::from(self.serial.fetch_add(1, Ordering::Relaxed));
+        let salt = self.next_salt.fetch_add(1, Ordering::Relaxed);
         let file = self.disk.create(&open_name(salt))?;
         // So that a file without a byte is one that somebody has emptied.
         file.truncate(1).and_then(|()| self.disk.sync()).inspect_err(|_| self.discard(salt))?;
@@ -119,4 +130,8 @@ impl Spares {
     fn discard(&self, salt: u64) {
         let _ = self.disk.remove(&open_name(salt));
     }
+}
+
+fn first_salt(writer: Writer, origin: Origin) -> u64 {
+    u64::from(writer) << Writer::BITS | u64::from(origin.first_serial(writer))
 }

@@ -6,7 +6,7 @@ use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
 use scree_base::{Instant, NodeId, PublicKey, SecretKey, Verified};
 use scree_group::wire::{Body, Campaign, Header, Message, RosterId, Status};
-use scree_group::{Config, Event, Holder, Kind, Member, OnDamage, Point, Roster, Snapshot, Store, Worker};
+use scree_group::{Config, Event, Holder, Incarnation, Kind, Member, OnDamage, Point, Roster, Snapshot, Store, Worker};
 use scree_log::{Log, SimDisk};
 
 use crate::cast::life;
@@ -72,7 +72,9 @@ impl Liar<'_> {
                 let proposed = match self.kind()? {
                     Kind::Batch { count } => member.propose_batch(count, "batch".into()),
                     Kind::Adopt { position } => member.propose_adoption(position, "state".into()),
-                    Kind::Incarnation(number) => member.propose_incarnation(number),
+                    Kind::Incarnation(number) => {
+                        member.propose_incarnation(Incarnation { number, roster: member.roster().serial })
+                    }
                     _ => member.propose_note("note".into()),
                 };
                 self.points.extend(proposed);
@@ -118,7 +120,10 @@ impl Liar<'_> {
                 let campaign = *self.input.choose(&[Campaign::PreVote, Campaign::Election, Campaign::Handover])?;
                 Body::VoteRequest { campaign, last_index: self.index()?, last_term: self.term()? }
             }
-            2 => Body::Vote { is_pre_vote: self.flag()?, is_granted: self.flag()?, excused: self.input.arbitrary()? },
+            2 => {
+                let (is_pre_vote, is_granted, excused) = (self.flag()?, self.flag()?, self.input.arbitrary()?);
+                Body::Vote { is_pre_vote, is_granted, excused, is_configured: excused != u8::MAX }
+            }
             3 => {
                 let entries = (0..self.input.int_in_range(0..=4)?).map(|_| self.kind()).collect::<Result<_>>()?;
                 Body::Append { after: self.point()?, committed: self.index()?, entries }

@@ -6,7 +6,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use scree_base::{decode, encode};
-use scree_group::{Entry, Event, Kind, Member, Point, Read, Refusal, Snapshot};
+use scree_group::{Entry, Event, Kind, Member, Point, Read, Refusal, Snapshot, Witness};
 
 use crate::checker::Checker;
 
@@ -22,7 +22,7 @@ pub struct State {
 #[derive(Default)]
 pub struct FarEnd {
     pub saved: State,
-    pub incarnation: u32,
+    pub witness: Witness,
     pub is_cut_off: bool,
 }
 
@@ -32,7 +32,7 @@ pub struct Application {
     /// How many there had been at its start. One that has outlived a later disaster was given up for lost.
     disasters: u32,
     /// What had been committed at its start, unless the group was recovering from a disaster.
-    owed: State,
+    pub owed: State,
     pub state: State,
     pub point: Point,
     /// Of the last snapshot that it was given. The segments must have every batch beyond.
@@ -45,17 +45,6 @@ struct Lead {
     needs_incarnation: bool,
     /// Each with what had been committed anywhere when it began.
     reads: VecDeque<(Read, State)>,
-}
-
-/// What a batch begins with.
-pub fn tie_to(before: Point) -> [u8; 8] {
-    before.digest.to_le_bytes()
-}
-
-/// How many of the entries come before the first batch that is out of its place.
-pub fn vet(snapshot: &Snapshot, entries: &[Entry]) -> usize {
-    let befores = [snapshot.point].into_iter().chain(entries.iter().map(|entry| entry.point));
-    befores.zip(entries).take_while(|(before, it)| it.span().is_none() || it.body.starts_with(&tie_to(*before))).count()
 }
 
 impl State {
@@ -142,16 +131,16 @@ impl Application {
         member.compact(Snapshot { point: self.point, state: encode(&self.state).into() });
     }
 
-    /// What a session with the far end does after a cold election.
+    /// What a session with the far end does after a cold election. There are no others, so the far end knows little.
     pub fn renew(&mut self, member: &mut Member, checker: &Checker, far: &mut FarEnd) -> Result<(), Refusal> {
         let Some(lead) = self.lead.as_mut().filter(|lead| lead.needs_incarnation) else { return Ok(()) };
+        let Ok(Some(granted)) = far.witness.admit(member.introduction()) else { return Ok(()) };
         member.propose_note(Bytes::new())?;
         if self.restored.is_blank() || !checker.ancestry(lead.proposed).any(|state| state == far.saved) {
             member.propose_adoption(far.saved.position, encode(&far.saved).into())?;
             lead.proposed = far.saved;
         }
-        far.incarnation = far.incarnation.max(member.incarnation()) + 1;
-        member.propose_incarnation(far.incarnation).map(|_| lead.needs_incarnation = false)
+        member.propose_incarnation(granted).map(|_| lead.needs_incarnation = false)
     }
 
     fn apply(&mut self, Entry { point, kind, body }: Entry, checker: &mut Checker) {

@@ -10,7 +10,7 @@ use scree_group::{BadRoster, Config, Done, Job, Member, OnDamage, Standing, Stor
 use scree_log::{Cursor, Log, SimDisk};
 
 use crate::Millis;
-use crate::application::{Application, vet};
+use crate::application::Application;
 use crate::checker::{Checker, Promise};
 use crate::counted::Counted;
 
@@ -59,12 +59,8 @@ impl Machine {
         let disk = Arc::new(Counted::new(self.disk.clone()));
         let opened = Log::open(disk.clone(), SEGMENT_BYTES, rng.random()).map_err(Into::into).and_then(|log| {
             // Only a disk that was tampered with may look damaged.
-            let opened = if self.is_old {
-                Store::open_vetting(disk.clone(), log.clone(), OnDamage::Truncate, vet)
-            } else {
-                Store::open(disk.clone(), log.clone(), OnDamage::Refuse)
-            };
-            opened.map(|opened| (log, opened))
+            let on_damage = if self.is_old { OnDamage::Truncate } else { OnDamage::Refuse };
+            Store::open(disk.clone(), log.clone(), on_damage).map(|opened| (log, opened))
         });
         if self.disk.has_crashed() {
             return self.cut_power(rng);

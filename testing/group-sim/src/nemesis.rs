@@ -114,7 +114,7 @@ impl Nemesis {
             29 => world.network.heal(),
             30 => world.network.release(),
             31 => world.network.weather = Weather::default(),
-            32..34 if world.roster.serial > 1 => self.tell_roster(machine),
+            32..34 if world.roster.serial > 1 => world.install_roster(machine),
             _ => {}
         }
         self.excused.retain(|_| self.world.checker.is_recovering());
@@ -123,19 +123,8 @@ impl Nemesis {
         }
     }
 
-    /// Only the process hears it, so that a member can lose it with its disk.
-    fn tell_roster(&mut self, machine: usize) {
-        let roster = self.world.signed_roster();
-        self.world.machines[machine].process.as_mut().map(|process| process.member.handle_roster(roster));
-    }
-
-    fn install_roster(&mut self, machine: usize) {
-        self.world.machines[machine].config.roster = self.world.signed_roster();
-        self.tell_roster(machine);
-    }
-
     fn mend(&mut self, machine: usize) {
-        self.install_roster(machine);
+        self.world.install_roster(machine);
         let machine = &mut self.world.machines[machine];
         (machine.paused_until, machine.disk_hangs_until) = (0, 0);
         machine.disk.crash_after(None);
@@ -145,6 +134,8 @@ impl Nemesis {
     /// A majority of current members must make progress with all others cut off.
     fn spare_a_majority(&mut self) {
         let world = &mut self.world;
+        // A new roster can make a member join anew.
+        world.seated().into_iter().for_each(|machine| world.install_roster(machine));
         let is_sound = |&machine: &usize| {
             let machine = &world.machines[machine];
             machine.is_current() && machine.process.iter().all(|it| !it.application.is_given_up(&world.checker))
@@ -305,7 +296,7 @@ impl Nemesis {
         self.world.machines[machines..].iter_mut().for_each(|newcomer| newcomer.is_old = true);
         for machine in earlier {
             self.world.cut_power(machine);
-            self.install_roster(machine);
+            self.world.install_roster(machine);
         }
         Some(())
     }
@@ -332,7 +323,6 @@ impl Nemesis {
     /// Not too often, since little is promised until the group has recovered.
     fn begin_disaster(&mut self) -> Option<()> {
         self.world.rng.random_ratio(1, if self.world.checker.is_recovering() { 8 } else { 2 }).then_some(())?;
-        self.world.seated().into_iter().for_each(|machine| self.install_roster(machine));
         self.world.declare_disaster();
         Some(())
     }

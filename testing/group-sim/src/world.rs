@@ -10,7 +10,7 @@ use scree_group::wire::{Body, Message};
 use scree_group::{BadFrame, BadRoster, Config, Holder, Member, Refusal, Roster, Seat};
 use scree_log::SimDisk;
 
-use crate::application::{Application, FarEnd, tie_to};
+use crate::application::{Application, FarEnd};
 use crate::checker::Checker;
 use crate::machine::{Machine, Process};
 use crate::network::{Frame, Network};
@@ -69,6 +69,13 @@ impl World {
         self.root.sign(self.roster.clone()).verify(&self.root.public().signing).unwrap()
     }
 
+    /// Puts the newest roster into one machine's config. Others may hear of it, and lose it with their disks.
+    pub fn install_roster(&mut self, machine: usize) {
+        let (roster, Machine { config, process, .. }) = (self.signed_roster(), &mut self.machines[machine]);
+        config.roster = roster.clone();
+        process.as_mut().map(|process| process.member.handle_roster(roster));
+    }
+
     /// Those of the newest roster.
     pub fn seated(&self) -> Vec<usize> {
         (0..self.machines.len()).filter(|&it| self.roster.seat_of(&self.machines[it].config.key).is_some()).collect()
@@ -120,14 +127,13 @@ impl World {
 
     /// Forgives the loss of all that is not saved.
     pub fn declare_disaster(&mut self) {
-        self.checker.note_disaster(self.far.incarnation + 1);
+        self.checker.note_disaster(self.far.witness.incarnation() + 1);
     }
 
     /// Gives the state that the batch leads to. No messages make it a note.
     pub fn propose(&mut self, machine: usize, messages: u32) -> Result<State, Refusal> {
-        let body = self.rng.random::<[u8; 8]>().repeat(self.rng.random_range(1..12));
-        let before = self.machines[machine].process.as_ref().ok_or(Refusal::NotLeader)?.member.end();
-        self.propose_body(machine, messages, [&tie_to(before)[..], &body].concat().into())
+        let body = self.rng.random::<[u8; 8]>().repeat(self.rng.random_range(2..13));
+        self.propose_body(machine, messages, body.into())
     }
 
     pub fn propose_body(&mut self, machine: usize, messages: u32, body: Bytes) -> Result<State, Refusal> {

@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use bytes::Bytes;
 use scree_base::{NodeId, SecretKey};
-use scree_group::{Config, Done, Event, Holder, Job, Member, OnDamage, Point, Roster, Snapshot, Store, Worker};
+use scree_group::{
+    Config, Done, Event, Holder, Job, Member, OnDamage, Point, Roster, Snapshot, Store, Witness, Worker,
+};
 use scree_group_net::{Arrival, Transport};
 use scree_log::{Folder, Log};
 
@@ -115,7 +117,8 @@ impl Load {
             // It stands in for the far end, which is sound only while no majority loses its disks.
             Event::Lead { needs_incarnation: true, .. } => {
                 member.propose_adoption(member.report().committed.position, Bytes::new())?;
-                member.propose_incarnation(member.incarnation() + 1)?;
+                let granted = Witness::default().admit(member.introduction())?;
+                member.propose_incarnation(granted.expect("it needs one"))?;
             }
             Event::Commit(entry) => {
                 if let Some((point, proposed)) = self.under_way.pop_front_if(|(point, _)| *point == entry.point) {

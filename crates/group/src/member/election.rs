@@ -105,17 +105,18 @@ impl Member {
 
     pub(super) fn handle_election(&mut self, seat: Seat, header: Header, body: &Body) {
         match *body {
-            Body::Vote { is_pre_vote, is_granted: true, excused } => {
+            Body::Vote { is_pre_vote, is_granted: true, excused, is_configured } => {
                 let round = Round { term: header.term, is_pre_vote };
                 if self.replica.round() == Some(round) {
-                    self.peers[seat].grant = Some(Grant { round, was_current: header.is_current, excused });
+                    self.peers[seat].grant =
+                        Some(Grant { round, was_current: header.is_current, excused, is_configured });
                 }
                 return;
             }
             Body::VoteRequest { campaign, .. } if campaign != Campaign::Handover && self.has_lease() => return,
             // An earlier life may have voted in this term, and a restored candidate may have won it before.
             Body::VoteRequest { campaign, .. } if header.term <= self.replica.term() => {
-                let refusal = Body::Vote { is_pre_vote: campaign == Campaign::PreVote, is_granted: false, excused: 0 };
+                let refusal = Body::vote(campaign == Campaign::PreVote, false);
                 return self.send(seat, refusal, Vec::new());
             }
             Body::VoteRequest { campaign: Campaign::PreVote, last_index, last_term } => {
@@ -136,7 +137,8 @@ impl Member {
             self.replica.is_current() && self.has_majority(|seat| grant(seat).is_some_and(|it| it.was_current));
         let excused = self.others().filter_map(grant).fold(self.election.excused, |by_all, it| by_all & it.excused);
         let is_unanimous = self.others().all(|seat| voters.contains(&seat) || excused & 1 << seat != 0);
-        if is_warm || is_unanimous && self.has_majority(|seat| voters.contains(&seat)) {
+        let are_configured = self.is_configured() && self.others().filter_map(grant).all(|it| it.is_configured);
+        if is_warm || is_unanimous && are_configured && self.has_majority(|seat| voters.contains(&seat)) {
             if !is_warm && !round.is_pre_vote {
                 voters.iter().for_each(|&seat| self.peers[seat].elected_in = Some(round.term));
             }

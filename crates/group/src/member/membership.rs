@@ -3,6 +3,9 @@
 //! A replaced machine may only be cut off, and must not form a majority with members that have missed the news. So
 //! members work together only under one roster. Whoever has helped the newcomer to join has that roster, and so has
 //! each life that joins later. The members that still know the old machine are therefore never a current majority.
+//!
+//! They could still be *all* members of a retired roster, once one that knew better has lost its disk. So a member works
+//! with a new key only if its config has that key, and it then never starts under a roster that lacks it.
 
 use scree_base::{Signed, Verified};
 
@@ -30,8 +33,25 @@ impl Member {
         self.config.roster.seats[self.seat].key != self.config.key
     }
 
-    /// Takes a later roster, and passes it on. An earlier one is ignored.
+    /// Takes a later roster, and passes it on. An earlier one is ignored. **It must be in the member's config,** so that
+    /// each further start is given it.
     pub fn handle_roster(&mut self, roster: Verified<Roster>) -> Result<(), BadRoster> {
+        self.take_roster(roster.clone())?;
+        if roster.serial > self.configured.serial {
+            self.configured = roster;
+        }
+        Ok(())
+    }
+
+    pub(super) fn has_in_config(&self, seat: Seat) -> bool {
+        self.configured.seat_of(&self.config.roster.seats[seat].key) == Some(seat)
+    }
+
+    pub(super) fn is_configured(&self) -> bool {
+        self.others().all(|seat| self.has_in_config(seat))
+    }
+
+    fn take_roster(&mut self, roster: Verified<Roster>) -> Result<(), BadRoster> {
         let own = &self.config.roster;
         roster.check()?;
         if (roster.end, roster.signer()) != (own.end, own.signer()) {
@@ -43,15 +63,18 @@ impl Member {
         }
         self.replica.writes.push(Step::Roster(roster.signed().clone()));
         let earlier = std::mem::replace(&mut self.config.roster, roster);
-        for seat in self.others() {
-            if earlier.seats[seat].key != self.config.roster.seats[seat].key {
-                self.peers[seat] = Peer::default();
-                self.replica.probe(self.id_of(seat));
-            }
-            self.send_roster(seat);
+        let is_replaced = |&seat: &Seat| earlier.seats[seat].key != self.config.roster.seats[seat].key;
+        let replaced: Vec<Seat> = self.others().filter(is_replaced).collect();
+        for &seat in &replaced {
+            self.peers[seat] = Peer::default();
+            self.replica.probe(self.id_of(seat));
         }
-        if self.is_retired() {
-            self.replica.stand_down();
+        self.peers.iter_mut().for_each(|peer| peer.grant = None);
+        self.others().for_each(|seat| self.send_roster(seat));
+        // It may have joined a log that retired machines have kept going, or have elected without the far end's word.
+        let may_be_stale = replaced.len() >= earlier.majority() || !self.replica.committed().is_renewed();
+        if self.is_retired() || !replaced.is_empty() && may_be_stale {
+            self.replica.begin_life();
         }
         self.settle();
         Ok(())
@@ -61,7 +84,7 @@ impl Member {
         if roster.unverified().serial <= self.config.roster.serial {
             return Ok(());
         }
-        self.handle_roster(roster.verify(self.config.roster.signer()).map_err(|_| BadRoster::Foreign)?)
+        self.take_roster(roster.verify(self.config.roster.signer()).map_err(|_| BadRoster::Foreign)?)
     }
 
     /// A peer that is behind gets the roster in answer to its status.

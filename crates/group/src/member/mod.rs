@@ -1,5 +1,6 @@
 //! One member of a group: Raft, and the rules that make it safe on disks that go back.
 
+mod direct;
 mod election;
 mod events;
 mod leading;
@@ -10,10 +11,12 @@ mod proposals;
 mod receive;
 mod report;
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
-use scree_base::{Instant, PublicKey, Verified};
+use scree_base::{Instant, Life, PublicKey, Verified};
 
 use self::election::Election;
 use self::events::Told;
@@ -34,7 +37,7 @@ use crate::store::Recovered;
 #[derive(Clone)]
 pub struct Config {
     pub key: PublicKey,
-    /// A later one that the folder holds takes its place.
+    /// From the member's config, which outlasts its folder. A later one that the folder holds takes its place.
     pub roster: Verified<Roster>,
     /// The leader refuses batches while this much follows its snapshot. All of it is in memory.
     pub log_bytes_max: usize,
@@ -46,6 +49,8 @@ pub struct Config {
 /// [`Member::poll_event`]. Call [`Member::handle_timeout`] when [`Member::poll_timeout`] says.
 pub struct Member {
     config: Config,
+    /// The newest roster that the application has given, and so the one that an emptied folder would start with.
+    configured: Verified<Roster>,
     seat: Seat,
     replica: Replica,
     /// By seat. This member's own stays blank.
@@ -56,6 +61,7 @@ pub struct Member {
     outbox: Outbox,
     told: Told,
     soft_state: Bytes,
+    directs: VecDeque<(Seat, Option<Life>, Vec<Bytes>)>,
     tick: u64,
     next_tick_at: Instant,
 }
@@ -63,6 +69,7 @@ pub struct Member {
 impl Member {
     /// `seed` must be fresh at each start.
     pub fn new(now: Instant, mut config: Config, recovered: Recovered, seed: [u8; 32]) -> Result<Member, BadRoster> {
+        let configured = config.roster.clone();
         config.roster = membership::newer(config.roster, recovered.roster.clone());
         config.roster.check()?;
         let seat = config.roster.seat_of(&config.key).ok_or(BadRoster::NotSeated(config.roster.serial))?;
@@ -73,6 +80,7 @@ impl Member {
         }
         Ok(Member {
             config,
+            configured,
             seat,
             election: Election::new(replica.term()),
             replica,
@@ -81,6 +89,7 @@ impl Member {
             outbox: Outbox::default(),
             told: Told::default(),
             soft_state: Bytes::new(),
+            directs: VecDeque::new(),
             tick: 0,
             next_tick_at: now,
         })

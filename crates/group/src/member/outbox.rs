@@ -83,10 +83,12 @@ impl Member {
                 Body::Append { .. } | Body::Snapshot(_) if !takes_entries => continue,
                 // It may cover the entry that names the peer's life, which the peer would then never see.
                 Body::Snapshot(point) => peer.follower.join = peer.follower.join.filter(|&join| join > point.index),
-                Body::Vote { excused, .. } => *excused = self.election.excused(),
+                Body::Vote { excused, is_configured, .. } => {
+                    (*excused, *is_configured) = (self.election.excused(), self.is_configured());
+                }
                 _ => {}
             }
-            if peer.life.is_some() {
+            if self.peers[to.seat].life.is_some() {
                 self.send_in(term, to.seat, body, blobs);
             }
         }

@@ -29,6 +29,7 @@ pub struct Grant {
     pub round: Round,
     pub was_current: bool,
     pub excused: u8,
+    pub is_configured: bool,
 }
 
 #[derive(Clone, Copy, Default)]

@@ -4,10 +4,13 @@
 //! If the leader steps down first, it may or may not be.
 
 use bytes::Bytes;
+use scree_log::Span;
 
 use super::Member;
 use crate::entry::{Kind, Point, Snapshot, incarnation_of};
-use crate::limits::{NOTES_BEYOND_BYTES_MAX, UNCOMMITTED_BYTES_MAX};
+use crate::job::{Batches, Step};
+use crate::limits::{NOTES_BEYOND_BYTES_MAX, UNCOMMITTED_BYTES_MAX, WRITE_BYTES};
+use crate::witness::{Incarnation, Introduction};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
@@ -72,15 +75,38 @@ impl Member {
         self.propose(Kind::Adopt { position }, state)
     }
 
-    /// The far end must have committed `number`, as above [`Member::incarnation`] and above all that it has granted or
-    /// been told of. Once it is committed here too, the leader steps down and stands again in that incarnation.
-    pub fn propose_incarnation(&mut self, number: u32) -> Result<Point, Refusal> {
+    /// Once it is committed here too, the leader steps down and stands again in that incarnation. One that was granted
+    /// to another roster is invalid, and the leader must ask again.
+    pub fn propose_incarnation(&mut self, Incarnation { number, roster }: Incarnation) -> Result<Point, Refusal> {
+        if roster != self.config.roster.serial {
+            return Err(Refusal::Invalid);
+        }
         self.propose(Kind::Incarnation(number), Bytes::new())
     }
 
-    /// The highest that this member knows of. Each session must tell it to the far end.
-    pub fn incarnation(&self) -> u32 {
-        incarnation_of(self.replica.term()).max(self.replica.tail().end().granted)
+    /// Each session must bring it to the far end's [`Witness`](crate::Witness).
+    pub fn introduction(&self) -> Introduction {
+        let (roster, granted) = (&self.config.roster, self.replica.tail().end().granted);
+        Introduction {
+            root: *roster.signer().0.first_chunk().expect("it has 32"),
+            roster: roster.serial,
+            incarnation: incarnation_of(self.replica.term()).max(granted),
+            needs_incarnation: granted == 0,
+        }
+    }
+
+    /// Stores the batches with these positions again, from memory, since the application has found them damaged. It takes
+    /// only those after the snapshot, and no more than one write holds. Gives the positions that it has taken.
+    pub fn rewrite(&mut self, damaged: Span) -> Option<Span> {
+        let mut batches = Batches::default();
+        let overlaps = |span: Span| span.first <= damaged.last && damaged.first <= span.last;
+        let mut entries = self.replica.tail().entries().filter(|entry| entry.span().is_some_and(overlaps));
+        while let Some(entry) = entries.next().filter(|_| batches.bytes < WRITE_BYTES) {
+            batches.push(entry);
+        }
+        drop(entries);
+        let span = Span::new(batches.records.first()?.span.first, batches.records.last()?.span.last);
+        (!self.replica.writes.is_stalled()).then(|| self.replica.writes.push(Step::Rewrite(batches))).map(|()| span)
     }
 
     /// How much follows the snapshot. Only [`Member::compact`] lowers it, so followers must call that too.

@@ -43,13 +43,14 @@ impl Member {
         if let Body::Roster(roster) = body {
             return Ok(self.handle_signed_roster(roster)?);
         }
-        if !self.shares_roster(seat, header, &body) {
+        if !self.shares_roster(seat, header, &body) || !self.has_in_config(seat) {
             return Ok(());
         }
         self.meet(seat, header);
         match body {
             Body::Status(status) => self.handle_status(seat, status, &blobs[0]),
             _ if header.to != Some(self.replica.life()) => {}
+            Body::Direct => self.handle_direct(seat, blobs),
             Body::VoteRequest { .. } | Body::Vote { .. } => self.handle_election(seat, header, &body),
             Body::Ack(_) | Body::Reject { .. } | Body::Diverged | Body::HeartbeatReply { .. } => {
                 self.handle_answer(seat, header, &body);

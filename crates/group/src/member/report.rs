@@ -46,6 +46,8 @@ pub enum Standing {
     Excused,
     /// It runs under the roster with this serial. If that lasts, the one with the older roster needs a restart.
     OtherRoster(u64),
+    /// It has replaced another, and this member's config has yet to get that roster.
+    NotConfigured,
     /// Only ever this member itself.
     Retired,
 }
@@ -107,6 +109,7 @@ impl Member {
         let (is_stalled, is_current) = match peer.other_roster {
             _ if seat == self.seat && self.is_retired() => return Standing::Retired,
             _ if seat == self.seat => (self.replica.writes.is_stalled(), self.replica.is_current()),
+            _ if !self.has_in_config(seat) => return Standing::NotConfigured,
             _ if peer.is_heard(self.tick) => (!peer.is_working(self.tick), peer.is_current),
             _ if self.election.is_excused(seat) => return Standing::Excused,
             Some(serial) => return Standing::OtherRoster(serial),

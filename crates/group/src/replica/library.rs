@@ -105,7 +105,7 @@ impl View {
                 Message { msg_type: MsgSnapshot, snapshot: Some(self.snapshot_at(point)).into(), ..blank }
             }
             Body::TakeOver => Message { msg_type: MsgTimeoutNow, ..blank },
-            Body::Status(_) | Body::Roster(_) | Body::Diverged | Body::Reset(_) => return None,
+            Body::Status(_) | Body::Roster(_) | Body::Diverged | Body::Reset(_) | Body::Direct => return None,
         })
     }
 
@@ -119,7 +119,7 @@ impl View {
             MsgRequestVote if message.context == CAMPAIGN_TRANSFER => request(Campaign::Handover),
             MsgRequestVote => request(Campaign::Election),
             MsgRequestPreVoteResponse | MsgRequestVoteResponse => {
-                Body::Vote { is_pre_vote: msg_type == MsgRequestPreVoteResponse, is_granted: !reject, excused: 0 }
+                Body::vote(msg_type == MsgRequestPreVoteResponse, !reject)
             }
             MsgAppend => {
                 let parts = |outline: &eraftpb::Entry| tail.entry(outline.index).map(|it| (it.kind, it.body.clone()));

@@ -166,7 +166,7 @@ impl Replica {
     /// Shows the library the grants that were kept from it until there were enough.
     pub fn win(&mut self, round: Round, voters: &[Seat], is_cold: bool) {
         self.is_cold = is_cold;
-        let grant = Body::Vote { is_pre_vote: round.is_pre_vote, is_granted: true, excused: 0 };
+        let grant = Body::vote(round.is_pre_vote, true);
         voters.iter().for_each(|&seat| self.handle(Id::voter(seat), round.term, &grant, Cargo::None));
     }
 
@@ -237,7 +237,14 @@ impl Replica {
         self.writes.push(Step::Term(term));
         self.writes.reset(snapshot.clone());
         self.raft = library::start(own.seat, seats, term, Tail::new(snapshot));
-        (self.life, self.join, self.is_current, self.stored_term) = (Life::draw(&mut self.rng), None, false, term);
+        self.stored_term = term;
+        self.begin_life();
+    }
+
+    /// It is recovering again, as after a start.
+    pub fn begin_life(&mut self) {
+        self.stand_down();
+        (self.life, self.join, self.is_current) = (Life::draw(&mut self.rng), None, false);
     }
 
     fn prompt(&mut self, msg_type: MessageType, from: u64) {

@@ -38,6 +38,11 @@ impl Tail {
         self.slot(index).map(|(_, entry)| entry)
     }
 
+    /// Those after the snapshot.
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.range((self.snapshot.point.index - self.start.index) as usize..).map(|(_, entry)| entry)
+    }
+
     pub fn point(&self, index: u64) -> Option<Point> {
         if index == self.start.index { Some(self.start) } else { self.entry(index).map(|entry| entry.point) }
     }

@@ -2,10 +2,8 @@
 
 use std::collections::VecDeque;
 
-use scree_log::Record;
-
 use crate::entry::{Entry, Point, Snapshot};
-use crate::job::{Done, Job, Step, Worker};
+use crate::job::{Batches, Done, Job, Step, Worker};
 use crate::limits::{DISK_RETRY_TICKS, STALL_TICKS, UNSYNCED_BYTES_MAX, WRITE_BYTES};
 
 #[derive(Default)]
@@ -49,14 +47,14 @@ impl Writes {
 
     pub fn append(&mut self, entry: &Entry) {
         self.queued_bytes += entry.bytes();
-        let Some(span) = entry.span() else { return self.push(Step::Entry(entry.clone())) };
-        let record = Record { span, body: entry.body.clone() };
         match self.steps.back_mut() {
-            Some(Step::Batches { records, bytes }) if *bytes < WRITE_BYTES => {
-                records.push(record);
-                *bytes += entry.bytes();
+            _ if entry.span().is_none() => self.push(Step::Entry(entry.clone())),
+            Some(Step::Batches(batches)) if batches.bytes < WRITE_BYTES => batches.push(entry),
+            _ => {
+                let mut batches = Batches::default();
+                batches.push(entry);
+                self.push(Step::Batches(batches));
             }
-            _ => self.push(Step::Batches { records: vec![record], bytes: entry.bytes() }),
         }
     }
 

@@ -70,6 +70,17 @@ impl Head {
         Ok(())
     }
 
+    pub fn watch(&mut self) -> io::Result<()> {
+        if self.is_synced && self.register.is_tampered_with() {
+            self.register.put_back(&scree_base::encode(&self.value))?;
+        }
+        self.appender.watch()
+    }
+
+    pub fn mend(&mut self) -> io::Result<()> {
+        if self.is_synced { self.register.mend(&scree_base::encode(&self.value)) } else { Ok(()) }
+    }
+
     fn change(&mut self) -> &mut Value {
         self.is_synced = false;
         &mut self.value

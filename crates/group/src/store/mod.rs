@@ -6,8 +6,9 @@
 //! | the register `snapshot` | the application's state, and its point |
 //! | the register `raft` | the term, the roster, and the few entries that are not batches |
 //!
-//! A batch is stored without index or term. A start finds those by counting on from the snapshot. So each file is
-//! synced before the next is touched, and wherever a crash falls the folder holds a prefix of a log that the member had.
+//! A batch is stored without index or term. A start finds those by counting on from the snapshot, and checks them by the
+//! batch's tag. Each file is synced before the next is touched, so wherever a crash falls the folder holds a prefix of a
+//! log that the member had.
 
 mod head;
 mod recovery;
@@ -21,12 +22,13 @@ use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 
 use bytes::Bytes;
 use scree_base::Signed;
-use scree_log::{Cursor, Disk, Log, Span};
+use scree_log::{Appender, BadFile, Disk, Log, Record, Span};
 
 use self::head::Head;
 use self::snapshots::Snapshots;
 use crate::entry::{Entry, Kind, Point, Snapshot};
-use crate::job::{Done, Job, Step, Worker};
+use crate::job::{Batches, Done, Job, Step, Worker};
+use crate::limits::WRITE_BYTES;
 use crate::roster::Roster;
 
 /// One member's folder. Clones are handles to it, for the threads of the two workers.
@@ -53,7 +55,27 @@ pub struct Recovered {
     pub dropped: Option<Span>,
 }
 
-/// What a start does if the batches after the snapshot are damaged.
+/// For an application that keeps the segments up to the snapshot, and more files beside them.
+pub trait Hooks {
+    /// A compaction has been stored. No later snapshot is stored meanwhile.
+    fn compacted(&self, _: &Snapshot) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// A snapshot has been stored that the segments may not lead to. Further batches are those of a new writer.
+    fn replaced(&self, _: &Snapshot) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Runs any write but one of batches. It may make room on a full disk, and run it again.
+    fn with_room(&self, write: &dyn Fn() -> io::Result<()>) -> io::Result<()> {
+        write()
+    }
+}
+
+impl Hooks for () {}
+
+/// What a start does if the batches after the snapshot are damaged. Read errors fail it in either case.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OnDamage {
     /// Keeps what comes before. To a group that is just an old disk.
@@ -70,53 +92,89 @@ pub enum OpenError {
     AlreadyFounded,
     #[error("the log is damaged after position {0}")]
     Damaged(u64),
+    #[error(
+        "read errors may hide what the log holds after position {0}; mend the disk, or if the other members are \
+         current, empty the data folder to catch up from them"
+    )]
+    Unreadable(u64),
     #[error("the data folder cannot be used: {0}")]
     Disk(#[from] io::Error),
 }
 
-/// Makes a folder a member's, with the application's `state` at `position`. The batches that it has beyond that stay.
-/// Its log then beats an empty one in any election. It may be called again after a crash.
+/// Makes a folder a member's, with the application's `state` at `position`. Its log then beats an empty one in any
+/// election. It may be called again after a crash.
 pub fn found(disk: Arc<dyn Disk>, position: u64, state: Bytes) -> Result<(), OpenError> {
+    found_after(disk, position, state, |_| Ok(()))
+}
+
+/// The same for a folder that has a `log`, with the batches that follow `position`. They are written again, with tags.
+/// The first start cuts all others beyond that position.
+pub fn found_with_batches(
+    disk: Arc<dyn Disk>,
+    log: &Log,
+    (position, state): (u64, Bytes),
+    records: impl IntoIterator<Item = Record>,
+) -> Result<(), OpenError> {
+    found_after(disk, position, state, |mut end| {
+        let (mut appender, mut records) = (Appender::background(log), records.into_iter().peekable());
+        while records.peek().is_some() {
+            let mut batches = Batches::default();
+            while let Some(record) = records.next_if(|_| batches.bytes < WRITE_BYTES) {
+                let entry = recovery::batch_after(end, record).expect("the batches follow on");
+                batches.push(&entry);
+                end = entry.point;
+            }
+            appender.append_tagged(&batches.records, &batches.tags)?;
+        }
+        appender.finish();
+        Ok(())
+    })
+}
+
+/// The snapshot is written last, since that is what makes the folder a member's.
+fn found_after(
+    disk: Arc<dyn Disk>,
+    position: u64,
+    state: Bytes,
+    prepare: impl FnOnce(Point) -> io::Result<()>,
+) -> Result<(), OpenError> {
     let first = Point { term: 1, ..Point::default() }.next(Kind::Adopt { position }, state);
     let Entry { point, body: state, .. } = first.ok_or_else(|| io::Error::other("the state is too large"))?;
     match Snapshots::open(disk)? {
         (_, Some(stored)) if stored.point != point => Err(OpenError::AlreadyFounded),
-        (mut snapshots, _) => Ok(snapshots.store(0, &Snapshot { point, state })?),
+        (mut snapshots, _) => {
+            Ok(prepare(point).and_then(|()| snapshots.store(0, &Snapshot { point, state })).map(drop)?)
+        }
     }
+}
+
+/// Whether the folder has a snapshot.
+pub fn is_founded(disk: Arc<dyn Disk>) -> io::Result<bool> {
+    Ok(Snapshots::open(disk)?.1.is_some())
 }
 
 impl Store {
     /// `log` must be that of `disk`. Beyond the snapshot's position only this store may write to it.
     pub fn open(disk: Arc<dyn Disk>, log: Log, on_damage: OnDamage) -> Result<(Store, Recovered), OpenError> {
-        Store::open_vetting(disk, log, on_damage, |_, entries| entries.len())
-    }
-
-    /// The same, but `vet` says how many of the entries belong together, and the rest count as damage.
-    ///
-    /// No crash leaves a batch under the wrong index or term, but a backup of files from different moments can. Only
-    /// the batch's own bytes can show that, such as by naming the [`Member::end`](crate::Member::end) that it followed.
-    pub fn open_vetting(
-        disk: Arc<dyn Disk>,
-        log: Log,
-        on_damage: OnDamage,
-        vet: impl FnOnce(&Snapshot, &[Entry]) -> usize,
-    ) -> Result<(Store, Recovered), OpenError> {
         let (snapshots, snapshot) = Snapshots::open(disk.clone())?;
         if snapshot.is_none() && log.reach() > 0 {
             return Err(OpenError::NoSnapshot);
         }
         let (head, snapshot) = (Head::open(disk, &log)?, snapshot.unwrap_or_default());
-        let recovery::Replay { entries, position, is_damaged } =
-            recovery::replay(&log, snapshot.point, head.entries(), |entries| vet(&snapshot, entries))?;
-        if (is_damaged || log.has_unreadable_end()) && on_damage == OnDamage::Refuse {
+        let recovery::Replay { entries, position, is_damaged, is_unreadable } =
+            recovery::replay(&log, snapshot.point, head.entries())?;
+        if is_unreadable {
+            return Err(OpenError::Unreadable(position));
+        } else if is_damaged && on_damage == OnDamage::Refuse {
             return Err(OpenError::Damaged(position));
         }
         let dropped = Some(Span::new(position + 1, log.reach())).filter(|_| is_damaged);
+        recovery::cut_dead_copies(&log, snapshot.point, &entries)?;
         let (index, (term, roster)) = (snapshot.point.index + entries.len() as u64, head.promises());
         let (head, snapshots, compacted) = (head.into(), snapshots.into(), snapshot.point.index.into());
         let store = Store(Arc::new(Shared { log, head, snapshots, compacted, sealing: RwLock::default() }));
         // What is left over would otherwise be counted into the log that grows over it.
-        store.take(&Step::Cut { index, position: Some(position) })?;
+        store.take(&Step::Cut { index, position: Some(position) }, &())?;
         lock(&store.0.head).sync(snapshot.point.index)?;
         // In a backup the snapshot can be later than the register.
         let term = term.max(entries.last().map_or(snapshot.point, |entry| entry.point).term);
@@ -124,8 +182,12 @@ impl Store {
     }
 
     /// Blocks until the job is done or has failed.
-    pub fn run(&self, mut job: Job) -> Done {
-        let result = self.take_all(&mut job);
+    pub fn run(&self, job: Job) -> Done {
+        self.run_with(job, &())
+    }
+
+    pub fn run_with(&self, mut job: Job, hooks: &dyn Hooks) -> Done {
+        let result = self.take_all(&mut job, hooks);
         Done { job, result }
     }
 
@@ -140,24 +202,50 @@ impl Store {
         lock(&self.0.snapshots).point()
     }
 
-    fn take_all(&self, job: &mut Job) -> io::Result<()> {
+    /// Puts back what another program has removed or replaced. It leaves out whatever is being written.
+    pub fn watch(&self) -> io::Result<()> {
+        self.0.head.try_lock().map_or(Ok(()), |mut head| head.watch())?;
+        self.0.snapshots.try_lock().map_or(Ok(()), |mut snapshots| snapshots.watch())
+    }
+
+    /// Reads both registers from the device, and writes them again if they are damaged.
+    pub fn mend(&self) -> io::Result<()> {
+        lock(&self.0.head).mend()?;
+        lock(&self.0.snapshots).mend()
+    }
+
+    /// Writes no more batches to that file.
+    pub fn leave(&self, file: BadFile) -> io::Result<()> {
+        lock(&self.0.head).appender.leave(file)
+    }
+
+    fn take_all(&self, job: &mut Job, hooks: &dyn Hooks) -> io::Result<()> {
         while let Some(step) = job.steps.front() {
-            self.take(step)?;
+            match step {
+                Step::Batches(_) | Step::Rewrite(_) => self.take(step, hooks)?,
+                _ => hooks.with_room(&|| self.take(step, hooks))?,
+            }
             job.steps.pop_front();
         }
-        if job.worker == Worker::Commit { self.sync_register() } else { Ok(()) }
+        if job.worker == Worker::Commit { hooks.with_room(&|| self.sync_register()) } else { Ok(()) }
     }
 
     /// A step that has failed can be taken again. Changes to the register gather until another file is touched.
-    fn take(&self, step: &Step) -> io::Result<()> {
+    fn take(&self, step: &Step, hooks: &dyn Hooks) -> io::Result<()> {
         let head = || lock(&self.0.head);
         match step {
             Step::Term(term) => head().set_term(*term),
             Step::Roster(roster) => head().set_roster(roster.clone()),
             Step::Entry(entry) => head().push(entry.clone()),
-            Step::Batches { records, .. } => {
-                self.sync_register()?;
-                head().appender.append(records)?;
+            Step::Batches(Batches { records, tags, .. }) => {
+                hooks.with_room(&|| self.sync_register())?;
+                head().appender.append_tagged(records, tags)?;
+            }
+            // It may fail, since later writes must not wait for it. The application then finds the damage again.
+            Step::Rewrite(Batches { records, tags, .. }) => {
+                let mut appender = Appender::background(&self.0.log);
+                appender.append_tagged(records, tags).ok();
+                appender.finish();
             }
             // Segments first. Their batches would pass for those of whatever the register says next.
             Step::Cut { index, position } => {
@@ -166,43 +254,60 @@ impl Store {
             }
             Step::Clear { version } => {
                 let position = lock(&self.0.snapshots).settle(*version)?.position;
-                self.take(&Step::Cut { index: 0, position: Some(position) })?;
+                self.take(&Step::Cut { index: 0, position: Some(position) }, hooks)?;
             }
-            Step::Compact { version, snapshot } => self.store_snapshot(*version, snapshot)?,
+            Step::Compact { version, snapshot } => {
+                if let Some(_snapshots) = self.store_snapshot(*version, snapshot)? {
+                    hooks.compacted(snapshot)?;
+                }
+            }
             // The batches lead to the adoption, so they go last. Until they have, its entry tells a start to cut them.
             Step::Adopt { version, snapshot } => {
                 head().sync(0)?;
                 self.store_snapshot(*version, snapshot)?;
                 self.cut_segments(snapshot.point.position)?;
+                self.begin_history(snapshot, hooks)?;
             }
             Step::Install { version, snapshot } => {
                 self.cut_segments(snapshot.point.position)?;
                 self.sync_register()?;
                 self.store_snapshot(*version, snapshot)?;
+                self.begin_history(snapshot, hooks)?;
             }
         }
         Ok(())
+    }
+
+    fn begin_history(&self, snapshot: &Snapshot, hooks: &dyn Hooks) -> io::Result<()> {
+        lock(&self.0.head).appender.finish();
+        self.0.log.change_writer();
+        hooks.replaced(snapshot)
     }
 
     fn sync_register(&self) -> io::Result<()> {
         lock(&self.0.head).sync(self.0.compacted.load(Ordering::Acquire))
     }
 
-    fn store_snapshot(&self, version: u64, snapshot: &Snapshot) -> io::Result<()> {
+    /// Gives the lock, unless the other worker has been quicker with a later one.
+    fn store_snapshot(&self, version: u64, snapshot: &Snapshot) -> io::Result<Option<MutexGuard<'_, Snapshots>>> {
         let mut snapshots = lock(&self.0.snapshots);
-        snapshots.store(version, snapshot)?;
+        let is_latest = snapshots.store(version, snapshot)?;
         self.0.compacted.store(snapshots.point().index, Ordering::Release);
-        Ok(())
+        Ok(is_latest.then_some(snapshots))
     }
 
-    fn cut_segments(&self, mut position: u64) -> io::Result<()> {
-        if self.0.log.reach() > position {
-            lock(&self.0.head).appender.finish();
-            // A position of another history can lie within a batch of this one.
-            position = Cursor::new(&self.0.log, position + 1).read()?.map_or(position, |record| record.span.first - 1);
-        }
+    fn cut_segments(&self, position: u64) -> io::Result<()> {
+        let log = &self.0.log;
+        let goes_further = !log.files_in(Span::new(position + 1, u64::MAX)).is_empty();
         let _sealing = self.0.sealing.write();
-        self.0.log.cut_after(position)
+        if goes_further {
+            lock(&self.0.head).appender.finish();
+            // A backup may have these files as they were, beside the next.
+            log.change_writer();
+            // A position of another history can lie within a batch of this one.
+            log.cut_where(position, |_| true)?;
+        }
+        log.cut_after(position)
     }
 }
 

@@ -1,8 +1,9 @@
 //! Puts the log together again from the segments and the register.
 
+use std::collections::BTreeMap;
 use std::io;
 
-use scree_log::{Cursor, Log};
+use scree_log::{Cursor, Log, Record};
 
 use crate::entry::{Entry, Kind, Point};
 
@@ -12,44 +13,43 @@ pub struct Replay {
     pub position: u64,
     /// The segments go further, which no crash explains.
     pub is_damaged: bool,
+    /// The log may turn out to go further, once read errors have passed.
+    pub is_unreadable: bool,
 }
 
 /// Follows the log from `start` for as long as it has no gap. `registered` are the entries that are not batches.
-pub fn replay(
-    log: &Log,
-    start: Point,
-    registered: &[Entry],
-    vet: impl FnOnce(&[Entry]) -> usize,
-) -> io::Result<Replay> {
+///
+/// A backup can have files of different moments. So each entry must have been stored with the digest that it gets here.
+pub fn replay(log: &Log, start: Point, registered: &[Entry]) -> io::Result<Replay> {
     let is_adoption = |entry: &Entry| matches!(entry.kind, Kind::Adopt { .. });
     // A crash has come between an adoption's snapshot and its cut.
     let is_cut_due = registered.iter().any(|entry| entry.point == start && is_adoption(entry));
     let mut registered = registered.iter().filter(|entry| entry.point.index > start.index).peekable();
-    let mut cursor = Some(Cursor::new(log, start.position + 1)).filter(|_| !is_cut_due);
-    let (mut entries, mut end, mut verified) = (Vec::new(), start, 0);
+    let (mut cursor, mut entries, mut end) = (Cursor::new(log, start.position + 1), Vec::new(), start);
     loop {
-        let next = if let Some(stored) = registered.next_if(|entry| entry.point.index == end.index + 1) {
-            if end.next(stored.kind, stored.body.clone()).as_ref() != Some(stored) {
-                // The files are of different times, and the batches since the last such entry of another log.
-                entries.truncate(verified);
-                break;
-            }
-            cursor.take_if(|_| is_adoption(stored));
-            verified = entries.len() + 1;
-            Some(stored.clone())
-        } else {
-            cursor.as_mut().map_or(Ok(None), |cursor| read_batch(cursor, end))?
+        let next = match registered.next_if(|entry| entry.point.index == end.index + 1) {
+            Some(stored) => end.next(stored.kind, stored.body.clone()).filter(|next| next == stored),
+            // Its batches are stored only once it is the snapshot.
+            None if entries.iter().rev().take_while(|it: &&Entry| it.span().is_none()).any(is_adoption) => None,
+            None => cursor.read_tagged(|record, tag| batch_after(end, record).filter(|it| it.point.digest == tag))?,
         };
         let Some(entry) = next else { break };
         end = entry.point;
         entries.push(entry);
     }
-    entries.truncate(vet(&entries));
     let position = entries.iter().rev().find_map(Entry::span).map_or(start.position, |span| span.last);
-    Ok(Replay { entries, position, is_damaged: log.reach() > position && !is_cut_due })
+    let is_damaged = log.reach() > position && !is_cut_due;
+    let is_unreadable = is_damaged && cursor.has_read_errors() || log.unread_through() > position;
+    Ok(Replay { entries, position, is_damaged, is_unreadable })
 }
 
-fn read_batch(cursor: &mut Cursor, after: Point) -> io::Result<Option<Entry>> {
-    let record = cursor.read()?.filter(|record| record.span.first == after.position + 1);
-    Ok(record.and_then(|it| after.next(Kind::Batch { count: (it.span.last - after.position) as u32 }, it.body)))
+/// Beside the batches that were replayed, such a backup can have others at the same positions. No reader may find those.
+pub fn cut_dead_copies(log: &Log, start: Point, entries: &[Entry]) -> io::Result<()> {
+    let bodies: BTreeMap<u64, _> = entries.iter().filter_map(|it| Some((it.span()?.first, &it.body))).collect();
+    log.cut_where(start.position, |record| bodies.get(&record.span.first) != Some(&&record.body))
+}
+
+pub fn batch_after(point: Point, Record { span, body }: Record) -> Option<Entry> {
+    (span.first == point.position + 1).then_some(())?;
+    point.next(Kind::Batch { count: (span.last - point.position).try_into().ok()? }, body)
 }

@@ -10,7 +10,7 @@ use crate::entry::{Point, Snapshot};
 pub struct Snapshots {
     register: Register,
     version: u64,
-    point: Point,
+    stored: Option<Snapshot>,
     /// Its write has failed, so a start may find it or the one before.
     unsettled: Option<Snapshot>,
 }
@@ -19,22 +19,32 @@ impl Snapshots {
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<(Snapshots, Option<Snapshot>)> {
         let (register, stored) = Register::open(disk, "snapshot")?;
         let snapshot = stored.map(|bytes| borsh::from_slice::<Snapshot>(&bytes)).transpose()?;
-        let point = snapshot.as_ref().map(|snapshot| snapshot.point).unwrap_or_default();
-        Ok((Snapshots { register, version: 0, point, unsettled: None }, snapshot))
+        Ok((Snapshots { register, version: 0, stored: snapshot.clone(), unsettled: None }, snapshot))
     }
 
     /// Of the last one that was stored whole.
     pub fn point(&self) -> Point {
-        self.point
+        self.stored.as_ref().map(|snapshot| snapshot.point).unwrap_or_default()
     }
 
-    /// Does nothing if the other worker has been quicker with a later one.
-    pub fn store(&mut self, version: u64, snapshot: &Snapshot) -> io::Result<()> {
-        if version >= self.version {
+    /// Does nothing if the other worker has been quicker with a later one. Says whether this one is the latest.
+    pub fn store(&mut self, version: u64, snapshot: &Snapshot) -> io::Result<bool> {
+        let is_latest = version >= self.version;
+        if is_latest {
             self.unsettled = Some(snapshot.clone());
             self.settle(version)?;
         }
-        Ok(())
+        Ok(is_latest)
+    }
+
+    pub fn watch(&mut self) -> io::Result<()> {
+        let stored = self.stored.as_ref().filter(|_| self.unsettled.is_none() && self.register.is_tampered_with());
+        stored.map_or(Ok(()), |snapshot| self.register.put_back(&scree_base::encode(snapshot)))
+    }
+
+    pub fn mend(&mut self) -> io::Result<()> {
+        let stored = self.stored.as_ref().filter(|_| self.unsettled.is_none());
+        stored.map_or(Ok(()), |snapshot| self.register.mend(&scree_base::encode(snapshot)))
     }
 
     /// Gives the point that a start would find, and keeps earlier versions from changing that.
@@ -42,8 +52,8 @@ impl Snapshots {
         self.version = version;
         if let Some(snapshot) = &self.unsettled {
             self.register.store(&scree_base::encode(snapshot))?;
-            (self.point, self.unsettled) = (snapshot.point, None);
+            self.stored = self.unsettled.take();
         }
-        Ok(self.point)
+        Ok(self.point())
     }
 }

@@ -2,7 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use scree_log::{Record, SimDisk};
+use scree_log::{Cursor, SimDisk};
 
 use super::*;
 
@@ -28,9 +28,12 @@ fn extend(mut end: Point, kinds: &[Kind]) -> Vec<Entry> {
 }
 
 fn appends(entries: &[Entry]) -> Vec<Step> {
-    let batch =
-        |span, entry: &Entry| Step::Batches { records: vec![Record { span, body: entry.body.clone() }], bytes: 0 };
-    entries.iter().map(|entry| entry.span().map_or(Step::Entry(entry.clone()), |span| batch(span, entry))).collect()
+    let step = |entry: &Entry| {
+        let mut batches = Batches::default();
+        batches.push(entry);
+        entry.span().map_or(Step::Entry(entry.clone()), |_| Step::Batches(batches))
+    };
+    entries.iter().map(step).collect()
 }
 
 fn points(entries: &[Entry]) -> Vec<Point> {
@@ -193,37 +196,84 @@ fn a_lone_folder_is_left_alone_until_it_is_founded_and_then_keeps_its_tail() {
     assert!(matches!(found(Arc::new(disk.clone()), 6, "other".into()), Err(OpenError::AlreadyFounded)));
     ["raft.0", "raft.1", "snapshot.0", "snapshot.1"].iter().for_each(|name| disk.remove(name).unwrap());
     assert!(matches!(open(&disk, OnDamage::Truncate, rng), Err(OpenError::NoSnapshot)));
-    (0..2).for_each(|_| found(Arc::new(disk.clone()), 6, "checkpoint".into()).unwrap());
+    for _ in 0..2 {
+        let segments = Log::open(Arc::new(disk.clone()), 400, rng.random()).unwrap();
+        let tail = [4, 6, 7].map(|at| Record { span: log[at].span().unwrap(), body: log[at].body.clone() });
+        found_with_batches(Arc::new(disk.clone()), &segments, (6, "checkpoint".into()), tail).unwrap();
+    }
     let recovered = open(&disk, OnDamage::Refuse, rng).unwrap().1;
     assert_eq!((recovered.snapshot.point.index, recovered.snapshot.point.term), (1, 1));
     assert!(recovered.entries.iter().map(|entry| &entry.body).eq([4, 6, 7].map(|at| &log[at].body)));
 }
 
-/// A backup has the segments from before a cut, and the register from after. Gives the point that the log ended at.
-fn backup_of_two_moments(rng: &mut impl Rng) -> (SimDisk, Point) {
-    let (disk, store, log) = folder(rng);
-    let (backup, first) = (disk.snapshot(), extend(log[1].point, &[elected(4)]).remove(0));
-    run(&store, vec![Step::Cut { index: 3, position: Some(3) }, Step::Entry(first.clone())]).result.unwrap();
-    let register = |disk: &SimDisk| scree_log::Register::open(Arc::new(disk.clone()), "raft").unwrap();
-    register(&backup).0.store(&register(&disk).1.unwrap()).unwrap();
-    (backup, first.point)
-}
-
 #[test]
-fn vetting_finds_the_dead_batches_in_a_backup_of_two_moments() {
-    let (backup, expected) = backup_of_two_moments(&mut ChaCha8Rng::seed_from_u64(1));
-    let is_tied = |pair: &&[Entry]| pair[1].span().is_none() || pair[1].body[..8] == pair[0].point.digest.to_le_bytes();
-    let vet = |_: &Snapshot, entries: &[Entry]| 1 + entries.windows(2).take_while(is_tied).count();
-    let log = Log::open(Arc::new(backup.clone()), 400, [0; 32]).unwrap();
-    assert_eq!(end(&Store::open_vetting(Arc::new(backup), log, OnDamage::Truncate, vet).unwrap().1), expected);
-}
-
-/// An open gap, which `journal/groups.md` says how to close.
-#[test]
-#[should_panic = "dead batches count as the new term's"]
-fn so_should_a_start_without_it() {
+fn read_errors_fail_a_start_and_cost_nothing_once_they_have_passed() {
     let rng = &mut ChaCha8Rng::seed_from_u64(1);
-    let (backup, expected) = backup_of_two_moments(rng);
-    let recovered = open(&backup, OnDamage::Truncate, rng).unwrap().1;
-    assert_eq!(end(&recovered), expected, "dead batches count as the new term's");
+    let (disk, _, log) = folder(rng);
+    let mut refusals = 0;
+    for name in disk.list().unwrap().iter().filter(|name| name.ends_with(".open")) {
+        for offset in (0..disk.open(name).unwrap().size().unwrap()).step_by(32) {
+            let disk = disk.snapshot();
+            disk.spoil_sector(name, offset);
+            disk.evict(name);
+            match open(&disk, OnDamage::Truncate, rng) {
+                Err(OpenError::Unreadable(_)) => refusals += 1,
+                opened => assert_eq!(opened.unwrap().1.entries, log),
+            }
+            disk.heal_sectors();
+            assert_eq!(open(&disk, OnDamage::Truncate, rng).unwrap().1.entries, log);
+        }
+    }
+    assert!(refusals > 10);
+}
+
+#[test]
+fn batches_that_are_written_again_make_up_for_damage() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    let (disk, _, log) = folder(rng);
+    let store = open(&disk, OnDamage::Refuse, rng).unwrap().0;
+    disk.flip_bit(disk.list().unwrap().iter().find(|name| name.ends_with(".log")).unwrap(), 8 * 100);
+    let mut batches = Batches::default();
+    batches.push(&log[1]);
+    run(&store, vec![Step::Rewrite(batches)]).result.unwrap();
+    assert_eq!(open(&disk, OnDamage::Refuse, rng).unwrap().1.entries, log);
+}
+
+/// Replaces all after the first batch by a new term's, and compacts. Gives a backup from before, with the files that
+/// `are_later` from after, and the new entries.
+fn backup_of_two_moments(rng: &mut impl Rng, are_later: &[&str]) -> (SimDisk, Vec<Entry>) {
+    let (disk, store, log) = folder(rng);
+    let (backup, new) = (disk.snapshot(), extend(log[1].point, &[elected(4), BATCH, BATCH, BATCH]));
+    let compact = Step::Compact { version: 1, snapshot: snapshot(new[1].point) };
+    run(&store, [Step::Cut { index: 3, position: Some(3) }].into_iter().chain(appends(&new)).collect()).result.unwrap();
+    run(&store, vec![compact]).result.unwrap();
+    for name in disk.list().unwrap().iter().filter(|name| are_later.iter().any(|part| name.contains(part))) {
+        let (from, to) = (disk.open(name).unwrap(), backup.create(name).unwrap());
+        let mut bytes = vec![0; from.size().unwrap() as usize];
+        from.read_at(0, &mut bytes).and_then(|_| to.truncate(0)).and_then(|()| to.write_at(0, &bytes)).unwrap();
+    }
+    (backup, new)
+}
+
+#[test]
+fn dead_batches_in_a_backup_of_two_moments_follow_neither_a_later_entry_nor_a_later_snapshot() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    for (later, last) in [("raft", 0), ("snapshot", 1)] {
+        let (backup, new) = backup_of_two_moments(rng, &[later]);
+        let recovered = open(&backup, OnDamage::Truncate, rng).unwrap().1;
+        assert_eq!(end(&recovered), new[last].point, "dead batches count as the new term's");
+    }
+}
+
+#[test]
+fn nor_does_a_reader_find_them_beside_those_that_have_replaced_them() {
+    for seed in 0..8 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (backup, new) = backup_of_two_moments(rng, &["raft", ".open"]);
+        let (store, recovered) = open(&backup, OnDamage::Truncate, rng).unwrap();
+        assert_eq!(end(&recovered), new[3].point);
+        for entry in &new[1..] {
+            assert_eq!(Cursor::new(&store.0.log, entry.point.position).read().unwrap().unwrap().body, entry.body);
+        }
+    }
 }

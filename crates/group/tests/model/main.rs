@@ -1,12 +1,14 @@
-//! Bounded, exhaustive checks of the rules for a lost or restored site. Each weakened rule must break a promise.
+//! Bounded, exhaustive checks of the rules for lost sites and retired machines. Each weakened rule must break a promise.
 //!
 //! `cargo test --release -p scree-group --test model -- --include-ignored --nocapture` adds the long cases, and prints
 //! the counterexamples.
 
+mod rosters;
 mod search;
 mod sessions;
 mod site;
 
+use rosters::Rosters;
 use search::{Outcome, search};
 use sessions::{STALE_END, STALE_SESSION, Sessions};
 use site::Fault::{self, Any, Excuse, FarSiteLost, OldDisk, OldSite};
@@ -28,6 +30,13 @@ fn site(rule: Rule, faults: &'static [Fault]) -> Outcome<usize> {
 
 fn sessions(rule: sessions::Rule) -> Outcome<usize> {
     search(&Sessions { rule, leaders: 2, receivers: 2, messages: 2 })
+}
+
+const ONE_REPLACED: &[[usize; 3]] = &[[0, 1, 2], [0, 1, 3]];
+const TWO_AT_ONCE: &[[usize; 3]] = &[[0, 1, 2], [0, 3, 4]];
+
+fn rosters(rule: rosters::Rule, rosters: &'static [[usize; 3]]) -> Outcome<usize> {
+    search(&Rosters { rule, rosters, emptied_disks: 2, loses_configs: rosters == TWO_AT_ONCE })
 }
 
 #[test]
@@ -112,4 +121,26 @@ fn a_session_that_is_not_committed_misleads_an_emptied_receiver() {
 fn an_echo_needs_a_read_index_that_began_after_its_question() {
     assert_eq!(sessions(sessions::Rule::NoReadIndex), Err(STALE_END));
     assert_eq!(sessions(sessions::Rule::EarlierReadIndex), Err(STALE_END));
+}
+
+#[test]
+fn a_retired_roster_undoes_nothing() {
+    assert!([ONE_REPLACED, TWO_AT_ONCE].into_iter().all(|issued| rosters(rosters::Rule::Whole, issued).is_ok()));
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes"]
+fn nor_do_two_in_a_row() {
+    rosters(rosters::Rule::Whole, &[[0, 1, 2], [0, 1, 3], [0, 4, 3]]).unwrap();
+}
+
+#[test]
+fn a_roster_that_is_only_in_data_folders_goes_with_them() {
+    assert_eq!(rosters(rosters::Rule::ConfigIsNotNeeded, ONE_REPLACED), Err(LOSS));
+}
+
+#[test]
+fn if_a_config_goes_back_the_far_end_must_refuse_its_roster_and_its_members_must_join_anew() {
+    assert_eq!(rosters(rosters::Rule::FarEndForgets, TWO_AT_ONCE), Err(LOSS));
+    assert_eq!(rosters(rosters::Rule::StaysCurrent, TWO_AT_ONCE), Err(LOSS));
 }

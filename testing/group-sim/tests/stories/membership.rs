@@ -2,6 +2,7 @@
 
 use scree_base::{NodeId, SecretKey};
 use scree_group::{BadRoster, Standing};
+use scree_group_sim::{State, World};
 use scree_log::SimDisk;
 
 use crate::{commit, cut_off, elects, ends_with, tell};
@@ -55,7 +56,7 @@ fn a_roster_outlasts_a_power_cut_and_retires_its_old_key_for_good() {
 #[test]
 fn a_bad_roster_is_refused() {
     tell(|world, [leader, _, _]| {
-        let offer = |world: &mut scree_group_sim::World| {
+        let offer = |world: &mut World| {
             let roster = world.signed_roster();
             world.member(leader).handle_roster(roster)
         };
@@ -90,40 +91,77 @@ fn a_lone_end_grows_to_three_and_to_five_with_no_loss() {
 #[test]
 fn a_founded_folder_without_entries_beats_empty_ones() {
     for seed in 0..50 {
-        let mut world = scree_group_sim::World::new(seed, 3);
+        let mut world = World::new(seed, 3);
         (0..3).for_each(|machine| world.start(machine));
         assert!(elects(&mut world, &[0, 1, 2]));
         assert_eq!(world.member(0).leader(), Some(0));
     }
 }
 
-/// Two machines are replaced at once, and run on without hearing of it. Then the third loses its disk beside them.
-fn last_of_a_roster_is_emptied(has_roster_in_config: bool) {
-    tell(|world, all @ [last, second, third]| {
-        [second, third].into_iter().for_each(|old| world.issue(old..old + 1));
-        cut_off(world, &[second, third]);
-        let roster = world.signed_roster();
-        world.member(last).handle_roster(roster).unwrap();
-        [3, 4].into_iter().for_each(|newcomer| world.start(newcomer));
-        world.recover(5000);
-        if has_roster_in_config {
-            world.machines[last].config.roster = world.signed_roster();
-        }
-        cut_off(world, &all);
-        world.restore(last, &SimDisk::default());
-        [second, third].into_iter().for_each(|machine| world.restart(machine));
-        assert!(!elects(world, &all), "a retired roster elects");
+#[test]
+fn a_newcomer_counts_only_for_members_whose_config_has_it() {
+    tell(|world, [leader, old, third]| {
+        world.issue(old..old + 1);
+        world.install_roster(third);
+        world.start(3);
+        world.run(2000);
+        assert_eq!(world.member(leader).report().members[old].standing, Standing::NotConfigured);
+        assert!(!world.machines[3].is_current());
+        let accepted = commit(world, &[leader]);
+        [leader, third].into_iter().for_each(|machine| world.restart(machine));
+        assert!(!elects(world, &[leader, third, 3]), "a voter could go back to the retired roster");
+        world.install_roster(leader);
+        ends_with(world, accepted);
     });
+}
+
+/// Two machines are replaced at once, and run on without hearing of it. The third accepts something with one of the
+/// newcomers, and then loses its disk beside the two. Gives what was accepted.
+fn last_of_a_roster_is_emptied(
+    world: &mut World,
+    all @ [last, second, third]: [usize; 3],
+    loses_config: bool,
+) -> State {
+    let earlier = world.signed_roster();
+    [second, third].into_iter().for_each(|old| world.issue(old..old + 1));
+    cut_off(world, &[second, third]);
+    [last, 3].into_iter().for_each(|machine| world.install_roster(machine));
+    [3, 4].into_iter().for_each(|newcomer| world.start(newcomer));
+    world.recover(5000);
+    world.isolate(&[4]);
+    let accepted = commit(world, &[last, 3]);
+    if loses_config {
+        world.machines[last].config.roster = earlier;
+    }
+    cut_off(world, &all);
+    world.isolate(&[4]);
+    world.restore(last, &SimDisk::default());
+    accepted
 }
 
 #[test]
 fn a_retired_roster_elects_nobody_once_the_configs_have_the_new_one() {
-    last_of_a_roster_is_emptied(true);
+    tell(|world, all @ [_, second, third]| {
+        let accepted = last_of_a_roster_is_emptied(world, all, false);
+        [second, third].into_iter().for_each(|machine| world.restart(machine));
+        assert!(!elects(world, &all), "a retired roster elects");
+        ends_with(world, accepted);
+    });
 }
 
-/// An open gap, which `journal/groups.md` says how to close.
+/// Nothing that these three hold can tell them, so they elect, and take the emptied one for current.
 #[test]
-#[should_panic = "a retired roster elects"]
-fn nor_should_it_before() {
-    last_of_a_roster_is_emptied(false);
+fn if_a_config_goes_back_too_a_retired_roster_takes_no_batch_and_leaves_nobody_current() {
+    tell(|world, all @ [last, second, third]| {
+        let accepted = last_of_a_roster_is_emptied(world, all, true);
+        [second, third].into_iter().for_each(|machine| world.restart(machine));
+        all.into_iter().for_each(|machine| world.process(machine).application.owed = State::default());
+        let serves = world.run_until(3000, |world| all.iter().any(|&machine| world.takes_batches(machine)));
+        assert_eq!(serves, None, "a retired roster is given an incarnation");
+        assert!(world.machines[last].is_current());
+        cut_off(world, &[last, 4]);
+        world.install_roster(last);
+        assert!(!elects(world, &[last, 4]), "two members elect without what was accepted");
+        ends_with(world, accepted);
+    });
 }

@@ -1,0 +1,58 @@
+//! What the far end remembers of a group. All of the group's own disks may be old, or those of retired machines.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// What a leader tells the far end in each session. It comes from [`Member::introduction`](crate::Member::introduction).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Introduction {
+    /// The front of the key that has signed the roster. A new root key begins the serials anew.
+    pub root: [u8; 4],
+    /// Its serial.
+    pub roster: u64,
+    /// The highest that the leader knows of.
+    pub incarnation: u32,
+    pub needs_incarnation: bool,
+}
+
+/// The far end's answer to a group that needs one, for [`Member::propose_incarnation`](crate::Member::propose_incarnation).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Incarnation {
+    pub number: u32,
+    /// The serial of the roster that it was granted to.
+    pub roster: u64,
+}
+
+/// The far end's memory of one group.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Witness {
+    root: [u8; 4],
+    roster: u64,
+    incarnation: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the far end's members run under roster {offered}, which roster {known} has replaced; give them the newest charter"
+)]
+pub struct Superseded {
+    pub offered: u64,
+    pub known: u64,
+}
+
+impl Witness {
+    /// Once for each session, which is refused if this fails. **The witness must be committed before any answer leaves.**
+    pub fn admit(&mut self, far: Introduction) -> Result<Option<Incarnation>, Superseded> {
+        let Introduction { root, roster, incarnation, needs_incarnation } = far;
+        if root == self.root && roster < self.roster {
+            return Err(Superseded { offered: roster, known: self.roster });
+        }
+        let number = self.incarnation.max(incarnation).saturating_add(needs_incarnation.into());
+        *self = Witness { root, roster, incarnation: number };
+        Ok(needs_incarnation.then_some(Incarnation { number, roster }))
+    }
+
+    /// The highest that it has granted or been told of.
+    pub fn incarnation(&self) -> u32 {
+        self.incarnation
+    }
+}
