@@ -130,13 +130,10 @@ fn a_retired_roster_undoes_nothing() {
 
 #[test]
 #[ignore = "takes minutes and gigabytes"]
-fn nor_do_two_in_a_row() {
-    rosters(rosters::Rule::Whole, &[[0, 1, 2], [0, 1, 3], [0, 4, 3]]).unwrap();
-}
-
-#[test]
-fn a_roster_that_is_only_in_data_folders_goes_with_them() {
-    assert_eq!(rosters(rosters::Rule::ConfigIsNotNeeded, ONE_REPLACED), Err(LOSS));
+fn nor_do_two_in_a_row_unless_a_roster_is_only_in_data_folders() {
+    let issued = &[[0, 1, 2], [0, 1, 3], [0, 4, 3]];
+    rosters(rosters::Rule::Whole, issued).unwrap();
+    assert_eq!(rosters(rosters::Rule::ConfigIsNotNeeded, issued), Err(LOSS));
 }
 
 #[test]
