@@ -39,7 +39,7 @@ corrected, its load lightened, and its time limit made to follow progress. Rollb
 ## What is left
 
 - Beside a running clone with the *current* anchor, a program without bookmarks can still be told that a skipped message is saved. The clone passes for a restart. The README has that under its limits.
-- Python can take a false end if a proxy twice cuts a reply and makes up status OK without the trailer. Only a mock has done that, and it has no test.
+- Python can take a false end if a proxy twice cuts a reply and makes up status OK without the trailer. That has [since been mended](clients-and-proxies.md#a-false-end).
 - [The review of changed tests](changed-tests/review.md) made ten of them strict again, and names two that stay weaker.
 - Seeds 31013569 and 60001010 of the trial failed, and the rig was changed, not the product. Those changes, and that of the drill `shown-not-saved`, had a second reader but no independent run.
 - The decoder of the anchor's note has no fuzz target.

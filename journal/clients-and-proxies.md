@@ -36,7 +36,19 @@ grpcio takes a message that is cut short and followed by status OK for a clean e
 | ask until a call yields nothing | never ends on a busy stream |
 | always ask once more | the second call can be cut too. It also moves the end, and waits for the sender again |
 | an empty last response | programs may count on each response having a message |
-| **name the end in a trailer** | exact, and costs no call. Without the trailer, as when a proxy makes up the status, Python asks once more, and believes a second OK |
+| **name the end in a trailer** | exact, and costs no call. A header announces it, so a status OK that a proxy has made up is no end. Before that header, Python believed a second OK, and Rust the first |
+
+## Following a leader
+
+| option | outcome |
+|---|---|
+| try the next address when a call fails | a leader that has lost power fails no call for 7 s |
+| poll each member's health | 10,000 producers would ask 600,000 times a second, to notice within 50 ms |
+| watch the empty service name | a leader that is catching up is not `SERVING`, so `allow_behind` would find nobody, and nobody would hear why it waits |
+| **watch a name of its own** | no cost while nothing changes |
+
+The newest claim wins, by the client's clock. Terms would be exact, but go back when a site loses its disks. A wrong pick costs one call, since a displaced leader gives no wrong answer.
+In Rust the choice is made below the channel, as it dials. So `connect` still gives tonic's own type, and any generated client follows the leader.
 
 ## Forks
 

@@ -133,7 +133,10 @@ def free_ports(count):
         with closing(socket.socket()) as probe:
             return probe.connect_ex(("127.0.0.1", port)) != 0
 
-    firsts = list(range(9000, 10_000, count))
+    # Workers that run side by side have a part each.
+    size = 1000 // int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
+    base = 9000 + size * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    firsts = list(range(base, base + size - count, count))
     random.shuffle(firsts)
     return next(first for first in firsts if all(map(is_free, range(first, first + count))))
 

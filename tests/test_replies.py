@@ -58,12 +58,22 @@ def test_a_read_does_not_end_short_of_the_end_that_is_named(stack, client):
     assert client.run("read", Scripted(stack, Read=[cut] * 5).address).stdout == "1\n2\n3\n"
 
 
+@both_clients
+@cases("cut", {"within a message": [data(b"\0\0\0\0\x09ab")], "between messages": []})
+def test_status_ok_without_the_end_that_was_promised_is_no_end(stack, client, cut):
+    promise = head(200, "application/grpc", ("scree-end", "follows"))
+    whole = [promise, message(ReadResponse(messages=STREAM)), trailers(0, ("scree-end", "3"))]
+    server = Scripted(stack, Read=[*[[promise, *cut, trailers(0)]] * 5, whole])
+    assert client.run("read", server.address).stdout == "1\n2\n3\n"
+
+
 def test_the_receiver_names_the_end(mesh):
     mesh.send(b"1", b"2")
     with grpc.insecure_channel(mesh.receiver_api) as channel:
         read = channel.unary_stream("/scree.v1.Receiver/Read", ReadRequest.SerializeToString, ReadResponse.FromString)
         call = read(ReadRequest(from_position=1, stop_at_end=True))
         assert sum(len(response.messages) for response in call) == 2
+        assert "scree-end" in dict(call.initial_metadata())
         assert ("scree-end", "2") in call.trailing_metadata()
 
 

@@ -3,21 +3,22 @@
 import os
 import re
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from ipaddress import IPv4Address
-from typing import ClassVar
+from queue import SimpleQueue
+from typing import Any, ClassVar
 from urllib.parse import urlsplit
 
 import grpc
 
 from ._errors import Error, Refused, Unreachable
+from ._leader import AnyCall, Leadership, await_connection, health_check
 from ._tls import Tls, load_credentials
 
 RETRY_GAP_S = 0.05
 # A proxy answers pings, even if the endpoint behind it is silent.
 _FIRST_CALL_WAIT_MAX_S = 10
-_RECONNECT_WAIT_MAX_S = 1
 # The longest message needs the last at 7 kbit/s.
 _ANSWER_WAITS_S = (5, 10, 20, 40, 80)
 _YOUNG_WAITS_MAX = 4
@@ -60,25 +61,33 @@ class Connection:
 
     _unclosed: ClassVar[set["Connection"]] = set()
 
-    def __init__(self, address: str, tls: Tls | None, *, sizes_window: bool):
+    def __init__(self, address: str | Sequence[str], tls: Tls | None, *, sizes_window: bool):
         if any(connection.is_inherited() for connection in self._unclosed.copy()) and not _grpc_survives_forks():
             need = "grpcio 1.82 or later, with GRPC_ENABLE_FORK_SUPPORT left on"
             raise Error(f"a client was open when this process was forked, which needs {need}; or else {_FORK_ADVICE}")
+        address = address if isinstance(address, str) else ",".join(address)
         self._wait_s, self._pid = _ANSWER_WAITS_S[0], os.getpid()
         try:
-            target, credentials = _target(address, tls), load_credentials(tls) if tls else None
+            targets = [_target(one, tls) for one in address.split(",")]
+            credentials = load_credentials(tls) if tls else None
         except ValueError as error:
             raise Unreachable(f"cannot reach {address}: {error}") from None
         # A channel's wait is fixed, and it connects only when it is used.
-        self._channels = {wait_s: _open(target, credentials, wait_s, sizes_window) for wait_s in _ANSWER_WAITS_S}
+        self._members = [
+            {wait_s: _open(target, credentials, wait_s, sizes_window) for wait_s in _ANSWER_WAITS_S}
+            for target in targets
+        ]
         self._unclosed.add(self)
-        if outage := self._find_outage():
+        # A member's claim must not wait behind the data, so a group's are heard on connections of their own.
+        watched = {target: _open(target, credentials, self._wait_s, False) for target in targets}
+        self._leadership = Leadership([(target, watched[target]) for target in targets])
+        if outage := _find_outage(list(watched.values()) if len(targets) > 1 else [self.channel]):
             self.close()
             raise Unreachable(f"cannot reach {address}: {outage.details()}")
 
     @property
     def channel(self) -> grpc.Channel:
-        return self._channels[self._wait_s]
+        return self._members[self._leadership.leader][self._wait_s]
 
     def is_inherited(self) -> bool:
         """A forked child has none of the parent's threads, and would wait for them and for their locks."""
@@ -89,11 +98,18 @@ class Connection:
             raise Error("this client works only in the process that made it: make a new one after a fork")
 
     def recover(self) -> None:
-        """Follows each failed call. In many versions of grpcio a new connection gets nowhere unless a call waits for
-        it. The clients' own calls do not, since only one that fails is told what is in the way."""
+        """Follows each failed call. The clients' own calls do not wait for a connection, since only one that fails is
+        told what is in the way."""
         time.sleep(RETRY_GAP_S)
-        with suppress(grpc.RpcError, ValueError):  # The latter is for a channel that has been closed.
-            self._check_health(_RECONNECT_WAIT_MAX_S, wait_for_ready=True)
+        self._leadership.await_leader()
+        await_connection(self.channel)
+
+    def call(self, start: Callable[[grpc.Channel], AnyCall]) -> AnyCall:
+        """Starts a call at the leader. It is cancelled once another member leads."""
+        return self._leadership.call(lambda member: start(self._members[member][self._wait_s]))
+
+    def explain(self, error: grpc.RpcError) -> str:
+        return self._leadership.vacancy() or error.details() or ""
 
     @contextmanager
     def watch(self, call: grpc.Call) -> Iterator[None]:
@@ -111,24 +127,25 @@ class Connection:
             call.cancel()
 
     def close(self) -> None:
-        for channel in self._channels.values():
-            channel.close()
+        self._leadership.close()
+        for channels in self._members:
+            for channel in channels.values():
+                channel.close()
         self._unclosed.discard(self)
 
-    def _find_outage(self, tries: int = 3) -> grpc.RpcError | None:
-        try:
-            self._check_health(_FIRST_CALL_WAIT_MAX_S, wait_for_ready=False)
-        except grpc.RpcError as error:
-            # Now and then grpcio loses the HTTP status of an error page.
-            if error.code() == grpc.StatusCode.UNKNOWN and tries > 1:
-                return self._find_outage(tries - 1)
-            # A proxy may refuse this call and pass the others.
-            return None if error.code() in _REFUSALS else error
-        return None
 
-    def _check_health(self, timeout_s: float, *, wait_for_ready: bool) -> None:
-        check: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary("/grpc.health.v1.Health/Check")
-        check(b"", timeout_s, wait_for_ready=wait_for_ready)
+def _find_outage(channels: list[grpc.Channel], tries: int = 3) -> grpc.Call | None:
+    """`None` as soon as any of them answers."""
+    done: SimpleQueue[Any] = SimpleQueue()
+    calls = [health_check(channel).future(b"", _FIRST_CALL_WAIT_MAX_S) for channel in channels]
+    for call in calls:
+        call.add_done_callback(done.put)
+    # A proxy may refuse this call and pass the others.
+    if any(done.get().code() in {grpc.StatusCode.OK, *_REFUSALS} for _ in calls):
+        return None
+    # Now and then grpcio loses the HTTP status of an error page.
+    is_unclear = any(call.code() == grpc.StatusCode.UNKNOWN for call in calls)
+    return _find_outage(channels, tries - 1) if is_unclear and tries > 1 else calls[-1]
 
 
 def _grpc_survives_forks() -> bool:
@@ -149,16 +166,17 @@ def _target(address: str, tls: Tls | None) -> str:
             IPv4Address(url.hostname)
     except ValueError:
         examples = "10.0.0.1:7400, [fd00::1]:7400 or sender.example:7400"
-        raise ValueError(f"an address is HOST:PORT, such as {examples}") from None
+        raise ValueError(f"an address is HOST:PORT, such as {examples}; list a group's with commas") from None
     if url.scheme == "https" and not tls:
         raise ValueError("https needs TLS: give an authority, a certificate and a key")
-    return f"dns:///[{url.hostname}]:{port}" if ":" in url.hostname else f"dns:///{url.hostname}:{port}"
+    return f"[{url.hostname}]:{port}" if ":" in url.hostname else f"{url.hostname}:{port}"
 
 
 def _open(target: str, credentials: grpc.ChannelCredentials | None, wait_s: int, sizes_window: bool) -> grpc.Channel:
     waits = {"grpc.keepalive_timeout_ms": 1000 * wait_s, "grpc.http2.ping_timeout_ms": 1000 * wait_s}
     options = [*_OPTIONS.items(), *waits.items(), ("grpc.http2.bdp_probe", int(sizes_window))]
-    return grpc.secure_channel(target, credentials, options) if credentials else grpc.insecure_channel(target, options)
+    name = f"dns:///{target}"
+    return grpc.secure_channel(name, credentials, options) if credentials else grpc.insecure_channel(name, options)
 
 
 def raise_unless_transient(error: grpc.RpcError) -> None:

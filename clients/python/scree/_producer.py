@@ -4,7 +4,7 @@ import sys
 import threading
 import time
 import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Self
 
@@ -16,6 +16,7 @@ from ._tls import Tls
 from .scree_pb2 import Bookmark, Refusal, SubmitRequest, SubmitResponse
 
 PAYLOAD_BYTES_MAX = 64 << 10
+_SUBMIT = "/scree.v1.Sender/Submit", SubmitRequest.SerializeToString, SubmitResponse.FromString
 # A ping waits behind all that is under way, which on a narrow line takes longer than it may. None is sent while answers
 # keep coming, and each request has one. So a request is small, or else what the line has shown to carry in this time.
 _REQUEST_TIME_S = 0.25
@@ -35,7 +36,7 @@ def dated_name(label: str) -> str:
 
 class Producer:
     """Numbers its messages, and keeps each until the receiver has signed for it. Any thread may use it, but no
-    forked child.
+    forked child. For a group, `address` lists the members.
 
     The name must be new, unless `after` gives an earlier run's `bookmark`: the program then repeats what it may have
     sent after that. `first_seq` does the same with a number alone, before which all must be saved, but can fail once
@@ -46,7 +47,7 @@ class Producer:
 
     def __init__(
         self,
-        address: str,
+        address: str | Sequence[str],
         name: str,
         *,
         after: Bookmark | None = None,
@@ -156,10 +157,7 @@ class Producer:
     def _call(self) -> str:
         """Returns why it ended."""
         call = _Call(sent_through=self._start.seq)
-        submit = self._connection.channel.stream_stream(
-            "/scree.v1.Sender/Submit", SubmitRequest.SerializeToString, SubmitResponse.FromString
-        )
-        answers = submit(self._requests(call))
+        answers = self._connection.call(lambda channel: channel.stream_stream(*_SUBMIT)(self._requests(call)))
         try:
             with self._connection.watch(answers):
                 for answer in answers:
@@ -176,7 +174,7 @@ class Producer:
             return "the sender ended the call"
         except grpc.RpcError as error:
             raise_unless_transient(error)
-            return f"the sender does not answer: {error.details()}"
+            return f"the sender does not answer: {self._connection.explain(error)}"
         finally:
             with self._lock:
                 call.is_over = True

@@ -16,7 +16,10 @@ from ._errors import Error, Refused
 from ._tls import Tls
 from .scree_pb2 import ConfirmRequest, Mark, Message, ReadRequest, ReadResponse
 
-_READ, _CONFIRM = "/scree.v1.Receiver/Read", "/scree.v1.Receiver/Confirm"
+_READ = "/scree.v1.Receiver/Read", ReadRequest.SerializeToString, ReadResponse.FromString
+_CONFIRM = "/scree.v1.Receiver/Confirm", ConfirmRequest.SerializeToString
+# The trailer that names the last position. A header of this name says that it will come.
+_END = "scree-end"
 # A receiver that crashes or loses its disk can forget a confirmation, so each name's highest is repeated this often.
 _RECONFIRM_GAP_S = 5
 # The warning of an outage is repeated, since its cause can change.
@@ -25,7 +28,8 @@ _log = logging.getLogger("scree")
 
 
 class Reader:
-    """Yields each message once, from `from_position` on, and waits out any outage.
+    """Yields each message once, from `from_position` on, and waits out any outage. For a group, `address` lists the
+    members.
 
     It follows the stream until it is closed, or with `stop_at_end` until it has all that the receiver held. With
     `allow_behind` it reads what a restarted receiver has, without waiting until that has heard from the sender.
@@ -41,7 +45,7 @@ class Reader:
 
     def __init__(
         self,
-        address: str,
+        address: str | Sequence[str],
         from_position: int | None = None,
         *,
         after: Mark | None = None,
@@ -117,7 +121,7 @@ class _Feed:
     """Makes the calls on threads of its own, since gRPC can hang for good after an exception from a signal's handler."""
 
     def __init__(self, connection: Connection, request: ReadRequest):
-        self.is_closed, self._warned_at = False, -math.inf
+        self.is_closed, self._is_end_named, self._warned_at = False, False, -math.inf
         self._connection, self._request = connection, request
         # A batch or an exception. The thread sets it only while it is `None`, and the reader only while it is not.
         self._outcome: Sequence[Message] | Exception | None = None
@@ -197,7 +201,12 @@ class _Feed:
 
     def _call_confirm(self, request: ConfirmRequest) -> bool:
         """Says whether a whole answer came."""
-        return self._connection.channel.unary_unary(_CONFIRM, ConfirmRequest.SerializeToString)(request) is not None
+        call: grpc.Future[bytes]
+        call = self._connection.call(lambda channel: channel.unary_unary(*_CONFIRM).future(request))
+        try:
+            return call.result() is not None
+        except grpc.FutureCancelledError:
+            return False
 
     def _confirm(self, request: ConfirmRequest) -> None:
         while not self.is_closed:
@@ -213,7 +222,7 @@ class _Feed:
         raise_unless_transient(error)
         if time.monotonic() - self._warned_at >= _WARNING_GAP_S and not self.is_closed:
             self._warned_at = time.monotonic()
-            _log.warning("waiting for the receiver: %s", error.details())
+            _log.warning("waiting for the receiver: %s", self._connection.explain(error))
 
     def _run_reads(self) -> None:
         batches = self._follow()
@@ -228,12 +237,13 @@ class _Feed:
 
     def _follow(self) -> Iterator[Sequence[Message]]:
         """grpcio takes a message that is cut short before status OK for a clean end. So an end counts only if the
-        position that the receiver names has been reached. If none is named, it takes a second call that ends well."""
+        position that the receiver names has been reached. If it promises none, it takes a second call that ends well."""
         has_ended = False
         while not self.is_closed:
             try:
                 end = yield from self._call()
-                if self._request.stop_at_end and (has_ended if end is None else self._request.from_position > end):
+                is_whole = has_ended and not self._is_end_named if end is None else self._request.from_position > end
+                if self._request.stop_at_end and is_whole:
                     return
                 has_ended = True
             except grpc.RpcError as error:
@@ -242,9 +252,9 @@ class _Feed:
 
     def _call(self) -> Generator[Sequence[Message], None, int | None]:
         """Returns the position that the receiver names as the end."""
-        call = self._connection.channel.unary_stream(_READ, ReadRequest.SerializeToString, ReadResponse.FromString)
-        responses = call(self._request)
+        responses = self._connection.call(lambda channel: channel.unary_stream(*_READ)(self._request))
         with self._connection.watch(responses):
+            self._is_end_named |= _END in dict(responses.initial_metadata() or ())
             for response in responses:
                 if messages := list(response.messages):
                     for due, message in enumerate(messages, self._request.from_position):
@@ -254,7 +264,7 @@ class _Feed:
                     if (mark := _mark_of(messages[-1])) and mark.position > self._request.after.position:
                         self._request.after.CopyFrom(mark)
                     yield messages
-        end = dict(responses.trailing_metadata() or ()).get("scree-end", "")
+        end = dict(responses.trailing_metadata() or ()).get(_END, "")
         return int(end) if end.isdigit() else None
 
 

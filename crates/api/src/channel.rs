@@ -1,16 +1,25 @@
 //! The HTTP/2 connection under both clients.
 
 use std::error::Error;
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::{BoxFuture, FutureExt, pending, select_ok};
 use hyper_util::rt::TokioIo;
 use tokio::time::timeout;
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tokio_util::either::Either;
+use tonic::transport::{Channel, Endpoint, Uri};
 use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_client::HealthClient;
+use tower::service_fn;
+use tower::util::BoxService;
 
 use crate::address::{Address, BadAddress};
-use crate::line::{ANSWER_WAIT_MIN, Dialler, PING_GAP};
+use crate::leader::Leadership;
+use crate::line::{ANSWER_WAIT_MIN, Dialler, Line, PING_GAP};
 use crate::reply::{is_transient, root_cause, screened};
 use crate::tls::Tls;
 
@@ -39,59 +48,109 @@ pub struct Unreachable {
 
 type Failure = Box<dyn Error + Send + Sync>;
 
-/// `address` is `HOST:PORT`. The first connection must succeed; after that the channel reconnects by itself.
+/// `address` is `HOST:PORT`, or those of a group's members with commas between them. The first connection must succeed.
+/// After that the channel reconnects by itself, and follows the group's leader.
 pub async fn connect(address: &str) -> Result<Channel, Unreachable> {
     connect_with(address, None).await
 }
 
 /// Like [`connect`]. With `tls`, the endpoint's certificate must name the host.
 pub async fn connect_with(address: &str, tls: Option<&Tls>) -> Result<Channel, Unreachable> {
-    let channel = connect_to_name(address, tls).await;
+    let channel = connect_to_list(address, tls).await;
     channel.map_err(|error| Unreachable { address: address.trim().to_owned(), cause: root_cause(&*error) })
 }
 
-async fn connect_to_name(address: &str, tls: Option<&Tls>) -> Result<Channel, Failure> {
-    let address = Address::parse(address, tls.is_some())?;
-    if !address.path.is_empty() {
+async fn connect_to_list(list: &str, tls: Option<&Tls>) -> Result<Channel, Failure> {
+    let addresses = Address::parse_list(list, tls.is_some())?;
+    if addresses.iter().any(|address| !address.path.is_empty()) {
         return Err(BadAddress::Malformed.into());
     }
-    let (endpoint, dialler) = (endpoint(&address, tls)?, Dialler::new(address.host_and_port));
-    loop {
-        match connect_once(&endpoint, dialler.clone()).await {
-            Err(_) if dialler.has_untried_address() => {}
-            outcome => return outcome,
-        }
+    let tls = tls.map(Tls::connector).transpose()?;
+    let servers = addresses.into_iter().map(|address| Server::new(address, tls.clone()));
+    match &servers.collect::<Result<Vec<_>, _>>()?[..] {
+        [lone] => lone.clone().connect().await,
+        members => connect_to_group(members.into()).await,
     }
 }
 
-async fn connect_once(endpoint: &Endpoint, dialler: Dialler) -> Result<Channel, Failure> {
-    let connector = tower::service_fn(move |_| {
-        let dialler = dialler.clone();
-        async { dialler.dial().await.map(TokioIo::new) }
+/// Any member will do for the first connection, since the group may be electing.
+async fn connect_to_group(members: Arc<[Server]>) -> Result<Channel, Failure> {
+    select_ok(members.iter().map(|member| member.clone().connect().boxed())).await?;
+    let watched = members.iter().map(|member| {
+        (member.address.host_and_port.clone(), member.endpoint.connect_with_connector_lazy(member.connector()))
     });
-    let channel = endpoint.connect_with_connector(connector).await?;
-    // TLS ends its handshake before the endpoint judges the client, so only a call shows that it was let in.
-    let mut health = HealthClient::new(screened(channel.clone()));
-    match timeout(FIRST_CALL_WAIT_MAX, health.check(HealthCheckRequest::default())).await {
-        Err(_) => Err("it does not answer".into()),
-        Ok(Err(status)) if status.source().is_some() => {
-            Err(format!("{}. Is that an endpoint's API, and are the TLS files right?", root_cause(&status)).into())
+    let leadership = Arc::new(Leadership::watch(watched.collect()));
+    Ok(members[0].endpoint.clone().connect_with_connector_lazy(service_fn(move |_| {
+        let (members, leadership) = (members.clone(), leadership.clone());
+        async move {
+            let leader = leadership.leader().await?;
+            tokio::select! {
+                connection = members[leader].clone().dial(leadership.clone().succession(leader).boxed()) => connection,
+                error = leadership.succession(leader) => Err(error),
+            }
         }
-        Ok(Err(status)) if is_transient(&status) => Err(status.into()),
-        // A proxy may refuse this call and pass the others.
-        Ok(_) => Ok(channel),
-    }
+    })))
 }
 
-fn endpoint(address: &Address, tls: Option<&Tls>) -> Result<Endpoint, Failure> {
-    let endpoint = Endpoint::from_shared(address.to_string())?
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .max_frame_size(PIECE_BYTES as u32)
-        .http2_keep_alive_interval(PING_GAP)
-        .keep_alive_while_idle(true)
-        .keep_alive_timeout(PING_WAIT_MAX);
-    let Some(Tls { ca, certificate, key }) = tls.map(Tls::checked).transpose()? else { return Ok(endpoint) };
-    let config = ClientTlsConfig::new().timeout(ANSWER_WAIT_MIN).ca_certificate(Certificate::from_pem(ca));
-    Ok(endpoint.tls_config(config.identity(Identity::from_pem(certificate, key)))?)
+/// A lone endpoint, or one member of a group.
+#[derive(Clone)]
+struct Server {
+    address: Address,
+    endpoint: Endpoint,
+    dialler: Dialler,
+    /// Not the endpoint's own, which would expect one name of all members.
+    tls: Option<TlsConnector>,
+}
+
+type Connection = TokioIo<Either<Line, TlsStream<Line>>>;
+
+impl Server {
+    fn new(address: Address, tls: Option<TlsConnector>) -> Result<Server, Failure> {
+        let endpoint = Endpoint::from_shared(format!("http://{}", address.host_and_port))?
+            .origin(address.to_string().parse()?)
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_frame_size(PIECE_BYTES as u32)
+            .http2_keep_alive_interval(PING_GAP)
+            .keep_alive_while_idle(true)
+            .keep_alive_timeout(PING_WAIT_MAX);
+        Ok(Server { endpoint, dialler: Dialler::new(address.host_and_port.clone()), address, tls })
+    }
+
+    async fn connect(self) -> Result<Channel, Failure> {
+        loop {
+            match self.connect_once().await {
+                Err(_) if self.dialler.has_untried_address() => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn connect_once(&self) -> Result<Channel, Failure> {
+        let channel = self.endpoint.connect_with_connector(self.connector()).await?;
+        // TLS ends its handshake before the endpoint judges the client, so only a call shows that it was let in.
+        let mut health = HealthClient::new(screened(channel.clone()));
+        match timeout(FIRST_CALL_WAIT_MAX, health.check(HealthCheckRequest::default())).await {
+            Err(_) => Err("it does not answer".into()),
+            Ok(Err(status)) if status.source().is_some() => {
+                Err(format!("{}. Is that an endpoint's API, and are the TLS files right?", root_cause(&status)).into())
+            }
+            Ok(Err(status)) if is_transient(&status) => Err(status.into()),
+            // A proxy may refuse this call and pass the others.
+            Ok(_) => Ok(channel),
+        }
+    }
+
+    fn connector(&self) -> BoxService<Uri, Connection, io::Error> {
+        let server = self.clone();
+        BoxService::new(service_fn(move |_| server.clone().dial(pending().boxed())))
+    }
+
+    async fn dial(self, succession: BoxFuture<'static, io::Error>) -> io::Result<Connection> {
+        let line = self.dialler.dial(succession).await?;
+        Ok(TokioIo::new(match self.tls {
+            None => Either::Left(line),
+            Some(tls) => Either::Right(timeout(ANSWER_WAIT_MIN, tls.connect(self.address.name, line)).await??),
+        }))
+    }
 }

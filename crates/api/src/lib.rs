@@ -1,4 +1,4 @@
-//! The gRPC API of the two endpoints, and a client that rides out their restarts.
+//! The gRPC API of the two endpoints, and a client that rides out their restarts and failovers.
 //!
 //! ```no_run
 //! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
@@ -20,6 +20,7 @@
 mod address;
 mod backlog;
 mod channel;
+mod leader;
 mod line;
 mod producer;
 mod reader;
@@ -28,6 +29,7 @@ mod tls;
 
 pub use address::{Address, BadAddress};
 pub use channel::{CONNECTION_WINDOW_BYTES, FRAME_BYTES, STREAM_WINDOW_BYTES, Unreachable, connect, connect_with};
+pub use leader::LEADER_SERVICE;
 pub use producer::{Producer, ProducerError, Progress, dated_name};
 pub use reader::Reader;
 pub use reply::reason;
@@ -41,6 +43,8 @@ pub mod v1 {
     pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/scree.descriptors"));
 }
 
+/// The trailer in which a read with `stop_at_end` names the last position. A header of this name says that it will.
+pub const END_TRAILER: &str = "scree-end";
 /// The sender refuses a longer message.
 pub const PAYLOAD_BYTES_MAX: usize = 64 << 10;
 /// Of all the payloads in one request.

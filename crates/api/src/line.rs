@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use futures_util::future::{BoxFuture, Fuse, FutureExt};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, timeout};
@@ -61,8 +62,8 @@ impl Dialler {
         self.rota.lock().unwrap().has_untried
     }
 
-    /// Looks the name up each time, since it may have moved.
-    pub async fn dial(self) -> io::Result<Line> {
+    /// Looks the name up each time, since it may have moved. The line also ends when `succession` does.
+    pub async fn dial(self, succession: BoxFuture<'static, io::Error>) -> io::Result<Line> {
         self.rota.lock().unwrap().has_untried = false;
         let mut addresses = Vec::from_iter(lookup_host(&*self.address).await?);
         self.rota.lock().unwrap().sort(&mut addresses);
@@ -72,7 +73,16 @@ impl Dialler {
         let answer_wait = std::mem::replace(&mut *self.answer_wait.lock().unwrap(), ANSWER_WAIT_MIN);
         let (dialled, mut ticks) = (Instant::now(), interval(TICK));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Ok(Line { stream, dialler: self, answer_wait, dialled, is_answered: false, silence: Duration::ZERO, ticks })
+        Ok(Line {
+            stream,
+            dialler: self,
+            answer_wait,
+            dialled,
+            is_answered: false,
+            silence: Duration::ZERO,
+            ticks,
+            succession: succession.fuse(),
+        })
     }
 }
 
@@ -85,6 +95,7 @@ pub struct Line {
     /// Counted in ticks, which leaves out any time for which the client itself was held up and sent no ping.
     silence: Duration,
     ticks: Interval,
+    succession: Fuse<BoxFuture<'static, io::Error>>,
 }
 
 impl Line {
@@ -101,6 +112,9 @@ impl AsyncRead for Line {
         if let Poll::Ready(read) = Pin::new(&mut self.stream).poll_read(cx, buffer) {
             (self.is_answered, self.silence) = (true, Duration::ZERO);
             return Poll::Ready(read);
+        }
+        if let Poll::Ready(error) = self.succession.poll_unpin(cx) {
+            return Poll::Ready(Err(error));
         }
         while self.silence <= PING_GAP + self.answer_wait {
             ready!(self.ticks.poll_tick(cx));

@@ -7,6 +7,7 @@ use tokio::task::JoinSet;
 use tonic::transport::Channel;
 use tonic::{Status, Streaming};
 
+use crate::END_TRAILER;
 use crate::channel::RETRY_GAP;
 use crate::reply::{Screened, is_transient, root_cause, screened};
 use crate::v1::receiver_client::ReceiverClient;
@@ -24,13 +25,21 @@ pub struct Reader {
     /// Its position and its mark move on with each batch. The mark never goes back, so it covers all that it once did.
     request: ReadRequest,
     call: Option<Streaming<ReadResponse>>,
+    /// The receiver has said that it names the end. Status OK without that is then a proxy's.
+    is_end_named: bool,
     /// What is repeated for each name. The receiver takes only the names in its config.
     reminders: BTreeMap<String, (u64, JoinSet<()>)>,
 }
 
 impl Reader {
     pub fn new(channel: Channel, request: ReadRequest) -> Reader {
-        Reader { client: ReceiverClient::new(screened(channel)), request, call: None, reminders: BTreeMap::new() }
+        Reader {
+            client: ReceiverClient::new(screened(channel)),
+            request,
+            call: None,
+            is_end_named: false,
+            reminders: BTreeMap::new(),
+        }
     }
 
     /// Waits out any outage. `None` is the end that `stop_at_end` asks for. Nothing is lost if the future is dropped.
@@ -69,7 +78,11 @@ impl Reader {
     async fn receive(&mut self) -> Result<Option<Vec<Message>>, Status> {
         let call = match &mut self.call {
             Some(call) => call,
-            None => self.call.insert(self.client.read(self.request.clone()).await?.into_inner()),
+            None => {
+                let response = self.client.read(self.request.clone()).await?;
+                self.is_end_named |= response.metadata().contains_key(END_TRAILER);
+                self.call.insert(response.into_inner())
+            }
         };
         match call.message().await? {
             Some(response) => {
@@ -91,8 +104,15 @@ impl Reader {
                 }
                 Ok(Some(response.messages))
             }
-            None if self.request.stop_at_end => Ok(None),
-            None => Err(Status::unavailable("it ended the call")),
+            None => {
+                let is_whole =
+                    !self.is_end_named || call.trailers().await?.is_some_and(|it| it.contains_key(END_TRAILER));
+                if self.request.stop_at_end && is_whole {
+                    Ok(None)
+                } else {
+                    Err(Status::unavailable("the call was cut short"))
+                }
+            }
         }
     }
 }

@@ -1,10 +1,13 @@
 //! A client's certificates and key.
 
-use tokio_rustls::rustls::crypto::ring;
+use std::sync::Arc;
+
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::rustls::sign::CertifiedKey;
-use tokio_rustls::rustls::{Error, RootCertStore};
+use tokio_rustls::rustls::sign::{CertifiedKey, SingleCertAndKey};
+use tokio_rustls::rustls::{ClientConfig, Error, RootCertStore};
 
 /// What a client needs for an endpoint that has TLS, all in PEM form.
 #[derive(Clone)]
@@ -33,17 +36,38 @@ impl Tls {
     pub fn checked(&self) -> Result<Tls, BadTls> {
         let clean = |text| pem::encode_many(&pem::parse_many(text).unwrap_or_default()).into_bytes();
         let tls = Tls { ca: clean(&self.ca), certificate: clean(&self.certificate), key: clean(&self.key) };
+        tls.parse()?;
+        Ok(tls)
+    }
+
+    pub(crate) fn connector(&self) -> Result<TlsConnector, BadTls> {
+        let (roots, identity) = self.checked()?.parse()?;
+        let mut config = ClientConfig::builder_with_provider(provider().into())
+            .with_safe_default_protocol_versions()
+            .expect("the provider has ciphers for them")
+            .with_root_certificates(roots)
+            .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(identity)));
+        config.alpn_protocols = vec![b"h2".into()];
+        Ok(Arc::new(config).into())
+    }
+
+    fn parse(&self) -> Result<(RootCertStore, CertifiedKey), BadTls> {
         let certificates = |text| Vec::from_iter(CertificateDer::pem_slice_iter(text).flatten());
-        if let (0, _) = RootCertStore::empty().add_parsable_certificates(certificates(&tls.ca)) {
+        let mut roots = RootCertStore::empty();
+        if let (0, _) = roots.add_parsable_certificates(certificates(&self.ca)) {
             return Err(BadTls::Authority);
         }
-        let key = PrivateKeyDer::from_pem_slice(&tls.key).map_err(|_| BadTls::Key)?;
-        #[allow(deprecated, reason = "the endpoints have no other ciphers")]
-        match CertifiedKey::from_der(certificates(&tls.certificate), key, &ring::default_provider()) {
-            Ok(_) => Ok(tls),
+        let key = PrivateKeyDer::from_pem_slice(&self.key).map_err(|_| BadTls::Key)?;
+        match CertifiedKey::from_der(certificates(&self.certificate), key, &provider()) {
+            Ok(identity) => Ok((roots, identity)),
             Err(Error::InconsistentKeys(_)) => Err(BadTls::Mismatch),
             Err(Error::NoCertificatesPresented | Error::InvalidCertificate(_)) => Err(BadTls::Certificate),
             Err(_) => Err(BadTls::Key),
         }
     }
+}
+
+#[allow(deprecated, reason = "the endpoints have no other ciphers")]
+fn provider() -> CryptoProvider {
+    ring::default_provider()
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use scree_api::END_TRAILER;
 use scree_api::v1::receiver_server::{self, ReceiverServer};
 use scree_api::v1::{
     self, ConfirmRequest, ConfirmResponse, ReadRequest, ReadResponse, ResetReaderRequest, ResetReaderResponse,
@@ -12,6 +13,7 @@ use scree_log::Span;
 use scree_stream::{ConfirmError, Endpoint, Horizon, Message, Question, ReadError, Reader, Receiver, Seen, Store};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_stream::wrappers::ReceiverStream;
+use tonic::metadata::MetadataValue;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status};
 
@@ -163,7 +165,9 @@ impl receiver_server::Receiver for Service {
                 }
             }
         });
-        Ok(Response::new(ReceiverStream::new(stream)))
+        let mut response = Response::new(ReceiverStream::new(stream));
+        response.metadata_mut().insert(END_TRAILER, MetadataValue::from_static("follows"));
+        Ok(response)
     }
 
     async fn confirm(&self, request: Request<ConfirmRequest>) -> Result<Response<ConfirmResponse>, Status> {
@@ -205,7 +209,7 @@ impl receiver_server::Receiver for Service {
 /// Status OK, with a trailer by which a client can tell that it has had all.
 fn clean_end(position: u64) -> Status {
     let mut status = Status::ok("");
-    status.metadata_mut().insert("scree-end", position.into());
+    status.metadata_mut().insert(END_TRAILER, position.into());
     status
 }
 

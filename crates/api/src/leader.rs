@@ -1,0 +1,90 @@
+//! Follows the leader of a group, by what each member says of itself.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tonic::Status;
+use tonic::transport::Channel;
+use tonic_health::pb::HealthCheckRequest;
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::health_client::HealthClient;
+
+use crate::reply::{root_cause, screened};
+
+/// `grpc.health.v1` says `SERVING` for this name while a member leads, even if it cannot serve yet.
+pub const LEADER_SERVICE: &str = "scree.v1.Leader";
+
+/// An election is over long before this. A call then fails, so that its client can say what is in the way.
+const LEADER_WAIT_MAX: Duration = Duration::from_secs(3);
+/// A member that has restarted may be handed the lead as soon as it has caught up.
+const REDIAL_GAP: Duration = Duration::from_millis(100);
+
+/// The calls to the members end when this is dropped.
+pub struct Leadership {
+    claims: Arc<watch::Sender<Vec<Claim>>>,
+    _watchers: JoinSet<()>,
+}
+
+struct Claim {
+    address: String,
+    /// It outlasts a lost connection, so that a leader which wakes from a pause does not pass for the newest.
+    leads_since: Option<Instant>,
+    /// Why the member cannot be heard.
+    failure: Option<String>,
+}
+
+impl Leadership {
+    pub fn watch(members: Vec<(String, Channel)>) -> Leadership {
+        let (addresses, channels): (Vec<_>, Vec<_>) = members.into_iter().unzip();
+        let unheard = |address| Claim { address, leads_since: None, failure: Some("it does not answer".to_owned()) };
+        let claims = Arc::new(watch::Sender::new(addresses.into_iter().map(unheard).collect()));
+        let watchers = channels.into_iter().enumerate().map(|(index, channel)| listen(channel, claims.clone(), index));
+        Leadership { _watchers: watchers.collect(), claims }
+    }
+
+    /// Its index among the members.
+    pub async fn leader(&self) -> io::Result<usize> {
+        let mut claims = self.claims.subscribe();
+        let _ = timeout(LEADER_WAIT_MAX, claims.wait_for(|claims| newest(claims).is_some())).await;
+        let claims = claims.borrow();
+        newest(&claims).ok_or_else(|| {
+            let state = |claim: &Claim| format!("{}: {}", claim.address, claim.failure.as_deref().unwrap_or("it runs"));
+            io::Error::other(format!("no member leads ({})", Vec::from_iter(claims.iter().map(state)).join("; ")))
+        })
+    }
+
+    /// Waits until another member leads. One that is paused, or has lost power, cannot end its calls itself.
+    pub async fn succession(self: Arc<Self>, member: usize) -> io::Error {
+        let _ = self.claims.subscribe().wait_for(|claims| newest(claims).is_some_and(|leader| leader != member)).await;
+        io::Error::new(io::ErrorKind::ConnectionAborted, "another member leads")
+    }
+}
+
+fn newest(claims: &[Claim]) -> Option<usize> {
+    let heard = claims.iter().enumerate().filter(|(_, claim)| claim.failure.is_none());
+    heard.filter_map(|(index, claim)| Some((claim.leads_since?, index))).max().map(|(_, index)| index)
+}
+
+async fn listen(channel: Channel, claims: Arc<watch::Sender<Vec<Claim>>>, index: usize) {
+    let mut health = HealthClient::new(screened(channel));
+    loop {
+        let call = async {
+            let mut answers = health.watch(HealthCheckRequest { service: LEADER_SERVICE.into() }).await?.into_inner();
+            while let Some(answer) = answers.message().await? {
+                claims.send_modify(|claims| {
+                    let (claim, leads) = (&mut claims[index], answer.status() == ServingStatus::Serving);
+                    claim.leads_since = leads.then(|| claim.leads_since.unwrap_or_else(Instant::now));
+                    claim.failure = None;
+                });
+            }
+            Ok::<_, Status>(())
+        };
+        let failure = call.await.map_or_else(|status| root_cause(&status), |()| "it ended the call".to_owned());
+        claims.send_modify(|claims| claims[index].failure = Some(failure));
+        sleep(REDIAL_GAP).await;
+    }
+}
