@@ -59,7 +59,9 @@ def test_the_metrics_are_well_formed_count_every_message_and_have_all_that_the_a
         promtool("check", "metrics", text=metrics)
         assert "scree_saved_position 1234\n" in metrics
     assert 'scree_finding{reason="no_neighbours"} 2\n' in sender
-    assert set(re.findall(r"scree_\w+", RULES.read_text())) <= set(re.findall(r"^scree_\w+", sender, re.MULTILINE))
+    # test_groups.py looks for all of them at a group's leader.
+    of_lone_ends = set(re.findall(r"scree_(?!group_|member_)\w+", RULES.read_text()))
+    assert of_lone_ends <= set(re.findall(r"^scree_\w+", sender, re.MULTILINE))
 
 
 def test_a_narrow_mesh_is_behind_and_a_choked_one_a_trickle(mesh, stack):

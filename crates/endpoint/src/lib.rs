@@ -43,7 +43,7 @@ pub use self::data::{anchor_path, check_data, lock_anchor, lock_data, lock_folde
 use self::driver::{Driver, Role};
 use self::exclusions::Exclusions;
 use self::leadership::Leadership;
-use self::member::Joining;
+use self::member::{Joining, Parts};
 use self::papers::Papers;
 use self::peers::Peers;
 use self::watch::Watch;
@@ -154,10 +154,11 @@ fn serve<R: Role>(
         service::start(config.api, ("clients", R::CLIENT_THREADS), for_clients, |door| service::grpc(door, api))?;
     let operators =
         service::start(config.admin, ("operators", 1), for_operators, |door| for_admins(door, admin.routes()))?;
-    operators.spawn(watch.run(mesh.handle(), clients.handle().clone()));
+    operators.spawn(watch.clone().run(mesh.handle(), clients.handle().clone()));
     operators.spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
     if let Some(joining) = joining {
-        joining.join(driver.clone(), mesh.handle(), exclusions.clone(), operators.handle().clone())?;
+        let (driver, exclusions, readers) = (driver.clone(), exclusions.clone(), watch.readers.clone());
+        joining.join(Parts { node, driver, port: mesh.handle(), exclusions, readers }, operators.handle().clone())?;
     }
     let scheme = if access.is_some() { "https" } else { "http" };
     tracing::info!(api = %config.api, admin = %format_args!("{scheme}://{}", config.admin), "serving");

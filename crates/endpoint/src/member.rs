@@ -12,12 +12,14 @@ use scree_mesh::{Port, Routes};
 use scree_net::Handle;
 use scree_node::process;
 use tokio::runtime;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
 use super::driver::{Driver, Role};
 use super::exclusions::Exclusions;
 use super::leadership::member_at;
 use super::peers::{Gossip, Peers};
+use super::watch::NamedReaders;
 
 /// So old are the routes that a successor starts from, at most.
 const ROUTES_GAP: Duration = Duration::from_millis(100);
@@ -32,26 +34,23 @@ pub struct Joining {
     pub socket: TcpListener,
 }
 
+/// The parts of the process that a member's peers bear on.
+pub struct Parts<R> {
+    pub node: NodeId,
+    pub driver: Arc<Driver<R>>,
+    pub port: Handle<Port>,
+    pub exclusions: Exclusions,
+    pub readers: Arc<NamedReaders>,
+}
+
 impl Joining {
     /// Its tasks last as long as `runtime`.
-    pub fn join<R: Role>(
-        self,
-        driver: Arc<Driver<R>>,
-        port: Handle<Port>,
-        exclusions: Exclusions,
-        runtime: runtime::Handle,
-    ) -> Result<()> {
-        let mut lead = driver.inspect(|role, _| role.leadership().subscribe());
-        let enforced = exclusions.clone();
-        runtime.spawn(async move {
-            while lead.changed().await.is_ok() {
-                enforced.enforce_all();
-            }
-        });
-        runtime.spawn(share_routes(self.peers.clone(), port.clone()));
-        let (roster, fed) = (order(&driver, |member| member.roster().clone())?, driver.clone());
-        self.peers
-            .connect(&self.key, &roster, self.socket, move |arrival| deliver(arrival, &fed, &port, &exclusions))?;
+    pub fn join(self, parts: Parts<impl Role>, runtime: runtime::Handle) -> Result<()> {
+        let (driver, parts) = (parts.driver.clone(), Arc::new(parts));
+        runtime.spawn(parts.clone().enforce_exclusions());
+        runtime.spawn(parts.clone().gossip(self.peers.clone()));
+        let roster = order(&driver, |member| member.roster().clone())?;
+        self.peers.connect(&self.key, &roster, self.socket, move |arrival| parts.deliver(arrival))?;
         process::before_termination(HANDOVER_WAIT_MAX, move || match runtime.block_on(hand_over(&driver, None)) {
             Ok(heir) => tracing::info!("handed over to {heir}, and stopping"),
             Err(error) if error.downcast_ref() == Some(&Refusal::NotLeader) => {}
@@ -97,33 +96,45 @@ fn seat_of(driver: &Driver<impl Role>, name: NodeId) -> Result<Seat> {
     seat.with_context(|| format!("{name} is no member of the {end}"))
 }
 
-/// Runs on the connection's thread, which saves a wake-up on the way to each commit.
-fn deliver(arrival: Arrival, driver: &Driver<impl Role>, port: &Handle<Port>, exclusions: &Exclusions) {
-    match arrival {
-        Arrival::Frame(from, frame) => {
-            if let Ok(Err(error)) = order(driver, |member| member.handle_frame(&from, &frame)) {
-                tracing::debug!(%error, %from, "dropped a member's frame");
+impl<R: Role> Parts<R> {
+    /// Runs on the connection's thread, which saves a wake-up on the way to each commit.
+    fn deliver(&self, arrival: Arrival) {
+        match arrival {
+            Arrival::Frame(from, frame) => {
+                if let Ok(Err(error)) = order(&self.driver, |member| member.handle_frame(&from, &frame)) {
+                    tracing::debug!(%error, %from, "dropped a member's frame");
+                }
+            }
+            Arrival::Hangup(from) => drop(order(&self.driver, |member| member.handle_hangup(&from))),
+            Arrival::Gossip(from, frame) => match decode(&frame) {
+                Ok(Gossip::Routes(routes)) => self.port.call(move |port, now| {
+                    Routes::from_bytes(&routes).into_iter().for_each(|routes| port.import_routes(now, routes));
+                }),
+                Ok(Gossip::Cases(update)) => self.exclusions.handle_update(from, update),
+                Ok(Gossip::Readers(member, readers)) => self.readers.compare(member, &readers),
+                Err(error) => tracing::debug!(%error, %from, "dropped a member's gossip"),
+            },
+        }
+    }
+
+    async fn gossip(self: Arc<Self>, peers: Arc<Peers>) {
+        let tell_all = |gossip: &Gossip| peers.keys().into_iter().for_each(|key| peers.gossip(key, gossip));
+        let readers = Gossip::Readers(self.node, self.readers.own.clone());
+        loop {
+            sleep(ROUTES_GAP).await;
+            tell_all(&readers);
+            let (reply, routes) = oneshot::channel();
+            self.port.call(|port, now| drop(reply.send(port.is_leading().then(|| port.export_routes(now)))));
+            if let Ok(Some(routes)) = routes.await {
+                tell_all(&Gossip::Routes(routes.to_bytes()));
             }
         }
-        Arrival::Hangup(from) => drop(order(driver, |member| member.handle_hangup(&from))),
-        Arrival::Gossip(from, frame) => match decode(&frame) {
-            Ok(Gossip::Routes(routes)) => port.call(move |port, now| {
-                Routes::from_bytes(&routes).into_iter().for_each(|routes| port.import_routes(now, routes));
-            }),
-            Ok(Gossip::Cases(update)) => exclusions.handle_update(from, update),
-            Err(error) => tracing::debug!(%error, %from, "dropped a member's gossip"),
-        },
     }
-}
 
-async fn share_routes(peers: Arc<Peers>, port: Handle<Port>) {
-    loop {
-        sleep(ROUTES_GAP).await;
-        let (reply, routes) = tokio::sync::oneshot::channel();
-        port.call(|port, now| drop(reply.send(port.is_leading().then(|| port.export_routes(now)))));
-        if let Ok(Some(routes)) = routes.await {
-            let gossip = Gossip::Routes(routes.to_bytes());
-            peers.keys().into_iter().for_each(|key| peers.gossip(key, &gossip));
+    async fn enforce_exclusions(self: Arc<Self>) {
+        let mut lead = self.driver.inspect(|role, _| role.leadership().subscribe());
+        while lead.changed().await.is_ok() {
+            self.exclusions.enforce_all();
         }
     }
 }

@@ -1,12 +1,13 @@
 //! A member's connections to the others of its group.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::TcpListener;
 use std::sync::{Arc, OnceLock, RwLock, RwLockReadGuard};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use scree_base::{PublicKey, SecretKey, encode};
+use scree_base::{NodeId, PublicKey, SecretKey, encode};
 use scree_group::{Roster, Transmit};
 use scree_group_net::{Arrival, Transport};
 
@@ -24,6 +25,8 @@ pub enum Gossip {
     /// The leader's [`scree_mesh::Routes`].
     Routes(Vec<u8>),
     Cases(Update),
+    /// The author's name, and the named readers in its config.
+    Readers(NodeId, BTreeSet<String>),
 }
 
 impl Peers {

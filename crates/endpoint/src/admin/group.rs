@@ -9,6 +9,7 @@ use axum::http::header::ORIGIN;
 use axum::middleware::map_request;
 use axum::routing::post;
 use scree_base::NodeId;
+use scree_stream::Seated;
 
 use super::Failure;
 use crate::driver::{Driver, Role};
@@ -19,6 +20,8 @@ pub fn routes<R: Role, S>(driver: Arc<Driver<R>>) -> Router<S> {
         .route("/group/handover", post(hand_over))
         .route("/group/handover/{name}", post(hand_over))
         .route("/group/excuse/{name}", post(excuse))
+        .route("/group/overrule", post(|driver| reinstate::<R>(driver, Seated::overrule)))
+        .route("/group/allow-plain-clients", post(|driver| reinstate::<R>(driver, Seated::allow_plain_clients)))
         .route_layer(map_request(refuse_browsers))
         .with_state(driver)
 }
@@ -31,6 +34,16 @@ async fn hand_over<R: Role>(driver: State<Arc<Driver<R>>>, to: Option<Path<NodeI
 async fn excuse<R: Role>(driver: State<Arc<Driver<R>>>, Path(name): Path<NodeId>) -> Result<String, Failure> {
     member::excuse(&driver, name).map_err(conflict)?;
     Ok(format!("{name} is excused\n"))
+}
+
+async fn reinstate<R: Role>(
+    driver: State<Arc<Driver<R>>>,
+    order: fn(&mut Seated<R::End>) -> bool,
+) -> Result<String, Failure> {
+    if !driver.drive(|role, _| order(&mut role.leadership().seated)) {
+        return Err(conflict(anyhow::anyhow!("this endpoint leads no group")));
+    }
+    Ok("The leader has the order, which takes effect with the next election. See `scree status`.\n".to_owned())
 }
 
 /// Any web site can have the operator's browser post here, with its certificate.

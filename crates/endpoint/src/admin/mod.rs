@@ -42,6 +42,7 @@ const INDEX: &str = "\
 
 POST /group/handover[/NAME]  passes the lead to another member
 POST /group/excuse/NAME      lets a group that waits for that member go on without it
+POST /group/overrule, /group/allow-plain-clients   what `scree reinstate --at` sends
 ";
 
 pub struct Admin<R> {

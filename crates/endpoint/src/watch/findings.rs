@@ -52,6 +52,8 @@ pub struct Facts<'a> {
     pub report: &'a Report,
     /// With this member's name.
     pub group: Option<(NodeId, &'a Group)>,
+    /// The members that name other readers.
+    pub dissenters: &'a [NodeId],
     pub first_expiry: &'a Expiry,
     /// The sender's.
     pub window: Option<&'a Window>,
@@ -107,6 +109,7 @@ impl Facts<'_> {
             self.loss(),
             self.refused_reader(),
             self.absent_members(),
+            self.other_readers(),
             self.one_copy(),
             self.moved_anchor(),
             self.fallback(),
@@ -159,6 +162,13 @@ impl Facts<'_> {
             count => format!("{count} more may fail."),
         };
         (!absent.is_empty()).then(|| warning("member_absent", format!("{absent} {margin}")))
+    }
+
+    fn other_readers(&self) -> Option<Finding> {
+        let names =
+            Some(self.dissenters.iter().join(" and ")).filter(|names| !names.is_empty() && !self.is_sender())?;
+        let advice = "Make them the same, since a leader that lacks a name prunes what that reader has not confirmed.";
+        Some(warning("readers_differ", format!("`readers` differs between this member and {names}. {advice}")))
     }
 
     fn refused_far_end(&self) -> Option<Finding> {
@@ -350,6 +360,7 @@ mod tests {
         let facts = Facts {
             report,
             group: None,
+            dissenters: &[],
             first_expiry,
             window,
             survey,

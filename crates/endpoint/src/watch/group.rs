@@ -1,6 +1,8 @@
 //! The group as one of its members sees it.
 
+use std::collections::BTreeSet;
 use std::fmt;
+use std::sync::{Mutex, MutexGuard};
 
 use scree_base::NodeId;
 use scree_group::{MemberReport, Report};
@@ -44,6 +46,30 @@ pub enum MemberState {
     OtherRoster,
     NotConfigured,
     Retired,
+}
+
+/// Finds the members whose configs name other readers. As leader, one that lacks a name would prune what that reader needs.
+pub struct NamedReaders {
+    pub own: BTreeSet<String>,
+    dissenters: Mutex<BTreeSet<NodeId>>,
+}
+
+impl NamedReaders {
+    pub fn new(own: &[String]) -> NamedReaders {
+        NamedReaders { own: own.iter().cloned().collect(), dissenters: Mutex::default() }
+    }
+
+    pub fn compare(&self, member: NodeId, readers: &BTreeSet<String>) {
+        if *readers == self.own {
+            self.dissenters().remove(&member)
+        } else {
+            self.dissenters().insert(member)
+        };
+    }
+
+    pub fn dissenters(&self) -> MutexGuard<'_, BTreeSet<NodeId>> {
+        self.dissenters.lock().expect("nothing panics under this lock")
+    }
 }
 
 impl Group {

@@ -36,7 +36,7 @@ use self::findings::{Ages, Facts};
 pub use self::findings::{Finding, Health};
 pub use self::gauge::Gauge;
 use self::gauge::{Waits, Window};
-pub use self::group::Group;
+pub use self::group::{Group, NamedReaders};
 use self::probe::Probe;
 use self::summary::Routing;
 pub use self::summary::{Second, Summary};
@@ -55,6 +55,7 @@ const HISTORY_SECONDS_MAX: usize = 300;
 const SAMPLE_AGE_MAX: Duration = Duration::from_secs(10);
 
 pub struct Watch<R> {
+    pub readers: Arc<NamedReaders>,
     node: NodeId,
     papers: Papers,
     driver: Arc<Driver<R>>,
@@ -108,6 +109,7 @@ impl<R: Role> Watch<R> {
         });
         let noted = papers.clone();
         Ok(Arc::new(Watch {
+            readers: NamedReaders::new(&endpoint.stream.readers).into(),
             node: papers.charter().node,
             papers,
             lead: driver.inspect(|role, _| role.leadership().subscribe()),
@@ -161,7 +163,9 @@ impl<R: Role> Watch<R> {
         let [sample_s, probe_s] = [self.samples().taken_at, probe.taken_at].map(|at| at.elapsed().as_secs_f64());
         let (first_expiry, samples) = (self.papers.first_expiry(), self.samples());
         let delivered_s = samples.delivered_since.map_or(0.0, |since| (samples.taken_at - since).as_secs_f64());
+        let dissenters = Vec::from_iter(self.readers.dissenters().iter().copied());
         let findings = Facts {
+            dissenters: &dissenters,
             report: &report,
             group: group.as_ref().map(|group| (self.node, group)),
             first_expiry: &first_expiry,

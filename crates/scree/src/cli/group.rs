@@ -9,7 +9,7 @@ use scree_base::NodeId;
 use scree_node::key_file::read_node_key;
 use scree_node::membership::{Member, Roster};
 
-use super::admin::{Admins, Answer};
+use super::admin::{Admin, Admins, Answer};
 use super::values;
 
 #[derive(clap::Subcommand)]
@@ -49,20 +49,22 @@ pub struct Grow {
 impl Group {
     pub fn run(self) -> Result<()> {
         match self {
-            Group::Handover { to, admins } => hand_over(&admins.ask()?[0], to),
+            Group::Handover { to, admins } => {
+                let path = to.map_or("/group/handover".to_owned(), |heir| format!("/group/handover/{heir}"));
+                outln!("{}", find_leader(&admins)?.order(&path).context("the lead was not handed over")?)
+            }
             Group::Excuse { members, admins } => excuse(&admins.ask()?, &members),
         }
     }
 }
 
-fn hand_over(first: &Answer, to: Option<NodeId>) -> Result<()> {
-    match group_of(first)?.leader {
-        Some(leader) if !first.leads() => bail!("{leader} leads, and none of these addresses is its own"),
+pub fn find_leader(admins: &Admins) -> Result<Admin> {
+    let first = admins.ask()?.swap_remove(0);
+    match group_of(&first)?.leader {
+        Some(_) if first.leads() => Ok(first.admin),
+        Some(leader) => bail!("{leader} leads, and none of these addresses is its own"),
         None => bail!("no member leads; `scree status` says why"),
-        Some(_) => {}
     }
-    let path = to.map_or("/group/handover".to_owned(), |heir| format!("/group/handover/{heir}"));
-    outln!("{}", first.admin.order(&path).context("the lead was not handed over")?)
 }
 
 /// It counts only once all the others have been told.

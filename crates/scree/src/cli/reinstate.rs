@@ -3,17 +3,23 @@
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::{Gid, Uid, geteuid};
 use rustix::thread::{set_thread_gid, set_thread_uid};
-use scree_node::Config;
+use scree_node::{Config, charter_file};
+
+use super::admin::Admins;
+use super::group;
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("order").required(true).multiple(true)))]
+#[command(group(clap::ArgGroup::new("end").required(true).args(["config", "at"])))]
 pub struct Reinstate {
-    /// The config.toml of the endpoint, which must not be running
+    /// The config.toml of a lone endpoint, which must not be running. A group keeps running, and is named by --at
     #[arg(long)]
-    config: PathBuf,
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    admins: Admins,
     // It gains a stream that goes on when no current folder or anchor is left. It is off because it can give up saved
     // messages. Turn it on only once every current disk and backup is known to be gone. See journal/admission.md.
     /// Take this end although its key has served with another anchor, and go on even if both data folders have missed
@@ -30,7 +36,24 @@ pub struct Reinstate {
 
 impl Reinstate {
     pub fn run(self) -> Result<()> {
-        let config = Config::load(&self.config)?;
+        self.config.as_ref().map_or_else(|| self.tell_group(), |config| self.tell_lone_end(config))
+    }
+
+    /// Each order ends the leader's term, so two could not go to the same one.
+    fn tell_group(&self) -> Result<()> {
+        ensure!(self.overrule != self.allow_plain_clients, "give a group one order at a time");
+        let path = if self.overrule { "/group/overrule" } else { "/group/allow-plain-clients" };
+        outln!("{}", group::find_leader(&self.admins)?.order(path)?)
+    }
+
+    fn tell_lone_end(&self, config: &Path) -> Result<()> {
+        let config = Config::load(config)?;
+        let is_member = charter_file::read(&config.charter, &config.root_key).is_ok_and(|it| it.is_group(config.node));
+        ensure!(
+            !is_member,
+            "{} is a member of a group: start it, and name the group's admin addresses with --at",
+            config.node
+        );
         let data = &config.endpoint()?.data;
         become_owner_of(data).with_context(|| format!("cannot act as the owner of {}", data.display()))?;
         let (disk, node) = (scree_endpoint::lock_data(data)?, config.node);

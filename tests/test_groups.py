@@ -1,0 +1,81 @@
+"""Ends that are groups, as seen through HAProxy, Prometheus and a browser."""
+
+import re
+import signal
+
+import pytest
+from conftest import PROGRAMS, ROOT, eventually, fetch, free_ports, run_scree, start, write_topology
+from playwright.sync_api import expect
+from test_page import page  # noqa: F401
+from test_watching import RULES, promtool
+
+import scree
+
+MEMBERS = [end + seat for end in ["sender", "receiver"] for seat in ["", ".1", ".2"]]
+
+
+class Groups:
+    """Three members at each end, with the usual ports moved up by `shift`."""
+
+    def __init__(self, stack, folder):
+        topology = write_topology(folder / "topology.json", [["sender", "r0", "receiver"]])
+        topology.write_text(topology.read_text().replace("{", '{"members": 3, '))
+        self.shift, self.processes = free_ports(102) - 7400, {}
+        run_scree("init", "--topology", topology, "--dir", folder, "--first-port", str(7400 + self.shift))
+        for node in ["r0", *MEMBERS]:
+            role = node.split(".")[0] if node in MEMBERS else "relay"
+            self.processes[node] = start(stack, [PROGRAMS / "scree", role, "--config", folder / node / "config.toml"])
+            stack.callback(self.processes[node].kill)
+
+    def address(self, usual_port):
+        return f"127.0.0.1:{usual_port + self.shift}"
+
+    def admin(self, member):
+        end, seat = divmod(MEMBERS.index(member), 3)
+        return self.address(7402 + end + 10 * seat)
+
+    def await_leader(self, end):
+        """Waits until all is well at that end."""
+        at = ",".join(self.admin(member) for member in MEMBERS if member.startswith(end))
+        return eventually(lambda: re.search(r"^OK: .*?(\S+) leads", run_scree("status", "--at", at).stdout, re.S))[1]
+
+
+@pytest.fixture
+def groups(stack, folder):
+    return Groups(stack, folder)
+
+
+def test_the_stock_haproxy_config_follows_a_leader_that_dies_or_hangs(groups, stack, folder):
+    stock = (ROOT / "deploy/haproxy/haproxy.cfg").read_text()
+    (folder / "haproxy.cfg").write_text(re.sub(r"\b7\d{3}\b", lambda port: str(int(port[0]) + groups.shift), stock))
+    start(stack, ["haproxy", "-f", folder / "haproxy.cfg"])
+    sender, receiver = (groups.await_leader(end) for end in ["sender", "receiver"])
+    with scree.Producer(groups.address(7500), "plant") as producer:
+        for leader, fault in [(sender, signal.SIGSTOP), (receiver, signal.SIGKILL)]:
+            producer.send(b"before")
+            producer.flush()
+            groups.processes[leader].send_signal(fault)
+            producer.send(b"after")
+    assert eventually(lambda: run_scree("read", "--at", groups.address(7501)).stdout) == "before\nafter\n" * 2
+
+
+def test_the_leaders_metrics_are_well_formed_and_have_all_that_the_alerts_use(groups):
+    leader = groups.await_leader("sender")
+    groups.processes["sender.1" if leader == "sender" else "sender"].kill()
+    metrics = eventually(lambda: re.match(".*member_absent.*", fetch(f"http://{groups.admin(leader)}/metrics"), re.S))[0]
+    promtool("check", "metrics", text=metrics)
+    assert set(re.findall(r"scree_\w+", RULES.read_text())) <= set(re.findall(r"^scree_\w+", metrics, re.MULTILINE))
+
+
+def test_the_page_shows_each_member_and_how_many_may_fail(groups, page):  # noqa: F811
+    leader = groups.await_leader("sender")
+    follower, other = (member for member in MEMBERS[:3] if member != leader)
+    page.goto(f"http://{groups.admin(follower)}")
+    expect(page.locator("#findings")).to_contain_text(f"The page of {leader} shows")
+    expect(page.locator("#members .leading b")).to_have_text(leader)
+    expect(page.locator("#members .following")).to_have_count(2)
+    expect(page.locator("#members .margin b")).to_have_text("1")
+    for member in [leader, other]:
+        groups.processes[member].kill()
+    expect(page.locator("#members .silent")).to_have_count(2)
+    expect(page.locator("#findings")).to_contain_text("The group waits for")
