@@ -36,6 +36,11 @@ pub struct Done {
 }
 
 impl Job {
+    /// How much it appends to the segments.
+    pub fn batch_bytes(&self) -> usize {
+        self.steps.iter().map(|step| if let Step::Batches(batches) = step { batches.bytes } else { 0 }).sum()
+    }
+
     /// Whether it puts a snapshot in place that the stored log may not lead to.
     pub fn replaces_state(&self) -> bool {
         self.steps.iter().any(|step| matches!(step, Step::Adopt { .. } | Step::Install { .. }))

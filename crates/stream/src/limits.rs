@@ -44,6 +44,13 @@ pub const REPEAT_REST_MAX: Duration = Duration::from_secs(64);
 /// What one background job reads for the far end, so that the other chores get their turn.
 pub const FETCH_BYTES_MAX: usize = 1 << 20;
 
+/// A member that has asked a peer for a refill asks again after this, and then another if it can.
+pub const PEER_PATIENCE: Duration = Duration::from_secs(2);
+/// A member tells its peers of this many runs of positions that it holds. The last stands for all further ones.
+pub const PEER_SPANS_MAX: usize = 1024;
+/// Between two writes of damaged batches from a member's memory.
+pub const REWRITE_REST: Duration = Duration::from_millis(500);
+
 /// The log is tended this often, and after each `TEND_BYTES` appended.
 pub const TEND_PERIOD: Duration = Duration::from_millis(100);
 pub const TEND_BYTES: u64 = 16 << 20;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::NodeId;
-use scree_log::Spans;
+use scree_log::{Span, Spans};
 use serde::Serialize;
 
 use crate::Settings;
@@ -19,6 +19,15 @@ pub struct Retention {
     pub refusals: Refusals,
     /// Saved positions that this end lacks, and that the far end was found to lack too.
     pub lost: Spans,
+}
+
+impl Retention {
+    /// Later positions have gone to other messages.
+    pub fn cut_after(&mut self, position: u64) {
+        self.floors = self.floors.at_most(position);
+        self.confirmations.values_mut().for_each(|confirmed| *confirmed = position.min(*confirmed));
+        self.lost.remove(Span::new(position + 1, u64::MAX));
+    }
 }
 
 /// For each end, the position up to which it needs nothing. Both ends know both, so either disk may be lost.

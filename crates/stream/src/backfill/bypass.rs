@@ -61,6 +61,10 @@ impl Bypass {
         self.position.filter(|_| self.is_due).and_then(find).inspect(|_| self.is_due = false)
     }
 
+    pub fn wake_readers(&mut self) {
+        self.unwritten.round += 1;
+    }
+
     pub fn show(&mut self, batches: Vec<Batch>) {
         self.unwritten = Unwritten { batches: batches.into(), round: self.unwritten.round + 1 };
     }

@@ -2,6 +2,8 @@
 //! this end's holes from the far end, and serves the far end's.
 
 mod bypass;
+mod member;
+mod peers;
 mod pull;
 mod repeats;
 mod schedule;
@@ -15,6 +17,8 @@ use scree_log::{Span, Spans, is_full};
 
 use self::bypass::Bypass;
 pub use self::bypass::Unwritten;
+use self::member::InGroup;
+pub use self::peers::{PeerMessage, Stock};
 use self::pull::Pull;
 use self::repeats::Repeats;
 use self::schedule::Schedule;
@@ -71,6 +75,8 @@ pub struct Keeper {
     failure: Option<String>,
     fork: Option<u64>,
     comparison: Option<Comparison>,
+    /// `None` at a lone end.
+    group: Option<Box<InGroup>>,
 }
 
 /// Of the far end's mark with this end's log, in this session.
@@ -138,6 +144,7 @@ impl Keeper {
             failure: None,
             fork: None,
             comparison: None,
+            group: None,
         }
     }
 
@@ -191,6 +198,7 @@ impl Keeper {
     pub fn note_adopted(&mut self, position: u64, cut_after: Option<u64>) {
         cut_after.into_iter().for_each(|last| self.inventory.held.remove(Span::new(last + 1, u64::MAX)));
         self.surveyed_through = position;
+        self.group.iter_mut().for_each(|group| group.restored = position);
         self.schedule.hurry();
         self.find_holes();
     }
@@ -274,8 +282,15 @@ impl Keeper {
         }
     }
 
-    pub fn handle_done(&mut self, now: Instant, result: io::Result<Yield>, inventory: Inventory, outbox: &mut Outbox) {
+    pub fn handle_done(
+        &mut self,
+        now: Instant,
+        result: io::Result<Yield>,
+        mut inventory: Inventory,
+        outbox: &mut Outbox,
+    ) {
         self.surveyed_through = self.surveyed_through.max(self.job.take().expect("a chore was out"));
+        let peers_job = self.survey(&mut inventory);
         self.schedule.note_done(now);
         self.retention.floors.raise(inventory.floors);
         if inventory.awaited > 0 {
@@ -299,12 +314,13 @@ impl Keeper {
             is_full && self.pull().is_some_and(Pull::is_writing),
             Some(self.inventory.least_awaited).filter(|&position| position < u64::MAX),
         );
-        match result {
-            Ok(outcome) => self.handle_yield(outcome, outbox),
-            Err(error) => {
-                self.failure = Some(format!("background work failed: {error}"));
-                self.spare_is_unfinished = false;
-            }
+        let result = match peers_job {
+            Some(job) => self.handle_peers_yield(job, result),
+            None => result.map(|outcome| self.handle_yield(outcome, outbox)),
+        };
+        if let Err(error) = result {
+            self.failure = Some(format!("background work failed: {error}"));
+            self.spare_is_unfinished = false;
         }
     }
 
@@ -313,11 +329,10 @@ impl Keeper {
             return None;
         }
         self.choose_pull(now);
-        let owed =
-            self.poll_comparison().or_else(|| self.refill(saved.filter(|_| self.schedule.is_refills_turn(now))?));
-        let chore =
-            owed.or_else(|| self.tend(now, saved)).or_else(|| self.refill(saved?)).or_else(|| self.prepare())?;
+        let owed = self.poll_comparison().or_else(|| self.schedule.is_refills_turn(now).then(|| self.refill(saved))?);
+        let chore = owed.or_else(|| self.tend(now, saved)).or_else(|| self.refill(saved)).or_else(|| self.prepare())?;
         self.job = Some(saved.map_or(0, |saved| saved.mark.position));
+        self.note_job_begun();
         Some(Job(Task::Chore(chore)))
     }
 
@@ -406,7 +421,8 @@ impl Keeper {
             missing: self.holes.clone(),
             lost_messages: lost.positions().max(self.far_loss.map_or(0, |loss| loss.messages)),
             lost,
-            only_one_copy: self.may_have_holes()
+            only_one_copy: !self.has_looked_for_holes
+                || !self.open_holes().without(&self.offered()).is_empty()
                 || self.inventory.is_overtaken
                 || !self.exchange.as_ref().is_some_and(is_shared),
             refilled_bytes: self.refilled_bytes,
@@ -446,7 +462,8 @@ impl Keeper {
         let held = &self.inventory.held;
         self.holes = held.gaps_in(Span::new(self.inventory.floors.of(self.node) + 1, self.surveyed_through));
         let absent = self.exchange.iter().flat_map(|exchange| exchange.absent.iter());
-        self.retention.lost = self.retention.lost.iter().chain(absent).collect::<Spans>().without(held);
+        self.retention.lost =
+            self.denied_by_peers(self.retention.lost.iter().chain(absent).collect::<Spans>().without(held));
         self.retention.lost.remove(Span::new(0, self.floor()));
     }
 
@@ -458,7 +475,8 @@ impl Keeper {
             Yield::Compared(mark, kinship) => {
                 self.comparison.iter_mut().filter(|it| it.mark == mark).for_each(|it| it.kinship = Some(kinship));
             }
-            Yield::Fetched(found) => {
+            Yield::Fetched(mut found) => {
+                let must_wait = self.withhold_denial(&mut found);
                 let Some(exchange) = &mut self.exchange else { return };
                 if exchange.is_open && !std::mem::replace(&mut exchange.has_sent_ages, true) {
                     outbox.send(exchange.session, Kind::Ages, encode(&self.inventory.ages).into(), 0);
@@ -468,6 +486,9 @@ impl Keeper {
                     note(&mut exchange.denied, Span::new(*first, *last));
                 }
                 exchange.supply.handle_fetched(found, exchange.session, outbox);
+                if must_wait {
+                    exchange.supply.pause();
+                }
             }
             Yield::Filled { bytes } => {
                 self.refilled_bytes += bytes;
@@ -477,17 +498,22 @@ impl Keeper {
             Yield::Checked(batches) => self.bypass.show(batches),
             Yield::Malformed => self.exchange.iter_mut().for_each(|exchange| exchange.pull = None),
             Yield::Forked { position } => self.note_fork(position),
+            Yield::Replaced(replacement) => self.handle_replaced(replacement),
         }
     }
 
     /// Refills where a reader is waiting, or else what may tie hidden files, or else the oldest hole.
     fn choose_pull(&mut self, now: Instant) {
+        if self.is_left_to_peers() {
+            return self.exchange.iter_mut().for_each(|exchange| exchange.pull = None);
+        }
         let floor = self.floor();
         let waits = self.is_backlog_first && self.has_unconfirmed_holes();
         let awaited = self.first_unconfirmed_hole().filter(|_| self.is_cramped).unwrap_or(self.awaited);
         let Some(exchange) = self.exchange.as_mut().filter(|exchange| exchange.is_open) else { return };
         let mut holes = self.repeats.due(now, self.holes.without(&exchange.absent));
         holes.remove(Span::new(1, floor));
+        self.inventory.base.iter().for_each(|base| holes.remove(Span::new(base.mark.position + 1, u64::MAX)));
         let bypassed = self.bypass.choose(&holes);
         exchange.pull.iter_mut().zip(bypassed).for_each(|(pull, position)| pull.discard_before(position));
         let awaited = bypassed.unwrap_or(awaited);
@@ -522,15 +548,18 @@ impl Keeper {
             exchange.supply.allow_retry();
             exchange.pull.iter_mut().for_each(Pull::allow_retry);
         }
-        let moved = saved.filter(|saved| saved.mark.position > self.inventory.checkpoint_position);
+        self.announce();
+        // A member's checkpoints are its snapshots.
+        let moved =
+            saved.filter(|saved| self.group.is_none() && saved.mark.position > self.inventory.checkpoint_position);
         let checkpoint = moved.filter(|saved| self.schedule.take_checkpoint(now, saved.counts.producers())).cloned();
-        let (retention, is_filling) = (self.retention.clone(), self.pull().is_some());
+        let is_filling = self.pull().is_some() || self.group.as_ref().is_some_and(|group| group.peers.is_pulling());
         let (saved_position, consent) = (saved.map_or(0, |saved| saved.mark.position), self.consent());
         let (far_ages, lends_room) = (self.far_ages.take(), self.lends_room);
         let denied = self.exchange.as_ref().filter(|_| self.far_loss.is_some()).map(|exchange| exchange.denied.clone());
         let tend = Tend {
             checkpoint,
-            retention,
+            retention: self.retention.clone(),
             now,
             saved_position,
             consent,
@@ -544,7 +573,9 @@ impl Keeper {
 
     fn consent(&self) -> Option<Consent> {
         let Keeper { confirmed, receivers_limits, is_receiver_short, cleared_through: through, .. } = *self;
-        self.may_prune.then_some(Consent { confirmed, receivers_limits, is_receiver_short, through })
+        self.may_prune
+            .then_some(Consent { confirmed, receivers_limits, is_receiver_short, through })
+            .or(self.followers_consent())
     }
 
     fn poll_comparison(&mut self) -> Option<Chore> {
@@ -553,15 +584,22 @@ impl Keeper {
         Some(Chore::Compare(comparison.mark))
     }
 
-    fn refill(&mut self, saved: &Checkpoint) -> Option<Chore> {
+    fn refill(&mut self, saved: Option<&Checkpoint>) -> Option<Chore> {
+        let for_peers = self.group.as_mut().and_then(|group| group.peers.poll_job());
+        // A member's log may be ahead of its disk.
+        for_peers
+            .or_else(|| self.refill_with_far_end(self.inventory.base.as_ref().map_or(saved?.mark, |base| base.mark)))
+    }
+
+    fn refill_with_far_end(&mut self, saved: Mark) -> Option<Chore> {
         // Until a reader has got there, a hole may yet turn up before it.
         let is_reached = |&first: &u64| first == self.least_awaited || first - 1 == self.confirmed;
         let needed = self.first_unconfirmed_hole().filter(is_reached);
         // What pruning does not wait for is written only while the room is whole, as live batches are.
         let must_wait = self.lacks_room() && self.bypass.position().is_some_and(|position| Some(position) != needed);
         let exchange = self.exchange.as_mut().filter(|exchange| exchange.is_open)?;
-        let check = self.bypass.poll_due(|position| exchange.pull.as_ref()?.check_from(position, saved.mark));
-        let fill = check.or_else(|| exchange.pull.as_mut().filter(|_| !must_wait)?.poll_fill(saved.mark, needed));
+        let check = self.bypass.poll_due(|position| exchange.pull.as_ref()?.check_from(position, saved));
+        let fill = check.or_else(|| exchange.pull.as_mut().filter(|_| !must_wait)?.poll_fill(saved, needed));
         fill.or_else(|| exchange.supply.poll_fetch())
     }
 

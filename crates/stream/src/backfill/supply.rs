@@ -56,6 +56,11 @@ impl Supply {
         }
     }
 
+    /// Fetches no more before [`Supply::allow_retry`].
+    pub fn pause(&mut self) {
+        self.is_fetching = true;
+    }
+
     /// Only while no job is out.
     pub fn allow_retry(&mut self) {
         self.is_fetching = false;

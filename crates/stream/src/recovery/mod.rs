@@ -2,6 +2,7 @@
 
 pub mod admission;
 pub mod anchored;
+pub mod base;
 pub mod lineage;
 pub mod reconcile;
 pub mod seams;

@@ -135,6 +135,11 @@ impl<E: Machine> Seated<E> {
         self.replica().map(|replica| replica.extra_of(seat)).unwrap_or_default()
     }
 
+    /// How many saved messages another member has yet to be refilled with. `None` unless it runs and has said.
+    pub fn missing_at(&self, seat: Seat) -> Option<u64> {
+        self.replica()?.keeper().missing_at(seat)
+    }
+
     fn order(&mut self, change: impl FnOnce(&mut AnchorState)) -> bool {
         let Some(reign) = self.replica_mut().and_then(Replica::reign_mut) else { return false };
         change(&mut reign.machine.anchoring().state);

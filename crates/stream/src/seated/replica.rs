@@ -88,6 +88,13 @@ impl<E: Machine> Replica<E> {
         if let Some(Role::Leader(reign)) = &mut self.role { Some(reign) } else { None }
     }
 
+    pub fn keeper(&self) -> &Keeper {
+        match self.role.as_ref().expect("it has a role") {
+            Role::Follower(keeper) => keeper,
+            Role::Leader(reign) => reign.machine.keeper(),
+        }
+    }
+
     pub fn extra_of(&self, seat: Seat) -> Bytes {
         let state = self.member.soft_state(seat);
         state.slice(state.len().min(PROGRESS_BYTES)..)

@@ -45,9 +45,14 @@ impl Ages {
     /// Stamps past `saved` are left from a folder that was overwritten, and those positions may be used again.
     pub fn open(disk: Arc<dyn Disk>, saved: u64) -> io::Result<Ages> {
         let kept = Kept::open_or_discard(disk, NAME)?;
-        let mut timeline: Timeline = kept.get().cloned().unwrap_or_default();
-        timeline.stamps.iter_mut().for_each(|stamp| stamp.position = stamp.position.min(saved));
-        Ok(Ages { kept, start_ms: timeline.running_ms, timeline, counted_until: None })
+        let timeline: Timeline = kept.get().cloned().unwrap_or_default();
+        let mut ages = Ages { kept, start_ms: timeline.running_ms, timeline, counted_until: None };
+        ages.cut_after(saved);
+        Ok(ages)
+    }
+
+    pub fn cut_after(&mut self, position: u64) {
+        self.timeline.stamps.iter_mut().for_each(|stamp| stamp.position = stamp.position.min(position));
     }
 
     /// `keep` is the age that is to be told most finely.

@@ -10,14 +10,13 @@ use scree_log::{Appender, Cursor, Log, Span, Spans};
 
 use super::ages::Ages;
 use super::memory::Memory;
-use super::pruned::{Pruned, SeamedFloors};
 use super::retries::Retries;
 use super::scrubber::{Scrubbed, Scrubber};
 use super::stamps::Released;
 use super::ties::Ties;
 use super::{Store, invalid, lock};
 use crate::batch::Batch;
-use crate::job::{Chore, Inventory, Kinship, Tend, Yield};
+use crate::job::{Chore, Inventory, Kinship, Replacement, Tend, Yield};
 use crate::retention::{Floors, Limits, Retention};
 use crate::wire::Refill;
 use crate::{Mark, Settings};
@@ -28,7 +27,6 @@ pub struct Chores {
     limits: Limits,
     memory: Memory,
     ages: Ages,
-    pruned: Pruned,
     prunable_through: u64,
     filler: Appender,
     /// Spares reading back the batch that was last filled in.
@@ -38,11 +36,18 @@ pub struct Chores {
     fetcher: Cursor,
     scrubber: Scrubber,
     retries: Retries,
+    /// What a member was asked for and lacked. It counts as a find if a peer brings that after all.
+    lacked: Spans,
+    late_fills: u32,
     is_overtaken: bool,
+    /// A member's snapshot has been replaced since the last inventory, and so the next chore was chosen for another log.
+    replacement: Option<Replacement>,
+    /// The rest of the folder has yet to be brought in step with that snapshot.
+    is_suspended: bool,
 }
 
 impl Chores {
-    pub fn new(node: NodeId, log: &Log, settings: &Settings, memory: Memory, ages: Ages, pruned: Pruned) -> Chores {
+    pub fn new(node: NodeId, log: &Log, settings: &Settings, memory: Memory, ages: Ages) -> Chores {
         let (filler, fetcher) = (Appender::background(log), Cursor::new(log, 1));
         let scrubber = Scrubber::new(log, memory.damaged());
         let (log, limits) = (log.clone(), Limits::of(settings));
@@ -53,7 +58,6 @@ impl Chores {
             limits,
             memory,
             ages,
-            pruned,
             prunable_through,
             filler,
             filled,
@@ -61,14 +65,25 @@ impl Chores {
             fetcher,
             scrubber,
             retries,
+            lacked: Spans::default(),
+            late_fills: 0,
             is_overtaken: false,
+            replacement: None,
+            is_suspended: false,
         }
     }
 
     pub fn run(&mut self, store: &Store, chore: Chore) -> io::Result<Yield> {
+        if let Some(replacement) = self.replacement.take() {
+            return Ok(Yield::Replaced(replacement));
+        }
         match chore {
+            // Pruning may be what lets it go on.
+            Chore::Fetch { .. } | Chore::Fill { .. } if self.is_suspended => {
+                Err(io::Error::other("a snapshot is being stored"))
+            }
             Chore::Tend(tend) => self.tend(store, *tend),
-            Chore::Prepare => Ok(Yield::Tended { spare_is_unfinished: self.log.tend()? }),
+            Chore::Prepare => Ok(Yield::Tended { spare_is_unfinished: store.tend_log()? }),
             Chore::Compare(mark) => self.compare(mark).map(|kinship| Yield::Compared(mark, kinship)),
             Chore::Fetch { want, span, bytes } => self.fetch(store, want, span, bytes).map(Yield::Fetched),
             Chore::Fill { batches, saved, makes_room } => {
@@ -85,6 +100,30 @@ impl Chores {
         }
     }
 
+    /// Precedes the storing of a snapshot that the log may not lead to. No refill is read or written until [`Chores::resume`].
+    pub fn suspend(&mut self) {
+        self.filler.finish();
+        (self.filled, self.bypassed, self.is_suspended) = (None, None, true);
+    }
+
+    /// That snapshot is stored. Gives what is released of its history.
+    pub fn note_replaced(&mut self, fork: Option<u64>) -> io::Result<Released> {
+        let earlier = self.replacement.and_then(|replacement| replacement.fork);
+        self.replacement = Some(Replacement { fork: fork.into_iter().chain(earlier).min() });
+        let mut retention = self.memory.retention();
+        if let Some(position) = fork {
+            retention.cut_after(position);
+            self.ages.cut_after(position);
+            self.memory.cut_floors(retention.floors)?;
+            self.memory.keep_pruning(retention.floors, retention.confirmations.clone())?;
+        }
+        Ok(Released::of(&retention))
+    }
+
+    pub fn resume(&mut self) {
+        self.is_suspended = false;
+    }
+
     pub fn inventory(&self, store: &Store) -> Inventory {
         let checkpoint_position = store.checkpoint_position();
         let ties = lock(&store.0.ties);
@@ -99,6 +138,7 @@ impl Chores {
             floors: self.memory.floors(),
             refusals: self.memory.refusals(),
             checkpoint_position,
+            base: store.member().map(|member| member.base()),
             prunable_through: self.prunable_through,
             awaited: store.0.awaited.swap(0, Ordering::Relaxed),
             least_awaited: store.0.least_awaited.swap(u64::MAX, Ordering::Relaxed),
@@ -117,9 +157,9 @@ impl Chores {
         // The far end's floors are stamped before they are written, since this folder may still have files below them.
         released.floors.raise(tend.retention.floors);
         lock(&store.0.ties).note_released(released);
-        let checkpointed = reserve.spend_on(|| tend.checkpoint.iter().try_for_each(|it| store.keep_checkpoint(it)));
-        let checkpointed =
-            checkpointed.and_then(|()| tend.checkpoint.iter().try_for_each(|it| store.keep_milestone_if_due(it)));
+        let checkpointed = store.lone().zip(tend.checkpoint.as_ref()).map_or(Ok(()), |(lone, checkpoint)| {
+            reserve.spend_on(|| lone.keep_checkpoint(checkpoint)).and_then(|()| lone.keep_milestone_if_due(checkpoint))
+        });
         // The next start needs all that follows the checkpoint.
         let needless = store.checkpoint_position();
         let keep_age = self.limits.keep_age().unwrap_or_default();
@@ -127,7 +167,7 @@ impl Chores {
         tend.far_ages.iter().for_each(|far| self.ages.merge(far, needless, keep_age));
         let Retention { floors, confirmations, .. } = &tend.retention;
         // One that was displaced while it was cut off still counts as agreed.
-        self.is_overtaken = store.is_overtaken();
+        self.is_overtaken = store.lone().is_some_and(|lone| lone.is_overtaken());
         let is_current = tend.consent.is_some() && !self.is_overtaken;
         let outcomes = [
             checkpointed,
@@ -135,16 +175,15 @@ impl Chores {
             reserve.spend_on(|| self.memory.keep_pruning(floors.at_most(needless), confirmations.clone())),
             self.retries.tend(&self.log, Span::new(self.memory.floors().receiver + 1, needless)),
             self.prune(&tend, needless),
-            if is_current { self.anchor_floors(store) } else { Ok(()) },
+            store.lone().filter(|_| is_current).map_or(Ok(()), |lone| lone.anchor_floors(self.memory.floors())),
             store.watch_head(),
-            store.watch_anchor(),
             self.memory.watch(is_current).and(store.watch_registers(is_current)),
             self.ages.keep(),
             self.scrub(store),
             reserve.spend_on(|| self.memory.keep_alarms(&self.damaged(), &tend.retention)),
         ];
         reserve.replenish(!tend.lends_room);
-        let spare_is_unfinished = self.log.tend()?;
+        let spare_is_unfinished = store.tend_log()?;
         outcomes.into_iter().collect::<io::Result<()>>().map(|()| Yield::Tended { spare_is_unfinished })
     }
 
@@ -173,11 +212,6 @@ impl Chores {
         Ok(())
     }
 
-    fn anchor_floors(&mut self, store: &Store) -> io::Result<()> {
-        let floors = lock(&store.0.checkpoint).get().and_then(|it| SeamedFloors::of(self.memory.floors(), it));
-        floors.map_or(Ok(()), |floors| self.pruned.keep(floors))
-    }
-
     /// How far the log is beyond either limit. A backlog counts for neither, since the receiver does not have it.
     fn expired(&self, limits: Limits, saved_position: u64) -> u64 {
         // The filter spares most tendings a walk through the whole log.
@@ -199,7 +233,7 @@ impl Chores {
     }
 
     fn finds(&self, ties: &Ties) -> u32 {
-        self.retries.finds.saturating_add(ties.finds)
+        self.retries.finds.saturating_add(ties.finds).saturating_add(self.late_fills)
     }
 
     fn damaged(&self) -> Spans {
@@ -216,6 +250,7 @@ impl Chores {
             let first = self.fetcher.position();
             let Some(record) = self.fetcher.read()? else {
                 let last = self.log.held().at_or_after(first).map_or(span.last, |held| span.last.min(held.first - 1));
+                store.member().into_iter().for_each(|_| self.lacked.insert(Span::new(first, last)));
                 found.extend((first <= last).then_some((Refill { want, first, last, floors, finds }, Bytes::new())));
                 break;
             };
@@ -248,6 +283,9 @@ impl Chores {
         self.filler.append(&batches.iter().map(Batch::record).collect::<Vec<_>>())?;
         lock(&store.0.ties).note_true(batches.iter().flat_map(|batch| [batch.before, batch.end]).collect());
         self.filled = batches.last().map(|batch| batch.end);
+        if batches.iter().any(|batch| self.lacked.around(batch.end.position).is_some()) {
+            (self.lacked, self.late_fills) = (Spans::default(), self.late_fills.saturating_add(1));
+        }
         if batches.first().is_some_and(|first| held.around(first.before.position).is_none()) {
             lock(&store.0.ties).follow_chain()?;
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::NodeId;
-use scree_log::{Disk, Span, Spans, is_full};
+use scree_log::{Disk, Log, Span, Spans, is_full};
 
 use super::anchor::of_anchor;
 use super::kept::Kept;
@@ -100,6 +100,11 @@ impl Memory {
         self.alarms.get().map(|alarms| spans(&alarms.damaged)).unwrap_or_default()
     }
 
+    /// What the log should have up to `position`, and lacks or was found to have damaged.
+    pub fn holes_in(&self, log: &Log, node: NodeId, position: u64) -> Spans {
+        log.held().without(&self.damaged()).gaps_in(Span::new(self.floors().of(node) + 1, position))
+    }
+
     pub fn refusals(&self) -> Refusals {
         self.refusals.clone()
     }
@@ -150,6 +155,11 @@ impl Memory {
         self.receivers_floor.update(floors.receiver)?;
         self.pruning.update(Pruning { senders_floor: floors.sender, confirmations })
     }
+}
+
+/// The log holds nothing up to here.
+pub fn gone_through(log: &Log) -> u64 {
+    log.held().iter().next().map_or(u64::MAX, |oldest| oldest.first - 1)
 }
 
 fn spans(pairs: &[(u64, u64)]) -> Spans {

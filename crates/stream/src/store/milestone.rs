@@ -64,6 +64,10 @@ impl Milestones {
     }
 }
 
+pub fn remove_all(disk: &dyn Disk) -> io::Result<()> {
+    positions(disk)?.into_iter().try_for_each(|position| Register::discard(disk, &name_of(position)))
+}
+
 fn positions(disk: &dyn Disk) -> io::Result<BTreeSet<u64>> {
     Ok(disk.list()?.iter().filter_map(|name| name.split_once(SUFFIX)?.0.parse().ok()).collect())
 }

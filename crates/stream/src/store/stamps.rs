@@ -14,7 +14,7 @@ use scree_log::{Disk, Writer};
 use super::kept::Kept;
 use crate::checkpoint::Checkpoint;
 use crate::recovery::seams::Seams;
-use crate::retention::Floors;
+use crate::retention::{Floors, Retention};
 use crate::{Digest, Mark, StreamId};
 
 /// All that a writer has written up to here is tied.
@@ -28,6 +28,10 @@ pub struct Released {
 }
 
 impl Released {
+    pub fn of(retention: &Retention) -> Released {
+        Released { confirmations: retention.confirmations.clone(), floors: retention.floors }
+    }
+
     pub fn at_most(&self, position: u64) -> Released {
         let confirmations = self.confirmations.iter().map(|(name, &last)| (name.clone(), last.min(position))).collect();
         Released { confirmations, floors: self.floors.at_most(position) }
@@ -103,8 +107,21 @@ impl Stamps {
         through
     }
 
+    /// Cuts each confirmation to what is known to be of the history of `checkpoint`.
+    pub fn limit(&self, mut retention: Retention, checkpoint: Option<&Checkpoint>) -> Retention {
+        for (reader, position) in &mut retention.confirmations {
+            *position = checkpoint.map_or(0, |it| self.confirmed_in(it, reader)).min(*position);
+        }
+        retention
+    }
+
+    /// From now on these count, in place of what the start has found.
+    pub fn start_from(&mut self, stamps: Vec<Stamp>) {
+        self.found = stamps;
+    }
+
     /// How far a reader is known to have confirmed the history of `checkpoint`.
-    pub fn confirmed_in(&self, checkpoint: &Checkpoint, reader: &str) -> u64 {
+    fn confirmed_in(&self, checkpoint: &Checkpoint, reader: &str) -> u64 {
         let confirmed = |stamp: &Stamp| {
             stamp.released.confirmations.get(reader).map_or(0, |&last| last.min(stamp.shared_with(checkpoint)))
         };

@@ -1,7 +1,7 @@
 //! Which of the log's records are known to lead to a mark that the receiver has signed.
 //!
 //! A folder that is put together from the files of several times can hold a dead branch: batches that the stream went
-//! on without. Each start writes one chain, so a single position says how far its files are of the stream. That holds
+//! on without. Each start writes one chain, and a member goes on as another writer after each cut. So a single position says how far its files are of the stream. That holds
 //! in any copy, as far as the checkpoint shares the history that it is stamped with. All else has to be tied by its marks
 //! before the checkpoint passes it, or is hidden.
 //!
@@ -20,6 +20,7 @@ use super::stamps::{Released, Stamp, Stamps, Through};
 use crate::Mark;
 use crate::batch::{Batch, whole_requests};
 use crate::checkpoint::Checkpoint;
+use crate::recovery::base::Base;
 
 pub struct Ties {
     log: Log,
@@ -37,6 +38,8 @@ pub struct Ties {
     /// How often something that was hidden has been tied.
     pub finds: u32,
     are_stored: bool,
+    /// This process has written this history as each writer from that one to its present one.
+    first_writer: Writer,
 }
 
 struct Loose {
@@ -64,40 +67,36 @@ impl Ties {
         start: Option<&Checkpoint>,
         released: Released,
     ) -> io::Result<(Ties, Vec<Batch>, u64)> {
-        let (checkpoint, written) = (start.map(|start| start.mark), log.written());
+        let mut ties = Ties::new(stamps, log, released);
+        let (checkpoint, branches) = (start.map(|start| start.mark), ties.begin_at(start, None)?);
         let position = checkpoint.map_or(0, |mark| mark.position);
-        let (through, ahead) = (start.map(|it| stamps.ties_in(it)).unwrap_or_default(), stamps.ahead_of(position));
-        let history = start.map(|start| Stamp::new(start, Through::new()));
-        let loose_of = |(&writer, spans)| {
-            let spans = after(spans, through.get(&writer).copied().unwrap_or(0));
-            (!spans.is_empty()).then_some((writer, Loose { spans, shown_through: u64::MAX }))
-        };
-        let (loose, marks) = (written.iter().filter_map(loose_of).collect(), BTreeMap::new());
-        let mut ties = Ties {
-            log: log.clone(),
-            stamps,
-            history,
-            ahead,
-            released,
-            through,
-            loose,
-            marks,
-            finds: 0,
-            are_stored: false,
-        };
-        ties.follow_chain_from(checkpoint)?;
-        let branches = ties.read_loose(&written, position)?;
-        ties.note_true(ties.tied_neighbours(&written)?);
-        ties.follow_chain()?;
-        checkpoint.into_iter().for_each(|mark| ties.note_saved(mark));
+        let branches: Vec<_> =
+            branches.into_iter().map(|(writer, it)| (writer, ties.without_torn_request(writer, it))).collect();
+        ties.tie_the_rest(checkpoint)?;
         let unknown = if node == NodeId::RECEIVER { ties.hide_borrowed(position, &branches) } else { BTreeMap::new() };
         let (tail, own_through) = ties.choose_tail(checkpoint, branches, &unknown);
-        // This start has no file yet, and the reserve may need the room.
-        let mut stamp = ties.stamp();
-        stamp.iter_mut().for_each(|stamp| stamp.through.retain(|writer, _| written.contains_key(writer)));
-        // A full disk must not keep an endpoint from starting, and the next checkpoint tries again.
-        ties.keep_with(stamp).or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })?;
+        ties.keep_at_start()?;
         Ok((ties, tail.into_values().collect(), own_through))
+    }
+
+    /// For a member's folder, in which all that follows the checkpoint has been checked against the group's log.
+    pub fn open_member(stamps: Stamps, log: &Log, start: Option<&Checkpoint>, released: Released) -> io::Result<Ties> {
+        let mut ties = Ties::new(stamps, log, released);
+        ties.begin_at(start, None)?;
+        ties.tie_the_rest(start.map(|start| start.mark))?;
+        ties.keep_at_start().map(|()| ties)
+    }
+
+    /// A member goes on from a snapshot that its log may not lead to. All files are judged anew, as at a start.
+    pub fn replace_history(&mut self, earlier: &Base, checkpoint: &Checkpoint, released: Released) -> io::Result<()> {
+        // Of a retry too, so it must be the stamp of the earlier history.
+        if self.history.as_ref().is_some_and(|history| history.digest == Some(earlier.mark.digest)) {
+            self.stamps.start_from(self.stamp().into_iter().chain(self.ahead.clone()).collect());
+        }
+        (self.released, self.first_writer) = (released, self.log.writer());
+        self.begin_at(Some(checkpoint), self.last_shared(earlier, checkpoint)?)?;
+        self.tie_the_rest(Some(checkpoint.mark))?;
+        self.keep_at_start()
     }
 
     /// The receiver has synced `mark`. Returns once a start would know what that ties.
@@ -194,12 +193,76 @@ impl Ties {
         self.stamps.mend()
     }
 
-    fn follow_chain_from(&mut self, checkpoint: Option<Mark>) -> io::Result<()> {
+    fn new(stamps: Stamps, log: &Log, released: Released) -> Ties {
+        Ties {
+            log: log.clone(),
+            stamps,
+            history: None,
+            ahead: None,
+            released,
+            through: Through::new(),
+            loose: BTreeMap::new(),
+            marks: BTreeMap::new(),
+            finds: 0,
+            are_stored: false,
+            first_writer: log.writer(),
+        }
+    }
+
+    /// Ties what the stamps and the hash chain show to lead to `start`, or to a `trusted` mark before it. What is hidden
+    /// stays so until it is tied. Gives each writer's batches after `start`.
+    fn begin_at(&mut self, start: Option<&Checkpoint>, trusted: Option<Mark>) -> io::Result<Vec<(Writer, Vec<Batch>)>> {
+        let (checkpoint, written) = (start.map(|start| start.mark), self.log.written());
+        let position = checkpoint.map_or(0, |mark| mark.position);
+        self.through = start.map(|it| self.stamps.ties_in(it)).unwrap_or_default();
+        (self.ahead, self.history) = (self.stamps.ahead_of(position), start.map(|it| Stamp::new(it, Through::new())));
+        let loose_of = |(&writer, spans)| {
+            let (through, earlier) = (self.through(writer), self.loose.get(&writer));
+            let shown_through = earlier.map_or(u64::MAX, |loose| loose.shown_through.max(through));
+            self.log.show_only(writer, shown_through);
+            Some((writer, Loose { spans: after(spans, through), shown_through })).filter(|(_, it)| !it.spans.is_empty())
+        };
+        (self.loose, self.marks) = (written.iter().filter_map(loose_of).collect(), BTreeMap::new());
+        self.follow_chain_from(trusted.into_iter().chain(checkpoint))?;
+        self.read_loose(&written, position)
+    }
+
+    /// Hides all that is still loose up to the checkpoint.
+    fn tie_the_rest(&mut self, checkpoint: Option<Mark>) -> io::Result<()> {
+        self.note_true(self.tied_neighbours(&self.log.written())?);
+        self.follow_chain()?;
+        checkpoint.into_iter().for_each(|mark| self.note_saved(mark));
+        Ok(())
+    }
+
+    fn keep_at_start(&mut self) -> io::Result<()> {
+        // This writer has no file yet, and the reserve may need the room.
+        let mut stamp = self.stamp();
+        stamp.iter_mut().for_each(|stamp| stamp.through.retain(|&writer, _| self.log.has_files_of(writer)));
+        // A full disk must not keep an endpoint from starting, and the next checkpoint tries again.
+        self.keep_with(stamp).or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })
+    }
+
+    /// How far the batches that follow `earlier` lead towards `later`. A life writes one chain, so it is enough that the
+    /// same one wrote a position in both.
+    fn last_shared(&self, earlier: &Base, later: &Checkpoint) -> io::Result<Option<Mark>> {
+        let (mut end, mut seam, mut shared) = (earlier.mark, earlier.tip().seam, None);
+        let mut cursor = Cursor::new(&self.log, end.position + 1);
+        while let Some(batch) = cursor.read()?.and_then(|it| Batch::parse(it.body).ok()).filter(|it| it.before == end) {
+            (end, seam) = (batch.end, batch.seam.or(seam));
+            if seam.is_some() && seam == later.counts.seams.at(end.position) && end.position <= later.mark.position {
+                shared = Some(end);
+            }
+        }
+        Ok(shared)
+    }
+
+    fn follow_chain_from(&mut self, marks: impl IntoIterator<Item = Mark>) -> io::Result<()> {
         if self.loose.is_empty() {
             return Ok(());
         }
         let mut firsts: Vec<u64> = self.tied().iter().map(|span| span.first).collect();
-        if let Some(mark) = checkpoint {
+        for mark in marks {
             firsts.extend(self.tie_files_at(mark)?);
         }
         while let Some(first) = firsts.pop() {
@@ -269,6 +332,12 @@ impl Ties {
 
     fn note_saved(&mut self, mark: Mark) {
         self.through.insert(self.log.writer(), self.through(self.log.writer()).max(mark.position));
+        let mut writer = self.first_writer;
+        while writer != self.log.writer() {
+            // A backup may have its files as they were before the cut.
+            self.through.extend(self.log.last_of(writer).map(|last| (writer, last.min(mark.position))));
+            writer = writer.wrapping_add(1);
+        }
         self.note_true(vec![mark]);
         let passed = self.loose.iter().filter(|(_, loose)| loose.begins_by(mark.position));
         let passed: Vec<Writer> = passed.map(|(&writer, _)| writer).collect();
@@ -327,22 +396,22 @@ impl Ties {
             })?;
             marks.make_contiguous().sort_by_key(|mark| mark.position);
             self.marks.extend((!marks.is_empty()).then_some((writer, marks)));
-            self.drop_torn_request(writer, &mut batches);
             branches.push((writer, batches));
         }
         Ok(branches)
     }
 
     /// A commit holds whole requests, so a writer that ends inside one was torn there. It never said a word of that.
-    fn drop_torn_request(&mut self, writer: Writer, batches: &mut Vec<Batch>) {
+    fn without_torn_request(&mut self, writer: Writer, mut batches: Vec<Batch>) -> Vec<Batch> {
         let end = self.loose.get(&writer).and_then(|loose| loose.spans.iter().next_back()).map(|span| span.last);
-        let torn = &batches[whole_requests(batches).len()..];
+        let torn = &batches[whole_requests(&batches).len()..];
         let is_last = torn.last().map(|batch| batch.end.position) == end;
         let front = torn.chunk_by(|one, next| one.end == next.before).next_back().filter(|_| is_last);
         if let Some(front) = front {
             self.hide(writer, front[0].before.position);
             batches.truncate(batches.len() - front.len());
         }
+        batches
     }
 
     /// The marks of the tied batches that overlap a loose one, or follow it.

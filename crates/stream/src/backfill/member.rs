@@ -1,0 +1,229 @@
+//! What the keeper does only at a member of a group. It lasts as long as the process, and a leader's machine borrows it.
+//!
+//! Up to the stored snapshot, holes are refilled from the peers. The leader asks the far end for what no peer offers, and
+//! takes nothing for lost, or says that this end lacks it, before every peer has denied it. Beyond the snapshot all is
+//! in memory, and damage is written again from there.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use scree_base::{Instant, NodeId};
+use scree_group::{Member, Seat};
+use scree_log::{Span, Spans};
+
+use super::Keeper;
+use super::peers::{PeerJob, Peers};
+use crate::checkpoint::Checkpoint;
+use crate::job::{Inventory, Replacement, Yield};
+use crate::limits::{PEER_PATIENCE, REWRITE_REST};
+use crate::recovery::base::Base;
+use crate::retention::{Consent, Limits, Refusals, Retention};
+use crate::wire::Refill;
+
+pub struct InGroup {
+    pub peers: Peers,
+    leads: bool,
+    refusals: Refusals,
+    /// The position of the last snapshot that has replaced the state. It may not be stored yet.
+    pub restored: u64,
+    /// How far the group's log is in the segments, now and when the job that is out began.
+    stored: u64,
+    stored_before_job: u64,
+    /// What that job found missing beyond the snapshot.
+    damaged: Spans,
+    rewrite_at: Instant,
+    /// The far end waits for this position.
+    far_awaited: u64,
+    /// Since when peers that run have left it open whether they can fill a hole, and whether that has been too long.
+    undecided_since: Option<Instant>,
+    is_overdue: bool,
+}
+
+impl Keeper {
+    pub fn of_member(node: NodeId, retention: Retention, holes: Spans, base: Arc<Base>) -> Keeper {
+        let group = InGroup {
+            restored: base.mark.position,
+            peers: Peers::new(base),
+            leads: false,
+            refusals: Refusals::default(),
+            stored: 0,
+            stored_before_job: 0,
+            damaged: Spans::default(),
+            rewrite_at: Instant::default(),
+            far_awaited: 0,
+            undecided_since: None,
+            is_overdue: false,
+        };
+        Keeper { group: Some(group.into()), ..Keeper::new(node, retention, holes) }
+    }
+
+    /// Precedes its use by a new machine.
+    pub fn lead(&mut self) {
+        self.group_mut().leads = true;
+        self.schedule.hurry();
+    }
+
+    /// Forgets the machine, and all that the far end has said.
+    pub fn follow(&mut self) {
+        let new = Keeper::new(self.node, Retention::default(), Spans::default());
+        let old = std::mem::replace(self, new);
+        (self.retention, self.inventory, self.holes, self.group) = (old.retention, old.inventory, old.holes, old.group);
+        (self.job, self.schedule, self.repeats, self.failure) = (old.job, old.schedule, old.repeats, old.failure);
+        (self.surveyed_through, self.has_looked_for_holes) = (old.surveyed_through, old.has_looked_for_holes);
+        (self.refilled_bytes, self.spare_is_unfinished) = (old.refilled_bytes, old.spare_is_unfinished);
+        self.group_mut().leads = false;
+    }
+
+    /// Whether the group's log is to be compacted to `saved` now.
+    pub fn take_checkpoint(&mut self, now: Instant, saved: &Checkpoint) -> bool {
+        self.schedule.take_checkpoint(now, saved.counts.producers())
+    }
+
+    /// Only these count as synced.
+    pub fn note_refusals_committed(&mut self, refusals: Refusals) {
+        if !self.group_mut().leads || refusals.version > self.retention.refusals.version {
+            self.retention.refusals = refusals.clone();
+        }
+        (self.inventory.refusals, self.group_mut().refusals) = (refusals.clone(), refusals);
+    }
+
+    /// Ends every input.
+    pub fn exchange_with_peers(&mut self, now: Instant, member: &mut Member) {
+        let (floor, is_far_pulled) = (self.floor(), self.pull().is_some());
+        let group = self.group.as_deref_mut().expect("it is a member's");
+        group.stored = member.stored().map_or(0, |point| point.position);
+        group.peers.receive(now, member, &mut self.retention);
+        let is_undecided = !self.holes.is_empty() && group.peers.awaits_stock();
+        group.undecided_since = is_undecided.then(|| group.undecided_since.unwrap_or(now));
+        group.is_overdue = group.undecided_since.is_some_and(|since| now - since >= PEER_PATIENCE);
+        if !self.holes.is_empty() && !is_far_pulled {
+            let hidden = self.inventory.last_hidden.iter().next_back().map_or(0, |span| span.first);
+            let holes = || self.repeats.due(now, self.holes.without(&Spans::from_iter([Span::new(1, floor)])));
+            let asked = group.peers.ask(now, member.leader(), holes, [self.awaited, group.far_awaited, hidden]);
+            asked.into_iter().for_each(|span| self.repeats.note_asked(now, span));
+        }
+        if !group.damaged.is_empty() && group.rewrite_at <= now {
+            group.rewrite_at = now + REWRITE_REST;
+            let due = self.repeats.due(now, group.damaged.clone()).iter().next();
+            if let Some(span) = due.and_then(|span| member.rewrite(span)) {
+                self.repeats.note_asked(now, span);
+                self.repeats.note_written(span);
+            }
+        }
+        group.peers.send(member);
+    }
+
+    /// How many positions before its snapshot a peer has yet to get. `None` unless it runs and has said.
+    pub fn missing_at(&self, seat: Seat) -> Option<u64> {
+        self.group.as_ref()?.peers.missing_at(seat)
+    }
+
+    pub(super) fn note_job_begun(&mut self) {
+        self.group.iter_mut().for_each(|group| group.stored_before_job = group.stored);
+    }
+
+    /// Precedes the use of an inventory. Gives the chore that has ended, if it was for the peers.
+    pub(super) fn survey(&mut self, inventory: &mut Inventory) -> Option<PeerJob> {
+        let group = self.group.as_mut()?;
+        inventory.refusals = group.refusals.clone();
+        self.surveyed_through = inventory.checkpoint_position.max(group.restored);
+        let damaged = inventory.held.gaps_in(Span::new(self.surveyed_through + 1, group.stored_before_job));
+        if std::mem::replace(&mut group.damaged, damaged) != group.damaged {
+            self.bypass.wake_readers();
+        }
+        group.peers.note_done(inventory.base.clone().expect("it is a member's"))
+    }
+
+    /// Gives back a failure.
+    pub(super) fn handle_peers_yield(&mut self, job: PeerJob, result: io::Result<Yield>) -> io::Result<()> {
+        let peers = &mut self.group.as_mut().expect("it has peers").peers;
+        peers.set_resting(result.is_err());
+        match (job, result?) {
+            (_, Yield::Replaced(replacement)) => self.handle_replaced(replacement),
+            (_, Yield::Fetched(found)) => peers.handle_fetched(job, found, &self.inventory.ages),
+            (PeerJob::Fill(count), Yield::Filled { bytes }) => {
+                self.refilled_bytes += bytes;
+                peers.note_filled(count, true).iter().for_each(|span| self.repeats.note_written(span));
+                self.exchange.iter_mut().for_each(|exchange| exchange.supply.allow_retry());
+            }
+            (PeerJob::Fill(count), _) => {
+                let first = peers.note_filled(count, false).iter().next().map_or(0, |span| span.first);
+                return Err(io::Error::other(format!(
+                    "another member's batches from position {first} do not fit this log"
+                )));
+            }
+            (PeerJob::Fetch { .. }, _) => unreachable!("a fetch yields nothing else"),
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_replaced(&mut self, replacement: Replacement) {
+        replacement.fork.into_iter().for_each(|position| self.retention.cut_after(position));
+        let peers = &mut self.group_mut().peers;
+        peers.forget_arrivals();
+        peers.ages = None;
+        self.schedule.hurry();
+    }
+
+    /// At each tending.
+    pub(super) fn announce(&mut self) {
+        if let Some(group) = self.group.as_mut() {
+            group.peers.set_resting(false);
+            self.far_ages = self.far_ages.take().or_else(|| group.peers.ages.take());
+            if self.has_looked_for_holes {
+                let missing = self.holes.positions() + group.damaged.positions();
+                group.peers.announce(&self.inventory.held, &self.retention, missing);
+            }
+        }
+    }
+
+    /// A follower prunes only what a leader has let go, and only as far as its own limits say.
+    pub(super) fn followers_consent(&self) -> Option<Consent> {
+        let (receivers_limits, through) = (Limits::default(), self.floor());
+        let consent = Consent { confirmed: u64::MAX, receivers_limits, is_receiver_short: false, through };
+        self.group.as_ref().filter(|group| !group.leads).map(|_| consent)
+    }
+
+    /// What the peers can give.
+    pub(super) fn offered(&self) -> Spans {
+        self.group.as_ref().map(|group| group.peers.offered()).unwrap_or_default()
+    }
+
+    /// Those of the positions that no peer may have.
+    pub(super) fn denied_by_peers(&self, spans: Spans) -> Spans {
+        match &self.group {
+            Some(group) if !spans.is_empty() => spans.within(&group.peers.denied()),
+            _ => spans,
+        }
+    }
+
+    /// The far end is not asked while the peers can help, unless a reader waits for something that they cannot give. A full
+    /// disk is left to the far end too, since only that refill can pass it by.
+    pub(super) fn is_left_to_peers(&self) -> bool {
+        let Some(group) = self.group.as_ref().filter(|_| !self.holes.is_empty() && !self.is_cramped) else {
+            return false;
+        };
+        let rest = self.holes.without(&group.peers.offered());
+        group.peers.awaits_stock() && !group.is_overdue || rest != self.holes && rest.around(self.awaited).is_none()
+    }
+
+    /// Takes back the answer that this end lacks something, unless that is true of all members. Says whether it did.
+    pub(super) fn withhold_denial(&mut self, found: &mut Vec<(Refill, Bytes)>) -> bool {
+        let floor = self.inventory.floors.of(self.node);
+        let Some(group) = &mut self.group else { return false };
+        let Some((denial, _)) = found.last_mut().filter(|(_, body)| body.is_empty()) else { return false };
+        let mut lacked = group.peers.denied();
+        lacked.insert(Span::new(1, floor));
+        if let Some(span) = lacked.around(denial.first) {
+            denial.last = denial.last.min(span.last);
+            return false;
+        }
+        group.far_awaited = denial.first;
+        found.pop().is_some()
+    }
+
+    fn group_mut(&mut self) -> &mut InGroup {
+        self.group.as_mut().expect("it is a member's")
+    }
+}

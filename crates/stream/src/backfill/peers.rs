@@ -1,0 +1,325 @@
+//! Refills between the members of a group. A snapshot brings none of the batches before it.
+//!
+//! Each member tells the others what it holds. One that has a hole asks one peer at a time, for one fetch at a time, so
+//! that little is ever queued ahead of the group's appends. Any message may be lost, and is then asked for again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use scree_base::{Instant, Life, decode, encode};
+use scree_group::{Member, Seat};
+use scree_log::{Span, Spans};
+
+use crate::job::Chore;
+use crate::limits::{FETCH_BYTES_MAX, PEER_PATIENCE, PEER_SPANS_MAX, REFILL_BYTES_MAX};
+use crate::recovery::base::{Base, BaseTip};
+use crate::retention::{Age, Floors, Retention};
+use crate::wire::Refill;
+
+/// The first blob of a direct message between members.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum PeerMessage {
+    /// After each tending.
+    Stock(Stock),
+    Ask {
+        id: u32,
+        first: u64,
+        last: u64,
+    },
+    /// The further blobs are consecutive batches, which end at `last`. There are none if the first is not held.
+    Give {
+        id: u32,
+        base: BaseTip,
+        last: u64,
+        /// With the first answer to each life.
+        ages: Vec<Age>,
+    },
+}
+
+/// What one member's folder has.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Stock {
+    /// Rises within a life.
+    pub serial: u64,
+    pub base: BaseTip,
+    pub held: Vec<(u64, u64)>,
+    pub floors: Floors,
+    pub confirmations: BTreeMap<String, u64>,
+    /// How many positions it has yet to get.
+    pub missing: u64,
+}
+
+pub struct Peers {
+    base: Arc<Base>,
+    /// All but this member's own seat.
+    peers: BTreeMap<Seat, Peer>,
+    outgoing: Vec<(Seat, PeerMessage, Vec<Bytes>)>,
+    stocks: u64,
+    asks: u32,
+    asked: Option<Asked>,
+    /// Where the last answer ended.
+    next: u64,
+    /// Until they are written.
+    arrived: Vec<Arrival>,
+    job: Option<PeerJob>,
+    /// A fill has failed since the last tending.
+    is_resting: bool,
+    /// For the next tending.
+    pub ages: Option<Vec<Age>>,
+}
+
+/// One life of another member.
+#[derive(Default)]
+struct Peer {
+    life: Option<Life>,
+    stock: Option<Stock>,
+    /// How far its history is known to be this member's, and what it holds of that.
+    shared: u64,
+    offered: Spans,
+    /// It has not answered when it was last asked, or only with nothing.
+    has_failed: bool,
+    rests_until: Instant,
+    /// What it has given does not fit this member's log.
+    is_unfit: bool,
+    want: Option<(u32, Span)>,
+    has_had_ages: bool,
+}
+
+struct Asked {
+    seat: Seat,
+    first: u64,
+    at: Instant,
+}
+
+struct Arrival {
+    seat: Seat,
+    span: Span,
+    batches: Vec<Bytes>,
+}
+
+/// The chore that is out.
+#[derive(Clone, Copy)]
+pub enum PeerJob {
+    Fetch {
+        seat: Seat,
+        life: Option<Life>,
+        id: u32,
+    },
+    /// Of so many arrivals.
+    Fill(usize),
+}
+
+impl Peers {
+    pub fn new(base: Arc<Base>) -> Peers {
+        let (peers, outgoing, arrived) = Default::default();
+        Peers {
+            base,
+            peers,
+            outgoing,
+            stocks: 0,
+            asks: 0,
+            asked: None,
+            next: 0,
+            arrived,
+            job: None,
+            is_resting: false,
+            ages: None,
+        }
+    }
+
+    /// Takes in what has come. Peers raise the floors and the confirmations, since any of them may lead next.
+    pub fn receive(&mut self, now: Instant, member: &mut Member, retention: &mut Retention) {
+        for seat in (0..member.roster().seats.len()).filter(|&seat| seat != member.seat()) {
+            let (peer, life) = (self.peers.entry(seat).or_default(), member.life_of(seat));
+            if peer.life != life {
+                *peer = Peer { life, ..Peer::default() };
+                self.asked.take_if(|asked| asked.seat == seat);
+            }
+        }
+        while let Some((seat, blobs)) = member.poll_direct() {
+            let mut blobs = blobs.into_iter();
+            let peer = self.peers.get_mut(&seat).expect("each has a record");
+            match blobs.next().and_then(|first| decode(&first).ok()) {
+                Some(PeerMessage::Stock(stock))
+                    if peer.stock.as_ref().is_none_or(|known| known.serial < stock.serial) =>
+                {
+                    peer.stock = Some(stock);
+                    peer.measure(&self.base);
+                    peer.raise(retention);
+                }
+                Some(PeerMessage::Ask { id, first, last }) => peer.want = Some((id, Span::new(first.max(1), last))),
+                Some(PeerMessage::Give { id, base, last, ages }) if id == self.asks => {
+                    self.handle_given(now, seat, (base, last), ages, blobs.collect());
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub fn send(&mut self, member: &mut Member) {
+        for (seat, message, batches) in self.outgoing.drain(..) {
+            member.send_direct(seat, [encode(&message).into()].into_iter().chain(batches).collect());
+        }
+    }
+
+    /// Asks for more of the `holes`, unless an answer is due or enough waits to be written. It begins at the first of the
+    /// `urgent` positions that can be had, and otherwise goes on from the last answer.
+    pub fn ask(
+        &mut self,
+        now: Instant,
+        leader: Option<Seat>,
+        holes: impl FnOnce() -> Spans,
+        urgent: [u64; 3],
+    ) -> Option<Span> {
+        if let Some(Asked { seat, .. }) = self.asked.take_if(|asked| now - asked.at >= PEER_PATIENCE) {
+            self.peers.entry(seat).and_modify(|peer| peer.has_failed = true);
+        }
+        let waiting_bytes: usize = self.arrived.iter().flat_map(|it| &it.batches).map(Bytes::len).sum();
+        (self.asked.is_none() && (waiting_bytes as u64) < REFILL_BYTES_MAX).then_some(())?;
+        let ready = || self.peers.iter().filter(|(_, peer)| peer.rests_until <= now);
+        let offered: Spans = ready().flat_map(|(_, peer)| peer.offered.iter()).collect();
+        let wanted = holes().within(&offered).without(&self.arrived.iter().map(|it| it.span).collect());
+        let mut starts = urgent.into_iter().chain([self.next, wanted.iter().next()?.first]);
+        let hole = starts.find_map(|first| Some(Span::new(first, wanted.around(first)?.last)))?;
+        // The leader's connections carry the appends, and its disk serves the readers.
+        let holders =
+            ready().filter_map(|(&seat, peer)| Some((peer.has_failed, seat, peer.offered.around(hole.first)?)));
+        let (_, seat, held) = holders.min_by_key(|&(has_failed, seat, _)| (has_failed, Some(seat) == leader))?;
+        let span = Span::new(hole.first, hole.last.min(held.last));
+        (self.asks, self.asked) = (self.asks.wrapping_add(1), Some(Asked { seat, first: span.first, at: now }));
+        self.outgoing.push((seat, PeerMessage::Ask { id: self.asks, first: span.first, last: span.last }, Vec::new()));
+        Some(span)
+    }
+
+    /// Tells every peer what this member has.
+    pub fn announce(&mut self, held: &Spans, retention: &Retention, missing: u64) {
+        let mut spans = held.iter().map(|span| (span.first, span.last));
+        let mut held: Vec<(u64, u64)> = spans.by_ref().take(PEER_SPANS_MAX).collect();
+        held.last_mut().zip(spans.next_back()).into_iter().for_each(|(kept, last)| kept.1 = last.1);
+        self.stocks += 1;
+        let (floors, confirmations) = (retention.floors, retention.confirmations.clone());
+        let stock = Stock { serial: self.stocks, base: self.base.tip(), held, floors, confirmations, missing };
+        self.outgoing.extend(self.peers.keys().map(|&seat| (seat, PeerMessage::Stock(stock.clone()), Vec::new())));
+    }
+
+    pub fn poll_job(&mut self) -> Option<Chore> {
+        let want = self.peers.iter_mut().find_map(|(&seat, peer)| Some((seat, peer.life, peer.want.take()?)));
+        if let Some((seat, life, (id, span))) = want {
+            self.job = Some(PeerJob::Fetch { seat, life, id });
+            return Some(Chore::Fetch { want: id, span, bytes: FETCH_BYTES_MAX });
+        }
+        let follows = |one: &Arrival, next: &Arrival| (one.seat, one.span.last + 1) == (next.seat, next.span.first);
+        let run = self.arrived.chunk_by(follows).next().filter(|_| !self.is_resting)?;
+        self.job = Some(PeerJob::Fill(run.len()));
+        let batches = run.iter().flat_map(|arrival| &arrival.batches).cloned().collect();
+        Some(Chore::Fill { batches, saved: self.base.mark, makes_room: false })
+    }
+
+    /// A chore has ended, and the snapshot is now that one. Gives the chore, if it was for the peers.
+    pub fn note_done(&mut self, base: Arc<Base>) -> Option<PeerJob> {
+        if std::mem::replace(&mut self.base, base).mark != self.base.mark {
+            self.peers.values_mut().for_each(|peer| peer.measure(&self.base));
+        }
+        self.job.take()
+    }
+
+    pub fn handle_fetched(&mut self, job: PeerJob, mut found: Vec<(Refill, Bytes)>, ages: &[Age]) {
+        let PeerJob::Fetch { seat, life, id } = job else { return };
+        let Some(peer) = self.peers.get_mut(&seat).filter(|peer| peer.life == life) else { return };
+        found.retain(|(_, body)| !body.is_empty());
+        let ages = if std::mem::replace(&mut peer.has_had_ages, true) { Vec::new() } else { ages.to_vec() };
+        let given =
+            PeerMessage::Give { id, base: self.base.tip(), last: found.last().map_or(0, |(it, _)| it.last), ages };
+        self.outgoing.push((seat, given, found.into_iter().map(|(_, body)| body).collect()));
+    }
+
+    /// The first `count` arrivals are written, or do not fit. Gives their positions.
+    pub fn note_filled(&mut self, count: usize, do_fit: bool) -> Spans {
+        if let Some(peer) = self.peers.get_mut(&self.arrived[0].seat).filter(|_| !do_fit) {
+            (peer.is_unfit, peer.offered) = (true, Spans::default());
+        }
+        self.arrived.drain(..count).map(|arrival| arrival.span).collect()
+    }
+
+    pub fn set_resting(&mut self, is_resting: bool) {
+        self.is_resting = is_resting;
+    }
+
+    /// What has arrived was for another snapshot.
+    pub fn forget_arrivals(&mut self) {
+        self.arrived.clear();
+    }
+
+    pub fn is_pulling(&self) -> bool {
+        self.asked.is_some() || !self.arrived.is_empty()
+    }
+
+    /// What the peers that answer can give.
+    pub fn offered(&self) -> Spans {
+        self.peers.values().filter(|peer| !peer.has_failed).flat_map(|peer| peer.offered.iter()).collect()
+    }
+
+    /// A peer runs, and has yet to say what it has.
+    pub fn awaits_stock(&self) -> bool {
+        self.peers.values().any(|peer| peer.life.is_some() && peer.stock.is_none())
+    }
+
+    /// What every peer has said that it lacks. One that is silent may have anything.
+    pub fn denied(&self) -> Spans {
+        let saved = |base: BaseTip| Span::new(1, base.mark.position);
+        let lacked = |peer: &Peer| peer.stock.as_ref().map(|it| it.spans().gaps_in(saved(it.base))).unwrap_or_default();
+        self.peers.values().fold(Spans::from_iter([saved(self.base.tip())]), |all, peer| all.within(&lacked(peer)))
+    }
+
+    pub fn missing_at(&self, seat: Seat) -> Option<u64> {
+        Some(self.peers.get(&seat)?.stock.as_ref()?.missing)
+    }
+
+    fn handle_given(
+        &mut self,
+        now: Instant,
+        seat: Seat,
+        (base, last): (BaseTip, u64),
+        mut ages: Vec<Age>,
+        batches: Vec<Bytes>,
+    ) {
+        let Some(Asked { first, .. }) = self.asked.take_if(|asked| asked.seat == seat) else { return };
+        let (peer, shared) = (self.peers.get_mut(&seat).expect("each has a record"), self.base.shared_with(base));
+        peer.has_failed = batches.is_empty() || !(first..=shared).contains(&last);
+        if peer.has_failed {
+            peer.rests_until = now + PEER_PATIENCE;
+            return;
+        }
+        if !ages.is_empty() {
+            ages.iter_mut().for_each(|age| age.position = age.position.min(shared));
+            self.ages = Some(ages);
+        }
+        self.next = last + 1;
+        self.arrived.push(Arrival { seat, span: Span::new(first, last), batches });
+    }
+}
+
+impl Peer {
+    fn measure(&mut self, own: &Base) {
+        if let Some(stock) = self.stock.as_ref().filter(|_| !self.is_unfit) {
+            self.shared = own.shared_with(stock.base);
+            self.offered = stock.spans().within(&Spans::from_iter([Span::new(1, self.shared)]));
+        }
+    }
+
+    fn raise(&self, retention: &mut Retention) {
+        let Some(stock) = &self.stock else { return };
+        retention.floors.raise(stock.floors.at_most(self.shared));
+        for (reader, position) in &mut retention.confirmations {
+            *position = stock.confirmations.get(reader).map_or(0, |&it| it.min(self.shared)).max(*position);
+        }
+    }
+}
+
+impl Stock {
+    fn spans(&self) -> Spans {
+        self.held.iter().map(|&(first, last)| Span::new(first, last)).collect()
+    }
+}

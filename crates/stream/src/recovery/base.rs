@@ -1,0 +1,55 @@
+//! Which history the saved part of a member's log is of. After a disaster, two members of one group can differ in that.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::seams::{Seam, Seams};
+use crate::checkpoint::Checkpoint;
+use crate::{Digest, Mark, StreamId};
+
+/// The checkpoint in a member's stored snapshot, without the counts.
+pub struct Base {
+    /// `None` in an empty folder.
+    stream: Option<StreamId>,
+    pub mark: Mark,
+    seams: Seams,
+}
+
+/// As much of a [`Base`] as a peer is told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BaseTip {
+    pub stream: Option<StreamId>,
+    pub mark: Mark,
+    /// Of the life that wrote that position.
+    pub seam: Option<Seam>,
+}
+
+impl Base {
+    pub fn of(checkpoint: Option<&Checkpoint>) -> Base {
+        Base {
+            stream: checkpoint.map(|it| it.stream),
+            mark: checkpoint.map_or(Mark { position: 0, digest: Digest([0; 32]) }, |it| it.mark),
+            seams: checkpoint.map(|it| it.counts.seams.clone()).unwrap_or_default(),
+        }
+    }
+
+    pub fn tip(&self) -> BaseTip {
+        BaseTip { stream: self.stream, mark: self.mark, seam: self.seams.at(self.mark.position) }
+    }
+
+    /// How far a peer's history is known to be this one. That is 0 while the peer is ahead by a life of the sender.
+    pub fn shared_with(&self, peer: BaseTip) -> u64 {
+        if peer.mark == self.mark {
+            return self.mark.position;
+        }
+        let seam = peer.seam.filter(|_| peer.stream == self.stream);
+        let last = seam.and_then(|seam| self.seams.last_written_by(seam, self.mark.position));
+        last.unwrap_or(0).min(peer.mark.position)
+    }
+
+    /// Unless this is known to lead to `later`, the last position that is known to be the same in both.
+    pub fn fork_from(&self, later: &Base) -> Option<u64> {
+        let (own, end) = (self.mark.position, self.mark.position.min(later.mark.position));
+        let shared = if self.stream == later.stream { self.seams.last_shared(&later.seams, end) } else { 0 };
+        (self.mark != later.mark && shared < own).then_some(shared)
+    }
+}

@@ -1,0 +1,101 @@
+//! How a lone end's folder becomes a member's.
+//!
+//! It is first opened as a lone end's, which upgrades any earlier format and takes in the anchor. The one write of the
+//! snapshot then decides: a crash before it leaves a lone folder, and one after it a member's.
+
+use std::io;
+use std::sync::Arc;
+
+use scree_base::NodeId;
+use scree_log::{Disk, Register, Ring, SimDisk, or_if_gone};
+
+use super::anchor::of_anchor;
+use super::member::encode_state;
+use super::{FORMAT, OpenError, Recovered, Store, milestone};
+use crate::Settings;
+use crate::batch::{Batch, chain, whole_requests};
+
+/// An empty file in an anchor whose content is in the group's log.
+const RETIRED: &str = "retired";
+/// A lone end's registers that the snapshot replaces. The first says that a folder is a lone end's.
+const REPLACED: [&str; 4] = ["checkpoint", "term", "generation", "doubt"];
+
+pub fn grow_if_lone(
+    node: NodeId,
+    disk: &Arc<dyn Disk>,
+    anchor: Option<Arc<dyn Disk>>,
+    settings: &Settings,
+    seed: [u8; 32],
+    notes_of: impl FnOnce(&Recovered) -> Vec<u8>,
+) -> Result<(), OpenError> {
+    let anchored = anchor.as_ref().map_or(Ok(Vec::new()), |it| or_if_gone(it.list(), Vec::new()));
+    let anchored = anchored.map_err(OpenError::UnreadableAnchor)?;
+    let anchor = anchor.filter(|_| has_register(&anchored, "anchor") && !anchored.iter().any(|name| name == RETIRED));
+    let may_be_lone = has_register(&disk.list()?, REPLACED[0]) || anchor.is_some();
+    if may_be_lone && !scree_group::is_founded(disk.clone())? {
+        // Without an anchor it is new, or a backup from before the group. That is an old disk like any other.
+        let blank = || Arc::new(SimDisk::default()) as Arc<dyn Disk>;
+        let (store, lone) = Store::open(node, disk.clone(), anchor.clone().unwrap_or_else(blank), settings, seed)?;
+        anchor.iter().try_for_each(|_| check_whole(&lone))?;
+        found(node, disk, &store, &lone, &notes_of(&lone))?;
+    }
+    anchor.iter().try_for_each(|anchor| retire(&**anchor).map_err(|error| OpenError::Disk(of_anchor(error))))
+}
+
+/// Only once no earlier program would start here.
+pub fn remove_leftovers(disk: &dyn Disk) -> io::Result<()> {
+    let names = disk.list()?;
+    if has_register(&names, REPLACED[0]) && names.iter().any(|name| name == FORMAT) {
+        milestone::remove_all(disk)?;
+        REPLACED.iter().rev().try_for_each(|name| Register::discard(disk, name))?;
+    }
+    Ok(())
+}
+
+/// A lone end has ways to go on from these, with the far end's help. A member would give up the batches concerned.
+fn check_whole(lone: &Recovered) -> Result<(), OpenError> {
+    let start = lone.checkpoint.as_ref().ok_or(OpenError::CannotGrow("its data folder is empty"))?.mark;
+    let end = chain(&lone.batches, start).last().map_or(start, |last| last.end).position;
+    if lone.is_foreign {
+        Err(OpenError::CannotGrow("its anchor is of another stream"))
+    } else if lone.reach > end {
+        Err(OpenError::CannotGrow("the newest part of its log is damaged"))
+    } else if lone
+        .ring
+        .iter()
+        .any(|batch| lone.batches.binary_search_by_key(&batch.end.position, |it| it.end.position).is_err())
+    {
+        Err(OpenError::CannotGrow("its anchor has messages that do not follow on from its data folder"))
+    } else {
+        Ok(())
+    }
+}
+
+fn found(node: NodeId, disk: &Arc<dyn Disk>, store: &Store, lone: &Recovered, notes: &[u8]) -> Result<(), OpenError> {
+    let Some(mut checkpoint) = lone.checkpoint.clone() else { return Ok(()) };
+    let mut batches: Vec<Batch> = chain(&lone.batches, checkpoint.mark).cloned().collect();
+    let end = batches.last().map_or(checkpoint.mark, |last| last.end).position;
+    if store.log().unread_through() > end {
+        return Err(scree_group::OpenError::Unreadable(end).into());
+    }
+    if node == NodeId::RECEIVER {
+        // No sender has counted what is in doubt as saved, unless the anchor has seen it output. So it is sent again.
+        let output = lone.anchored_saved.map(|(_, it)| it.mark).filter(|&mark| batches.iter().any(|it| it.end == mark));
+        let sure = lone.doubtful_from.map_or(u64::MAX, |first| first.saturating_sub(1)).min(lone.own_through);
+        batches.retain(|batch| batch.end.position <= output.map_or(sure, |mark| sure.max(mark.position)));
+        whole_requests(&std::mem::take(&mut batches)).iter().for_each(|batch| checkpoint.advance(batch));
+    }
+    let start = (checkpoint.mark.position, encode_state(notes, &checkpoint));
+    Ok(scree_group::found_with_batches(disk.clone(), store.log(), start, batches.iter().map(Batch::record))?)
+}
+
+/// The ring goes only to give its room back.
+fn retire(anchor: &dyn Disk) -> io::Result<()> {
+    anchor.create(RETIRED)?;
+    anchor.sync()?;
+    or_if_gone(anchor.remove(Ring::NAME), ())
+}
+
+fn has_register(names: &[String], register: &str) -> bool {
+    names.iter().any(|name| matches!(name.strip_prefix(register), Some(".0" | ".1")))
+}

@@ -1,0 +1,317 @@
+//! The files that only a lone end has: its anchor, and the registers that a member has in its group's log.
+
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use scree_base::NodeId;
+use scree_log::{Appender, BadFile, Disk, Log, Origin, Record};
+
+use super::ages::Ages;
+use super::anchor::Anchor;
+use super::chores::Chores;
+use super::doubt::Doubt;
+use super::kept::Kept;
+use super::memory::{Memory, gone_through};
+use super::milestone::{Milestone, Milestones};
+use super::mirror::Mirror;
+use super::pruned::{Pruned, SeamedFloors};
+use super::reach::Reach;
+use super::reserve::Reserve;
+use super::stamps::{Released, Stamps};
+use super::ties::Ties;
+use super::unsaved::seam_of;
+use super::{Head, OpenError, Recovered, Store, invalid, lock, migration};
+use crate::batch::{Batch, chain};
+use crate::checkpoint::Checkpoint;
+use crate::job::{Commit, Term};
+use crate::limits::{MILESTONE_SEGMENTS, REPLAY_BYTES};
+use crate::recovery::admission::Tip;
+use crate::recovery::lineage::Lineage;
+use crate::recovery::seams::Saved;
+use crate::retention::Floors;
+use crate::{Mark, Settings};
+
+pub struct Lone {
+    log: Log,
+    ties: Arc<Mutex<Ties>>,
+    head: Mutex<Appender>,
+    term: Mutex<Kept<Term>>,
+    anchor: Mutex<Anchor>,
+    reach: Reach,
+    /// The sender's. What the receiver loses is sent again.
+    mirror: Option<Mutex<Mirror>>,
+    pruned: Mutex<Pruned>,
+    checkpoint: Mutex<Kept<Checkpoint>>,
+    milestones: Mutex<Milestones>,
+    milestone_bytes: u64,
+    doubt: Mutex<Doubt>,
+    has_appended: AtomicBool,
+}
+
+impl Store {
+    pub(crate) fn open(
+        node: NodeId,
+        disk: Arc<dyn Disk>,
+        anchor_disk: Arc<dyn Disk>,
+        settings: &Settings,
+        seed: [u8; 32],
+    ) -> Result<(Store, Recovered), OpenError> {
+        if scree_group::is_founded(disk.clone())? {
+            return Err(OpenError::NotLone);
+        }
+        let term = Kept::<Term>::open(disk.clone(), "term")?;
+        let mut checkpoint = Kept::<Checkpoint>::open(disk.clone(), "checkpoint")?;
+        let mut stamps = Stamps::open(disk.clone(), migration::stamps(disk.clone())?)?;
+        let milestones = Milestones::open(disk.clone(), &mut checkpoint, &mut stamps)?;
+        let anchor = Anchor::open(disk.clone(), anchor_disk.clone(), checkpoint.get().map(|it| it.stream))?;
+        let anchored_reach = Reach::open(anchor_disk.clone(), anchor.lineage(), anchor.is_overruled())?;
+        let mut doubt = Doubt::open(disk.clone())?;
+        scree_log::drop_earlier_versions(&*disk)?;
+        let checkpoint_position = checkpoint.get().map_or(0, |checkpoint| checkpoint.mark.position);
+        let unvouched = if node == NodeId::RECEIVER { scree_log::unvouched(&*disk)? } else { Vec::new() };
+        doubt.begin(unvouched, checkpoint_position)?;
+        let origin = if node == NodeId::RECEIVER { Origin::Final } else { Origin::Tentative };
+        let log = Log::open_doubting(disk.clone(), settings.segment_bytes, seed, origin, |_, unvouched| {
+            doubt.covers(unvouched)
+        })?;
+        // Otherwise the note says how far the log went.
+        let is_unnoted = anchor.stream().is_none() || anchor.lineage().folder > anchor.lineage().anchor;
+        let unreadable_end = (node == NodeId::SENDER && is_unnoted && log.has_unreadable_end()).then_some(0);
+        let head = Appender::urgent(&log);
+        let ages = Ages::open(disk.clone(), checkpoint_position)?;
+        let mut memory = Memory::open(node, disk.clone(), &log.held())?;
+        let stream = checkpoint.get().map(|it| it.stream).or(anchor.stream());
+        let has_anchored_refusals = node == NodeId::RECEIVER && memory.anchor_refusals(anchor_disk.clone(), stream)?;
+        let gone = gone_through(&log);
+        memory.cut_floors(checkpoint.get().map(|it| stamps.floors_in(it, gone)).unwrap_or_default())?;
+        let pruned = Pruned::open(anchor_disk.clone())?;
+        if let Some(checkpoint) = checkpoint.get() {
+            memory.raise_floors(pruned.floors_in(checkpoint).at_most(gone.min(checkpoint_position)))?;
+        }
+        let retention = stamps.limit(memory.retention(), checkpoint.get());
+        let start = checkpoint.get().map(|checkpoint| checkpoint.mark);
+        // A backup that began on an empty folder has one segment and no checkpoint. All of it is read into memory.
+        if start.is_none() && log.bytes() > settings.segment_bytes.saturating_add(REPLAY_BYTES) {
+            return Err(OpenError::NoCheckpoint);
+        }
+        if start.is_some_and(|it| log.followed_by(settings.window_bytes, milestones.foreign_position) > it.position) {
+            return Err(OpenError::TwoHistories);
+        }
+        let (mut ties, mut batches, own_through) =
+            Ties::open(node, stamps, &log, checkpoint.get(), Released::of(&retention))?;
+        let (written, mut ring, mut mirror) = (anchored_reach.written(), Vec::new(), None);
+        let mut tips = [Tip::default(); 2];
+        if node == NodeId::SENDER {
+            let (noted, salt) = (
+                (anchored_reach.ring(), anchor.lineage(), anchor.is_overruled()),
+                ChaCha20Rng::from_seed(seed).random(),
+            );
+            let (mut opened, unsaved) = Mirror::open(anchor_disk, noted, (start, batches), salt)?;
+            unsaved.dead_after.into_iter().for_each(|position| ties.hide_after(position));
+            let saved = anchored_reach.saved().map(|(_, saved)| saved);
+            tips = [written.position, opened.sent_through(&anchored_reach)]
+                .map(|position| Tip { position, seam: seam_of(position, saved, &unsaved.all_noted) });
+            if let Some(start) = start.filter(|_| !anchor.is_foreign() && !anchored_reach.is_lost()) {
+                opened.fill(&anchored_reach, start, &unsaved.batches)?;
+            }
+            (batches, ring, mirror) = (unsaved.batches, unsaved.noted, Some(Mutex::new(opened)));
+        }
+        let mirrored = batches.last().filter(|_| mirror.is_some()).map_or(0, |last| last.end.position);
+        let reach = log.reach().max(mirrored);
+        if node == NodeId::RECEIVER {
+            // Nothing ties what follows a gap to the receipt, and the sender sends those positions again.
+            ties.hide_after(
+                start.map_or(0, |start| chain(&batches, start).last().map_or(start, |batch| batch.end).position),
+            );
+        }
+        if ties.are_stored() {
+            migration::remove_leftovers(&*disk)?;
+        }
+        let output = anchored_reach.saved().map(|(generation, saved)| (generation, saved.into())).unwrap_or_default();
+        let id = ChaCha20Rng::from_seed(seed).random();
+        let [state, if_sent] = tips.map(|accepted| anchor.state(id, [output, (written.generation, accepted)]));
+        let recovered = Recovered {
+            term: anchor.restore(term.get().copied().unwrap_or_default()),
+            lineage: Lineage {
+                is_short: anchored_reach.is_beyond(reach.max(start.map_or(0, |start| start.position))),
+                ..anchor.lineage()
+            },
+            anchor: state,
+            sent: if_sent.accepted,
+            anchored_stream: anchor.stream(),
+            anchored_agreement: anchor.agreed(),
+            has_anchored_refusals,
+            is_foreign: anchor.is_foreign(),
+            retention,
+            checkpoint: checkpoint.get().cloned(),
+            holes: memory.holes_in(&log, node, checkpoint_position),
+            batches,
+            ring,
+            own_through,
+            reach,
+            anchored_saved: anchor.stream().and(anchored_reach.saved()),
+            doubtful_from: doubt.first().or(unreadable_end),
+        };
+        let ties = Arc::new(Mutex::new(ties));
+        let lone = Lone {
+            log: log.clone(),
+            head: if node == NodeId::RECEIVER { head.vouching() } else { head }.into(),
+            milestones: milestones.into(),
+            milestone_bytes: settings.segment_bytes.saturating_mul(MILESTONE_SEGMENTS),
+            doubt: doubt.into(),
+            ties: ties.clone(),
+            has_appended: AtomicBool::new(false),
+            term: term.into(),
+            anchor: anchor.into(),
+            reach: anchored_reach,
+            pruned: pruned.into(),
+            mirror,
+            checkpoint: checkpoint.into(),
+        };
+        let (reserve, chores) = (Reserve::open(disk, node, settings), Chores::new(node, &log, settings, memory, ages));
+        Ok((Store::new(log, Head::Lone(lone.into()), ties, reserve, chores), recovered))
+    }
+}
+
+impl Lone {
+    pub fn commit(&self, commit: &Commit) -> io::Result<()> {
+        match commit {
+            Commit::Term(term) => {
+                lock(&self.term).set(*term)?;
+                lock(&self.anchor).keep_term(*term)
+            }
+            Commit::Lineage(lineage) => self.keep_lineage(*lineage),
+            Commit::Anchor(state) => lock(&self.anchor).keep_state(**state),
+            Commit::EndDoubt => self.log.end_doubt().and_then(|()| lock(&self.doubt).end()),
+            Commit::Append(batches, saved) => self.append(&Vec::from_iter(batches.iter().map(Batch::record)), *saved),
+            Commit::Handoff(_) => unreachable!("a lone end has no successor"),
+            Commit::Restore(saved, batches) => self.restore(*saved, batches),
+            Commit::Saved(saved) => self.reach.note_saved(*saved).map(|()| self.mirror().release(*saved)),
+            Commit::Vouch => self.reach.sync(),
+            Commit::Adopt { checkpoint, cut_after, trusted } => {
+                lock(&self.ties).note_true(trusted.iter().copied().collect());
+                if let Some(position) = *cut_after {
+                    lock(&self.head).finish();
+                    self.log.cut_after(position)?;
+                }
+                self.keep_checkpoint(checkpoint)
+            }
+        }
+    }
+
+    /// Both workers write checkpoints, and the one that comes second may have the older.
+    pub fn keep_checkpoint(&self, checkpoint: &Checkpoint) -> io::Result<()> {
+        let mut kept = lock(&self.checkpoint);
+        let is_newer = kept.get().is_none_or(|old| old.mark.position < checkpoint.mark.position);
+        if is_newer {
+            lock(&self.ties).keep_checkpoint(checkpoint)?;
+            kept.set(checkpoint.clone())?;
+        }
+        Ok(())
+    }
+
+    /// The register must have `checkpoint`, or a later one.
+    pub fn keep_milestone_if_due(&self, checkpoint: &Checkpoint) -> io::Result<()> {
+        let mut milestones = lock(&self.milestones);
+        if self.log.followed_by(self.milestone_bytes, checkpoint.mark.position) <= milestones.position {
+            return Ok(());
+        }
+        let ties = lock(&self.ties).to_through();
+        milestones.keep(Milestone { checkpoint: checkpoint.clone(), ties })
+    }
+
+    /// A commit that is under way looks for itself.
+    pub fn watch_head(&self) -> io::Result<()> {
+        self.head.try_lock().map_or(Ok(()), |mut head| head.watch())
+    }
+
+    /// Not left to the scrubber, since an anchor has no second folder to be refilled from.
+    pub fn watch_anchor(&self) -> io::Result<()> {
+        self.reach.put_back_if_removed()?;
+        lock(&self.anchor).put_back_if_removed()?;
+        self.mirror.iter().try_for_each(|mirror| lock(mirror).tend())
+    }
+
+    /// Whether somebody has copied in a later folder than this process knows.
+    pub fn is_overtaken(&self) -> bool {
+        let has_later_generation = lock(&self.anchor).is_folder_overtaken();
+        has_later_generation || lock(&self.checkpoint).is_overtaken(Checkpoint::is_before)
+    }
+
+    /// A log that has been refilled is no copy without them. In the order in which they are written.
+    pub fn watch_registers(&self, is_current: bool) -> io::Result<()> {
+        lock(&self.term).watch(is_current)?;
+        lock(&self.doubt).watch(is_current)?;
+        lock(&self.ties).watch(is_current)?;
+        lock(&self.checkpoint).watch(is_current)?;
+        lock(&self.anchor).watch_generation(is_current)
+    }
+
+    pub fn mend_registers(&self) -> io::Result<()> {
+        lock(&self.term).mend()?;
+        lock(&self.doubt).mend()?;
+        lock(&self.ties).mend()?;
+        lock(&self.checkpoint).mend()?;
+        lock(&self.anchor).mend()?;
+        self.reach.mend()
+    }
+
+    pub fn checkpoint_position(&self) -> u64 {
+        lock(&self.checkpoint).get().map_or(0, |checkpoint| checkpoint.mark.position)
+    }
+
+    pub fn leave(&self, file: BadFile) -> io::Result<()> {
+        lock(&self.head).leave(file)
+    }
+
+    pub fn anchor_floors(&self, floors: Floors) -> io::Result<()> {
+        let floors = lock(&self.checkpoint).get().and_then(|checkpoint| SeamedFloors::of(floors, checkpoint));
+        floors.map_or(Ok(()), |floors| lock(&self.pruned).keep(floors))
+    }
+
+    /// A folder that has caught up must not look short after a crash, even if the stream was rolled back.
+    fn keep_lineage(&self, lineage: Lineage) -> io::Result<()> {
+        let end = self.log.held().iter().next_back().map_or(0, |span| span.last).max(self.checkpoint_position());
+        let end = self.reach.ring().filter(|_| self.mirror.is_some()).map_or(end, |ring| ring.synced.position);
+        self.reach.sync()?;
+        let is_of_another_stream = lock(&self.anchor).is_foreign();
+        if is_of_another_stream || !lineage.is_short && self.reach.is_beyond(end) {
+            self.reach.cut_back(end)?;
+        }
+        let is_contradicted = |saved| lock(&self.checkpoint).get().is_some_and(|it| it.contradicts(saved));
+        self.reach.forget_saved_if(|saved| saved.mark.position > end || is_contradicted(saved))?;
+        let stream = lock(&self.checkpoint).get().map(|checkpoint| checkpoint.stream);
+        lock(&self.anchor).keep_lineage(lineage, stream)?;
+        self.reach.begin(lineage, (lineage.folder == lineage.anchor).then_some(end))
+    }
+
+    /// The first batch of a start follows on from a saved mark, which settles what earlier starts have left.
+    fn append(&self, records: &[Record], saved: Option<Saved>) -> io::Result<()> {
+        if let Some(first) = records.first().filter(|_| !self.has_appended.load(Ordering::Relaxed)) {
+            lock(&self.ties).keep_saved(Batch::parse(first.body.clone()).map_err(invalid)?.before)?;
+            self.has_appended.store(true, Ordering::Relaxed);
+        }
+        let (head, reach) = (&mut *lock(&self.head), &self.reach);
+        let position = records.last().map_or(0, |last| last.span.last);
+        match &self.mirror {
+            Some(mirror) => lock(mirror).commit((head, reach), records, saved)?,
+            // The note comes last, since the log may drop what a failed commit has synced.
+            None => head.append_with(records, |sync| sync().and_then(|()| reach.note(position, saved)))?,
+        }
+        Ok(())
+    }
+
+    /// The ring goes first, since the log may have to be cut.
+    fn restore(&self, saved: Mark, batches: &[Batch]) -> io::Result<()> {
+        let (head, mut mirror) = (&mut *lock(&self.head), self.mirror());
+        mirror.restore_ring(&self.reach, saved, batches)?;
+        mirror.restore_log((&self.log, head), batches, |written| lock(&self.ties).note_unsaved(written))
+    }
+
+    fn mirror(&self) -> MutexGuard<'_, Mirror> {
+        lock(self.mirror.as_ref().expect("only the sender asks for this"))
+    }
+}

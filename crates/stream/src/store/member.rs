@@ -1,0 +1,135 @@
+//! A member's folder. The group's store has the snapshot and all that follows it. The log before that is kept as a lone
+//! end's is, with the snapshot's checkpoint in place of the register.
+
+use std::cell::RefCell;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use scree_base::{Malformed, NodeId, decode, encode};
+use scree_group::{Hooks, OnDamage, Snapshot};
+use scree_log::{Disk, Log};
+
+use super::ages::Ages;
+use super::chores::Chores;
+use super::memory::{Memory, gone_through};
+use super::reserve::Reserve;
+use super::stamps::{Released, Stamps};
+use super::ties::Ties;
+use super::{Head, OpenError, Recovered, Store, growth, invalid, lock, migration};
+use crate::Settings;
+use crate::backfill::Keeper;
+use crate::checkpoint::Checkpoint;
+use crate::recovery::base::Base;
+
+pub struct MemberFiles {
+    pub group: scree_group::Store,
+    base: Mutex<Arc<Base>>,
+}
+
+/// Keeps the rest of the folder in step with one job of the group's.
+struct InStep<'a> {
+    store: &'a Store,
+    base: &'a Mutex<Arc<Base>>,
+    /// No chore runs while the history is replaced.
+    chores: RefCell<Option<MutexGuard<'a, Chores>>>,
+}
+
+/// The state in a snapshot. The checkpoint comes last, since it may gain fields at its end.
+pub fn encode_state(notes: &[u8], checkpoint: &Checkpoint) -> Bytes {
+    encode(&(notes, checkpoint)).into()
+}
+
+pub fn decode_state(state: &Bytes) -> Result<(Bytes, Checkpoint), Malformed> {
+    let mut rest = &state[..];
+    let notes = Vec::<u8>::deserialize(&mut rest).map_err(|_| Malformed)?;
+    Ok((notes.into(), decode(rest)?))
+}
+
+impl Store {
+    /// A lone end's folder first becomes a member's, with the notes that `notes_of` makes of what it and its anchor hold.
+    pub(crate) fn open_member(
+        node: NodeId,
+        disk: Arc<dyn Disk>,
+        anchor: Option<Arc<dyn Disk>>,
+        settings: &Settings,
+        seed: [u8; 32],
+        notes_of: impl FnOnce(&Recovered) -> Vec<u8>,
+    ) -> Result<(Store, scree_group::Recovered, Keeper), OpenError> {
+        let mut rng = ChaCha20Rng::from_seed(seed);
+        growth::grow_if_lone(node, &disk, anchor, settings, rng.random(), notes_of)?;
+        scree_log::drop_earlier_versions(&*disk)?;
+        let log = Log::open(disk.clone(), settings.segment_bytes, rng.random())?;
+        let (group, recovered) = scree_group::Store::open(disk.clone(), log.clone(), OnDamage::Truncate)?;
+        let checkpoint = checkpoint_in(&recovered.snapshot)?;
+        let (checkpoint, position) = (checkpoint.as_ref(), recovered.snapshot.point.position);
+
+        let stamps = Stamps::open(disk.clone(), migration::stamps(disk.clone())?)?;
+        let mut memory = Memory::open(node, disk.clone(), &log.held())?;
+        memory.cut_floors(checkpoint.map(|it| stamps.floors_in(it, gone_through(&log))).unwrap_or_default())?;
+        let mut retention = stamps.limit(memory.retention(), checkpoint);
+        let ties = Ties::open_member(stamps, &log, checkpoint, Released::of(&retention))?;
+        if checkpoint.is_some() && ties.are_stored() {
+            migration::remove_leftovers(&*disk)?;
+            growth::remove_leftovers(&*disk)?;
+        }
+        for reader in &settings.readers {
+            retention.confirmations.entry(reader.clone()).or_default();
+        }
+
+        let base = Arc::new(Base::of(checkpoint));
+        let keeper = Keeper::of_member(node, retention, memory.holes_in(&log, node, position), base.clone());
+        let chores = Chores::new(node, &log, settings, memory, Ages::open(disk.clone(), position)?);
+        let (head, reserve) =
+            (Head::Member(MemberFiles { group, base: base.into() }), Reserve::open(disk, node, settings));
+        Ok((Store::new(log, head, Arc::new(ties.into()), reserve, chores), recovered, keeper))
+    }
+}
+
+impl MemberFiles {
+    pub fn base(&self) -> Arc<Base> {
+        lock(&self.base).clone()
+    }
+
+    pub fn run(&self, store: &Store, job: scree_group::Job) -> scree_group::Done {
+        let mut chores = job.replaces_state().then(|| lock(&store.0.chores));
+        chores.iter_mut().for_each(|chores| chores.suspend());
+        store.note_appended(job.batch_bytes());
+        self.group.run_with(job, &InStep { store, base: &self.base, chores: chores.into() })
+    }
+}
+
+impl Hooks for InStep<'_> {
+    fn compacted(&self, snapshot: &Snapshot) -> io::Result<()> {
+        let checkpoint = checkpoint_in(snapshot)?.expect("a blank log is not compacted");
+        // The ties in memory have moved on even if they cannot be written, and it may take pruning to write them.
+        let kept = lock(&self.store.0.ties).keep_checkpoint(&checkpoint);
+        *lock(self.base) = Base::of(Some(&checkpoint)).into();
+        kept
+    }
+
+    fn replaced(&self, snapshot: &Snapshot) -> io::Result<()> {
+        let (checkpoint, earlier) = (checkpoint_in(snapshot)?, lock(self.base).clone());
+        let (base, mut chores) = (Base::of(checkpoint.as_ref()), self.chores.borrow_mut());
+        let chores = chores.as_mut().expect("they were locked for this");
+        let released = chores.note_replaced(earlier.fork_from(&base))?;
+        checkpoint
+            .iter()
+            .try_for_each(|it| lock(&self.store.0.ties).replace_history(&earlier, it, released.clone()))?;
+        *lock(self.base) = base.into();
+        chores.resume();
+        Ok(())
+    }
+
+    fn with_room(&self, write: &dyn Fn() -> io::Result<()>) -> io::Result<()> {
+        self.store.0.reserve.spend_on(write)
+    }
+}
+
+fn checkpoint_in(snapshot: &Snapshot) -> io::Result<Option<Checkpoint>> {
+    let read = || decode_state(&snapshot.state).map(|(_, checkpoint)| checkpoint).map_err(invalid);
+    (!snapshot.is_blank()).then(read).transpose()
+}
