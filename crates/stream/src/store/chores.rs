@@ -228,7 +228,7 @@ impl Chores {
                 let followed = lock(&store.0.ties).follow_chain();
                 self.memory.mend().and(self.ages.mend()).and(store.mend_registers()).and(followed)
             }
-            Scrubbed::Bad(file) => self.filler.leave(file).and(lock(&store.0.head).leave(file)),
+            Scrubbed::Bad(file) => self.filler.leave(file).and(store.leave(file)),
         }
     }
 
