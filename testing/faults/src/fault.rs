@@ -4,18 +4,19 @@ use scree_base::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::link::check_mbit_s;
-use crate::{Corruption, Flap, LinkChange, Shape};
+use crate::{Corruption, Flap, LinkChange, Members, Shape};
 
+/// `N` names a node. Only a timeline's file has other names than [`NodeId`]s.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "do", rename_all = "snake_case")]
-pub enum Fault {
+pub enum Fault<N = NodeId> {
     Corrupt {
-        relays: Vec<NodeId>,
+        relays: Vec<N>,
         #[serde(rename = "as")]
         corruption: Corruption,
     },
     Heal {
-        relays: Vec<NodeId>,
+        relays: Vec<N>,
     },
     LinkDown {
         links: Links,
@@ -35,27 +36,48 @@ pub enum Fault {
     },
     /// Without `mbit_s` the line is lifted.
     Line {
-        nodes: Vec<NodeId>,
+        nodes: Vec<N>,
         mbit_s: Option<f64>,
     },
     Kill {
-        nodes: Vec<NodeId>,
+        nodes: Vec<N>,
         #[serde(default)]
         unsynced: Unsynced,
     },
     Pause {
-        nodes: Vec<NodeId>,
+        nodes: Vec<N>,
     },
     Resume {
-        nodes: Vec<NodeId>,
+        nodes: Vec<N>,
     },
     Snapshot {
-        nodes: Vec<NodeId>,
+        nodes: Vec<N>,
     },
     Start {
-        nodes: Vec<NodeId>,
+        nodes: Vec<N>,
         #[serde(default)]
         disk: Disk,
+    },
+    /// SIGTERM, as for maintenance. A leader hands over first.
+    Stop {
+        nodes: Vec<N>,
+    },
+    /// These members and their peers fall silent to each other, also across restarts.
+    Isolate {
+        nodes: Vec<N>,
+    },
+    Rejoin {
+        nodes: Vec<N>,
+    },
+    /// These leaders are asked to make way for another member.
+    Handover {
+        nodes: Vec<N>,
+    },
+    /// Each sync of theirs takes at least this long, also across restarts. Without `ms` that is lifted.
+    SlowSyncs {
+        nodes: Vec<N>,
+        #[serde(default)]
+        ms: u32,
     },
 }
 
@@ -94,13 +116,15 @@ pub enum BadFault {
     NoSuchLink(NodeId, NodeId),
     #[error("{0} is not a relay")]
     NotARelay(NodeId),
+    #[error("{0} is not a member of a group")]
+    NotAMember(NodeId),
     #[error("{0}")]
     OutOfRange(&'static str),
 }
 
-impl Fault {
+impl<N> Fault<N> {
     /// The nodes that it names, apart from the ends of links.
-    pub fn nodes(&self) -> &[NodeId] {
+    pub fn nodes(&self) -> &[N] {
         match self {
             Fault::Corrupt { relays, .. } | Fault::Heal { relays } => relays,
             Fault::Line { nodes, .. }
@@ -108,13 +132,18 @@ impl Fault {
             | Fault::Pause { nodes }
             | Fault::Resume { nodes }
             | Fault::Snapshot { nodes }
-            | Fault::Start { nodes, .. } => nodes,
+            | Fault::Start { nodes, .. }
+            | Fault::Stop { nodes }
+            | Fault::Isolate { nodes }
+            | Fault::Rejoin { nodes }
+            | Fault::Handover { nodes }
+            | Fault::SlowSyncs { nodes, .. } => nodes,
             Fault::LinkDown { .. } | Fault::LinkUp { .. } | Fault::Flap { .. } | Fault::Shape { .. } => &[],
         }
     }
 
     /// The same event for other nodes. One about links stays as it is.
-    pub fn with_nodes(&self, nodes: Vec<NodeId>) -> Fault {
+    pub fn with_nodes<M>(&self, nodes: Vec<M>) -> Fault<M> {
         match *self {
             Fault::Corrupt { corruption, .. } => Fault::Corrupt { relays: nodes, corruption },
             Fault::Heal { .. } => Fault::Heal { relays: nodes },
@@ -124,10 +153,20 @@ impl Fault {
             Fault::Resume { .. } => Fault::Resume { nodes },
             Fault::Snapshot { .. } => Fault::Snapshot { nodes },
             Fault::Start { disk, .. } => Fault::Start { nodes, disk },
-            Fault::LinkDown { .. } | Fault::LinkUp { .. } | Fault::Flap { .. } | Fault::Shape { .. } => self.clone(),
+            Fault::Stop { .. } => Fault::Stop { nodes },
+            Fault::Isolate { .. } => Fault::Isolate { nodes },
+            Fault::Rejoin { .. } => Fault::Rejoin { nodes },
+            Fault::Handover { .. } => Fault::Handover { nodes },
+            Fault::SlowSyncs { ms, .. } => Fault::SlowSyncs { nodes, ms },
+            Fault::LinkDown { ref links } => Fault::LinkDown { links: links.clone() },
+            Fault::LinkUp { ref links } => Fault::LinkUp { links: links.clone() },
+            Fault::Flap { ref links, flap } => Fault::Flap { links: links.clone(), flap },
+            Fault::Shape { ref links, shape } => Fault::Shape { links: links.clone(), shape },
         }
     }
+}
 
+impl Fault {
     pub fn of_links(links: Links, change: LinkChange) -> Fault {
         match change {
             LinkChange::Down => Fault::LinkDown { links },
@@ -149,8 +188,9 @@ impl Fault {
     }
 
     /// Whether it makes sense in a mesh with these [`scree_base::Topology::neighbours`].
-    pub fn check(&self, neighbours: &[Vec<NodeId>]) -> Result<(), BadFault> {
-        if let Some(&node) = self.nodes().iter().find(|node| node.index() >= neighbours.len()) {
+    pub fn check(&self, neighbours: &[Vec<NodeId>], members: Members) -> Result<(), BadFault> {
+        let exists = |node: NodeId| node.end().index() < neighbours.len() && usize::from(node.seat()) < members.count();
+        if let Some(&node) = self.nodes().iter().find(|&&node| !exists(node)) {
             return Err(BadFault::NoSuchNode(node));
         }
         if let Some((links, change)) = self.link_change() {
@@ -161,6 +201,11 @@ impl Fault {
             && let Some(&endpoint) = relays.iter().find(|node| !node.is_relay())
         {
             return Err(BadFault::NotARelay(endpoint));
+        }
+        if let Fault::Isolate { nodes } | Fault::Rejoin { nodes } | Fault::Handover { nodes } = self
+            && let Some(&loner) = nodes.iter().find(|node| node.is_relay() || members.is_lone())
+        {
+            return Err(BadFault::NotAMember(loner));
         }
         match self {
             Fault::Corrupt { corruption, .. } => {
@@ -175,7 +220,10 @@ impl Fault {
 impl Links {
     fn check(&self, neighbours: &[Vec<NodeId>]) -> Result<(), BadFault> {
         let Links::Pairs(pairs) = self else { return Ok(()) };
-        let exists = |a: NodeId, b| neighbours.get(a.index()).is_some_and(|list| list.binary_search(&b).is_ok());
+        // A link names an end, and never one of its further members.
+        let exists = |a: NodeId, b: NodeId| {
+            b.seat() == 0 && neighbours.get(a.index()).is_some_and(|list| list.binary_search(&b).is_ok())
+        };
         pairs.iter().find(|&&(a, b)| !exists(a, b)).map_or(Ok(()), |&(a, b)| Err(BadFault::NoSuchLink(a, b)))
     }
 }
@@ -189,7 +237,10 @@ mod tests {
     fn check(text: &str) -> Result<(), BadFault> {
         let fault: Fault = serde_json::from_str(text).unwrap();
         assert_eq!(serde_json::from_value::<Fault>(serde_json::to_value(&fault).unwrap()).unwrap(), fault);
-        fault.check(&Topology { relays: 2, links: vec![(NodeId::SENDER, NodeId::relay(0))] }.neighbours())
+        fault.check(
+            &Topology { relays: 2, links: vec![(NodeId::SENDER, NodeId::relay(0))] }.neighbours(),
+            Members::THREE,
+        )
     }
 
     #[test]
@@ -209,6 +260,12 @@ mod tests {
             r#"{"do":"line","nodes":["sender"]}"#,
             r#"{"do":"kill","nodes":["sender"],"unsynced":"lost"}"#,
             r#"{"do":"start","nodes":["sender"],"disk":"snapshot"}"#,
+            r#"{"do":"stop","nodes":["sender.2","r0"]}"#,
+            r#"{"do":"isolate","nodes":["sender","receiver.1"]}"#,
+            r#"{"do":"rejoin","nodes":["sender"]}"#,
+            r#"{"do":"handover","nodes":["sender.1"]}"#,
+            r#"{"do":"slow_syncs","nodes":["sender.1"],"ms":30}"#,
+            r#"{"do":"slow_syncs","nodes":["sender.1"]}"#,
         ] {
             assert_eq!(check(text), Ok(()), "{text}");
         }
@@ -226,6 +283,9 @@ mod tests {
             r#"{"do":"shape","links":"all","loss":1.5}"#,
             r#"{"do":"shape","links":"all","jitter_ms":-1}"#,
             r#"{"do":"line","nodes":["sender"],"mbit_s":0}"#,
+            r#"{"do":"kill","nodes":["sender.3"]}"#,
+            r#"{"do":"isolate","nodes":["r0"]}"#,
+            r#"{"do":"link_up","links":[["r0","sender.1"]]}"#,
         ] {
             assert!(check(text).is_err(), "{text}");
         }

@@ -11,6 +11,7 @@
 mod attack;
 mod dice;
 mod fault;
+mod group;
 mod hunter;
 mod layout;
 mod line;
@@ -28,6 +29,7 @@ mod workload;
 
 pub use attack::{Attack, Corruption};
 pub use fault::{BadFault, Disk, Fault, Links, Unsynced};
+pub use group::{ENDS, Members, Role, Roles};
 pub use hunter::{Hunter, Quarry};
 pub use layout::Layout;
 pub use line::Lines;
@@ -40,4 +42,4 @@ pub use reaper::{Blow, Reaper};
 pub use recipe::Recipe;
 pub use spread::Spread;
 pub use tcp::{Dial, FRAMING_BYTES, SEGMENT_BYTES};
-pub use workload::{BadWorkload, TOPOLOGY_FILE, Timed, Workload, read_topology};
+pub use workload::{BadWorkload, TOPOLOGY_FILE, Timed, Workload, read_topology, write_topology};

@@ -108,8 +108,9 @@ impl Link {
             LinkChange::Up => self.state = State::Up { since },
             LinkChange::Down => self.state = State::Down,
             LinkChange::Flap(flap) => {
-                // The same for both directions, so that they draw the same periods.
-                let name = name(self.from.min(self.to), self.from.max(self.to));
+                // The same for both directions and all members of an end, so that they draw the same periods.
+                let (from, to) = (self.from.end(), self.to.end());
+                let name = name(from.min(to), from.max(to));
                 self.state = State::Flapping(Period::first(flap, name, at, since));
             }
             LinkChange::Shape(shape) => self.reshape(at, shape),

@@ -8,7 +8,10 @@ use rand_chacha::ChaCha8Rng;
 use scree_base::{NodeId, Topology};
 
 use crate::layout::Plan;
-use crate::{Attack, Corruption, Disk, Fault, Flap, Hunter, Layout, Links, Load, Shape, Spread, Unsynced, Workload};
+use crate::{
+    Attack, Corruption, Disk, Fault, Flap, Hunter, Layout, Links, Load, Members, Role, Shape, Spread, Unsynced,
+    Workload,
+};
 
 /// A siege spares this many separate paths, so that flapping seldom cuts all of them at once.
 const SPARED_PATHS: usize = 6;
@@ -44,7 +47,7 @@ impl Recipe {
     }
 
     fn on(plan: Plan, rng: ChaCha8Rng, load: Load) -> Recipe {
-        let mut workload = Workload { topology: plan.topology(), faults: Vec::new(), load };
+        let mut workload = Workload::new(plan.topology(), load);
         plan.shapes(Shape::default()).for_each(|shape| workload.add(0.0, shape));
         Recipe { rng, plan, workload, spared: BTreeSet::new() }
     }
@@ -150,6 +153,22 @@ impl Recipe {
         self
     }
 
+    /// Makes each end a group.
+    pub fn members(mut self, members: Members) -> Recipe {
+        self.workload.members = members;
+        self
+    }
+
+    /// Cuts the power of whichever member leads `end` at `at`, and starts it on `disk` after `down_s`.
+    pub fn failover(mut self, at: f64, end: NodeId, down_s: f64, disk: Disk) -> Recipe {
+        if disk == Disk::Snapshot {
+            self.workload.add(at - 1.0, Fault::Snapshot { nodes: self.workload.members.of(end).collect() });
+        }
+        self.workload.add_for_roles(at, &Fault::Kill { nodes: vec![Role::Leader(end)], unsynced: Unsynced::Lost });
+        self.workload.add_for_roles(at + down_s, &Fault::Start { nodes: vec![Role::Victim(end)], disk });
+        self
+    }
+
     /// Draws a path from sender to receiver, which later steps keep honest. It must be the first step to spare any.
     pub fn spare_path(&mut self) -> Vec<NodeId> {
         self.spare_paths(1, usize::MAX).pop().expect("every layout is connected")
@@ -232,5 +251,17 @@ mod tests {
         besieged(7, Layout::WideArea, 50).write(dir.path()).unwrap();
         assert_eq!(Workload::read(dir.path()).unwrap(), besieged(7, Layout::WideArea, 50));
         assert_ne!(besieged(8, Layout::WideArea, 50), besieged(7, Layout::WideArea, 50));
+    }
+
+    #[test]
+    fn groups_and_roles_survive_the_folder_unless_a_role_stands_for_nobody() {
+        let (dir, recipe) = (tempfile::tempdir().unwrap(), Recipe::new(1, Layout::Long, 6, Load::steady(5.0, 1.0)));
+        let mut workload = recipe.members(Members::THREE).failover(2.0, NodeId::SENDER, 1.0, Disk::Snapshot).build();
+        workload.write(dir.path()).unwrap();
+        assert_eq!(Workload::read(dir.path()).unwrap(), workload);
+
+        workload.add_for_roles(4.0, &Fault::Pause { nodes: vec![Role::Victim(NodeId::RECEIVER)] });
+        workload.write(dir.path()).unwrap();
+        assert!(Workload::read(dir.path()).unwrap_err().to_string().contains("receiver.victim comes before"));
     }
 }

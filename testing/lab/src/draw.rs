@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use scree_faults::{Attack, Load, Recipe, Spread, TOPOLOGY_FILE};
+use scree_faults::{Attack, Load, Members, Recipe, Spread, write_topology};
 
 const RELAYS_PER_MACHINE: u32 = 200;
 /// Each relay changes sides about this often.
@@ -14,12 +14,15 @@ const HUNTED_PER_S: usize = 2;
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
-    /// How many run relays, which is all of the host list but its first two.
+    /// How many run relays, which is all of the host list but the endpoints' hosts.
     #[arg(long, value_parser = clap::value_parser!(u32).range(i64::from(Spread::MESH_MACHINES_MIN)..))]
     machines: u32,
     /// [default: 200 a machine]
     #[arg(long)]
     relays: Option<u32>,
+    /// Of each end: 1, 3 or 5.
+    #[arg(long, default_value = "1")]
+    members: Members,
     #[arg(long)]
     seed: u64,
     #[arg(long, default_value_t = 60.0)]
@@ -43,9 +46,10 @@ pub fn write(args: &Args) -> Result<()> {
         Recipe::across(args.seed, Spread { relays, machines: args.machines }, Load::steady(args.seconds, args.rate));
     if args.topology_only {
         fs::create_dir_all(&args.out)?;
-        return Ok(fs::write(args.out.join(TOPOLOGY_FILE), serde_json::to_vec(recipe.topology())?)?);
+        return Ok(write_topology(&args.out, recipe.topology(), args.members)?);
     }
     let corrupt = relays as usize * 2 / 3;
-    let recipe = recipe.flap().open_siege(corrupt, f64::from(relays) / SWAP_GAP_S, &Attack::main_job());
+    let recipe =
+        recipe.members(args.members).flap().open_siege(corrupt, f64::from(relays) / SWAP_GAP_S, &Attack::main_job());
     Ok(recipe.hunter(HUNTED_PER_S, corrupt).build().write(&args.out)?)
 }

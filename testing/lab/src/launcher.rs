@@ -1,5 +1,6 @@
 //! Founds a mesh on free ports, starts it and ends it.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{BufRead, BufReader, ErrorKind};
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
@@ -12,8 +13,8 @@ use anyhow::{Context, Result, bail};
 use rustix::io::Errno;
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 use rustix::process::{self, Pid, Signal, WaitOptions};
-use scree_base::Topology;
-use scree_faults::{Load, TOPOLOGY_FILE};
+use scree_base::{NodeId, Topology};
+use scree_faults::{ENDS, Load, Members, write_topology};
 use scree_mesh::Settings;
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +35,11 @@ pub struct Addresses {
     pub receiver_api: SocketAddr,
     pub sender_admin: String,
     pub receiver_admin: String,
+    /// Of all members, by seat. The four above are the first member's.
+    pub sender_apis: Vec<SocketAddr>,
+    pub receiver_apis: Vec<SocketAddr>,
+    pub sender_admins: Vec<String>,
+    pub receiver_admins: Vec<String>,
     pub injector: String,
     pub root_key: PathBuf,
 }
@@ -50,6 +56,15 @@ pub struct Retention {
     pub keep_bytes: Option<u64>,
 }
 
+/// What a node listens for. A relay has only its links, and only a group's member has peers.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Service {
+    Links,
+    Api,
+    Admin,
+    Peers,
+}
+
 /// The injector, which leads a process group that holds all nodes.
 struct Family(Child);
 
@@ -63,6 +78,7 @@ impl Mesh {
     pub fn start(
         program: &Path,
         topology: &Topology,
+        members: Members,
         dir: &Path,
         retention: &Retention,
         mesh: Settings,
@@ -70,21 +86,28 @@ impl Mesh {
         // The launcher and the injector hold a few files for each node.
         scree_node::process::raise_file_limit()?;
         let (dir, mut ports) = (std::path::absolute(dir)?, Ports::default());
-        let addresses = match kernel::Settings::from_environment()? {
-            Some(_) => topology.nodes().map(kernel::address).collect(),
-            None => topology.nodes().map(|_| ports.reserve()).collect::<Result<_>>()?,
-        };
-        let (apis, admins) = ([ports.reserve()?, ports.reserve()?], [ports.reserve()?, ports.reserve()?]);
-        let plan = scree::Plan { mesh, ..retention.plan(topology, addresses, apis, admins) };
+        let is_kernel_network = kernel::Settings::from_environment()?.is_some();
+        let plan = retention.plan(topology, members, |node, service| match service {
+            Service::Links if is_kernel_network => Ok(kernel::address(node)),
+            _ => ports.reserve(),
+        })?;
+        let plan = scree::Plan { mesh, ..plan };
         scree::init(&dir, &plan)?;
-        fs::write(dir.join(TOPOLOGY_FILE), serde_json::to_vec(topology)?)?;
+        write_topology(&dir, topology, members)?;
 
         let mut family = Family::start(program, &dir)?;
+        let apis = |end| Vec::from_iter(members.of(end).map(|member| plan.apis[&member]));
+        let admins = |end| Vec::from_iter(members.of(end).map(|member| format!("http://{}", plan.admins[&member])));
+        let ([sender_apis, receiver_apis], [sender_admins, receiver_admins]) = (ENDS.map(apis), ENDS.map(admins));
         let addresses = Addresses {
-            sender_api: plan.apis[0],
-            receiver_api: plan.apis[1],
-            sender_admin: format!("http://{}", plan.admins[0]),
-            receiver_admin: format!("http://{}", plan.admins[1]),
+            sender_api: sender_apis[0],
+            receiver_api: receiver_apis[0],
+            sender_admin: sender_admins[0].clone(),
+            receiver_admin: receiver_admins[0].clone(),
+            sender_apis,
+            receiver_apis,
+            sender_admins,
+            receiver_admins,
             injector: format!("http://{}", family.injector_address()?),
             root_key: scree_node::root_key_path(&dir),
         };
@@ -104,6 +127,15 @@ impl Mesh {
 impl Addresses {
     pub const FILE: &str = "mesh.json";
 
+    /// Of every member.
+    pub(crate) fn apis(&self) -> BTreeMap<NodeId, SocketAddr> {
+        by_member([&self.sender_apis, &self.receiver_apis])
+    }
+
+    pub(crate) fn admins(&self) -> BTreeMap<NodeId, String> {
+        by_member([&self.sender_admins, &self.receiver_admins])
+    }
+
     /// The file appears whole, since its appearance tells others that the mesh is up.
     fn publish(&self, dir: &Path) -> Result<()> {
         let path = dir.join(Addresses::FILE);
@@ -117,13 +149,28 @@ impl Retention {
     pub(crate) fn plan(
         &self,
         topology: &Topology,
-        addresses: Vec<SocketAddr>,
-        apis: [SocketAddr; 2],
-        admins: [SocketAddr; 2],
-    ) -> scree::Plan {
+        members: Members,
+        mut address_of: impl FnMut(NodeId, Service) -> Result<SocketAddr>,
+    ) -> Result<scree::Plan> {
+        let mut addresses = |service| {
+            let offers = |node: &NodeId| match service {
+                Service::Links => true,
+                Service::Api | Service::Admin => !node.is_relay(),
+                Service::Peers => !node.is_relay() && !members.is_lone(),
+            };
+            let nodes = members.and_relays(topology).filter(offers);
+            nodes.map(|node| Ok((node, address_of(node, service)?))).collect::<Result<_>>()
+        };
         let Retention { window: window_messages, keep_bytes } = *self;
-        let stream = scree_stream::Settings { window_messages, keep_bytes, ..Default::default() };
-        scree::Plan { topology: topology.clone(), addresses, apis, admins, stream, mesh: Default::default() }
+        Ok(scree::Plan {
+            topology: topology.clone(),
+            addresses: addresses(Service::Links)?,
+            apis: addresses(Service::Api)?,
+            admins: addresses(Service::Admin)?,
+            peer_addresses: addresses(Service::Peers)?,
+            stream: scree_stream::Settings { window_messages, keep_bytes, ..Default::default() },
+            mesh: Default::default(),
+        })
     }
 }
 
@@ -166,4 +213,8 @@ impl Ports {
         }
         Ok(address)
     }
+}
+
+fn by_member<T: Clone>(lists: [&[T]; 2]) -> BTreeMap<NodeId, T> {
+    ENDS.into_iter().zip(lists).flat_map(|(end, list)| end.seats().zip(list.iter().cloned())).collect()
 }

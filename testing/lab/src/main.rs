@@ -93,7 +93,8 @@ fn execute(command: Command) -> Result<bool> {
 
 fn up(program: &Path, topology: &Path, dir: &Path, retention: &Retention) -> Result<()> {
     let interrupt = Interrupt::catch()?;
-    let mut mesh = Mesh::start(program, &read_topology(topology)?, dir, retention, Default::default())?;
+    let (topology, members) = read_topology(topology)?;
+    let mut mesh = Mesh::start(program, &topology, members, dir, retention, Default::default())?;
     eprintln!("The mesh is up: see {}. Ctrl-C ends it.", dir.join(Addresses::FILE).display());
     while interrupt.sleep(WATCH_GAP).is_ok() {
         mesh.check()?;

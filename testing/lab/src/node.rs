@@ -2,7 +2,7 @@
 //! relay is a puppet.
 
 use std::ffi::CString;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
@@ -75,9 +75,17 @@ fn serve(args: &Args, config: &Config, identity: Identity, network: impl Network
         board.add(Gauge::Starts, 1);
         return Ok(EventLoop::new(relay, network, identity).run(|_, _| {})?);
     };
-    let disk: Arc<dyn Disk> = Arc::new(VolatileDisk::new(Folder::lock(&endpoint.data)?, Undo::beside(&endpoint.data))?);
-    let anchor = VolatileDisk::new(lock_anchor(config, &disk)?, Undo::beside(&anchor_path(config)?))?;
-    scree_endpoint::run_endpoint(config, identity, network, [disk, Arc::new(anchor)], || board.add(Gauge::Starts, 1))
+    let volatile = |folder, path: &Path| -> Result<Arc<dyn Disk>> {
+        Ok(Arc::new(VolatileDisk::new(folder, Undo::beside(path))?.slowed_by(board.clone())))
+    };
+    let (disk, on_ready) = (volatile(Folder::lock(&endpoint.data)?, &endpoint.data)?, || board.add(Gauge::Starts, 1));
+    if identity.charter.is_group(args.node) {
+        let board = board.clone();
+        let is_isolated = move || board.get(Gauge::Isolated) != 0;
+        return scree_endpoint::run_member(config, identity, network, disk, is_isolated, on_ready);
+    }
+    let anchor = volatile(lock_anchor(config, &disk)?, &anchor_path(config)?)?;
+    scree_endpoint::run_endpoint(config, identity, network, [disk, anchor], on_ready)
 }
 
 /// For comparing the two. All nodes inherit the variable from whatever started the lab.

@@ -58,7 +58,7 @@ fn besiege(mesh_dir: &Path, gang: &Gang, victim: NodeId, ended: &Receiver<()>) -
 fn pose_as(identity: Identity, gang: &Gang, carrier: Carrier) -> Result<()> {
     let charter = &identity.charter;
     let board = Arc::new(Board::create(charter.neighbours.len())?);
-    let lines = Lines::new(charter.neighbours.iter().fold(charter.node, |last, &peer| last.max(peer)).index() + 1);
+    let lines = Lines::new(charter.links().iter().fold(charter.node, |last, &peer| last.max(peer)).index() + 1);
     let tcp = Tcp::new(TcpListener::bind((Ipv4Addr::UNSPECIFIED, 0))?, &identity)?;
     let udp = Udp::beside(&tcp)?;
     if kernel::Settings::from_environment()?.is_some() {
@@ -115,9 +115,10 @@ mod tests {
         let (dir, victim) = (tempfile::tempdir().unwrap(), NodeId::relay(0));
         let topology = Topology { relays: 1, links: vec![(NodeId::SENDER, victim), (victim, NodeId::RECEIVER)] };
         let listeners = [(); 7].map(|()| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
-        let [addresses @ .., a, b, c, d] = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
-        let plan = Retention { window: 1, keep_bytes: None }.plan(&topology, addresses.into(), [a, b], [c, d]);
-        scree::init(dir.path(), &plan).unwrap();
+        let mut addresses = listeners.iter().map(TcpListener::local_addr);
+        let plan = Retention { window: 1, keep_bytes: None }
+            .plan(&topology, Default::default(), |_, _| Ok(addresses.next().unwrap()?));
+        scree::init(dir.path(), &plan.unwrap()).unwrap();
         let identity = |node| Config::load(&scree_node::config_path(dir.path(), node)).unwrap().identity().unwrap();
 
         let gang = Gang::new(Arc::new(Memory::create(Gang::words(3)).unwrap()));

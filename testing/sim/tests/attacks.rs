@@ -19,7 +19,7 @@ fn chain(faults: impl IntoIterator<Item = Fault>) -> Simulation<Ports> {
 fn chain_under(load: Load, faults: impl IntoIterator<Item = Fault>) -> Simulation<Ports> {
     let nodes = [NodeId::SENDER, NodeId::relay(0), ATTACKER, NEXT, NodeId::RECEIVER];
     let topology = Topology { relays: 3, links: nodes.windows(2).map(|hop| (hop[0], hop[1])).collect() };
-    let mut workload = Workload { topology, faults: Vec::new(), load };
+    let mut workload = Workload::new(topology, load);
     workload.add(0.0, Fault::Shape { links: Links::All, shape: Shape { delay_ms: 2.0, ..Shape::default() } });
     faults.into_iter().for_each(|fault| workload.add(0.5, fault));
     let mut simulation = Simulation::new(workload, Options::new(1));

@@ -20,7 +20,7 @@ fn two_paths(seconds: f64, faults: impl IntoIterator<Item = (f64, Fault)>) -> Si
     scree_sim::use_cheap_signatures();
     let ways = [FAST, SLOW].into_iter().flat_map(|relay| [(FIRST, relay), (relay, NodeId::RECEIVER)]);
     let topology = Topology { relays: 3, links: ways.chain([(NodeId::SENDER, FIRST)]).collect() };
-    let mut workload = Workload { topology, faults: Vec::new(), load: Load::steady(seconds, RATE) };
+    let mut workload = Workload::new(topology, Load::steady(seconds, RATE));
     workload.add(0.0, delay(Links::All, 2.0));
     workload.add(0.0, delay(link_to(SLOW), 4.0));
     faults.into_iter().for_each(|(at, fault)| workload.add(at, fault));
@@ -145,7 +145,7 @@ fn assert_routed_round_in_a_calm_mesh(attack: Attack, seed: u64) {
     let links = |relay| vec![(NodeId::SENDER, relay), (relay, NodeId::RECEIVER)];
     let topology = Topology { relays: 3, links: (0..3).map(NodeId::relay).flat_map(links).collect() };
     let load = Load { sizes: vec![(64, 1.0)], ..Load::steady((2 * HALF_S).into(), 500.0) };
-    let mut workload = Workload { topology, faults: Vec::new(), load };
+    let mut workload = Workload::new(topology, load);
     workload.add(0.0, delay(Links::All, 2.0));
     workload.add(0.0, delay(Links::Pairs(links(FIRST)), 1.0));
     workload.add(0.0, corrupt(&[FIRST], attack));
@@ -182,7 +182,7 @@ fn a_suspected_dropper_is_routed_round_although_the_stream_is_often_behind() {
         let periods = || (0..120).step_by(3).map(f64::from);
         let rate = periods().flat_map(|at| [(at, 500.0), (at + 2.9, 8000.0)]).collect();
         let load = Load { sizes: vec![(64, 1.0)], rate, ..Load::steady(120.0, 0.0) };
-        let mut workload = Workload { topology, faults: Vec::new(), load };
+        let mut workload = Workload::new(topology, load);
         for (links, delay_ms) in [(Links::All, 2.0), (Links::Pairs(links(FIRST)), 1.0)] {
             workload.add(0.0, Fault::Shape { links, shape: Shape { delay_ms, mbit_s: Some(2.0), ..Shape::default() } });
         }
@@ -223,7 +223,7 @@ fn besieged(attacks: &[Attack], seed: u64) -> Sequel {
     let (links, relay) = (layers.windows(2).flat_map::<Vec<_>, _>(join).collect::<Vec<_>>(), layers[2][0]);
     let own_links = Links::Pairs(links.iter().copied().filter(|&(a, b)| a == relay || b == relay).collect());
     let load = Load { sizes: vec![(64, 1.0)], ..Load::steady((2 * HALF_S).into(), 2000.0) };
-    let mut workload = Workload { topology: Topology { relays: 12, links }, faults: Vec::new(), load };
+    let mut workload = Workload::new(Topology { relays: 12, links }, load);
     let faults = [
         delay(Links::All, 4.0),
         delay(own_links, 3.5),

@@ -17,7 +17,7 @@ fn after(fault: Fault) -> Simulation<Ports> {
 fn after_with(settings: Settings, fault: Fault) -> Simulation<Ports> {
     let ways = [FAST, SLOW].into_iter().flat_map(|relay| [(FIRST, relay), (relay, NodeId::RECEIVER)]);
     let topology = Topology { relays: 3, links: ways.chain([(NodeId::SENDER, FIRST)]).collect() };
-    let mut workload = Workload { topology, faults: Vec::new(), load: Load::steady(4.0, 5000.0) };
+    let mut workload = Workload::new(topology, Load::steady(4.0, 5000.0));
     workload.add(0.0, Fault::Shape { links: Links::All, shape: Shape { delay_ms: 2.0, ..Shape::default() } });
     workload.add(0.0, shape(SLOW, Shape { delay_ms: 3.0, ..Shape::default() }));
     workload.add(2.0, fault);

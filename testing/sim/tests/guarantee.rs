@@ -94,7 +94,7 @@ fn chain(seconds: f64, rate: f64, shape: Shape) -> Workload {
     let nodes = [NodeId::SENDER, NodeId::relay(0), NodeId::relay(1), NodeId::RECEIVER];
     let topology = Topology { relays: 2, links: nodes.windows(2).map(|hop| (hop[0], hop[1])).collect() };
     let load = Load { warmup_s: seconds / 2.0, ..Load::steady(seconds, rate) };
-    let mut workload = Workload { topology, faults: Vec::new(), load };
+    let mut workload = Workload::new(topology, load);
     workload.add(0.0, Fault::Shape { links: Links::Pairs(vec![(nodes[1], nodes[2])]), shape });
     workload
 }

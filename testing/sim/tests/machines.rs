@@ -94,7 +94,7 @@ fn chain(messages_per_s: f64, shape: Option<Shape>) -> Workload {
     let nodes = [NodeId::SENDER, NodeId::relay(0), NodeId::relay(1), NodeId::RECEIVER];
     let topology = Topology { relays: 2, links: nodes.windows(2).map(|hop| (hop[0], hop[1])).collect() };
     let load = Load { warmup_s: 1.5, ..Load::steady(3.0, messages_per_s) };
-    let mut workload = Workload { topology, faults: Vec::new(), load };
+    let mut workload = Workload::new(topology, load);
     shape.into_iter().for_each(|shape| workload.add(0.0, Fault::Shape { links: scree_faults::Links::All, shape }));
     workload
 }

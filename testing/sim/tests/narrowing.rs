@@ -11,7 +11,7 @@ const NARROWING_AT_S: f64 = 4.0;
 fn paths(count: u32, load: Load) -> Workload {
     let path = |it: u32| [NodeId::SENDER, NodeId::relay(2 * it), NodeId::relay(2 * it + 1), NodeId::RECEIVER];
     let links = (0..count).map(path).flat_map(|path| [0, 1, 2].map(|hop| (path[hop], path[hop + 1]))).collect();
-    Workload { topology: Topology { relays: 2 * count, links }, faults: Vec::new(), load }
+    Workload::new(Topology { relays: 2 * count, links }, load)
 }
 
 fn narrow(delay_ms: f64, mbit_s: f64) -> Figures {

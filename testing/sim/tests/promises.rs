@@ -99,8 +99,7 @@ fn a_healed_relay_on_the_only_path_carries_everything_while_a_ghost_frames_it() 
     let links = vec![(sender, healed), (healed, exit), (exit, receiver), (sender, ghost), (ghost, healed)];
     // With the direct link down, all traffic has to pass the ghost first. Afterwards it need not.
     let direct = Links::Pairs(vec![links[0]]);
-    let mut workload =
-        Workload { topology: Topology { relays: 3, links }, faults: Vec::new(), load: Load::steady(8.0, 1000.0) };
+    let mut workload = Workload::new(Topology { relays: 3, links }, Load::steady(8.0, 1000.0));
     workload.add(0.0, Fault::Shape { links: Links::All, shape: Shape { delay_ms: 2.0, ..Shape::default() } });
     workload.add(0.0, Fault::LinkDown { links: direct.clone() });
     workload.add(0.0, Fault::Corrupt { relays: vec![healed], corruption: Attack::Drop { one_in: 5 }.into() });
@@ -135,7 +134,7 @@ fn one_crash_does_not_leave_a_relay_shunned_for_long() {
 fn the_handshake_takes_one_flood_for_each_step() {
     let relay = NodeId::relay(0);
     let topology = Topology { relays: 1, links: vec![(NodeId::SENDER, relay), (relay, NodeId::RECEIVER)] };
-    let mut workload = Workload { topology, faults: Vec::new(), load: light_load(3.0) };
+    let mut workload = Workload::new(topology, light_load(3.0));
     workload.add(0.0, Fault::Shape { links: Links::All, shape: Shape { delay_ms: 2.0, ..Shape::default() } });
     workload.add(0.0, Fault::Corrupt { relays: vec![relay], corruption: Attack::Sinkhole.into() });
     let mut simulation = Simulation::<Streams>::new(workload, Options::new(1));

@@ -59,7 +59,7 @@ impl Run {
         let nodes: Vec<_> = [NodeId::SENDER].into_iter().chain((0..RELAYS).map(R)).chain([NodeId::RECEIVER]).collect();
         let topology = Topology { relays: RELAYS, links: nodes.windows(2).map(|hop| (hop[0], hop[1])).collect() };
         let load = Load { warmup_s: 2.0, ..Load::steady(seconds, RATE) };
-        let mut workload = Workload { topology, faults: Vec::new(), load };
+        let mut workload = Workload::new(topology, load);
         workload.add(0.0, Fault::Shape { links: Links::All, shape: Shape { delay_ms: 2.0, ..Shape::default() } });
         faults.into_iter().chain([corrupt(gang, attacks)]).for_each(|fault| workload.add(1.0, fault));
         let settings = Settings { fast_router: false, line_kbit_s: NonZeroU32::new(LINE_KBIT_S), spreading: false };

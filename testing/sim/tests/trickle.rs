@@ -176,7 +176,7 @@ fn one_batch(messages: u32) -> Load {
 fn lone_path(relays: u32, load: Load) -> Workload {
     let nodes = [vec![NodeId::SENDER], (0..relays).map(NodeId::relay).collect(), vec![NodeId::RECEIVER]].concat();
     let links = nodes.windows(2).map(|hop| (hop[0], hop[1])).collect();
-    let mut workload = Workload { topology: Topology { relays, links }, faults: Vec::new(), load };
+    let mut workload = Workload::new(Topology { relays, links }, load);
     shape(&mut workload, 0.0, 10.0, None);
     workload
 }

@@ -35,6 +35,10 @@ pub enum Gauge {
     PayloadBytesOut,
     /// What the emulation itself wrote to the sockets.
     StampBytesOut,
+    /// 1 while a member is to hear nothing of its peers, nor they of it.
+    Isolated,
+    /// The least that a sync is to take.
+    SyncMs,
 }
 
 impl Board {

@@ -10,10 +10,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use scree_log::{Disk, File, Syncing};
 
+use crate::board::{Board, Gauge};
 use journal::Journal;
 use undo::{Before, NameChange};
 pub use undo::{Undo, if_present};
@@ -28,12 +30,18 @@ pub struct VolatileDisk<D> {
     names: Mutex<Journal>,
     /// By inode. A sync through one handle covers the writes through all.
     open_files: Mutex<BTreeMap<u64, Weak<Mutex<Writes>>>>,
+    brake: Brake,
 }
 
 struct VolatileFile {
     real: Box<dyn File>,
     writes: Arc<Mutex<Writes>>,
+    brake: Brake,
 }
+
+/// Draws syncs out for as long as the board says. A power cut meanwhile can still undo their writes.
+#[derive(Clone, Default)]
+struct Brake(Option<Arc<Board>>);
 
 struct Writes {
     journal: Journal,
@@ -43,7 +51,17 @@ struct Writes {
 
 impl<D: Disk> VolatileDisk<D> {
     pub fn new(real: D, undo: Undo) -> io::Result<VolatileDisk<D>> {
-        Ok(VolatileDisk { real, names: Mutex::new(undo.names()?), undo, open_files: Mutex::default() })
+        Ok(VolatileDisk {
+            real,
+            names: Mutex::new(undo.names()?),
+            undo,
+            open_files: Mutex::default(),
+            brake: Brake::default(),
+        })
+    }
+
+    pub fn slowed_by(self, board: Arc<Board>) -> VolatileDisk<D> {
+        VolatileDisk { brake: Brake(Some(board)), ..self }
     }
 
     fn wrap(&self, name: &str, real: Box<dyn File>) -> io::Result<Box<dyn File>> {
@@ -57,7 +75,7 @@ impl<D: Disk> VolatileDisk<D> {
             }
         };
         open_files.insert(inode, Arc::downgrade(&writes));
-        Ok(Box::new(VolatileFile { real, writes }))
+        Ok(Box::new(VolatileFile { real, writes, brake: self.brake.clone() }))
     }
 
     /// Keeps the file, if there is one, beyond the loss of its name. Returns its inode.
@@ -121,7 +139,8 @@ impl<D: Disk> Disk for VolatileDisk<D> {
         let names = lock(&self.names);
         let (mark, changes) = (names.mark(), names.notes()?);
         drop(names);
-        self.real.sync()?;
+        let finish = self.brake.begin();
+        self.real.sync().and_then(|()| finish())?;
         lock(&self.names).forget_before(mark)?;
         changes.iter().filter_map(NameChange::unnamed_inode).try_for_each(|inode| self.undo.forget_file(inode))
     }
@@ -176,17 +195,30 @@ impl File for VolatileFile {
 
     fn sync(&self) -> io::Result<()> {
         let mark = lock(&self.writes).journal.mark();
-        self.real.sync()?;
+        let finish = self.brake.begin();
+        self.real.sync().and_then(|()| finish())?;
         lock(&self.writes).journal.forget_before(mark)
     }
 
     fn begin_sync(&self) -> io::Result<Syncing> {
         let (mark, writes) = (lock(&self.writes).journal.mark(), self.writes.clone());
-        Ok(self.real.begin_sync()?.and_then(move || lock(&writes).journal.forget_before(mark)))
+        let finish = self.brake.begin();
+        Ok(self.real.begin_sync()?.and_then(finish).and_then(move || lock(&writes).journal.forget_before(mark)))
     }
 
     fn identity(&self) -> io::Result<u64> {
         self.real.identity()
+    }
+}
+
+impl Brake {
+    /// Returns what waits until a sync that begins now may end.
+    fn begin(&self) -> impl FnOnce() -> io::Result<()> + use<> {
+        let end = Instant::now() + Duration::from_millis(self.0.as_ref().map_or(0, |board| board.get(Gauge::SyncMs)));
+        move || {
+            std::thread::sleep(end.saturating_duration_since(Instant::now()));
+            Ok(())
+        }
     }
 }
 

@@ -42,9 +42,12 @@ impl Coordinator {
         absent_max: usize,
         interrupt: &Interrupt,
     ) -> Result<Coordinator> {
-        let open = |(index, &address)| Line::open(address, secret.injector(), secret.host(index).public().signing);
+        let open = |(index, &address)| {
+            Line::open(address, secret.injector(), secret.host(index).public().signing, list.is_in_group(index))
+        };
         let lines = list.hosts().iter().enumerate().map(open).collect();
-        let coordinator = Coordinator { list, neighbours: topology.neighbours(), lines, counted_at: Mutex::default() };
+        let neighbours = list.members().neighbours(topology);
+        let coordinator = Coordinator { list, neighbours, lines, counted_at: Mutex::default() };
         let began = Instant::now();
         loop {
             let absent = coordinator.reach().out_of_touch;
@@ -66,7 +69,7 @@ impl Coordinator {
     fn post(&self, faults: &[Fault], ticket: Option<&Ticket>) -> Result<()> {
         let mut parts = vec![Vec::new(); self.lines.len()];
         for (number, fault) in (1..).zip(faults) {
-            fault.check(&self.neighbours).with_context(|| format!("event {number}"))?;
+            fault.check(&self.neighbours, self.list.members()).with_context(|| format!("event {number}"))?;
             self.split(fault).into_iter().for_each(|(host, part)| parts[host].push(part));
         }
         let at = clock::now();
@@ -77,16 +80,19 @@ impl Coordinator {
     }
 
     /// A link concerns the hosts of its ends. A node also concerns those of its neighbours, who may be its accomplices
-    /// or have to fall silent with it.
+    /// or have to fall silent with it, and those of its peers, for whom its name may stand.
     fn split(&self, fault: &Fault) -> Vec<(usize, Fault)> {
+        let members = self.list.members();
         match fault.link_change() {
             Some((Links::All, _)) => (0..self.lines.len()).map(|host| (host, fault.clone())).collect(),
             Some((Links::Pairs(pairs), change)) => {
-                let shares = self.deal(pairs, |(a, b)| vec![a, b]).into_iter();
+                let shares = self.deal(pairs, |(a, b)| members.of(a).chain(members.of(b)).collect()).into_iter();
                 shares.map(|(host, pairs)| (host, Fault::of_links(Links::Pairs(pairs), change))).collect()
             }
             None => {
-                let shares = self.deal(fault.nodes(), |node| [&self.neighbours[node.index()][..], &[node]].concat());
+                let shares = self.deal(fault.nodes(), |node| {
+                    self.neighbours[node.end().index()].iter().copied().chain(members.of(node)).collect()
+                });
                 shares.into_iter().map(|(host, nodes)| (host, fault.with_nodes(nodes))).collect()
             }
         }

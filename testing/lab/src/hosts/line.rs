@@ -66,6 +66,10 @@ struct Worker {
     acquaintance: Option<Acquaintance>,
     /// Not yet confirmed, with their times on our clock. An event that arrives twice does no more than once.
     backlog: Vec<Batch>,
+    /// Of a host that may be started again: the events whose effect it then needs anew, with their times.
+    lasting: Option<Vec<(Duration, Vec<Fault>)>>,
+    /// What its earlier lives had counted.
+    counted_before: Vec<(NodeId, NodeReport)>,
 }
 
 /// The jobs that one exchange with the host serves, apart from their events.
@@ -83,7 +87,8 @@ struct Acquaintance {
 }
 
 impl Line {
-    pub fn open(address: SocketAddr, injector: SecretKey, host: PublicKey) -> Line {
+    /// A host that `may_return` is never given up, and brought up to date whenever it has been started again.
+    pub fn open(address: SocketAddr, injector: SecretKey, host: PublicKey, may_return: bool) -> Line {
         let ((jobs, inbox), news) = (mpsc::channel(), Arc::<Mutex<News>>::default());
         let worker = Worker {
             address,
@@ -93,6 +98,8 @@ impl Line {
             news: news.clone(),
             acquaintance: None,
             backlog: Vec::new(),
+            lasting: may_return.then(Vec::new),
+            counted_before: Vec::new(),
         };
         std::thread::spawn(move || worker.run());
         Line { jobs, news }
@@ -118,7 +125,8 @@ impl Worker {
             std::thread::sleep(REDIAL_GAP);
             // Nobody waits for a host that is out of touch, so only the events are kept.
             let is_wanted = self.gather(&mut Round::default());
-            if !is_wanted || self.backlog.iter().map(|batch| batch.events.len()).sum::<usize>() > BACKLOG_BYTES_MAX {
+            let backlog_bytes: usize = self.backlog.iter().map(|batch| batch.events.len()).sum();
+            if !is_wanted || (self.lasting.is_none() && backlog_bytes > BACKLOG_BYTES_MAX) {
                 return;
             }
         }
@@ -128,7 +136,7 @@ impl Worker {
     fn note_trouble(&self, trouble: &anyhow::Error) -> bool {
         let mut news = lock(&self.news);
         (news.in_touch, news.trouble) = (false, format!("{trouble:#}"));
-        news.has_ended = self.acquaintance.is_some() && is_rebuff(trouble);
+        news.has_ended = self.lasting.is_none() && self.acquaintance.is_some() && is_rebuff(trouble);
         news.has_ended
     }
 
@@ -136,6 +144,7 @@ impl Worker {
     fn converse(&mut self) -> Result<()> {
         let mut channel = Channel::call(self.address, &self.injector, &self.host)?;
         let met = meet(&mut channel)?;
+        self.welcome_back(met);
         let Acquaintance { life, clock_ahead_ns } = *self.acquaintance.get_or_insert(met);
         ensure!(life == met.life, io::Error::new(ErrorKind::InvalidData, "it was restarted"));
         self.exchange(&mut channel, Request { wants_counts: true, ..Request::default() }, clock_ahead_ns)?;
@@ -155,6 +164,16 @@ impl Worker {
         Ok(())
     }
 
+    /// Does nothing unless the host has been started again, and may be.
+    fn welcome_back(&mut self, met: Acquaintance) {
+        if let Some(lasting) = &self.lasting
+            && self.acquaintance.take_if(|known| known.life != met.life).is_some()
+        {
+            self.backlog = lasting.iter().map(|(at, faults)| batch(*at, faults)).collect();
+            self.counted_before = lock(&self.news).counts.clone();
+        }
+    }
+
     /// Takes in all jobs that wait. Returns whether more may come.
     fn gather(&mut self, round: &mut Round) -> bool {
         loop {
@@ -168,9 +187,12 @@ impl Worker {
     fn take_job(&mut self, Job { errand, ticket }: Job, round: &mut Round) {
         round.tickets.extend(ticket);
         match errand {
-            Errand::Events(at, faults) => {
-                let events = serde_json::to_vec(&faults).expect("events are plain data");
-                self.backlog.push(Batch { at_ns: clock::to_nanos(at), events });
+            Errand::Events(at, mut faults) => {
+                self.backlog.push(batch(at, &faults));
+                faults.retain(outlasts_a_member);
+                if let Some(lasting) = self.lasting.as_mut().filter(|_| !faults.is_empty()) {
+                    lasting.push((at, faults));
+                }
             }
             Errand::Counts => round.request.wants_counts = true,
             Errand::Usage => round.request.wants_usage = true,
@@ -188,11 +210,22 @@ impl Worker {
         let mut news = lock(&self.news);
         news.failure = news.failure.take().or(failure);
         news.usage = usage.or(news.usage.take());
-        if let Some(counts) = counts {
+        if let Some(mut counts) = counts {
+            counts.iter_mut().zip(&self.counted_before).for_each(|((_, now), (_, before))| now.count_on_from(before));
             news.counts = counts;
         }
         Ok(())
     }
+}
+
+fn batch(at: Duration, faults: &[Fault]) -> Batch {
+    Batch { at_ns: clock::to_nanos(at), events: serde_json::to_vec(faults).expect("events are plain data") }
+}
+
+/// Whether it stays in force for a member whose process is replaced.
+fn outlasts_a_member(fault: &Fault) -> bool {
+    fault.link_change().is_some()
+        || matches!(fault, Fault::Line { .. } | Fault::Isolate { .. } | Fault::Rejoin { .. } | Fault::SlowSyncs { .. })
 }
 
 fn meet(channel: &mut Channel) -> Result<Acquaintance> {

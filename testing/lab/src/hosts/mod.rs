@@ -32,7 +32,8 @@ pub struct Hosts {
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Files {
-    /// One NAME or NAME:PORT a line: the sender's host, the receiver's, then those of the relays.
+    /// One NAME or NAME:PORT a line: a host for each of the sender's members, for each of the receiver's, then those of
+    /// the relays.
     #[arg(long = "hosts", value_name = "FILE")]
     pub list: PathBuf,
     /// At least 32 random bytes, from which all keys follow.

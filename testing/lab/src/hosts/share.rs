@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use scree_base::{NodeId, PublicKey, SecretKey};
-use scree_faults::read_topology;
+use scree_faults::{Disk, read_topology};
 use scree_mesh::Settings;
 
 use super::channel::{Channel, Reply, Request};
 use super::{Files, HostList, Secret};
-use crate::injector::{Boards, Fleet, Order};
+use crate::injector::{Boards, Fleet, Order, Storage};
 use crate::usage::MachineUsage;
 use crate::{Interrupt, Retention, clock};
 
@@ -40,6 +40,17 @@ pub struct Args {
     #[arg(long, value_name = "JSON", default_value = "{}")]
     #[arg(value_parser = |text: &str| serde_json::from_str::<Settings>(text))]
     settings: Settings,
+    /// Joins a run that is under way, in place of a member's host that was lost.
+    #[arg(long, value_name = "DISK")]
+    again: Option<Again>,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Again {
+    /// With what --dir still holds, as after a power cut.
+    Kept,
+    /// On a new --dir, which gets only the member's key and config.
+    Empty,
 }
 
 /// What the threads that talk to the injector share.
@@ -57,8 +68,8 @@ struct Desk {
 pub fn serve(args: &Args) -> Result<()> {
     scree_node::process::raise_file_limit()?;
     let (interrupt, dir) = (Interrupt::catch()?, std::path::absolute(&args.dir)?);
-    let (secret, mut topology) = (Secret::read(&args.files.secret)?, read_topology(&args.topology)?);
-    let list = HostList::read(&args.files.list, topology.relays)?;
+    let (secret, (mut topology, members)) = (Secret::read(&args.files.secret)?, read_topology(&args.topology)?);
+    let list = HostList::read(&args.files.list, topology.relays, members)?;
     let address = *list.hosts().get(args.index).context("--index is beyond the end of the host list")?;
     let nodes = list.share(args.index);
     // A relay needs only its own links, and the mesh may have millions.
@@ -66,9 +77,17 @@ pub fn serve(args: &Args) -> Result<()> {
         topology.links.retain(|(a, b)| nodes.contains(a) || nodes.contains(b));
         topology.links.shrink_to_fit();
     }
-    let plan = args.retention.plan(&topology, list.addresses(&topology), list.apis(), list.admins());
-    found(&dir, &scree::Plan { mesh: args.settings.clone(), ..plan }, &secret, &nodes)?;
-    let fleet = Fleet::start(&dir, &topology, &nodes)?;
+    if args.again.is_none_or(|disk| disk == Again::Empty) {
+        let plan = args.retention.plan(&topology, members, |node, service| Ok(list.address(node, service)))?;
+        found(&dir, &scree::Plan { mesh: args.settings.clone(), ..plan }, &secret, &nodes)?;
+    }
+    if let Some(disk) = args.again {
+        ensure!(list.is_in_group(args.index), "only the host of a group's member can join a run --again");
+        for storage in nodes.iter().map(|&node| Storage::of(&dir, node, members)) {
+            if disk == Again::Empty { storage.install(Disk::Empty)? } else { storage.forget_unsynced()? }
+        }
+    }
+    let fleet = Fleet::start(&dir, &topology, members, &nodes)?;
 
     let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
     let (orders, inbox) = mpsc::channel();

@@ -24,8 +24,12 @@ pub struct Client {
 
 impl Client {
     pub fn new(url: &str) -> Client {
-        let config = Agent::config_builder().http_status_as_error(false).proxy(None);
-        Client { agent: config.timeout_global(Some(ANSWER_WAIT_MAX)).build().into(), url: url.to_owned() }
+        Client { agent: agent(ANSWER_WAIT_MAX), url: url.to_owned() }
+    }
+
+    /// The same client with less patience.
+    pub fn within(self, wait_max: Duration) -> Client {
+        Client { agent: agent(wait_max), ..self }
     }
 
     /// Returns once all are in force.
@@ -46,6 +50,10 @@ impl Client {
         let url = format!("{}{path}", self.url);
         body(self.agent.post(&url).send(content)).context(url)
     }
+}
+
+fn agent(wait_max: Duration) -> Agent {
+    Agent::config_builder().http_status_as_error(false).proxy(None).timeout_global(Some(wait_max)).build().into()
 }
 
 fn body(response: Result<Response<Body>, ureq::Error>) -> Result<Vec<u8>> {

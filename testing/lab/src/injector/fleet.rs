@@ -10,12 +10,12 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Signal, WaitId, WaitIdOptions, waitid};
 use scree_attack::{Gang, Informer};
 use scree_base::{NodeId, Topology};
-use scree_faults::{Corruption, Disk, Fault, Lines, LinkChange, Links, Unsynced};
+use scree_faults::{Corruption, Disk, Fault, Lines, LinkChange, Links, Members, Unsynced};
 
 use super::order::{Boards, Failure, Order};
 use super::process::Process;
 use super::storage::Storage;
-use crate::board::{Condition, Memory};
+use crate::board::{Condition, Gauge, Memory};
 use crate::{Interrupt, kernel};
 
 /// How stale the pid of a node that died by itself can be.
@@ -26,7 +26,8 @@ const OFFERED_MBIT_S: f64 = 40_000.0 * 1024.0 * 8e-6;
 pub struct Fleet {
     pub network: Option<Arc<kernel::Network>>,
     dir: PathBuf,
-    /// By [`NodeId::index`].
+    members: Members,
+    /// As [`Members::neighbours`] gives them.
     neighbours: Vec<Vec<NodeId>>,
     processes: BTreeMap<NodeId, Process>,
     lines: Lines,
@@ -41,18 +42,19 @@ struct Prospect {
 
 impl Fleet {
     /// `topology` need only have the links of `nodes`. Events may also name their neighbours on other hosts.
-    pub fn start(dir: &Path, topology: &Topology, nodes: &BTreeSet<NodeId>) -> Result<Fleet> {
-        let neighbours = topology.neighbours();
+    pub fn start(dir: &Path, topology: &Topology, members: Members, nodes: &BTreeSet<NodeId>) -> Result<Fleet> {
+        let neighbours = members.neighbours(topology);
         let lines = Memory::create(Lines::words(neighbours.len()))?;
         let gang = Memory::create(Gang::words(neighbours.len()))?;
         let process = |&node: &NodeId| {
-            Ok((node, Process::new(dir, node, neighbours[node.index()].len(), lines.path(), gang.path())?))
+            Ok((node, Process::new(dir, node, neighbours[node.end().index()].len(), lines.path(), gang.path())?))
         };
         let processes = nodes.iter().map(process).collect::<Result<_>>()?;
-        let informer = Informer::new(Gang::new(Arc::new(gang)), neighbours.clone(), OFFERED_MBIT_S);
+        let informer = Informer::new(Gang::new(Arc::new(gang)), topology.neighbours(), OFFERED_MBIT_S);
         let mut fleet = Fleet {
             network: None,
             dir: dir.to_owned(),
+            members,
             processes,
             neighbours,
             lines: Lines::in_memory(lines),
@@ -89,6 +91,7 @@ impl Fleet {
     }
 
     fn start_network(&mut self, settings: kernel::Settings) -> Result<()> {
+        ensure!(self.members.is_lone(), "the kernel network plays only lone ends");
         ensure!(self.processes.len() == self.neighbours.len(), "the kernel network needs all nodes on one host");
         let boards = self.processes.values().map(|process| process.board.clone());
         let network =
@@ -118,14 +121,14 @@ impl Fleet {
     }
 
     fn check(&self, fault: &Fault, prospects: &mut BTreeMap<NodeId, Prospect>) -> Result<()> {
-        fault.check(&self.neighbours)?;
+        fault.check(&self.neighbours, self.members)?;
         for (node, process) in self.own(fault.nodes()) {
             let prospect = prospects.entry(node).or_insert_with(|| Prospect {
                 alive: process.is_alive(),
                 has_snapshot: self.storage(node).has_snapshot(),
             });
             match *fault {
-                Fault::Kill { .. } => prospect.alive = false,
+                Fault::Kill { .. } | Fault::Stop { .. } => prospect.alive = false,
                 Fault::Snapshot { .. } => prospect.has_snapshot = true,
                 Fault::Start { disk, .. } => {
                     ensure!(!prospect.alive || disk == Disk::Kept, "{node} must be killed before its disk is replaced");
@@ -146,7 +149,9 @@ impl Fleet {
             Fault::LinkUp { links } => self.change_links(links, LinkChange::Up, at),
             Fault::Flap { links, flap } => self.change_links(links, LinkChange::Flap(*flap), at),
             Fault::Shape { links, shape } => self.change_links(links, LinkChange::Shape(*shape), at),
-            Fault::Line { nodes, mbit_s } => nodes.iter().for_each(|&node| self.lines.set(node, *mbit_s)),
+            Fault::Line { nodes, mbit_s } => {
+                self.members.on_lines(nodes).for_each(|node| self.lines.set(node, *mbit_s))
+            }
             Fault::Kill { nodes, unsynced } => self.kill(nodes, *unsynced)?,
             Fault::Pause { nodes } => {
                 self.signal(nodes, Signal::STOP)?;
@@ -157,8 +162,20 @@ impl Fleet {
                 self.own(nodes).try_for_each(|(node, _)| self.storage(node).take_snapshot())?
             }
             Fault::Start { nodes, disk } => self.revive(nodes, *disk)?,
+            Fault::Stop { nodes } => {
+                [Signal::TERM, Signal::CONT].into_iter().try_for_each(|signal| self.signal(nodes, signal))?;
+                self.await_each(nodes, Process::await_exit)?;
+            }
+            Fault::Isolate { nodes } => self.set_gauges(nodes, Gauge::Isolated, 1),
+            Fault::Rejoin { nodes } => self.set_gauges(nodes, Gauge::Isolated, 0),
+            Fault::Handover { nodes } => self.own(nodes).try_for_each(|(_, process)| process.hand_over())?,
+            Fault::SlowSyncs { nodes, ms } => self.set_gauges(nodes, Gauge::SyncMs, (*ms).into()),
         }
         Ok(())
+    }
+
+    fn set_gauges(&self, nodes: &[NodeId], gauge: Gauge, value: u64) {
+        self.own(nodes).for_each(|(_, process)| process.board.set(gauge, value));
     }
 
     fn change_sides(&self, relays: &[NodeId], orders: Option<Corruption>) -> Result<()> {
@@ -174,7 +191,11 @@ impl Fleet {
     fn change_links(&self, links: &Links, change: LinkChange, at: Duration) {
         let apply = |ends: (_, _)| self.update_link(ends.0, ends.1, |condition| condition.change(ends, at, change));
         match links {
-            Links::Pairs(pairs) => pairs.iter().flat_map(|&(a, b)| [(a, b), (b, a)]).for_each(apply),
+            Links::Pairs(pairs) => pairs
+                .iter()
+                .flat_map(|&(a, b)| [(a, b), (b, a)])
+                .flat_map(|link| self.members.links(link))
+                .for_each(apply),
             Links::All => self.own_links().for_each(apply),
         }
     }
@@ -210,12 +231,12 @@ impl Fleet {
 
     /// Changes what each neighbour's board says of `peer`.
     fn update_links_to(&self, peer: NodeId, change: impl Fn(&mut Condition)) {
-        self.neighbours[peer.index()].iter().for_each(|&node| self.update_link(node, peer, &change));
+        self.neighbours[peer.end().index()].iter().for_each(|&node| self.update_link(node, peer, &change));
     }
 
     fn update_link(&self, node: NodeId, peer: NodeId, change: impl FnOnce(&mut Condition)) {
         if let Some(process) = self.processes.get(&node) {
-            let rank = self.neighbours[node.index()].binary_search(&peer).expect("the link was checked");
+            let rank = self.neighbours[node.end().index()].binary_search(&peer).expect("the link was checked");
             process.board.link(rank).update(change);
         }
     }
@@ -227,10 +248,12 @@ impl Fleet {
 
     /// Each node that runs here, with each of its neighbours.
     fn own_links(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
-        self.processes.keys().flat_map(|&node| self.neighbours[node.index()].iter().map(move |&peer| (node, peer)))
+        self.processes
+            .keys()
+            .flat_map(|&node| self.neighbours[node.end().index()].iter().map(move |&peer| (node, peer)))
     }
 
     fn storage(&self, node: NodeId) -> Storage {
-        Storage::of(&self.dir, node)
+        Storage::of(&self.dir, node, self.members)
     }
 }

@@ -22,6 +22,7 @@ pub use client::Client;
 pub(crate) use control::{Control, Local, Reach};
 pub(crate) use fleet::Fleet;
 pub(crate) use order::{Boards, Order};
+pub(crate) use storage::Storage;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -43,11 +44,20 @@ pub struct NodeReport {
     pub stamp_bytes_out: u64,
 }
 
+impl NodeReport {
+    /// For a node whose host was started again, and so has counted from zero.
+    pub(crate) fn count_on_from(&mut self, earlier: &NodeReport) {
+        self.bytes_out += earlier.bytes_out;
+        self.payload_bytes_out += earlier.payload_bytes_out;
+        self.stamp_bytes_out += earlier.stamp_bytes_out;
+    }
+}
+
 /// Starts all nodes, prints its address and then serves for ever.
 pub fn serve(args: &Args) -> Result<()> {
     args.tether.fasten()?;
-    let topology = read_topology(&args.dir.join(TOPOLOGY_FILE))?;
-    let fleet = Fleet::start(&args.dir, &topology, &topology.nodes().collect())?;
+    let (topology, members) = read_topology(&args.dir.join(TOPOLOGY_FILE))?;
+    let fleet = Fleet::start(&args.dir, &topology, members, &members.and_relays(&topology).collect())?;
     let (orders, inbox) = mpsc::channel();
     println!("{}", http::spawn(fleet.boards(), orders, fleet.network.clone())?);
     fleet.obey(&inbox, &Interrupt::default())

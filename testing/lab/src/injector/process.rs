@@ -13,7 +13,9 @@ use rustix::event::{EventfdFlags, eventfd};
 use rustix::io::retry_on_intr;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use scree_base::NodeId;
+use scree_node::Config;
 
+use super::Client;
 use crate::board::{Board, Gauge};
 use crate::tether::Tether;
 
@@ -21,7 +23,9 @@ use crate::tether::Tether;
 const PROGRAM: &str = "/proc/self/exe";
 /// Room for an endpoint to check a long log, on a machine that is starting thousands of others.
 const START_WAIT_MAX: Duration = Duration::from_secs(100);
-const START_POLL_GAP: Duration = Duration::from_millis(1);
+/// Far more than a leader needs to hand over.
+const EXIT_WAIT_MAX: Duration = Duration::from_secs(30);
+const POLL_GAP: Duration = Duration::from_millis(1);
 /// Of the log of a node that ended by itself.
 const LAST_WORDS_LINES: usize = 5;
 
@@ -83,7 +87,7 @@ impl Process {
                 bail!(obituary);
             }
             ensure!(began.elapsed() < START_WAIT_MAX, "{} is not up after {START_WAIT_MAX:?}", self.node);
-            std::thread::sleep(START_POLL_GAP);
+            std::thread::sleep(POLL_GAP);
         }
         Ok(())
     }
@@ -112,6 +116,23 @@ impl Process {
             self.board.set(Gauge::Pid, 0);
         }
         Ok(())
+    }
+
+    /// Like [`Process::await_end`], for a node that was only asked to end.
+    pub fn await_exit(&mut self) -> Result<()> {
+        let began = Instant::now();
+        while self.child.as_mut().map(Child::try_wait).transpose()? == Some(None) {
+            ensure!(began.elapsed() < EXIT_WAIT_MAX, "{} still runs {EXIT_WAIT_MAX:?} after SIGTERM", self.node);
+            std::thread::sleep(POLL_GAP);
+        }
+        self.await_end()
+    }
+
+    /// Returns once another member leads.
+    pub fn hand_over(&self) -> Result<()> {
+        let config = Config::load(&scree_node::config_path(&self.mesh_dir, self.node))?;
+        let admin = Client::new(&format!("http://{}", config.endpoint.context("a relay leads nothing")?.admin));
+        admin.post("/group/handover", &[]).map(drop).with_context(|| format!("{} did not hand over", self.node))
     }
 
     /// If the node has ended by itself, says how.

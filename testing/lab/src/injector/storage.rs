@@ -5,7 +5,7 @@ use std::{fs, io};
 
 use scree_base::NodeId;
 use scree_endpoint::anchor_path;
-use scree_faults::Disk;
+use scree_faults::{Disk, Members};
 use scree_node::Config;
 
 use crate::disk::{Undo, if_present};
@@ -18,14 +18,14 @@ const SEALED_EXTENSION: &str = "log";
 pub struct Storage {
     data: PathBuf,
     snapshot: PathBuf,
-    /// An endpoint's, which says where its anchor is.
+    /// A lone endpoint's, which says where its anchor is. A member has none.
     config: Option<PathBuf>,
 }
 
 impl Storage {
-    pub fn of(mesh_dir: &Path, node: NodeId) -> Storage {
+    pub fn of(mesh_dir: &Path, node: NodeId, members: Members) -> Storage {
         let data = scree_node::data_path(mesh_dir, node);
-        let config = (!node.is_relay()).then(|| scree_node::config_path(mesh_dir, node));
+        let config = (!node.is_relay() && members.is_lone()).then(|| scree_node::config_path(mesh_dir, node));
         Storage { snapshot: data.with_extension("snapshot"), data, config }
     }
 
@@ -52,6 +52,11 @@ impl Storage {
             Disk::Empty => make_empty(&self.data)?,
             Disk::Snapshot => copy_folder(&self.snapshot, &self.data)?,
         }
+        self.forget_unsynced()
+    }
+
+    /// No later power cut undoes anything that the folder holds now.
+    pub fn forget_unsynced(&self) -> io::Result<()> {
         Undo::beside(&self.data).forget()
     }
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use scree_base::NodeId;
-use scree_faults::{Disk, Fault, Links, Load, Quarry, Reaper, Shape, Timed};
+use scree_faults::{Disk, Fault, Links, Load, Members, Quarry, Reaper, Roles, Shape, Timed};
 
 use super::Stage;
 use crate::injector::{Control, NodeReport};
@@ -14,6 +14,8 @@ use crate::injector::{Control, NodeReport};
 pub struct Adversary<'a> {
     injector: &'a dyn Control,
     stage: &'a Stage,
+    members: Members,
+    roles: Mutex<Roles>,
     damage: Mutex<Damage>,
 }
 
@@ -27,13 +29,17 @@ pub struct Damage {
     pub dead: BTreeSet<NodeId>,
     pub paused: BTreeSet<NodeId>,
     pub on_lines: BTreeSet<NodeId>,
+    isolated: BTreeSet<NodeId>,
+    slowed: BTreeSet<NodeId>,
+    /// When each of the sender's members last had its disk replaced.
+    sender_disks_lost: BTreeMap<NodeId, Duration>,
     /// The longest that an event took to be in force after it was due.
     pub lag_max: Duration,
 }
 
 impl<'a> Adversary<'a> {
-    pub fn new(injector: &'a dyn Control, stage: &'a Stage) -> Adversary<'a> {
-        Adversary { injector, stage, damage: Mutex::default() }
+    pub fn new(injector: &'a dyn Control, stage: &'a Stage, members: Members) -> Adversary<'a> {
+        Adversary { injector, stage, members, roles: Mutex::new(Roles::new(members)), damage: Mutex::default() }
     }
 
     pub fn damage(&self) -> MutexGuard<'_, Damage> {
@@ -49,7 +55,7 @@ impl<'a> Adversary<'a> {
             let count =
                 timeline.iter().take_while(|timed| timed.at <= now_s && !concerns_processes(&timed.fault)).count();
             let batch = timeline.split_off(..count.max(1)).expect("the count is within the timeline");
-            self.inject(&batch.iter().map(|timed| timed.fault.clone()).collect::<Vec<_>>())?;
+            self.inject(&batch.iter().map(|timed| self.resolve(timed)).collect::<Vec<_>>())?;
             let mut damage = self.damage();
             damage.lag_max = damage.lag_max.max(self.stage.now().saturating_sub(due));
         }
@@ -95,6 +101,8 @@ impl<'a> Adversary<'a> {
         let damage = self.damage().clone();
         let cures = [
             Fault::Resume { nodes: damage.paused.into_iter().collect() },
+            Fault::Rejoin { nodes: damage.isolated.into_iter().collect() },
+            Fault::SlowSyncs { nodes: damage.slowed.into_iter().collect(), ms: 0 },
             Fault::Start { nodes: damage.dead.into_iter().collect(), disk: Disk::Kept },
             Fault::Heal { relays: damage.corrupt.into_keys().collect() },
             Fault::LinkUp { links: Links::All },
@@ -104,12 +112,30 @@ impl<'a> Adversary<'a> {
         self.inject(&cures)
     }
 
+    fn resolve(&self, timed: &Timed) -> Fault {
+        let damage = self.damage();
+        let trouble = |member| [&damage.dead, &damage.paused, &damage.isolated].map(|set| set.contains(&member));
+        self.roles.lock().expect("a panic ends the run").resolve(timed, |end| self.stage.leaders.of(end), trouble)
+    }
+
+    /// The sender may forget an accepted message only if a majority has lost its disks since that fell due.
+    fn note_disks_lost(&self, nodes: &[NodeId]) {
+        let (mut damage, mut ledger, now) = (self.damage(), self.stage.ledger(), self.stage.now());
+        damage.sender_disks_lost.extend(nodes.iter().filter(|it| it.end() == NodeId::SENDER).map(|&it| (it, now)));
+        let oldest_due_at = now - ledger.lag(now);
+        if damage.sender_disks_lost.values().filter(|&&at| at >= oldest_due_at).count() >= self.members.majority() {
+            ledger.handle_sender_disk_replaced(now);
+        }
+    }
+
     /// An event takes effect at some point during the call. So what it excuses is noted before, and the rest after.
     fn inject(&self, faults: &[Fault]) -> Result<()> {
         for fault in faults {
             self.damage().note_coming(self.stage.now(), fault);
-            if matches!(fault, Fault::Start { nodes, disk } if *disk != Disk::Kept && nodes.contains(&NodeId::SENDER)) {
-                self.stage.ledger().handle_sender_disk_replaced(self.stage.now());
+            if let Fault::Start { nodes, disk: Disk::Empty | Disk::Snapshot } = fault
+                && nodes.iter().any(|node| node.end() == NodeId::SENDER)
+            {
+                self.note_disks_lost(nodes);
             }
         }
         // Relays change sides all the time, and must not wait for the slowest of many machines to confirm it.
@@ -132,9 +158,11 @@ impl Damage {
                     self.first_corrupt.entry(node).or_insert_with(SystemTime::now);
                 }
                 Fault::Heal { .. } => _ = self.corrupt.remove(&node),
-                Fault::Kill { .. } => _ = self.dead.insert(node),
+                Fault::Kill { .. } | Fault::Stop { .. } => _ = self.dead.insert(node),
                 Fault::Pause { .. } => _ = self.paused.insert(node),
                 Fault::Line { .. } => _ = self.on_lines.insert(node),
+                Fault::Isolate { .. } => _ = self.isolated.insert(node),
+                Fault::SlowSyncs { .. } => _ = self.slowed.insert(node),
                 _ => {}
             }
         }
@@ -144,7 +172,8 @@ impl Damage {
         for node in fault.nodes() {
             match fault {
                 Fault::Start { .. } => _ = self.dead.remove(node),
-                Fault::Kill { .. } | Fault::Resume { .. } => _ = self.paused.remove(node),
+                Fault::Kill { .. } | Fault::Stop { .. } | Fault::Resume { .. } => _ = self.paused.remove(node),
+                Fault::Rejoin { .. } => _ = self.isolated.remove(node),
                 _ => {}
             }
         }

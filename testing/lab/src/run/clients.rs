@@ -9,6 +9,7 @@ use scree_api::v1::receiver_client::ReceiverClient;
 use scree_api::v1::refusal::Reason;
 use scree_api::v1::sender_client::SenderClient;
 use scree_api::v1::{ReadRequest, ReadResponse, SubmitRequest, SubmitResponse};
+use scree_base::NodeId;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_stream::wrappers::ReceiverStream;
@@ -28,26 +29,38 @@ const UNACCEPTED_MESSAGES_MAX: u64 = 4096;
 const QUEUED_REQUESTS_MAX: usize = 4;
 
 /// Submits each message as it falls due, and again until it is saved.
-pub async fn produce(stage: Arc<Stage>, producer: usize, sender: SocketAddr) {
+pub async fn produce(stage: Arc<Stage>, producer: usize) {
     loop {
-        Call { stage: &stage, producer, accepted: 0, next_seq: 1, held_until: None }.run(sender).await.ok();
-        sleep(RETRY_GAP).await;
+        let call = Call { stage: &stage, producer, accepted: 0, next_seq: 1, held_until: None };
+        attempt(&stage, NodeId::SENDER, |sender| call.run(sender)).await;
     }
 }
 
-/// Follows the stream, across the receiver's restarts.
-pub async fn follow(stage: Arc<Stage>, receiver: SocketAddr) {
+/// Follows the stream, across the receiver's restarts and failovers.
+pub async fn follow(stage: Arc<Stage>) {
     loop {
-        let from_position = stage.ledger().position() + 1;
-        if let Ok(mut responses) = read(receiver, from_position).await {
-            while let Ok(Some(response)) = responses.message().await {
-                let outputs: Vec<_> = response.messages.iter().map(|message| stage.payloads.inspect(message)).collect();
-                let (mut ledger, now) = (stage.ledger(), stage.now());
-                outputs.into_iter().for_each(|output| ledger.handle_output(now, output));
-            }
-        }
-        sleep(RETRY_GAP).await;
+        attempt(&stage, NodeId::RECEIVER, |receiver| read_on(&stage, receiver)).await;
     }
+}
+
+/// After a call that ends by itself the next has to wait a moment, unless another member leads by then.
+async fn attempt<F: Future>(stage: &Stage, end: NodeId, call: impl FnOnce(SocketAddr) -> F) {
+    let call_and_wait = |address| async move {
+        call(address).await;
+        sleep(RETRY_GAP).await;
+    };
+    stage.leaders.call(end, call_and_wait).await.ok();
+}
+
+async fn read_on(stage: &Stage, receiver: SocketAddr) -> Result<()> {
+    let from_position = stage.ledger().position() + 1;
+    let mut responses = read(receiver, from_position).await?;
+    while let Some(response) = responses.message().await? {
+        let outputs: Vec<_> = response.messages.iter().map(|message| stage.payloads.inspect(message)).collect();
+        let (mut ledger, now) = (stage.ledger(), stage.now());
+        outputs.into_iter().for_each(|output| ledger.handle_output(now, output));
+    }
+    Ok(())
 }
 
 /// Where a fresh read from `mark` up to position `last` leads.

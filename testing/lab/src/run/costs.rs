@@ -85,7 +85,7 @@ impl Costs {
             honest_relay_rss_max_mib: self.rss_max_mib_among(|node| node.is_relay() && !once_corrupt.contains(&node)),
             endpoint_rss_max_mib: self.rss_max_mib_among(|node| !node.is_relay()),
             mesh_cpu_s: self.cpu_s_among(|_| true),
-            sender_cpu_s: self.cpu_s_among(|node| node == NodeId::SENDER),
+            sender_cpu_s: self.cpu_s_among(|node| node.end() == NodeId::SENDER),
             control_share: 1.0 - payload_bytes / self.growth(|report| report.bytes_out),
             honest_control_share: honest_control_bytes as f64 / self.honest_bytes as f64,
             honest_control_bytes,

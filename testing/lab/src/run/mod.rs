@@ -7,6 +7,7 @@ mod adversary;
 mod clients;
 mod costs;
 mod history;
+mod leaders;
 mod ledger;
 mod payload;
 mod proofs;
@@ -20,19 +21,21 @@ mod watch;
 
 use std::sync::Arc;
 use std::thread::ScopedJoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use scree_base::NodeId;
 use scree_faults::{Headline, Workload};
 use tokio::runtime::{self, Runtime};
 
 use crate::Interrupt;
 use adversary::Adversary;
+use leaders::Leaders;
 pub use report::{Progress, Report};
 use stage::Stage;
 use target::Target;
 use violations::Check;
-use watch::Watch;
+use watch::{NAP, Watch};
 
 /// The clients share the machine with the mesh that they measure.
 const CLIENT_THREADS_MAX: usize = 4;
@@ -61,8 +64,9 @@ struct Run<'a> {
 
 impl Play<'_> {
     fn against(&self, target: &Target) -> Result<Report> {
-        let stage = &Arc::new(Stage::new(&self.workload.load, self.keep_bytes, self.interrupt.clone()));
-        let adversary = &Adversary::new(target.control, stage);
+        let leaders = Leaders::new(target.apis.clone());
+        let stage = &Arc::new(Stage::new(&self.workload.load, self.keep_bytes, leaders, self.interrupt.clone()));
+        let adversary = &Adversary::new(target.control, stage, self.workload.members);
         let watch = Watch::new(target, stage, adversary, self.on_progress);
         Run { workload: self.workload, target, stage, adversary, watch }.play()
     }
@@ -71,6 +75,7 @@ impl Play<'_> {
 impl Run<'_> {
     fn play(mut self) -> Result<Report> {
         let clients = self.start_clients()?;
+        self.await_leaders()?;
         self.load()?;
         self.adversary.undo_everything()?;
         let drain = self.drain()?;
@@ -86,10 +91,22 @@ impl Run<'_> {
         let threads = std::thread::available_parallelism()?.get().min(CLIENT_THREADS_MAX);
         let runtime = runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
         for producer in 0..self.stage.doorbells.len() {
-            runtime.spawn(clients::produce(self.stage.clone(), producer, self.target.sender_api));
+            runtime.spawn(clients::produce(self.stage.clone(), producer));
         }
-        runtime.spawn(clients::follow(self.stage.clone(), self.target.receiver_api));
+        runtime.spawn(clients::follow(self.stage.clone()));
+        for member in self.workload.members.of_both_ends().filter(|_| !self.workload.members.is_lone()) {
+            runtime.spawn(self.stage.clone().watch_member(member));
+        }
         Ok(runtime)
+    }
+
+    fn await_leaders(&self) -> Result<()> {
+        let began = Instant::now();
+        while !self.stage.leaders.are_found() {
+            ensure!(began.elapsed() < STALL_TIME, "an end has elected no leader in {STALL_TIME:?}");
+            self.stage.interrupt.sleep(NAP)?;
+        }
+        Ok(())
     }
 
     fn load(&mut self) -> Result<()> {
@@ -142,7 +159,8 @@ impl Run<'_> {
 
     fn reread(&self, runtime: &Runtime) {
         let (start, end) = self.stage.ledger().trail.span();
-        match runtime.block_on(clients::reread(self.stage, self.target.receiver_api, start, end.messages, STALL_TIME)) {
+        let reread = |receiver| clients::reread(self.stage, receiver, start, end.messages, STALL_TIME);
+        match runtime.block_on(self.stage.leaders.call(NodeId::RECEIVER, reread)).flatten() {
             Ok(again) if again == end => {}
             Ok(_) => self.stage.flag(Check::Reread, "a second read of the stream differs from the first"),
             Err(error) => self.stage.flag(Check::Reread, format!("{error:#}")),
@@ -152,7 +170,8 @@ impl Run<'_> {
     fn report(self, headline: Headline, drain: Duration) -> Result<Report> {
         let Run { target, stage, adversary, mut watch, .. } = self;
         let damage = adversary.damage().clone();
-        let proofs = proofs::verify_exclusions(stage, &target.sender_admin, &target.root, &damage)?;
+        let proofs =
+            proofs::verify_exclusions(stage, &target.admin(stage.leaders.of(NodeId::SENDER)), &target.root, &damage)?;
         watch.verify_receipts();
         let (ledger, once_corrupt) = (stage.ledger(), damage.first_corrupt.into_keys().collect());
         Ok(Report {
@@ -161,6 +180,7 @@ impl Run<'_> {
             messages_saved: ledger.meter.saved,
             messages_output: ledger.meter.output,
             refusals: ledger.refusals,
+            failovers: stage.failovers().clone(),
             headline,
             wait_all_max_ms: ledger.history.wait_max_ms(),
             costs: watch.costs.figures(ledger.meter.output_bytes, &once_corrupt, target.control),

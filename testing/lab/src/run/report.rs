@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
+use scree_base::NodeId;
 use scree_faults::{Headline, WaitFigures};
 use serde::Serialize;
 
 use super::costs::CostFigures;
 use super::history::Slice;
+use super::leaders::Failover;
 use super::proofs::ProofFigures;
 use super::violations::Violation;
 use super::vitals::Vitals;
@@ -20,6 +22,8 @@ pub struct Report {
     pub messages_saved: u64,
     pub messages_output: u64,
     pub refusals: u64,
+    /// Each change of leader.
+    pub failovers: Vec<Failover>,
     #[serde(flatten)]
     pub headline: Headline,
     /// The warm-up included.
@@ -52,6 +56,7 @@ pub struct Progress {
     pub behind_s: f64,
     pub corrupt: usize,
     pub violations: usize,
+    pub new_leaders: Vec<NodeId>,
     /// On the routes in use. Both lists give places in the host list.
     pub machines_in_use: BTreeSet<usize>,
     pub out_of_touch: Vec<usize>,
@@ -74,6 +79,7 @@ impl fmt::Display for Progress {
             0 => f.write_str("ok")?,
             _ => f.write_str("BROKEN")?,
         }
+        self.new_leaders.iter().try_for_each(|leader| write!(f, "   {leader} has taken the lead"))?;
         if out_of_touch.is_empty() { Ok(()) } else { write!(f, "   {} hosts out of touch", out_of_touch.len()) }
     }
 }
@@ -106,7 +112,9 @@ impl Report {
         if let Some(round_trip) = headline.honest_rtt_ms {
             write!(f, "; the best honest round trip is {round_trip:.0} ms")?;
         }
-        writeln!(f, "\nGaps      the output never stood still for more than {:.2} s", headline.longest_gap_s)
+        writeln!(f, "\nGaps      the output never stood still for more than {:.2} s", headline.longest_gap_s)?;
+        let leaders = Vec::from_iter(self.failovers.iter().map(|it| format!("{} from {:.2} s", it.leader, it.at_s)));
+        if leaders.is_empty() { Ok(()) } else { writeln!(f, "Leaders   {}", leaders.join(", ")) }
     }
 
     fn write_mesh(&self, f: &mut fmt::Formatter) -> fmt::Result {
@@ -140,6 +148,7 @@ mod tests {
                 behind_s,
                 corrupt: 0,
                 violations,
+                new_leaders: Vec::new(),
                 machines_in_use: BTreeSet::new(),
                 out_of_touch: Vec::new(),
             };

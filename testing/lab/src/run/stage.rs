@@ -1,13 +1,15 @@
 //! What the threads and tasks of one run share.
 
 use std::fmt::Display;
-use std::sync::{Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use scree_base::NodeId;
 use scree_faults::{Load, Schedule};
 use tokio::sync::Notify;
 
+use super::leaders::{Failover, Leaders};
 use super::ledger::Ledger;
 use super::payload::Payloads;
 use super::violations::Check;
@@ -22,17 +24,21 @@ pub struct Stage {
     /// One for each producer, rung when it has a message due.
     pub doorbells: Vec<Notify>,
     pub interrupt: Interrupt,
+    pub leaders: Leaders,
+    failovers: Mutex<Vec<Failover>>,
     ledger: Mutex<Ledger>,
     load_start: OnceLock<Instant>,
 }
 
 impl Stage {
-    pub fn new(load: &Load, keep_bytes: Option<u64>, interrupt: Interrupt) -> Stage {
+    pub fn new(load: &Load, keep_bytes: Option<u64>, leaders: Leaders, interrupt: Interrupt) -> Stage {
         Stage {
             payloads: Payloads::draw(),
             window: load.window(),
             doorbells: (0..load.producers).map(|_| Notify::new()).collect(),
             interrupt,
+            leaders,
+            failovers: Mutex::default(),
             ledger: Mutex::new(Ledger::new(load, keep_bytes)),
             load_start: OnceLock::new(),
         }
@@ -41,6 +47,15 @@ impl Stage {
     /// Read the time only once this is held, so that the ledger's times follow the order of its entries.
     pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
         self.ledger.lock().expect("a panic ends the run")
+    }
+
+    pub fn failovers(&self) -> MutexGuard<'_, Vec<Failover>> {
+        self.failovers.lock().expect("a panic ends the run")
+    }
+
+    pub async fn watch_member(self: Arc<Self>, member: NodeId) -> Result<()> {
+        let note = |leader| self.failovers().push(Failover { at_s: self.now().as_secs_f64(), leader });
+        self.leaders.keep_asking(member, note).await
     }
 
     pub fn flag(&self, check: Check, detail: impl Display) {

@@ -23,6 +23,7 @@ pub struct Vitals {
 /// The kernel's view. A node that is down counts as zero.
 #[derive(Debug, Serialize)]
 pub struct Footprint {
+    /// Of a group, the largest member's.
     sender: Usage,
     receiver: Usage,
     /// The two figures need not be of the same relay.
@@ -57,9 +58,10 @@ impl Footprint {
             .map(|it| (it.node, Usage { rss_mib: it.process.rss_mib, descriptors: it.descriptors }))
             .collect();
         let relays = nodes.iter().filter(|(node, _)| node.is_relay()).map(|(_, usage)| usage);
+        let largest = |end: NodeId| end.seats().filter_map(|it| nodes.get(&it)).fold(Usage::default(), Usage::max);
         Footprint {
-            sender: nodes.get(&NodeId::SENDER).copied().unwrap_or_default(),
-            receiver: nodes.get(&NodeId::RECEIVER).copied().unwrap_or_default(),
+            sender: largest(NodeId::SENDER),
+            receiver: largest(NodeId::RECEIVER),
             largest_relay: relays.fold(Usage::default(), Usage::max),
             all_nodes: nodes.values().fold(Usage::default(), Usage::plus),
             checker: Usage::own(),

@@ -13,7 +13,9 @@ use super::vitals::{Footprint, Vitals};
 use super::{Progress, Stage, Target, proofs};
 
 /// How soon a caller that idles notices that its wait is over.
-const NAP: Duration = Duration::from_millis(20);
+pub const NAP: Duration = Duration::from_millis(20);
+/// For a sender that may have been cut off a moment ago.
+const GLANCE_WAIT_MAX: Duration = Duration::from_secs(2);
 const VITALS_GAP_S: u64 = 10;
 /// A relay is on a route in use if it carries this share of what the busiest does.
 const CARRIER_SHARE_MIN: f64 = 0.1;
@@ -95,6 +97,8 @@ impl<'a> Watch<'a> {
 
     fn report_progress(&mut self, now: Duration) -> Result<()> {
         let span = now - std::mem::replace(&mut self.looked_at, now);
+        let told = self.seconds.iter().map(|second| second.new_leaders.len()).sum();
+        let new_leaders = self.stage.failovers().iter().skip(told).map(|failover| failover.leader).collect();
         let corrupt = self.adversary.damage().corrupt.len();
         let mut ledger = self.stage.ledger();
         let waits = ledger.history.take_for_progress();
@@ -109,6 +113,7 @@ impl<'a> Watch<'a> {
             behind_s,
             corrupt,
             violations,
+            new_leaders,
             machines_in_use: self.inspect_nodes()?,
             out_of_touch: self.target.control.reach().out_of_touch,
         };
@@ -119,9 +124,15 @@ impl<'a> Watch<'a> {
 
     fn take_vitals(&mut self, now: Duration) -> Result<()> {
         let waits = self.stage.ledger().history.take_for_vitals().figures();
-        // A dead sender refuses the call at once, but a paused one would let it hang.
-        let is_paused = self.adversary.damage().paused.contains(&NodeId::SENDER);
-        let exclusions = if is_paused { None } else { proofs::count_exclusions(&self.target.sender_admin).ok() };
+        // A dead sender refuses the call at once, but a silent one would let it hang.
+        let (sender, control) = (self.stage.leaders.of(NodeId::SENDER), self.target.control);
+        let is_silent = self.adversary.damage().paused.contains(&sender)
+            || control.reach().out_of_touch.contains(&control.machine_of(sender));
+        let exclusions = if is_silent {
+            None
+        } else {
+            proofs::count_exclusions(&self.target.admin(sender).within(GLANCE_WAIT_MAX)).ok()
+        };
         let footprint = self.inspect_machines()?;
         self.vitals.push(Vitals { at_s: now.as_secs_f64(), waits, exclusions, footprint });
         Ok(())

@@ -64,6 +64,7 @@ impl Rig {
         let mesh = Mesh::start(
             Path::new(PROGRAM),
             &topology,
+            Default::default(),
             dir.path(),
             &Retention { window: 100_000, keep_bytes: None },
             Default::default(),

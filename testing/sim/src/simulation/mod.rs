@@ -121,7 +121,8 @@ impl<E: Ends> Simulation<E> {
             crate::use_cheap_signatures();
         }
         options.settings.line_kbit_s = options.settings.line_kbit_s.or(workload.line_kbit_s());
-        let Workload { topology, faults, load } = workload;
+        let Workload { topology, members, faults, load } = workload;
+        assert!(members.is_lone(), "the simulator has one machine for each end");
         let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
         let root = SecretKey::generate(&mut rng);
         let keys: Vec<SecretKey> = topology.nodes().map(|_| SecretKey::generate(&mut rng)).collect();
@@ -273,7 +274,7 @@ impl<E: Ends> Simulation<E> {
             self.ends.use_stages();
         }
         self.background.iter().for_each(|background| self.scheduler.wake(background.thread, self.now));
-        for Timed { at, fault } in timeline {
+        for Timed { at, fault, .. } in timeline {
             if at <= 0.0 { self.apply(&fault) } else { self.schedule(at, fault) }
         }
         if let Some(Hunter { every_s, .. }) = self.load.hunter {

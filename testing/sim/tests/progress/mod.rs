@@ -34,7 +34,7 @@ impl Case {
     /// A quarter more is offered than the path can carry. Gaps and the share count from the start.
     pub fn new(mbit_s: f64, seconds: f64) -> Case {
         let load = Load { sizes: vec![(MESSAGE_BYTES, 1.0)], ..Load::steady(seconds, 0.0) };
-        let workload = Workload { topology: Topology { relays: 0, links: Vec::new() }, faults: Vec::new(), load };
+        let workload = Workload::new(Topology { relays: 0, links: Vec::new() }, load);
         Case { workload, options: Options::new(1), mbit_s, rng: ChaCha8Rng::seed_from_u64(1) }
             .offer(1.25)
             .gaps_from(0.0)
