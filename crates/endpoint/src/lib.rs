@@ -74,6 +74,19 @@ pub fn run_endpoint(
     }
 }
 
+/// The same for a member of a group, which has no anchor. While `is_isolated` says so, it and its peers are silent to
+/// each other.
+pub fn run_member(
+    config: &Config,
+    _identity: Identity,
+    _network: impl Network,
+    _disk: Arc<dyn Disk>,
+    _is_isolated: impl Fn() -> bool + Send + Sync + 'static,
+    _on_ready: impl FnOnce(),
+) -> Result<()> {
+    anyhow::bail!("the charter makes {} one of a group, which this version cannot run", config.node)
+}
+
 fn serve<R: Role>(
     config: &Config,
     papers: Papers,

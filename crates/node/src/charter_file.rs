@@ -1,10 +1,14 @@
-//! A charter file is one line that names the format, then the signed charter.
+//! A charter file is one line that names the format, then the signed charter. A member of a group finds the
+//! group's signed roster after it, so that the two are installed in one step.
 
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use borsh::BorshDeserialize;
 use scree_base::{Charter, PublicKey, Signed, Verified, decode, encode};
+use scree_group::Roster;
 
+use crate::membership::groups;
 use crate::{input, key_file};
 
 const MAGIC: &[u8] = b"scree charter 1\n";
@@ -19,6 +23,13 @@ pub fn read_signed_by(path: &Path, root: &PublicKey, root_key: &Path) -> Result<
     verified.with_context(|| format!("{} is not signed by {}", path.display(), root_key.display()))
 }
 
+/// The roster in a member's charter file.
+pub fn read_group(path: &Path, charter: &Verified<Charter>) -> Result<Verified<Roster>> {
+    let roster = read_parts(path)?.1.and_then(|roster| roster.verify(charter.signer()).ok());
+    let fits = |roster: &Verified<Roster>| roster.end == charter.node.end() && roster.seats == groups::seats(charter);
+    roster.filter(fits).with_context(|| format!("{} lacks the signed list of its group's members", path.display()))
+}
+
 /// A node goes only forward, or an old charter could bring a stolen key back.
 pub fn check_succession(current: &Verified<Charter>, next: &Verified<Charter>) -> Result<()> {
     let (serial, next_serial) = (current.edition.serial, next.edition.serial);
@@ -27,13 +38,19 @@ pub fn check_succession(current: &Verified<Charter>, next: &Verified<Charter>) -
     Ok(())
 }
 
-pub fn to_bytes(charter: &Signed<Charter>) -> Vec<u8> {
-    [MAGIC, &encode(charter)].concat()
+pub fn to_bytes(charter: &Signed<Charter>, group: Option<&Signed<Roster>>) -> Vec<u8> {
+    [MAGIC, &encode(charter), &group.map(encode).unwrap_or_default()].concat()
 }
 
 pub(crate) fn read_unverified(path: &Path) -> Result<Signed<Charter>> {
-    let bytes = input::CHARTER.read(path)?;
-    let charter = bytes.strip_prefix(MAGIC).and_then(|rest| decode(rest).ok());
-    charter
-        .with_context(|| format!("{} is not a charter that this version can read ({})", path.display(), input::BINARY))
+    Ok(read_parts(path)?.0)
+}
+
+pub(crate) fn read_parts(path: &Path) -> Result<(Signed<Charter>, Option<Signed<Roster>>)> {
+    let parse = |mut rest: &[u8]| {
+        let charter = Signed::deserialize(&mut rest).ok()?;
+        Some((charter, (!rest.is_empty()).then(|| decode(rest)).transpose().ok()?))
+    };
+    let parts = input::CHARTER.read(path)?.strip_prefix(MAGIC).and_then(parse);
+    parts.with_context(|| format!("{} is not a charter that this version can read ({})", path.display(), input::BINARY))
 }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use itertools::Itertools;
-use scree_base::NodeId;
+use scree_base::{Charter, NodeId, Verified};
 use scree_net::Identity;
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,8 @@ pub struct Config {
 pub struct EndpointConfig {
     pub api: SocketAddr,
     pub admin: SocketAddr,
+    /// Where a member listens for the others of its group, unless that is the address in its charter.
+    pub group_listen: Option<SocketAddr>,
     pub data: PathBuf,
     /// A folder on another disk than `data`, in place of the usual one.
     pub anchor: Option<PathBuf>,
@@ -125,13 +127,24 @@ impl Config {
         let key = key_file::read_secret(&self.key)?;
         ensure!(charter.node == node, "{} is the charter of {}, not of {node}", self.charter.display(), charter.node);
         ensure!(charter.accepts(node, &key.public()), "{} is not the key of {node}", self.key.display());
-        ensure!(!charter.is_group(node), "the charter makes {node} one of a group, which this version cannot run");
+        self.group(&charter)?;
         if let Some(stranger) = self.neighbours.keys().find(|&&other| !charter.is_neighbour(other)) {
             bail!("{stranger} is listed under [neighbours], but the charter does not link {node} to it");
         }
         let chartered = charter.neighbours.iter().copied().zip(charter.addresses.iter().copied());
         let addresses = chartered.chain(self.neighbours.clone()).collect();
         Ok(Identity { charter, key, addresses })
+    }
+
+    /// The roster of this node's group, if `charter` makes it a member of one.
+    pub fn group(&self, charter: &Verified<Charter>) -> Result<Option<Verified<scree_group::Roster>>> {
+        charter.is_group(self.node).then(|| charter_file::read_group(&self.charter, charter)).transpose()
+    }
+
+    /// Where this node listens for the other members, if `charter` makes it one of a group.
+    pub fn group_address(&self, charter: &Charter) -> Option<SocketAddr> {
+        let (_, chartered) = charter.peer_addresses().find(|&(member, _)| member == self.node)?;
+        Some(self.endpoint.as_ref()?.group_listen.unwrap_or(chartered))
     }
 
     /// The settings that differ from those of `running` and that a reload leaves as they were.
@@ -144,6 +157,7 @@ impl Config {
             changes.extend([
                 ("api", new.api != old.api),
                 ("admin", new.admin != old.admin),
+                ("group_listen", new.group_listen != old.group_listen),
                 ("data", new.data != old.data),
                 ("anchor", new.anchor != old.anchor),
                 ("[endpoint.stream]", new.stream != old.stream),
@@ -163,7 +177,8 @@ impl Config {
 
     fn check_addresses(&self) -> Result<()> {
         let services = self.endpoint.iter().flat_map(|endpoint| [("api", endpoint.api), ("admin", endpoint.admin)]);
-        let own = [("listen", self.listen)].into_iter().chain(services);
+        let group = self.endpoint.iter().filter_map(|endpoint| Some(("group_listen", endpoint.group_listen?)));
+        let own = [("listen", self.listen)].into_iter().chain(services).chain(group);
         for (name, address) in own.clone() {
             ensure!(address.port() != 0, "`{name}` has port 0, so nobody would know where to call");
             ensure!(!address.ip().is_multicast(), "`{name}` is a multicast address, which nobody can call");

@@ -5,40 +5,43 @@ use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use scree_base::{Authority, NodeId, PublicKey, PublicKeys, SecretKey};
+use scree_base::{Authority, NodeId, PublicKeys, SecretKey};
 use scree_node::expiry::{self, VALID_DAYS};
 use scree_node::layout::{
     CHARTER, DATA, ROOT_PUBLIC, ROOT_SECRET, ROSTER, config_path, data_path, key_path, root_key_path,
 };
-use scree_node::membership::{Member, Office, Roster, write_public_files};
+use scree_node::membership::{CharterFiles, Member, Office, Roster, write_public_files};
 use scree_node::{Config, EndpointConfig, folder, key_file, output};
 
 use crate::Plan;
 
 /// Makes every node's key here, which is for trials. See [`enrol`].
 pub fn init(dir: &Path, plan: &Plan) -> Result<Roster> {
-    let keys: Vec<_> = plan.topology.nodes().map(|_| SecretKey::generate(&mut rand::rng())).collect();
-    ensure_absent(dir, plan.topology.nodes().map(|node| key_path(dir, node)))?;
+    let keys: Vec<_> = plan.nodes().map(|_| SecretKey::generate(&mut rand::rng())).collect();
+    ensure_absent(dir, plan.nodes().map(|node| key_path(dir, node)))?;
     let roster = enrol(dir, plan, keys.iter().map(SecretKey::public).collect())?;
-    plan.topology.nodes().try_for_each(|node| key_file::write_secret(&key_path(dir, node), &keys[node.index()]))?;
+    plan.nodes().zip(&keys).try_for_each(|(node, key)| key_file::write_secret(&key_path(dir, node), key))?;
     Ok(roster)
 }
 
 /// Founds a mesh of nodes that have made their own keys. Their folders lack nothing else.
+/// `keys` are in the order of [`Plan::nodes`].
 pub fn enrol(dir: &Path, plan: &Plan, keys: Vec<PublicKeys>) -> Result<Roster> {
-    ensure!(plan.addresses.len() == plan.topology.node_count(), "each node needs exactly one address");
-    let configs = plan.topology.nodes().map(|node| config_path(dir, node));
+    let configs = plan.nodes().map(|node| config_path(dir, node));
     let of_nodes = configs.flat_map(|path| [path.with_file_name(CHARTER), path.with_file_name(ROOT_PUBLIC), path]);
     ensure_absent(dir, [ROOT_SECRET, ROOT_PUBLIC, ROSTER].map(|name| dir.join(name)).into_iter().chain(of_nodes))?;
-    for data in [NodeId::SENDER, NodeId::RECEIVER].map(|node| data_path(dir, node)) {
+    for data in plan.apis.keys().map(|&node| data_path(dir, node)) {
         let names = folder::list(&data)?;
         ensure_absent(dir, names.iter().map(|name| data.join(name)).filter(|file| !file.is_dir()))?;
     }
-    let members = plan.addresses.iter().zip(keys).map(|(&address, key)| Member::new(address, key));
+    let member = |(node, key)| {
+        let peer_address = plan.peer_addresses.get(&node).copied();
+        (node, Member { peer_address, ..Member::new(plan.addresses[&node], key) })
+    };
     let roster = Roster {
         serial: 1,
         expires_unix_s: expiry::in_days(VALID_DAYS).as_secs(),
-        members: plan.topology.nodes().zip(members).collect(),
+        members: plan.nodes().zip(keys).map(member).collect(),
         retired_keys: Vec::new(),
         topology: plan.topology.clone(),
     };
@@ -49,7 +52,7 @@ pub fn enrol(dir: &Path, plan: &Plan, keys: Vec<PublicKeys>) -> Result<Roster> {
     key_file::write_secret(&dir.join(ROOT_SECRET), &root)?;
     key_file::write_public(&root_key_path(dir), &root.public().signing)?;
     Office::found(dir, &roster)?;
-    Founding { dir, plan, root: root.public().signing, authority }.write_nodes(plan.topology.nodes())?;
+    Founding { dir, plan, root, authority }.write_nodes(plan.nodes())?;
     found_stream(dir, rand::random())?;
     Ok(roster)
 }
@@ -79,13 +82,19 @@ pub fn init_share(dir: &Path, plan: &Plan, secrets: Secrets, nodes: &BTreeSet<No
     let mut known: BTreeSet<NodeId> = links.flat_map(|&(a, b)| [a, b]).chain(nodes.iter().copied()).collect();
     known.extend(plan.topology.nodes().filter(|node| has_endpoint || !node.is_relay()));
     let public = root.public().signing;
-    let authority = Authority::partial(root, plan.topology.clone(), known.into_iter(), |node| key_of(node).public())
+    let keys_of = |node| key_of(node).public();
+    let mut authority = Authority::partial(root.clone(), plan.topology.clone(), known.into_iter(), keys_of)
         .context("the topology is broken")?
-        .with_addresses(plan.addresses.clone());
+        .with_addresses(plan.topology.nodes().map(|node| plan.addresses[&node]).collect());
+    for end in [NodeId::SENDER, NodeId::RECEIVER] {
+        let seat = |node| Some(Seat { address: Some(*plan.addresses.get(&node)?), keys: keys_of(node) });
+        let peer_addresses = end.seats().map_while(|node| plan.peer_addresses.get(&node).copied()).collect();
+        authority = authority.with_group(end, &Vec::from_iter(end.seats().skip(1).map_while(seat)), peer_addresses)?;
+    }
 
     output::create_folder(dir)?;
     key_file::write_public(&root_key_path(dir), &public)?;
-    Founding { dir, plan, root: public, authority }.write_nodes(nodes.iter().copied())?;
+    Founding { dir, plan, root, authority }.write_nodes(nodes.iter().copied())?;
     nodes.iter().try_for_each(|&node| key_file::write_secret(&key_path(dir, node), &key_of(node)))?;
     if has_endpoint { found_stream(dir, stream_seed) } else { Ok(()) }
 }
@@ -99,7 +108,7 @@ fn found_stream(dir: &Path, seed: [u8; 32]) -> Result<()> {
 struct Founding<'a> {
     dir: &'a Path,
     plan: &'a Plan,
-    root: PublicKey,
+    root: SecretKey,
     authority: Authority,
 }
 
@@ -108,7 +117,8 @@ impl Founding<'_> {
     fn write_nodes(&self, nodes: impl Iterator<Item = NodeId>) -> Result<()> {
         let nodes: Vec<NodeId> = nodes.collect();
         let share = nodes.len().div_ceil(std::thread::available_parallelism().map_or(1, NonZero::get)).max(1);
-        let write = |&node: &NodeId| self.write_node(node).with_context(|| format!("cannot write the files of {node}"));
+        let files = CharterFiles::new(self.dir, &self.root, &self.authority, nodes.iter().copied());
+        let write = |&node| self.write_node(node, &files).with_context(|| format!("cannot write the files of {node}"));
         std::thread::scope(|scope| {
             let writers = nodes.chunks(share).map(|nodes| scope.spawn(move || nodes.iter().try_for_each(write)));
             let writers: Vec<_> = writers.collect();
@@ -116,19 +126,20 @@ impl Founding<'_> {
         })
     }
 
-    fn write_node(&self, node: NodeId) -> Result<()> {
+    fn write_node(&self, node: NodeId, files: &CharterFiles) -> Result<()> {
         let plan = self.plan;
         let endpoint = (!node.is_relay()).then(|| EndpointConfig {
-            api: plan.apis[node.index()],
-            admin: plan.admins[node.index()],
+            api: plan.apis[&node],
+            admin: plan.admins[&node],
+            group_listen: None,
             data: DATA.into(),
             anchor: None,
             tls: None,
             stream: plan.stream.clone(),
             mesh: plan.mesh.clone(),
         });
-        let config = Config::new(node, plan.addresses[node.index()], endpoint);
-        write_public_files(self.dir, &self.root, &self.authority.charter(node), &config)
+        let config = Config::new(node, plan.addresses[&node], endpoint);
+        write_public_files(self.dir, &self.root.public().signing, &files.bytes(&self.authority.charter(node)), &config)
     }
 }
 
@@ -148,22 +159,31 @@ mod tests {
 
     #[test]
     fn no_two_listeners_share_an_address_on_any_number_of_hosts() {
-        for count in 1..9 {
-            let hosts: Vec<IpAddr> = (1..=count).map(|host| [127, 0, 0, 1 + host % 5].into()).collect();
-            let plan = Plan::spread(chain(10), &hosts, 7000).unwrap();
-            let all: BTreeSet<_> = plan.addresses.iter().chain(&plan.apis).chain(&plan.admins).collect();
-            assert_eq!(all.len(), 16);
+        for (members, listeners) in [(1, 16), (3, 34), (5, 50)] {
+            for count in [1].into_iter().chain(2 * members..2 * members + 7) {
+                let hosts: Vec<IpAddr> = (1..=count).map(|host| [127, 0, 0, 1 + host % 5].into()).collect();
+                let plan = Plan::spread(chain(10), members, &hosts, 7000).unwrap();
+                let lists = [plan.addresses, plan.apis, plan.admins, plan.peer_addresses];
+                assert_eq!(BTreeSet::from_iter(lists.iter().flat_map(|list| list.values())).len(), listeners);
+            }
         }
     }
 
     #[test]
     fn each_node_can_load_what_init_wrote() {
-        let dir = tempfile::tempdir().unwrap();
-        let plan = Plan::spread(chain(3), &[Ipv4Addr::LOCALHOST.into()], 7000).unwrap();
-        init(dir.path(), &plan).unwrap();
-        for node in plan.topology.nodes() {
-            let identity = Config::load(&config_path(dir.path(), node)).unwrap().identity().unwrap();
-            assert_eq!(identity.charter.node, node);
+        for members in [1, 3, 5] {
+            let dir = tempfile::tempdir().unwrap();
+            let plan = Plan::spread(chain(3), members, &[Ipv4Addr::LOCALHOST.into()], 7000).unwrap();
+            init(dir.path(), &plan).unwrap();
+            assert_eq!(plan.nodes().count(), 3 + 2 * usize::from(members));
+            for node in plan.nodes() {
+                let config = Config::load(&config_path(dir.path(), node)).unwrap();
+                let identity = config.identity().unwrap();
+                assert_eq!(identity.charter.node, node);
+                let roster = config.group(&identity.charter).unwrap();
+                let seat = roster.and_then(|roster| roster.seat_of(&identity.key.public().signing));
+                assert_eq!(seat, (members > 1 && !node.is_relay()).then_some(node.seat().into()));
+            }
         }
     }
 }

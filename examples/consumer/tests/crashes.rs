@@ -117,14 +117,8 @@ fn start_endpoints(dir: &Path) -> [SocketAddr; 3] {
     let [.., high, low] = std::process::id().to_be_bytes();
     let host = [127, STARTS.fetch_add(1, Ordering::Relaxed), high, low];
     let free = [0, 1, 2, 3, 4, 5].map(|port| SocketAddr::from((host, 9400 + port)));
-    let mut plan = Plan {
-        topology: Topology { relays: 0, links: vec![(NodeId::SENDER, NodeId::RECEIVER)] },
-        addresses: free[..2].to_vec(),
-        apis: [free[2], free[3]],
-        admins: [free[4], free[5]],
-        stream: Default::default(),
-        mesh: Default::default(),
-    };
+    let topology = Topology { relays: 0, links: vec![(NodeId::SENDER, NodeId::RECEIVER)] };
+    let mut plan = Plan::new(topology, free[..2].to_vec(), [free[2], free[3]], [free[4], free[5]]);
     plan.stream.readers = vec!["grid".into()];
     scree::init(dir, &plan).unwrap();
     for node in plan.topology.nodes() {

@@ -123,7 +123,7 @@ impl Retention {
     ) -> scree::Plan {
         let Retention { window: window_messages, keep_bytes } = *self;
         let stream = scree_stream::Settings { window_messages, keep_bytes, ..Default::default() };
-        scree::Plan { topology: topology.clone(), addresses, apis, admins, stream, mesh: Default::default() }
+        scree::Plan { stream, ..scree::Plan::new(topology.clone(), addresses, apis, admins) }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Who belongs to a mesh: the roster that the root key's holder keeps, and the charters that are issued from it.
 
 mod claim;
+pub(crate) mod groups;
 mod office;
 mod paths;
 mod roster;
@@ -8,6 +9,7 @@ pub mod serials;
 pub mod topology_file;
 
 pub use claim::Claim;
+pub use groups::CharterFiles;
 pub use office::{Issued, Office, write_public_files};
 pub use paths::Paths;
 pub use roster::{Member, Roster};

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use scree_base::{Charter, Edition, NodeId, PublicKey, SecretKey, Signed, Verified};
 
-use super::{Claim, Roster};
+use super::{CharterFiles, Claim, Roster};
 use crate::layout::{CHARTER, ROOT_PUBLIC, ROOT_SECRET, ROSTER, charter_path, config_path};
 use crate::{Config, charter_file, input, key_file, output};
 
@@ -58,6 +58,7 @@ impl Office {
         let before = self.claims_on_file()?;
         self.roster.serial = self.roster.serial.checked_add(1).context("the roster's serial is too large")?;
         let authority = self.roster.authority(self.root.clone())?;
+        let files = CharterFiles::new(&self.dir, &self.root, &authority, self.roster.members.keys().copied());
         let unreported_serial = self.begin().context("cannot write in the office's folder")?;
         // First, so that no crash can make one serial stand for two things.
         output::replace(&self.dir.join(ROSTER), &serde_json::to_vec_pretty(&self.roster)?)?;
@@ -65,7 +66,8 @@ impl Office {
         for &node in self.roster.members.keys() {
             let charter = authority.charter(node);
             after.extend(Claim::all_of(charter.unverified()));
-            let serial = self.file_charter(&charter).with_context(|| format!("cannot write the files of {node}"))?;
+            let serial = self.file_charter(&charter, &files.bytes(&charter));
+            let serial = serial.with_context(|| format!("cannot write the files of {node}"))?;
             nodes.extend((serial >= unreported_serial).then_some(node));
         }
         let (signed, withdrawn) = (after.difference(&before), before.difference(&after));
@@ -112,31 +114,31 @@ impl Office {
     }
 
     /// Leaves a charter that says the same, and returns the serial on file. A new relay gets a whole folder.
-    fn file_charter(&self, charter: &Signed<Charter>) -> Result<u64> {
+    fn file_charter(&self, charter: &Signed<Charter>, file: &[u8]) -> Result<u64> {
         let node = charter.unverified().node;
         let path = charter_path(&self.dir, node);
         if let Some(old) = self.charter_on_file(node)?.filter(|old| says_same(old, charter.unverified())) {
             return Ok(old.edition.serial);
         }
         if path.try_exists()? {
-            output::replace(&path, &charter_file::to_bytes(charter))?;
+            output::replace(&path, file)?;
         } else if node.is_relay() && !config_path(&self.dir, node).try_exists()? {
             let config = Config::new(node, self.roster.members[&node].address, None);
-            write_public_files(&self.dir, &self.root.public().signing, charter, &config)?;
+            write_public_files(&self.dir, &self.root.public().signing, file, &config)?;
         } else {
             output::create_folder(&path.with_file_name(""))?;
-            output::write_public(&path, &charter_file::to_bytes(charter))?;
+            output::write_public(&path, file)?;
         }
         Ok(self.roster.serial)
     }
 }
 
-pub fn write_public_files(dir: &Path, root: &PublicKey, charter: &Signed<Charter>, config: &Config) -> Result<()> {
+pub fn write_public_files(dir: &Path, root: &PublicKey, charter_file: &[u8], config: &Config) -> Result<()> {
     let path = config_path(dir, config.node);
     output::create_folder(&path.with_file_name(""))?;
     key_file::write_public(&path.with_file_name(ROOT_PUBLIC), root)?;
     output::write_public(&path, toml::to_string(config)?.as_bytes())?;
-    output::write_public(&path.with_file_name(CHARTER), &charter_file::to_bytes(charter))
+    output::write_public(&path.with_file_name(CHARTER), charter_file)
 }
 
 /// Apart from the serial.

@@ -122,6 +122,7 @@ impl Roster {
             ensure!(usize::from(node.seat()) < seats, "there is a {node}, but no {}.{seats}", node.end());
             ensure!(seats == 1 || member.peer_address.is_some(), "{node} is in a group, and needs a peer_address");
             ensure!(seats > 1 || member.peer_address.is_none(), "{node} is in no group, and can have no peer_address");
+            ensure!(seats == 1 || member.next_key.is_none(), "{node} is in a group, and changes its key by `replace`");
         }
         Ok(())
     }

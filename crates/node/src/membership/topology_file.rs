@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use scree_base::{NodeId, Topology};
 use serde::Deserialize;
 
@@ -17,8 +17,17 @@ pub(super) struct Strict {
 }
 
 #[derive(Deserialize)]
-struct Whole(#[serde(with = "Strict")] Topology);
+#[serde(deny_unknown_fields, expecting = "an object with `relays` and `links`")]
+struct Whole {
+    relays: u32,
+    links: Vec<(NodeId, NodeId)>,
+    members: Option<u8>,
+}
 
-pub fn read(path: &Path) -> Result<Topology> {
-    input::TOPOLOGY.read_json(path).map(|Whole(topology)| topology)
+/// Also gives the number of members of each end.
+pub fn read(path: &Path) -> Result<(Topology, u8)> {
+    let Whole { relays, links, members } = input::TOPOLOGY.read_json(path)?;
+    let members = members.unwrap_or(1);
+    ensure!(matches!(members, 1 | 3 | 5), "`members` is {members} in {}, and an end has 1, 3 or 5", path.display());
+    Ok((Topology { relays, links }, members))
 }

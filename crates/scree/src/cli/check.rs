@@ -6,7 +6,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use scree_base::Topology;
+use scree_base::{Charter, Topology};
 use scree_endpoint::access::Policy;
 use scree_node::expiry::Expiry;
 use scree_node::membership::{Paths, serials, topology_file};
@@ -27,7 +27,11 @@ impl Check {
     pub fn run(self) -> Result<()> {
         match (self.config, self.topology) {
             (Some(config), _) => check_node(&config),
-            (None, topology) => check_topology(&topology_file::read(&topology.context("there is nothing to check")?)?),
+            (None, topology) => {
+                let (topology, members) = topology_file::read(&topology.context("there is nothing to check")?)?;
+                show_members(members.into())?;
+                check_topology(&topology)
+            }
         }
     }
 }
@@ -48,17 +52,18 @@ fn check_node(path: &Path) -> Result<()> {
     }
     outln!("node: {}\nkey: {}\nserial: {}", config.node, identity.key.public().signing, charter.edition.serial)?;
     outln!("neighbours: {}", charter.neighbours.len())?;
+    show_members(charter.members(config.node).count())?;
     for successor in charter.successors.iter().map(|successor| successor.unverified()) {
         outln!("note: the {} is changing to key {}", successor.node, successor.keys.signing)?;
     }
     for expiry in expiries {
         outln!("{}: {expiry}", if expiry.is_near() { "warning" } else { "note" })?;
     }
-    check_addresses(&config)?;
+    check_addresses(&config, charter)?;
     charter.topology.as_ref().map_or(Ok(()), check_topology)
 }
 
-fn check_addresses(config: &Config) -> Result<()> {
+fn check_addresses(config: &Config, charter: &Charter) -> Result<()> {
     // A relay locks nothing, so its own port looks like another program's.
     let may_be_running = || config.endpoint.as_ref().is_none_or(is_running);
     let is_free = |address: SocketAddr, callers| match config::bind(address, callers) {
@@ -74,12 +79,17 @@ fn check_addresses(config: &Config) -> Result<()> {
         is_free(endpoint.api, "clients")?;
         is_free(endpoint.admin, "operators")?;
     }
+    config.group_address(charter).map(|address| is_free(address, "the other members")).transpose()?;
     Ok(())
 }
 
 /// An endpoint takes its lock before any port. So once a port is in use, asking turns away no start.
 fn is_running(endpoint: &EndpointConfig) -> bool {
     File::open(&endpoint.data).is_ok_and(|folder| matches!(folder.try_lock_shared(), Err(TryLockError::WouldBlock)))
+}
+
+fn show_members(members: usize) -> Result<()> {
+    if members > 1 { outln!("members: {members}, of which {} may fail", members / 2) } else { Ok(()) }
 }
 
 fn check_topology(topology: &Topology) -> Result<()> {

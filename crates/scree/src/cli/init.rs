@@ -8,14 +8,15 @@ use itertools::Itertools;
 use scree::Plan;
 use scree_base::NodeId;
 use scree_node::key_file;
-use scree_node::membership::{Paths, Roster, topology_file};
+use scree_node::membership::{Claim, Paths, Roster, topology_file};
 use tokio_rustls::rustls::pki_types::ServerName;
 
 use super::values;
 
 #[derive(clap::Args)]
 pub struct Init {
-    /// JSON such as {"relays": 1, "links": [["sender", "r0"], ["r0", "receiver"]]}
+    /// JSON such as {"relays": 1, "links": [["sender", "r0"], ["r0", "receiver"]]}. With "members": 3 or 5, each end is
+    /// a group
     #[arg(long)]
     topology: PathBuf,
     /// Gets the root key, and a folder for each node
@@ -24,10 +25,11 @@ pub struct Init {
     /// Holds NODE.pub for each node, from `scree keygen`. Without it, all keys are made here
     #[arg(long)]
     keys: Option<PathBuf>,
-    /// The sender's host, the receiver's, then those that share the relays
+    /// The host of each member of the sender, then of the receiver, then those that share the relays
     #[arg(long, value_delimiter = ',', default_value = "127.0.0.1", value_parser = values::host)]
     hosts: Vec<ServerName<'static>>,
-    /// The sender's API gets this port, the receiver's the next, their admin addresses two more, and the links the rest
+    /// The sender's API gets this port, the receiver's the next, their admin addresses two more, and the links the
+    /// rest. Each further member's ports are 10 higher
     #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..))]
     first_port: u16,
     /// How many messages may be accepted and not yet saved
@@ -37,13 +39,14 @@ pub struct Init {
 
 impl Init {
     pub fn run(self) -> Result<()> {
-        let mut plan = Plan::spread(topology_file::read(&self.topology)?, &resolve(&self.hosts)?, self.first_port)?;
+        let (topology, members) = topology_file::read(&self.topology)?;
+        let mut plan = Plan::spread(topology, members, &resolve(&self.hosts)?, self.first_port)?;
         let paths = Paths::require(&plan.topology)?;
         plan.stream.window_messages = self.window.unwrap_or(plan.stream.window_messages);
         let roster = match &self.keys {
             Some(keys) => {
                 let read = |node| key_file::read_node_key(&keys.join(format!("{node}.pub")));
-                scree::enrol(&self.dir, &plan, plan.topology.nodes().map(read).collect::<Result<_>>()?)?
+                scree::enrol(&self.dir, &plan, plan.nodes().map(read).collect::<Result<_>>()?)?
             }
             None => scree::init(&self.dir, &plan)?,
         };
@@ -51,8 +54,8 @@ impl Init {
         outln!("{paths}")?;
         outln!("Created a mesh of {} relays. Each node needs only its own folder:", plan.topology.relays)?;
         // The endpoints, and one relay as an example.
-        for node in plan.topology.nodes().take_while(|&node| node <= NodeId::relay(0)) {
-            let command = if node.is_relay() { "relay".to_owned() } else { node.to_string() };
+        for node in plan.nodes().filter(|node| node.end() <= NodeId::relay(0)).sorted_by_key(|node| node.end()) {
+            let command = if node.is_relay() { "relay".to_owned() } else { node.end().to_string() };
             let config = scree_node::config_path(&self.dir, node);
             outln!("  scree {command} --config {}", shlex::try_quote(&config.to_string_lossy())?)?;
         }
@@ -65,9 +68,12 @@ impl Init {
 }
 
 fn show(roster: &Roster) -> Result<()> {
-    for ((node, member), peers) in roster.members.iter().zip(roster.topology.neighbours()) {
+    let neighbours = roster.topology.neighbours();
+    for (node, member) in &roster.members {
+        let peers = &neighbours[node.end().index()];
         let peers = if peers.is_empty() { "nothing".to_owned() } else { peers.iter().join(" ") };
         outln!("signed: {node} is at {}, has key {} and is linked to {peers}", member.address, member.key.0.signing)?;
+        member.peer_address.into_iter().try_for_each(|at| outln!("signed: {}", Claim::PeerAddress(*node, at)))?;
     }
     Ok(())
 }

@@ -37,10 +37,15 @@ enum Links {
 
 impl Node {
     pub fn run_endpoint(self, role: NodeId) -> Result<()> {
-        let config = self.prepare(|node| node == role)?;
+        let config = self.prepare(|node| node.end() == role)?;
         let identity = config.identity()?;
         config.endpoint()?.check_exposure()?;
         // Before any port, so that a second process on the same folder is told just that.
+        if identity.charter.is_group(role) {
+            let disk = scree_endpoint::lock_data(&config.endpoint()?.data)?;
+            let network = self.network(&config, &identity)?;
+            return scree_endpoint::run_member(&config, identity, network, disk, || false, || {});
+        }
         let folders = scree_endpoint::lock_folders(&config)?;
         scree_endpoint::run_endpoint(&config, identity.clone(), self.network(&config, &identity)?, folders, || {})
     }

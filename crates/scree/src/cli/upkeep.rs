@@ -53,7 +53,8 @@ impl Install {
         charter_file::check_succession(&current, &identity.charter)?;
 
         // Both are written before either takes effect, since a node does not start with just one.
-        let bytes = charter_file::to_bytes(identity.charter.signed());
+        let group = next.group(&identity.charter)?;
+        let bytes = charter_file::to_bytes(identity.charter.signed(), group.as_ref().map(|roster| roster.signed()));
         let charter = (current != identity.charter).then(|| Draft::write(&config.charter, DRAFT_EXTENSION, &bytes));
         let (charter, key) = (charter.transpose()?, draft_key(&config.key, &next.key, &identity.key)?);
         charter.map(Draft::commit).transpose()?;

@@ -1,0 +1,43 @@
+//! The rosters that the root key signs for the ends that are groups.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use itertools::Itertools;
+use scree_base::{Authority, Charter, NodeId, SecretKey, Signed};
+use scree_group::{Holder, Roster};
+
+use crate::charter_file;
+use crate::layout::charter_path;
+
+/// Makes the charter files of one issue.
+pub struct CharterFiles {
+    /// By end.
+    rosters: BTreeMap<NodeId, Signed<Roster>>,
+}
+
+impl CharterFiles {
+    /// For those of `nodes`. A group whose members are as on file in `dir` keeps its roster, since members that are
+    /// given a new one stop working together until all have it.
+    pub fn new(dir: &Path, root: &SecretKey, authority: &Authority, nodes: impl Iterator<Item = NodeId>) -> Self {
+        let roster = |end: NodeId| {
+            let charter = Some(authority.charter(end)).filter(|charter| charter.unverified().is_group(end))?;
+            let (serial, seats) = (charter.unverified().edition.serial, seats(charter.unverified()));
+            let on_file = end.seats().filter_map(|member| charter_file::read_parts(&charter_path(dir, member)).ok()?.1);
+            let newest = on_file.filter_map(|it| it.verify(&root.public().signing).ok()).max_by_key(|it| it.serial);
+            let serial = newest.filter(|roster| roster.seats == seats).map_or(serial, |roster| roster.serial);
+            Some((end, root.sign(Roster { end, serial, seats })))
+        };
+        let ends = nodes.filter(|node| !node.is_relay()).map(NodeId::end).unique();
+        CharterFiles { rosters: ends.filter_map(roster).collect() }
+    }
+
+    pub fn bytes(&self, charter: &Signed<Charter>) -> Vec<u8> {
+        charter_file::to_bytes(charter, self.rosters.get(&charter.unverified().node.end()))
+    }
+}
+
+pub(crate) fn seats(charter: &Charter) -> Vec<Holder> {
+    let holder = |(member, address)| Some(Holder { key: charter.keys(member)?.signing, address });
+    charter.peer_addresses().filter_map(holder).collect()
+}
