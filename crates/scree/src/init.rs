@@ -5,7 +5,7 @@ use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use scree_base::{Authority, NodeId, PublicKeys, SecretKey};
+use scree_base::{Authority, NodeId, PublicKeys, Seat, SecretKey};
 use scree_node::expiry::{self, VALID_DAYS};
 use scree_node::layout::{
     CHARTER, DATA, ROOT_PUBLIC, ROOT_SECRET, ROSTER, config_path, data_path, key_path, root_key_path,
