@@ -2,7 +2,6 @@
 
 mod events;
 mod gang;
-mod groups;
 mod hosts;
 mod launcher;
 mod rekey;
