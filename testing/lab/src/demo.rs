@@ -3,14 +3,18 @@
 use std::path::Path;
 
 use anyhow::Result;
-use scree_faults::{Attack, Layout, Load, Recipe, Workload};
+use scree_faults::{Attack, Disk, ENDS, Layout, Load, Members, Recipe, Workload};
 
 use crate::Interrupt;
 use crate::run::Play;
 use crate::usage::free_memory_mib;
 
-/// Each endpoint keeps this much of the stream, so that a long demo needs no more disk than a short one.
-const KEEP_SECONDS: f64 = 20.0;
+const MEMBERS: Members = Members::THREE;
+/// When the sender's leader and the receiver's lose power, and for how long, as shares of the demo's length.
+const FAILOVERS_AT: [f64; 2] = [0.4, 0.7];
+const DOWN_FOR: f64 = 0.15;
+/// Each member keeps this much of the stream, so that a long demo needs no more disk than a short one.
+const KEEP_SECONDS: f64 = 10.0;
 const MESSAGE_BYTES: f64 = 1024.0;
 /// The kinds of attack that pick packets pick one in this many.
 const ONE_IN: u32 = 200;
@@ -65,10 +69,12 @@ pub fn show(program: &Path, seconds: u32) -> Result<bool> {
 impl Scale {
     fn announce(self, seconds: u32) {
         let (Scale { relays, rate, .. }, corrupt, swaps) = (self, self.corrupt(), self.swaps_per_s());
-        println!("Starting {relays} relays, a sender and a receiver, each in its own process.");
+        let (members, [first_s, second_s]) = (MEMBERS.count(), FAILOVERS_AT.map(|share| share * f64::from(seconds)));
+        println!("Starting {relays} relays, and a sender and a receiver of {members} members each, all as processes.");
         println!("For {seconds} s, {rate} messages of 1 KiB a second cross the mesh while every link flaps.");
         print!("{corrupt} relays are corrupt at any time. ");
         println!("The adversary lets go of {swaps} a second, and takes as many others.");
+        println!("The sender's leader loses power after {first_s:.0} s, and the receiver's after {second_s:.0} s.");
         println!("A message is saved once the sender holds the receiver's signed receipt. Its wait runs until then.\n");
     }
 
@@ -76,6 +82,9 @@ impl Scale {
     fn workload(self, seconds: f64) -> Workload {
         let draw = || {
             let recipe = Recipe::new(rand::random(), Layout::Layered, self.relays, Load::steady(seconds, self.rate));
+            let cut_power =
+                |recipe: Recipe, (end, at)| recipe.failover(at * seconds, end, DOWN_FOR * seconds, Disk::Kept);
+            let recipe = ENDS.into_iter().zip(FAILOVERS_AT).fold(recipe.members(MEMBERS), cut_power);
             recipe.flap().siege(self.corrupt(), self.swaps_per_s().into(), &Attack::catalogue(ONE_IN))
         };
         let can_move = |recipe: &Recipe| recipe.spared().count() + self.corrupt() < self.relays as usize;
@@ -95,9 +104,9 @@ impl Scale {
         KEEP_SECONDS * self.rate * MESSAGE_BYTES
     }
 
-    /// Both endpoints keep the stream, and as much again leaves room for their spare segments.
+    /// All members keep the stream, and as much again leaves room for their spare segments.
     fn disk_gib(self) -> f64 {
-        gib(4.0 * self.keep_bytes())
+        gib(2.0 * MEMBERS.of_both_ends().count() as f64 * self.keep_bytes())
     }
 }
 

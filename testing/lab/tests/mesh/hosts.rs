@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::process::{Command, Stdio};
 
 use scree_base::NodeId;
-use scree_faults::{Attack, Disk, Load, Recipe, Spread, Workload};
+use scree_faults::{Attack, Disk, Load, Members, Recipe, Spread, Workload};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -50,6 +50,21 @@ fn a_run_ends_with_the_host_of_an_endpoint() {
     assert!(progress.last().unwrap().ends_with("the host of the receiver has ended"));
 }
 
+/// The sender can go on only if both that were lost take part again.
+#[test]
+fn the_hosts_of_two_members_come_back_with_a_kept_and_an_empty_disk() {
+    let mut hosts = Hosts::start(&Recipe::across(4, SPREAD, Load::steady(4.0, 200.0)).members(Members::THREE).build());
+    let mut injector = hosts.conduct("secret");
+    let mut progress = BufReader::new(injector.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let mut said = Vec::from_iter(progress.next());
+    hosts.shares.drain(..2);
+    said.extend(progress.next());
+    fs::remove_dir_all(hosts.dir.path().join("1")).unwrap();
+    let _again = [hosts.share(0, &["--again", "kept"]), hosts.share(1, &["--again", "empty"])];
+    said.extend(progress);
+    assert!(injector.0.wait().unwrap().success(), "{said:#?}");
+}
+
 #[test]
 fn a_host_hangs_up_on_all_but_the_injector() {
     let mut hosts = Hosts::start(&Recipe::across(2, SPREAD, Load::steady(1.0, 1.0)).build());
@@ -69,21 +84,24 @@ impl Hosts {
     fn start(workload: &Workload) -> Hosts {
         let (dir, network) = (tempfile::tempdir().unwrap(), [(); 2].map(|()| rand::random_range(1..255)));
         let address = |host| format!("127.{}.{}.{host}:7000", network[0], network[1]);
-        let addresses: Vec<String> = (1..=2 + SPREAD.machines).map(address).collect();
+        let addresses: Vec<String> = (1..=2 * workload.members.count() as u32 + SPREAD.machines).map(address).collect();
         fs::write(dir.path().join("hosts"), addresses.join("\n")).unwrap();
         fs::write(dir.path().join("secret"), rand::random::<[u8; 32]>()).unwrap();
         workload.write(dir.path()).unwrap();
 
         let mut hosts = Hosts { shares: Vec::new(), addresses, dir };
-        for index in (0..hosts.addresses.len()).map(|index| index.to_string()) {
-            let own = ["--topology", "topology.json", "--index", &index, "--dir", &index];
-            hosts.shares.push(hosts.spawn(&[&["host"], &COMMON[..], &own].concat()));
-        }
+        hosts.shares = (0..hosts.addresses.len()).map(|index| hosts.share(index, &[])).collect();
         for share in &mut hosts.shares {
             let said = BufReader::new(share.0.stdout.as_mut().unwrap()).lines().next();
             assert!(said.is_some(), "{:?}", std::io::read_to_string(share.0.stderr.take().unwrap()));
         }
         hosts
+    }
+
+    fn share(&self, index: usize, options: &[&str]) -> Process {
+        let index = index.to_string();
+        let own = ["--topology", "topology.json", "--index", &index, "--dir", &index];
+        self.spawn(&[&["host"], &COMMON[..], &own, options].concat())
     }
 
     fn conduct(&self, secret: &str) -> Process {

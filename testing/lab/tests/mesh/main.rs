@@ -2,6 +2,7 @@
 
 mod events;
 mod gang;
+mod groups;
 mod hosts;
 mod launcher;
 mod rekey;
