@@ -9,6 +9,7 @@
 #![forbid(unsafe_code)]
 
 mod attack;
+mod by_node;
 mod dice;
 mod fault;
 mod group;
@@ -28,6 +29,7 @@ mod tcp;
 mod workload;
 
 pub use attack::{Attack, Corruption};
+pub use by_node::ByNode;
 pub use fault::{BadFault, Disk, Fault, Links, Unsynced};
 pub use group::{ENDS, Members, Role, Roles};
 pub use hunter::{Hunter, Quarry};

@@ -6,8 +6,9 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use scree_base::{NodeId, SEATS_MAX};
+use scree_base::NodeId;
 
+use crate::by_node::{FURTHER_MEMBERS, place};
 use crate::link::wire_time;
 
 /// A packet that would have to wait longer is lost.
@@ -21,8 +22,6 @@ const FULL_LOSS_MAX: f64 = 0.1;
 const TURN_BYTES: usize = 32 << 10;
 const PACKET_BYTES: usize = 1514;
 const QUEUE_WORDS: usize = 3;
-/// Members have a line each. Those beyond the first of each end come before the nodes of the topology.
-const FURTHER_MEMBERS: usize = 2 * (SEATS_MAX as usize - 1);
 
 /// The lines of a whole mesh. They are plain atomic words, so that the lab's processes can share them without a lock.
 #[derive(Clone)]
@@ -81,8 +80,7 @@ impl Lines {
     }
 
     fn queue_words(&self, node: NodeId, way: Way) -> &[AtomicU64; QUEUE_WORDS] {
-        let line = FURTHER_MEMBERS + node.end().index() - 2 * usize::from(node.seat());
-        &(*self.0).as_ref().as_chunks().0[2 * line + way as usize]
+        &(*self.0).as_ref().as_chunks().0[2 * place(node) + way as usize]
     }
 }
 

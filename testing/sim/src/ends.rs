@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use scree_base::{Charter, Instant, NodeId, SecretKey, Verified};
-use scree_faults::{Disk, Due, Unsynced};
+use scree_faults::{Disk, Due, Fault, Unsynced};
+use scree_group::Roster;
 use scree_mesh::{Conviction, Machine, Port, Settings};
 
 use crate::{Score, Stage};
 
 /// For every offence. The daemon starts at half of this, and doubles it with each.
-const EXCLUSION_TERM: Duration = Duration::from_secs(60);
+pub const EXCLUSION_TERM: Duration = Duration::from_secs(60);
 
 /// All that a node is started with.
 pub struct Boot {
@@ -17,10 +18,15 @@ pub struct Boot {
     pub key: SecretKey,
     pub settings: Settings,
     pub seed: [u8; 32],
+    pub clock: Instant,
+    /// Of a group's member.
+    pub roster: Option<Verified<Roster>>,
 }
 
 /// `now` is the simulator's time, and `clock` the reading of the node's own clock.
 pub trait Ends {
+    const PLAYS_GROUPS: bool = false;
+
     fn new(window: u64, seed: u64) -> Self;
 
     fn start(&mut self, boot: Boot, disk: Disk);
@@ -36,6 +42,17 @@ pub trait Ends {
     /// False while the clients have checks left to make, although all is saved and output.
     fn is_settled(&self) -> bool {
         true
+    }
+
+    /// The member that leads this end, or that last did.
+    fn leader(&self, end: NodeId) -> NodeId {
+        end
+    }
+    /// Plays isolation, slow syncs and handovers.
+    fn handle_fault(&mut self, _: &Fault, _: NodeId, _clock: Instant) {}
+    /// A member that has been sent something by a peer, and when that arrives.
+    fn poll_wake(&mut self) -> Option<(NodeId, Duration)> {
+        None
     }
 
     /// From now on messages wait at each [`Stage`], unless the ends play their own disks and clients.

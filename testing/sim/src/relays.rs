@@ -81,12 +81,12 @@ impl Relays {
     }
 
     pub fn corrupt_since(&self, relay: NodeId) -> Option<Duration> {
-        self.slots[relay.index()].hold.map(|hold| hold.since)
+        self.slots[relay.end().index()].hold.map(|hold| hold.since)
     }
 
     /// The most that the relay floods any one neighbour with.
     pub fn flood_mbit_s(&self, relay: NodeId) -> f64 {
-        let attacks = self.slots[relay.index()].hold.into_iter().flat_map(|hold| hold.corruption.attacks());
+        let attacks = self.slots[relay.end().index()].hold.into_iter().flat_map(|hold| hold.corruption.attacks());
         attacks.map(|attack| if let Attack::Flood { mbit_s } = attack { mbit_s } else { 0.0 }).sum()
     }
 

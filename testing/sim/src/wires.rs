@@ -3,34 +3,36 @@
 use std::time::Duration;
 
 use scree_base::{NodeId, Topology};
-use scree_faults::{Lines, Link, LinkChange, Links, Shape};
+use scree_faults::{ByNode, Lines, Link, LinkChange, Links, Members, Shape};
 
 pub struct Wires {
     pub lines: Lines,
-    /// By [`NodeId::index`], each in order.
+    members: Members,
+    /// As [`Members::neighbours`] gives them.
     neighbours: Vec<Vec<NodeId>>,
-    /// Outwards, laid out as `neighbours` is.
-    links: Vec<Vec<Link>>,
+    /// Outwards, in the order of `neighbours`.
+    links: ByNode<Vec<Link>>,
 }
 
 impl Wires {
-    pub fn new(topology: &Topology, seed: u64, shape: impl Fn([NodeId; 2]) -> Shape) -> Wires {
-        let (lines, neighbours) = (Lines::new(topology.nodes().count()), topology.neighbours());
+    pub fn new(topology: &Topology, members: Members, seed: u64, shape: impl Fn([NodeId; 2]) -> Shape) -> Wires {
+        let (lines, neighbours) = (Lines::new(topology.nodes().count()), members.neighbours(topology));
         let link = |node, peer| {
             let mut link = Link::new(node, peer, seed).on(&lines);
             link.reshape(Duration::ZERO, shape([node, peer]));
             link
         };
-        let outwards = |(node, peers): (NodeId, &Vec<NodeId>)| peers.iter().map(|&peer| link(node, peer)).collect();
-        let links = topology.nodes().zip(&neighbours).map(outwards).collect();
-        Wires { lines, neighbours, links }
+        let outwards = |node: NodeId| neighbours[node.end().index()].iter().map(|&peer| link(node, peer)).collect();
+        let links = ByNode::new(neighbours.len(), outwards);
+        Wires { lines, members, neighbours, links }
     }
 
     pub fn change(&mut self, now: Duration, links: &Links, change: LinkChange) {
         let Links::Pairs(pairs) = links else {
-            return self.links.iter_mut().flatten().for_each(|link| link.apply(now, change));
+            return self.links.values_mut().flatten().for_each(|link| link.apply(now, change));
         };
-        for &(a, b) in pairs {
+        let members = self.members;
+        for (a, b) in pairs.iter().flat_map(|&pair| members.links(pair)) {
             self.link([a, b]).apply(now, change);
             self.link([b, a]).apply(now, change);
         }
@@ -47,6 +49,6 @@ impl Wires {
     }
 
     pub fn neighbours(&self, node: NodeId) -> &[NodeId] {
-        &self.neighbours[node.index()]
+        &self.neighbours[node.end().index()]
     }
 }

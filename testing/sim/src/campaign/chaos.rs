@@ -3,11 +3,13 @@
 
 use std::time::Duration;
 
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use scree_base::NodeId;
-use scree_faults::{Attack, Corruption, Disk, Fault, Flap, Layout, Links, Load, Recipe, Shape, Unsynced};
+use scree_faults::{
+    Attack, Corruption, Disk, ENDS, Fault, Flap, Layout, Links, Load, Members, Recipe, Shape, Unsynced,
+};
 use scree_mesh::Settings;
 
 use crate::{Ends, Figures, Options, Simulation};
@@ -35,28 +37,30 @@ struct Storm<E> {
     links: Vec<(NodeId, NodeId)>,
     /// The adversary may take these. The others are never corrupt, and so must never be excluded.
     weak: Vec<NodeId>,
-    /// The one endpoint whose disk may be replaced. Saved data is safe only while the other's is current.
-    careless: NodeId,
+    members: Members,
+    /// The members whose disks may be replaced: one lone end, or a minority of each group.
+    careless: Vec<NodeId>,
     /// What most of the gang plays, if its attacks are aimed at the two layers.
     plan: Option<Corruption>,
 }
 
 /// Any broken promise, a failure to finish included, is among the figures' violations.
 pub fn chaos<E: Ends>(seed: u64) -> Trial {
-    play::<E>(seed, false)
+    group_chaos::<E>(seed, Members::LONE, false)
 }
 
 /// The same mesh and load, with a gang that aims at the fast router and the guarantee.
 pub fn aimed_chaos<E: Ends>(seed: u64) -> Trial {
-    play::<E>(seed, true)
+    group_chaos::<E>(seed, Members::LONE, true)
 }
 
-fn play<E: Ends>(seed: u64, is_aimed: bool) -> Trial {
+/// Either storm, between ends of any size. Members are also isolated, slowed and made to hand over.
+pub fn group_chaos<E: Ends>(seed: u64, members: Members, is_aimed: bool) -> Trial {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let layout = *Layout::ALL.choose(&mut rng).expect("there are layouts");
     let mut recipe = Recipe::new(rng.random(), layout, rng.random_range(4..=24), draw_load(&mut rng));
     let core = recipe.spare_path();
-    let workload = recipe.build();
+    let workload = recipe.members(members).build();
     let weak_share = rng.random_range(0.2..0.9);
     let weak = workload.topology.nodes().filter(|node| !core.contains(node) && rng.random_bool(weak_share)).collect();
     let links = workload.topology.links.clone();
@@ -64,9 +68,13 @@ fn play<E: Ends>(seed: u64, is_aimed: bool) -> Trial {
     let plan = is_aimed.then(|| draw_aimed(&mut rng));
     let settings = Settings { fast_router: !(is_aimed && rng.random_bool(GUARANTEE_SHARE)), ..Settings::default() };
     let simulation = Simulation::<E>::new(workload, Options { jitter, settings, ..Options::new(rng.random()) });
-    let careless = if rng.random() { NodeId::SENDER } else { NodeId::RECEIVER };
+    let careless = match members.is_lone() {
+        true => vec![if rng.random() { NodeId::SENDER } else { NodeId::RECEIVER }],
+        // Not the first members, which at the start have the only copies of the stream's identity.
+        false => ENDS.into_iter().flat_map(|end| members.of(end).skip(members.majority())).collect(),
+    };
 
-    let mut storm = Storm { simulation, rng, links, weak, careless, plan };
+    let mut storm = Storm { simulation, rng, links, weak, members, careless, plan };
     let faults = storm.rage();
     storm.leave_alone(&core);
     let finished = storm.simulation.drain(DRAIN_S_MAX);
@@ -101,6 +109,10 @@ impl<E: Ends> Storm<E> {
         while at_s < CHAOS_S {
             self.simulation.run_until(at_s);
             self.strike();
+            if !self.members.is_lone() && self.rng.random() {
+                self.strike_member();
+                faults += 1;
+            }
             at_s += self.rng.random_range(0.0..gap_s_max);
             faults += 1;
         }
@@ -121,8 +133,26 @@ impl<E: Ends> Storm<E> {
                 self.simulation.jump_clock(node, by);
             }
             (6, _) => self.interrupt(Fault::Pause { nodes: vec![node] }, Fault::Resume { nodes: vec![node] }),
-            (7, _) => self.simulation.apply(&Fault::Snapshot { nodes: vec![self.careless] }),
+            (7, _) => self.simulation.apply(&Fault::Snapshot { nodes: self.careless.clone() }),
             _ => self.crash(node),
+        }
+    }
+
+    /// Half of the time it picks a leader.
+    fn strike_member(&mut self) {
+        let any = self.members.of_both_ends().choose(&mut self.rng).expect("there are members");
+        let member = if self.rng.random() { self.simulation.ends().leader(any.end()) } else { any };
+        let nodes = || vec![member];
+        match self.rng.random_range(0..7) {
+            0 => self.interrupt(Fault::Isolate { nodes: nodes() }, Fault::Rejoin { nodes: nodes() }),
+            1 => self.interrupt(Fault::Pause { nodes: nodes() }, Fault::Resume { nodes: nodes() }),
+            2 => self.interrupt(Fault::Stop { nodes: nodes() }, Fault::Start { nodes: nodes(), disk: Disk::Kept }),
+            3 => self.simulation.apply(&Fault::Handover { nodes: nodes() }),
+            4 => {
+                let ms = self.log_uniform(1.0, 1000.0) as u32;
+                self.interrupt(Fault::SlowSyncs { nodes: nodes(), ms }, Fault::SlowSyncs { nodes: nodes(), ms: 0 });
+            }
+            _ => self.crash(member),
         }
     }
 
@@ -173,7 +203,7 @@ impl<E: Ends> Storm<E> {
     fn crash(&mut self, node: NodeId) {
         let unsynced = if self.rng.random() { Unsynced::Lost } else { Unsynced::Kept };
         let disks = [Disk::Kept, Disk::Snapshot, Disk::Empty];
-        let is_careful_end = Some(node) == self.careless.far_end();
+        let is_careful_end = !node.is_relay() && !self.careless.contains(&node);
         let disk = if is_careful_end { Disk::Kept } else { disks[self.rng.random_range(0..3)] };
         self.interrupt(Fault::Kill { nodes: vec![node], unsynced }, Fault::Start { nodes: vec![node], disk });
     }

@@ -3,5 +3,5 @@
 mod chaos;
 mod pursuit;
 
-pub use chaos::{Trial, aimed_chaos, chaos};
+pub use chaos::{Trial, aimed_chaos, chaos, group_chaos};
 pub use pursuit::{Pursuit, droppers, pursue};

@@ -49,7 +49,7 @@ pub struct Scheduler {
     agenda: Agenda<Entry>,
     machines: Vec<Machine>,
     /// By [`NodeId::index`].
-    mesh_threads: Vec<State>,
+    mesh_threads: scree_faults::ByNode<State>,
     other_threads: BTreeMap<Thread, State>,
     books: Books,
     rng: ChaCha8Rng,
@@ -112,7 +112,7 @@ impl Scheduler {
             agenda: Agenda::new(),
             machines: machines.map(machine).collect(),
             rng,
-            mesh_threads: vec![State::default(); nodes],
+            mesh_threads: scree_faults::ByNode::new(nodes, |_| State::default()),
             other_threads: BTreeMap::new(),
             books: Books::new(measured),
         }

@@ -24,7 +24,7 @@ use connection::{Connection, ConnectionId, Parcel};
 const QUEUED_BYTES_MAX: usize = CONNECTION_BYTES_MAX + SEND_BUFFER_BYTES_MAX;
 
 pub struct Model {
-    hosts: Vec<Host>,
+    hosts: scree_faults::ByNode<Host>,
     pub wires: Wires,
     connections: BTreeMap<ConnectionId, Connection>,
     connections_made: u32,
@@ -60,7 +60,7 @@ enum Entry {
 impl Model {
     pub fn new(nodes: usize, wires: Wires) -> Model {
         Model {
-            hosts: std::iter::repeat_with(Host::default).take(nodes).collect(),
+            hosts: scree_faults::ByNode::new(nodes, |_| Host::default()),
             connections: BTreeMap::new(),
             wires,
             connections_made: 0,

@@ -27,7 +27,7 @@ impl<E: Ends> Simulation<E> {
     pub(super) fn judge(&mut self, node: NodeId, decision: Decision) {
         if let Decision::Strike { link, age, mbit_s, allowed, closes } = decision {
             let fits = self.fits(link, age, mbit_s);
-            if node == NodeId::SENDER {
+            if node.end() == NodeId::SENDER {
                 self.decisions.strikes += 1;
                 self.decisions.strikes_on_fitting_links += u64::from(fits);
             }
@@ -42,7 +42,7 @@ impl<E: Ends> Simulation<E> {
         let sound = match decision {
             Decision::HandOver { .. } if self.relays.corrupt_since(node).is_some() => return,
             Decision::HandOver { exit } => return self.decisions.count_hand_over(exit),
-            _ if node != NodeId::SENDER => return,
+            _ if node.end() != NodeId::SENDER => return,
             Decision::Charge { link, age, .. } | Decision::Strike { link, age, .. } => {
                 Some(self.was_sound(link, self.now.saturating_sub(age)))
             }
@@ -55,7 +55,7 @@ impl<E: Ends> Simulation<E> {
     }
 
     pub(super) fn time_guarantee(&mut self) {
-        let has_turn = self.ends.port(NodeId::SENDER).is_some_and(|port| port.layer() != Layer::Fast);
+        let has_turn = self.ends.port(self.ends.leader(NodeId::SENDER)).is_some_and(|port| port.layer() != Layer::Fast);
         if let Some(seen_at) = std::mem::replace(&mut self.guarantee_seen_at, has_turn.then_some(self.now)) {
             self.decisions.guarantee_s += (self.now - seen_at).as_secs_f64();
         }
@@ -73,8 +73,9 @@ impl<E: Ends> Simulation<E> {
     }
 
     fn was_sound(&mut self, link: [NodeId; 2], since: Duration) -> bool {
-        let worked = |node: &NodeId| self.is_sound(*node) && self.unsound_until[node.index()] <= since;
-        link.iter().all(worked) && self.network.wires().stayed_up(link, since, self.now)
+        let worked = |node: NodeId| self.is_sound(node) && self.unsound_until[node.index()] <= since;
+        link.iter().flat_map(|&node| self.members.of(node)).all(worked)
+            && self.network.wires().stayed_up(link, since, self.now)
     }
 
     pub(super) fn is_sound(&self, node: NodeId) -> bool {

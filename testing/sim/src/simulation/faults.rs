@@ -3,20 +3,29 @@
 use std::time::Duration;
 
 use scree_base::NodeId;
-use scree_faults::{Fault, Quarry};
+use scree_faults::{Fault, Quarry, Timed, Unsynced};
 
-use super::{Entry, Simulation, charter, time_at};
+use super::{Entry, Simulation, time_at};
 use crate::Ends;
 use crate::cpu::Thread;
 
+/// From SIGTERM until a member has ended. It hands over meanwhile.
+const STOP_TIME: Duration = Duration::from_millis(100);
+
 impl<E: Ends> Simulation<E> {
     pub fn apply(&mut self, fault: &Fault) {
-        self.relays.informer.handle_fault(fault, |relay| Some(self.keys[relay.index()].clone()));
+        self.relays.informer.handle_fault(fault, |relay| Some(self.papers.keys[relay.index()].clone()));
         if let Some((links, change)) = fault.link_change() {
             self.network.wires().change(self.now, links, change);
         }
         for &node in fault.nodes() {
-            if !self.is_sound(node) {
+            if let Fault::Start { .. } = fault {
+                self.finish_stopping(node);
+            }
+            // While the lead moves, an end is deaf.
+            if !self.is_sound(node)
+                || matches!(fault, Fault::Isolate { .. } | Fault::Rejoin { .. } | Fault::Handover { .. })
+            {
                 self.unsound_until[node.index()] = self.now;
             }
             self.apply_to_node(fault, node);
@@ -25,8 +34,24 @@ impl<E: Ends> Simulation<E> {
     }
 
     pub fn schedule(&mut self, seconds: f64, fault: Fault) {
-        self.agenda.add(time_at(seconds), Entry::Fault(self.faults.len()));
-        self.faults.push(fault);
+        self.add_to_timeline(Timed { at: seconds, fault, roles: Vec::new() });
+    }
+
+    pub(super) fn add_to_timeline(&mut self, timed: Timed) {
+        self.agenda.add(time_at(timed.at), Entry::Fault(self.faults.len()));
+        self.faults.push(timed);
+    }
+
+    pub(super) fn play(&mut self, timed: &Timed) {
+        let is_away = |member: NodeId| self.processes[member.index()].as_ref().is_none_or(|process| process.paused);
+        let fault = self.roles.resolve(timed, |end| self.ends.leader(end), is_away);
+        self.apply(&fault);
+    }
+
+    pub(super) fn finish_stopping(&mut self, node: NodeId) {
+        if self.stopping.remove(&node) {
+            self.apply(&Fault::Kill { nodes: vec![node], unsynced: Unsynced::Kept });
+        }
     }
 
     /// Moves a node's clock forward, as waking from suspension can.
@@ -51,6 +76,9 @@ impl<E: Ends> Simulation<E> {
 
     fn apply_to_node(&mut self, fault: &Fault, node: NodeId) {
         let running = self.processes[node.index()].is_some();
+        if !node.is_relay() {
+            self.ends.handle_fault(fault, node, self.clock(node));
+        }
         match *fault {
             Fault::Corrupt { corruption, .. } => {
                 self.relays.corrupt(node, self.now, self.clock(node), corruption);
@@ -59,13 +87,19 @@ impl<E: Ends> Simulation<E> {
             Fault::Heal { .. } if self.relays.corrupt_since(node).is_some() => self.relays.heal(node, self.clock(node)),
             Fault::Kill { unsynced, .. } if running => {
                 self.processes[node.index()] = None;
-                self.guarantee_seen_at.take_if(|_| node == NodeId::SENDER);
+                self.guarantee_seen_at.take_if(|_| node == self.ends.leader(NodeId::SENDER));
                 self.scheduler.forget_alarm(Thread::Mesh(node));
                 self.network.end_process(self.now, node);
                 if node.is_relay() { self.relays.kill(node) } else { self.ends.kill(node, unsynced) }
             }
-            Fault::Start { disk, .. } if !running => self.start(charter(&self.authority, &self.root, node), disk),
-            Fault::Line { mbit_s, .. } => self.network.wires().lines.set(node, mbit_s),
+            Fault::Start { disk, .. } if !running => self.start(self.papers.charter(node), disk),
+            Fault::Stop { .. } if running => {
+                self.stopping.insert(node);
+                self.agenda.add(self.now + STOP_TIME, Entry::Exit(node));
+            }
+            Fault::Line { mbit_s, .. } => {
+                self.members.on_lines(&[node]).for_each(|it| self.network.wires().lines.set(it, mbit_s))
+            }
             Fault::Pause { .. } => self.set_paused(node, true),
             Fault::Resume { .. } => self.set_paused(node, false),
             Fault::Snapshot { .. } if !node.is_relay() => self.ends.snapshot(node),

@@ -2,8 +2,10 @@
 
 mod decisions;
 mod faults;
+mod papers;
 mod turns;
 
+use std::collections::BTreeSet;
 use std::iter::Peekable;
 use std::num::NonZeroUsize;
 use std::time::Duration;
@@ -12,10 +14,11 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use scree_attack::Corruptible;
-use scree_base::{Authority, Charter, Instant, NodeId, PublicKey, SecretKey, Verified};
-use scree_faults::{Disk, Fault, Hunter, Load, Schedule, Shape, Timed, Workload};
+use scree_base::{Charter, Instant, NodeId, Verified};
+use scree_faults::{ByNode, Disk, Fault, Hunter, Load, Members, Roles, Schedule, Shape, Timed, Workload};
 use scree_mesh::{Machine, Settings, Survey};
 
+use self::papers::Papers;
 use crate::agenda::Agenda;
 use crate::clock::Clock;
 use crate::cores::{Cores, input_work};
@@ -82,21 +85,25 @@ pub struct Simulation<E> {
     /// By the product's transports.
     connections_made: u64,
     cores: Cores,
-    authority: Authority,
-    root: PublicKey,
-    keys: Vec<SecretKey>,
+    papers: Papers,
+    /// Of the topology.
+    node_count: usize,
+    members: Members,
+    roles: Roles,
+    /// Those that were asked to stop, and are handing over.
+    stopping: BTreeSet<NodeId>,
     /// `None` while the node is down.
-    processes: Vec<Option<Process>>,
+    processes: ByNode<Option<Process>>,
     relays: Relays,
     ends: E,
     load: Load,
     messages: Peekable<Schedule>,
     /// All that were ever scheduled.
-    faults: Vec<Fault>,
-    /// By [`NodeId::index`], as are `keys` and `processes`.
+    faults: Vec<Timed>,
+    /// Of relays, by [`NodeId::index`].
     payload_at_last_hunt: Vec<u64>,
     /// When each node was last corrupt, dead or paused, if it is none of these now.
-    unsound_until: Vec<Duration>,
+    unsound_until: ByNode<Duration>,
     score: Score,
     decisions: Decisions,
     /// The sender's latest turn, if it left the guarantee layer sending.
@@ -110,6 +117,7 @@ pub struct Simulation<E> {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Entry {
     Fault(usize),
+    Exit(NodeId),
     Hunt,
     Load,
 }
@@ -122,42 +130,43 @@ impl<E: Ends> Simulation<E> {
         }
         options.settings.line_kbit_s = options.settings.line_kbit_s.or(workload.line_kbit_s());
         let Workload { topology, members, faults, load } = workload;
-        assert!(members.is_lone(), "the simulator has one machine for each end");
+        assert!(members.is_lone() || E::PLAYS_GROUPS && options.machines.is_none(), "these ends cannot be groups");
         let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
-        let root = SecretKey::generate(&mut rng);
-        let keys: Vec<SecretKey> = topology.nodes().map(|_| SecretKey::generate(&mut rng)).collect();
-        let placement = options.machines.map(|machines| Placement::new(machines, keys.len() - 2));
+        let (papers, node_count) = (Papers::draw(topology.clone(), members, &mut rng), topology.node_count());
+        let placement = options.machines.map(|machines| Placement::new(machines, node_count - 2));
         let shape = |link| placement.map_or(Shape::default(), |placement| placement.shape(link));
-        let wires = Wires::new(&topology, rng.random(), shape);
+        let wires = Wires::new(&topology, members, rng.random(), shape);
         let network = match options.links {
-            Links::Model => Network::Model(Model::new(keys.len(), wires)),
-            _ => Network::Real(Sockets::new(keys.len(), wires, placement, options.seed)),
+            Links::Model => Network::Model(Model::new(node_count, wires)),
+            _ => Network::Real(Sockets::new(node_count, wires, placement, options.seed)),
         };
         let background = placement.map(|placement| Background::all(placement, load.peak_mbit_s(), options.other_cores));
         let mut simulation = Simulation {
             now: Duration::ZERO,
             agenda: Agenda::new(),
             network,
-            scheduler: Scheduler::new(placement, keys.len(), [load.warmup_s, load.seconds].map(time_at), options.seed),
+            scheduler: Scheduler::new(placement, node_count, [load.warmup_s, load.seconds].map(time_at), options.seed),
             background: background.unwrap_or_default(),
             connections_made: 0,
             cores: Cores::new(options.cores.map_or(0, NonZeroUsize::get)),
-            processes: topology.nodes().map(|_| None).collect(),
+            processes: ByNode::new(node_count, |_| None),
             relays: Relays::new(&topology, &load),
             ends: E::new(load.window(), rng.random()),
             messages: load.schedule(rng.random()).peekable(),
             faults: Vec::new(),
             sender_time: Duration::ZERO,
-            payload_at_last_hunt: vec![0; keys.len()],
-            unsound_until: vec![Duration::ZERO; keys.len()],
+            payload_at_last_hunt: vec![0; node_count],
+            unsound_until: ByNode::new(node_count, |_| Duration::ZERO),
             decisions: Decisions::default(),
             guarantee_seen_at: None,
             trace: Vec::new(),
             clock_rng: ChaCha8Rng::seed_from_u64(!options.seed),
-            score: Score::new(&load, root.public().signing),
-            root: root.public().signing,
-            authority: Authority::new(root, topology, |node| keys[node.index()].public()).expect("a checked topology"),
-            keys,
+            score: Score::new(&load, papers.root),
+            papers,
+            node_count,
+            members,
+            roles: Roles::new(members),
+            stopping: BTreeSet::new(),
             load,
             rng,
             options,
@@ -246,11 +255,13 @@ impl<E: Ends> Simulation<E> {
     }
 
     pub fn survey_at(&self, end: NodeId) -> Option<Survey> {
-        Some(self.ends.port(end)?.survey(self.clock(end)))
+        let leader = self.ends.leader(end);
+        Some(self.ends.port(leader)?.survey(self.clock(leader)))
     }
 
+    /// Of a relay, or of all members of an end.
     pub fn traffic(&self, node: NodeId) -> Traffic {
-        self.network.traffic(node)
+        self.members.of(node).map(|member| self.network.traffic(member)).sum()
     }
 
     pub fn relay(&self, relay: NodeId) -> Option<&Corruptible> {
@@ -258,14 +269,14 @@ impl<E: Ends> Simulation<E> {
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<E> {
-        (0..self.keys.len()).map(NodeId::from_index)
+        (0..self.node_count).map(NodeId::from_index)
     }
 
     /// Charters are checked on all cores, since a vast mesh has 200,000.
     fn begin(&mut self, timeline: Vec<Timed>) {
-        let (authority, root) = (&self.authority, &self.root);
-        let nodes = (0..self.keys.len()).into_par_iter().map(NodeId::from_index);
-        for charter in nodes.map(|node| charter(authority, root, node)).collect::<Vec<_>>() {
+        let (papers, members) = (&self.papers, self.members);
+        let nodes = (0..self.node_count).into_par_iter().flat_map_iter(|index| members.of(NodeId::from_index(index)));
+        for charter in nodes.map(|node| papers.charter(node)).collect::<Vec<_>>() {
             let node = charter.node;
             self.start(charter, Disk::Kept);
             self.wake_process(node);
@@ -274,8 +285,8 @@ impl<E: Ends> Simulation<E> {
             self.ends.use_stages();
         }
         self.background.iter().for_each(|background| self.scheduler.wake(background.thread, self.now));
-        for Timed { at, fault, .. } in timeline {
-            if at <= 0.0 { self.apply(&fault) } else { self.schedule(at, fault) }
+        for timed in timeline {
+            if timed.at <= 0.0 { self.play(&timed) } else { self.add_to_timeline(timed) }
         }
         if let Some(Hunter { every_s, .. }) = self.load.hunter {
             for at in self.load.turns_s(every_s) {
@@ -287,7 +298,8 @@ impl<E: Ends> Simulation<E> {
 
     fn handle(&mut self, entry: Entry) {
         match entry {
-            Entry::Fault(number) => self.apply(&self.faults[number].clone()),
+            Entry::Fault(number) => self.play(&self.faults[number].clone()),
+            Entry::Exit(node) => self.finish_stopping(node),
             Entry::Hunt => self.hunt(),
             Entry::Load => self.offer_load(),
         }
@@ -301,13 +313,16 @@ impl<E: Ends> Simulation<E> {
         if let Some(next) = self.messages.peek() {
             self.agenda.add((LEAD_IN + next.at).max(self.now + CLIENT_BATCH), Entry::Load);
         }
-        let is_staged = self.ends.awaits(NodeId::SENDER, Stage::Clients);
-        let first =
-            if is_staged { Thread::Stage(NodeId::SENDER, Stage::Clients) } else { Thread::Mesh(NodeId::SENDER) };
+        let sender = self.ends.leader(NodeId::SENDER);
+        let is_staged = self.ends.awaits(sender, Stage::Clients);
+        let first = if is_staged { Thread::Stage(sender, Stage::Clients) } else { Thread::Mesh(sender) };
         self.wake(first, self.now);
     }
 
     fn collect_inputs(&mut self) {
+        while let Some((member, at)) = self.ends.poll_wake() {
+            self.wake(Thread::Mesh(member), at.max(self.now));
+        }
         while let Network::Model(model) = &mut self.network
             && let Some((node, input)) = model.poll_input()
         {
@@ -333,14 +348,15 @@ impl<E: Ends> Simulation<E> {
     /// A relay keeps nothing on its disk, so all disks are alike to it.
     fn start(&mut self, charter: Verified<Charter>, disk: Disk) {
         let node = charter.node;
-        let (key, seed) = (self.keys[node.index()].clone(), self.rng.random());
+        let (key, seed) = (self.papers.keys[node.index()].clone(), self.rng.random());
         let clock = Clock::draw(self.now, &mut self.clock_rng);
         let identity = matches!(self.network, Network::Real(_)).then(|| (charter.clone(), key.clone()));
         let connection_bytes = if node.is_relay() {
             self.relays.start(clock.read(self.now), charter, key, seed);
             self.relays.get(node).map(Machine::connection_bytes_max)
         } else {
-            self.ends.start(Boot { charter, key, settings: self.options.settings.clone(), seed }, disk);
+            let (settings, roster) = (self.options.settings.clone(), self.papers.roster(node));
+            self.ends.start(Boot { charter, key, settings, seed, clock: clock.read(self.now), roster }, disk);
             self.ends.port(node).map(Machine::connection_bytes_max)
         };
         let mut process = Process::start(self.now, clock);
@@ -366,8 +382,4 @@ impl<E: Ends> Simulation<E> {
 /// The simulator's time, so many seconds into the load.
 fn time_at(seconds: f64) -> Duration {
     LEAD_IN + Duration::from_secs_f64(seconds.max(0.0))
-}
-
-fn charter(authority: &Authority, root: &PublicKey, node: NodeId) -> Verified<Charter> {
-    authority.charter(node).verify(root).expect("the root has just signed it")
 }

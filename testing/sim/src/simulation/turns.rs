@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use scree_base::{Instant, NodeId};
+use scree_faults::ByNode;
 use scree_mesh::trace::Decision;
 use scree_mesh::{Input, Machine, Output, Side, trace};
 
@@ -25,7 +26,7 @@ impl<E: Ends> Simulation<E> {
         match thread {
             _ if !thread.node().is_none_or(runs) => {}
             Thread::Mesh(node) => {
-                let before = (node == NodeId::SENDER).then(processor_time);
+                let before = (node.end() == NodeId::SENDER).then(processor_time);
                 let decisions = trace::listen(|| self.run_mesh(node, &mut wakes));
                 self.sender_time += before.map_or(Duration::ZERO, |before| processor_time() - before);
                 decisions.iter().for_each(charge_decision);
@@ -42,7 +43,7 @@ impl<E: Ends> Simulation<E> {
             }
         }
         self.scheduler.finish(self.now, thread);
-        if thread == Thread::Mesh(NodeId::SENDER) {
+        if thread == Thread::Mesh(self.ends.leader(NodeId::SENDER)) {
             self.time_guarantee();
         }
         if let (Network::Real(sockets), Some(node)) = (&mut self.network, thread.node()) {
@@ -220,7 +221,7 @@ fn note_connection(input: &Input, made: &mut u64) {
     }
 }
 
-fn running(processes: &mut [Option<Process>], node: NodeId) -> &mut Process {
+fn running(processes: &mut ByNode<Option<Process>>, node: NodeId) -> &mut Process {
     processes[node.index()].as_mut().expect("only a running process has a turn")
 }
 

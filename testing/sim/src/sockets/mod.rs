@@ -26,7 +26,7 @@ pub struct Sockets {
     pub wires: Wires,
     placement: Option<Placement>,
     /// By [`NodeId::index`].
-    kernels: Vec<Kernel>,
+    kernels: scree_faults::ByNode<Kernel>,
     /// By time, and then in the order of their coming.
     events: BTreeMap<(Duration, u64), Event>,
     events_made: u64,
@@ -62,7 +62,7 @@ enum Delivery {
 impl Sockets {
     pub fn new(nodes: usize, wires: Wires, placement: Option<Placement>, seed: u64) -> Sockets {
         let has_offload = !placement.is_some_and(Placement::is_rented);
-        let kernels = (0..nodes).map(|index| Kernel::new(NodeId::from_index(index), has_offload, seed)).collect();
+        let kernels = scree_faults::ByNode::new(nodes, |node| Kernel::new(node, has_offload, seed));
         let (events, events_made, flows, reached, tunnels, woken) = Default::default();
         Sockets { wires, placement, kernels, events, events_made, flows, reached, tunnels, woken }
     }

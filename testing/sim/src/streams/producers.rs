@@ -25,6 +25,7 @@ struct Producer {
     name: String,
     /// By seq, from 1.
     messages: Vec<Due>,
+    accepted: u64,
     saved: u64,
     /// `None` until this start of the sender has said.
     next_seq: Option<u64>,
@@ -40,7 +41,10 @@ impl Producers {
         let name = format!("p{}", due.producer);
         let entry = self.by_id.entry(ProducerId::of(&name));
         self.busy.insert(*entry.key());
-        entry.or_insert(Producer { name, messages: Vec::new(), saved: 0, next_seq: None }).messages.push(due);
+        entry
+            .or_insert(Producer { name, messages: Vec::new(), accepted: 0, saved: 0, next_seq: None })
+            .messages
+            .push(due);
     }
 
     pub fn reconnect(&mut self) {
@@ -54,7 +58,6 @@ impl Producers {
             self.by_id.get_mut(&id).ok_or("an answer came for a stranger")?.handle_answer(now, &answer, score)?;
             self.busy.insert(id);
         }
-        self.retry_at.take_if(|at| *at <= now);
         if self.retry_at.is_some() {
             return Ok(());
         }
@@ -106,7 +109,10 @@ impl Producer {
         if ![saved, answer.saved.seq, answer.accepted_through, self.messages.len() as u64].is_sorted() {
             return Err(format!("{name} has {saved} of {} saved, and got {answer:?}", self.messages.len()));
         }
-        self.saved = answer.saved.seq;
+        if answer.accepted_through < self.accepted {
+            return Err(format!("{name} had {} accepted, and got {answer:?}", self.accepted));
+        }
+        (self.accepted, self.saved) = (answer.accepted_through, answer.saved.seq);
         self.messages[saved as usize..self.saved as usize].iter().for_each(|&due| score.note_saved(now, due));
         Ok(())
     }

@@ -1,15 +1,17 @@
 //! One endpoint's machine: its disk, and the process that joins the endpoint to its port.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::Rng;
-use scree_base::{Charter, Instant, SecretKey, Verified};
-use scree_faults::{Disk, Unsynced};
+use scree_base::{Charter, Instant, NodeId, PublicKey, SecretKey, Verified};
+use scree_faults::{Disk, Fault, Unsynced};
 use scree_log::SimDisk;
-use scree_mesh::{Event, Port};
-use scree_stream::{Endpoint, Job, OpenError, PortCall, Store, Worker};
+use scree_mesh::{Event, Port, Routes};
+use scree_stream::{Endpoint, Job, Machine, OpenError, PortCall, Seated, Settings, Store, Worker};
 
 use crate::ends::exclude;
 use crate::{Boot, Score};
@@ -20,15 +22,30 @@ const JOB_TIME_US: Range<u64> = 200..500;
 /// A job that a crash interrupts has made fewer changes to the disk than this.
 const CHANGES_BEFORE_CRASH_MAX: u32 = 4;
 
+type AnyDisk = Arc<dyn scree_log::Disk>;
+/// Given the data folder and the anchor.
+type OpenLone<E> =
+    fn(AnyDisk, AnyDisk, &Verified<Charter>, SecretKey, Settings, [u8; 32]) -> Result<(E, Store), OpenError>;
+
 pub struct Site<E> {
     disk: SimDisk,
     backup: SimDisk,
+    /// A lone end's, which outlasts its data.
+    anchor: SimDisk,
+    pub is_isolated: bool,
+    /// The least that a job takes.
+    pub sync_time: Duration,
     pub running: Option<Running<E>>,
 }
 
 pub struct Running<E> {
     pub port: Port,
-    pub endpoint: E,
+    pub endpoint: Seated<E>,
+    pub key: PublicKey,
+    /// From its peers, each with its time of arrival and its writer.
+    pub mailbox: VecDeque<(Duration, PublicKey, Letter)>,
+    /// What the clients last saw it lead in.
+    pub term_served: Option<u64>,
     pub store: Store,
     pub wake_at: Option<Duration>,
     /// Of the items that the endpoint has given its port, probes aside.
@@ -37,26 +54,35 @@ pub struct Running<E> {
     jobs: [Option<(Duration, Job)>; 2],
 }
 
-impl<E: Endpoint> Site<E> {
+pub enum Letter {
+    Frame(Bytes),
+    Routes(Box<Routes>),
+    Hangup,
+}
+
+impl<E: Machine> Site<E> {
     pub fn new(disk: SimDisk) -> Site<E> {
-        Site { backup: disk.snapshot(), disk, running: None }
+        let (anchor, is_isolated, sync_time, running) = Default::default();
+        Site { backup: disk.snapshot(), disk, anchor, is_isolated, sync_time, running }
     }
 
-    pub fn start(
-        &mut self,
-        boot: Boot,
-        disk: Disk,
-        open: impl FnOnce(Arc<dyn scree_log::Disk>, &Verified<Charter>, SecretKey) -> Result<(E, Store), OpenError>,
-    ) {
+    pub fn start(&mut self, boot: Boot, disk: Disk, settings: Settings, seed: [u8; 32], open_lone: OpenLone<E>) {
         match disk {
             Disk::Kept => {}
             Disk::Empty => self.disk = SimDisk::default(),
             Disk::Snapshot => self.disk = self.backup.snapshot(),
         }
-        let opened = open(Arc::new(self.disk.clone()), &boot.charter, boot.key.clone());
+        let (disk, key) = (Arc::new(self.disk.clone()), boot.key.clone());
+        let opened = match boot.roster {
+            Some(roster) => Seated::open(boot.clock, disk, None, &boot.charter, key, roster, settings, seed),
+            None => open_lone(disk, Arc::new(self.anchor.clone()), &boot.charter, key, settings, seed)
+                .map(|(machine, store)| (Seated::lone(machine), store)),
+        };
+        let key = boot.key.public().signing;
         let (endpoint, store) = opened.expect("no crash leaves a disk that cannot be opened");
         let port = Port::new(boot.charter, boot.key, boot.settings, boot.seed);
-        self.running = Some(Running { port, endpoint, store, wake_at: None, item_bytes: 0, jobs: [None, None] });
+        let (mailbox, term_served, wake_at, item_bytes, jobs) = Default::default();
+        self.running = Some(Running { port, endpoint, key, mailbox, term_served, store, wake_at, item_bytes, jobs });
     }
 
     /// The jobs under way stop at some step of their work.
@@ -72,18 +98,46 @@ impl<E: Endpoint> Site<E> {
         }
     }
 
+    pub fn handle_fault(&mut self, fault: &Fault, clock: Instant) {
+        match (fault, &mut self.running) {
+            (Fault::Isolate { .. }, _) => self.is_isolated = true,
+            (Fault::Rejoin { .. }, _) => self.is_isolated = false,
+            (&Fault::SlowSyncs { ms, .. }, _) => self.sync_time = Duration::from_millis(ms.into()),
+            (Fault::Handover { .. } | Fault::Stop { .. }, Some(running)) => {
+                running.endpoint.with_member(clock, |member| member.hand_over(None));
+            }
+            _ => {}
+        }
+    }
+
     pub fn snapshot(&mut self) {
         self.backup = self.disk.snapshot();
     }
 }
 
-impl<E: Endpoint> Running<E> {
-    pub fn take_inputs(&mut self, now: Duration, clock: Instant, score: &mut Score) {
+impl<E: Machine> Running<E> {
+    /// Returns the relays that it has excluded.
+    pub fn take_inputs(&mut self, now: Duration, clock: Instant, score: &mut Score) -> Vec<NodeId> {
+        while let Some((_, from, letter)) = self.mailbox.pop_front_if(|(due, ..)| *due <= now) {
+            match letter {
+                Letter::Frame(frame) => {
+                    if let Some(Err(flaw)) = self.endpoint.with_member(clock, |it| it.handle_frame(&from, frame)) {
+                        score.note_violation(now, format!("a member refused its peer's frame: {flaw}"));
+                    }
+                }
+                Letter::Routes(routes) => self.port.import_routes(clock, *routes),
+                Letter::Hangup => _ = self.endpoint.with_member(clock, |member| member.handle_hangup(&from)),
+            }
+        }
+        let mut convicts = Vec::new();
         while let Some(event) = self.port.poll_event() {
             match event {
                 Event::Item(item) => self.endpoint.handle_item(clock, item.join()),
                 Event::Status(status) => self.endpoint.handle_status(clock, status),
-                Event::Convicted(conviction) => exclude(&mut self.port, &conviction, now, clock, score),
+                Event::Convicted(conviction) => {
+                    exclude(&mut self.port, &conviction, now, clock, score);
+                    convicts.push(conviction.verdict.relay);
+                }
             }
         }
         for (_, job) in self.jobs.iter_mut().filter_map(|slot| slot.take_if(|(ends, _)| *ends <= now)) {
@@ -92,14 +146,18 @@ impl<E: Endpoint> Running<E> {
         if self.endpoint.poll_timeout().is_some_and(|deadline| deadline <= clock) {
             self.endpoint.handle_timeout(clock);
         }
+        convicts
     }
 
-    pub fn give_outputs(&mut self, now: Duration, clock: Instant, rng: &mut impl Rng) {
+    /// Returns whether its port has begun to lead.
+    pub fn give_outputs(&mut self, now: Duration, clock: Instant, sync_time: Duration, rng: &mut impl Rng) -> bool {
         for (slot, worker) in self.jobs.iter_mut().zip(WORKERS).filter(|(slot, _)| slot.is_none()) {
             let job = self.endpoint.poll_job(clock, worker);
-            *slot = job.map(|job| (now + Duration::from_micros(rng.random_range(JOB_TIME_US)), job));
+            *slot = job.map(|job| (now + Duration::from_micros(rng.random_range(JOB_TIME_US)).max(sync_time), job));
         }
+        let mut has_taken_over = false;
         while let Some(call) = self.endpoint.poll_port() {
+            has_taken_over |= matches!(call, PortCall::Lead(_));
             match call {
                 PortCall::Send { lane, item, payload_bytes } => {
                     self.item_bytes += item.len();
@@ -114,5 +172,7 @@ impl<E: Endpoint> Running<E> {
         }
         let timeout = self.endpoint.poll_timeout().map(|deadline| now + (deadline - clock));
         self.wake_at = self.jobs.iter().flatten().map(|&(ends, _)| ends).chain(timeout).min();
+        self.wake_at = self.wake_at.into_iter().chain(self.mailbox.front().map(|&(due, ..)| due)).min();
+        has_taken_over
     }
 }

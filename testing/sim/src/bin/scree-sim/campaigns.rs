@@ -2,6 +2,7 @@
 
 use clap::Args;
 use rayon::prelude::*;
+use scree_faults::Members;
 use scree_sim::Ends;
 use scree_sim::campaign::{self, Pursuit, Trial};
 
@@ -16,6 +17,9 @@ pub struct Chaos {
     /// Plays only the storms whose gang aims at the two layers. Otherwise each seed is played with and without that
     #[arg(long)]
     aimed: bool,
+    /// Of each end: 1, 3 or 5
+    #[arg(long, default_value = "1")]
+    pub members: Members,
 }
 
 #[derive(Args)]
@@ -31,11 +35,12 @@ pub struct Droppers {
 impl Chaos {
     /// Returns whether all promises held.
     pub fn play<E: Ends>(&self) -> bool {
-        let general_held = self.aimed || self.play_with("general", campaign::chaos::<E>);
-        self.play_with("aimed", campaign::aimed_chaos::<E>) && general_held
+        let general_held =
+            self.aimed || self.play_with("general", |seed| campaign::group_chaos::<E>(seed, self.members, false));
+        self.play_with("aimed", |seed| campaign::group_chaos::<E>(seed, self.members, true)) && general_held
     }
 
-    fn play_with(&self, attacks: &str, storm: fn(u64) -> Trial) -> bool {
+    fn play_with(&self, attacks: &str, storm: impl Fn(u64) -> Trial + Sync) -> bool {
         println!("With {attacks} attacks:");
         let play = |seed| {
             let trial = storm(seed);

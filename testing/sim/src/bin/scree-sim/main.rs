@@ -16,7 +16,8 @@ struct Arguments {
     command: Command,
     // It gains a check of promises 1 to 3 with the mesh, which was not measured. It is off because the logs in memory
     // keep runs short; turn it on after a change to the endpoints. See journal/simulator.md.
-    /// Runs the real endpoints on simulated disks too, and not the mesh layer alone. Their logs are held in memory
+    /// Runs the real endpoints on simulated disks too, and not the mesh layer alone. Their logs are held in memory.
+    /// Groups are always played so
     #[arg(long, global = true)]
     whole: bool,
     // It gains the product's own scheme. It is off because 20 s of `corvane` then take 37.6 s of CPU, and not 20.4.
@@ -45,9 +46,8 @@ fn main() -> Result<ExitCode> {
         Command::Run(run) if real_signatures && run.machines.is_some() => {
             bail!("--machines cannot charge for --real-signatures")
         }
-        Command::Run(run) if whole => run.play::<Streams>()?,
-        Command::Run(run) => run.play::<Ports>()?,
-        Command::Chaos(chaos) if whole => chaos.play::<Streams>(),
+        Command::Run(run) => run.play(whole)?,
+        Command::Chaos(chaos) if whole || !chaos.members.is_lone() => chaos.play::<Streams>(),
         Command::Chaos(chaos) => chaos.play::<Ports>(),
         Command::Droppers(_) if whole => bail!("droppers are pursued on the mesh layer alone"),
         Command::Droppers(droppers) => droppers.play(),

@@ -11,7 +11,7 @@ use anyhow::{Context, Error, Result, ensure};
 use clap::Args;
 use clap::builder::ArgPredicate;
 use scree_faults::{Fault, Unsynced, Workload};
-use scree_sim::{Costs, Decisions, Ends, Figures, Links, Machines, Options, Simulation, Usage};
+use scree_sim::{Costs, Decisions, Ends, Figures, Links, Machines, Options, Ports, Simulation, Streams, Usage};
 use serde::Serialize;
 
 #[derive(Args)]
@@ -88,8 +88,17 @@ struct Report {
 
 impl Run {
     /// Returns whether all promises held and all was saved.
-    pub fn play<E: Ends>(&self) -> Result<bool> {
+    pub fn play(&self, whole: bool) -> Result<bool> {
         let workload = self.workload()?;
+        ensure!(workload.members.is_lone() || self.machines.is_none(), "--machines has one machine for each end");
+        if whole || !workload.members.is_lone() {
+            self.play_with::<Streams>(workload)
+        } else {
+            self.play_with::<Ports>(workload)
+        }
+    }
+
+    fn play_with<E: Ends>(&self, workload: Workload) -> Result<bool> {
         let seconds = workload.load.seconds;
         let mut simulation = Simulation::<E>::new(workload, self.options()?);
         let (mut surveys, mut trace) =
