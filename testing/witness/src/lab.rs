@@ -48,8 +48,14 @@ impl Lab {
         Verifier { root_key: PathBuf::from(self.address("root_key")) }
     }
 
-    pub fn status(&self, endpoint: &str) -> Value {
-        system::status(self.address(&format!("{endpoint}_admin")))
+    /// Of all its members, with commas between them.
+    pub fn apis(&self, end: &str) -> String {
+        self.list(&format!("{end}_apis")).join(",")
+    }
+
+    pub fn status(&self, member: &str) -> Value {
+        let (end, seat) = member.split_once('.').unwrap_or((member, "0"));
+        system::status(self.list(&format!("{end}_admins"))[seat.parse::<usize>().expect("a seat is a number")])
     }
 
     pub fn await_two_copies(&self) -> Result<()> {
@@ -102,7 +108,13 @@ impl Lab {
     }
 
     fn ask_sender(&self, path: &str) -> Result<Vec<u8>> {
-        get(&format!("{}{path}", self.address("sender_admin")))
+        let admins = self.list("sender_admins");
+        let is_ready = |admin: &&&str| get(&format!("{admin}/readyz")).is_ok();
+        get(&format!("{}{path}", admins[1..].iter().find(is_ready).unwrap_or(&admins[0])))
+    }
+
+    fn list(&self, key: &str) -> Vec<&str> {
+        self.addresses[key].as_array().expect("mesh.json lists them").iter().filter_map(Value::as_str).collect()
     }
 }
 

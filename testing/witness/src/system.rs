@@ -97,6 +97,25 @@ pub fn await_two_copies(status_of: impl Fn(&str) -> Value) -> Result<()> {
     wait_until("both endpoints hold the stream", || ENDPOINTS.iter().all(|endpoint| is_whole(&status_of(endpoint))))
 }
 
+/// The names in a group of three.
+pub fn members(end: &str) -> [String; 3] {
+    [end.to_owned(), format!("{end}.1"), format!("{end}.2")]
+}
+
+/// Waits until the stream is whole at a leader that can spare a member, and gives its name.
+pub fn await_full_group(end: &str, status_of: impl Fn(&str) -> Value) -> Result<String> {
+    let leads_all = |member: &String| {
+        let status = status_of(member);
+        is_whole(&status) && status["group"]["leader"] == *member && status["group"]["may_fail"] == 1
+    };
+    let mut leader = None;
+    wait_until(&format!("all of the {end}'s members are current"), || {
+        leader = members(end).into_iter().find(leads_all);
+        leader.is_some()
+    })?;
+    Ok(leader.expect("the wait has ended"))
+}
+
 /// Checks proofs offline, with the mesh's public root key.
 pub struct Verifier {
     pub root_key: PathBuf,

@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use rand::seq::IteratorRandom;
 use tokio::runtime::Runtime;
 use tokio::time::timeout;
 use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
@@ -209,7 +210,10 @@ impl Clients {
 }
 
 impl Shared {
-    async fn connect(&self, address: &str) -> Result<Channel> {
+    /// Of a group's addresses, with commas between them, it takes any. So followers and deposed leaders are asked too,
+    /// and a client finds the leader by calling again.
+    async fn connect(&self, addresses: &str) -> Result<Channel> {
+        let address = addresses.split(',').choose(&mut rand::rng()).expect("a split gives at least one part");
         let endpoint = match &self.tls {
             Some(tls) => Endpoint::from_shared(format!("https://{address}"))?.tls_config(tls.clone())?,
             None => Endpoint::from_shared(format!("http://{address}"))?,

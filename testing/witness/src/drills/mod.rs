@@ -4,6 +4,7 @@ mod access;
 mod burdens;
 mod crashes;
 mod damage;
+mod groups;
 mod losses;
 mod members;
 mod names;
@@ -33,11 +34,12 @@ pub use refill::refill;
 type Drill = fn(&mut Scene) -> Result<()>;
 
 /// The longest come first, so that the others run beside them.
-const DRILLS: [(&str, Drill); 36] = [
+const DRILLS: [(&str, Drill); 37] = [
     ("shown-not-saved", unsaved::shown_not_saved),
     ("million-names", burdens::million_names),
     ("forgotten-names", names::forgotten_names),
     ("bad-sectors", losses::bad_sectors),
+    ("failovers", groups::failovers),
     ("siege", siege::siege),
     ("rotation-in-siege", siege::rotation),
     ("lossy-siege", siege::lossy),
@@ -150,7 +152,7 @@ impl Scene<'_> {
         let path = self.dir.join("topology.json");
         std::fs::write(&path, topology.to_string())?;
         let lab = Lab::up(&path, &self.dir.join("mesh"))?;
-        let clients = self.keep(Clients::start(lab.address("receiver_api"), 1)?, lab.verifier());
+        let clients = self.keep(Clients::start(&lab.apis(RECEIVER), 1)?, lab.verifier());
         Ok((lab, clients))
     }
 

@@ -126,7 +126,7 @@ fn cut_power_in_turn(lab: &Lab, clients: &Clients, after_each: impl Fn() -> Resu
     Ok(())
 }
 
-fn layered_topology() -> Value {
+pub fn layered_topology() -> Value {
     let relays = (0..LAYERS).map(|layer| (0..WIDTH).map(|place| format!("r{}", layer * WIDTH + place)).collect());
     let layers: Vec<Vec<String>> =
         [vec![SENDER.into()]].into_iter().chain(relays).chain([vec![RECEIVER.into()]]).collect();
@@ -134,7 +134,7 @@ fn layered_topology() -> Value {
     json!({"relays": LAYERS * WIDTH, "links": links.collect::<Vec<_>>()})
 }
 
-fn corruptions() -> Vec<Value> {
+pub fn corruptions() -> Vec<Value> {
     let kinds = ["replay", "forge", "replay", "tamper", "drop", "cook", "replay", "frame", "censor"];
     let relays = (0..LAYERS * WIDTH).filter(|relay| relay % WIDTH != WIDTH - 1);
     let corrupt = |(relay, kind)| {
