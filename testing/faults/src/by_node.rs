@@ -24,6 +24,10 @@ impl<T> ByNode<T> {
         self.0.get(place(node))
     }
 
+    pub fn values(&self) -> impl Iterator<Item = &T> {
+        self.0.iter()
+    }
+
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut T> {
         self.0.iter_mut()
     }

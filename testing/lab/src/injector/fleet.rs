@@ -91,11 +91,11 @@ impl Fleet {
     }
 
     fn start_network(&mut self, settings: kernel::Settings) -> Result<()> {
-        ensure!(self.members.is_lone(), "the kernel network plays only lone ends");
-        ensure!(self.processes.len() == self.neighbours.len(), "the kernel network needs all nodes on one host");
-        let boards = self.processes.values().map(|process| process.board.clone());
-        let network =
-            kernel::Network::start(settings, boards.zip(self.neighbours.clone()).collect(), self.lines.clone())?;
+        let firsts = self.processes.keys().filter(|node| node.seat() == 0);
+        ensure!(firsts.count() == self.neighbours.len(), "the kernel network needs all nodes on one host");
+        let neighbours = |node: NodeId| self.neighbours[node.end().index()].clone();
+        let nodes = self.processes.iter().map(|(&node, process)| (node, process.board.clone(), neighbours(node)));
+        let network = kernel::Network::start(settings, nodes.collect(), self.lines.clone())?;
         self.processes.iter_mut().for_each(|(&node, process)| process.namespace = Some(network.namespace_path(node)));
         self.network = Some(network);
         Ok(())

@@ -37,9 +37,10 @@ impl Flow {
     /// Sends as much as TCP takes, and returns when the time is over.
     pub fn play(&self, network: &Network) -> Result<FlowFigures> {
         let (&Flow { from, to, .. }, time) = (self, Duration::try_from_secs_f64(self.seconds)?);
-        let is_link = network.hosts.get(from.index()).is_some_and(|host| host.neighbours.contains(&to));
+        let is_link =
+            network.hosts.get(from).and_then(Option::as_ref).is_some_and(|host| host.neighbours.contains(&to));
         ensure!(is_link && !time.is_zero(), "a flow needs a link and some time");
-        let [near, far] = [from, to].map(|node| &network.hosts[node.index()].namespace);
+        let [near, far] = [from, to].map(|node| &network.host(node).namespace);
         let listener = far.visit(|| TcpListener::bind((ip(to), 0)))??;
         let writer =
             near.visit(|| net::socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None));

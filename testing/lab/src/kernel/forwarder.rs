@@ -22,9 +22,9 @@ use rustix::thread::{CpuSet, sched_setaffinity};
 use scree_base::NodeId;
 use scree_faults::Link;
 
+use super::Network;
 use super::packet::{TRAIN_BYTES_MAX, Train};
 use super::strain::Tally;
-use super::{Network, node_at};
 use crate::clock;
 use crate::wire::Links;
 
@@ -43,8 +43,8 @@ pub struct Forwarder {
     network: Arc<Network>,
     number: usize,
     epoll: OwnedFd,
-    /// The links into each node, by [`NodeId::index`].
-    links: Vec<Links>,
+    /// The links into each node.
+    links: BTreeMap<NodeId, Links>,
     /// When the latest parcel on each link reaches its end. Jitter keeps the order.
     reached: BTreeMap<(NodeId, NodeId), Duration>,
     buffer: Box<[u8]>,
@@ -84,12 +84,12 @@ impl Forwarder {
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
         let doorbell = &network.mailboxes[number].doorbell;
         epoll::add(&epoll, doorbell, EventData::new_u64(DOORBELL), EventFlags::IN | EventFlags::ET)?;
-        let mut links = Vec::new();
-        for (index, host) in network.hosts.iter().enumerate() {
-            let node = NodeId::from_index(index);
-            links.push(Links::new(node, host.neighbours.clone(), host.board.clone(), network.lines.clone()));
+        let mut links = BTreeMap::new();
+        for host in network.hosts.values().flatten() {
+            let node = host.node;
+            links.insert(node, Links::new(node, host.neighbours.clone(), host.board.clone(), network.lines.clone()));
             if host.forwarder == number {
-                epoll::add(&epoll, &host.device, EventData::new_u64(index as u64), EventFlags::IN)?;
+                epoll::add(&epoll, &host.device, EventData::new_u64(node.index() as u64), EventFlags::IN)?;
             }
         }
         let (buffer, (reached, tally)) = (vec![0; TRAIN_BYTES_MAX].into(), Default::default());
@@ -124,12 +124,12 @@ impl Forwarder {
 
     fn read(&mut self, from: NodeId) -> Result<()> {
         for _ in 0..READS_PER_TURN {
-            let bytes = match (&self.network.hosts[from.index()].device).read(&mut self.buffer) {
+            let bytes = match (&self.network.host(from).device).read(&mut self.buffer) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 outcome => Bytes::copy_from_slice(&self.buffer[..outcome?]),
             };
             if let Some(train) = Train::parse(bytes)
-                && let Some(to) = node_at(train.destination(), self.links.len())
+                && let Some(to) = self.network.node_at(train.destination())
             {
                 self.tally.sent_packets += train.packets() as u64;
                 self.pay_for(train.packets());
@@ -144,8 +144,7 @@ impl Forwarder {
         let parcel = |packets| Parcel { from, to, train: train.clone(), packets, sent, span, has_crossed_line: false };
         let Some(link) = self.link(from, to) else {
             // A thief of a key calls from where it is, by a way that has no faults.
-            let is_thief =
-                [from, to].iter().any(|node| self.network.hosts[node.index()].board.orders().get().is_some());
+            let is_thief = [from, to].into_iter().any(|node| self.network.host(node).board.orders().get().is_some());
             return if is_thief { self.post(sent, parcel(0..train.packets())) } else { Ok(()) };
         };
         let mut parcels: Vec<(Duration, Parcel)> = Vec::new();
@@ -192,7 +191,7 @@ impl Forwarder {
         self.tally.add_delivery(packets.len(), lateness);
         self.pay_for(packets.len());
         let parts = [&train.headers(packets.clone()), train.payload(packets.clone())];
-        Ok((&self.network.hosts[to.index()].device).write_vectored(&parts.map(IoSlice::new)).map(drop)?)
+        Ok((&self.network.host(to).device).write_vectored(&parts.map(IoSlice::new)).map(drop)?)
     }
 
     /// In CPU time, so that a wait for the core comes on top.
@@ -205,12 +204,12 @@ impl Forwarder {
     }
 
     fn link(&mut self, from: NodeId, to: NodeId) -> Option<&mut Link> {
-        let links = &mut self.links[to.index()];
+        let links = self.links.get_mut(&to)?;
         links.is_neighbour(from).then(|| links.incoming(from))
     }
 
     fn post(&self, due: Duration, parcel: Parcel) -> Result<()> {
-        self.network.mailboxes[self.network.hosts[parcel.to.index()].forwarder].post(due, parcel)
+        self.network.mailboxes[self.network.host(parcel.to).forwarder].post(due, parcel)
     }
 
     fn mailbox(&self) -> &Mailbox {

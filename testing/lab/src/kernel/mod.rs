@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use scree_base::NodeId;
-use scree_faults::Lines;
+use scree_faults::{ByNode, Lines};
 
 use crate::board::Board;
 pub use counting::counted;
@@ -33,20 +33,23 @@ pub use strain::Strain;
 
 /// The nodes follow it, by [`NodeId::index`].
 const FIRST_IP: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
+/// A further member's address is its end's, with its seat in these bits.
+const SEAT_SHIFT: u32 = 21;
 const LINK_PORT: u16 = 7000;
 const REPORT_GAP: Duration = Duration::from_secs(1);
 
 /// It runs until the process ends.
 pub struct Network {
     settings: Settings,
-    /// By [`NodeId::index`].
-    hosts: Vec<Host>,
+    /// `None` for the seats that an end does not have.
+    hosts: ByNode<Option<Host>>,
     /// One for each forwarder.
     mailboxes: Vec<Mailbox>,
     lines: Lines,
 }
 
 struct Host {
+    node: NodeId,
     namespace: Namespace,
     device: File,
     board: Arc<Board>,
@@ -55,16 +58,20 @@ struct Host {
 }
 
 impl Network {
-    /// Takes each node's board and neighbours, by [`NodeId::index`].
-    pub fn start(settings: Settings, nodes: Vec<(Arc<Board>, Vec<NodeId>)>, lines: Lines) -> Result<Arc<Network>> {
+    /// Takes each node's board and neighbours.
+    pub fn start(
+        settings: Settings,
+        nodes: Vec<(NodeId, Arc<Board>, Vec<NodeId>)>,
+        lines: Lines,
+    ) -> Result<Arc<Network>> {
         let placement = settings.placement()?;
-        let host = |(index, (board, neighbours))| {
-            let node = NodeId::from_index(index);
-            let (namespace, device) = Namespace::create(ip(node), settings.mtu, !settings.no_offload)?;
-            Ok(Host { namespace, device, board, neighbours, forwarder: placement.forwarder_of(node) })
-        };
-        let hosts = nodes.into_iter().enumerate().map(host).collect::<Result<_>>();
-        let hosts = hosts.context("the kernel network needs root, /dev/net/tun, `ip` and Linux 6.2")?;
+        let mut hosts = ByNode::new(nodes.len(), |_| None);
+        for (node, board, neighbours) in nodes {
+            let (namespace, device) = Namespace::create(ip(node), settings.mtu, !settings.no_offload)
+                .context("the kernel network needs root, /dev/net/tun, `ip` and Linux 6.2")?;
+            let forwarder = placement.forwarder_of(node);
+            hosts[node.index()] = Some(Host { node, namespace, device, board, neighbours, forwarder });
+        }
         let mailboxes = placement.forwarders.iter().map(|_| Mailbox::new()).collect::<Result<_>>()?;
         let network = Arc::new(Network { settings, hosts, mailboxes, lines });
         for (number, cores) in placement.forwarders.into_iter().enumerate() {
@@ -87,12 +94,22 @@ impl Network {
 
     /// Where the node's process can [`Namespace::open`] it.
     pub fn namespace_path(&self, node: NodeId) -> PathBuf {
-        self.hosts[node.index()].namespace.path()
+        self.host(node).namespace.path()
     }
 
     pub fn strain(&self) -> Strain {
-        let unread = self.hosts.iter().map(|host| host.namespace.dropped_packets()).sum();
+        let unread = self.hosts.values().flatten().map(|host| host.namespace.dropped_packets()).sum();
         Strain::of(self.mailboxes.iter().map(Mailbox::tally), unread, self.settings.machines.is_some())
+    }
+
+    fn host(&self, node: NodeId) -> &Host {
+        self.hosts[node.index()].as_ref().expect("only nodes of the mesh are named")
+    }
+
+    fn node_at(&self, ip: Ipv4Addr) -> Option<NodeId> {
+        let offset = ip.to_bits().checked_sub(FIRST_IP.to_bits())?;
+        let end = NodeId::from_index(offset as usize % (1 << SEAT_SHIFT));
+        Some(self.hosts.get(end.member((offset >> SEAT_SHIFT).try_into().ok()?)?)?.as_ref()?.node)
     }
 
     fn write_report(&self, path: &Path) -> Result<()> {
@@ -120,10 +137,5 @@ fn spawn(name: String, work: impl FnOnce() -> Result<()> + Send + 'static) -> io
 }
 
 fn ip(node: NodeId) -> Ipv4Addr {
-    Ipv4Addr::from_bits(FIRST_IP.to_bits() + node.index() as u32)
-}
-
-fn node_at(ip: Ipv4Addr, nodes: usize) -> Option<NodeId> {
-    let index = ip.to_bits().checked_sub(FIRST_IP.to_bits())? as usize;
-    (index < nodes).then(|| NodeId::from_index(index))
+    Ipv4Addr::from_bits(FIRST_IP.to_bits() + node.end().index() as u32 + (u32::from(node.seat()) << SEAT_SHIFT))
 }

@@ -94,7 +94,7 @@ impl Placement {
     pub fn forwarder_of(&self, node: NodeId) -> usize {
         match self.forwarders.len() {
             count @ 3.. if node.is_relay() => 2 + (node.index() - 2) % (count - 2),
-            count => node.index() % count,
+            count => node.end().index() % count,
         }
     }
 
