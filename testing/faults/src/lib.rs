@@ -9,8 +9,10 @@
 #![forbid(unsafe_code)]
 
 mod attack;
+mod by_node;
 mod dice;
 mod fault;
+mod group;
 mod hunter;
 mod layout;
 mod line;
@@ -27,7 +29,9 @@ mod tcp;
 mod workload;
 
 pub use attack::{Attack, Corruption};
+pub use by_node::ByNode;
 pub use fault::{BadFault, Disk, Fault, Links, Unsynced};
+pub use group::{ENDS, Members, Role, Roles};
 pub use hunter::{Hunter, Quarry};
 pub use layout::Layout;
 pub use line::Lines;
@@ -40,4 +44,4 @@ pub use reaper::{Blow, Reaper};
 pub use recipe::Recipe;
 pub use spread::Spread;
 pub use tcp::{Dial, FRAMING_BYTES, SEGMENT_BYTES};
-pub use workload::{BadWorkload, TOPOLOGY_FILE, Timed, Workload, read_topology};
+pub use workload::{BadWorkload, TOPOLOGY_FILE, Timed, Workload, read_topology, write_topology};

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use scree_base::NodeId;
 
+use crate::by_node::{FURTHER_MEMBERS, place};
 use crate::link::wire_time;
 
 /// A packet that would have to wait longer is lost.
@@ -62,7 +63,7 @@ impl Lines {
     }
 
     pub fn words(nodes: usize) -> usize {
-        nodes * 2 * QUEUE_WORDS
+        (FURTHER_MEMBERS + nodes) * 2 * QUEUE_WORDS
     }
 
     /// `None` lifts the line.
@@ -79,7 +80,7 @@ impl Lines {
     }
 
     fn queue_words(&self, node: NodeId, way: Way) -> &[AtomicU64; QUEUE_WORDS] {
-        &(*self.0).as_ref().as_chunks().0[2 * node.index() + way as usize]
+        &(*self.0).as_ref().as_chunks().0[2 * place(node) + way as usize]
     }
 }
 
