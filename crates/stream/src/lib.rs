@@ -34,8 +34,7 @@ pub use checkpoint::Checkpoint;
 pub use endpoint::{Endpoint, Machine, PortCall};
 pub use job::{Done, Job, Worker};
 pub use limits::{
-    ATTRIBUTES_BYTES_MAX, DATED_PRODUCERS_MAX, EXTRA_BYTES_MAX, PAYLOAD_BYTES_MAX, PRODUCER_NAME_BYTES_MAX,
-    PRODUCERS_MAX, SEAMS_MAX,
+    ATTRIBUTES_BYTES_MAX, DATED_PRODUCERS_MAX, PAYLOAD_BYTES_MAX, PRODUCER_NAME_BYTES_MAX, PRODUCERS_MAX, SEAMS_MAX,
 };
 pub use mark::{Digest, Mark, ShortDigest, StreamId};
 pub use message::{Attributes, Content, Draft, Message};

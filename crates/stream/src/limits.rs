@@ -117,8 +117,6 @@ pub const EPOCH_LEAP_MAX: u64 = 1 << 8;
 pub const APPENDS_OUT_MAX: usize = 4;
 /// A member keeps this much of the log before its snapshot, so that one that has lagged for a second needs no refill.
 pub const GROUP_SLACK_BYTES: usize = 64 << 20;
-/// What whoever runs a member may add to its heartbeats.
-pub const EXTRA_BYTES_MAX: usize = scree_group::SOFT_STATE_BYTES_MAX - (4 << 10);
 
 /// A leader appends nothing while this much follows its snapshot. That is more than a full window and what is saved
 /// between two checkpoints, even if each message is an entry of its own.

@@ -12,13 +12,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use scree_base::{Charter, Instant, SecretKey, Verified};
-use scree_group::{Member, Read, Roster, Seat, Transmit};
+use scree_group::{Member, Read, Roster, Transmit};
 use scree_log::Disk;
 
 use self::replica::Replica;
 use crate::endpoint::Machine;
 use crate::identity::Identity;
-use crate::limits::EXTRA_BYTES_MAX;
 use crate::recovery::anchored::AnchorState;
 use crate::{Done, Endpoint, Job, OpenError, PortCall, Report, Settings, Store, Worker};
 
@@ -120,19 +119,6 @@ impl<E: Machine> Seated<E> {
 
     pub fn poll_transmit(&mut self) -> Option<Transmit> {
         self.replica_mut()?.member.poll_transmit()
-    }
-
-    /// Replaces what goes to the other members with each heartbeat. It is neither stored nor sure to arrive.
-    pub fn set_extra(&mut self, extra: Bytes) {
-        assert!(extra.len() <= EXTRA_BYTES_MAX, "{} bytes do not fit a heartbeat", extra.len());
-        if let Some(replica) = self.replica_mut() {
-            replica.extra = extra;
-        }
-    }
-
-    /// The newest that has come from that member since it started. Empty if none has.
-    pub fn extra(&self, seat: Seat) -> Bytes {
-        self.replica().map(|replica| replica.extra_of(seat)).unwrap_or_default()
     }
 
     fn order(&mut self, change: impl FnOnce(&mut AnchorState)) -> bool {

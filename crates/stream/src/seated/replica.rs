@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use scree_base::{Charter, Instant, NodeId, SecretKey, Verified, decode, encode};
-use scree_group::{Config, Event, Member, Roster, Seat};
+use scree_group::{Config, Event, Member, Roster};
 use scree_log::Disk;
 
 use super::applied::{Applied, Notes};
@@ -21,13 +21,8 @@ use crate::outbox::Outbox;
 use crate::recovery::tenure::Tenure;
 use crate::{Done, Endpoint, Job, OpenError, PortCall, Report, Settings, State, Store, Worker};
 
-/// The soft state begins with a leader's term and the last position that it knows to be saved.
-const PROGRESS_BYTES: usize = 16;
-
 pub struct Replica<E> {
     pub member: Member,
-    /// The rest of the soft state.
-    pub extra: Bytes,
     /// `None` only while it changes.
     role: Option<Role<E>>,
     applied: Applied,
@@ -65,7 +60,6 @@ impl<E: Machine> Replica<E> {
         let config = Config { key, roster, log_bytes_max, slack_bytes: GROUP_SLACK_BYTES };
         let mut replica = Replica {
             member: Member::new(now, config, recovered, rng.random())?,
-            extra: Bytes::new(),
             role: Some(Role::Follower(keeper.into())),
             applied: Applied::default(),
             compacted: 0,
@@ -86,11 +80,6 @@ impl<E: Machine> Replica<E> {
 
     pub fn reign_mut(&mut self) -> Option<&mut Reign<E>> {
         if let Some(Role::Leader(reign)) = &mut self.role { Some(reign) } else { None }
-    }
-
-    pub fn extra_of(&self, seat: Seat) -> Bytes {
-        let state = self.member.soft_state(seat);
-        state.slice(state.len().min(PROGRESS_BYTES)..)
     }
 
     /// Ends every input.
@@ -164,8 +153,7 @@ impl<E: Machine> Replica<E> {
     /// At the receiver that is all that is committed. A sender's follower has it from the leader whose log it applies.
     fn saved_position(&self) -> u64 {
         let told = || {
-            let state = self.member.soft_state(self.member.leader()?);
-            let (term, position): (u64, u64) = decode(state.get(..PROGRESS_BYTES)?).ok()?;
+            let (term, position): (u64, u64) = decode(self.member.soft_state(self.member.leader()?)).ok()?;
             (term == self.applied.point().term).then_some(position)
         };
         match E::END {
@@ -176,8 +164,7 @@ impl<E: Machine> Replica<E> {
 
     fn tick(&mut self, now: Instant) {
         let progress = (self.reign().map_or(0, |reign| reign.term), self.applied.saved_point().position);
-        let state = [&encode(&progress), &self.extra[..]].concat();
-        self.member.set_soft_state(state.into()).expect("the extra part is bounded");
+        self.member.set_soft_state(encode(&progress).into()).expect("it is short");
         self.member.handle_timeout(now);
         if let Some(Role::Leader(reign)) = &mut self.role {
             reign.tick(&mut self.member);

@@ -10,8 +10,8 @@ use super::OpenError;
 use super::kept::Kept;
 use crate::StreamId;
 use crate::job::Term;
-use crate::recovery::admission::{Reused, Tip};
-use crate::recovery::anchored::{AnchorState, Bookmarks};
+use crate::recovery::admission::Tip;
+use crate::recovery::anchored::AnchorState;
 use crate::recovery::lineage::{Generation, Lineage};
 use crate::wire::Ballot;
 

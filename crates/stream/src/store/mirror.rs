@@ -116,7 +116,7 @@ impl Mirror {
             self.has_dead_branch = false;
         }
         while !lacked.is_empty() {
-            let records = commit_group(lacked.iter());
+            let records = Vec::from_iter(commit_group(lacked.iter()).iter().map(Batch::record));
             head.append(&records)?;
             let written = lacked.split_off(..records.len()).filter(|it| !it.is_empty()).expect("requests are whole");
             self.logged.extend(written.iter().map(|batch| batch.end.digest.0));

@@ -156,6 +156,13 @@ impl<E: Machine + Role> End<E> {
         let report = self.member(seat).map(Member::report);
         report.is_some_and(|it| it.members[seat].standing == Standing::Current && it.committed.granted > 0)
     }
+
+    fn add_host(&mut self, keys: &Keys, seat: usize) {
+        let keys = keys.of_seat(seat);
+        self.public_keys.push(keys.of(E::END).1.public().signing);
+        self.starts.push(0);
+        self.hosts.push(Host { own_keys: Some(keys), ..Host::new(SimDisk::default()) });
+    }
 }
 
 fn millis(now: Instant) -> Millis {
