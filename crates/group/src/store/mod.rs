@@ -247,9 +247,12 @@ impl Store {
                 appender.append_tagged(records, tags).ok();
                 appender.finish();
             }
-            // Segments first. Their batches would pass for those of whatever the register says next.
+            // The term that orders it goes first, and then the segments. Dead batches would pass for damage.
             Step::Cut { index, position } => {
-                position.map_or(Ok(()), |position| self.cut_segments(position))?;
+                if let Some(position) = position {
+                    head().sync(0)?;
+                    self.cut_segments(*position)?;
+                }
                 head().cut_after(*index);
             }
             Step::Clear { version } => {

@@ -176,6 +176,20 @@ fn the_term_is_synced_with_its_job() {
 }
 
 #[test]
+fn no_entry_is_cut_before_the_term_that_orders_it_is_stored() {
+    for changes in 0..40 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(changes.into());
+        let (disk, store, log) = folder(rng);
+        disk.crash_after(Some(changes));
+        drop(run(&store, vec![Step::Term(4), Step::Cut { index: 3, position: Some(3) }]));
+        disk.cut_power(rng);
+        disk.crash_after(None);
+        let recovered = open(&disk, OnDamage::Refuse, rng).unwrap().1;
+        assert!(recovered.term == 4 || recovered.entries == log);
+    }
+}
+
+#[test]
 fn damage_is_refused_alone_and_is_an_old_disk_in_a_group() {
     let rng = &mut ChaCha8Rng::seed_from_u64(1);
     let (disk, _, log) = folder(rng);
