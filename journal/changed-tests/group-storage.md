@@ -9,3 +9,4 @@
 | `service`: the incarnations that are invalid | They have a type | the same two, and one of another roster |
 | the nemesis: `tell_roster` | It gave `handle_roster` a roster that was in no config, which is now against its contract | it installs the roster at one machine, from which others hear it. A disaster no longer installs it everywhere, which is harsher |
 | the nemesis: `spare_a_majority` | It chose current members and then gave them a new roster, which can make them recover (seed 107,196) | it gives the roster first |
+| eight planted bugs of `group-sim` | Their lines have changed | the same bugs. `register-before-cut` now stores the cut register first, since tags would make its old form harmless to the log. Five are new |
