@@ -82,6 +82,13 @@ impl<E: Machine> Replica<E> {
         if let Some(Role::Leader(reign)) = &mut self.role { Some(reign) } else { None }
     }
 
+    pub fn keeper(&self) -> &Keeper {
+        match self.role.as_ref().expect("it has a role") {
+            Role::Follower(keeper) => keeper,
+            Role::Leader(reign) => reign.machine.keeper(),
+        }
+    }
+
     /// Ends every input.
     pub fn settle(&mut self, now: Instant) {
         while let Some(event) = self.member.poll_event() {
