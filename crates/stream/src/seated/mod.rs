@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use scree_base::{Charter, Instant, SecretKey, Verified};
-use scree_group::{Member, Read, Roster, Transmit};
+use scree_group::{Member, Read, Roster, Seat, Transmit};
 use scree_log::Disk;
 
 use self::replica::Replica;
