@@ -73,7 +73,7 @@ pub fn run(seat: usize, addresses: &[SocketAddr], folder: &Path, rate: u32) -> R
             Ok(Input::Done(done)) => member.handle_done(done),
             Ok(Input::HandOver) => _ = member.hand_over(None)?,
             Ok(Input::Stop) => return Ok(()),
-            Err(_) => {}
+            Ok(Input::Arrival(Arrival::Gossip(..))) | Err(_) => {}
         }
         member.handle_timeout(origin + started.elapsed());
         while let Some(event) = member.poll_event() {

@@ -199,7 +199,7 @@ fn a_group_that_waits_says_for_whom_and_goes_on_once_that_one_is_excused() {
     SENDERS.into_iter().for_each(|member| mesh.kill(member));
     let at = mesh.at(&SENDERS);
     mesh.start("sender.1");
-    let (code, words) = mesh.await_findings("sender.1", &["group_waits"]);
+    let (code, words) = mesh.await_findings("sender.1", &["group_waits", "one_copy"]);
     assert!(code == 2 && words.contains("waits for sender and sender.2,") && !words.contains("excuse"), "{words}");
     mesh.fail(&format!("group excuse sender {at}"), "", "none of these addresses answers as sender.2");
     mesh.fail(&format!("group excuse sender sender.2 {at}"), "", "no majority");
@@ -208,7 +208,7 @@ fn a_group_that_waits_says_for_whom_and_goes_on_once_that_one_is_excused() {
     for member in &SENDERS[1..] {
         wait_until("it waits for one", || mesh.get(member, "/readyz").1.contains("waits for sender,"));
     }
-    assert!(mesh.await_findings("sender.1", &["group_waits"]).1.contains("`scree group excuse`"));
+    assert!(mesh.get("sender.1", "/healthz").1.contains("`scree group excuse`"));
     assert!(mesh.get("sender.1", "/metrics").1.contains("scree_member_awaited{member=\"sender\"} 1\n"));
     mesh.succeed(&format!("group excuse sender {at}"), "");
     mesh.succeed("send", "after\n");
