@@ -191,7 +191,7 @@ impl Forwarder {
         self.tally.add_delivery(packets.len(), lateness);
         self.pay_for(packets.len());
         let parts = [&train.headers(packets.clone()), train.payload(packets.clone())];
-        Ok((&self.network.host(to).device).write_vectored(&parts.map(IoSlice::new)).map(drop)?)
+        Ok((&self.network.host(*to).device).write_vectored(&parts.map(IoSlice::new)).map(drop)?)
     }
 
     /// In CPU time, so that a wait for the core comes on top.

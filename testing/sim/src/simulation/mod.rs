@@ -15,7 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use scree_attack::Corruptible;
 use scree_base::{Charter, Instant, NodeId, Verified};
-use scree_faults::{ByNode, Disk, Fault, Hunter, Load, Members, Roles, Schedule, Shape, Timed, Workload};
+use scree_faults::{ByNode, Disk, Hunter, Load, Members, Roles, Schedule, Shape, Timed, Workload};
 use scree_mesh::{Machine, Settings, Survey};
 
 use self::papers::Papers;

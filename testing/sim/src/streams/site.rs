@@ -121,7 +121,7 @@ impl<E: Machine> Running<E> {
         while let Some((_, from, letter)) = self.mailbox.pop_front_if(|(due, ..)| *due <= now) {
             match letter {
                 Letter::Frame(frame) => {
-                    if let Some(Err(flaw)) = self.endpoint.with_member(clock, |it| it.handle_frame(&from, frame)) {
+                    if let Some(Err(flaw)) = self.endpoint.with_member(clock, |it| it.handle_frame(&from, &frame)) {
                         score.note_violation(now, format!("a member refused its peer's frame: {flaw}"));
                     }
                 }
