@@ -184,7 +184,7 @@ impl<E: Machine + Role> Scene<'_, E> {
         disk.crash_after(self.dice.random_bool(0.1).then(|| self.dice.random_range(1..20)));
         match self.end.start(host, self.keys, self.settings, self.dice) {
             Ok(()) => Ok(None),
-            Err(OpenError::Disk(_)) => {
+            Err(OpenError::Disk(_) | OpenError::Member(scree_group::OpenError::Disk(_))) => {
                 disk.cut_power(self.dice);
                 Ok(Some("starts cut short"))
             }
