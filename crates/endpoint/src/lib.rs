@@ -157,8 +157,8 @@ fn serve<R: Role>(
     operators.spawn(watch.clone().run(mesh.handle(), clients.handle().clone()));
     operators.spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
     if let Some(joining) = joining {
-        let (driver, exclusions, readers) = (driver.clone(), exclusions.clone(), watch.readers.clone());
-        joining.join(Parts { node, driver, port: mesh.handle(), exclusions, readers }, operators.handle().clone())?;
+        let (driver, exclusions) = (driver.clone(), exclusions.clone());
+        joining.join(Parts { node, driver, port: mesh.handle(), exclusions, watch }, operators.handle().clone())?;
     }
     let scheme = if access.is_some() { "https" } else { "http" };
     tracing::info!(api = %config.api, admin = %format_args!("{scheme}://{}", config.admin), "serving");

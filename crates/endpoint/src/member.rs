@@ -19,10 +19,10 @@ use super::driver::{Driver, Role};
 use super::exclusions::Exclusions;
 use super::leadership::member_at;
 use super::peers::{Gossip, Peers};
-use super::watch::NamedReaders;
+use super::watch::Watch;
 
 /// So old are the routes that a successor starts from, at most.
-const ROUTES_GAP: Duration = Duration::from_millis(100);
+const GOSSIP_GAP: Duration = Duration::from_millis(100);
 /// The heir has half a second to catch up, and then needs two syncs to win.
 const HANDOVER_WAIT_MAX: Duration = Duration::from_secs(2);
 const HANDOVER_CHECK_GAP: Duration = Duration::from_millis(2);
@@ -40,7 +40,7 @@ pub struct Parts<R> {
     pub driver: Arc<Driver<R>>,
     pub port: Handle<Port>,
     pub exclusions: Exclusions,
-    pub readers: Arc<NamedReaders>,
+    pub watch: Arc<Watch<R>>,
 }
 
 impl Joining {
@@ -111,22 +111,22 @@ impl<R: Role> Parts<R> {
                     Routes::from_bytes(&routes).into_iter().for_each(|routes| port.import_routes(now, routes));
                 }),
                 Ok(Gossip::Cases(update)) => self.exclusions.handle_update(from, update),
-                Ok(Gossip::Readers(member, readers)) => self.readers.compare(member, &readers),
+                Ok(Gossip::Profile(member, profile)) => self.watch.note_profile(member, profile),
                 Err(error) => tracing::debug!(%error, %from, "dropped a member's gossip"),
             },
         }
     }
 
     async fn gossip(self: Arc<Self>, peers: Arc<Peers>) {
-        let tell_all = |gossip: &Gossip| peers.keys().into_iter().for_each(|key| peers.gossip(key, gossip));
-        let readers = Gossip::Readers(self.node, self.readers.own.clone());
         loop {
-            sleep(ROUTES_GAP).await;
-            tell_all(&readers);
+            sleep(GOSSIP_GAP).await;
+            let profile = self.watch.own_profile();
+            self.watch.note_profile(self.node, profile.clone());
+            peers.gossip_to_all(&Gossip::Profile(self.node, profile));
             let (reply, routes) = oneshot::channel();
             self.port.call(|port, now| drop(reply.send(port.is_leading().then(|| port.export_routes(now)))));
             if let Ok(Some(routes)) = routes.await {
-                tell_all(&Gossip::Routes(routes.to_bytes()));
+                peers.gossip_to_all(&Gossip::Routes(routes.to_bytes()));
             }
         }
     }

@@ -25,8 +25,16 @@ pub enum Gossip {
     /// The leader's [`scree_mesh::Routes`].
     Routes(Vec<u8>),
     Cases(Update),
-    /// The author's name, and the named readers in its config.
-    Readers(NodeId, BTreeSet<String>),
+    Profile(NodeId, Profile),
+}
+
+/// What a member says of itself, for the others' status.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Profile {
+    /// The named readers in its config.
+    pub readers: BTreeSet<String>,
+    /// Saved ones that are yet to be refilled.
+    pub missing_messages: u64,
 }
 
 impl Peers {
@@ -70,6 +78,10 @@ impl Peers {
         if let Some(transport) = self.unless_isolated() {
             transport.gossip(to, Bytes::from(encode(gossip)).into());
         }
+    }
+
+    pub fn gossip_to_all(&self, gossip: &Gossip) {
+        self.keys().into_iter().for_each(|key| self.gossip(key, gossip));
     }
 
     fn unless_isolated(&self) -> Option<RwLockReadGuard<'_, Transport>> {

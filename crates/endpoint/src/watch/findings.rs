@@ -10,7 +10,7 @@ use scree_stream::{Overreach, PRODUCERS_MAX, Reason, Report, State};
 use serde::{Deserialize, Serialize};
 
 use super::gauge::Window;
-use super::group::{Group, MemberState};
+use super::group::{Group, Member, MemberState};
 
 /// Longer than the mesh takes to find its way round a failure.
 const SILENCE_S: f32 = 1.5;
@@ -52,8 +52,6 @@ pub struct Facts<'a> {
     pub report: &'a Report,
     /// With this member's name.
     pub group: Option<(NodeId, &'a Group)>,
-    /// The members that name other readers.
-    pub dissenters: &'a [NodeId],
     pub first_expiry: &'a Expiry,
     /// The sender's.
     pub window: Option<&'a Window>,
@@ -96,8 +94,8 @@ impl Facts<'_> {
                 .flatten()
                 .collect();
         }
-        let hold_up = self.stuck().or_else(|| match self.report.state {
-            State::Following => self.no_leader(),
+        let hold_up = self.stuck().or_else(|| match self.group {
+            Some((own, group)) if group.leader != Some(own) => no_leader(own, group),
             _ => self.silence().or_else(|| self.catching_up()).or_else(|| self.stall()),
         });
         let all = [
@@ -109,6 +107,7 @@ impl Facts<'_> {
             self.loss(),
             self.refused_reader(),
             self.absent_members(),
+            self.refilling_members(),
             self.other_readers(),
             self.one_copy(),
             self.moved_anchor(),
@@ -131,28 +130,6 @@ impl Facts<'_> {
         Some(warning("upkeep_failed", format!("The stream goes on, but the log's {}.", self.report.detail.as_ref()?)))
     }
 
-    fn no_leader(&self) -> Option<Finding> {
-        let (own, group) = self.group?;
-        if group.members[usize::from(own.seat())].state == MemberState::Retired {
-            return Some(critical(
-                "retired",
-                format!("Another machine has replaced this one as {own}. Switch it off."),
-            ));
-        }
-        if group.waits_for.is_empty() {
-            let words = "This member knows of no leader. If that lasts, check the network between the members.";
-            return group.leader.is_none().then(|| critical("no_leader", words.to_owned()));
-        }
-        let excuse = if group.may_excuse { "excused (`scree group excuse`) or " } else { "" };
-        let words = format!(
-            "The group waits for {}, which may have the only copy of accepted messages. It goes on once each runs on \
-             a working disk and reaches this member, or, at the risk of those messages, is {excuse}replaced \
-             (`scree member replace`).",
-            group.waits_for.iter().join(" and ")
-        );
-        Some(critical("group_waits", words))
-    }
-
     fn absent_members(&self) -> Option<Finding> {
         let (_, group) = self.group.filter(|(_, group)| group.leader.is_some())?;
         let absent = group.members.iter().filter(|member| !member.state.is_current());
@@ -164,9 +141,22 @@ impl Facts<'_> {
         (!absent.is_empty()).then(|| warning("member_absent", format!("{absent} {margin}")))
     }
 
-    fn other_readers(&self) -> Option<Finding> {
+    fn refilling_members(&self) -> Option<Finding> {
         let names =
-            Some(self.dissenters.iter().join(" and ")).filter(|names| !names.is_empty() && !self.is_sender())?;
+            self.members_that(|it| it.state.is_current() && it.missing_messages.is_some_and(|count| count > 0))?;
+        Some(warning(
+            "member_refilling",
+            format!("Older messages are still being copied to {names}. Keep the other disks."),
+        ))
+    }
+
+    fn members_that(&self, test: impl Fn(&&Member) -> bool) -> Option<String> {
+        let names = self.group?.1.members.iter().filter(test).map(|member| member.name).join(" and ");
+        (!names.is_empty()).then_some(names)
+    }
+
+    fn other_readers(&self) -> Option<Finding> {
+        let names = self.members_that(|member| member.has_other_readers && !self.is_sender())?;
         let advice = "Make them the same, since a leader that lacks a name prunes what that reader has not confirmed.";
         Some(warning("readers_differ", format!("`readers` differs between this member and {names}. {advice}")))
     }
@@ -338,6 +328,24 @@ impl Facts<'_> {
     }
 }
 
+fn no_leader(own: NodeId, group: &Group) -> Option<Finding> {
+    if group.members[usize::from(own.seat())].state == MemberState::Retired {
+        return Some(critical("retired", format!("Another machine has replaced this one as {own}. Switch it off.")));
+    }
+    if group.waits_for.is_empty() {
+        let words = "This member knows of no leader. If that lasts, check the network between the members.";
+        return group.leader.is_none().then(|| critical("no_leader", words.to_owned()));
+    }
+    let excuse = if group.may_excuse { "excused (`scree group excuse`) or " } else { "" };
+    let words = format!(
+        "The group waits for {}, which may have the only copy of accepted messages. It goes on once each runs on \
+             a working disk and reaches this member, or, at the risk of those messages, is {excuse}replaced \
+             (`scree member replace`).",
+        group.waits_for.iter().join(" and ")
+    );
+    Some(critical("group_waits", words))
+}
+
 /// The words may quote a client, and end up on a terminal.
 fn warning(reason: &str, words: String) -> Finding {
     Finding { reason: reason.to_owned(), health: Health::Warning, words: printable(&words) }
@@ -360,7 +368,6 @@ mod tests {
         let facts = Facts {
             report,
             group: None,
-            dissenters: &[],
             first_expiry,
             window,
             survey,

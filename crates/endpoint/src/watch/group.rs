@@ -1,14 +1,14 @@
 //! The group as one of its members sees it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fmt;
-use std::sync::{Mutex, MutexGuard};
 
 use scree_base::NodeId;
 use scree_group::{MemberReport, Report};
 use serde::{Deserialize, Serialize};
 
 use crate::leadership::member_at;
+use crate::peers::Profile;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Group {
@@ -30,7 +30,11 @@ pub struct Member {
     pub state: MemberState,
     /// How many committed messages it had yet to sync when it last said. Absent if it never has.
     pub lag_messages: Option<u64>,
+    /// Older messages that it has yet to be refilled with. Absent if it has never said.
+    pub missing_messages: Option<u64>,
     pub silent_s: Option<f64>,
+    /// Its config names other readers than this member's.
+    pub has_other_readers: bool,
 }
 
 /// See [`scree_group::Standing`].
@@ -48,37 +52,21 @@ pub enum MemberState {
     Retired,
 }
 
-/// Finds the members whose configs name other readers. As leader, one that lacks a name would prune what that reader needs.
-pub struct NamedReaders {
-    pub own: BTreeSet<String>,
-    dissenters: Mutex<BTreeSet<NodeId>>,
-}
-
-impl NamedReaders {
-    pub fn new(own: &[String]) -> NamedReaders {
-        NamedReaders { own: own.iter().cloned().collect(), dissenters: Mutex::default() }
-    }
-
-    pub fn compare(&self, member: NodeId, readers: &BTreeSet<String>) {
-        if *readers == self.own {
-            self.dissenters().remove(&member)
-        } else {
-            self.dissenters().insert(member)
-        };
-    }
-
-    pub fn dissenters(&self) -> MutexGuard<'_, BTreeSet<NodeId>> {
-        self.dissenters.lock().expect("nothing panics under this lock")
-    }
-}
-
 impl Group {
-    pub fn new(node: NodeId, report: Report) -> Group {
-        let member = |(seat, it): (usize, &MemberReport)| Member {
-            name: member_at(node, seat),
-            state: MemberState::new(it.standing, report.leader == Some(seat)),
-            lag_messages: it.lag_messages,
-            silent_s: it.silent_for.map(|span| span.as_secs_f64()),
+    pub fn new(node: NodeId, report: Report, profiles: &BTreeMap<NodeId, Profile>) -> Group {
+        let member = |(seat, it): (usize, &MemberReport)| {
+            let name = member_at(node, seat);
+            let profile = profiles.get(&name);
+            Member {
+                name,
+                state: MemberState::new(it.standing, report.leader == Some(seat)),
+                lag_messages: it.lag_messages,
+                missing_messages: profile.map(|profile| profile.missing_messages),
+                silent_s: it.silent_for.map(|span| span.as_secs_f64()),
+                has_other_readers: profile
+                    .zip(profiles.get(&node))
+                    .is_some_and(|(its, own)| its.readers != own.readers),
+            }
         };
         Group {
             leader: report.leader.map(|seat| member_at(node, seat)),

@@ -12,7 +12,7 @@ mod probe;
 mod summary;
 mod workers;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -36,7 +36,7 @@ use self::findings::{Ages, Facts};
 pub use self::findings::{Finding, Health};
 pub use self::gauge::Gauge;
 use self::gauge::{Waits, Window};
-pub use self::group::{Group, NamedReaders};
+pub use self::group::Group;
 use self::probe::Probe;
 use self::summary::Routing;
 pub use self::summary::{Second, Summary};
@@ -46,6 +46,7 @@ use super::driver::{Driver, Role};
 use super::exclusions::Exclusions;
 use super::leadership::Lead;
 use super::papers::Papers;
+use super::peers::Profile;
 
 /// One point of the history.
 const SAMPLE_GAP: Duration = Duration::from_secs(1);
@@ -55,7 +56,6 @@ const HISTORY_SECONDS_MAX: usize = 300;
 const SAMPLE_AGE_MAX: Duration = Duration::from_secs(10);
 
 pub struct Watch<R> {
-    pub readers: Arc<NamedReaders>,
     node: NodeId,
     papers: Papers,
     driver: Arc<Driver<R>>,
@@ -63,6 +63,7 @@ pub struct Watch<R> {
     exclusions: Exclusions,
     probe: Probe,
     has_fast_router: bool,
+    readers: BTreeSet<String>,
     samples: Mutex<Samples>,
 }
 
@@ -76,6 +77,8 @@ struct Samples {
     survey: Option<Arc<Survey>>,
     routing: Option<Routing>,
     history: VecDeque<Second>,
+    /// The latest of each member of the group.
+    profiles: BTreeMap<NodeId, Profile>,
     /// Since the start.
     waits: Waits,
 }
@@ -105,11 +108,12 @@ impl<R: Role> Watch<R> {
             survey: None,
             routing: None,
             history: VecDeque::new(),
+            profiles: BTreeMap::new(),
             waits: Waits::default(),
         });
         let noted = papers.clone();
         Ok(Arc::new(Watch {
-            readers: NamedReaders::new(&endpoint.stream.readers).into(),
+            readers: endpoint.stream.readers.iter().cloned().collect(),
             node: papers.charter().node,
             papers,
             lead: driver.inspect(|role, _| role.leadership().subscribe()),
@@ -157,15 +161,13 @@ impl<R: Role> Watch<R> {
     pub fn status(&self) -> Status {
         let (report, window) = self.read_stream();
         let group = self.driver.inspect(|role, _| role.leadership().seated.member().map(|member| member.report()));
-        let group = group.map(|report| Group::new(self.node, report));
+        let group = group.map(|report| Group::new(self.node, report, &self.samples().profiles));
         let [commit_s, chore_s, read_s] = self.driver.job_ages().map(|age| age.as_secs_f64());
         let probe = self.probe.read();
         let [sample_s, probe_s] = [self.samples().taken_at, probe.taken_at].map(|at| at.elapsed().as_secs_f64());
         let (first_expiry, samples) = (self.papers.first_expiry(), self.samples());
         let delivered_s = samples.delivered_since.map_or(0.0, |since| (samples.taken_at - since).as_secs_f64());
-        let dissenters = Vec::from_iter(self.readers.dissenters().iter().copied());
         let findings = Facts {
-            dissenters: &dissenters,
             report: &report,
             group: group.as_ref().map(|group| (self.node, group)),
             first_expiry: &first_expiry,
@@ -197,6 +199,15 @@ impl<R: Role> Watch<R> {
     pub fn metrics(&self) -> String {
         let (status, samples) = (self.status(), self.samples());
         metrics::encode(&status, samples.survey.as_deref(), &samples.waits, self.exclusions.count())
+    }
+
+    pub fn own_profile(&self) -> Profile {
+        let Report { missing, lost, .. } = self.driver.report();
+        Profile { readers: self.readers.clone(), missing_messages: missing.without(&lost).positions() }
+    }
+
+    pub fn note_profile(&self, member: NodeId, profile: Profile) {
+        self.samples().profiles.insert(member, profile);
     }
 
     pub fn survey(&self) -> Option<Arc<Survey>> {

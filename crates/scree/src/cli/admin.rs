@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use itertools::Itertools;
 use scree_api::{Address, Tls};
+use scree_base::NodeId;
 use scree_endpoint::Summary;
 use scree_node::process::printable;
 use serde::Deserialize;
@@ -57,6 +58,15 @@ impl Admins {
         self.gather().with_context(|| format!("No status from {}", self.at.trim()))
     }
 
+    /// Gives the first of those. Among several members, a follower that is well cannot stand in for its leader.
+    pub fn ask_for_end(&self) -> Result<Answer> {
+        let first = self.ask()?.swap_remove(0);
+        match first.status.other_leader().filter(|_| self.at.contains(',')) {
+            Some(leader) => bail!("No status from {leader}, which leads"),
+            None => Ok(first),
+        }
+    }
+
     fn gather(&self) -> Result<Vec<Answer>> {
         let (sender, outcomes) = mpsc::channel();
         for (index, admin) in self.each()?.into_iter().enumerate() {
@@ -90,6 +100,13 @@ impl Admins {
             .into_iter()
             .map(|address| Admin { agent: agent.clone(), address, has_tls: tls.is_some() })
             .collect())
+    }
+}
+
+impl Status {
+    /// The leader that this member follows.
+    pub fn other_leader(&self) -> Option<NodeId> {
+        self.summary.group.as_ref()?.leader.filter(|&leader| leader != self.summary.node)
     }
 }
 

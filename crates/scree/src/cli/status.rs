@@ -26,7 +26,7 @@ pub struct Status {
 
 impl Status {
     pub fn run(self) -> ExitCode {
-        let (text, code) = match self.admins.ask().map(|mut answers| answers.swap_remove(0)) {
+        let (text, code) = match self.admins.ask_for_end() {
             Ok(Answer { json, status, .. }) => {
                 (if self.json { json } else { status.describe() }, status.summary.health as u8)
             }
@@ -49,7 +49,10 @@ impl admin::Status {
             Health::Critical => format!("CRITICAL: {}", finding.words),
             Health::Warning | Health::Ok => format!("WARNING: {}", finding.words),
         });
-        let all_well = (self.summary.health == Health::Ok).then(|| "OK: The stream is healthy.".to_owned());
+        let all_well = (self.summary.health == Health::Ok).then(|| match self.other_leader() {
+            Some(leader) => format!("OK: This member follows {leader}, which knows how the stream is."),
+            None => "OK: The stream is healthy.".to_owned(),
+        });
         let rows = [self.group_rows(), self.stream_rows(), self.mesh_rows()].concat();
         let rows = rows.into_iter().map(|(label, text)| format!("{label:<8} {text}"));
         findings.chain(all_well).chain([String::new()]).chain(rows).join("\n")

@@ -186,6 +186,8 @@ fn an_order_that_makes_no_sense_or_comes_from_a_web_page_changes_nothing() {
     mesh.fail(&format!("group handover --to sender.3 {at}"), "", "sender.3 is no member of the sender");
     mesh.fail(&format!("group handover {}", mesh.at(&[follower])), "", &format!("{leader} leads, and none of these"));
     mesh.fail(&format!("group excuse {dead} {at}"), "", "the group does not wait for");
+    let status = mesh.run(&format!("status {}", mesh.at(&[follower, dead])), "");
+    assert!(status.status.code() == Some(3) && String::from_utf8_lossy(&status.stdout).contains("which leads"));
     let url = format!("http://{}/group/handover", mesh.config(leader).endpoint.unwrap().admin);
     let posted = ureq::post(url).config().proxy(None).build().header("origin", "http://example.org").send_empty();
     assert!(matches!(posted, Err(ureq::Error::StatusCode(403))));
@@ -277,6 +279,17 @@ fn lone_ends_grow_into_groups_under_load_and_then_do_without_their_first_machine
     }
     load.finish();
     assert!(mesh.succeed("read", "").starts_with("000000001 "));
+}
+
+#[test]
+fn members_that_name_different_readers_say_so() {
+    let mut mesh = Mesh::init_with_members(3);
+    mesh.configure("receiver.1", |config| config.endpoint.as_mut().unwrap().stream.readers = vec!["scada".into()]);
+    RECEIVERS.into_iter().for_each(|member| mesh.start(member));
+    for (member, others) in [("receiver", "receiver.1."), ("receiver.1", "receiver and receiver.2.")] {
+        let warning = format!("`readers` differs between this member and {others}");
+        wait_until("it warns", || mesh.get(member, "/status").1.contains(&warning));
+    }
 }
 
 #[test]
