@@ -1,0 +1,140 @@
+//! What a member of a group does beyond a lone end: it hears its peers, shares its routes, and hands over the lead.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use scree_base::{NodeId, SecretKey, decode};
+use scree_group::{Member, Refusal, Seat};
+use scree_group_net::Arrival;
+use scree_mesh::{Port, Routes};
+use scree_net::Handle;
+use scree_node::process;
+use tokio::runtime;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
+
+use super::driver::{Driver, Role};
+use super::exclusions::Exclusions;
+use super::leadership::member_at;
+use super::peers::{Gossip, Peers};
+use super::watch::NamedReaders;
+
+/// So old are the routes that a successor starts from, at most.
+const ROUTES_GAP: Duration = Duration::from_millis(100);
+/// The heir has half a second to catch up, and then needs two syncs to win.
+const HANDOVER_WAIT_MAX: Duration = Duration::from_secs(2);
+const HANDOVER_CHECK_GAP: Duration = Duration::from_millis(2);
+
+/// A member that is yet to talk to its peers.
+pub struct Joining {
+    pub peers: Arc<Peers>,
+    pub key: SecretKey,
+    pub socket: TcpListener,
+}
+
+/// The parts of the process that a member's peers bear on.
+pub struct Parts<R> {
+    pub node: NodeId,
+    pub driver: Arc<Driver<R>>,
+    pub port: Handle<Port>,
+    pub exclusions: Exclusions,
+    pub readers: Arc<NamedReaders>,
+}
+
+impl Joining {
+    /// Its tasks last as long as `runtime`.
+    pub fn join(self, parts: Parts<impl Role>, runtime: runtime::Handle) -> Result<()> {
+        let (driver, parts) = (parts.driver.clone(), Arc::new(parts));
+        runtime.spawn(parts.clone().enforce_exclusions());
+        runtime.spawn(parts.clone().gossip(self.peers.clone()));
+        let roster = order(&driver, |member| member.roster().clone())?;
+        self.peers.connect(&self.key, &roster, self.socket, move |arrival| parts.deliver(arrival))?;
+        process::before_termination(HANDOVER_WAIT_MAX, move || match runtime.block_on(hand_over(&driver, None)) {
+            Ok(heir) => tracing::info!("handed over to {heir}, and stopping"),
+            Err(error) if error.downcast_ref() == Some(&Refusal::NotLeader) => {}
+            Err(error) => tracing::warn!("stopping without a handover: {error}"),
+        })
+    }
+}
+
+/// Returns the new leader, once it has been elected. By default that is the member that is furthest.
+pub async fn hand_over(driver: &Driver<impl Role>, to: Option<NodeId>) -> Result<NodeId> {
+    let to = to.map(|name| seat_of(driver, name)).transpose()?;
+    let (own, heir) = order(driver, |member| match member.seat() {
+        own if member.leader() == Some(own) && to == Some(own) => Ok((None, own)),
+        own => member.hand_over(to).map(|heir| (Some(own), heir)),
+    })??;
+    let deadline = Instant::now() + HANDOVER_WAIT_MAX;
+    loop {
+        let (leader, end) = order(driver, |member| (member.leader(), member.roster().end))?;
+        match leader.filter(|&leader| Some(leader) != own) {
+            Some(leader) if to.is_none_or(|to| to == leader) => return Ok(member_at(end, leader)),
+            Some(leader) => bail!("{} has been elected instead", member_at(end, leader)),
+            None if Instant::now() >= deadline => bail!("{} has not taken over; see its status", member_at(end, heir)),
+            None => sleep(HANDOVER_CHECK_GAP).await,
+        }
+    }
+}
+
+pub fn excuse(driver: &Driver<impl Role>, name: NodeId) -> Result<()> {
+    let seat = seat_of(driver, name)?;
+    order(driver, |member| member.excuse(seat))??;
+    tracing::warn!(member = %name, "an operator has excused a member, and given up what only that one has accepted");
+    Ok(())
+}
+
+/// Feeds the member, or fails at a lone end.
+pub fn order<T>(driver: &Driver<impl Role>, feed: impl FnOnce(&mut Member) -> T) -> Result<T> {
+    driver.drive(|role, now| role.leadership().seated.with_member(now, feed)).context("this endpoint is in no group")
+}
+
+fn seat_of(driver: &Driver<impl Role>, name: NodeId) -> Result<Seat> {
+    let (end, seats) = order(driver, |member| (member.roster().end, member.roster().seats.len()))?;
+    let seat = end.seats().take(seats).position(|member| member == name);
+    seat.with_context(|| format!("{name} is no member of the {end}"))
+}
+
+impl<R: Role> Parts<R> {
+    /// Runs on the connection's thread, which saves a wake-up on the way to each commit.
+    fn deliver(&self, arrival: Arrival) {
+        match arrival {
+            Arrival::Frame(from, frame) => {
+                if let Ok(Err(error)) = order(&self.driver, |member| member.handle_frame(&from, &frame)) {
+                    tracing::debug!(%error, %from, "dropped a member's frame");
+                }
+            }
+            Arrival::Hangup(from) => drop(order(&self.driver, |member| member.handle_hangup(&from))),
+            Arrival::Gossip(from, frame) => match decode(&frame) {
+                Ok(Gossip::Routes(routes)) => self.port.call(move |port, now| {
+                    Routes::from_bytes(&routes).into_iter().for_each(|routes| port.import_routes(now, routes));
+                }),
+                Ok(Gossip::Cases(update)) => self.exclusions.handle_update(from, update),
+                Ok(Gossip::Readers(member, readers)) => self.readers.compare(member, &readers),
+                Err(error) => tracing::debug!(%error, %from, "dropped a member's gossip"),
+            },
+        }
+    }
+
+    async fn gossip(self: Arc<Self>, peers: Arc<Peers>) {
+        let tell_all = |gossip: &Gossip| peers.keys().into_iter().for_each(|key| peers.gossip(key, gossip));
+        let readers = Gossip::Readers(self.node, self.readers.own.clone());
+        loop {
+            sleep(ROUTES_GAP).await;
+            tell_all(&readers);
+            let (reply, routes) = oneshot::channel();
+            self.port.call(|port, now| drop(reply.send(port.is_leading().then(|| port.export_routes(now)))));
+            if let Ok(Some(routes)) = routes.await {
+                tell_all(&Gossip::Routes(routes.to_bytes()));
+            }
+        }
+    }
+
+    async fn enforce_exclusions(self: Arc<Self>) {
+        let mut lead = self.driver.inspect(|role, _| role.leadership().subscribe());
+        while lead.changed().await.is_ok() {
+            self.exclusions.enforce_all();
+        }
+    }
+}
