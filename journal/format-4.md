@@ -50,7 +50,7 @@ Nothing is kept for talking to 5d7c667: that upgrade is one short stop.
 |---|---|
 | Names | the top byte of `NodeId` is the seat, so `sender` is seat 0 and stored certificates and receipts stay valid. Certificates, handshakes and packet origins name the member. Topologies and routes name the end |
 | Charters | those that are installed go on being read. One with seats has a tag of its own |
-| Links | each side first greets with its lowest and highest version. A frame of an unknown kind is skipped, and counted as chatter |
+| Links | the caller's TLS hello names its versions, lowest to highest, and the callee picks one. A greeting frame would be heard only after the first packets had left. A frame of an unknown kind is skipped, and counted as chatter |
 | Membership | root-signed blocks of at most 4 KiB, whose entries carry a length |
 
 ## The API only gains fields

@@ -216,3 +216,18 @@ fn a_relay_keeps_what_it_has_signed_for_when_its_only_connection_onward_is_dropp
     (0..1000).for_each(|_| bench.step());
     assert_eq!(bench.delivered.len() as u64, PACKETS);
 }
+
+#[test]
+fn frames_of_a_later_version_are_skipped_up_to_the_budget_for_chatter() {
+    let skipped = |frame: Vec<u8>| {
+        let (mut relay, call) = (Bench::new().relays.remove(0), Connection { peer: R[1], side: CALL });
+        relay.handle_input(Instant::START, Input::Connected(call));
+        let is_skipped = |_: &u32| {
+            relay.handle_input(Instant::START, Input::Frame(call, frame.clone().into()));
+            relay.poll_output(Instant::START).inspect(|output| assert!(matches!(output, Output::Close(_)))).is_none()
+        };
+        (0..10_000).take_while(is_skipped).count()
+    };
+    let ping_cut_short = vec![3];
+    assert_eq!([vec![200], vec![200; 100_000], ping_cut_short].map(skipped), [2000, 5, 0]);
+}

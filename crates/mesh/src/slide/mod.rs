@@ -27,7 +27,7 @@ use transit::Transits;
 
 use crate::account::{Discard, Ledger, Record};
 use crate::flood::{News, Spreader};
-use crate::limits::MUTE_TIME;
+use crate::limits::{CHATTER_BYTES, MUTE_TIME};
 use crate::scheduled::{Custodian, Forwarder};
 use crate::wire::{Frame, Misbehavior, PacketId, ReportKey, VerifiedPacket};
 use crate::{Connection, Input, Output, Side};
@@ -239,8 +239,11 @@ impl Slide {
             self.handle_connection(now, from, matches!(input, Input::Connected(_)));
             return None;
         };
-        self.links.allowance(from)?;
-        let handled = Frame::decode(bytes).and_then(|frame| self.handle_frame(now, from, frame));
+        let (allowance, pings) = (self.links.allowance(from)?, bytes.len().div_ceil(CHATTER_BYTES));
+        let handled = match Frame::decode(bytes) {
+            Err(Misbehavior::UnknownKind) if allowance.chatter.allow(now, pings) => Ok(None),
+            decoded => decoded.and_then(|frame| self.handle_frame(now, from, frame)),
+        };
         handled.unwrap_or_else(|_| {
             if from.side == Side::Dialled {
                 self.links.entry(from.peer).dial_again_at = now + MUTE_TIME;

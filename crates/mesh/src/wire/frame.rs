@@ -8,6 +8,10 @@ use super::{Answer, Beacon, Extent, Micros, Misbehavior, Packet, PacketId, Repor
 use crate::Transmit;
 use crate::account::Custody;
 
+/// How many variants [`Frame`] has.
+const KINDS: u8 = 13;
+
+/// A released kind keeps its number and layout. New ones go at the end, and nodes that do not know them skip them.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Frame {
     /// Answered with `Custody` or `Received`.
@@ -74,6 +78,9 @@ impl Frame {
 
     /// A packet's or a chunk's body is all that follows the encoded frame. Other frames have no leftovers.
     pub fn decode(bytes: Bytes) -> Result<Frame, Misbehavior> {
+        if bytes.first().is_some_and(|&kind| kind >= KINDS) {
+            return Err(Misbehavior::UnknownKind);
+        }
         let mut rest = &bytes[..];
         let mut frame = Frame::deserialize(&mut rest).map_err(|_| Misbehavior::Malformed)?;
         match &mut frame {
@@ -103,5 +110,16 @@ impl Frame {
             },
             _ => Transmit { head, ..Transmit::default() },
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn all_kinds_are_counted() {
+        let parses = |kind| Frame::deserialize(&mut &[&[kind][..], &[0; 1000]].concat()[..]).is_ok();
+        assert_eq!((0..=u8::MAX).rfind(|&kind| parses(kind)), Some(KINDS - 1));
     }
 }

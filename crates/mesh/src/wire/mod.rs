@@ -24,6 +24,9 @@ pub use timetable::{Answer, Beacon, Delivery, Mac, Mode, Stop, Timetable};
 pub enum Misbehavior {
     #[error("a frame does not parse")]
     Malformed,
+    /// A later version may send some, so this is an offence only beyond the budget for chatter.
+    #[error("a frame is of an unknown kind")]
+    UnknownKind,
     #[error("a packet is not signed by an endpoint")]
     ForgedPacket,
     #[error("a packet's body is not the one that was signed")]

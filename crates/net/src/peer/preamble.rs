@@ -12,7 +12,8 @@ use subtle::ConstantTimeEq;
 use crate::{Cookie, Identity};
 
 const MAGIC: [u8; 7] = *b"\0scree\0";
-const VERSION: u8 = 3;
+/// Of these bytes alone. The handshake agrees on the version of what follows.
+const VERSION: u8 = 4;
 pub const PREAMBLE_BYTES: usize =
     MAGIC.len() + size_of::<u8>() + size_of::<NodeId>() + size_of::<Pass>() + size_of::<Cookie>();
 

@@ -1,6 +1,7 @@
 //! TLS 1.3 between two raw Ed25519 keys (RFC 7250). Each end accepts only what its charter lists for the other.
 
 use std::net::Ipv4Addr;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -21,7 +22,12 @@ use scree_base::{PublicKey, SecretKey};
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
+/// Of the link protocol. A caller names all of its own in its hello (ALPN), and the callee picks the highest that it
+/// shares. So that nodes can be upgraded one by one, a release keeps the highest version of the one before it.
+const VERSIONS: RangeInclusive<u8> = 4..=4;
+
 pub struct Tls {
+    versions: RangeInclusive<u8>,
     provider: Arc<CryptoProvider>,
     own_key: Arc<CertifiedKey>,
 }
@@ -36,7 +42,8 @@ impl Tls {
         });
         let secret = PrivatePkcs8KeyDer::from([SECRET_KEY_PREFIX, &key.seed()].concat());
         let signer = ring::sign::any_eddsa_type(&secret).expect("every seed is an Ed25519 key");
-        Tls { provider, own_key: Arc::new(CertifiedKey::new(vec![der(&key.public().signing)], signer)) }
+        let own_key = Arc::new(CertifiedKey::new(vec![der(&key.public().signing)], signer));
+        Tls { versions: VERSIONS, provider, own_key }
     }
 
     pub fn client(&self, server: &[PublicKey]) -> Result<Connection, Error> {
@@ -55,6 +62,7 @@ impl Tls {
             .with_custom_certificate_verifier(self.pin(server))
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(self.own_key.clone())));
         config.resumption = Resumption::disabled();
+        config.alpn_protocols = self.protocols();
         Ok(config)
     }
 
@@ -65,7 +73,12 @@ impl Tls {
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(self.own_key.clone())));
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
+        config.alpn_protocols = self.protocols();
         Ok(config)
+    }
+
+    fn protocols(&self) -> Vec<Vec<u8>> {
+        self.versions.clone().rev().map(|version| format!("scree/{version}").into_bytes()).collect()
     }
 
     fn pin(&self, keys: &[PublicKey]) -> Arc<Pinned> {
@@ -166,5 +179,30 @@ impl ClientCertVerifier for Pinned {
 
     fn requires_raw_public_keys(&self) -> bool {
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What the callee makes of the caller's first flight.
+    fn agreed(caller: RangeInclusive<u8>, callee: RangeInclusive<u8>) -> Result<Vec<u8>, Error> {
+        let key = SecretKey::from_seed([1; 32]);
+        let mut client = Tls { versions: caller, ..Tls::new(&key) }.client(&[key.public().signing])?;
+        let mut server = Tls { versions: callee, ..Tls::new(&key) }.server(&[key.public().signing])?;
+        let mut hello = Vec::new();
+        client.write_tls(&mut hello).unwrap();
+        server.read_tls(&mut &hello[..]).unwrap();
+        server.process_new_packets()?;
+        Ok(server.alpn_protocol().unwrap().to_vec())
+    }
+
+    #[test]
+    fn the_first_flight_settles_on_the_highest_shared_version() {
+        assert_eq!(agreed(4..=5, 4..=4).unwrap(), b"scree/4");
+        assert_eq!(agreed(4..=4, 4..=5).unwrap(), b"scree/4");
+        assert_eq!(agreed(4..=6, 5..=7).unwrap(), b"scree/6");
+        assert_eq!(agreed(4..=4, 5..=6), Err(Error::NoApplicationProtocol));
     }
 }
