@@ -121,8 +121,16 @@ impl Offence {
             return says_otherwise(earlier, later).then_some(Offence::SerialReused { serial: later.serial() });
         }
         let ((before, _), (after, added)) = (earlier.taken(), later.taken());
-        (!after.covers(before + added)).then_some(Offence::IntakeDenied { earlier: before + added, later: after })
+        let mut least = [added].into_iter().chain(growth_of_link(earlier, later)).map(|added| before + added);
+        least.find(|&least| !after.covers(least)).map(|earlier| Offence::IntakeDenied { earlier, later: after })
     }
+}
+
+/// What came over one link between two statements. If its tally began afresh in between, then more came than this.
+fn growth_of_link(earlier: &Statement, later: &Statement) -> Option<Tally> {
+    let (Statement::Custody(earlier), Statement::Custody(later)) = (earlier, later) else { return None };
+    let (earlier, later) = (earlier.unverified(), later.unverified());
+    later.link.since(earlier.link).filter(|_| (earlier.giver, earlier.giver_life) == (later.giver, later.giver_life))
 }
 
 fn is_vouched(record: &Record, link: &LinkAccount, root: &PublicKey) -> bool {

@@ -41,7 +41,7 @@ impl Ledger {
         self.life
     }
 
-    /// Returns the statement to sign for the giver.
+    /// Returns a statement for the giver. It covers all earlier ones, which then need not be signed.
     pub fn take(&mut self, giver: NodeId, giver_life: Life, packet: PacketId) -> Custody {
         let before = self.taken_from.get(&giver).filter(|(life, _)| *life == giver_life);
         let link = before.map_or(Tally::EMPTY, |(_, tally)| *tally) + packet.into();
@@ -53,14 +53,24 @@ impl Ledger {
 
     /// Books a held packet as passed to the holder of `certificate`, if `custody` is a true signature for it.
     pub fn pass(&mut self, custody: &Signed<Custody>, certificate: &Signed<Certificate>) -> Result<(), Misbehavior> {
+        self.pass_all(custody.unverified().packet.into(), custody, certificate)
+    }
+
+    /// The same for any number of held packets.
+    pub fn pass_all(
+        &mut self,
+        packets: Tally,
+        custody: &Signed<Custody>,
+        certificate: &Signed<Certificate>,
+    ) -> Result<(), Misbehavior> {
         let (claim, taker) = (custody.unverified(), certificate.unverified());
-        let packet = Tally::from(claim.packet);
         self.check_address(claim, taker.node)?;
+        claim.link.covers(packets).then_some(()).ok_or(Misbehavior::FalseCustody)?;
         custody.clone().verify(&taker.keys.signing).map_err(|_| Misbehavior::ForgedCustody)?;
 
-        let mut passed = packet;
+        let mut passed = packets;
         if let Some(earlier) = self.passed_to.get(&taker.node) {
-            if earlier.custody.unverified().life == claim.life && claim.link.covers(earlier.passed + packet) {
+            if earlier.custody.unverified().life == claim.life && claim.link.covers(earlier.passed + packets) {
                 passed += earlier.passed;
             } else {
                 self.retired += earlier.passed;
@@ -77,8 +87,8 @@ impl Ledger {
         (addressed && claim.link.covers(claim.packet.into())).then_some(()).ok_or(Misbehavior::FalseCustody)
     }
 
-    pub fn discard(&mut self, packet: PacketId, reason: Discard) {
-        self.discards.book(packet, reason);
+    pub fn discard(&mut self, packets: impl Into<Tally>, reason: Discard) {
+        self.discards.book(packets.into(), reason);
     }
 
     /// The statement to sign for the sender. It is true only while every packet is booked as passed or discarded.

@@ -6,7 +6,7 @@ use scree_base::{BadSignature, Certificate, Life, NodeId, PublicKey, Signable, S
 use super::Tally;
 use crate::wire::PacketId;
 
-/// "I have taken this packet from you."
+/// "I have taken this packet from you, and all those before it."
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Custody {
     /// The relay or member that signs. The giver is a relay or an end.
@@ -57,7 +57,7 @@ pub struct LinkAccount {
 /// Why an honest relay lets go of a packet without passing it on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Discard {
-    /// No exit took it in time.
+    /// No exit took it in time, or none has signed for it.
     Expired,
     /// Every exit refused it. Only earlier versions book this.
     Refused,
@@ -73,12 +73,12 @@ pub struct Discards {
 }
 
 impl Discards {
-    pub fn book(&mut self, packet: PacketId, reason: Discard) {
+    pub fn book(&mut self, packets: Tally, reason: Discard) {
         *match reason {
             Discard::Expired => &mut self.expired,
             Discard::Refused => &mut self.refused,
             Discard::Arrived => &mut self.arrived,
-        } += packet.into();
+        } += packets;
     }
 
     pub fn tallies(&self) -> [Tally; 3] {

@@ -21,6 +21,12 @@ impl Tally {
     pub fn covers(self, part: Tally) -> bool {
         self.count > part.count || self == part
     }
+
+    /// What has been added since `earlier`, if this counts more.
+    pub fn since(self, earlier: Tally) -> Option<Tally> {
+        let count = self.count.checked_sub(earlier.count).filter(|&count| count > 0)?;
+        Some(Tally { count, digest: self.digest.wrapping_sub(earlier.digest) })
+    }
 }
 
 impl From<PacketId> for Tally {

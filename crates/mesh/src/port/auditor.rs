@@ -8,7 +8,6 @@ use scree_base::{Charter, Instant, NodeId, PublicKey, Signed};
 use crate::account::{Conviction, Custody, Evidence, Offence, Proof, Record, Statement};
 use crate::limits::RECORD_LINKS_MAX;
 use crate::slide::RateCap;
-use crate::wire::PacketId;
 
 /// The budget for records: one request in this time, whatever the churn.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
@@ -53,17 +52,17 @@ impl Auditor {
         }
     }
 
-    /// A packet was lost on that link of its corridor. `custody` is what its taker is said to have signed for it, and for the next.
+    /// A packet was lost on that link of its corridor. `custody` is said to be its taker's next two statements.
     pub fn handle_loss(
         &mut self,
         now: Instant,
         charter: &Charter,
-        (packet, [giver, taker]): (PacketId, [NodeId; 2]),
+        [giver, taker]: [NodeId; 2],
         mut custody: Vec<Signed<Custody>>,
     ) -> Option<Conviction> {
         // Or a thief could denounce every relay whose key it has, wherever that lies.
         custody.retain(|it| it.unverified().taker == taker);
-        let exhibit = custody.first().filter(|it| it.unverified().packet == packet && taker.is_relay())?.clone();
+        let exhibit = custody.first().filter(|_| taker.is_relay())?.clone();
         let due_at = now + RETRY_INTERVAL;
         self.cases.entry(taker).or_insert(Case { exhibit, due_at, attempts: 0, answers: 0, tried: Vec::new() });
         custody.iter().find_map(|custody| self.handle_custody(now, charter, giver, custody))
@@ -135,6 +134,7 @@ mod tests {
 
     use super::*;
     use crate::account::Ledger;
+    use crate::wire::PacketId;
 
     /// Each conviction stands for three signature checks.
     #[test]

@@ -238,12 +238,9 @@ impl Forwarder {
         self.exits.handle_confirmed(now, from, packet)
     }
 
-    pub fn is_unbooked(&self, packet: PacketId) -> bool {
-        self.unbooked.contains(&packet)
-    }
-
-    pub fn handle_booked(&mut self, packet: PacketId) {
-        self.unbooked.remove(&packet);
+    /// Whether the packet has yet to be booked out. If so, that is now up to the caller.
+    pub fn take_unbooked(&mut self, packet: PacketId) -> bool {
+        self.unbooked.remove(&packet)
     }
 
     pub fn handle_answer(

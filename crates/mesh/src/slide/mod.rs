@@ -1,5 +1,6 @@
 //! What relays and endpoints have in common: links, a bounded buffer, signed custody, and handing packets downhill.
 
+mod custody;
 mod giving;
 mod link;
 mod links;
@@ -15,6 +16,7 @@ mod transit;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use custody::{Awaited, Owed};
 use giving::Held;
 use link::Subject;
 pub use links::{Links, Rank};
@@ -29,7 +31,7 @@ use crate::account::{Discard, Ledger, Record};
 use crate::flood::{News, Spreader};
 use crate::limits::{CHATTER_BYTES, MUTE_TIME};
 use crate::scheduled::{Custodian, Forwarder};
-use crate::wire::{Frame, Misbehavior, PacketId, ReportKey, VerifiedPacket};
+use crate::wire::{Frame, Misbehavior, ReportKey, VerifiedPacket};
 use crate::{Connection, Input, Output, Side};
 
 /// The part of a node that faces its neighbours. Its owner decides what becomes of each [`Arrival`].
@@ -41,15 +43,16 @@ pub struct Slide {
     pub seen: Seen,
     pub forwarder: Forwarder,
     pub spreader: Spreader,
-    /// What neighbours have signed for, until the owner resets it.
+    /// What neighbours have taken, until the owner resets it.
     pub signed_bytes: usize,
     /// From the latest corridor.
     is_bulk: bool,
     /// Oldest first.
     buffer: VecDeque<Held>,
     transits: Transits,
-    /// By neighbour.
-    last_signed: BTreeMap<NodeId, PacketId>,
+    owed: Owed,
+    /// By taker.
+    awaited: BTreeMap<NodeId, Awaited>,
     /// By the other side's exchange key.
     report_keys: BTreeMap<[u8; 32], ReportKey>,
     returned: VecDeque<Returned>,
@@ -58,7 +61,7 @@ pub struct Slide {
 }
 
 pub enum Arrival {
-    /// Verified, and new here. Unless it is a flood it is signed for, and must be held or booked as discarded.
+    /// Verified, and new here. Unless it is a flood it is in the books, and must be held or booked as discarded.
     Packet {
         giver: Giver,
         packet: VerifiedPacket,
@@ -96,7 +99,8 @@ impl Slide {
             is_bulk: false,
             buffer: VecDeque::new(),
             transits: Transits::default(),
-            last_signed: BTreeMap::new(),
+            owed: Owed::default(),
+            awaited: BTreeMap::new(),
             report_keys: BTreeMap::new(),
             returned: VecDeque::new(),
         }
@@ -104,6 +108,9 @@ impl Slide {
 
     /// Keeps the books, the buffer and the links that remain. Returns the charter that it replaces.
     pub fn reload(&mut self, now: Instant, charter: Verified<Charter>, key: SecretKey) -> Verified<Charter> {
+        // The new one may lack the keys under which takers have signed.
+        self.settle_custody();
+        self.awaited.retain(|&taker, _| charter.is_neighbour(taker));
         let earlier = std::mem::replace(&mut self.charter, charter);
         self.key = key;
         self.report_keys.clear();
@@ -190,6 +197,7 @@ impl Slide {
                 held.is_unbooked = false;
                 self.ledger.discard(held.packet.id(), Discard::Expired);
             }
+            self.settle_custody();
             self.key.sign(self.ledger.record(*self.charter.signer()))
         })
     }
@@ -210,6 +218,7 @@ impl Slide {
         [
             self.transits.poll_timeout(),
             self.links.poll_timeout(),
+            self.owed.poll_timeout(),
             self.forwarder.poll_timeout(),
             self.spreader.poll_timeout(),
             self.switch.as_ref().and_then(Switch::poll_timeout),
@@ -257,7 +266,12 @@ impl Slide {
     fn poll_link_output(&mut self, now: Instant) -> Option<Output> {
         let mut output = match self.links.poll_output() {
             Some(output) => output,
-            None => match self.forwarder.poll_output().or_else(|| self.spreader.poll_output())? {
+            None => match self
+                .forwarder
+                .poll_output()
+                .or_else(|| self.spreader.poll_output())
+                .or_else(|| self.poll_custody(now))?
+            {
                 Output::Close(connection) => {
                     self.close(now, connection);
                     return self.poll_link_output(now);
@@ -267,6 +281,7 @@ impl Slide {
         };
         match &mut output {
             Output::Close(connection) => {
+                self.forget_custody(*connection);
                 self.forwarder.handle_connection(now, *connection, false);
                 self.spreader.handle_connection(now, *connection, false);
             }
@@ -279,6 +294,7 @@ impl Slide {
     }
 
     fn handle_connection(&mut self, now: Instant, connection: Connection, connected: bool) {
+        self.forget_custody(connection);
         self.forwarder.handle_connection(now, connection, connected);
         self.spreader.handle_connection(now, connection, connected);
         self.links.set_connected(now, connection, connected);
@@ -300,10 +316,9 @@ impl Slide {
             Frame::Offer { giver_life, packet, .. } if packet.header.unverified().timetable().is_some() => {
                 return self.handle_timed_offer(now, from, giver_life, packet);
             }
-            Frame::Custody { custody, .. }
-                if self.forwarder.handle_confirmed(now, from, custody.unverified().packet) =>
-            {
-                self.handle_timed_custody(from, &custody)?;
+            Frame::Taken { packet, .. } if self.forwarder.handle_confirmed(now, from, packet) => {
+                let is_unbooked = self.forwarder.take_unbooked(packet);
+                self.await_custody(peer, packet, is_unbooked)?;
             }
             Frame::Answer { packet, answer } => self.handle_timed_answer(now, from, packet, answer)?,
             Frame::Received { packet } if self.forwarder.handle_confirmed(now, from, packet) => {}
@@ -318,10 +333,11 @@ impl Slide {
                 return self.handle_offer(now, (Giver { call: from, patience: patience.into() }, giver_life), packet);
             }
             Frame::Flood(packet) => return self.handle_flood(now, from, packet),
-            Frame::Custody { custody, height } => self.handle_custody(now, peer, custody, height)?,
+            Frame::Taken { packet, height } => self.handle_taken(now, peer, packet, height)?,
+            Frame::Custody(custody) => self.handle_custody(peer, custody)?,
             Frame::Received { packet } => {
                 if from.side == Side::Dialled && self.links.handle_reply(now, peer, Subject::Packet(packet)).is_some() {
-                    self.handle_taken(packet, peer);
+                    self.leave_to(packet, peer);
                 }
             }
             Frame::Report { packet, report } => self.handle_report(now, peer, packet, report)?,

@@ -119,5 +119,6 @@ impl Slide {
             report.wrap(key, packet, giver.peer, Hop { waited: (now - since).into(), ..hop });
         }
         self.links.send_back(now, giver, &Frame::Report { packet, report }, rank);
+        self.owed.handle_report(now, giver, packet);
     }
 }

@@ -27,21 +27,22 @@ impl Slide {
         let packet = packet.verify(&self.charter)?;
         self.seen.insert(&packet);
         let height = packet.corridor().and_then(|corridor| self.height(now, corridor));
-        self.sign_for(now, (giver.call, giver_life), &packet, height);
+        self.take(now, (giver, giver_life), &packet, height);
         Ok(Some(Arrival::Packet { giver, packet }))
     }
 
-    pub(super) fn sign_for(
+    pub(super) fn take(
         &mut self,
         now: Instant,
-        (giver, life): (Connection, Life),
+        (giver, life): (Giver, Life),
         packet: &VerifiedPacket,
         height: Option<Duration>,
     ) {
-        self.links.keep(now, giver);
-        let custody = self.key.sign(self.ledger.take(giver.peer, life, packet.id()));
-        let frame = Frame::Custody { custody, height: height.map(Into::into) };
-        self.links.confirm(giver, &frame, packet.packet().wire_bytes());
+        self.links.keep(now, giver.call);
+        let frame = Frame::Taken { packet: packet.id(), height: height.map(Into::into) };
+        self.links.confirm(giver.call, &frame, packet.packet().wire_bytes());
+        let statement = self.ledger.take(giver.call.peer, life, packet.id());
+        self.owe_custody(now, giver, statement);
     }
 
     pub(super) fn handle_flood(

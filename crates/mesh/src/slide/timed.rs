@@ -6,7 +6,6 @@ use scree_base::{Instant, Life, Signed};
 
 use super::{Arrival, Giver, Slide};
 use crate::Connection;
-use crate::account::Custody;
 use crate::scheduled::Custodian;
 use crate::wire::{Answer, Beacon, Frame, Misbehavior, Packet, PacketId, ReportKey, VerifiedPacket};
 
@@ -54,21 +53,9 @@ impl Slide {
             return Ok(None);
         }
         let packet = packet.verify(&self.charter)?;
-        self.sign_for(now, (giver, giver_life), &packet, None);
+        // No answer of this layer waits for a statement.
+        self.take(now, (Giver { call: giver, patience: Duration::MAX }, giver_life), &packet, None);
         Ok(Some(Arrival::Packet { giver: Giver { call: giver, patience: Duration::ZERO }, packet }))
-    }
-
-    pub(super) fn handle_timed_custody(
-        &mut self,
-        taker: Connection,
-        custody: &Signed<Custody>,
-    ) -> Result<(), Misbehavior> {
-        let packet = custody.unverified().packet;
-        if self.forwarder.is_unbooked(packet) {
-            self.book_passed(taker.peer, custody)?;
-            self.forwarder.handle_booked(packet);
-        }
-        Ok(())
     }
 
     pub(super) fn handle_timed_answer(

@@ -30,7 +30,7 @@ pub struct Transit {
     /// With when each brought it. The origin has none.
     pub givers: Vec<(Connection, Instant)>,
     pub takers: Vec<Taker>,
-    /// The last taker's, for this packet and for the next.
+    /// The last taker's first statement that covers this packet, and its next.
     pub custody: Vec<Signed<Custody>>,
     /// Hints aside.
     pub is_reported: bool,

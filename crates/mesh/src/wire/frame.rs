@@ -9,20 +9,21 @@ use crate::Transmit;
 use crate::account::Custody;
 
 /// How many variants [`Frame`] has.
-const KINDS: u8 = 13;
+const KINDS: u8 = 14;
 
 /// A released kind keeps its number and layout. New ones go at the end, and nodes that do not know them skip them.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Frame {
-    /// Answered with `Custody` or `Received`.
+    /// Answered with `Taken` or `Received`.
     Offer {
         giver_life: Life,
         /// How soon the giver needs a report.
         patience: Micros,
         packet: Packet,
     },
-    Custody {
-        custody: Signed<Custody>,
+    /// The packet has been verified, and is in the taker's books. A `Custody` will cover it.
+    Taken {
+        packet: PacketId,
         /// The taker's, for this packet. `None` if it has no exit that works.
         height: Option<Micros>,
     },
@@ -64,6 +65,8 @@ pub enum Frame {
         /// In which it leads. `None` from a follower.
         term: Option<u64>,
     },
+    /// For the packet of the latest `Taken`, and all before it.
+    Custody(Signed<Custody>),
 }
 
 impl Frame {

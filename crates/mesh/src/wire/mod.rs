@@ -41,6 +41,8 @@ pub enum Misbehavior {
     ForgedCustody,
     #[error("a custody statement does not cover the packets that it is for")]
     FalseCustody,
+    #[error("the neighbour takes packets and does not sign for them")]
+    NoCustody,
     #[error("far more pings and pongs come than there are questions for")]
     Chatter,
     #[error("a packet or a ping comes from the end that was dialled, or an answer from the end that dialled")]

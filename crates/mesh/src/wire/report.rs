@@ -22,7 +22,7 @@ pub enum Outcome {
     Timeout {
         /// That link's round trip, or `None` if it is down.
         rtt: Option<Micros>,
-        /// What the taker signed for this packet and for the next. Books that hide a loss differ between the two.
+        /// The taker's first statement that covers this packet, and its next. Books that hide a loss differ there.
         custody: Vec<Signed<Custody>>,
     },
     /// An early hint that the innermost hop's link is down. The packet `is_stuck` if it has no other exit there.

@@ -133,7 +133,9 @@ impl Adapter {
                     _ => lag,
                 }
             }
-            Frame::Pong(_) | Frame::Custody { .. } if !peer.is_relay() && !self.timed.insert(peer) => {
+            Frame::Pong(_) | Frame::Taken { .. } | Frame::Custody(_)
+                if !peer.is_relay() && !self.timed.insert(peer) =>
+            {
                 self.manner.endpoint_delay
             }
             _ => Duration::ZERO,
@@ -241,7 +243,7 @@ fn lie(host: &mut Host, lie: Option<Lie>, peer: NodeId, mut frame: Frame) -> Opt
         Some(Lie::Inflate) => Some(true),
         Some(Lie::Warp) => Some(host.rng.random()),
     };
-    if let (Frame::Custody { height, .. }, None) = (&mut frame, is_slow) {
+    if let (Frame::Taken { height, .. }, None) = (&mut frame, is_slow) {
         *height = height.filter(|_| host.gang.is_corrupt(peer));
     }
     Some(host.retell(peer, frame, |gang, _, hop| {

@@ -156,7 +156,7 @@ impl Tactic for Framer {
 
     /// It also misstates what the giver has passed to it, so that the giver's record may seem to claim too much.
     fn rewrite(&mut self, host: &mut Host, _: Instant, _: Connection, mut frame: Frame) -> Option<Frame> {
-        if let Frame::Custody { custody, .. } = &mut frame
+        if let Frame::Custody(custody) = &mut frame
             && host.rng.random_ratio(1, self.one_in)
         {
             let mut statement = custody.unverified().clone();

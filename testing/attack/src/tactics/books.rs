@@ -1,12 +1,12 @@
 //! Droppers that plead no excuse. They differ in what they do about their books.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use rand::seq::IndexedRandom;
 use scree_base::{Instant, NodeId};
 use scree_mesh::Connection;
 use scree_mesh::account::{Discard, Record, Tally};
-use scree_mesh::wire::{Frame, Outcome, PacketId, Report, VerifiedPacket};
+use scree_mesh::wire::{Frame, Outcome, Report, VerifiedPacket};
 
 use super::{Tactic, own_record};
 use crate::host::Host;
@@ -41,8 +41,8 @@ impl Tactic for Mute {
 pub struct Cook {
     one_in: u32,
     method: Method,
-    /// Lost, with a signature for them still to go out.
-    fresh: BTreeSet<PacketId>,
+    /// Lost, with a signature for them still to go out. By giver.
+    fresh: BTreeMap<NodeId, Tally>,
     /// Lost, and signed for.
     hidden: Tally,
 }
@@ -61,13 +61,14 @@ impl Cook {
     pub fn new(host: &mut Host, one_in: u32) -> Cook {
         let methods = [Method::UnderstateIntake, Method::SecondSetOfBooks, Method::OverstateOutput];
         let method = *methods.choose(&mut host.rng).expect("there are three");
-        Cook { one_in, method, fresh: BTreeSet::new(), hidden: Tally::EMPTY }
+        Cook { one_in, method, fresh: BTreeMap::new(), hidden: Tally::EMPTY }
     }
 
     fn doctor(&self, mut record: Record) -> Record {
+        let lost = self.hidden + self.fresh.values().copied().sum();
         match record.links.first_mut() {
-            Some(busiest) if self.method == Method::OverstateOutput => busiest.passed += self.hidden,
-            _ => record.taken = without(record.taken, self.hidden),
+            Some(busiest) if self.method == Method::OverstateOutput => busiest.passed += lost,
+            _ => record.taken = without(record.taken, lost),
         }
         record
     }
@@ -76,7 +77,7 @@ impl Cook {
 impl Tactic for Cook {
     fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
         if host.picks(&packet, self.one_in) {
-            self.fresh.insert(packet.id());
+            *self.fresh.entry(giver).or_default() += packet.id().into();
         } else {
             host.forward(giver, packet);
         }
@@ -84,14 +85,14 @@ impl Tactic for Cook {
 
     fn rewrite(&mut self, host: &mut Host, _: Instant, _: Connection, mut frame: Frame) -> Option<Frame> {
         match &mut frame {
-            Frame::Custody { custody, .. } => {
+            Frame::Custody(custody) => {
                 let mut statement = custody.unverified().clone();
-                let packet = statement.packet;
+                let giver = statement.giver;
                 if self.method == Method::SecondSetOfBooks {
                     statement.taken = without(statement.taken, self.hidden);
                     *custody = host.key.sign(statement);
                 }
-                self.hidden += self.fresh.take(&packet).map_or(Tally::EMPTY, Tally::from);
+                self.hidden += self.fresh.remove(&giver).unwrap_or_default();
             }
             Frame::Report { report: Report { outcome: Outcome::Record(record), .. }, .. }
                 if record.unverified().relay == host.name() =>

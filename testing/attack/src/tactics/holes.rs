@@ -119,7 +119,7 @@ fn bears_payload(packet: &Packet) -> bool {
 /// Makes the relay look lowest and keeps quiet about its outages. It leaves honest takers no time for repairs.
 pub fn flatter(host: &mut Host, peer: NodeId, mut frame: Frame) -> Option<Frame> {
     match &mut frame {
-        Frame::Custody { height, .. } => *height = Some(Micros(0)),
+        Frame::Taken { height, .. } => *height = Some(Micros(0)),
         Frame::Offer { patience, .. } if !host.gang.is_corrupt(peer) => *patience = Micros(0),
         Frame::Report { report: Report { outcome: Outcome::Stalled { .. }, .. }, .. } => return None,
         _ => {}

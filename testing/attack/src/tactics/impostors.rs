@@ -52,7 +52,7 @@ impl Tactic for Forge {
 
     fn rewrite(&mut self, host: &mut Host, _: Instant, _: Connection, mut frame: Frame) -> Option<Frame> {
         // A giver that booked this would have a false record.
-        if let Frame::Custody { custody, .. } = &mut frame
+        if let Frame::Custody(custody) = &mut frame
             && host.rng.random_ratio(1, FORGED_CUSTODY_ONE_IN)
         {
             *custody = Signed::from_parts(custody.unverified().clone(), host.rng.random());
@@ -216,7 +216,7 @@ impl Liar {
     }
 
     fn listen(&mut self, frame: &Frame) {
-        let Frame::Custody { custody, .. } = frame else { return };
+        let Frame::Custody(custody) = frame else { return };
         let Custody { taker, life, serial, .. } = *custody.unverified();
         self.overheard.insert(taker, (life, serial));
     }

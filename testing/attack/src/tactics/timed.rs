@@ -204,7 +204,10 @@ impl Tactic for TimedAdapter {
                 }
                 return None;
             }
-            Frame::Custody { custody, .. } if is_sluggish && self.plots.contains_key(&custody.unverified().packet) => {
+            Frame::Taken { packet, .. } if is_sluggish && self.plots.contains_key(packet) => {
+                self.next_confirmation(now)
+            }
+            Frame::Custody(custody) if is_sluggish && self.plots.contains_key(&custody.unverified().packet) => {
                 self.next_confirmation(now)
             }
             Frame::Received { .. } if is_sluggish => self.next_confirmation(now),

@@ -55,7 +55,8 @@ pub fn frame_seeds() -> Vec<Vec<u8>> {
     let beacon = Beacon { origin: NodeId::SENDER, epoch: 1, life: life(0), time_us: 2, mode: Mode::Exclusive };
     let others = [
         Frame::Flood(SIGNED_PACKETS[2].clone()),
-        Frame::Custody { custody, height: Some(Micros(1)) },
+        Frame::Taken { packet, height: Some(Micros(1)) },
+        Frame::Custody(custody),
         Frame::Ping(1),
         Frame::Pong(2),
         Frame::Answer { packet, answer: Answer::Timeout(vec![[1; 16], [2; 16]]) },

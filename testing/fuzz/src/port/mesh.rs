@@ -230,7 +230,8 @@ impl Mesh {
         let Passage { origin, first_hop, .. } = passage;
         let custody = self.puppet(first_hop).take(origin, giver_life, passage.id);
         let height = self.puppet(first_hop).height();
-        self.send(first_hop, origin, &Frame::Custody { custody, height });
+        self.send(first_hop, origin, &Frame::Taken { packet: passage.id, height });
+        self.send(first_hop, origin, &Frame::Custody(custody));
         self.remember(passage.clone());
         self.carry(passage);
     }

@@ -243,6 +243,7 @@ impl Bench {
         // Long enough for a link whose neighbour has stretched its round trip with every answer.
         self.wait(Duration::from_secs(60) + self.clock.now.since_start() * 32);
         assert_eq!(self.relay.poll_timeout(), None, "the relay never comes to rest");
+        assert!(!self.connections.keys().any(|call| self.watch.owes_custody(call)), "a packet is never signed for");
     }
 
     fn check_honest_links(&mut self) {

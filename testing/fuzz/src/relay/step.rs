@@ -86,6 +86,8 @@ pub enum Lie {
     Taker,
     GiverLife,
     Signature,
+    /// There is none, for now.
+    Withheld,
 }
 
 impl<'a> Arbitrary<'a> for Step<'a> {
@@ -130,7 +132,7 @@ impl Step<'_> {
                 bench.send(peer, &story.frame(packet, hops));
             }
             Act::Answer { kind, height } => {
-                if let Some(frame) = kind.frame(bench, peer, height.map(Into::into)) {
+                for frame in kind.frames(bench, peer, height.map(Into::into)) {
                     bench.send(peer, &frame);
                 }
             }
@@ -144,14 +146,15 @@ impl Step<'_> {
 }
 
 impl Answer {
-    fn frame(self, bench: &mut Bench, peer: NodeId, height: Option<Micros>) -> Option<Frame> {
+    fn frames(self, bench: &mut Bench, peer: NodeId, height: Option<Micros>) -> Vec<Frame> {
         match (self, bench.next_question(peer)) {
-            (Answer::Skipped, _) => None,
-            (_, Some(Question::Ping(number))) => Some(Frame::Pong(number)),
-            (Answer::Pong, _) | (_, None) => Some(Frame::Pong(0)),
-            (Answer::Received, Some(Question::Offer(packet))) => Some(Frame::Received { packet }),
+            (Answer::Skipped, _) => Vec::new(),
+            (_, Some(Question::Ping(number))) => vec![Frame::Pong(number)],
+            (Answer::Pong, _) | (_, None) => vec![Frame::Pong(0)],
+            (Answer::Received, Some(Question::Offer(packet))) => vec![Frame::Received { packet }],
             (Answer::Custody(lie), Some(Question::Offer(packet))) => {
-                Some(Frame::Custody { custody: lie.sign(peer, bench.true_custody(peer, packet)), height })
+                let custody = lie.sign(peer, bench.true_custody(peer, packet));
+                [Frame::Taken { packet, height }].into_iter().chain(custody.map(Frame::Custody)).collect()
             }
         }
     }
@@ -183,7 +186,7 @@ impl Story {
 }
 
 impl Lie {
-    fn sign(self, peer: NodeId, mut custody: Custody) -> Signed<Custody> {
+    fn sign(self, peer: NodeId, mut custody: Custody) -> Option<Signed<Custody>> {
         match self {
             Lie::None => {}
             Lie::NewLife => custody.life = life(custody.serial as u8),
@@ -192,8 +195,9 @@ impl Lie {
             Lie::Digest => custody.link.digest ^= 1,
             Lie::Taker => custody.taker = RELAY,
             Lie::GiverLife => custody.giver_life = life(0),
-            Lie::Signature => return Signed::from_parts(custody, [0; 64]),
+            Lie::Signature => return Some(Signed::from_parts(custody, [0; 64])),
+            Lie::Withheld => return None,
         }
-        CAST.key(peer).sign(custody)
+        Some(CAST.key(peer).sign(custody))
     }
 }

@@ -254,10 +254,7 @@ fn a_thief_spends_none_of_the_true_givers_answers_and_is_cut_off_alone() {
     bench.send(GIVER, &Frame::Ping(0));
     bench.offer(GIVER, packet(50));
     let sent = &bench.to_honest[..];
-    assert!(matches!(
-        sent,
-        [(GIVER, Frame::Pong(_)), (GIVER, Frame::Custody { .. }), (TAKER, Frame::Offer { .. }), ..]
-    ));
+    assert!(matches!(sent, [(GIVER, Frame::Pong(_)), (GIVER, Frame::Taken { .. }), (TAKER, Frame::Offer { .. }), ..]));
 }
 
 #[test]

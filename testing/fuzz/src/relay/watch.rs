@@ -6,7 +6,7 @@ use scree_base::{Instant, NodeId, Signed};
 use scree_mesh::account::{Offence, Proof, Record, Statement};
 use scree_mesh::limits::{
     ACK_BYTES_MAX, ACKS_PER_PACKET_MAX, ANSWERS_PER_S_MAX, CONTROL_BYTES_PER_S_MAX, FRAME_BYTES_MAX,
-    REPORT_FRAME_BYTES_MIN, STALLS_PER_PACKET_MAX, TRANSITS_MAX,
+    REPORT_FRAME_BYTES_MIN, STALLS_PER_PACKET_MAX, TRANSITS_MAX, UNSIGNED_PACKETS_MAX,
 };
 use scree_mesh::wire::{Frame, Outcome, PacketId, Report};
 use scree_mesh::{BadEvidence, Connection, Evidence, Side};
@@ -25,6 +25,8 @@ pub struct Watch {
     statements: Option<[Statement; 2]>,
     /// Newest first.
     taken: VecDeque<PacketId>,
+    /// The latest packet on each call since its last statement, and how many there are.
+    unsigned: BTreeMap<Connection, (PacketId, usize)>,
     control_bytes: BTreeMap<Connection, Pace>,
     answers: BTreeMap<Connection, Pace>,
     /// On each neighbour's latest call, by the low half of the packet's id.
@@ -56,9 +58,16 @@ impl Watch {
             _ => {}
         }
         match frame {
-            Frame::Custody { custody, .. } => {
-                self.taken.push_front(custody.unverified().packet);
+            Frame::Taken { packet, .. } => {
+                self.taken.push_front(*packet);
                 self.taken.truncate(TRANSITS_MAX + 1);
+                let (latest, count) = self.unsigned.entry(to).or_insert((*packet, 0));
+                (*latest, *count) = (*packet, *count + 1);
+                assert!(*count <= UNSIGNED_PACKETS_MAX, "the relay takes packets and does not sign for them");
+            }
+            Frame::Custody(custody) => {
+                let latest = self.unsigned.remove(&to).map(|(latest, _)| latest);
+                assert_eq!(latest, Some(custody.unverified().packet), "the giver would ignore this statement");
                 self.compare(Statement::Custody(custody.clone()));
             }
             Frame::Report { packet, report } => {
@@ -69,7 +78,11 @@ impl Watch {
         }
     }
 
-    /// The latest packet that the relay signed for, or the one `age` before it.
+    pub fn owes_custody(&self, call: &Connection) -> bool {
+        self.unsigned.contains_key(call)
+    }
+
+    /// The latest packet that the relay took, or the one `age` before it.
     pub fn taken(&self, age: usize) -> Option<PacketId> {
         self.taken.get(age).copied()
     }
@@ -106,7 +119,8 @@ impl Watch {
     fn compare(&mut self, statement: Statement) {
         let known = self.statements.get_or_insert_with(|| [statement.clone(), statement.clone()]);
         for earlier in &*known {
-            assert_eq!(Offence::between(earlier, &statement), None);
+            // A statement can be signed after one with a higher serial.
+            assert_eq!(Offence::between(earlier, &statement).or(Offence::between(&statement, earlier)), None);
         }
         known[1] = statement;
     }
