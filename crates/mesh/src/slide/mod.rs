@@ -31,7 +31,7 @@ use crate::account::{Discard, Ledger, Record};
 use crate::flood::{News, Spreader};
 use crate::limits::{CHATTER_BYTES, MUTE_TIME};
 use crate::scheduled::{Custodian, Forwarder};
-use crate::wire::{Frame, Misbehavior, ReportKey, VerifiedPacket};
+use crate::wire::{Frame, KnownSignatures, Misbehavior, ReportKey, VerifiedPacket};
 use crate::{Connection, Input, Output, Side};
 
 /// The part of a node that faces its neighbours. Its owner decides what becomes of each [`Arrival`].
@@ -50,6 +50,7 @@ pub struct Slide {
     /// Oldest first.
     buffer: VecDeque<Held>,
     transits: Transits,
+    known_signatures: KnownSignatures,
     owed: Owed,
     /// By taker.
     awaited: BTreeMap<NodeId, Awaited>,
@@ -99,6 +100,7 @@ impl Slide {
             is_bulk: false,
             buffer: VecDeque::new(),
             transits: Transits::default(),
+            known_signatures: KnownSignatures::default(),
             owed: Owed::default(),
             awaited: BTreeMap::new(),
             report_keys: BTreeMap::new(),
@@ -114,6 +116,7 @@ impl Slide {
         let earlier = std::mem::replace(&mut self.charter, charter);
         self.key = key;
         self.report_keys.clear();
+        self.known_signatures = KnownSignatures::default();
         self.forwarder.reload(&self.charter);
         self.spreader.reload(now, &self.charter);
         match &mut self.switch {

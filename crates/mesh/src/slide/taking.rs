@@ -24,7 +24,7 @@ impl Slide {
             }
             return Ok(None);
         }
-        let packet = packet.verify(&self.charter)?;
+        let packet = packet.verify(&self.charter, &mut self.known_signatures)?;
         self.seen.insert(&packet);
         let height = packet.corridor().and_then(|corridor| self.height(now, corridor));
         self.take(now, (giver, giver_life), &packet, height);
@@ -63,7 +63,7 @@ impl Slide {
             self.add_giver(now, header.id(), call);
             return Ok(None);
         }
-        let packet = packet.verify(&self.charter)?;
+        let packet = packet.verify(&self.charter, &mut self.known_signatures)?;
         self.seen.insert(&packet);
         Ok(Some(Arrival::Packet { giver: Giver { call, patience: Duration::ZERO }, packet }))
     }

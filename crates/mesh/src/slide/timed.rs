@@ -52,7 +52,7 @@ impl Slide {
             self.links.send(giver, &Frame::Received { packet: header.id() });
             return Ok(None);
         }
-        let packet = packet.verify(&self.charter)?;
+        let packet = packet.verify(&self.charter, &mut self.known_signatures)?;
         // No answer of this layer waits for a statement.
         self.take(now, (Giver { call: giver, patience: Duration::MAX }, giver_life), &packet, None);
         Ok(Some(Arrival::Packet { giver: Giver { call: giver, patience: Duration::ZERO }, packet }))

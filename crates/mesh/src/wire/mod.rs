@@ -5,6 +5,7 @@ mod frame;
 pub(crate) mod label;
 mod packet;
 mod report;
+mod signed_header;
 mod spread;
 mod timetable;
 
@@ -16,6 +17,7 @@ pub use frame::Frame;
 pub use packet::{Header, Packet, PacketId, Proof, VerifiedPacket};
 pub use report::{Hop, Outcome, Report, ReportKey};
 use scree_base::{Charter, NodeId, Signable, Signed, Verified};
+pub use signed_header::{KnownSignatures, SignedHeader};
 pub use spread::{Chunk, ChunkHeader, Extent, Floor, RoundId, Share};
 pub use timetable::{Answer, Beacon, Delivery, Mac, Mode, Stop, Timetable};
 

@@ -4,14 +4,14 @@ use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use scree_base::{Charter, Life, NodeId, PublicKeys, SecretKey, Signable, Signed};
+use scree_base::{Charter, Life, NodeId, PublicKeys, SecretKey};
 
-use super::{Corridor, Course, Misbehavior, Timetable, first_half};
+use super::{Corridor, Course, KnownSignatures, Misbehavior, SignedHeader, Timetable, first_half};
 use crate::limits::PACKET_WEIGHT_BYTES_MIN;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Packet {
-    pub header: Signed<Header>,
+    pub header: SignedHeader,
     #[borsh(skip)]
     pub body: Bytes,
 }
@@ -28,10 +28,6 @@ pub struct Header {
     pub proof_hash: [u8; 16],
     /// For traffic statistics only.
     pub payload_bytes: u32,
-}
-
-impl Signable for Header {
-    const TAG: &'static str = "scree 2 packet";
 }
 
 /// A secret that the far end finds in the body, and shows on the way back. So no relay can feign a delivery.
@@ -53,6 +49,12 @@ impl Proof {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct PacketId(pub u128);
 
+impl From<blake3::Hash> for PacketId {
+    fn from(hash: blake3::Hash) -> PacketId {
+        PacketId(u128::from_le_bytes(first_half(hash)))
+    }
+}
+
 impl Header {
     pub fn corridor(&self) -> Option<&Corridor> {
         if let Course::Corridor(corridor) = &self.course { Some(corridor) } else { None }
@@ -63,20 +65,21 @@ impl Header {
     }
 
     pub fn id(&self) -> PacketId {
-        PacketId(u128::from_le_bytes(first_half(blake3::hash(&scree_base::encode(self)))))
+        self.hash().into()
+    }
+
+    pub(super) fn hash(&self) -> blake3::Hash {
+        blake3::hash(&scree_base::encode(self))
     }
 }
 
 impl Packet {
-    pub fn verify(self, charter: &Charter) -> Result<VerifiedPacket, Misbehavior> {
-        let origin = self.header.unverified().origin;
-        let mut accepted = charter.accepted_keys(origin).filter(|_| !origin.is_relay());
-        let signed = accepted.find_map(|keys| Some((*keys, self.header.clone().verify(&keys.signing).ok()?)));
-        let (signer, header) = signed.ok_or(Misbehavior::ForgedPacket)?;
-        if blake3::hash(&self.body) != header.body_hash {
+    pub fn verify(self, charter: &Charter, known: &mut KnownSignatures) -> Result<VerifiedPacket, Misbehavior> {
+        let (id, signer) = self.header.verify(charter, known)?;
+        if blake3::hash(&self.body) != self.header.unverified().body_hash {
             return Err(Misbehavior::AlteredBody);
         }
-        Ok(VerifiedPacket { id: header.id(), signer, packet: self })
+        Ok(VerifiedPacket { id, signer, packet: self })
     }
 
     pub fn wire_bytes(&self) -> usize {
@@ -100,7 +103,15 @@ pub struct VerifiedPacket {
 impl VerifiedPacket {
     /// For the origin, which need not check its own work.
     pub fn sign(key: &SecretKey, header: Header, body: Bytes) -> VerifiedPacket {
-        VerifiedPacket { id: header.id(), signer: key.public(), packet: Packet { header: key.sign(header), body } }
+        VerifiedPacket::sign_all(key, vec![(header, body)]).remove(0)
+    }
+
+    /// With as few signatures as can be, and in the same order.
+    pub fn sign_all(key: &SecretKey, packets: Vec<(Header, Bytes)>) -> Vec<VerifiedPacket> {
+        let (headers, bodies): (_, Vec<_>) = packets.into_iter().unzip();
+        let packet =
+            |((id, header), body)| VerifiedPacket { id, signer: key.public(), packet: Packet { header, body } };
+        SignedHeader::sign_all(key, headers).into_iter().zip(bodies).map(packet).collect()
     }
 
     pub fn id(&self) -> PacketId {

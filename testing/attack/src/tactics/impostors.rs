@@ -9,7 +9,8 @@ use scree_base::{Instant, Life, NodeId, Signed};
 use scree_mesh::Connection;
 use scree_mesh::account::{Custody, Discards, Record, Tally};
 use scree_mesh::wire::{
-    Answer, Beacon, Course, Delivery, Frame, Micros, Mode, Outcome, Packet, PacketId, Proof, Report, VerifiedPacket,
+    Answer, Beacon, Course, Delivery, Frame, Micros, Mode, Outcome, Packet, PacketId, Proof, Report, SignedHeader,
+    VerifiedPacket,
 };
 
 use super::Tactic;
@@ -114,8 +115,8 @@ fn forge_packet(host: &mut Host, model: &VerifiedPacket) {
         _ => body = host.random_bytes(1024),
     }
     header.payload_bytes = 0;
-    let real_signature = *model.packet().header.signature();
-    let header = if host.rng.random() { host.key.sign(header) } else { Signed::from_parts(header, real_signature) };
+    let real = &model.packet().header;
+    let header = if host.rng.random() { SignedHeader::new(&host.key, header) } else { real.with_header(header) };
     let offer = host.offer(&Packet { header, body });
     host.inject(target, &offer);
 }

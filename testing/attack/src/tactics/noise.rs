@@ -11,7 +11,7 @@ use scree_base::{Instant, Life, NodeId, Signed};
 use scree_faults::FRAMING_BYTES;
 use scree_mesh::Connection;
 use scree_mesh::wire::{
-    Answer, Beacon, Course, Frame, Hop, Micros, Outcome, Packet, PacketId, Report, Share, VerifiedPacket,
+    Answer, Beacon, Course, Frame, Hop, Micros, Outcome, Packet, PacketId, Report, Share, SignedHeader, VerifiedPacket,
 };
 
 use super::Tactic;
@@ -192,7 +192,7 @@ impl Flood {
                 let mut header = packet.header.unverified().clone();
                 (header.course, header.serial) = (Course::Flood(Default::default()), u64::MAX);
                 header.payload_bytes = 0;
-                let packet = Packet { header: host.key.sign(header), body: junk };
+                let packet = Packet { header: SignedHeader::new(&host.key, header), body: junk };
                 host.inject(victim, &Frame::Flood(packet));
             }
             _ => host.inject_bytes(victim, junk),

@@ -29,7 +29,7 @@ pub fn frame(input: &[u8]) {
     let Ok(frame) = Frame::decode(Bytes::copy_from_slice(input)) else { return };
     assert_eq!(on_the_wire(&frame.encode()), input);
     if let Frame::Offer { packet, .. } | Frame::Flood(packet) = frame
-        && packet.clone().verify(CAST.charter(HONEST)).is_ok()
+        && packet.clone().verify(CAST.charter(HONEST), &mut Default::default()).is_ok()
     {
         assert!(SIGNED_PACKETS.iter().any(|signed| encode(signed) == encode(&packet) && signed.body == packet.body));
     }
