@@ -3,8 +3,8 @@
 use proptest::prelude::*;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
-use scree_base::{Certificate, Life, NodeId, SecretKey, Signed};
-use scree_mesh::account::{Custody, Discard, Ledger, Offence, Proof, Record, Statement, Tally};
+use scree_base::{Authority, Certificate, Life, NodeId, SecretKey, Signed, Topology};
+use scree_mesh::account::{Custody, Discard, Ledger, Offence, Passes, Proof, Record, Statement, Tally};
 use scree_mesh::wire::PacketId;
 use scree_mesh::{BadEvidence, Docket, Evidence, Verdict};
 
@@ -93,6 +93,18 @@ fn each_way_of_cooking_the_record_convicts() {
 }
 
 #[test]
+fn a_loss_that_is_left_out_of_the_next_statement_convicts_however_many_packets_that_covers() {
+    let mut ledger = Ledger::new(RELAY, life(0));
+    let [earlier, mut later] = [1..2000, 2000..2064].map(|packets| {
+        packets.map(|packet| ledger.take(GIVER, life(1), PacketId(packet))).max_by_key(|it| it.serial).unwrap()
+    });
+    let signed = |custody: &Custody| Statement::Custody(key(RELAY).sign(custody.clone()));
+    assert_eq!(judge(&of_pair(signed(&earlier), signed(&later))), Err(BadEvidence::Innocent));
+    later.taken = later.taken.since(PacketId(7).into()).unwrap();
+    assert!(matches!(offence(&of_pair(signed(&earlier), signed(&later))), Offence::IntakeDenied { .. }));
+}
+
+#[test]
 fn evidence_never_spans_two_lives() {
     let before_crash = key(RELAY).sign(books(life(0), &[]).1);
     let mut reborn = Ledger::new(RELAY, life(9));
@@ -161,6 +173,44 @@ fn a_term_that_began_while_the_clock_was_years_ahead_ends() {
 }
 
 proptest! {
+    /// A thief can call in a giver's name with any life, which starts that link's tally afresh.
+    #[test]
+    fn no_two_honest_statements_clash(steps in prop::collection::vec((1u32..3, prop::bool::weighted(0.2), 0u128..4), 1..40)) {
+        let mut ledger = Ledger::new(RELAY, life(0));
+        let take = |(giver, is_thief, packet): (_, bool, _)| ledger.take(NodeId::relay(giver), life(is_thief.into()), PacketId(packet));
+        let statements: Vec<_> = steps.into_iter().map(take).map(|it| Statement::Custody(Signed::from_parts(it, [0; 64]))).collect();
+        for (one, other) in statements.iter().flat_map(|one| statements.iter().map(move |other| (one, other))) {
+            prop_assert_eq!(Offence::between(one, other), None);
+        }
+    }
+
+    /// The taker signs what it likes, when it likes, and sometimes with junk.
+    #[test]
+    fn unchecked_statements_never_make_a_record_false(
+        steps in prop::collection::vec((0u128..4, 0u64..2, prop_oneof![0u64..9, Just(u64::MAX)], 0u128..4, 0..8), 1..30),
+    ) {
+        let links = vec![(NodeId::SENDER, GIVER), (GIVER, RELAY), (RELAY, TAKER), (TAKER, NodeId::RECEIVER)];
+        let authority = Authority::new(root(), Topology { relays: 3, links }, |node| key(node).public()).unwrap();
+        let charter = authority.charter(RELAY).verify(&root().public().signing).unwrap();
+        let (mut ledger, mut passes) = (Ledger::new(RELAY, life(0)), Passes::default());
+        for (packets, its_life, count, digest, lot) in steps {
+            for packet in (0..packets).map(PacketId) {
+                ledger.take(GIVER, life(1), packet);
+                passes.add(packet);
+            }
+            let (link, packet) = (Tally { count, digest }, PacketId(digest));
+            let claim = Custody { taker: TAKER, life: life(its_life), serial: 0, giver: RELAY, giver_life: life(0), packet, link, taken: link };
+            match lot {
+                0 => passes.settle(&mut ledger, &charter),
+                1 => _ = passes.cover(&mut ledger, &charter, Signed::from_parts(claim, [1; 64])),
+                2 => {}
+                _ => prop_assert_eq!(passes.cover(&mut ledger, &charter, key(TAKER).sign(claim)), Ok(())),
+            }
+        }
+        passes.settle(&mut ledger, &charter);
+        prop_assert_eq!(judge(&of_record(ledger.record(root().public().signing))), Err(BadEvidence::Innocent));
+    }
+
     /// The neighbours sign whatever tallies they like, under whatever lives.
     #[test]
     fn honest_books_never_convict(

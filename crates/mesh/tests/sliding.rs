@@ -16,7 +16,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use scree_base::{Authority, Charter, Instant, Life, NodeId, SecretKey, Topology, Verified};
 use scree_mesh::slide::{Arrival, Slide};
-use scree_mesh::wire::{Corridor, Course, Exit, Header, Micros, VerifiedPacket};
+use scree_mesh::wire::{Corridor, Course, Exit, Frame, Header, Micros, VerifiedPacket};
 use scree_mesh::{Connection, Input, Machine, Output, Relay, Side};
 
 const R: [NodeId; 4] = [NodeId::relay(0), NodeId::relay(1), NodeId::relay(2), NodeId::relay(3)];
@@ -55,6 +55,8 @@ struct Bench {
     by_detour: u64,
     /// What r0 has told its transport that it took.
     taken_bytes: usize,
+    /// That r1 has signed.
+    statements: u64,
 }
 
 impl Bench {
@@ -77,6 +79,7 @@ impl Bench {
             delivered: BTreeSet::new(),
             by_detour: 0,
             taken_bytes: 0,
+            statements: 0,
         }
     }
 
@@ -154,6 +157,8 @@ impl Bench {
                         + Duration::from_secs_f64(frame.len() as f64 / bytes_per_s);
                     self.middle_busy_until = leaves_at;
                 }
+                self.statements +=
+                    u64::from(from == R[1] && matches!(Frame::decode(frame.clone()), Ok(Frame::Custody(_))));
                 self.by_detour += u64::from(from == R[3]) * u64::from(transmit.payload_bytes);
                 self.deliver(leaves_at + DELAY, to, Input::Frame(far_end, frame));
             }
@@ -182,6 +187,15 @@ impl Bench {
 fn a_relay_tells_its_transport_how_much_it_has_taken() {
     let bytes_per_packet = Bench::run(Middle::Healthy).taken_bytes / PACKETS as usize;
     assert!((BODY_BYTES..BODY_BYTES + 1000).contains(&bytes_per_packet), "{bytes_per_packet}");
+}
+
+#[test]
+fn a_few_statements_vouch_for_every_packet() {
+    let mut bench = Bench::run(Middle::Healthy);
+    let record = bench.relays[0].slide_mut().sign_record().unwrap().unverified().clone();
+    assert_eq!((record.taken.count, record.links[0].passed), (PACKETS, record.taken));
+    assert_eq!(record.links[0].custody.unverified().link, record.taken);
+    assert!(bench.statements < PACKETS / 10, "{}", bench.statements);
 }
 
 #[test]

@@ -24,27 +24,31 @@ pub struct Alibi {
     one_in: u32,
     /// It has lost a packet without booking it, and so has to "restart" before it shows a record.
     books_are_short: bool,
+    /// Until when each giver gets no statement.
+    unsigned: BTreeMap<NodeId, Instant>,
 }
 
 enum Excuse {
     LinksWereDown,
     BufferWasFull,
     Restarted,
+    /// The same, and before it could sign for the packet.
+    NeverSigned,
 }
 
 impl Alibi {
     pub fn new(one_in: u32) -> Alibi {
-        Alibi { one_in, books_are_short: false }
+        Alibi { one_in, books_are_short: false, unsigned: BTreeMap::new() }
     }
 }
 
 impl Tactic for Alibi {
-    fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
+    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
         if !host.picks(&packet, self.one_in) {
             return host.forward(giver, packet);
         }
-        let excuses = [Excuse::LinksWereDown, Excuse::BufferWasFull, Excuse::Restarted];
-        match excuses.choose(&mut host.rng).expect("there are three") {
+        let excuses = [Excuse::LinksWereDown, Excuse::BufferWasFull, Excuse::Restarted, Excuse::NeverSigned];
+        match excuses.choose(&mut host.rng).expect("there are four") {
             Excuse::LinksWereDown => {
                 blame_next_link(host, giver, &packet);
                 host.write_off(&packet, Discard::Expired);
@@ -55,6 +59,10 @@ impl Tactic for Alibi {
                 host.write_off(&packet, Discard::Refused);
             }
             Excuse::Restarted => self.books_are_short = true,
+            Excuse::NeverSigned => {
+                self.books_are_short = true;
+                self.unsigned.insert(giver, now + host.taken.1);
+            }
         }
     }
 
@@ -69,8 +77,9 @@ impl Tactic for Alibi {
         true
     }
 
-    fn rewrite(&mut self, host: &mut Host, _: Instant, _: Connection, frame: Frame) -> Option<Frame> {
-        unless_damning(host, frame)
+    fn rewrite(&mut self, host: &mut Host, now: Instant, to: Connection, frame: Frame) -> Option<Frame> {
+        let is_withheld = matches!(frame, Frame::Custody(_)) && self.unsigned.get(&to.peer) >= Some(&now);
+        unless_damning(host, frame).filter(|_| !is_withheld)
     }
 }
 

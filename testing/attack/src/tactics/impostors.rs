@@ -22,7 +22,8 @@ use crate::visit::{Visit, planned_path};
 const LIE_INTERVAL: Duration = Duration::from_millis(10);
 /// A forged packet or signature costs the forger a connection, and with it the chance to do more.
 const FORGED_PACKET_ONE_IN: u32 = 8;
-const FORGED_CUSTODY_ONE_IN: u32 = 32;
+/// A giver checks only the latest, and only now and then.
+const FORGED_CUSTODY_ONE_IN: u32 = 2;
 /// Beyond this, some delivery gets through.
 const TIMED_OUT_MAX: usize = 4096;
 

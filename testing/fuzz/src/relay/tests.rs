@@ -4,9 +4,12 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use scree_base::SecretKey;
-use scree_mesh::limits::{ACK_BYTES_MAX, ACKS_PER_PACKET_MAX, CONTROL_BYTES_PER_S_MAX, TRANSITS_MAX};
+use scree_mesh::limits::{
+    ACK_BYTES_MAX, ACKS_PER_PACKET_MAX, CONTROL_BYTES_PER_S_MAX, TRANSITS_MAX, UNCHECKED_PACKETS_MAX,
+    UNSIGNED_PACKETS_MAX,
+};
 use scree_mesh::scheduled::tuning::HELD_BYTES_MAX;
-use scree_mesh::wire::{Beacon, Course, Flood};
+use scree_mesh::wire::{Beacon, Course, Flood, VerifiedPacket};
 
 use super::step::{Act, Answer, Lie, Story};
 use super::stock::BEYOND;
@@ -204,6 +207,64 @@ fn requests_for_a_record_hold_up_no_packet_and_leave_the_books_true() {
         bench.wait(Duration::from_millis(50));
     }
     bench.finish();
+}
+
+#[test]
+fn a_taker_that_signs_nothing_or_junk_is_cut_off_and_leaves_the_books_true() {
+    let bounds = [
+        (Lie::Withheld, Some(2 * UNSIGNED_PACKETS_MAX + 1)),
+        (Lie::Signature, Some(UNCHECKED_PACKETS_MAX as usize)),
+        (Lie::None, None),
+    ];
+    for (lie, packets) in bounds {
+        let (mut bench, peer) = (bench_with_honest_neighbours(), HOSTILE[0]);
+        let (link, act) = (Connection::dialled(peer), Act::Answer { kind: Answer::Custody(lie), height: None });
+        let cut_off_after = (1..600).find(|&serial| {
+            bench.offer(GIVER, packet(serial, NodeId::RECEIVER, [GIVER, peer], 0));
+            while bench.connections.get(&link).is_some_and(|questions| !questions.is_empty()) {
+                Step { peer, act }.take(&mut bench, 0);
+            }
+            !bench.connections.contains_key(&link)
+        });
+        assert_eq!(cut_off_after, packets);
+        bench.finish();
+    }
+}
+
+#[test]
+fn a_timeout_brings_the_statement_that_covers_its_packet_and_the_next() {
+    let mut bench = bench_with_honest_neighbours();
+    for serial in 1..=9 {
+        let packet = packet(serial, NodeId::RECEIVER, [GIVER, TAKER], 0);
+        bench.offer(GIVER, packet.clone());
+        let lie = if serial % 3 == 0 { Lie::None } else { Lie::Withheld };
+        Step { peer: TAKER, act: Act::Answer { kind: Answer::Custody(lie), height: None } }.take(&mut bench, 0);
+        bench.wait(Duration::from_millis(1));
+    }
+    bench.wait(DEADLINE_MAX);
+    let counts = |outcome| {
+        let Outcome::Timeout { custody, .. } = outcome else { panic!("{outcome:?}") };
+        custody.iter().map(|it| it.unverified().link.count).collect()
+    };
+    let shown: Vec<Vec<u64>> = bench.take_reports().into_iter().map(counts).collect();
+    assert_eq!(shown, [[&[3, 6][..]; 3], [&[6, 9]; 3], [&[9]; 3]].concat());
+}
+
+#[test]
+fn a_signature_that_held_under_a_retired_key_covers_no_further_packet() {
+    for is_retired in [false, true] {
+        let mut bench = bench_with_honest_neighbours();
+        let unsigned =
+            |serial| (packet(serial, NodeId::RECEIVER, [GIVER, TAKER], 0).header.unverified().clone(), Bytes::new());
+        let packets = VerifiedPacket::sign_all(CAST.key(NodeId::SENDER), [0, 1].map(unsigned).into());
+        bench.offer(GIVER, packets[0].packet().clone());
+        if is_retired {
+            let charter = CAST.charter_with_key(RELAY, NodeId::SENDER, &SecretKey::from_seed([200; 32]));
+            bench.relay.reload(bench.clock.now, charter, CAST.key(RELAY).clone());
+        }
+        bench.offer(GIVER, packets[1].packet().clone());
+        assert_eq!(bench.watch.taken(1).is_none(), is_retired);
+    }
 }
 
 #[test]
