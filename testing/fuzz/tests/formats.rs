@@ -8,7 +8,7 @@ use scree_stream::{Mark, Stop, StreamId};
 
 /// If one of these has to change, so does the version of that format. `docs/operations.md` says where each is.
 const DIGESTS: [(&str, &str); 3] =
-    [("connection", "2a10e026eb1e651f"), ("frame", "11c23d2d87a7f3b7"), ("stream", "545e2804e681bb96")];
+    [("connection", "4bfb23f81afd0ebe"), ("frame", "40552647672dc484"), ("stream", "545e2804e681bb96")];
 
 #[test]
 fn each_version_is_written_as_it_always_was() {

@@ -273,7 +273,8 @@ impl Bench {
 
     fn check_record(&mut self, audit: &Packet) {
         self.offer(GIVER, audit.clone());
-        let Some((GIVER, Frame::Report { report, .. })) = self.to_honest.last() else { panic!("the relay is silent") };
+        let last = self.to_honest.iter().rfind(|(_, frame)| !matches!(frame, Frame::Custody(_)));
+        let Some((GIVER, Frame::Report { report, .. })) = last else { panic!("the relay is silent") };
         assert!(matches!(report.outcome, Outcome::Record(_)), "the relay does not give its record");
     }
 
