@@ -247,7 +247,7 @@ fn a_timeout_brings_the_statement_that_covers_its_packet_and_the_next() {
         custody.iter().map(|it| it.unverified().link.count).collect()
     };
     let shown: Vec<Vec<u64>> = bench.take_reports().into_iter().map(counts).collect();
-    assert_eq!(shown, [[&[3, 6][..]; 3], [&[6, 9]; 3], [&[9]; 3]].concat());
+    assert_eq!(shown, [[&[3, 6][..]; 3], [&[6, 9][..]; 3], [&[9][..]; 3]].concat());
 }
 
 #[test]
