@@ -9,7 +9,8 @@ use scree_base::{Instant, Life, NodeId, Signed};
 use scree_mesh::Connection;
 use scree_mesh::account::{Custody, Discards, Record, Tally};
 use scree_mesh::wire::{
-    Answer, Beacon, Course, Delivery, Frame, Micros, Mode, Outcome, Packet, PacketId, Proof, Report, VerifiedPacket,
+    Answer, Beacon, Course, Delivery, Frame, Micros, Mode, Outcome, Packet, PacketId, Proof, Report, SignedHeader,
+    VerifiedPacket,
 };
 
 use super::Tactic;
@@ -21,7 +22,8 @@ use crate::visit::{Visit, planned_path};
 const LIE_INTERVAL: Duration = Duration::from_millis(10);
 /// A forged packet or signature costs the forger a connection, and with it the chance to do more.
 const FORGED_PACKET_ONE_IN: u32 = 8;
-const FORGED_CUSTODY_ONE_IN: u32 = 32;
+/// A giver checks only the latest, and only now and then.
+const FORGED_CUSTODY_ONE_IN: u32 = 2;
 /// Beyond this, some delivery gets through.
 const TIMED_OUT_MAX: usize = 4096;
 
@@ -52,7 +54,7 @@ impl Tactic for Forge {
 
     fn rewrite(&mut self, host: &mut Host, _: Instant, _: Connection, mut frame: Frame) -> Option<Frame> {
         // A giver that booked this would have a false record.
-        if let Frame::Custody { custody, .. } = &mut frame
+        if let Frame::Custody(custody) = &mut frame
             && host.rng.random_ratio(1, FORGED_CUSTODY_ONE_IN)
         {
             *custody = Signed::from_parts(custody.unverified().clone(), host.rng.random());
@@ -114,8 +116,8 @@ fn forge_packet(host: &mut Host, model: &VerifiedPacket) {
         _ => body = host.random_bytes(1024),
     }
     header.payload_bytes = 0;
-    let real_signature = *model.packet().header.signature();
-    let header = if host.rng.random() { host.key.sign(header) } else { Signed::from_parts(header, real_signature) };
+    let real = &model.packet().header;
+    let header = if host.rng.random() { SignedHeader::new(&host.key, header) } else { real.with_header(header) };
     let offer = host.offer(&Packet { header, body });
     host.inject(target, &offer);
 }
@@ -216,7 +218,7 @@ impl Liar {
     }
 
     fn listen(&mut self, frame: &Frame) {
-        let Frame::Custody { custody, .. } = frame else { return };
+        let Frame::Custody(custody) = frame else { return };
         let Custody { taker, life, serial, .. } = *custody.unverified();
         self.overheard.insert(taker, (life, serial));
     }
