@@ -103,8 +103,11 @@ fn is_read_only(folder: &Path) -> bool {
 pub fn open_stream<T>(data: &dyn Disk, mut open: impl FnMut() -> Result<T, OpenError>) -> Result<T> {
     let mut opened = open();
     for _ in 0..ANCHOR_RETRIES {
-        let Err(OpenError::UnreadableAnchor(error)) = &opened else { break };
-        tracing::warn!(%error, "the anchor cannot be read; trying again");
+        match &opened {
+            Err(OpenError::UnreadableAnchor(error)) => tracing::warn!(%error, "the anchor cannot be read; trying again"),
+            Err(OpenError::Member(error @ scree_group::OpenError::Unreadable(_))) => tracing::warn!("{error}; trying again"),
+            _ => break,
+        }
         thread::sleep(ANCHOR_RETRY_GAP);
         opened = open();
     }
@@ -128,6 +131,11 @@ pub fn check_data(config: &Config, charter: &Verified<Charter>) -> Result<()> {
     let files = folder::list(data)?;
     upgrade::check_room(config, &anchor, is_earlier(&files))?;
     check(&[files, folder::list(&anchor)?].concat(), charter)
+}
+
+/// What [`claim`] would say of a member's folder.
+pub fn check_claim(data: &dyn Disk, charter: &Verified<Charter>) -> Result<()> {
+    check(&data.list().context("cannot list the data folder")?, charter)
 }
 
 /// Checks the folders, and notes the charter in both. A member has no anchor.

@@ -136,6 +136,7 @@ fn serve<R: Role>(
     let unreadable = || format!("cannot open the log in {}", endpoint.data.display());
     let (seated, store) = open_stream(&*disk, open).with_context(unreadable)?;
     drop(anchor);
+    papers.note_again();
     let role = R::new(Leadership::new(config.node, seated, peers), &endpoint.stream);
     let driver = Driver::start(role, &store, mesh.handle(), mesh.clock())?;
     let api = service(driver.clone(), store);

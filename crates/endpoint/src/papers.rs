@@ -33,7 +33,11 @@ impl Papers {
         anchor: Option<Arc<dyn Disk>>,
     ) -> Result<Papers> {
         let access = Policy::of(config)?.map(Access::new).map(Arc::new);
-        data::claim(&*disk, anchor.as_deref(), &charter)?;
+        match anchor.as_deref() {
+            // It is noted once the folder has opened, since a lone end that cannot grow yet goes back to its last charter.
+            None => data::check_claim(&*disk, &charter)?,
+            anchor => data::claim(&*disk, anchor, &charter)?,
+        }
         Ok(Papers { access, charter: watch::Sender::new(charter.into()), disk, anchor })
     }
 

@@ -62,7 +62,9 @@ impl admin::Status {
         let Summary { node, group: Some(group), .. } = &self.summary else { return Vec::new() };
         let members = group.members.iter().map(|member| {
             let lag = member.lag_messages.map_or(String::new(), |lag| format!("; {lag} messages behind"));
-            ("member", format!("{} {}{lag}", member.name, member.state))
+            let missing = member.missing_messages.filter(|&count| count > 0);
+            let missing = missing.map_or(String::new(), |count| format!(", and {count} older ones to be refilled"));
+            ("member", format!("{} {}{lag}{missing}", member.name, member.state))
         });
         let margin = format!("{} more of {} may fail, as {node} sees it", group.may_fail, group.members.len());
         [("group", margin)].into_iter().chain(members).collect()
