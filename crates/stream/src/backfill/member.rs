@@ -41,9 +41,10 @@ pub struct InGroup {
 }
 
 impl Keeper {
-    pub fn of_member(node: NodeId, retention: Retention, holes: Spans, base: Arc<Base>) -> Keeper {
+    pub fn of_member(node: NodeId, retention: Retention, held: Spans, base: Arc<Base>) -> Keeper {
+        let restored = base.mark.position;
         let group = InGroup {
-            restored: base.mark.position,
+            restored,
             peers: Peers::new(base),
             leads: false,
             refusals: Refusals::default(),
@@ -55,7 +56,10 @@ impl Keeper {
             undecided_since: None,
             is_overdue: false,
         };
-        Keeper { group: Some(group.into()), ..Keeper::new(node, retention, holes) }
+        let mut keeper = Keeper { group: Some(group.into()), ..Keeper::new(node, retention, Spans::default()) };
+        keeper.inventory.held = held;
+        keeper.note_adopted(restored, None);
+        keeper
     }
 
     /// Precedes its use by a new machine.

@@ -554,7 +554,8 @@ impl Keeper {
             saved.filter(|saved| self.group.is_none() && saved.mark.position > self.inventory.checkpoint_position);
         let checkpoint = moved.filter(|saved| self.schedule.take_checkpoint(now, saved.counts.producers())).cloned();
         let is_filling = self.pull().is_some() || self.group.as_ref().is_some_and(|group| group.peers.is_pulling());
-        let (saved_position, consent) = (saved.map_or(0, |saved| saved.mark.position), self.consent());
+        let saved = saved.map(|saved| saved.mark).or(self.inventory.base.as_ref().map(|base| base.mark));
+        let (saved_position, consent) = (saved.map_or(0, |mark| mark.position), self.consent());
         let (far_ages, lends_room) = (self.far_ages.take(), self.lends_room);
         let denied = self.exchange.as_ref().filter(|_| self.far_loss.is_some()).map(|exchange| exchange.denied.clone());
         let tend = Tend {

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use scree_base::NodeId;
-use scree_log::{Appender, BadFile, Disk, Log, Origin, Record};
+use scree_log::{Appender, BadFile, Disk, Log, Origin, Record, Span};
 
 use super::ages::Ages;
 use super::anchor::Anchor;
@@ -130,6 +130,7 @@ impl Store {
         if ties.are_stored() {
             migration::remove_leftovers(&*disk)?;
         }
+        let due = Span::new(memory.floors().of(node) + 1, checkpoint_position);
         let output = anchored_reach.saved().map(|(generation, saved)| (generation, saved.into())).unwrap_or_default();
         let id = ChaCha20Rng::from_seed(seed).random();
         let [state, if_sent] = tips.map(|accepted| anchor.state(id, [output, (written.generation, accepted)]));
@@ -147,7 +148,7 @@ impl Store {
             is_foreign: anchor.is_foreign(),
             retention,
             checkpoint: checkpoint.get().cloned(),
-            holes: memory.holes_in(&log, node, checkpoint_position),
+            holes: log.held().without(&memory.damaged()).gaps_in(due),
             batches,
             ring,
             own_through,

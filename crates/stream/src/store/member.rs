@@ -81,7 +81,7 @@ impl Store {
         }
 
         let base = Arc::new(Base::of(checkpoint));
-        let keeper = Keeper::of_member(node, retention, memory.holes_in(&log, node, position), base.clone());
+        let keeper = Keeper::of_member(node, retention, log.held().without(&memory.damaged()), base.clone());
         let chores = Chores::new(node, &log, settings, memory, Ages::open(disk.clone(), position)?);
         let (head, reserve) =
             (Head::Member(MemberFiles { group, base: base.into() }), Reserve::open(disk, node, settings));
@@ -106,7 +106,7 @@ impl Hooks for InStep<'_> {
     fn compacted(&self, snapshot: &Snapshot) -> io::Result<()> {
         let checkpoint = checkpoint_in(snapshot)?.expect("a blank log is not compacted");
         // The ties in memory have moved on even if they cannot be written, and it may take pruning to write them.
-        let kept = lock(&self.store.0.ties).keep_checkpoint(&checkpoint);
+        let kept = lock(&self.store.0.ties).keep_compacted(&checkpoint);
         *lock(self.base) = Base::of(Some(&checkpoint)).into();
         kept
     }

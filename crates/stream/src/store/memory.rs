@@ -100,11 +100,6 @@ impl Memory {
         self.alarms.get().map(|alarms| spans(&alarms.damaged)).unwrap_or_default()
     }
 
-    /// What the log should have up to `position`, and lacks or was found to have damaged.
-    pub fn holes_in(&self, log: &Log, node: NodeId, position: u64) -> Spans {
-        log.held().without(&self.damaged()).gaps_in(Span::new(self.floors().of(node) + 1, position))
-    }
-
     pub fn refusals(&self) -> Refusals {
         self.refusals.clone()
     }

@@ -115,6 +115,18 @@ impl Ties {
         self.keep_saved(checkpoint.mark)
     }
 
+    /// A member has compacted its log to `checkpoint`. What earlier starts had written of that log, and no cut has taken
+    /// since, leads there.
+    pub fn keep_compacted(&mut self, checkpoint: &Checkpoint) -> io::Result<()> {
+        let earlier = self.history.as_ref().map_or(0, |history| history.position);
+        let last_passed = |(&writer, marks): (&Writer, &VecDeque<Mark>)| {
+            let last = self.log.last_of(writer)?.min(checkpoint.mark.position);
+            marks.range(..marks.partition_point(|mark| mark.position <= last)).next_back().copied()
+        };
+        self.note_true(self.marks.iter().filter_map(last_passed).filter(|mark| mark.position > earlier).collect());
+        self.keep_checkpoint(checkpoint)
+    }
+
     /// That is written along with the next checkpoint, or by [`Ties::keep_released`].
     pub fn note_released(&mut self, released: Released) {
         self.released = released;

@@ -4,6 +4,7 @@ mod deposed;
 mod disks;
 mod failovers;
 mod seeds;
+mod storage;
 
 use std::time::Duration;
 

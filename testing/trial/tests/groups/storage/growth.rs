@@ -1,0 +1,101 @@
+//! A lone end becomes a group, and a group a larger one.
+
+use std::sync::Arc;
+
+use rand::Rng;
+use scree_base::NodeId;
+use scree_stream::{FORMAT, OpenError, Seated};
+
+use super::*;
+
+/// The machines that there were are down, and the new ones empty.
+pub fn grow<E: Side>(world: &mut World, seats: usize) {
+    let earlier = E::of(world).seats;
+    world.keys.seat_anew(E::END, earlier..seats);
+    let keys = world.keys.clone();
+    E::of(world).grow(&keys);
+    E::of(world).hosts.iter_mut().for_each(|host| host.kill());
+    world.reload();
+}
+
+/// Starts the first seat on a disk that crashes after so many changes. Says whether that came too late.
+fn start_and_crash<E: Side>(world: &mut World, changes: u32, is_anchor: bool) -> bool {
+    let (keys, settings, mut dice) = (world.keys.clone(), world.settings.clone(), world.dice.clone());
+    let host = &mut E::of(world).hosts[0];
+    host.disk.create(FORMAT).unwrap();
+    let disk = if is_anchor { host.anchor.clone() } else { host.disk.clone() };
+    disk.crash_after(Some(changes));
+    let disks = [&host.disk, &host.anchor].map(|disk| Arc::new(disk.clone()) as _);
+    let is_done = Seated::<E>::start(disks, &keys, settings, dice.random()).is_ok() && !disk.has_crashed();
+    assert!(is_done || disk.has_crashed());
+    host.cut_power(&mut dice);
+    world.dice = dice;
+    is_done
+}
+
+/// Each start gets a step further than the last, and only the ring has the guest's message.
+#[test]
+fn growth_outlasts_a_power_cut_at_any_step() {
+    for is_anchor in [false, true] {
+        let world = &mut running([1, 1]);
+        work(world);
+        let backup = world.senders.hosts[0].disk.snapshot();
+        accept_unsaved(world);
+        grow::<Sender>(world, 3);
+        grow::<Receiver>(world, 3);
+        world.senders.hosts[0].disk = backup;
+        assert!((1..).find(|&changes| start_and_crash::<Sender>(world, changes, is_anchor)) > Some(3));
+        assert!((1..).find(|&changes| start_and_crash::<Receiver>(world, changes, is_anchor)) > Some(3));
+        world.start_all();
+        assert_eq!((lacks::<Sender>(world, 0), lacks::<Receiver>(world, 0)), (0, 0));
+        recover(world);
+        assert_eq!(guests_output(world), 1);
+        assert_all_whole(world);
+        assert_eq!(files(&world.senders.hosts[0].disk, "checkpoint.0"), [""; 0]);
+    }
+}
+
+#[test]
+fn three_grow_to_five_with_no_loss() {
+    let world = &mut running([3, 3]);
+    accept_unsaved(world);
+    grow::<Sender>(world, 5);
+    grow::<Receiver>(world, 5);
+    recover(world);
+    assert_eq!(guests_output(world), 1);
+    assert_all_whole(world);
+}
+
+#[test]
+fn a_sender_that_would_give_up_its_ring_does_not_grow_and_can_catch_up_alone() {
+    let world = &mut running([1, 1]);
+    let (old, lone_keys) = (world.senders.hosts[0].disk.snapshot(), world.keys.clone());
+    recover(world);
+    accept_unsaved(world);
+    let mut keys = lone_keys.clone();
+    keys.seat_anew(NodeId::SENDER, 1..3);
+    let host = &mut world.senders.hosts[0];
+    for disk in [SimDisk::default(), old] {
+        host.replace_disk(disk);
+        assert!(matches!(host.start(&keys, &world.settings, &mut world.dice), Err(OpenError::CannotGrow(_))));
+    }
+    recover(world);
+    assert_eq!(guests_output(world), 1);
+    grow::<Sender>(world, 3);
+    recover(world);
+    let mut alone = scree_trial::Host::<Sender>::new(world.senders.hosts[0].disk.snapshot());
+    assert!(matches!(alone.start(&lone_keys, &world.settings, &mut world.dice), Err(OpenError::NotLone)));
+}
+
+#[test]
+fn afterwards_the_first_machine_may_be_emptied_or_get_a_backup_from_when_it_was_alone() {
+    let world = &mut running([1, 1]);
+    let backup = world.senders.hosts[0].disk.snapshot();
+    grow::<Sender>(world, 3);
+    for disk in [SimDisk::default(), backup] {
+        recover(world);
+        restart_on::<Sender>(world, 0, disk);
+    }
+    recover(world);
+    assert_all_whole(world);
+}

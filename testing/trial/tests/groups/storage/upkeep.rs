@@ -1,0 +1,102 @@
+//! Pruning, scrubbing and dead branches, at followers too.
+
+use scree_trial::copy_file;
+
+use super::*;
+
+#[test]
+fn followers_prune_what_the_leader_has_let_go_and_a_newcomer_does_without_it() {
+    let world = &mut running([3, 3]);
+    world.settings.keep_bytes = Some(0);
+    world.settings.readers.push("idle".to_owned());
+    world.senders.hosts.iter_mut().for_each(|host| host.kill());
+    world.receivers.hosts.iter_mut().for_each(|host| host.kill());
+    recover(world);
+    write_much(world, 2);
+    let confirmed = world.checker.output();
+    write_much(world, 1);
+    assert_all_whole(world);
+
+    machine::<Receiver>(world).handle_confirm("idle", confirmed).unwrap();
+    world.run_for(5 * SECOND).unwrap();
+    let emptied = seats::<Receiver>(world)[1];
+    restart_on::<Receiver>(world, emptied, SimDisk::default());
+    settle(world);
+    for Report { pruned_through, log_bytes, .. } in world.reports().flatten() {
+        assert!(pruned_through == confirmed && log_bytes < 3 << 19, "{}", world.describe());
+    }
+    make_leader::<Receiver>(world, emptied);
+    assert_eq!(report::<Receiver>(world, emptied).confirmed_through, Some(confirmed));
+    assert_eq!(lacks::<Receiver>(world, emptied), confirmed as usize);
+}
+
+#[test]
+fn a_follower_finds_and_mends_rot_in_every_kind_of_file() {
+    let world = &mut running([3, 3]);
+    write_much(world, 2);
+    let follower = seats::<Sender>(world)[1];
+    let disk = world.senders.hosts[follower].disk.clone();
+    [&files(&disk, ".log")[0], "raft.0", "snapshot.0"].into_iter().for_each(|name| disk.flip_bit(name, 8 * 60));
+    world.run_for(35 * SECOND).unwrap();
+    assert!(report::<Sender>(world, follower).refilled_bytes > 0);
+    ["raft.1", "snapshot.1"].into_iter().for_each(|name| disk.flip_bit(name, 8 * 60));
+    restart_on::<Sender>(world, follower, disk.snapshot());
+    assert_eq!(lacks::<Sender>(world, follower), 0);
+}
+
+#[test]
+fn unsaved_batches_that_every_disk_has_lost_are_written_again_from_memory() {
+    let world = &mut running([3, 3]);
+    accept_unsaved(world);
+    world.run_for(SECOND).unwrap();
+    for disk in world.senders.hosts.iter().map(|host| &host.disk) {
+        files(disk, ".open").iter().for_each(|name| disk.open(name).unwrap().truncate(0).unwrap());
+        ["raft.0", "raft.1", "snapshot.0", "snapshot.1"].iter().for_each(|name| disk.remove(name).unwrap());
+    }
+    world.run_for(2 * SECOND).unwrap();
+    world.senders.hosts.iter_mut().for_each(|host| host.cut_power(&mut world.dice));
+    recover(world);
+    assert_eq!(guests_output(world), 1);
+    assert_all_whole(world);
+}
+
+/// One process writes both the batch that is cut and those that replace it.
+#[test]
+fn a_backup_of_a_file_from_before_a_cut_is_hidden_once_the_snapshot_has_passed_it() {
+    let world = &mut running([3, 3]);
+    let old = leader::<Sender>(world);
+    world.senders.isolate(&[old]);
+    assert_eq!(machine::<Sender>(world).handle_submit(GUEST, 1, &[b"open"; 20]), None);
+    world.run_for(SECOND).unwrap();
+    let early = world.senders.hosts[old].disk.snapshot();
+    recover(world);
+    world.run_for(SECOND).unwrap();
+    let mixed = world.senders.hosts[old].disk.snapshot();
+    files(&early, ".open").iter().for_each(|name| copy_file(&early, &mixed, name).unwrap());
+    let first_dead = world.checker.output() - 30;
+    let is_true_copy = |name: &String| name[..20].parse::<u64>().is_ok_and(|first| (51..first_dead).contains(&first));
+    restart_on::<Sender>(world, old, mixed.clone());
+    files(&mixed, ".log").iter().filter(|name| is_true_copy(name)).for_each(|name| mixed.remove(name).unwrap());
+    assert!(lacks::<Sender>(world, old) >= 20);
+    recover(world);
+    assert_all_whole(world);
+}
+
+#[test]
+fn the_segments_of_another_stream_count_for_nothing_under_the_leaders_snapshot() {
+    let mut other = World::new(2, [3, 3], running([1, 1]).settings, 2);
+    work(&mut other);
+    settle(&mut other);
+    for is_longer in [false, true] {
+        let world = &mut running([3, 3]);
+        (0..if is_longer { 3 } else { 0 }).for_each(|_| recover(&mut other));
+        recover(world);
+        let follower = seats::<Receiver>(world)[1];
+        restart_on::<Receiver>(world, follower, other.receivers.hosts[0].disk.snapshot());
+        world.run_until("it to join", |world| world.receivers.is_current(follower)).unwrap();
+        assert!(lacks::<Receiver>(world, follower) > 0);
+        recover(world);
+        restart_on::<Receiver>(world, follower, world.receivers.hosts[follower].disk.snapshot());
+        assert_all_whole(world);
+    }
+}
