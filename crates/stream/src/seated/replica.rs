@@ -185,7 +185,7 @@ impl<E: Machine> Replica<E> {
         }
     }
 
-    fn followers_report(&self, keeper: &Keeper) -> Report {
+    fn followers_report(&self) -> Report {
         let saved = self.applied.saved();
         Report {
             stream: saved.map(|saved| saved.stream.to_string()),
@@ -194,7 +194,9 @@ impl<E: Machine> Replica<E> {
             producers: saved.map_or(0, |saved| saved.counts.producers()),
             permanent_producers: saved.map_or(0, |saved| saved.counts.permanent()),
             state: State::Following,
-            ..keeper.report()
+            // Only the leader hears of the far end's copy.
+            only_one_copy: false,
+            ..self.keeper().report()
         }
     }
 }
@@ -281,10 +283,9 @@ impl<E: Machine> Endpoint for Replica<E> {
     }
 
     fn report(&self) -> Report {
-        let report = match self.role.as_ref().expect("it has a role") {
-            Role::Leader(reign) if reign.may_answer() => reign.machine.report(),
-            Role::Leader(reign) => self.followers_report(reign.machine.keeper()),
-            Role::Follower(keeper) => self.followers_report(keeper),
+        let report = match self.reign() {
+            Some(reign) if reign.may_answer() => reign.machine.report(),
+            _ => self.followers_report(),
         };
         match self.member.report().disk_failure.filter(|_| report.stop.is_none()) {
             Some(failure) => report.in_state(None, Some(&format!("the disk failed: {failure}")), true),

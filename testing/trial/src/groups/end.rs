@@ -67,7 +67,9 @@ impl<E: Machine + Role> End<E> {
             self.hosts[seat].own_keys = Some(keys.of_seat(seat));
             self.hosts[seat].reload(keys, E::END);
             let roster = || keys.roster(E::END).expect("it is a group");
-            self.with_member(now, seat, |member| member.handle_roster(roster()).expect("it is valid"));
+            if let Some(process) = &mut self.hosts[seat].process {
+                process.endpoint.with_member(now, |member| member.handle_roster(roster()).expect("it is valid"));
+            }
         }
     }
 

@@ -56,7 +56,7 @@ fn calm(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Violation> {
         if !nemesis.is_impaired() && world.is_drained() && world.is_healthy() {
             return Ok(());
         }
-        require!(world.now < deadline, "stalled", "{}", world.describe());
+        require!(world.now < deadline, "stalled", "drained: {}, {nemesis}{}", world.is_drained(), world.describe());
         world.run_for(Duration::from_millis(200))?;
     }
 }

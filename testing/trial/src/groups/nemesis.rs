@@ -4,12 +4,13 @@
 //! more than that, and only while the other is whole.
 
 use std::collections::BTreeSet;
+use std::fmt;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use scree_base::{Instant, NodeId};
 use scree_log::{Disk, SimDisk};
-use scree_stream::{Machine, OpenError, PAYLOAD_BYTES_MAX, Settings};
+use scree_stream::{Machine, OpenError, PAYLOAD_BYTES_MAX, Seated, Settings, Stop};
 
 use super::{End, World};
 use crate::clients::{Follower, Violation, require};
@@ -26,6 +27,7 @@ pub struct Nemesis {
     ends: [Record; 2],
     /// The end that has lost more than a minority of its disks.
     impaired: Option<NodeId>,
+    has_overruled: bool,
     pub bulk_producers: Vec<&'static str>,
 }
 
@@ -89,18 +91,28 @@ impl Nemesis {
         event.into_iter().for_each(|event| world.tally.note(event));
     }
 
-    /// Looks in on both ends. Within the limits nothing stops, and no alarm is true.
+    /// Looks in on both ends. It objects to any stop or alarm that has no cause.
     pub fn attend(&mut self, world: &mut World) -> Result<(), Violation> {
         for end in [NodeId::SENDER, NodeId::RECEIVER] {
             at!(self, world, end, attend())?.into_iter().for_each(|event| world.tally.note(event));
         }
+        // A lone end that has restarted does not vouch for a lost site.
+        let may_need_word = self.impaired.is_some() && world.senders.seats.min(world.receivers.seats) == 1;
         for report in world.reports().flatten() {
-            require!(report.stop.is_none(), "stopped", "{report:?}");
+            require!(report.stop.is_none_or(|stop| stop == Stop::Unvouched && may_need_word), "stopped", "{report:?}");
+            require!(!report.refuses_plain_clients || self.has_overruled, "false alarm", "{report:?}");
             let is_quiet = report.lost.is_empty() && report.refused_readers == 0 && report.rolled_back.is_empty();
             let is_excused = report.unsaved_lost.is_empty() || world.lost_sites > 0;
-            require!(is_quiet && is_excused && !report.refuses_plain_clients, "false alarm", "{report:?}");
+            require!(is_quiet && is_excused, "false alarm", "{report:?}");
         }
-        if self.impaired.take_if(|end| self.ends[end.index()].old.is_empty() && world.is_healthy()).is_some() {
+        if let Some(end) = self.impaired.filter(|_| world.senders.report().is_some_and(|it| it.stop.is_some())) {
+            self.has_overruled = true;
+            let is_taken = at!(self, world, end, order(Seated::overrule));
+            world.tally.add("overrules", is_taken.into());
+        }
+        if world.is_healthy() && world.receivers.report().is_some_and(|report| report.refuses_plain_clients) {
+            at!(self, world, NodeId::RECEIVER, allow_plain_clients());
+        } else if self.impaired.take_if(|end| self.ends[end.index()].old.is_empty() && world.is_healthy()).is_some() {
             world.tally.note("recoveries completed");
         }
         Ok(())
@@ -124,6 +136,12 @@ impl Nemesis {
         let refusal = sender.handle_submit(self.bulk_producers.pop()?, 1, &payloads);
         (world.senders.network.weather.loss, world.receivers.network.weather.loss) = (0.5, 0.5);
         refusal.is_none().then_some("requests of several batches")
+    }
+}
+
+impl fmt::Display for Nemesis {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "impaired: {:?}, old seats: {:?}", self.impaired, self.ends.each_ref().map(|record| &record.old))
     }
 }
 
@@ -194,6 +212,18 @@ impl<E: Machine + Role> Scene<'_, E> {
                 self.end.hosts[host].disk = SimDisk::default();
                 Ok(Some("damage reported at the start"))
             }
+        }
+    }
+
+    fn order(&mut self, order: fn(&mut Seated<E>) -> bool) -> bool {
+        let leader = self.end.leader().and_then(|leader| self.end.hosts[leader].running(self.now));
+        leader.is_some_and(|process| order(&mut process.endpoint))
+    }
+
+    /// The trial's readers keep only numbers. If it fails, the operator comes back.
+    fn allow_plain_clients(&mut self) {
+        if !self.order(Seated::allow_plain_clients) && self.end.seats == 1 {
+            self.end.hosts[0].allow_plain_clients().ok();
         }
     }
 

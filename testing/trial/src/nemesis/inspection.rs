@@ -3,34 +3,29 @@
 use std::sync::Arc;
 
 use scree_log::{Cursor, Disk, Log, SimDisk, Span, Spans};
-use scree_stream::{Batch, Horizon, Mark, Report, Store};
+use scree_stream::{Batch, Horizon, Machine, Mark, Report, Seated, Store};
 
 use crate::{Host, Role};
 
 /// The small files that an endpoint keeps twice.
 const REGISTERS: [&str; 9] =
     ["term", "generation", "checkpoint", "retention", "doubt", "floor", "alarms", "ages", "ties.proven"];
+const MEMBERS_REGISTERS: [&str; 7] = ["raft", "snapshot", "retention", "floor", "alarms", "ages", "ties.proven"];
 
 /// Its disk hides no damage that it has yet to come upon. `signed` is the receiver's mark.
 pub fn is_intact<E: Role>(host: &Host<E>, signed: Mark) -> bool {
     let (Some(process), Some(report), log) = (&host.process, host.report(), log_of(&host.disk)) else { return false };
     has_all_positions(&log, report.pruned_through, report.synced_through)
         && has_chain(&log, report.pruned_through, signed)
-        && has_intact_registers(&host.disk)
+        && has_intact_registers(&host.disk, &REGISTERS)
         && has_sound_open_files(&host.disk)
         && shows_all(&process.store, &report)
 }
 
-/// The same for a seat of a group, which has other registers.
-pub fn is_readable<E: Role>(host: &Host<E>) -> bool {
+/// The same for a seat of a group.
+pub fn is_readable<E: Machine + Role>(host: &Host<Seated<E>>) -> bool {
     let (Some(process), Some(report), disk) = (&host.process, host.report(), &host.disk) else { return false };
-    let is_intact = |name: &str| content(disk, &format!("{name}.0")) == content(disk, &format!("{name}.1"));
-    disk.list()
-        .iter()
-        .flatten()
-        .filter_map(|name| name.strip_suffix(".0"))
-        .filter(|it| !it.ends_with("milestone"))
-        .all(is_intact)
+    has_intact_registers(disk, if process.endpoint.member().is_some() { &MEMBERS_REGISTERS } else { &REGISTERS })
         && has_sound_open_files(disk)
         && has_all_positions(&log_of(disk), report.pruned_through, report.synced_through)
         && shows_all(&process.store, &report)
@@ -80,8 +75,8 @@ fn shows_all(store: &Store, report: &Report) -> bool {
     reader.read(&horizon, usize::MAX).is_ok() && reader.position() > report.saved_through
 }
 
-fn has_intact_registers(disk: &SimDisk) -> bool {
-    REGISTERS.iter().all(|name| content(disk, &format!("{name}.0")) == content(disk, &format!("{name}.1")))
+fn has_intact_registers(disk: &SimDisk, names: &[&str]) -> bool {
+    names.iter().all(|name| content(disk, &format!("{name}.0")) == content(disk, &format!("{name}.1")))
 }
 
 fn has_sound_open_files(disk: &SimDisk) -> bool {
