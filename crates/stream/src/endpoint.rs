@@ -40,15 +40,25 @@ pub trait Machine: Endpoint + Sized {
 
     fn new(parts: Parts) -> Self;
     fn keeper(&self) -> &Keeper;
-    fn keeper_mut(&mut self) -> &mut Keeper;
+    fn shared(&mut self) -> Shared<'_>;
     fn into_keeper(self) -> Keeper;
-    /// Only a group's leader has one.
-    fn tenure(&mut self) -> &mut Tenure;
-    fn anchoring(&mut self) -> &mut Anchoring;
     /// Of a leader's own disk, for as long as it lasts. The group tries its writes again by itself.
     fn set_disk_failure(&mut self, failure: Option<String>);
     fn saved_position(&self) -> u64;
     fn is_stopped(&self) -> bool;
+}
+
+/// The parts of a leader's machine that its group changes too.
+pub struct Shared<'a> {
+    pub keeper: &'a mut Keeper,
+    pub tenure: &'a mut Tenure,
+    pub anchoring: &'a mut Anchoring,
+}
+
+impl<'a> Shared<'a> {
+    pub fn new(keeper: &'a mut Keeper, tenure: &'a mut Option<Tenure>, anchoring: &'a mut Anchoring) -> Shared<'a> {
+        Shared { keeper, tenure: tenure.as_mut().expect("it leads a group"), anchoring }
+    }
 }
 
 /// What a machine starts from.

@@ -128,7 +128,7 @@ impl<E: Machine> Seated<E> {
 
     fn order(&mut self, change: impl FnOnce(&mut AnchorState)) -> bool {
         let Some(reign) = self.replica_mut().and_then(Replica::reign_mut) else { return false };
-        change(&mut reign.machine.anchoring().state);
+        change(&mut reign.machine.shared().anchoring.state);
         reign.is_resigning = true;
         true
     }

@@ -39,7 +39,7 @@ impl<E: Machine> Reign<E> {
     pub fn new(term: u64, mut machine: E) -> Reign<E> {
         Reign {
             term,
-            last_introduction: machine.tenure().introduction,
+            last_introduction: machine.shared().tenure.introduction,
             machine,
             proposals: Proposals::default(),
             confirmed: None,
@@ -83,7 +83,7 @@ impl<E: Machine> Reign<E> {
             self.machine.handle_status(now, status);
         }
         while let Some(introduction) = self.introductions.pop(self.confirmed) {
-            self.machine.tenure().introduction = introduction;
+            self.machine.shared().tenure.introduction = introduction;
         }
         let is_stopped = self.machine.is_stopped();
         self.stop_check = if is_stopped { self.stop_check.or_else(|| member.begin_read().ok()) } else { None };
@@ -91,7 +91,7 @@ impl<E: Machine> Reign<E> {
 
     pub fn tick(&mut self, member: &mut Member) {
         self.machine.set_disk_failure(member.report().disk_failure);
-        if self.is_resigning && self.machine.anchoring().is_synced() {
+        if self.is_resigning && self.machine.shared().anchoring.is_synced() {
             member.hand_over(None).ok();
         }
         let Introduction { root, roster, .. } = member.introduction();
@@ -107,8 +107,8 @@ impl<E: Machine> Reign<E> {
             Job(Task::Commit(commit)) => Some(commit),
             _ => unreachable!("that worker gets only commits"),
         });
-        self.proposals.propose_refusals(member, applied, &self.machine.keeper_mut().retention.refusals);
-        if let Some(incarnation) = self.machine.tenure().granted.filter(|_| !self.has_proposed_incarnation) {
+        self.proposals.propose_refusals(member, applied, &self.machine.shared().keeper.retention.refusals);
+        if let Some(incarnation) = self.machine.shared().tenure.granted.filter(|_| !self.has_proposed_incarnation) {
             self.has_proposed_incarnation = member.propose_incarnation(incarnation).is_ok();
         }
     }

@@ -204,7 +204,7 @@ impl<E: Machine> Replica<E> {
 fn keeper_of<E: Machine>(role: &mut Option<Role<E>>) -> &mut Keeper {
     match role.as_mut().expect("it has a role") {
         Role::Follower(keeper) => keeper,
-        Role::Leader(reign) => reign.machine.keeper_mut(),
+        Role::Leader(reign) => reign.machine.shared().keeper,
     }
 }
 
