@@ -45,6 +45,19 @@ fn a_failover_needs_no_handshake_at_either_end_or_at_both() {
     });
 }
 
+/// The sender would take a receiver in an earlier session for a displaced one, and stop it.
+#[test]
+fn a_session_is_not_resumed_once_the_next_has_been_granted() {
+    let mut world = running([1, 3]);
+    let sessions = world.senders.report().unwrap().sessions;
+    accept_unsaved(&mut world);
+    world.forward.weather.is_blocked = false;
+    world.run_until("the gap to show", |world| world.senders.report().unwrap().sessions > sessions).unwrap();
+    fail_over::<Receiver>(&mut world);
+    recover(&mut world);
+    assert_eq!(guests_output(&world), 1);
+}
+
 /// Mend 8.
 #[test]
 fn a_new_sender_resends_before_it_has_heard_anything_and_gives_counts_only_after() {
