@@ -24,10 +24,9 @@ pub fn run_trial(seed: u64) -> Result<Tally, Violation> {
     let mut dice = Dice::seed_from_u64(!seed);
     let seats = SHAPES[seed as usize % SHAPES.len()];
     let mut world = World::new(seed, seats, draw_settings(&mut dice), dice.random_range(1..6));
-    let mut nemesis = Nemesis::default();
+    let mut nemesis = Nemesis::new(seats, BULK_PRODUCERS.into_iter().filter(|_| dice.random_bool(0.1)).collect());
     (world.load, world.twins.load) = (dice.random_range(0.02..0.2), dice.random_range(0.0..0.05));
     world.twins.guests.extend(BULK_PRODUCERS);
-    nemesis.bulk_producers.extend(BULK_PRODUCERS.iter().filter(|_| dice.random_bool(0.1)));
     let violence = dice.random_range(0.003..0.025);
     while world.now.since_start() < STORM {
         if world.dice.random_bool(violence) {

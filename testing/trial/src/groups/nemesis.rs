@@ -22,13 +22,12 @@ pub const BULK_PRODUCERS: [&str; 2] = ["twin-bulk-1", "twin-bulk-2"];
 pub const BULK_MESSAGES: usize = 40;
 const REPLACEMENTS_MAX: usize = 3;
 
-#[derive(Default)]
 pub struct Nemesis {
     ends: [Record; 2],
     /// The end that has lost more than a minority of its disks.
     impaired: Option<NodeId>,
     has_overruled: bool,
-    pub bulk_producers: Vec<&'static str>,
+    bulk_producers: Vec<&'static str>,
 }
 
 /// What has been done to one end.
@@ -67,6 +66,12 @@ macro_rules! at {
 }
 
 impl Nemesis {
+    /// At first only one seat of each end has the stream.
+    pub fn new(seats: [usize; 2], bulk_producers: Vec<&'static str>) -> Nemesis {
+        let ends = seats.map(|seats| Record { old: (1..seats).collect(), ..Record::default() });
+        Nemesis { ends, impaired: None, has_overruled: false, bulk_producers }
+    }
+
     /// Draws one fault. If it cannot happen just now, nothing does.
     pub fn strike(&mut self, world: &mut World) {
         let (end, before) = (if world.dice.random() { NodeId::SENDER } else { NodeId::RECEIVER }, world.keys.clone());
@@ -200,16 +205,21 @@ impl<E: Machine + Role> Scene<'_, E> {
     fn restart(&mut self, host: usize) -> Result<Option<Event>, Violation> {
         let disk = self.end.hosts[host].disk.clone();
         disk.crash_after(self.dice.random_bool(0.1).then(|| self.dice.random_range(1..20)));
+        let is_harmed = self.record.old.contains(&host) || host >= self.end.seats;
         match self.end.start(host, self.keys, self.settings, self.dice) {
             Ok(()) => Ok(None),
-            Err(OpenError::Disk(_) | OpenError::Member(scree_group::OpenError::Disk(_))) => {
+            Err(OpenError::Disk(_) | OpenError::Member(scree_group::OpenError::Disk(_)))
+                if disk.has_crashed() || !is_harmed =>
+            {
                 disk.cut_power(self.dice);
                 Ok(Some("starts cut short"))
             }
             Err(error) => {
-                let is_harmed = self.record.old.contains(&host) || host >= self.end.seats;
                 require!(is_harmed, "cannot start", "{} at seat {host}: {error}", E::END);
                 self.end.hosts[host].disk = SimDisk::default();
+                if self.end.seats > 1 {
+                    self.end.hosts[host].anchor = SimDisk::default();
+                }
                 Ok(Some("damage reported at the start"))
             }
         }

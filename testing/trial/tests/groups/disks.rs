@@ -2,6 +2,7 @@
 
 use scree_base::NodeId;
 use scree_log::SimDisk;
+use scree_stream::State;
 use scree_trial::clients::Follower;
 
 use crate::*;
@@ -107,6 +108,26 @@ fn a_restored_sender_gives_up_a_batch_that_was_never_committed() {
     restore::<Sender>(&mut world, &[dead.clone(), dead.clone(), dead]);
     recover(&mut world);
     assert_eq!(guests_output(&world), 0);
+}
+
+/// A follower hears what is saved a heartbeat late. So the next sender cannot tell that the backups are old.
+#[test]
+fn a_restored_receiver_with_full_disks_holds_its_readers() {
+    let mut world = running([3, 3]);
+    world.followers.clear();
+    machine::<Sender>(&mut world).handle_submit(GUEST, 1, &[b"unconfirmed"]);
+    world.run_for(SECOND).unwrap();
+    let old = backups::<Receiver>(&mut world);
+    machine::<Sender>(&mut world).handle_submit(GUEST, 2, &[[7; 60_000]]);
+    world.run_until("it to be saved", |world| guests_counts(world).saved.seq == 2).unwrap();
+    restore::<Receiver>(&mut world, &old);
+    fail_over::<Sender>(&mut world);
+    world.start_all();
+    world.receivers.hosts.iter().for_each(|host| host.disk.set_capacity(Some(host.disk.used_bytes() + 30_000)));
+    let is_full = |world: &mut World| world.receivers.report().is_some_and(|it| it.state == State::StorageFailed);
+    world.run_until("the disks to be full", is_full).unwrap();
+    world.run_for(SECOND).unwrap();
+    assert!(!machine::<Receiver>(&mut world).horizon().is_serving);
 }
 
 /// Mend 6.
