@@ -130,5 +130,5 @@ fn start_endpoints(dir: &Path) -> [SocketAddr; 3] {
         });
         is_ready.recv().unwrap_or_else(|_| thread.join().unwrap().unwrap());
     }
-    [plan.apis[0], plan.apis[1], plan.admins[1]]
+    [plan.apis[&NodeId::SENDER], plan.apis[&NodeId::RECEIVER], plan.admins[&NodeId::RECEIVER]]
 }
