@@ -104,8 +104,12 @@ pub fn open_stream<T>(data: &dyn Disk, mut open: impl FnMut() -> Result<T, OpenE
     let mut opened = open();
     for _ in 0..ANCHOR_RETRIES {
         match &opened {
-            Err(OpenError::UnreadableAnchor(error)) => tracing::warn!(%error, "the anchor cannot be read; trying again"),
-            Err(OpenError::Member(error @ scree_group::OpenError::Unreadable(_))) => tracing::warn!("{error}; trying again"),
+            Err(OpenError::UnreadableAnchor(error)) => {
+                tracing::warn!(%error, "the anchor cannot be read; trying again")
+            }
+            Err(OpenError::Member(error @ scree_group::OpenError::Unreadable(_))) => {
+                tracing::warn!("{error}; trying again")
+            }
             _ => break,
         }
         thread::sleep(ANCHOR_RETRY_GAP);
