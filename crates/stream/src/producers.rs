@@ -139,7 +139,11 @@ impl Counts {
 
     /// For a name that has no count: whether it may once have had one.
     pub fn may_have_forgotten(&self, name: &str) -> bool {
-        date_of(name).is_some_and(|date| Some(date) <= self.forgotten_through)
+        self.has_forgotten(date_of(name))
+    }
+
+    pub fn has_forgotten(&self, date: Option<u32>) -> bool {
+        date.is_some() && date <= self.forgotten_through
     }
 
     pub fn producers(&self) -> usize {

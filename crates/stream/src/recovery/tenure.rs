@@ -16,6 +16,8 @@ pub struct Tenure {
     pub introduction: Introduction,
     /// By a far end whose log agrees with this group's.
     pub granted: Option<Incarnation>,
+    /// The log ends in the front of a request, which can be dropped only once all before it is saved.
+    pub has_torn_request: bool,
     term: u64,
     /// What a successor would find. The outer `None` stands for a commit that is under way.
     committed: Option<Option<Handoff>>,
@@ -39,8 +41,8 @@ pub struct Leg {
 }
 
 impl Tenure {
-    pub fn new(term: u64, introduction: Introduction, committed: Option<Handoff>) -> Tenure {
-        Tenure { introduction, granted: None, term, committed: Some(committed) }
+    pub fn new(term: u64, introduction: Introduction, committed: Option<Handoff>, has_torn_request: bool) -> Tenure {
+        Tenure { introduction, granted: None, has_torn_request, term, committed: Some(committed) }
     }
 
     /// All of the group's disks may be old. It anchors no session before it has led in a new incarnation.

@@ -84,7 +84,7 @@ impl Applied {
             Kind::Elected { is_cold: true, .. } => Change::Note(Note::Handoff(None)),
             _ => Change::None,
         };
-        let mut is_inside_request = self.later.back().is_some_and(|last| last.is_inside_request);
+        let mut is_inside_request = self.is_inside_request();
         match &change {
             Change::Batch(batch) => is_inside_request = batch.is_continued,
             Change::Note(note) => self.notes.apply(note.clone()),
@@ -105,6 +105,10 @@ impl Applied {
                 Change::None => {}
             }
         }
+    }
+
+    pub fn is_inside_request(&self) -> bool {
+        self.later.back().is_some_and(|last| last.is_inside_request)
     }
 
     pub fn saved(&self) -> Option<&Checkpoint> {

@@ -88,8 +88,8 @@ fn adopt(member: &mut Member, applied: &Applied, checkpoint: &Checkpoint) -> Res
 
 fn append(member: &mut Member, applied: &Applied, batch: &Batch) -> Result<Point, Refusal> {
     member.takes_batches()?;
-    // An earlier leader has left the front of a request, which was neither accepted nor sent nor read. A term's first
-    // batch follows on from what is saved, so adopting that drops only this front.
+    // An earlier leader has left the front of a request, which was neither accepted nor sent nor read. The next batch
+    // then follows on from what is saved, so adopting that drops only this front.
     if member.end().position != batch.before.position {
         let saved = applied.saved().filter(|saved| saved.mark == batch.before);
         adopt(member, applied, saved.expect("a batch follows on from the log, or from its last whole request"))?;

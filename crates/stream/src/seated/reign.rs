@@ -28,7 +28,7 @@ pub struct Reign<E> {
     /// Began after the machine had stopped.
     stop_check: Option<Read>,
     has_proposed_incarnation: bool,
-    /// An operator's order takes effect in the next machine, as it does at a lone end's next start.
+    /// Only a new machine acts on an operator's order, or asks again for an incarnation that a new roster has voided.
     pub is_resigning: bool,
 }
 
@@ -110,6 +110,7 @@ impl<E: Machine> Reign<E> {
         self.proposals.propose_refusals(member, applied, &self.machine.shared().keeper.retention.refusals);
         if let Some(incarnation) = self.machine.shared().tenure.granted.filter(|_| !self.has_proposed_incarnation) {
             self.has_proposed_incarnation = member.propose_incarnation(incarnation).is_ok();
+            self.is_resigning |= !self.has_proposed_incarnation && incarnation.roster != member.roster().serial;
         }
     }
 }

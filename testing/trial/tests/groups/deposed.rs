@@ -52,6 +52,20 @@ fn it_is_not_confirmed_for_a_new_call() {
     assert_eq!(leases.map(is_confirmed), [false, true]);
 }
 
+#[test]
+fn it_gives_a_new_sender_no_receipt() {
+    let mut world = running([3, 3]);
+    let old = leader::<Receiver>(&mut world);
+    world.forward.weather.is_blocked = true;
+    fail_over::<Sender>(&mut world);
+    (0..3).for_each(|seat| world.receivers.isolate(&[seat]));
+    world.forward.weather.is_blocked = false;
+    world.run_for(MOMENT).unwrap();
+    assert_eq!(world.receivers.leader(), Some(old));
+    assert!(machine::<Sender>(&mut world).is_catching_up());
+    recover(&mut world);
+}
+
 fn names_an_end<E: Side>(is_isolated: bool) -> bool {
     let mut world = running([3, 3]);
     let (old, receiver) = (leader::<E>(&mut world), leader::<Receiver>(&mut world));

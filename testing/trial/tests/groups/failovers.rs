@@ -1,6 +1,6 @@
 //! One leader follows another, and no disk is lost.
 
-use scree_base::decode;
+use scree_base::{NodeId, decode};
 use scree_group::wire::Body;
 use scree_group_sim::Fate;
 use scree_stream::wire::{Item, Kind, SenderStatus};
@@ -118,22 +118,31 @@ fn nothing_is_output_or_signed_for_before_a_majority_has_it() {
 /// The leader dies when only the first of a request's three batches is committed. Gives how much of it is output.
 fn tear_a_request<E: Side>() -> usize {
     let mut world = running([3, 3]);
-    let (start, leader) = (world.checker.output(), leader::<E>(&mut world));
+    // The next sender inherits an unsaved message too.
+    accept_unsaved(&mut world);
+    world.forward.weather.is_blocked = E::END == NodeId::SENDER;
+    world.run_for(3 * SECOND).unwrap();
+    let (start, leader) = (world.senders.report().unwrap().synced_through, leader::<E>(&mut world));
     E::of(&mut world).network.filter(move |_, _, message| match message.body {
         Body::Append { after, .. } if after.position > start && !message.blobs.is_empty() => Fate::Drop,
         _ => Fate::Pass,
     });
-    assert_eq!(machine::<Sender>(&mut world).handle_submit(GUEST, 1, &[[7; PAYLOAD_BYTES_MAX].as_slice(); 40]), None);
+    assert_eq!(machine::<Sender>(&mut world).handle_submit(GUEST, 2, &[[7; PAYLOAD_BYTES_MAX].as_slice(); 40]), None);
     let committed = |world: &mut World| E::of(world).member(leader).unwrap().report().committed.position;
     world.run_until("its front", |world| committed(world) > start).unwrap();
     assert!(committed(&mut world) < start + 40);
     world.run_for(MOMENT).unwrap();
-    assert_eq!(guests_output(&world), 0);
+    assert!(guests_output(&world) <= 1);
     E::of(&mut world).hosts[leader].kill();
     E::of(&mut world).network.heal();
-    work(&mut world);
+    world.forward.forget();
+    // Statuses overtake the batches, and producers send at once.
+    (world.forward.weather.is_blocked, world.forward.bytes_per_s, world.load) = (false, Some(200), 1.0);
+    world.run_for(SECOND).unwrap();
+    world.forward.flush();
+    world.forward.bytes_per_s = None;
     recover(&mut world);
-    guests_output(&world)
+    guests_output(&world) - 1
 }
 
 #[test]

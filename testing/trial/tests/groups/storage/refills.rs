@@ -9,7 +9,7 @@ use scree_group_sim::Fate;
 
 use super::*;
 
-fn is_refill(message: &wire::Message) -> bool {
+pub fn is_refill(message: &wire::Message) -> bool {
     message.body == Body::Direct && message.blobs.len() > 1
 }
 

@@ -1,7 +1,9 @@
 //! Pruning, scrubbing and dead branches, at followers too.
 
+use scree_group_sim::Fate;
 use scree_trial::copy_file;
 
+use super::refills::is_refill;
 use super::*;
 
 #[test]
@@ -92,6 +94,7 @@ fn the_segments_of_another_stream_count_for_nothing_under_the_leaders_snapshot()
         (0..if is_longer { 3 } else { 0 }).for_each(|_| recover(&mut other));
         recover(world);
         let follower = seats::<Receiver>(world)[1];
+        world.receivers.network.filter(|_, _, message| if is_refill(message) { Fate::Drop } else { Fate::Pass });
         restart_on::<Receiver>(world, follower, other.receivers.hosts[0].disk.snapshot());
         world.run_until("it to join", |world| world.receivers.is_current(follower)).unwrap();
         assert!(lacks::<Receiver>(world, follower) > 0);
