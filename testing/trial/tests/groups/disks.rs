@@ -2,7 +2,7 @@
 
 use scree_base::NodeId;
 use scree_log::SimDisk;
-use scree_stream::State;
+use scree_stream::{State, Stop};
 use scree_trial::clients::Follower;
 
 use crate::*;
@@ -128,6 +128,35 @@ fn a_restored_receiver_with_full_disks_holds_its_readers() {
     world.run_until("the disks to be full", is_full).unwrap();
     world.run_for(SECOND).unwrap();
     assert!(!machine::<Receiver>(&mut world).horizon().is_serving);
+}
+
+#[test]
+fn a_cold_leader_asks_again_if_the_roster_changes_while_its_incarnation_is_on_the_way() {
+    let mut world = running([3, 1]);
+    let sessions = world.receivers.report().unwrap().sessions;
+    world.senders.hosts.iter_mut().for_each(|host| host.kill());
+    world.start_all();
+    world.run_until("the grant", |world| world.receivers.report().unwrap().sessions > sessions).unwrap();
+    let follower = (leader::<Sender>(&mut world) + 1) % 3;
+    world.keys.seat_anew(NodeId::SENDER, [follower]);
+    world.senders.replace(&world.keys, follower);
+    world.reload();
+    recover(&mut world);
+}
+
+#[test]
+fn a_lost_site_beside_a_lone_end_that_has_restarted_waits_for_an_overrule() {
+    let mut world = running([3, 1]);
+    restore::<Sender>(&mut world, &vec![SimDisk::default(); 3]);
+    world.receivers.hosts[0].kill();
+    world.start_all();
+    world.run_for(5 * SECOND).unwrap();
+    assert_eq!(world.senders.report().unwrap().stop, Some(Stop::Unvouched));
+    let leader = leader::<Sender>(&mut world);
+    for (seat, host) in world.senders.hosts.iter_mut().enumerate() {
+        assert_eq!(host.process.as_mut().unwrap().endpoint.overrule(), seat == leader);
+    }
+    recover(&mut world);
 }
 
 /// Mend 6.
