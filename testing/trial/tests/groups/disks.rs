@@ -132,15 +132,16 @@ fn a_restored_receiver_with_full_disks_holds_its_readers() {
 
 #[test]
 fn a_cold_leader_asks_again_if_the_roster_changes_while_its_incarnation_is_on_the_way() {
-    let mut world = running([3, 1]);
+    let mut world = running([3, 3]);
     let sessions = world.receivers.report().unwrap().sessions;
     world.senders.hosts.iter_mut().for_each(|host| host.kill());
     world.start_all();
     world.run_until("the grant", |world| world.receivers.report().unwrap().sessions > sessions).unwrap();
-    let follower = (leader::<Sender>(&mut world) + 1) % 3;
-    world.keys.seat_anew(NodeId::SENDER, [follower]);
-    world.senders.replace(&world.keys, follower);
-    world.reload();
+    // Only the serial of this end's roster changes.
+    let follower = (leader::<Receiver>(&mut world) + 1) % 3;
+    let mut keys = world.keys.clone();
+    keys.seat_anew(NodeId::RECEIVER, [follower]);
+    world.senders.reload(world.now, &keys);
     recover(&mut world);
 }
 
