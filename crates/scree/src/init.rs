@@ -79,7 +79,7 @@ pub fn init_share(dir: &Path, plan: &Plan, secrets: Secrets, nodes: &BTreeSet<No
     let has_endpoint = nodes.iter().any(|node| !node.is_relay());
     // A relay's charter has the keys of its neighbours and of the endpoints. An endpoint's has all.
     let links = plan.topology.links.iter().filter(|(a, b)| nodes.contains(a) || nodes.contains(b));
-    let mut known: BTreeSet<NodeId> = links.flat_map(|&(a, b)| [a, b]).chain(nodes.iter().copied()).collect();
+    let mut known: BTreeSet<NodeId> = links.flat_map(|&(a, b)| [a, b]).chain(nodes.iter().map(|it| it.end())).collect();
     known.extend(plan.topology.nodes().filter(|node| has_endpoint || !node.is_relay()));
     let public = root.public().signing;
     let keys_of = |node| key_of(node).public();
