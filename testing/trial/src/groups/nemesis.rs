@@ -4,12 +4,13 @@
 //! more than that, and only while the other is whole.
 
 use std::collections::BTreeSet;
+use std::fmt;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use scree_base::{Instant, NodeId};
 use scree_log::{Disk, SimDisk};
-use scree_stream::{Machine, OpenError, PAYLOAD_BYTES_MAX, Settings};
+use scree_stream::{Machine, OpenError, PAYLOAD_BYTES_MAX, Seated, Settings, Stop};
 
 use super::{End, World};
 use crate::clients::{Follower, Violation, require};
@@ -21,12 +22,12 @@ pub const BULK_PRODUCERS: [&str; 2] = ["twin-bulk-1", "twin-bulk-2"];
 pub const BULK_MESSAGES: usize = 40;
 const REPLACEMENTS_MAX: usize = 3;
 
-#[derive(Default)]
 pub struct Nemesis {
     ends: [Record; 2],
     /// The end that has lost more than a minority of its disks.
     impaired: Option<NodeId>,
-    pub bulk_producers: Vec<&'static str>,
+    has_overruled: bool,
+    bulk_producers: Vec<&'static str>,
 }
 
 /// What has been done to one end.
@@ -65,6 +66,12 @@ macro_rules! at {
 }
 
 impl Nemesis {
+    /// At first only one seat of each end has the stream.
+    pub fn new(seats: [usize; 2], bulk_producers: Vec<&'static str>) -> Nemesis {
+        let ends = seats.map(|seats| Record { old: (1..seats).collect(), ..Record::default() });
+        Nemesis { ends, impaired: None, has_overruled: false, bulk_producers }
+    }
+
     /// Draws one fault. If it cannot happen just now, nothing does.
     pub fn strike(&mut self, world: &mut World) {
         let (end, before) = (if world.dice.random() { NodeId::SENDER } else { NodeId::RECEIVER }, world.keys.clone());
@@ -89,18 +96,28 @@ impl Nemesis {
         event.into_iter().for_each(|event| world.tally.note(event));
     }
 
-    /// Looks in on both ends. Within the limits nothing stops, and no alarm is true.
+    /// Looks in on both ends. It objects to any stop or alarm that has no cause.
     pub fn attend(&mut self, world: &mut World) -> Result<(), Violation> {
         for end in [NodeId::SENDER, NodeId::RECEIVER] {
             at!(self, world, end, attend())?.into_iter().for_each(|event| world.tally.note(event));
         }
+        // A lone end that has restarted does not vouch for a lost site.
+        let may_need_word = self.impaired.is_some() && world.senders.seats.min(world.receivers.seats) == 1;
         for report in world.reports().flatten() {
-            require!(report.stop.is_none(), "stopped", "{report:?}");
+            require!(report.stop.is_none_or(|stop| stop == Stop::Unvouched && may_need_word), "stopped", "{report:?}");
+            require!(!report.refuses_plain_clients || self.has_overruled, "false alarm", "{report:?}");
             let is_quiet = report.lost.is_empty() && report.refused_readers == 0 && report.rolled_back.is_empty();
             let is_excused = report.unsaved_lost.is_empty() || world.lost_sites > 0;
-            require!(is_quiet && is_excused && !report.refuses_plain_clients, "false alarm", "{report:?}");
+            require!(is_quiet && is_excused, "false alarm", "{report:?}");
         }
-        if self.impaired.take_if(|end| self.ends[end.index()].old.is_empty() && world.is_healthy()).is_some() {
+        if let Some(end) = self.impaired.filter(|_| world.senders.report().is_some_and(|it| it.stop.is_some())) {
+            self.has_overruled = true;
+            let is_taken = at!(self, world, end, order(Seated::overrule));
+            world.tally.add("overrules", is_taken.into());
+        }
+        if world.is_healthy() && world.receivers.report().is_some_and(|report| report.refuses_plain_clients) {
+            at!(self, world, NodeId::RECEIVER, allow_plain_clients());
+        } else if self.impaired.take_if(|end| self.ends[end.index()].old.is_empty() && world.is_healthy()).is_some() {
             world.tally.note("recoveries completed");
         }
         Ok(())
@@ -124,6 +141,12 @@ impl Nemesis {
         let refusal = sender.handle_submit(self.bulk_producers.pop()?, 1, &payloads);
         (world.senders.network.weather.loss, world.receivers.network.weather.loss) = (0.5, 0.5);
         refusal.is_none().then_some("requests of several batches")
+    }
+}
+
+impl fmt::Display for Nemesis {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "impaired: {:?}, old seats: {:?}", self.impaired, self.ends.each_ref().map(|record| &record.old))
     }
 }
 
@@ -182,18 +205,35 @@ impl<E: Machine + Role> Scene<'_, E> {
     fn restart(&mut self, host: usize) -> Result<Option<Event>, Violation> {
         let disk = self.end.hosts[host].disk.clone();
         disk.crash_after(self.dice.random_bool(0.1).then(|| self.dice.random_range(1..20)));
+        let is_harmed = self.record.old.contains(&host) || host >= self.end.seats;
         match self.end.start(host, self.keys, self.settings, self.dice) {
             Ok(()) => Ok(None),
-            Err(OpenError::Disk(_) | OpenError::Member(scree_group::OpenError::Disk(_))) => {
+            Err(OpenError::Disk(_) | OpenError::Member(scree_group::OpenError::Disk(_)))
+                if disk.has_crashed() || !is_harmed =>
+            {
                 disk.cut_power(self.dice);
                 Ok(Some("starts cut short"))
             }
             Err(error) => {
-                let is_harmed = self.record.old.contains(&host) || host >= self.end.seats;
                 require!(is_harmed, "cannot start", "{} at seat {host}: {error}", E::END);
                 self.end.hosts[host].disk = SimDisk::default();
+                if self.end.seats > 1 {
+                    self.end.hosts[host].anchor = SimDisk::default();
+                }
                 Ok(Some("damage reported at the start"))
             }
+        }
+    }
+
+    fn order(&mut self, order: fn(&mut Seated<E>) -> bool) -> bool {
+        let leader = self.end.leader().and_then(|leader| self.end.hosts[leader].running(self.now));
+        leader.is_some_and(|process| order(&mut process.endpoint))
+    }
+
+    /// The trial's readers keep only numbers. If it fails, the operator comes back.
+    fn allow_plain_clients(&mut self) {
+        if !self.order(Seated::allow_plain_clients) && self.end.seats == 1 {
+            self.end.hosts[0].allow_plain_clients().ok();
         }
     }
 
