@@ -1,6 +1,6 @@
 //! One packet's passage through a node: who brought it, who has had it since, and what has been reported.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use scree_base::{Instant, NodeId, Signed};
 
@@ -54,7 +54,7 @@ pub struct Taker {
 /// The most recent ones.
 #[derive(Debug, Default)]
 pub struct Transits {
-    by_packet: BTreeMap<PacketId, Box<Transit>>,
+    by_packet: HashMap<PacketId, Box<Transit>>,
     oldest_first: VecDeque<PacketId>,
     deadlines: BTreeSet<(Instant, PacketId)>,
     /// Oldest first.

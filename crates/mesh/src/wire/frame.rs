@@ -96,8 +96,10 @@ impl Frame {
     }
 
     pub fn encode(&self) -> Transmit {
-        // The encoder's buffer has a KiB at least. Whoever keeps the frame counts only its length.
-        let head = Bytes::copy_from_slice(&scree_base::encode(self));
+        // Whoever keeps the frame counts only its length, so it gets no more room than that.
+        let mut head = Vec::with_capacity(borsh::object_length(self).expect("nothing is written"));
+        self.serialize(&mut head).expect("writing to memory cannot fail");
+        let head = Bytes::from(head);
         match self {
             Frame::Offer { packet, .. } | Frame::Flood(packet) => Transmit {
                 head,
