@@ -8,7 +8,7 @@ A *tally* is a count of packets with a digest of their ids, and a *custody* stat
 packet that it has taken. [protocol.md](../docs/protocol.md#accounts) has the formats and the rules.
 
 **Since then.** The pause that a request can cause has been bounded, since hostile neighbours could keep a relay shut
-with it (deee03a).
+with it (deee03a). Custody is now [signed for several packets, and checked late](shared-signatures.md).
 
 **Problem.** A record has to convict a relay that dropped one packet, and never an honest one. The hard part is the
 packets that a relay holds while it signs. Any allowance for them is a place to hide drops: with room for 256 packets, a

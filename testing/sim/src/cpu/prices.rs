@@ -13,7 +13,7 @@ pub const WAKE_LATENCY: Duration = Duration::from_micros(80);
 pub const TURN: Price = Price(Waking, 30e3);
 
 pub const SIGN: Price = Price(Signatures, 26e3);
-pub const VERIFY: Price = Price(Signatures, 60e3);
+pub const VERIFY: Price = Price(Signatures, 51e3);
 
 // At each end. The first two are for each attempt, with all of its handshake.
 pub const TCP_SOCKET: Price = Price(Handshakes, 420e3);
