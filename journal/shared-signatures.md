@@ -102,6 +102,8 @@ A taker that pleaded no exit had its giver send the packet again. `smear` pleads
 
 Its last commit is 87f816b.
 
+`the_receivers_last_two_neighbours...` failed on one of its seeds half-way through this work. At the end it passed on 31 seeds of 32, and failed on seed 4, which the test does not play. That was not traced.
+
 ## The roofline now
 
 For 57 KB, at 720 packets a second.

@@ -10,3 +10,4 @@
 | attack `forge` | one spoilt statement in 32 would now seldom be the one that is checked | one in 2 |
 | attack `cook` | it waited for the statement that named a lost packet | it waits for the next one to that giver |
 | attack `alibi` | a fourth excuse has become possible | it also confirms a packet and withholds its statements until the giver's deadline |
+| `sinkholes_hold_the_stream_up_only_briefly_among_600_relays_on_two_cores`, which is expected to fail | with the cheaper check its one seed had a gap of 2.9 s, against a limit of 3. The bug is not mended: seeds 2 to 4 have 6.0, 1.8 and 1.9 s | the same limit on seeds 1 to 4, still expected to fail |

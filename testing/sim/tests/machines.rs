@@ -69,8 +69,10 @@ fn sinkholes_hold_the_stream_up_only_briefly_among_600_relays_on_two_cores() {
     let mut workload = mesh.lone_path(20.0, &[Attack::Sinkhole]).build();
     let corruptions = workload.faults.iter_mut().filter(|timed| matches!(timed.fault, Fault::Corrupt { .. }));
     corruptions.for_each(|timed| timed.at = 1.0);
-    let gap_s = play(workload, options(Links::Auto, Some("host2"))).0.longest_gap_s;
-    assert!(gap_s < 3.0, "the stream stood for {gap_s:.1} s");
+    for seed in 1..=4 {
+        let gap_s = play(workload.clone(), Options { seed, ..options(Links::Auto, Some("host2")) }).0.longest_gap_s;
+        assert!(gap_s < 3.0, "the stream stood for {gap_s:.1} s on seed {seed}");
+    }
 }
 
 /// Each end loses power, the receiver is paused, and a clock jumps. All must be saved all the same.
