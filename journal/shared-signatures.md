@@ -1,7 +1,7 @@
 # One signature check for each hand-over
 
 **In short.** A relay used to sign once and verify twice for each packet. It now verifies once, and signs for about one packet in three. The protocol's part of a hand-over fell from about 140 µs to 55,
-of which 45 are the one check and the body's hash. No statement or evidence file changed its format. **A whole hop gained only a sixth, and is still twice its roofline:** most of the rest is the transport and the kernel.
+of which 45 are the one check and the body's hash. No statement or evidence file changed its format. **A whole hop gained only a sixth, and still takes 1.6 times its roofline:** most of the rest is the transport and the kernel.
 
 All times are from a 32-core virtual machine that other work kept full, and a figure can vary by half between runs. Trust the pairs.
 
