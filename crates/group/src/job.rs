@@ -26,6 +26,8 @@ pub struct Job {
     pub(crate) steps: VecDeque<Step>,
     /// Where the stored log ends afterwards.
     pub(crate) end: Point,
+    /// An election or a note waits for its batches.
+    pub(crate) is_blocking: bool,
 }
 
 /// For [`Member::handle_done`](crate::Member::handle_done).

@@ -100,6 +100,8 @@ pub const RESERVE_BYTES_MAX: u64 = 1 << 20;
 /// A receiver with named readers sets aside this much more for refills: enough for one commit and one fill.
 pub const REFILL_ROOM_BYTES_MAX: u64 = 2 * REFILL_BYTES_MAX;
 pub const REFILL_ROOM_SEGMENTS: u64 = 4;
+/// A member sets aside this much more, unless a segment is less, for the batches that a leader had under way.
+pub const BATCH_ROOM_BYTES_MAX: u64 = (APPENDS_OUT_MAX * COMMIT_BYTES_MAX) as u64;
 /// How soon a failed commit is tried again.
 pub const RETRY_PERIOD: Duration = Duration::from_millis(250);
 /// The last item is followed by a probe this often, until the far end has answered one.

@@ -5,11 +5,10 @@ use bytes::Bytes;
 use scree_base::{Lane, Life, Malformed, PerLane, Rope, Signed};
 pub use scree_group::{Incarnation, Introduction};
 
-pub use crate::backfill::{PeerMessage, Stock};
+pub use crate::backfill::PeerMessage;
 use crate::checkpoint::Seal;
 pub use crate::recovery::admission::{Reused, Testimony, Tip};
 pub use crate::recovery::anchored::Holder;
-pub use crate::recovery::base::BaseTip;
 pub use crate::recovery::lineage::{Generation, Lineage};
 use crate::recovery::seams::Seam;
 pub use crate::retention::{Floors, Limits};

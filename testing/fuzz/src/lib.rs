@@ -17,7 +17,7 @@ mod script;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use decoders::{account, archive, files, link, log, stream};
+use decoders::{account, anchor, archive, files, link, log, stream};
 use relay::spreading;
 
 pub struct Target {
@@ -32,7 +32,7 @@ pub struct Target {
 /// Borsh reserves up to 1 MiB on the word of a length field. No decoder may take much more than that.
 const DECODER_HEAP_BYTES_MAX: usize = (1 << 20) + (256 << 10);
 
-pub const TARGETS: [Target; 23] = [
+pub const TARGETS: [Target; 24] = [
     Target::decoder("frame", link::frame, link::frame_seeds),
     Target::decoder("connection", link::connection, link::connection_seeds),
     Target::decoder("record", account::record, account::record_seeds),
@@ -47,6 +47,7 @@ pub const TARGETS: [Target; 23] = [
     Target::decoder("raft", raft::message, raft::message_seeds),
     Target { name: "member", run: raft::member, seeds: Vec::new, heap_bytes_max: raft::HEAP_BYTES_MAX },
     Target { name: "log", run: log::folder, seeds: log::folder_seeds, heap_bytes_max: log::HEAP_BYTES_MAX },
+    Target { name: "anchor", run: anchor::files, seeds: Vec::new, heap_bytes_max: log::HEAP_BYTES_MAX },
     Target { name: "parity", run: quic::parity::datagrams, seeds: Vec::new, heap_bytes_max: quic::HEAP_BYTES_MAX },
     Target { name: "calls", run: quic::calls::first_packets, seeds: Vec::new, heap_bytes_max: quic::HEAP_BYTES_MAX },
     Target { name: "relay", run: relay::skirmish, seeds: Vec::new, heap_bytes_max: relay::HEAP_BYTES_MAX },

@@ -130,7 +130,9 @@ impl Member {
 
     pub fn poll_job(&mut self, worker: Worker) -> Option<Job> {
         let end = self.replica.tail().end();
-        self.replica.writes.poll_job(worker, end)
+        let job = self.replica.writes.poll_job(worker, end)?;
+        let is_led = self.leader().is_some() && self.replica.committed().term == self.replica.term();
+        Some(Job { is_blocking: !is_led || self.replica.writes.has_other_entries(&job), ..job })
     }
 
     pub fn handle_done(&mut self, done: Done) {

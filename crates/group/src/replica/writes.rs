@@ -95,7 +95,7 @@ impl Writes {
             Worker::Background => [self.compaction.take_if(|(barrier, _)| *barrier <= self.done)?.1].into(),
         };
         slot.age = Some(0);
-        Some(Job { worker, steps, end })
+        Some(Job { worker, steps, end, is_blocking: false })
     }
 
     /// Gives the end of the log, if this job has synced it.
@@ -111,6 +111,11 @@ impl Writes {
             (self.done, self.running_bytes, self.synced) = (self.begun, 0, job.end);
             job.end
         })
+    }
+
+    /// Whether an entry that is no batch is in that job, or waits behind it.
+    pub fn has_other_entries(&self, job: &Job) -> bool {
+        job.steps.iter().chain(&self.steps).any(|step| matches!(step, Step::Entry(_)))
     }
 
     pub fn tick(&mut self) {

@@ -71,6 +71,11 @@ pub trait Hooks {
     fn with_room(&self, write: &dyn Fn() -> io::Result<()>) -> io::Result<()> {
         write()
     }
+
+    /// The same for batches that hold up an election or a note. It may take a leader and a session to cure a full disk.
+    fn with_room_for_batches(&self, write: &dyn Fn() -> io::Result<()>) -> io::Result<()> {
+        write()
+    }
 }
 
 impl Hooks for () {}
@@ -90,6 +95,11 @@ pub enum OpenError {
     NoSnapshot,
     #[error("the data folder already belongs to a group")]
     AlreadyFounded,
+    #[error(
+        "far more of the log follows the snapshot than the window allows; if a backup was restored over this data folder, \
+         restore it into an empty one, and otherwise start once with the earlier window_bytes"
+    )]
+    TooLong,
     #[error("the log is damaged after position {0}")]
     Damaged(u64),
     #[error(
@@ -156,13 +166,23 @@ pub fn is_founded(disk: Arc<dyn Disk>) -> io::Result<bool> {
 impl Store {
     /// `log` must be that of `disk`. Beyond the snapshot's position only this store may write to it.
     pub fn open(disk: Arc<dyn Disk>, log: Log, on_damage: OnDamage) -> Result<(Store, Recovered), OpenError> {
+        Store::open_within(disk, log, on_damage, usize::MAX)
+    }
+
+    /// The same, but fails if more than `bytes_max` follow the snapshot, since all of that is read into memory.
+    pub fn open_within(
+        disk: Arc<dyn Disk>,
+        log: Log,
+        on_damage: OnDamage,
+        bytes_max: usize,
+    ) -> Result<(Store, Recovered), OpenError> {
         let (snapshots, snapshot) = Snapshots::open(disk.clone())?;
         if snapshot.is_none() && log.reach() > 0 {
             return Err(OpenError::NoSnapshot);
         }
         let (head, snapshot) = (Head::open(disk, &log)?, snapshot.unwrap_or_default());
         let recovery::Replay { entries, position, is_damaged, is_unreadable } =
-            recovery::replay(&log, snapshot.point, head.entries())?;
+            recovery::replay(&log, snapshot.point, head.entries(), bytes_max)?;
         if is_unreadable {
             return Err(OpenError::Unreadable(position));
         } else if is_damaged && on_damage == OnDamage::Refuse {
@@ -222,7 +242,11 @@ impl Store {
     fn take_all(&self, job: &mut Job, hooks: &dyn Hooks) -> io::Result<()> {
         while let Some(step) = job.steps.front() {
             match step {
-                Step::Batches(_) | Step::Rewrite(_) => self.take(step, hooks)?,
+                Step::Batches(_) => {
+                    hooks.with_room(&|| self.sync_register())?;
+                    let take = || self.take(step, hooks);
+                    if job.is_blocking { hooks.with_room_for_batches(&take) } else { take() }?;
+                }
                 _ => hooks.with_room(&|| self.take(step, hooks))?,
             }
             job.steps.pop_front();
@@ -237,10 +261,7 @@ impl Store {
             Step::Term(term) => head().set_term(*term),
             Step::Roster(roster) => head().set_roster(roster.clone()),
             Step::Entry(entry) => head().push(entry.clone()),
-            Step::Batches(Batches { records, tags, .. }) => {
-                hooks.with_room(&|| self.sync_register())?;
-                head().appender.append_tagged(records, tags)?;
-            }
+            Step::Batches(Batches { records, tags, .. }) => head().appender.append_tagged(records, tags)?,
             // It may fail, since later writes must not wait for it. The application then finds the damage again.
             Step::Rewrite(Batches { records, tags, .. }) => {
                 let mut appender = Appender::background(&self.0.log);

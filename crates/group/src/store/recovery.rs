@@ -5,6 +5,7 @@ use std::io;
 
 use scree_log::{Cursor, Log, Record};
 
+use super::OpenError;
 use crate::entry::{Entry, Kind, Point};
 
 pub struct Replay {
@@ -20,7 +21,7 @@ pub struct Replay {
 /// Follows the log from `start` for as long as it has no gap. `registered` are the entries that are not batches.
 ///
 /// A backup can have files of different moments. So each entry must have been stored with the digest that it gets here.
-pub fn replay(log: &Log, start: Point, registered: &[Entry]) -> io::Result<Replay> {
+pub fn replay(log: &Log, start: Point, registered: &[Entry], mut bytes_left: usize) -> Result<Replay, OpenError> {
     let is_adoption = |entry: &Entry| matches!(entry.kind, Kind::Adopt { .. });
     // A crash has come between an adoption's snapshot and its cut.
     let is_cut_due = registered.iter().any(|entry| entry.point == start && is_adoption(entry));
@@ -34,6 +35,7 @@ pub fn replay(log: &Log, start: Point, registered: &[Entry]) -> io::Result<Repla
             None => cursor.read_tagged(|record, tag| batch_after(end, record).filter(|it| it.point.digest == tag))?,
         };
         let Some(entry) = next else { break };
+        bytes_left = bytes_left.checked_sub(entry.bytes()).ok_or(OpenError::TooLong)?;
         end = entry.point;
         entries.push(entry);
     }

@@ -19,6 +19,9 @@ impl Snapshots {
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<(Snapshots, Option<Snapshot>)> {
         let (register, stored) = Register::open(disk, "snapshot")?;
         let snapshot = stored.map(|bytes| borsh::from_slice::<Snapshot>(&bytes)).transpose()?;
+        if snapshot.as_ref().is_some_and(|snapshot| !snapshot.point.is_valid()) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "the snapshot's numbers are out of range"));
+        }
         Ok((Snapshots { register, version: 0, stored: snapshot.clone(), unsettled: None }, snapshot))
     }
 

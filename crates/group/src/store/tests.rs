@@ -54,7 +54,7 @@ fn end(recovered: &Recovered) -> Point {
 }
 
 fn run(store: &Store, steps: Vec<Step>) -> Done {
-    store.run(Job { worker: Worker::Commit, steps: steps.into(), end: Point::default() })
+    store.run(Job { worker: Worker::Commit, steps: steps.into(), end: Point::default(), is_blocking: false })
 }
 
 /// A folder with several segments, and its entries, of which the first has index 2.
@@ -218,6 +218,15 @@ fn a_lone_folder_is_left_alone_until_it_is_founded_and_then_keeps_its_tail() {
     let recovered = open(&disk, OnDamage::Refuse, rng).unwrap().1;
     assert_eq!((recovered.snapshot.point.index, recovered.snapshot.point.term), (1, 1));
     assert!(recovered.entries.iter().map(|entry| &entry.body).eq([4, 6, 7].map(|at| &log[at].body)));
+}
+
+#[test]
+fn a_start_reads_no_more_into_memory_than_it_may() {
+    let (disk, _, log) = folder(&mut ChaCha8Rng::seed_from_u64(1));
+    let (disk, bytes): (_, usize) = (Arc::new(disk), log.iter().map(Entry::bytes).sum());
+    let open = |max| Store::open_within(disk.clone(), Log::open(disk.clone(), 400, [0; 32])?, OnDamage::Truncate, max);
+    assert!(matches!(open(bytes - 1), Err(OpenError::TooLong)));
+    assert_eq!(open(bytes).unwrap().1.entries, log);
 }
 
 #[test]

@@ -18,7 +18,7 @@ use scree_log::{Span, Spans, is_full};
 use self::bypass::Bypass;
 pub use self::bypass::Unwritten;
 use self::member::InGroup;
-pub use self::peers::{PeerMessage, Stock};
+pub use self::peers::PeerMessage;
 use self::pull::Pull;
 use self::repeats::Repeats;
 use self::schedule::Schedule;

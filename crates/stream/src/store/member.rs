@@ -23,6 +23,7 @@ use super::{Head, OpenError, Recovered, Store, growth, invalid, lock, migration}
 use crate::Settings;
 use crate::backfill::Keeper;
 use crate::checkpoint::Checkpoint;
+use crate::limits::group_log_bytes_max;
 use crate::recovery::base::Base;
 
 pub struct MemberFiles {
@@ -63,7 +64,10 @@ impl Store {
         growth::grow_if_lone(node, &disk, anchor, settings, rng.random(), notes_of)?;
         scree_log::drop_earlier_versions(&*disk)?;
         let log = Log::open(disk.clone(), settings.segment_bytes, rng.random())?;
-        let (group, recovered) = scree_group::Store::open(disk.clone(), log.clone(), OnDamage::Truncate)?;
+        // A follower's snapshot can lag the leader's.
+        let bytes_max = group_log_bytes_max(settings).saturating_mul(2);
+        let (group, recovered) =
+            scree_group::Store::open_within(disk.clone(), log.clone(), OnDamage::Truncate, bytes_max)?;
         let checkpoint = checkpoint_in(&recovered.snapshot)?;
         let (checkpoint, position) = (checkpoint.as_ref(), recovered.snapshot.point.position);
 
@@ -84,7 +88,7 @@ impl Store {
         let keeper = Keeper::of_member(node, retention, log.held().without(&memory.damaged()), base.clone());
         let chores = Chores::new(node, &log, settings, memory, Ages::open(disk.clone(), position)?);
         let (head, reserve) =
-            (Head::Member(MemberFiles { group, base: base.into() }), Reserve::open(disk, node, settings));
+            (Head::Member(MemberFiles { group, base: base.into() }), Reserve::of_member(disk, node, settings));
         Ok((Store::new(log, head, Arc::new(ties.into()), reserve, chores), recovered, keeper))
     }
 }
@@ -127,9 +131,14 @@ impl Hooks for InStep<'_> {
     fn with_room(&self, write: &dyn Fn() -> io::Result<()>) -> io::Result<()> {
         self.store.0.reserve.spend_on(write)
     }
+
+    fn with_room_for_batches(&self, write: &dyn Fn() -> io::Result<()>) -> io::Result<()> {
+        self.store.0.reserve.spend_batch_room_on(write)
+    }
 }
 
 fn checkpoint_in(snapshot: &Snapshot) -> io::Result<Option<Checkpoint>> {
-    let read = || decode_state(&snapshot.state).map(|(_, checkpoint)| checkpoint).map_err(invalid);
+    let fits = |checkpoint: &Checkpoint| checkpoint.mark.position == snapshot.point.position;
+    let read = || decode_state(&snapshot.state).ok().map(|(_, it)| it).filter(fits).ok_or_else(|| invalid(Malformed));
     (!snapshot.is_blank()).then(read).transpose()
 }

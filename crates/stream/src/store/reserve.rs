@@ -1,7 +1,8 @@
 //! Room that is set aside for the small files, and for refills that a named reader waits for.
 //!
 //! Only pruning cures a full disk. That waits for an agreement, a checkpoint and the floors, and each has to be written.
-//! It also waits for named readers, and so for each hole that is ahead of one.
+//! It also waits for named readers, and so for each hole that is ahead of one. In a group it waits for a leader, and so
+//! for the batches that an earlier one has left uncommitted.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,7 +13,7 @@ use scree_log::{Disk, is_full};
 
 use super::lock;
 use crate::Settings;
-use crate::limits::{REFILL_ROOM_BYTES_MAX, REFILL_ROOM_SEGMENTS, RESERVE_BYTES_MAX};
+use crate::limits::{BATCH_ROOM_BYTES_MAX, REFILL_ROOM_BYTES_MAX, REFILL_ROOM_SEGMENTS, RESERVE_BYTES_MAX};
 
 const NAME: &str = "reserve";
 
@@ -21,27 +22,24 @@ pub struct Reserve {
     /// For the small files, and beyond that for refills.
     bytes: u64,
     room_bytes: u64,
+    /// A member's, between those two.
+    batch_bytes: u64,
     is_short: AtomicBool,
 }
 
 impl Reserve {
     pub fn open(disk: Arc<dyn Disk>, node: NodeId, settings: &Settings) -> Reserve {
-        let waits = node == NodeId::RECEIVER && !settings.readers.is_empty() && !settings.drop_unconfirmed;
-        let room_bytes = settings.segment_bytes.saturating_mul(REFILL_ROOM_SEGMENTS).min(REFILL_ROOM_BYTES_MAX);
-        let (bytes, room_bytes) = (settings.segment_bytes.min(RESERVE_BYTES_MAX), if waits { room_bytes } else { 0 });
-        // A restore may have left a file without room behind it, or one that is somebody else's.
-        if rewrite(&*disk, bytes + room_bytes).is_err() {
-            disk.remove(NAME).and_then(|()| disk.sync()).ok();
-        }
-        let reserve = Reserve { disk: disk.into(), bytes, room_bytes, is_short: AtomicBool::new(false) };
-        reserve.replenish(true);
-        reserve
+        Reserve::with_batch_room(disk, node, settings, 0)
+    }
+
+    pub fn of_member(disk: Arc<dyn Disk>, node: NodeId, settings: &Settings) -> Reserve {
+        Reserve::with_batch_room(disk, node, settings, settings.segment_bytes.min(BATCH_ROOM_BYTES_MAX))
     }
 
     /// Takes what room there is, or gives up that for refills. Nothing depends on the file, so no failure counts.
     pub fn replenish(&self, with_room: bool) {
         let disk = lock(&self.disk);
-        self.fill(&**disk, self.bytes + if with_room { self.room_bytes } else { 0 });
+        self.fill(&**disk, self.bytes + self.batch_bytes + if with_room { self.room_bytes } else { 0 });
     }
 
     pub fn lacks_room(&self) -> bool {
@@ -55,8 +53,26 @@ impl Reserve {
 
     /// The same, with half of the room for refills. The rest may have to be lent to a commit.
     pub fn spend_room_on<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-        let kept = |size: u64| size.min(self.bytes + self.room_bytes / 2);
+        let kept = |size: u64| size.min(self.bytes + self.batch_bytes + self.room_bytes / 2);
         if self.room_bytes == 0 { write() } else { self.spend(kept, write) }
+    }
+
+    /// The same, with all that is not for the small files.
+    pub fn spend_batch_room_on(&self, write: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+        self.spend(|size| size.min(self.bytes), write)
+    }
+
+    fn with_batch_room(disk: Arc<dyn Disk>, node: NodeId, settings: &Settings, batch_bytes: u64) -> Reserve {
+        let waits = node == NodeId::RECEIVER && !settings.readers.is_empty() && !settings.drop_unconfirmed;
+        let room_bytes = settings.segment_bytes.saturating_mul(REFILL_ROOM_SEGMENTS).min(REFILL_ROOM_BYTES_MAX);
+        let (bytes, room_bytes) = (settings.segment_bytes.min(RESERVE_BYTES_MAX), if waits { room_bytes } else { 0 });
+        // A restore may have left a file without room behind it, or one that is somebody else's.
+        if rewrite(&*disk, bytes + batch_bytes + room_bytes).is_err() {
+            disk.remove(NAME).and_then(|()| disk.sync()).ok();
+        }
+        let reserve = Reserve { disk: disk.into(), bytes, room_bytes, batch_bytes, is_short: AtomicBool::new(false) };
+        reserve.replenish(true);
+        reserve
     }
 
     fn spend<T>(&self, kept: impl FnOnce(u64) -> u64, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
@@ -78,7 +94,8 @@ impl Reserve {
                 _ => Ok(()),
             }
         };
-        let is_short = resize().is_err_and(|error| is_full(&error)) || bytes < self.bytes + self.room_bytes;
+        let is_short =
+            resize().is_err_and(|error| is_full(&error)) || bytes < self.bytes + self.batch_bytes + self.room_bytes;
         self.is_short.store(is_short, Ordering::Relaxed);
     }
 }

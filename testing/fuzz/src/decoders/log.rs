@@ -13,7 +13,7 @@ use super::stream::{STREAM, first_batch};
 use crate::script::steps;
 
 pub const HEAP_BYTES_MAX: usize = 2 * RECORD_BYTES_MAX;
-const SEGMENT_BYTES: u64 = 4 << 10;
+pub const SEGMENT_BYTES: u64 = 4 << 10;
 const REGISTERS: [&str; 3] = ["checkpoint", "term", "retention"];
 
 #[derive(Arbitrary)]
@@ -52,7 +52,7 @@ enum Write<'a> {
 }
 
 #[derive(Clone, Copy, Arbitrary)]
-enum Number {
+pub enum Number {
     Small(u8),
     NearMax(u8),
 }
@@ -130,7 +130,7 @@ impl Write<'_> {
 }
 
 impl Number {
-    fn get(self) -> u64 {
+    pub fn get(self) -> u64 {
         match self {
             Number::Small(number) => number.into(),
             Number::NearMax(gap) => u64::MAX - u64::from(gap),
@@ -138,10 +138,10 @@ impl Number {
     }
 }
 
-/// The log's own encoder would refuse most of these.
+/// The log's own encoder would refuse most of these. The top bit of `count` says that the body begins with a tag.
 fn entry(salt: u64, first: u64, count: u8, synced_through: u64, body: &[u8]) -> Vec<u8> {
-    let header =
-        encode(&(b"\xa7Scr", first, u32::from(count), synced_through, body.len() as u32, crc32fast::hash(body)));
+    let (length, count) = (body.len() as u32 | u32::from(count >> 7) << 31, count & 0x7f);
+    let header = encode(&(b"\xa7Scr", first, u32::from(count), synced_through, length, crc32fast::hash(body)));
     let checksum = crc32fast::hash(&[&salt.to_le_bytes(), &header[..]].concat());
     [&header[..], &checksum.to_le_bytes(), body].concat()
 }

@@ -1,6 +1,7 @@
 //! Everything that turns bytes from a neighbour, a disk or an operator into values.
 
 pub mod account;
+pub mod anchor;
 pub mod archive;
 pub mod files;
 pub mod link;

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use scree_base::{NodeId, PerLane, decode, encode};
 use scree_stream::wire::{
     Ballot, Claim, Echo, Extent, Floors, Generation, Grant, Holdings, Incarnation, Introduction, Item, Kind, LifeId,
-    Limits, Loss, Partial, ReceiverStatus, Refill, Reused, SenderStatus, Session, Speaker, Standing, Testimony, Tip,
-    Verdict, Want,
+    Limits, Loss, Partial, PeerMessage, ReceiverStatus, Refill, Reused, SenderStatus, Session, Speaker, Standing,
+    Testimony, Tip, Verdict, Want,
 };
 use scree_stream::{Attributes, Batch, Checkpoint, Mark, Receipt, Stop, StreamId, verify_receipt};
 
@@ -31,6 +31,8 @@ pub fn receipt_seeds() -> Vec<Vec<u8>> {
 pub fn message(input: &[u8]) {
     decode_exactly::<SenderStatus>(input);
     decode_exactly::<ReceiverStatus>(input);
+    // Its readers may come in any order.
+    decode::<PeerMessage>(input).ok();
     let Ok(item) = Item::decode(&Bytes::copy_from_slice(input)) else { return };
     let body = item.body.clone();
     assert_eq!(item.encode().join(), input);

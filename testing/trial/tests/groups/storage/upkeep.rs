@@ -1,5 +1,6 @@
 //! Pruning, scrubbing and dead branches, at followers too.
 
+use scree_stream::State;
 use scree_trial::copy_file;
 
 use super::*;
@@ -99,4 +100,30 @@ fn the_segments_of_another_stream_count_for_nothing_under_the_leaders_snapshot()
         restart_on::<Receiver>(world, follower, world.receivers.hosts[follower].disk.snapshot());
         assert_all_whole(world);
     }
+}
+
+/// The leader has stored batches that its followers have no room for, and no later entry can pass those.
+fn full_group_is_cured_by_a_restart_with_a_limit<E: Side>() {
+    let world = &mut running([3, 3]);
+    write_much(world, 2);
+    let disks = Vec::from_iter(seats::<E>(world)[1..].iter().map(|&seat| E::of(world).hosts[seat].disk.clone()));
+    let fill = || disks.iter().for_each(|disk| disk.set_capacity(Some(disk.used_bytes())));
+    fill();
+    while world.reports().flatten().filter(|report| report.state == State::StorageFailed).count() < 2 {
+        let next = guests_counts(world).accepted_through + 1;
+        assert_eq!(machine::<Sender>(world).handle_submit(GUEST, next, &[[7; 12_000]]), None);
+        world.run_for(SECOND).unwrap();
+    }
+    world.settings.keep_bytes = Some(0);
+    E::of(world).hosts.iter_mut().for_each(|host| host.kill());
+    // A start gives back the room of a torn write.
+    world.start_all();
+    fill();
+    recover(world);
+}
+
+#[test]
+fn a_group_whose_disks_are_full_is_cured_by_a_restart_with_a_limit() {
+    full_group_is_cured_by_a_restart_with_a_limit::<Sender>();
+    full_group_is_cured_by_a_restart_with_a_limit::<Receiver>();
 }
