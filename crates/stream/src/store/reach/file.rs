@@ -94,7 +94,7 @@ impl NoteFile {
             notes.extend(intact);
         }
         let (number, note) = notes.into_iter().max_by_key(|&(number, _)| number).ok_or_else(damaged)?;
-        self.number = Some(number);
+        self.number = Some(number).filter(|&number| number < u64::MAX / 2);
         Ok(Some(note))
     }
 
