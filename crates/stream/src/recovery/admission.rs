@@ -116,6 +116,12 @@ impl Meeting {
         self.sender.output.position.max(self.receiver.output.position)
     }
 
+    /// Whether a lone sender is known to have called nothing saved beyond `position`. Its anchor notes that first.
+    pub fn covers_all_saved(&self, position: u64) -> bool {
+        let are_sound = !self.has_sender_forgotten() && !self.has_receiver_forgotten() && !self.is_overruled();
+        are_sound && self.output_through() <= position
+    }
+
     /// The rule. `first_lacked` gives the first position up to a tip that the log lacks, or has another message at.
     pub fn check(&self, first_lacked: impl Fn(Tip) -> Option<u64>) -> Result<(), Stop> {
         let is_binding = |end: &Testimony| self.overrule() < Some(end.lineage.anchor);

@@ -289,7 +289,8 @@ impl Lone {
         self.reach.begin(lineage, (lineage.folder == lineage.anchor).then_some(end))
     }
 
-    /// The first batch of a start follows on from a saved mark, which settles what earlier starts have left.
+    /// The first batch of a start follows on from a mark that both ends have agreed on, which settles what earlier starts
+    /// have left. Ties beyond the checkpoint count for nothing at a start, so that mark need not be saved yet.
     fn append(&self, records: &[Record], saved: Option<Saved>) -> io::Result<()> {
         if let Some(first) = records.first().filter(|_| !self.has_appended.load(Ordering::Relaxed)) {
             lock(&self.ties).keep_saved(Batch::parse(first.body.clone()).map_err(invalid)?.before)?;

@@ -95,9 +95,7 @@ fn a_sender_that_loses_its_disk_among_scapegoats_goes_on() {
     assert!(figures.messages_due - figures.messages_unsaved >= accepted, "{accepted} were accepted: {figures:?}");
 }
 
-/// Known issue. A sender that has just started tells producers nothing until its whole backlog is saved.
 #[test]
-#[should_panic(expected = "no long gap, and only a share of 0.00")]
 fn its_producers_hear_what_is_saved_before_the_backlog_is_through() {
     lost_disk_among_scapegoats().assert_holds_between::<Streams>();
 }

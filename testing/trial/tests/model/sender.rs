@@ -67,7 +67,8 @@ impl State {
             }
             Message::Receipt { session, log } if sender.session == Some(session) => {
                 sender.disk.agreed = own;
-                sender.is_ready |= sender.disk.log == Some(log);
+                // Sound anchors know how much was saved.
+                sender.is_ready |= sender.disk.log == Some(log) || self.saved.is_prefix_of(log);
                 self.saved = self.saved.longer(log);
             }
             _ => return None,
