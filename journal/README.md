@@ -15,7 +15,7 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 | step | state |
 |---|---|
 | 1. No loss, no wrong answer | Built: [the ring](ring.md), [admission](admission.md), [old files](old-files.md), [format 4](format-4.md). [Its check](checking-format-4.md) lists what is left, and [its cost](cost-of-format-4.md) is measured |
-| 2. Groups | [The core](groups.md) and [members in the mesh](members-in-the-mesh.md) are built. **No endpoint uses them,** and the core has [two open losses](groups.md#open). Both entries end with the plan for the wiring |
+| 2. Groups | [The core](groups.md) and [members in the mesh](members-in-the-mesh.md) are built. **No endpoint uses them,** and the core has [two open losses](groups.md#two-losses-that-were-closed). Both entries end with the plan for the wiring |
 | 3. Real networks | Only the rigs: [the simulator](truthful-simulator.md) and [the kernel network](kernel-network.md) reproduce the prototype's gain and [its collapse](collapse-on-machines.md). The prototype is 1526a76, on today's layout |
 | 4. The roofline | Not begun, but commits no longer slow down with the log's length |
 | 6. Ordinary networks, hosts and files | Built: [addresses](addresses.md), [clients](clients-and-proxies.md), [input](operators-input.md). Pacing, warm TCP links and QUIC's recovery of its MTU wait for step 3 |
@@ -59,7 +59,8 @@ What those need to know:
 - [A second copy of the unsaved batches](ring.md). A ring in the anchor, what its syncs cost, and read errors that passed for absence.
 - [What a restart waits for](restart-time.md). Readers are served before the outage's backlog has arrived.
 - [Old files count only once the hash chain ties them](old-files.md). Two batches of each file are read, and nothing is cut on a guess.
-- [Groups: Raft on disks that go back](groups.md). The core, its checks, and the plan for wiring it into the endpoints.
+- [Groups: Raft on disks that go back](groups.md). The core, its checks, and two losses that were closed.
+- [A member's folder](member-folders.md). Refills between members, pruning, damage and growth.
 - [Slow transfers: nothing is given up for being late](slow-transfers.md). A probe finds lost items, in place of two timeouts.
 
 ## Routing

@@ -34,9 +34,9 @@ A layer to whose backlog less than a tenth was added must now have worked off ha
 The rule was not measured alone. Those runs had it in every turn, which took a batch that crosses by floods alone from 470 to 626 s. So it holds only until spreading has set a bar.
 By reading, it costs a refill of two to ten minutes, below 110 Mbit/s, one round of the other layers.
 
-**A regression is left, and open:** those producers hear nothing for about three minutes, although the stream moves. A restart on a kept disk always did that.
-The cure is to answer once all is saved that either anchor has seen saved. But `Intake` begins with no unsaved messages, and its presence also tells
-the handshake that the sender has caught up, so the model and the trial must go with it.
+**That left a regression:** those producers heard nothing for about three minutes, although the stream moved. A restart on a kept disk had always done that.
+A lone sender now answers once a receipt covers all that either anchor has seen saved, and counts the rest of its backlog as accepted. It still waits for all of it if an anchor
+is new, has gone back or was overruled, since nothing then says what an earlier life has called saved. So does a group after a cold election.
 
 ## Repeats after a restart
 

@@ -1,8 +1,9 @@
 # Groups: Raft on disks that go back
 
-**Summary.** An endpoint is to become a group of 1, 3 or 5 members. The core of that is built: `crates/group` (member and store),
-`crates/group-net` (transport) and `testing/group-sim`. **No endpoint uses it yet.** Between real processes it replaces a killed leader
-in 30 to 60 ms, and a silent one in about 0.2 s. This entry has the decisions, the figures, [two open gaps](#open), and [the plan for the wiring](#the-wiring).
+**Summary.** An endpoint can be a group of 3 or 5 members. Its core is `crates/group` (member and store),
+`crates/group-net` (transport) and `testing/group-sim`. Between real processes the core alone replaces a killed leader
+in 30 to 60 ms, and a silent one in about 0.2 s. This entry has its decisions, its figures, and [two losses that it had](#two-losses-that-were-closed).
+[A member's folder](member-folders.md) is about refills, pruning and growth.
 
 ## The problem
 
@@ -108,7 +109,7 @@ Each of twelve weakenings has a counterexample. Two of them are duties of the wi
 A breadth-first search from a fresh site ran out of 20 GB, since the counterexamples took up to seven elections. From a site with a past they take three.
 
 **The simulation** passed seeds 100,000 to 119,999, with 9.2 million entries committed and 2.9 million reads.
-After changes to the log had shifted its timing, **one of the same 20,000 failed:** 107,484, by [the second gap](#open). The counts are of the first run.
+After changes to the log had shifted its timing, **one of the same 20,000 failed:** 107,484, by [a retired roster](#a-retired-roster-could-elect). The counts are of the first run.
 
 | fault | times | fault | times |
 |---|---|---|---|
@@ -118,30 +119,51 @@ After changes to the log had shifted its timing, **one of the same 20,000 failed
 | partitions and one-way cuts | 272,109 | seats excused | 23,691 |
 | pauses and hung disks | 350,109 | members replaced, groups grown | 40,214 |
 
-**Planted bugs.** All 22 are caught. Of 1,000 random seeds, between 1 and 1,000 catch each of 17. Five need a timing that those seeds did not hit, and only a named story catches them:
+**Planted bugs.** All of the first 22 were caught. Of 1,000 random seeds, between 1 and 1,000 catch each of 17. Five need a timing that those seeds did not hit, and only a named story catches them:
 `any-life-will-do`, `counts-stale-acks`, `repeats-votes`, `reset-keeps-its-life` and `read-shares-an-earlier-round`.
 The first checker looked only at what was committed. It missed two bugs altogether, and an acknowledgement before its sync showed in 1.5% of seeds. Comparing each start
 with what the machine had promised made that 61%.
 
-## Open
+## Two losses that were closed
 
-**A batch is stored without its index and term, so a backup of files from two moments can mislabel it.** No crash can. If the segments are from before a cut and the register from after,
-dead batches count as the new term's, and can win a cold election. `Store::open_vetting` lets the application refuse such a tail, and the simulation's does, since its batches name the point that they follow.
-Without that, 5 seeds of 6,000 lost or invented an entry. A receiver's batches have the sender's bytes and cannot name its points.
+### A backup of two moments could mislabel batches
 
-So step 1 below is a precondition. `store::tests::so_should_a_start_without_it` is expected to fail until then.
+A batch is stored without its index and term. If the segments were from before a cut and the register from after, dead batches counted as the new term's, and could win a cold election.
+5 seeds of 6,000 lost or invented an entry that way. No crash can do it.
 
-**Machines that all lack the news can elect under a retired roster.** In seed 107,484 one seat was excused and another replaced, and both old machines ran on. The third, which had the
-new roster only on its disk, was emptied. The three won a cold election without what had been accepted since. Replacing a majority at once allows the same, and then two old machines that are still current need no third.
-Nothing that they hold can tell them, and an entry in the log would not either. So the memory must be outside the data folders:
+| option | verdict |
+|---|---|
+| The application vets the tail | A receiver's batches have the sender's bytes, and cannot name its points |
+| One tag for each write, in an entry of its own, as first planned | A later *snapshot* can lie in the midst of a dead write, where there is no tag to check. And a power cut can keep a record and lose its tag |
+| **Each batch carries its point's digest, under its own checksum** | 8 bytes a batch, and no sync |
 
-- The far end must commit the roster's serial with each session, and give neither a session nor an incarnation to a lower one (step 4).
-- `excuse` and the next `member replace` must wait until each remaining member has the roster in its config (step 6).
+A start tries each copy of a position, and then cuts every file at its first record that is not the log's. Without that a reader could find a dead copy beside a good one.
 
-Neither is modelled yet. The story `membership::nor_should_it_before` is expected to fail until then.
+### A retired roster could elect
 
-Other limits:
+In seed 107,484 one seat was excused and another replaced, and both old machines ran on. The third had the new roster only on its disk, and was emptied. The three won a cold election without
+what had been accepted since. Nothing that they held could tell them, so the memory has to be outside the data folders.
 
+The plan was that the far end refuses an old roster, and that the commands wait for the configs. **The first alone is not enough, which was my wrong guess.** The three cannot take a batch, but they make
+each other current. Two of them then hear of the new roster, and win a warm election under it. And a wait in a command binds nobody who copies files by hand. So there are three rules, all in the core:
+
+1. A roster from a peer only retires keys. A member works with a new key only once its config has it, and a cold election needs that of each voter.
+2. The far end's `Witness` refuses a roster that it has seen replaced. Nothing else makes the `Incarnation` that a cold group needs.
+3. A member begins a new life at a change of keys, if it has yet to get its incarnation or a majority was replaced.
+
+The first suffices while configs last. The others are for a config that goes back with its disk, and for a whole site that was replaced.
+Its price is that a newcomer joins only once the leader has the new charter, which the mesh needs anyway. I also considered letting a newcomer count only once the far end has heard of it.
+That needs no config, but a member could then not be replaced while the mesh is down.
+
+[`model/rosters.rs`](../crates/group/tests/model/rosters.rs) has an excuse, two emptied disks and up to two replacements. The rules hold in 8.7 million states, and each has a counterexample without it.
+
+Five bugs were planted in these two mends. All 27 are caught, by 100 seeds or a story. Seeds 100,000 to 119,999 then had one failure, 104,407: a member had cut its log for a new term, lost power,
+and come back in the old one. No commit rested on that, but the term is now stored first. SEEDS2
+
+## Limits
+
+- Machines that were replaced or excused, and are a majority of their roster, go on committing among themselves until they hear of it. The far end saves none of that.
+  A member whose config goes back with its disk can join them. If it then hears of the changes one seat at a time, it counts as current without what it had accepted.
 - Notes live in a register that is written whole. A sender compacts only what is saved, so it grows with each session of an outage. Notes must stay rare.
 - An adoption is written to that register too, so a large checkpoint goes to disk four times.
 - A member that lies can spoil the log. The fuzzer only shows that it did not crash another.
@@ -149,74 +171,18 @@ Other limits:
 
 ## The mends
 
-| | in the core | left to the wiring |
+| | in the core | elsewhere |
 |---|---|---|
-| 1. A replaced machine | a minority of replaced machines | the office signs a `Roster` with each charter; retired rosters, above |
+| 1. A replaced machine | [the three rules](#a-retired-roster-could-elect) | the office signs a `Roster`; the far end keeps the `Witness` |
 | 2. One backup erases messages | cold elections are logged; no batch before an election in a granted incarnation | the far end grants and remembers numbers |
-| 3. A term won twice | all | hiding old segments below a snapshot |
-| 4. A crash relabels batches | all, for crashes | mixed backups, above |
-| 5. A dropped tail | all | damage that the scrubber finds beyond the snapshot must restart the member |
-| 6. Growth | `found`; seats change only at a start | folding in the anchor and its ring |
-| 7. A deposed sender | notes and ReadIndex; modelled | using them |
+| 3. A term won twice | all | [old segments are hidden](member-folders.md#which-segments-count) |
+| 4. A crash relabels batches | all, also for backups | |
+| 5. A dropped tail | all | [damage is written again from memory](member-folders.md#damage-after-the-snapshot) |
+| 6. Growth | `found`; seats change only at a start | [the anchor and its ring are taken in](member-folders.md#growth) |
+| 7. A deposed sender | notes and ReadIndex; modelled | `seated/reign.rs` of the stream |
 | 8. Heartbeats lag | soft state and notes | `CATCHING_UP`; exclusions |
 | 9. A re-elected member | `Event::Lead` for each term | a new life and seam each time |
-| 10. Serving without an anchor | | all |
+| 10. Serving without an anchor | | members have none |
 | 11 to 13. Lone ends | not about groups | |
 | 14, 15. Slow and stalled disks | all | |
-| 16. Excusing | `excuse`, and the warning in `Wait` | the command, its certificate, and `--overrule` if both ends excuse |
-
-## The wiring
-
-This is against d157cc70, and none of it has been run. Short paths are under `crates/stream/src`. [The example](../crates/group-net/examples/failover/member.rs) shows the calling order.
-
-**1. Close the gap.** Each write of `crates/log/src/appender.rs` has entries without a span. Let the caller give one an 8-byte tag, in the same write as its records, and let a start
-read the tags. `Step::Batches` passes the digest of the point before its first batch, and `store/recovery.rs` of the group ends the log at a tag that differs. That costs no sync. Then delete `open_vetting`.
-
-**2. One folder, two stores.** `Store::open` in `store/mod.rs` opens the `Log`, and hands a clone to `scree_group::Store::open`.
-
-- The group's store alone appends and cuts beyond the snapshot. The stream's keeps reading, filling, scrubbing and pruning.
-- `Snapshot::state` is the encoded `Checkpoint` and what the notes add up to. It replaces the registers `checkpoint`, `term` and `generation`. Members have no `doubt`, anchor or ring.
-- `Tend::checkpoint` becomes `Member::compact`, at followers too. Keep each batch's `Point`, and the notes' sum there, until it is saved. A sender's follower learns the receipt from soft state.
-- Prune no further than `Store::compacted`. Call the group's `Store::tend` for `Log::tend`. Run its jobs under `Reserve::spend_on`, but for batches.
-- After `Event::Restore`, `store/ties.rs` must tie the older segments to the new mark, and hide the rest.
-
-**3. A new `seated.rs`** implements `Endpoint` around a `Member`, the applied state, and an `Option` of a `Sender` or `Receiver`. At `Event::Lead` it builds that machine from memory, with a new life
-and seam, so `Sender::open` and `Receiver::open` must be split at `Recovered`. At `Event::StepDown` it drops the machine, and ends its calls with `UNAVAILABLE`. It turns the machine's commits into proposals:
-
-| `Commit` | becomes | done at |
-|---|---|---|
-| `Append` | `propose_batch` for each record | `Event::Commit` of the last. Readers get only up to `Member::stored` |
-| `Term`, `Lineage`, `Anchor`; refusals, resets and exclusions | `propose_note`. Evidence can exceed a note, so commit the name and fetch the rest | `Event::Commit` |
-| `Adopt` | `propose_adoption` | `Event::Restore` with its point |
-| `Restore` | nothing, since the tail is committed. After an adoption, `propose_batch` for those that stay | the last commit |
-| `Saved`, `Vouch`, `EndDoubt` | nothing | at once |
-
-`Commits::busy` in `job.rs` becomes a queue, so that appends overlap. `Refusal::Full` and `HandingOver` mean "later", and are no failure of the disk.
-A leader can die with only the front of a request committed (`Batch::is_continued`). Today a start hides that. In a group it cannot be cut, so either the successor closes the request, or the entries of one request
-must become one. Decide that first.
-
-**4. Sessions.** `Claim` and `Grant` in `wire.rs` each gain the author's `Member::incarnation`, whether it needs a new one, and the number that it grants. Each end commits a note with the session and
-the far end's number before it acts. The number granted is one above both. An end that needs one adopts first if it must, and then calls `propose_incarnation`. It will step down and lead again, which takes a second session.
-`recovery/admission.rs` must take a group's notes for its anchor. Both ends may be cold at once, which is why notes need no incarnation. Echoes, `sender/clearance.rs`, the counts for a new call, and the end that a reader is told all wait for a `begin_read` made after the question arrived.
-
-**5. Backfill between members.** A snapshot leaves a hole, and a newcomer has nothing else.
-
-- Each member puts `Log::held` into its soft state. `only_one_copy` and pruning at the sender go by the union.
-- Add `Body::Direct` for the application's bytes, on the bulk lane, with at most 1 MiB under way so that appends do not wait.
-- `backfill/pull.rs` and `supply.rs` run once for each peer as well as for the far end. `Chore::Fetch` and `Fill` stay, since a fill is checked against the marks. Followers need a `Keeper` without a session.
-- A follower asks a peer that holds the span. The leader asks its followers and then the far end, and reports a loss only when all have denied it.
-
-**6. The endpoint.** In `crates/endpoint`:
-
-- `lib.rs` binds the members' port and starts `Transport`. Its arrivals go to `Driver::drive`. After each frame compare `Member::roster`, and call `set_roster`. `papers.rs` calls `handle_roster` on a reload.
-- `driver.rs` gains the group's two workers, and drains `poll_transmit` beside `poll_port`. Nothing may hold its lock for 100 ms, or elections follow.
-- Lead and step-down go to the port with the term. The leader's routes go into its soft state, which has 64 KiB, and followers import them.
-- `watch/health.rs` says `SERVING` between those two events. `Report` feeds status, metrics and the page.
-- The admin API gains `hand_over` and `excuse`. SIGTERM hands over first. A rolling restart waits for `may_fail` to be above 0.
-- The lab's `isolate` drops frames around `Transport`.
-
-**7. Lone ends and growth.** A lone member's every start is cold, so it gets its incarnation in its first session, before which it takes nothing today either. It keeps its anchor, opens with `OnDamage::Refuse`,
-and needs the ring synced beside `Step::Batches`, for which the store has no hook yet. Do this last, and until then grow a folder at its start: fold in the ring, call `found` with the checkpoint, and retire the anchor.
-Until the newcomers are current and refilled, the old disk is still the only copy.
-
-**8. Tests.** `testing/trial` drives `Endpoint`, so step 3 gives it groups. It can take its network and its budget of old disks from `group-sim`.
+| 16. Excusing | `excuse`, and the warning in `Wait` | the command and its certificate |

@@ -23,7 +23,6 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [G7](g7-choosing-dropper.md) | a dropper that picks idle links, or pleads a detour | `a_dropper_that_picks_packets...`, `a_dropper_that_pleads_a_detour...` | one try named honest relays |
 | [S1](s1-reader-that-seldom-confirms.md) | with small segments, a failed commit outgrows the room that a full receiver can lend it | `so_it_does_for_one_of_many_segments` | not tried |
 | [N17](n17-old-sender-fences-the-only-copy.md) | a stray sender with a copy of the current anchor, or another stream's folder, shows its stop at the receiver for 5 s | `nor_does_that_of_one_with_a_copy_of_the_anchor` | mended for every other stray |
-| [A long start](../backlogs-on-narrow-paths.md) | a sender answers no producer until its backlog is saved, now after a lost disk too | `its_producers_hear_what_is_saved...` | not tried |
 | [N40](n40-receiver-off-the-ladder.md) | without the fast router a second receiver is not heard | `a_second_receiver_off_the_senders_path_is_heard` | not tried |
 | [S2](s2-gang-slows-a-refill.md) | a gang that delays packets holds a refill to 4 MB/s | `a_refill_is_quick_beside_a_gang_that_delays_it` | not tried |
 | [S2](s2-refill-holds-up-stream.md) | live messages wait 7 s beside a refill, on a link that narrows under the guarantee | `..._narrows_under_the_guarantee` | mended from 24 s in the simulator, but not over the kernel's TCP |
@@ -44,8 +43,6 @@ No test plays a dropper in the full `corvane` siege. Paths that [carry nothing](
 - A real link of 8 Mbit/s and 100 ms that lost 1% got 27% from 40 to 80 s, which may have been its warm-up.
 
 **Seen, and without a test:** on a crowded machine the stream can stay behind for 15 to over 40 s after an outage, and a refill can trickle for minutes. 5d7c667 does the latter too.
-
-The core of groups, which no endpoint uses yet, has [two open losses](../groups.md#open) of its own.
 
 **Seen with twins:** after a takeover, a restart of the receiver can leave the mesh at a trickle for a minute, so that two `twins` drills run out of time. It trickled at 5d7c667 too.
 Of two running copies of one receiver, anchor included, a restarted sender can dismiss the current one and then stop beside the other. That has no test.
@@ -175,6 +172,8 @@ A bug is fixed unless it is [listed above](#open).
 - [C7: a refused reader reads on without its name](c7-refused-reader-with-a-star.md)
 - [C7: a revoked client keeps its connection](c7-revoked-connection-stays.md)
 - [C7: a stolen key used up the epochs](c7-stolen-key-spoils-epoch.md)
+- [A long start: a sender answered no producer until its backlog was saved](../backlogs-on-narrow-paths.md#a-sender-that-loses-its-disk-among-scapegoats)
+- [Two losses in the core of groups](../groups.md#two-losses-that-were-closed)
 - [C8: an honest backlog of short frames was cut off](c8-backlog-of-frames.md)
 - [C8: hoarders could have a long honest link cut off](c8-common-bound.md)
 - [C8, sequel: no bound had what kept TCP connections hold beside their queues](c8-kept-tcp-connections.md)

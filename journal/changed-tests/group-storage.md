@@ -10,3 +10,5 @@
 | the nemesis: `tell_roster` | It gave `handle_roster` a roster that was in no config, which is now against its contract | it installs the roster at one machine, from which others hear it. A disaster no longer installs it everywhere, which is harsher |
 | the nemesis: `spare_a_majority` | It chose current members and then gave them a new roster, which can make them recover (seed 107,196) | it gives the roster first |
 | eight planted bugs of `group-sim` | Their lines have changed | the same bugs. `register-before-cut` now stores the cut register first, since tags would make its old form harmless to the log. Five are new |
+| `sim`: `its_producers_hear_what_is_saved_before_the_backlog_is_through`, expected to fail | The bug is mended | the same, expected to pass |
+| `trial`: the model's sender | It follows the product | it is also ready once a receipt covers all that was saved. The properties are the same |
