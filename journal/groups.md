@@ -149,7 +149,7 @@ each other current. Two of them then hear of the new roster, and win a warm elec
 
 1. A roster from a peer only retires keys. A member works with a new key only once its config has it, and a cold election needs that of each voter.
 2. The far end's `Witness` refuses a roster that it has seen replaced. Nothing else makes the `Incarnation` that a cold group needs.
-3. A member begins a new life at a change of keys, if it has yet to get its incarnation or a majority was replaced.
+3. A member begins a new life at a change of keys, if it has yet to get its incarnation or a majority was replaced. Otherwise it does so if it then meets an incarnation that it has missed. That last part has a story, and is not in the model.
 
 The first suffices while configs last. The others are for a config that goes back with its disk, and for a whole site that was replaced.
 Its price is that a newcomer joins only once the leader has the new charter, which the mesh needs anyway. I also considered letting a newcomer count only once the far end has heard of it.
@@ -163,7 +163,6 @@ and come back in the old one. No commit rested on that, but the term is now stor
 ## Limits
 
 - Machines that were replaced or excused, and are a majority of their roster, go on committing among themselves until they hear of it. The far end saves none of that.
-  A member whose config goes back with its disk can join them. If it then hears of the changes one seat at a time, it counts as current without what it had accepted.
 - Notes live in a register that is written whole. A sender compacts only what is saved, so it grows with each session of an outage. Notes must stay rare.
 - An adoption is written to that register too, so a large checkpoint goes to disk four times.
 - A member that lies can spoil the log. The fuzzer only shows that it did not crash another.

@@ -12,3 +12,4 @@
 | eight planted bugs of `group-sim` | Their lines have changed | the same bugs. `register-before-cut` now stores the cut register first, since tags would make its old form harmless to the log. Five are new |
 | `sim`: `its_producers_hear_what_is_saved_before_the_backlog_is_through`, expected to fail | The bug is mended | the same, expected to pass |
 | `trial`: the model's sender | It follows the product | it is also ready once a receipt covers all that was saved. The properties are the same |
+| `trial`: `a_failed_commit_that_a_start_has_seen_is_not_owed`, `a_receiver_that_is_put_back_with_its_anchor_gives_no_positions_that_were_output_to_an_emptied_sender` | A sender now has answers for the producers in its backlog, whose names those worlds did not know | the same, with those names as guests |

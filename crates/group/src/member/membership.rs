@@ -11,6 +11,7 @@ use scree_base::{Signed, Verified};
 
 use super::Member;
 use super::peer::Peer;
+use crate::entry::incarnation_of;
 use crate::job::Step;
 use crate::roster::{BadRoster, Roster, RosterId, Seat};
 use crate::wire::{Body, Header};
@@ -51,6 +52,16 @@ impl Member {
         self.others().all(|seat| self.has_in_config(seat))
     }
 
+    /// A life from before a change of keys may have joined among retired machines, while the others went on in a later
+    /// incarnation. Its first sight of that one's terms ends it.
+    pub(super) fn check_incarnation(&mut self, term: u64) {
+        let end = self.replica.tail().end();
+        let has_missed_one = end.is_renewed() && incarnation_of(term) > incarnation_of(end.term);
+        if has_missed_one && self.carried_over == Some(self.replica.life()) {
+            self.replica.begin_life();
+        }
+    }
+
     fn take_roster(&mut self, roster: Verified<Roster>) -> Result<(), BadRoster> {
         let own = &self.config.roster;
         roster.check()?;
@@ -71,6 +82,7 @@ impl Member {
         }
         self.peers.iter_mut().for_each(|peer| peer.grant = None);
         self.others().for_each(|seat| self.send_roster(seat));
+        self.carried_over = if replaced.is_empty() { self.carried_over } else { Some(self.replica.life()) };
         // It may have joined a log that retired machines have kept going, or have elected without the far end's word.
         let may_be_stale = replaced.len() >= earlier.majority() || !self.replica.committed().is_renewed();
         if self.is_retired() || !replaced.is_empty() && may_be_stale {

@@ -51,6 +51,8 @@ pub struct Member {
     config: Config,
     /// The newest roster that the application has given, and so the one that an emptied folder would start with.
     configured: Verified<Roster>,
+    /// The life that was running at the last change of keys.
+    carried_over: Option<Life>,
     seat: Seat,
     replica: Replica,
     /// By seat. This member's own stays blank.
@@ -81,6 +83,7 @@ impl Member {
         Ok(Member {
             config,
             configured,
+            carried_over: None,
             seat,
             election: Election::new(replica.term()),
             replica,

@@ -46,6 +46,7 @@ impl Member {
         if !self.shares_roster(seat, header, &body) || !self.has_in_config(seat) {
             return Ok(());
         }
+        self.check_incarnation(header.term);
         self.meet(seat, header);
         match body {
             Body::Status(status) => self.handle_status(seat, status, &blobs[0]),

@@ -165,3 +165,21 @@ fn if_a_config_goes_back_too_a_retired_roster_takes_no_batch_and_leaves_nobody_c
         ends_with(world, accepted);
     });
 }
+
+#[test]
+fn nor_does_one_that_joins_two_retired_machines_stay_current_if_it_hears_of_one_change_at_a_time() {
+    tell(|world, all @ [last, _, third]| {
+        let retired = world.roster.seats[third];
+        let accepted = last_of_a_roster_is_emptied(world, all, true);
+        world.process(last).application.owed = State::default();
+        world.run_until(3000, |world| world.machines[last].is_current()).unwrap();
+        let newest = world.roster.clone();
+        (world.roster.serial, world.roster.seats[third]) = (newest.serial - 1, retired);
+        world.install_roster(last);
+        world.roster = newest;
+        world.install_roster(last);
+        cut_off(world, &[last, 4]);
+        assert!(!elects(world, &[last, 4]), "two members elect without what was accepted");
+        ends_with(world, accepted);
+    });
+}

@@ -107,7 +107,7 @@ fn a_failed_commit_that_a_start_has_seen_is_not_owed() -> Outcome {
         assert_eq!(sender(world).handle_submit("failed", 1, &[b"x"]), None);
         run_commits(world);
         anchor.fail_syncs(0);
-        world.followers.clear();
+        (world.followers, world.twins.guests) = (Vec::new(), vec!["failed"]);
         restart_sender_on(world, SimDisk::default());
         run_commits(world);
         world.sites[0].host.cut_power(&mut world.dice);

@@ -247,7 +247,7 @@ fn a_receiver_that_is_put_back_with_its_anchor_gives_no_positions_that_were_outp
     // They are given no chance to resend.
     let emptied = Host { anchor: world.sites[0].host.anchor.snapshot(), ..Host::new(SimDisk::default()) };
     let later = &mut World::new(2, settings(), 0);
-    (later.sites[0].host, later.receiver, later.twins.guests) = (emptied, receiver, vec!["late"]);
+    (later.sites[0].host, later.receiver, later.twins.guests) = (emptied, receiver, vec!["late", "p0", "p1", "p2"]);
     later.followers.clear();
     later.start_sender(0).and(later.start_receiver()).unwrap();
     later.run_until("two copies", |world| world.is_healthy()).unwrap();
