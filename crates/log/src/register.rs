@@ -126,7 +126,9 @@ impl Register {
 
     fn find_damaged(&self) -> io::Result<Option<usize>> {
         for (copy, name) in self.copies.iter().enumerate() {
-            if !matches!(read(self.disk.open_uncached(name))?, Found::Intact(_)) {
+            // A bad sector that held only zeros leaves the value intact.
+            let is_intact = matches!(read(self.disk.open_uncached(name))?, Found::Intact(_));
+            if !is_intact || salvage::is_bad(&*self.disk, name)? {
                 return Ok(Some(copy));
             }
         }

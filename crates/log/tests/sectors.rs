@@ -214,3 +214,13 @@ fn no_version_of_a_file_is_dropped_for_read_errors_that_pass() {
         assert_eq!(disk.list().unwrap().len(), 1);
     }
 }
+
+#[test]
+fn a_register_is_mended_even_where_the_bad_sector_held_only_zeros() {
+    let (disk, value) = (SimDisk::default(), [0; 200]);
+    let mut register = Register::open(Arc::new(disk.clone()), "zeros").unwrap().0;
+    register.store(&value).unwrap();
+    disk.spoil_sector("zeros.1", 100);
+    register.mend(&value).unwrap();
+    assert!(disk.open_uncached("zeros.1").unwrap().read_at(0, &mut [0; 200]).is_ok());
+}
