@@ -9,11 +9,11 @@ use scree_group_sim::Fate;
 
 use super::*;
 
-pub fn is_refill(message: &wire::Message) -> bool {
+fn is_refill(message: &wire::Message) -> bool {
     message.body == Body::Direct && message.blobs.len() > 1
 }
 
-fn hold_up_refills<E: Side>(world: &mut World) {
+pub fn hold_up_refills<E: Side>(world: &mut World) {
     E::of(world).network.filter(|_, _, message| if is_refill(message) { Fate::Drop } else { Fate::Pass });
 }
 
