@@ -40,7 +40,8 @@ pub struct Horizon {
     pub(crate) floor: u64,
     pub(crate) lost: Spans,
     pub refilled_bytes: u64,
-    pub(crate) unwritten: Unwritten,
+    /// Refills that have found no room, and batches that a group has committed ahead of its leader's disk.
+    pub(crate) unwritten: [Unwritten; 2],
 }
 
 /// Asks the sender whether this is still its receiver. One that has been displaced cannot tell by itself.
@@ -266,7 +267,7 @@ impl Reader {
 
     fn next_record(&mut self, horizon: &Horizon) -> io::Result<Option<Record>> {
         Ok(self.cursor.read()?.or_else(|| {
-            let batch = horizon.unwritten.at(self.position())?;
+            let batch = horizon.unwritten.iter().find_map(|batches| batches.at(self.position()))?;
             self.cursor.seek(batch.end.position + 1);
             Some(batch.record())
         }))

@@ -22,7 +22,7 @@ pub struct Bypass {
 /// The first hole that pruning waits for, and the floor. Once either has moved, there may be room for that hole.
 pub type Blockage = (u64, u64);
 
-/// Consecutive batches, no more than a refill has under way.
+/// Consecutive batches, no more than a refill has under way, or than a member's disk may lag.
 #[derive(Clone, Debug, Default)]
 pub struct Unwritten {
     batches: Arc<[Batch]>,
@@ -71,6 +71,12 @@ impl Bypass {
 }
 
 impl Unwritten {
+    /// Adds the `next` batches, and drops all up to `position`.
+    pub fn extend_beyond(&mut self, position: u64, next: Vec<Batch>) {
+        let batches = self.batches.iter().cloned().chain(next).filter(|batch| batch.end.position > position).collect();
+        *self = Unwritten { batches, round: self.round + 1 };
+    }
+
     pub fn at(&self, position: u64) -> Option<&Batch> {
         let index = self.batches.partition_point(|batch| batch.end.position < position);
         self.batches.get(index).filter(|batch| batch.span().contains(position))

@@ -18,6 +18,8 @@ pub struct Tenure {
     pub granted: Option<Incarnation>,
     /// The log ends in the front of a request, which can be dropped only once all before it is saved.
     pub has_torn_request: bool,
+    /// How far this member's own segments have what is committed. A majority may be ahead of its disk.
+    pub stored: u64,
     term: u64,
     /// What a successor would find. The outer `None` stands for a commit that is under way.
     committed: Option<Option<Handoff>>,
@@ -42,7 +44,7 @@ pub struct Leg {
 
 impl Tenure {
     pub fn new(term: u64, introduction: Introduction, committed: Option<Handoff>, has_torn_request: bool) -> Tenure {
-        Tenure { introduction, granted: None, has_torn_request, term, committed: Some(committed) }
+        Tenure { introduction, granted: None, has_torn_request, stored: 0, term, committed: Some(committed) }
     }
 
     /// All of the group's disks may be old. It anchors no session before it has led in a new incarnation.

@@ -3,18 +3,17 @@
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use scree_base::{decode, encode};
 use scree_group::{Entry, Kind, Point, Snapshot};
 
 use crate::batch::{Batch, whole_requests};
 use crate::checkpoint::Checkpoint;
-use crate::job::Term;
+use crate::job::{GroupState, Purpose, Term};
 use crate::recovery::anchored::AnchorState;
 use crate::recovery::lineage::Lineage;
 use crate::recovery::tenure::Handoff;
 use crate::retention::Refusals;
-use crate::store::{Recovered, decode_state, encode_state};
+use crate::store::{Recovered, decode_state};
 
 const OWN: &str = "a member of this group has written it";
 
@@ -124,13 +123,14 @@ impl Applied {
         self.later.back().map_or(self.saved_point, |last| last.point)
     }
 
-    pub fn snapshot(&self) -> Option<Snapshot> {
-        Some(Snapshot { point: self.saved_point, state: encode_state(&encode(&self.saved_notes), self.saved()?) })
+    pub fn compaction(&self) -> Option<GroupState> {
+        let (notes, checkpoint) = (encode(&self.saved_notes), self.saved.clone()?);
+        Some(GroupState { purpose: Purpose::Compaction, point: self.saved_point, notes, checkpoint })
     }
 
     /// The state that goes on from `checkpoint`, in place of all batches so far.
-    pub fn adopting(&self, checkpoint: &Checkpoint) -> Bytes {
-        encode_state(&encode(&self.notes), checkpoint)
+    pub fn adoption(&self, checkpoint: Checkpoint) -> GroupState {
+        GroupState { purpose: Purpose::Adoption, point: self.point(), notes: encode(&self.notes), checkpoint }
     }
 
     /// What a new leader starts from, as a lone end does from its disks.

@@ -3,12 +3,12 @@
 use std::collections::VecDeque;
 
 use scree_base::encode;
-use scree_group::{Member, Point, Refusal};
+use scree_group::{Member, Point, Refusal, Snapshot};
 
 use super::applied::{Applied, Note};
 use crate::batch::Batch;
 use crate::checkpoint::Checkpoint;
-use crate::job::Commit;
+use crate::job::{Commit, GroupState};
 use crate::retention::Refusals;
 
 /// What the group refuses for now is proposed again later. No commit fails: it is done, or else the term ends.
@@ -22,6 +22,9 @@ pub struct Proposals {
     batches: VecDeque<(Point, Batch)>,
     /// The index of the last note of the refused readers.
     refusals_index: u64,
+    /// The state that `next` is to adopt, on its way to the background worker and back.
+    pub to_encode: Option<GroupState>,
+    pub encoded: Option<Snapshot>,
 }
 
 impl Proposals {
@@ -46,10 +49,17 @@ impl Proposals {
         self.batches.pop_front_if(|(own, _)| *own == point).map(|(_, batch)| batch)
     }
 
-    /// The next commit that a majority has synced, this member among them. Readers and refills use its own segments.
+    /// The next commit that a majority has synced. Only an append may be done before this member's own disk has it.
     pub fn poll_done(&mut self, member: &Member, applied: &Applied) -> Option<Commit> {
-        let done = member.stored()?.index.min(applied.point().index);
-        self.proposed.pop_front_if(|(index, _)| *index <= done).map(|(_, commit)| commit)
+        let (stored, committed) = (member.stored()?.index, applied.point().index);
+        let is_done = |(index, commit): &mut (u64, Commit)| {
+            *index <= committed && (*index <= stored || matches!(commit, Commit::Append(..)))
+        };
+        self.proposed.pop_front_if(is_done).map(|(_, commit)| commit)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.proposed.is_empty()
     }
 
     fn propose_rest(
@@ -64,35 +74,39 @@ impl Proposals {
             Commit::Lineage(lineage) => note(member, Note::Lineage(*lineage)),
             Commit::Anchor(state) => note(member, Note::Anchor(state.clone())),
             Commit::Handoff(handoff) => note(member, Note::Handoff(*handoff)),
-            Commit::Adopt { checkpoint, .. } => adopt(member, applied, checkpoint),
-            Commit::Append(batches, _) => batches[*count..].iter().try_for_each(|batch| {
-                self.batches.push_back((append(member, applied, batch)?, batch.clone()));
-                *count += 1;
-                Ok(())
-            }),
+            Commit::Adopt { checkpoint, .. } => self.adopt(member, applied, checkpoint),
+            Commit::Append(batches, _) => {
+                batches[*count..].iter().try_for_each(|batch| self.append(member, applied, batch).map(|()| *count += 1))
+            }
             // These keep a lone end's two disks in step.
             Commit::Restore(..) | Commit::Saved(_) | Commit::Vouch | Commit::EndDoubt => Ok(()),
         }
+    }
+
+    /// The new state must have all notes before it, so it waits for them.
+    fn adopt(&mut self, member: &mut Member, applied: &Applied, checkpoint: &Checkpoint) -> Result<(), Refusal> {
+        let encoded = self.encoded.as_ref().filter(|encoded| encoded.point == member.end());
+        let is_due = encoded.is_none() && applied.point() == member.end();
+        self.to_encode = is_due.then(|| applied.adoption(checkpoint.clone()));
+        member.propose_adoption(checkpoint.mark.position, encoded.ok_or(Refusal::Full)?.state.clone())?;
+        self.encoded = None;
+        Ok(())
+    }
+
+    fn append(&mut self, member: &mut Member, applied: &Applied, batch: &Batch) -> Result<(), Refusal> {
+        member.takes_batches()?;
+        // An earlier leader has left the front of a request, which was neither accepted nor sent nor read. The next
+        // batch then follows on from what is saved, so adopting that drops only this front.
+        if member.end().position != batch.before.position {
+            let saved = applied.saved().filter(|saved| saved.mark == batch.before);
+            self.adopt(member, applied, saved.expect("a batch follows on from the log, or from what is saved"))?;
+        }
+        let point = member.propose_batch((batch.end.position - batch.before.position) as u32, batch.bytes.clone())?;
+        self.batches.push_back((point, batch.clone()));
+        Ok(())
     }
 }
 
 fn note(member: &mut Member, note: Note) -> Result<(), Refusal> {
     member.propose_note(encode(&note).into()).map(drop)
-}
-
-/// The new state must have all notes before it, so it waits for them.
-fn adopt(member: &mut Member, applied: &Applied, checkpoint: &Checkpoint) -> Result<(), Refusal> {
-    (applied.point() == member.end()).then_some(()).ok_or(Refusal::Full)?;
-    member.propose_adoption(checkpoint.mark.position, applied.adopting(checkpoint)).map(drop)
-}
-
-fn append(member: &mut Member, applied: &Applied, batch: &Batch) -> Result<Point, Refusal> {
-    member.takes_batches()?;
-    // An earlier leader has left the front of a request, which was neither accepted nor sent nor read. The next batch
-    // then follows on from what is saved, so adopting that drops only this front.
-    if member.end().position != batch.before.position {
-        let saved = applied.saved().filter(|saved| saved.mark == batch.before);
-        adopt(member, applied, saved.expect("a batch follows on from the log, or from its last whole request"))?;
-    }
-    member.propose_batch((batch.end.position - batch.before.position) as u32, batch.bytes.clone())
 }

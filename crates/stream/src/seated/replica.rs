@@ -15,7 +15,7 @@ use super::reign::Reign;
 use crate::backfill::Keeper;
 use crate::endpoint::{Machine, Parts};
 use crate::identity::Identity;
-use crate::job::{Outcome, Task};
+use crate::job::{GroupState, Outcome, Purpose, Task};
 use crate::limits::{GROUP_SLACK_BYTES, group_log_bytes_max};
 use crate::outbox::Outbox;
 use crate::recovery::tenure::Tenure;
@@ -28,11 +28,13 @@ pub struct Replica<E> {
     applied: Applied,
     /// The index of the member's snapshot.
     compacted: u64,
-    /// The commit worker has a job. What arrives meanwhile forms the next batch.
+    /// Whether each worker has a job.
     is_writing: bool,
     is_tending: bool,
     /// They go ahead of the machine's.
     calls: VecDeque<PortCall>,
+    /// Of the last input.
+    now: Instant,
     identity: Identity,
     settings: Settings,
     rng: ChaCha20Rng,
@@ -66,6 +68,7 @@ impl<E: Machine> Replica<E> {
             is_writing: false,
             is_tending: false,
             calls: VecDeque::new(),
+            now,
             identity,
             settings,
             rng,
@@ -91,6 +94,7 @@ impl<E: Machine> Replica<E> {
 
     /// Ends every input.
     pub fn settle(&mut self, now: Instant) {
+        self.now = now;
         while let Some(event) = self.member.poll_event() {
             self.handle_event(event);
         }
@@ -181,12 +185,32 @@ impl<E: Machine> Replica<E> {
         if let Some(Role::Leader(reign)) = &mut self.role {
             reign.tick(&mut self.member);
         }
-        let index = self.applied.saved_point().index;
-        if let Some(saved) = self.applied.saved().filter(|_| index > self.compacted)
-            && keeper_of(&mut self.role).take_checkpoint(now, saved)
+    }
+
+    /// The next batch gathers until this member's disk is free, or until the others have committed all without it.
+    fn propose(&mut self) {
+        if let Some(Role::Leader(reign)) = &mut self.role
+            && (!self.is_writing || reign.proposals.is_idle())
         {
-            self.member.compact(self.applied.snapshot().expect("it has a checkpoint"));
-            self.compacted = index;
+            reign.propose(self.now, &mut self.member, &self.applied);
+            reign.settle(self.now, &mut self.member, &self.applied);
+        }
+    }
+
+    fn poll_state(&mut self, now: Instant) -> Option<GroupState> {
+        if let Some(adoption) = self.reign_mut().and_then(|reign| reign.proposals.to_encode.take()) {
+            return Some(adoption);
+        }
+        let index = self.applied.saved_point().index;
+        let saved = self.applied.saved().filter(|_| index > self.compacted)?;
+        self.compacted = keeper_of(&mut self.role).take_checkpoint(now, saved).then_some(index)?;
+        self.applied.compaction()
+    }
+
+    fn poll_chore(&mut self, now: Instant) -> Option<Job> {
+        match self.role.as_mut()? {
+            Role::Follower(keeper) => keeper.poll_job(now, None),
+            Role::Leader(reign) => reign.machine.poll_job(now, Worker::Background),
         }
     }
 
@@ -231,6 +255,12 @@ impl<E: Machine> Endpoint for Replica<E> {
         *if is_write { &mut self.is_writing } else { &mut self.is_tending } = false;
         match (done.0, self.role.as_mut().expect("it has a role")) {
             (Outcome::Group(done), _) => self.member.handle_done(done),
+            // The log may have been reset meanwhile.
+            (Outcome::Encoded(Purpose::Compaction, snapshot), _) if snapshot.point.index == self.compacted => {
+                self.member.compact(snapshot)
+            }
+            (Outcome::Encoded(Purpose::Adoption, state), Role::Leader(reign)) => reign.proposals.encoded = Some(state),
+            (Outcome::Encoded(..), _) => {}
             (chore, Role::Leader(reign)) => reign.machine.handle_done(now, Done(chore)),
             (Outcome::Chore(result, inventory), Role::Follower(keeper)) => {
                 keeper.handle_done(now, result, inventory, &mut Outbox::default());
@@ -252,18 +282,13 @@ impl<E: Machine> Endpoint for Replica<E> {
         let of_group = |member: &mut Member, worker| member.poll_job(worker).map(|job| Job(Task::Group(job)));
         match worker {
             Worker::Commit if !self.is_writing => {
-                if let Some(Role::Leader(reign)) = &mut self.role {
-                    reign.propose(now, &mut self.member, &self.applied);
-                    reign.settle(now, &mut self.member, &self.applied);
-                }
+                self.propose();
                 of_group(&mut self.member, scree_group::Worker::Commit).inspect(|_| self.is_writing = true)
             }
             Worker::Background if !self.is_tending => {
-                let chore = || match self.role.as_mut()? {
-                    Role::Follower(keeper) => keeper.poll_job(now, None),
-                    Role::Leader(reign) => reign.machine.poll_job(now, worker),
-                };
-                let job = of_group(&mut self.member, scree_group::Worker::Background).or_else(chore);
+                let job = of_group(&mut self.member, scree_group::Worker::Background)
+                    .or_else(|| Some(Job(Task::Encode(self.poll_state(now)?.into()))))
+                    .or_else(|| self.poll_chore(now));
                 job.inspect(|_| self.is_tending = true)
             }
             _ => None,
@@ -271,6 +296,10 @@ impl<E: Machine> Endpoint for Replica<E> {
     }
 
     fn poll_port(&mut self) -> Option<PortCall> {
+        // A busy worker is asked for no job.
+        if self.is_writing {
+            self.propose();
+        }
         self.calls.pop_front().or_else(|| match self.role.as_mut()? {
             Role::Leader(reign) => reign.poll_port(&mut self.member),
             Role::Follower(_) => None,

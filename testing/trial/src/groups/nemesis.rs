@@ -26,6 +26,8 @@ pub struct Nemesis {
     ends: [Record; 2],
     /// The end that has lost more than a minority of its disks.
     impaired: Option<NodeId>,
+    /// The other is a lone end, or was. If that has restarted, it does not vouch for a lost site.
+    may_need_word: bool,
     has_overruled: bool,
     bulk_producers: Vec<&'static str>,
 }
@@ -69,7 +71,7 @@ impl Nemesis {
     /// At first only one seat of each end has the stream.
     pub fn new(seats: [usize; 2], bulk_producers: Vec<&'static str>) -> Nemesis {
         let ends = seats.map(|seats| Record { old: (1..seats).collect(), ..Record::default() });
-        Nemesis { ends, impaired: None, has_overruled: false, bulk_producers }
+        Nemesis { ends, impaired: None, may_need_word: false, has_overruled: false, bulk_producers }
     }
 
     /// Draws one fault. If it cannot happen just now, nothing does.
@@ -90,6 +92,7 @@ impl Nemesis {
             3 => self.submit_in_bulk(world),
             _ => at!(self, world, end, strike()),
         };
+        self.may_need_word |= self.impaired.is_some() && world.senders.seats.min(world.receivers.seats) == 1;
         if !world.keys.fit(&before) {
             world.reload();
         }
@@ -101,10 +104,12 @@ impl Nemesis {
         for end in [NodeId::SENDER, NodeId::RECEIVER] {
             at!(self, world, end, attend())?.into_iter().for_each(|event| world.tally.note(event));
         }
-        // A lone end that has restarted does not vouch for a lost site.
-        let may_need_word = self.impaired.is_some() && world.senders.seats.min(world.receivers.seats) == 1;
         for report in world.reports().flatten() {
-            require!(report.stop.is_none_or(|stop| stop == Stop::Unvouched && may_need_word), "stopped", "{report:?}");
+            require!(
+                report.stop.is_none_or(|stop| stop == Stop::Unvouched && self.may_need_word),
+                "stopped",
+                "{report:?}"
+            );
             require!(!report.refuses_plain_clients || self.has_overruled, "false alarm", "{report:?}");
             let is_quiet = report.lost.is_empty() && report.refused_readers == 0 && report.rolled_back.is_empty();
             let is_excused = report.unsaved_lost.is_empty() || world.lost_sites > 0;
@@ -118,6 +123,7 @@ impl Nemesis {
         if world.is_healthy() && world.receivers.report().is_some_and(|report| report.refuses_plain_clients) {
             at!(self, world, NodeId::RECEIVER, allow_plain_clients());
         } else if self.impaired.take_if(|end| self.ends[end.index()].old.is_empty() && world.is_healthy()).is_some() {
+            self.may_need_word = false;
             world.tally.note("recoveries completed");
         }
         Ok(())

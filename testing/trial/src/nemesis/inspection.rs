@@ -76,7 +76,15 @@ fn shows_all(store: &Store, report: &Report) -> bool {
 }
 
 fn has_intact_registers(disk: &SimDisk, names: &[&str]) -> bool {
-    names.iter().all(|name| content(disk, &format!("{name}.0")) == content(disk, &format!("{name}.1")))
+    // A crash can leave the rest of a longer value behind a copy's length, value and checksum.
+    let copy = |name: String| {
+        let mut bytes = content(disk, &name)?;
+        bytes.truncate(
+            bytes.first_chunk().map_or(usize::MAX, |&it| (u64::from_le_bytes(it) as usize).saturating_add(12)),
+        );
+        Some(bytes)
+    };
+    names.iter().all(|name| copy(format!("{name}.0")) == copy(format!("{name}.1")))
 }
 
 fn has_sound_open_files(disk: &SimDisk) -> bool {

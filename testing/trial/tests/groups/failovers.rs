@@ -1,10 +1,12 @@
 //! One leader follows another, and no disk is lost.
 
+use std::task::Poll;
+
 use scree_base::{NodeId, decode};
 use scree_group::wire::Body;
 use scree_group_sim::Fate;
 use scree_stream::wire::{Item, Kind, SenderStatus};
-use scree_stream::{Batch, ConfirmError, PAYLOAD_BYTES_MAX, Reason};
+use scree_stream::{Batch, ConfirmError, PAYLOAD_BYTES_MAX, Reason, Resend};
 use scree_trial::Parcel;
 
 use crate::*;
@@ -113,6 +115,32 @@ fn nothing_is_output_or_signed_for_before_a_majority_has_it() {
     assert_eq!((guests_output(&world), world.checker.signed()), (0, signed));
     recover(&mut world);
     assert_eq!(guests_output(&world), 1);
+}
+
+#[test]
+fn a_leaders_own_disk_holds_up_neither_messages_nor_readers_but_only_the_check_of_a_repeat() {
+    let mut world = running([3, 3]);
+    let leaders = [leader::<Sender>(&mut world), leader::<Receiver>(&mut world)];
+    world.senders.hosts[leaders[0]].disk_speed = 0.0;
+    world.receivers.hosts[leaders[1]].disk_speed = 0.0;
+    for seq in 1..=2 {
+        assert_eq!(machine::<Sender>(&mut world).handle_submit(GUEST, seq, &[b"open"]), None);
+        world.run_until("its acceptance", |world| guests_counts(world).accepted_through == seq).unwrap();
+    }
+    world.run_until("both to be saved", |world| guests_counts(world).saved.seq == 2).unwrap();
+    assert_eq!(guests_output(&world), 2);
+    assert_eq!([leader::<Sender>(&mut world), leader::<Receiver>(&mut world)], leaders);
+
+    let mut resend = Resend::new(GUEST, 2, &[b"close"]);
+    let mut is_refused = |world: &mut World| {
+        let process = world.senders.hosts[leaders[0]].process.as_mut().unwrap();
+        resend.look_up(&process.store).unwrap();
+        process.endpoint.leader_mut().unwrap().handle_resend(&mut resend).map(|it| it.unwrap().refusal.is_some())
+    };
+    assert_eq!([is_refused(&mut world), is_refused(&mut world)], [Poll::Pending; 2]);
+    world.senders.hosts[leaders[0]].disk_speed = 1.0;
+    world.run_for(MOMENT).unwrap();
+    assert_eq!([is_refused(&mut world), is_refused(&mut world)], [Poll::Pending, Poll::Ready(true)]);
 }
 
 /// The leader dies when only the first of a request's three batches is committed. Gives how much of it is output.
