@@ -57,6 +57,31 @@ impl Office {
         Ok(named)
     }
 
+    /// Each newcomer comes with its two addresses, and its folder is left ready to start. Gives the other nodes that
+    /// need a new charter.
+    pub fn grow(&mut self, end: &str, peer_address: &str, newcomers: &[(String, [String; 2])]) -> Result<Vec<String>> {
+        let keys = newcomers.iter().map(|(name, _)| self.keygen(name, "node.key")).collect::<Result<Vec<_>>>()?;
+        let [addresses, for_peers] =
+            [0, 1].map(|kind| Vec::from_iter(newcomers.iter().map(|it| &*it.1[kind])).join(","));
+        let (keys, for_peers) = (keys.join(","), format!("{peer_address},{for_peers}"));
+        let named =
+            self.member(&["grow", end, "--keys", &keys, "--addresses", &addresses, "--peer-addresses", &for_peers])?;
+        for (name, _) in newcomers {
+            self.hand_out_first_charter(name)?;
+            self.members.push(name.clone());
+        }
+        Ok(named)
+    }
+
+    /// Likewise for a new machine that takes a member's seat.
+    pub fn replace_member(&self, name: &str, [address, for_peers]: &[String; 2]) -> Result<Vec<String>> {
+        let key = self.keygen(name, "node.key")?;
+        let mut named =
+            self.member(&["replace", name, "--key", &key, "--address", address, "--peer-address", for_peers])?;
+        named.retain(|node| node != name);
+        self.hand_out_first_charter(name).map(|()| named)
+    }
+
     /// The relay itself is never told. Gives the other nodes that need a new charter.
     pub fn remove_relay(&mut self, relay: &str) -> Result<Vec<String>> {
         self.members.retain(|member| member != relay);
@@ -100,6 +125,10 @@ impl Office {
     pub fn install_key(&self, node: &str) -> Result<()> {
         let key = self.mesh_dir.join(node).join("next.key");
         run(self.installer(node)?.arg("--charter").arg(self.charter(node)).arg("--key").arg(key))
+    }
+
+    fn hand_out_first_charter(&self, node: &str) -> Result<()> {
+        Ok(fs::copy(self.charter(node), self.mesh_dir.join(node).join("charter")).map(drop)?)
     }
 
     fn installer(&self, node: &str) -> Result<std::process::Command> {

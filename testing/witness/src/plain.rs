@@ -103,7 +103,11 @@ impl Mesh {
 
     pub fn start(&mut self, node: &str) -> Result<()> {
         let config = self.config(node)?;
-        let role = config["node"].as_str().filter(|name| ENDPOINTS.contains(name)).unwrap_or("relay");
+        let role = config["node"]
+            .as_str()
+            .and_then(|name| name.split('.').next())
+            .filter(|name| ENDPOINTS.contains(name))
+            .unwrap_or("relay");
         let log = File::options().create(true).append(true).open(self.path(node, "log"))?;
         let mut command = program("scree")?;
         command.args([role, "--config"]).arg(self.path(node, "config.toml")).envs(self.environment.clone());
@@ -118,6 +122,11 @@ impl Mesh {
         child.kill()?;
         child.wait()?;
         Ok(())
+    }
+
+    /// Like `kill`, for a node that may have given up by itself.
+    pub fn discard(&mut self, node: &str) -> Result<()> {
+        self.take_failure(node)?.map_or_else(|| self.kill(node), |_| Ok(()))
     }
 
     pub fn restart(&mut self, node: &str) -> Result<()> {
@@ -163,6 +172,20 @@ impl Mesh {
     pub fn copy(&self, from: &str, to: &str) -> Result<()> {
         run(Command::new("rm").arg("-rf").arg(self.dir.join(to)))?;
         run(Command::new("cp").arg("-a").arg(self.dir.join(from)).arg(self.dir.join(to)))
+    }
+
+    /// A new machine for a member, with no key or charter yet, an empty data folder and the config of a peer.
+    /// Gives where it is to listen for relays, and for its peers.
+    pub fn set_up_member(&self, member: &str, peer: &str) -> Result<[String; 2]> {
+        run(Command::new("rm").arg("-rf").arg(self.dir.join(member)))?;
+        fs::create_dir_all(self.path(member, "data"))?;
+        for name in ["config.toml", "root.pub"] {
+            fs::copy(self.path(peer, name), self.path(member, name))?;
+        }
+        let [listen, api, admin, for_peers] = free_addresses();
+        let settings = [("node", member), ("listen", &listen), ("endpoint.api", &api), ("endpoint.admin", &admin)];
+        settings.into_iter().try_for_each(|(key, value)| self.configure(member, key, value))?;
+        Ok([listen, for_peers])
     }
 
     /// Puts a dead endpoint's whole machine back, with its anchor. The witness's producers have no bookmarks.
@@ -223,6 +246,11 @@ impl Drop for Mesh {
             run(Command::new("umount").arg(mount)).ok();
         }
     }
+}
+
+pub fn free_addresses() -> [String; 4] {
+    let first = free_ports();
+    [0, 1, 2, 3].map(|offset| format!("127.0.0.1:{}", first + offset))
 }
 
 /// Below the ephemeral range, so that no outgoing connection takes the port of a node that is down.

@@ -105,8 +105,8 @@ pub fn members(end: &str) -> [String; 3] {
 /// Waits until the stream is whole at a leader that can spare a member, and gives its name.
 pub fn await_full_group(end: &str, status_of: impl Fn(&str) -> Value) -> Result<String> {
     let leads_all = |member: &String| {
-        let status = status_of(member);
-        is_whole(&status) && status["group"]["leader"] == *member && status["group"]["may_fail"] == 1
+        let (status, follows) = (status_of(member), |it: &String| status_of(it)["group"]["leader"] == *member);
+        is_whole(&status) && status["group"]["may_fail"] == 1 && members(end).iter().all(follows)
     };
     let mut leader = None;
     wait_until(&format!("all of the {end}'s members are current"), || {

@@ -15,7 +15,7 @@ use crate::system::{ENDPOINTS, RECEIVER, SENDER, sleep_s};
 /// Many round trips and retries, in which a shut path would have carried something.
 const SHUT_OUT_S: f64 = 3.0;
 /// The folder of the machine that an endpoint has moved away from.
-const LEFT: &str = "left";
+pub const LEFT: &str = "left";
 
 /// Every key changes twice, while nodes crash at any step. The stream must move after each single reload.
 pub fn rotation(scene: &mut Scene) -> Result<()> {
@@ -130,7 +130,7 @@ fn take_over(mesh: &mut Mesh, office: &Office, end: &str, address: &str) -> Resu
     mesh.start(end)
 }
 
-fn open_office(scene: &Scene) -> Result<Office> {
+pub fn open_office(scene: &Scene) -> Result<Office> {
     Office::open(scene.dir, ENDPOINTS.iter().chain(&RELAYS).map(|&node| node.to_owned()).collect())
 }
 

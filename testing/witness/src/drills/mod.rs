@@ -34,7 +34,7 @@ pub use refill::refill;
 type Drill = fn(&mut Scene) -> Result<()>;
 
 /// The longest come first, so that the others run beside them.
-const DRILLS: [(&str, Drill); 37] = [
+const DRILLS: [(&str, Drill); 39] = [
     ("shown-not-saved", unsaved::shown_not_saved),
     ("million-names", burdens::million_names),
     ("forgotten-names", names::forgotten_names),
@@ -45,6 +45,8 @@ const DRILLS: [(&str, Drill); 37] = [
     ("lossy-siege", siege::lossy),
     ("choked-siege", siege::choked),
     ("rotation", members::rotation),
+    ("member-replaced", groups::member_replaced),
+    ("growth", groups::growth),
     ("intruders", access::intruders),
     ("namesakes", names::namesakes),
     ("namesakes-in-python", names::namesakes_in_python),
