@@ -26,5 +26,5 @@ pub use runtime::system::{Simulated, System};
 pub use select::choice::{Carrier, Choice};
 pub use select::dual::Dual;
 pub use select::loss::Path;
-pub use tcp::socket::Tcp;
+pub use tcp::socket::{Tcp, call};
 pub use tcp::wire::{Disorder, Ready, SocketId, Wire};

@@ -65,7 +65,11 @@ pub struct Tcp {
     sockets: BTreeMap<SocketId, Socket>,
     next_socket: SocketId,
     warnings: Warnings,
+    diversion: Option<([u8; 8], Diversion)>,
 }
+
+/// Takes a call of another protocol, which does not block, and the bytes that have been read from it.
+type Diversion = Box<dyn FnMut(std::net::TcpStream, Vec<u8>) + Send>;
 
 /// Lets UDP sockets end a [`Wire::wait`].
 pub(crate) struct DatagramWatch {
@@ -116,7 +120,13 @@ impl Tcp {
             sockets: BTreeMap::new(),
             next_socket: FIRST_SOCKET,
             warnings: Warnings::new(),
+            diversion: None,
         })
+    }
+
+    /// Shares the port: calls that begin with `magic` go to `take`.
+    pub fn divert(&mut self, magic: [u8; 8], take: impl FnMut(std::net::TcpStream, Vec<u8>) + Send + 'static) {
+        self.diversion = Some((magic, Box::new(take)));
     }
 
     /// Also ends a `wait` each time that `doorbell` is written to. The caller keeps it open.
@@ -133,27 +143,9 @@ impl Tcp {
     }
 
     fn connect(&mut self, peer: NodeId, address: SocketAddr) -> io::Result<TcpStream> {
-        let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
-        let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
-        let socket = rustix::net::socket_with(family, SocketType::STREAM, flags, None)?;
-        rustix::net::sockopt::set_tcp_nodelay(&socket, true)?;
-        avoid_bbr(&socket);
-        if let Some(bytes) = self.black_holes.segment_bytes_max(peer) {
-            setsockopt(&socket, sockopt::TcpMaxSeg, &bytes)?;
-        }
         let dials = self.silent_dials.entry(peer).or_default();
         *dials += 1;
-        if can_call_from(self.address, address) && !dials.is_multiple_of(DIALS_PER_ROUTED_SOURCE) {
-            let mut source = self.address;
-            source.set_port(0);
-            // Otherwise each connection would take a port for itself, and a busy host would run out of them.
-            setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
-            rustix::net::bind(&socket, &source)?;
-        }
-        match rustix::net::connect(&socket, &address) {
-            Ok(()) | Err(Errno::INPROGRESS) => Ok(socket.into()),
-            Err(error) => Err(error.into()),
-        }
+        call(self.address, address, *dials, self.black_holes.segment_bytes_max(peer)).map(TcpStream::from_std)
     }
 
     fn register(&mut self, mut stream: TcpStream, unsent_preamble: Vec<u8>) -> io::Result<(SocketId, Socket)> {
@@ -207,7 +199,13 @@ impl Tcp {
     fn hear_caller(&mut self, id: SocketId) -> Option<Ready> {
         let mut caller = self.callers.remove(&id)?;
         let missing = (PREAMBLE_BYTES - caller.preamble.len()) as u64;
-        match (&caller.socket.stream).take(missing).read_to_end(&mut caller.preamble) {
+        let outcome = (&caller.socket.stream).take(missing).read_to_end(&mut caller.preamble);
+        if let Some((_, take)) = self.diversion.as_mut().filter(|(magic, _)| caller.preamble.starts_with(magic)) {
+            self.poll.registry().deregister(&mut caller.socket.stream).ok()?;
+            take(caller.socket.stream.into(), caller.preamble);
+            return None;
+        }
+        match outcome {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 self.callers.insert(id, caller);
                 None
@@ -341,6 +339,34 @@ impl DatagramWatch {
     pub fn await_room(&self, socket: &impl AsRawFd, is_wanted: bool) -> io::Result<()> {
         let interest = if is_wanted { Interest::READABLE | Interest::WRITABLE } else { Interest::READABLE };
         self.registry.reregister(&mut SourceFd(&socket.as_raw_fd()), DATAGRAMS, interest)
+    }
+}
+
+/// Begins a call from a node that listens on `own`, without blocking. It is the last of so many `dials` in a row.
+pub fn call(
+    own: SocketAddr,
+    callee: SocketAddr,
+    dials: u64,
+    segment_bytes_max: Option<u32>,
+) -> io::Result<std::net::TcpStream> {
+    let (mut source, address) = (canonical(own), canonical(callee));
+    let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+    let socket = rustix::net::socket_with(family, SocketType::STREAM, flags, None)?;
+    rustix::net::sockopt::set_tcp_nodelay(&socket, true)?;
+    avoid_bbr(&socket);
+    if let Some(bytes) = segment_bytes_max {
+        setsockopt(&socket, sockopt::TcpMaxSeg, &bytes)?;
+    }
+    if can_call_from(source, address) && !dials.is_multiple_of(DIALS_PER_ROUTED_SOURCE) {
+        source.set_port(0);
+        // Otherwise each connection would take a port for itself, and a busy host would run out of them.
+        setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
+        rustix::net::bind(&socket, &source)?;
+    }
+    match rustix::net::connect(&socket, &address) {
+        Ok(()) | Err(Errno::INPROGRESS) => Ok(socket.into()),
+        Err(error) => Err(error.into()),
     }
 }
 
