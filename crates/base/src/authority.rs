@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use crate::{BadTopology, Certificate, Charter, Edition, NodeId, PublicKeys, SEATS_MAX, SecretKey, Signed, Topology};
+use crate::{BadTopology, Certificate, Change, Charter, Edition, Enrolment, NodeId, PublicKeys, SEATS_MAX, SecretKey, Signed, Topology};
 
 /// Issues the charters of one mesh.
 pub struct Authority {
@@ -113,6 +113,24 @@ impl Authority {
         addresses.extend(self.peer_addresses.get(&node.end()).into_iter().flatten());
         let (edition, successors) = (self.edition, self.successors.clone());
         self.root.sign(Charter { node, edition, neighbours, addresses, certificates, successors, topology })
+    }
+
+    /// The change that states the whole mesh, which must have addresses.
+    pub fn statement(&self) -> Change {
+        let enrol = |certificate: &Signed<Certificate>| {
+            let node = certificate.unverified().node;
+            let peer_address = self.peer_addresses.get(&node.end()).and_then(|all| all.get(usize::from(node.seat())));
+            let (address, peer_address) = (self.addresses[&node], peer_address.copied());
+            (node, Enrolment { certificate: certificate.clone(), address, peer_address })
+        };
+        Change {
+            edition: self.edition,
+            relays: self.topology.relays,
+            members: self.certificates.iter().map(enrol).collect(),
+            links: self.topology.nodes().zip(self.neighbours.iter().cloned()).collect(),
+            successors: self.successors.clone(),
+            groups: BTreeMap::new(),
+        }
     }
 
     /// Adds the further members of the ends among `nodes`, and puts all in order.

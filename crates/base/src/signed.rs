@@ -47,7 +47,7 @@ impl<T: Signable> Signed<T> {
     }
 }
 
-/// A statement whose signature held. [`Signed::verify`] is the only source.
+/// A statement whose signature held. [`Signed::verify`] is the only source outside this crate.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Verified<T> {
     signed: Signed<T>,
@@ -55,6 +55,12 @@ pub struct Verified<T> {
 }
 
 impl<T> Verified<T> {
+    /// For what follows from this and other statements of the same signer. It has no signature of its own, so
+    /// [`Verified::signed`] then gives nothing that another node would believe.
+    pub(crate) fn derive(self, derive: impl FnOnce(&T) -> T) -> Verified<T> {
+        Verified { signed: Signed { body: derive(&self), signature: [0; 64] }, signer: self.signer }
+    }
+
     pub fn signed(&self) -> &Signed<T> {
         &self.signed
     }

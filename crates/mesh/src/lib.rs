@@ -11,6 +11,7 @@
 
 pub mod account;
 mod bulk;
+pub mod fleet;
 pub mod flood;
 pub mod limits;
 pub mod link_tuning;

@@ -1,0 +1,66 @@
+//! The calls that a node has accepted. Anybody can make one, so only news earns it a place.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+use itertools::Itertools;
+use scree_base::Instant;
+
+use super::message::Reader;
+use super::tuning::{BATCH_BYTES, CALLERS_MAX, MESSAGE_BYTES_MAX, PATIENCE};
+
+#[derive(Debug, Default)]
+pub(super) struct Callers {
+    /// The oldest first.
+    pub open: BTreeMap<u64, Caller>,
+    count: u64,
+}
+
+#[derive(Debug)]
+pub(super) struct Caller {
+    pub reader: Reader,
+    pub deadline: Instant,
+    source: IpAddr,
+    has_brought_news: bool,
+    /// These two are since its last news.
+    has_asked: bool,
+    wasted_bytes: usize,
+}
+
+impl Callers {
+    /// Returns the call's number, and that of the call which has to make way.
+    pub fn admit(&mut self, now: Instant, source: IpAddr) -> (u64, Option<u64>) {
+        let displaced = (self.open.len() >= CALLERS_MAX).then(|| self.weakest()).flatten();
+        let (reader, deadline) = (Reader::default(), now + PATIENCE);
+        let caller = Caller { reader, deadline, source, has_brought_news: false, has_asked: false, wasted_bytes: 0 };
+        self.count += 1;
+        self.open.insert(self.count, caller);
+        (self.count, displaced)
+    }
+
+    /// The oldest call without news from the address that has the most.
+    fn weakest(&self) -> Option<u64> {
+        let sources = self.open.values().map(|caller| caller.source).sorted_unstable().dedup_with_count();
+        let counts: BTreeMap<_, _> = sources.map(|(count, source)| (source, count)).collect();
+        let rank = |caller: &Caller| (Reverse(counts[&caller.source]), caller.has_brought_news);
+        self.open.iter().min_by_key(|(_, caller)| rank(caller)).map(|(&number, _)| number)
+    }
+}
+
+impl Caller {
+    pub fn note_news(&mut self, now: Instant) {
+        (self.has_brought_news, self.has_asked, self.wasted_bytes, self.deadline) = (true, false, 0, now + PATIENCE);
+    }
+
+    /// Returns whether it may go on. A whole batch can be in vain, if another neighbour was quicker.
+    pub fn note_waste(&mut self, bytes: usize) -> bool {
+        self.wasted_bytes += bytes;
+        self.wasted_bytes <= BATCH_BYTES + MESSAGE_BYTES_MAX
+    }
+
+    /// Returns whether it may go on.
+    pub fn note_question(&mut self) -> bool {
+        !std::mem::replace(&mut self.has_asked, true)
+    }
+}

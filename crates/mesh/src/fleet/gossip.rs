@@ -1,0 +1,343 @@
+//! One node's part: it gives its neighbours what they lack, and takes what callers bring.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::IpAddr;
+
+use scree_base::{BadSignature, ChangeLog, Charter, Instant, NodeId, PublicKey, SecretKey, Verified};
+
+use super::callers::Callers;
+use super::message::Reader;
+use super::neighbour::{Debt, Neighbour};
+use super::tuning::{
+    ALL_REPEAT_BYTES_PER_S, BATCH_BYTES, CALL_TIME_MAX, DIAL_BURST, DIAL_GAP, DIALS_MAX, PATIENCE, REPEAT_BYTES_PER_S,
+    ROLL_NAMES_MAX, ROTA_GAP, TRIES,
+};
+use super::{Message, Roll, RollCall, Summary};
+
+/// Feed it with `handle_*`, and [`Gossip::reload`] it whenever its log has a further whole change. Then call
+/// [`Gossip::poll_action`] until that is dry, and sleep until [`Gossip::poll_timeout`] or the next input.
+pub struct Gossip {
+    node: NodeId,
+    root: PublicKey,
+    log: ChangeLog,
+    roll: Option<Roll>,
+    /// Of the charter in force.
+    serial: u64,
+    keys: Vec<SecretKey>,
+    /// Those who may call the roll.
+    endpoint_keys: Vec<(NodeId, PublicKey)>,
+    neighbours: BTreeMap<NodeId, Neighbour>,
+    dials: BTreeMap<NodeId, Dial>,
+    callers: Callers,
+    /// When all dials so far would have been made, one [`DIAL_GAP`] apart.
+    paced_until: Instant,
+    rota_at: Instant,
+    rota_turns: usize,
+    actions: VecDeque<Action>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Call {
+    /// There is one at a time to each neighbour.
+    Dialled(NodeId),
+    Accepted(u64),
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Begins with [`MAGIC`](super::MAGIC). What is sent meanwhile waits until it has got through.
+    Dial(NodeId),
+    Send(Call, Vec<u8>),
+    Close(Call),
+}
+
+struct Dial {
+    reader: Reader,
+    began_at: Instant,
+    deadline: Instant,
+    answer: Option<Summary>,
+}
+
+impl Gossip {
+    /// `log` must have been checked against the charter's root key. For `keys` see [`Gossip::reload`].
+    pub fn new(now: Instant, charter: &Verified<Charter>, keys: Vec<SecretKey>, log: ChangeLog) -> Gossip {
+        let mut gossip = Gossip {
+            node: charter.node,
+            root: *charter.signer(),
+            log,
+            roll: None,
+            serial: 0,
+            keys: Vec::new(),
+            endpoint_keys: Vec::new(),
+            neighbours: BTreeMap::new(),
+            dials: BTreeMap::new(),
+            callers: Callers::default(),
+            paced_until: now,
+            rota_at: now,
+            rota_turns: 0,
+            actions: VecDeque::new(),
+        };
+        gossip.adopt(charter, keys);
+        gossip
+    }
+
+    /// With the keys that the node holds, or none if it does not run under this charter.
+    pub fn reload(&mut self, charter: &Charter, keys: Vec<SecretKey>) {
+        let is_news = charter.edition.serial > self.serial && self.log.serial() > 0;
+        self.adopt(charter, keys);
+        // A dial that has had no answer may be to an address that no longer holds.
+        let is_void = |peer: &NodeId, dial: &mut Dial| !charter.is_neighbour(*peer) || is_news && dial.answer.is_none();
+        self.actions.extend(self.dials.extract_if(.., is_void).map(|(peer, _)| Action::Close(Call::Dialled(peer))));
+        if is_news {
+            self.neighbours.values_mut().for_each(|it| (it.vain_calls, it.called_at) = (0, None));
+            self.tell_all();
+        }
+        self.roll.take_if(|roll| !self.endpoint_keys.contains(&(roll.call.origin, *roll.call.signer())));
+        self.answer_roll();
+    }
+
+    pub fn log(&self) -> &ChangeLog {
+        &self.log
+    }
+
+    pub fn roll(&self) -> Option<&Roll> {
+        self.roll.as_ref()
+    }
+
+    /// For a log that has passed [`ChangeLog::check_succession`].
+    pub fn publish(&mut self, log: ChangeLog) {
+        self.roll.take_if(|roll| roll.call.log_digest != log.digest());
+        self.log = log;
+        self.tell_all();
+    }
+
+    /// For an endpoint. The time of day makes a good `round`, since earlier roll calls may not have reached it.
+    pub fn call_roll(&mut self, key: &SecretKey, round: u64, names: Vec<(NodeId, PublicKey)>) {
+        assert!(names.len() <= ROLL_NAMES_MAX);
+        let round = round.max(self.roll.as_ref().map_or(1, |roll| roll.call.round.saturating_add(1)));
+        let call = key.sign(RollCall { origin: self.node, log_digest: self.log.digest(), round, names });
+        self.take(Message::RollCall(call)).ok();
+    }
+
+    /// For a call whose [`MAGIC`](super::MAGIC) has been read.
+    pub fn handle_accepted(&mut self, now: Instant, source: IpAddr) -> Call {
+        let (number, displaced) = self.callers.admit(now, source);
+        displaced.into_iter().for_each(|number| self.close(now, Call::Accepted(number)));
+        Call::Accepted(number)
+    }
+
+    pub fn handle_bytes(&mut self, now: Instant, call: Call, bytes: &[u8]) {
+        let reader = match call {
+            Call::Dialled(peer) => self.dials.get_mut(&peer).map(|dial| &mut dial.reader),
+            Call::Accepted(number) => self.callers.open.get_mut(&number).map(|caller| &mut caller.reader),
+        };
+        let Some(messages) = reader.map(|reader| reader.feed(bytes)) else { return };
+        let goes_on = |(message, bytes)| match (call, message) {
+            (Call::Accepted(number), message) => self.hear_caller(now, number, message, bytes),
+            (Call::Dialled(peer), Some(Message::Has { has, hears_more })) => self.give(now, peer, has, hears_more),
+            (Call::Dialled(_), _) => false,
+        };
+        if !messages.is_ok_and(|messages| messages.into_iter().all(goes_on)) {
+            self.close(now, call);
+        }
+    }
+
+    /// Also for a dial that has failed.
+    pub fn handle_closed(&mut self, now: Instant, call: Call) {
+        match call {
+            Call::Accepted(number) => drop(self.callers.open.remove(&number)),
+            Call::Dialled(peer) => {
+                if let Some((_, neighbour)) = self.dials.remove(&peer).zip(self.neighbours.get_mut(&peer)) {
+                    neighbour.called_at = Some(now);
+                }
+            }
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        let overdue: Vec<_> = self.deadlines().filter(|&(at, _)| at <= now).collect();
+        overdue.into_iter().for_each(|(_, call)| self.close(now, call));
+        if self.rota_due_at().is_some_and(|at| at <= now) {
+            let turn = (self.node.index() + self.rota_turns) % self.neighbours.len();
+            self.neighbours.values_mut().nth(turn).into_iter().for_each(|it| it.tries = it.tries.max(1));
+            (self.rota_at, self.rota_turns) = (now + ROTA_GAP, self.rota_turns + 1);
+        }
+        while let Some((_, peer)) = self.next_dial().filter(|&(at, _)| at <= now) {
+            self.dial(now, peer);
+        }
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.deadlines().map(|(at, _)| at).chain(self.rota_due_at()).chain(self.next_dial().map(|(at, _)| at)).min()
+    }
+
+    fn adopt(&mut self, charter: &Charter, keys: Vec<SecretKey>) {
+        (self.serial, self.keys) = (charter.edition.serial, keys);
+        let ends = [NodeId::SENDER, NodeId::RECEIVER].into_iter().flat_map(|end| charter.accepted_of_end(end));
+        self.endpoint_keys = ends.map(|it| (it.unverified().node, it.unverified().keys.signing)).collect();
+        self.neighbours.retain(|&peer, _| charter.is_neighbour(peer));
+        charter.neighbours.iter().for_each(|&peer| _ = self.neighbours.entry(peer).or_default());
+    }
+
+    fn summary(&self) -> Summary {
+        let (roll, replies) = self.roll.as_ref().map(|roll| (roll.id(), roll.bitmap())).unwrap_or_default();
+        Summary { log: self.log.position(), roll, replies }
+    }
+
+    fn close(&mut self, now: Instant, call: Call) {
+        self.handle_closed(now, call);
+        self.actions.push_back(Action::Close(call));
+    }
+
+    fn deadlines(&self) -> impl Iterator<Item = (Instant, Call)> {
+        let accepted = self.callers.open.iter().map(|(&number, caller)| (caller.deadline, Call::Accepted(number)));
+        self.dials.iter().map(|(&peer, dial)| (dial.deadline, Call::Dialled(peer))).chain(accepted)
+    }
+}
+
+/// Taking.
+impl Gossip {
+    /// Returns whether the call goes on.
+    fn hear_caller(&mut self, now: Instant, number: u64, message: Option<Message>, bytes: usize) -> bool {
+        if let Some(Message::Ask { caller, has }) = &message {
+            if let Some(neighbour) = self.neighbours.get_mut(caller).filter(|neighbour| neighbour.tries == 0) {
+                neighbour.tries = news(&self.log, &self.roll, has).next().is_some().into();
+            }
+            let hears_more = self.callers.open.get_mut(&number).is_some_and(|caller| caller.note_question());
+            let answer = Message::Has { has: self.summary(), hears_more };
+            self.actions.push_back(Action::Send(Call::Accepted(number), answer.encode()));
+            return hears_more;
+        }
+        match (message.map_or(Ok(false), |message| self.take(message)), self.callers.open.get_mut(&number)) {
+            (Ok(true), Some(caller)) => {
+                caller.note_news(now);
+                true
+            }
+            (Ok(false), Some(caller)) => caller.note_waste(bytes),
+            _ => false,
+        }
+    }
+
+    /// Returns whether it is news.
+    fn take(&mut self, message: Message) -> Result<bool, BadSignature> {
+        let is_news = match (message, &mut self.roll) {
+            (Message::Block(block), _) => self.log.accept(block, &self.root)?,
+            (Message::Reply(id, reply), Some(roll)) if id == roll.id() => roll.accept(reply)?,
+            (Message::RollCall(signed), roll) => {
+                let call = signed.unverified();
+                let fits = call.log_digest == self.log.digest() && call.names.len() <= ROLL_NAMES_MAX;
+                if !fits || roll.as_ref().is_some_and(|roll| roll.id() >= call.id()) {
+                    return Ok(false);
+                }
+                let keys = self.endpoint_keys.iter().filter(|(node, _)| *node == call.origin).map(|&(_, key)| key);
+                *roll = Some(Roll::new(signed.verify_any(&Vec::from_iter(keys))?));
+                self.neighbours.values_mut().for_each(|it| (it.roll_debt, it.vain_calls) = (Debt::default(), 0));
+                self.answer_roll();
+                true
+            }
+            _ => false,
+        };
+        if is_news {
+            self.roll.take_if(|roll| roll.call.log_digest != self.log.digest());
+            self.tell_all();
+        }
+        Ok(is_news)
+    }
+
+    fn answer_roll(&mut self) {
+        if let Some(roll) = self.roll.as_mut().filter(|_| self.serial >= self.log.serial())
+            && self.keys.iter().filter(|key| roll.answer(key)).count() > 0
+        {
+            self.tell_all();
+        }
+    }
+}
+
+/// Giving.
+impl Gossip {
+    fn tell_all(&mut self) {
+        self.neighbours.values_mut().for_each(|neighbour| neighbour.tries = TRIES);
+    }
+
+    /// A node that has nothing to give goes round once, to let its neighbours know.
+    fn rota_due_at(&self) -> Option<Instant> {
+        let turns = if self.log.bytes() > 0 { 0 } else { self.rota_turns };
+        (turns < self.neighbours.len()).then_some(self.rota_at)
+    }
+
+    /// The neighbour that has waited the longest.
+    fn next_dial(&self) -> Option<(Instant, NodeId)> {
+        let due = self.neighbours.iter().filter_map(|(&peer, neighbour)| Some((neighbour.due_at()?, peer)));
+        let (at, peer) = due.filter(|(_, peer)| !self.dials.contains_key(peer)).min()?;
+        let paced_at = Instant::START + self.paced_until.since_start().saturating_sub(DIAL_BURST * DIAL_GAP);
+        (self.dials.len() < DIALS_MAX).then_some((at.max(paced_at), peer))
+    }
+
+    /// In a crowd a call without news may not last a round trip. So after one in vain, the next begins with a block.
+    fn dial(&mut self, now: Instant, peer: NodeId) {
+        let neighbour = self.neighbours.get_mut(&peer).expect("only neighbours are due");
+        let guess = neighbour.log.filter(|&log| neighbour.vain_calls > 0 && log != self.log.position());
+        (neighbour.tries, neighbour.vain_calls) = (neighbour.tries - 1, neighbour.vain_calls.saturating_add(1));
+        self.paced_until = self.paced_until.max(now) + DIAL_GAP;
+        let dial = Dial { reader: Reader::default(), began_at: now, deadline: now + PATIENCE, answer: None };
+        self.dials.insert(peer, dial);
+        self.actions.push_back(Action::Dial(peer));
+        let opening = guess.map(|log| self.batch(now, peer, &Summary { log, ..Summary::default() }, 1));
+        self.ask(peer, opening.unwrap_or_default());
+    }
+
+    /// Returns whether the call goes on.
+    fn give(&mut self, now: Instant, peer: NodeId, mut has: Summary, hears_more: bool) -> bool {
+        let Some((dial, neighbour)) = self.dials.get_mut(&peer).zip(self.neighbours.get_mut(&peer)) else {
+            return false;
+        };
+        has.replies = has.replies.iter().copied().take(ROLL_NAMES_MAX / 8).collect();
+        (neighbour.log, dial.deadline) = (Some(has.log), now + PATIENCE);
+        if news(&self.log, &self.roll, &has).next().is_none() {
+            (neighbour.tries, neighbour.vain_calls) = (0, 0);
+            return false;
+        }
+        match dial.answer.replace(has.clone()) {
+            Some(earlier) if earlier == has => return false,
+            Some(_) => (neighbour.tries, neighbour.vain_calls) = (neighbour.tries.max(1), 0),
+            None => {}
+        }
+        let bytes_max = if hears_more && now < dial.began_at + CALL_TIME_MAX { BATCH_BYTES } else { 0 };
+        let batch = self.batch(now, peer, &has, bytes_max);
+        (!batch.is_empty()).then(|| self.ask(peer, batch)).is_some()
+    }
+
+    /// The last message may go beyond `bytes_max`.
+    fn batch(&mut self, now: Instant, peer: NodeId, has: &Summary, bytes_max: usize) -> Vec<u8> {
+        let bytes_per_s = REPEAT_BYTES_PER_S.min(ALL_REPEAT_BYTES_PER_S / self.neighbours.len() as f64);
+        let Neighbour { log_debt, roll_debt, .. } = self.neighbours.get_mut(&peer).expect("only neighbours are called");
+        let (debt, whole_bytes) = match &self.roll {
+            Some(roll) if has.log == self.log.position() => (roll_debt, roll.bytes()),
+            _ => (log_debt, self.log.bytes()),
+        };
+        debt.forgive(now, bytes_per_s);
+        let mut batch = Vec::new();
+        for message in news(&self.log, &self.roll, has).map(|message| message.encode()) {
+            if batch.len() >= bytes_max || !debt.allow(message.len(), whole_bytes) {
+                break;
+            }
+            batch.extend(message);
+        }
+        batch
+    }
+
+    fn ask(&mut self, peer: NodeId, mut batch: Vec<u8>) {
+        batch.extend(Message::Ask { caller: self.node, has: self.summary() }.encode());
+        self.actions.push_back(Action::Send(Call::Dialled(peer), batch));
+    }
+}
+
+/// What the `other` node would take: blocks, or with the same log what it lacks of the roll call.
+fn news(log: &ChangeLog, roll: &Option<Roll>, other: &Summary) -> impl Iterator<Item = Message> {
+    let roll = roll.as_ref().filter(|_| other.log == log.position());
+    log.blocks_after(other.log).cloned().map(Message::Block).chain(roll.into_iter().flat_map(|it| it.news_for(other)))
+}

@@ -1,0 +1,62 @@
+//! What is said on a call. Each message has its length in front, so that unknown ones can be skipped.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use scree_base::{Block, Malformed, NodeId, Position, Signed, encode};
+
+use super::tuning::MESSAGE_BYTES_MAX;
+use super::{Reply, RollCall, RollId};
+
+/// The caller's first bytes, by which its call is told from a link's.
+pub const MAGIC: [u8; 8] = *b"\0fleet\0\x01";
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// Answered with `Has`. Nothing proves the name, so it can only bring that neighbour a call.
+    Ask { caller: NodeId, has: Summary },
+    /// All that a callee ever says.
+    Has { has: Summary, hears_more: bool },
+    Block(Signed<Block>),
+    RollCall(Signed<RollCall>),
+    Reply(RollId, Reply),
+}
+
+/// What a node holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Summary {
+    pub log: Position,
+    /// The default if it has no roll call.
+    pub roll: RollId,
+    /// A bit for each name of the roll call, the lowest first.
+    pub replies: Vec<u8>,
+}
+
+impl Message {
+    pub fn encode(&self) -> Vec<u8> {
+        encode(&encode(self))
+    }
+}
+
+/// Cuts a call's bytes into messages.
+#[derive(Debug, Default)]
+pub(super) struct Reader {
+    held: Vec<u8>,
+}
+
+impl Reader {
+    /// Gives each message that is now whole with its size, or `None` for one that this version does not know.
+    pub fn feed(&mut self, bytes: &[u8]) -> Result<Vec<(Option<Message>, usize)>, Malformed> {
+        self.held.extend(bytes);
+        let (mut rest, mut messages) = (&self.held[..], Vec::new());
+        while let Some((prefix, body)) = rest.split_first_chunk() {
+            let length = u32::from_le_bytes(*prefix) as usize;
+            if length > MESSAGE_BYTES_MAX {
+                return Err(Malformed);
+            }
+            let Some((mut message, next)) = body.split_at_checked(length) else { break };
+            messages.push((Message::deserialize(&mut message).ok(), prefix.len() + length));
+            rest = next;
+        }
+        self.held.drain(..self.held.len() - rest.len());
+        Ok(messages)
+    }
+}

@@ -1,0 +1,16 @@
+//! How the membership log reaches every node, and how an endpoint learns who has it.
+//!
+//! A node with stale keys has no links, so none of this uses them. All that it carries is signed, and goes over plain
+//! calls that anybody can make. A caller only gives, and only to the address in its charter. A callee only says how far
+//! it has got.
+
+mod callers;
+mod gossip;
+mod message;
+mod neighbour;
+mod roll;
+pub mod tuning;
+
+pub use gossip::{Action, Call, Gossip};
+pub use message::{MAGIC, Message, Summary};
+pub use roll::{Heartbeat, Reply, Roll, RollCall, RollId};

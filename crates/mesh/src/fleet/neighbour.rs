@@ -1,0 +1,46 @@
+//! When one neighbour is called, and how much it may be sent.
+
+use scree_base::{Instant, Position};
+
+use super::tuning::{CALL_GAP, DOUBLINGS_MAX, FREE_COPIES};
+
+#[derive(Debug, Default)]
+pub(super) struct Neighbour {
+    /// How many more calls it gets, unless one finds that it lacks nothing.
+    pub tries: u8,
+    /// Calls since one last found that, or saw it take something.
+    pub vain_calls: u32,
+    /// When its last call ended.
+    pub called_at: Option<Instant>,
+    /// By its last answer.
+    pub log: Option<Position>,
+    pub log_debt: Debt,
+    pub roll_debt: Debt,
+}
+
+impl Neighbour {
+    pub fn due_at(&self) -> Option<Instant> {
+        let gap = CALL_GAP * (1 << self.vain_calls.min(DOUBLINGS_MAX));
+        (self.tries > 0).then(|| self.called_at.map_or(Instant::START, |at| at + gap))
+    }
+}
+
+/// The bytes that a neighbour has been sent, less what time has forgiven. It may claim for ever to have nothing.
+#[derive(Debug, Default)]
+pub(super) struct Debt {
+    bytes: f64,
+    at: Instant,
+}
+
+impl Debt {
+    pub fn forgive(&mut self, now: Instant, bytes_per_s: f64) {
+        (self.bytes, self.at) = ((self.bytes - (now - self.at).as_secs_f64() * bytes_per_s).max(0.0), now);
+    }
+
+    /// Whether so much more may be sent of something that has `whole_bytes`.
+    pub fn allow(&mut self, bytes: usize, whole_bytes: usize) -> bool {
+        let is_allowed = self.bytes + bytes as f64 <= (FREE_COPIES * whole_bytes) as f64;
+        self.bytes += if is_allowed { bytes as f64 } else { 0.0 };
+        is_allowed
+    }
+}

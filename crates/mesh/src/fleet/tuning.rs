@@ -1,0 +1,38 @@
+//! The bounds and the pace of gossip. `journal/membership-log.md` has the measurements.
+
+use std::time::Duration;
+
+/// A larger mesh takes several roll calls.
+pub const ROLL_NAMES_MAX: usize = 1024;
+/// What a node may say about itself in a heartbeat.
+pub const REPORT_BYTES_MAX: usize = 128;
+/// A call that announces a longer message is closed. The longest is a roll call.
+pub const MESSAGE_BYTES_MAX: usize = 37 << 10;
+const _: () = assert!(ROLL_NAMES_MAX * 36 + 256 <= MESSAGE_BYTES_MAX);
+/// A caller asks again after so much. A link of 48 kbit/s takes under three seconds for it.
+pub const BATCH_BYTES: usize = 16 << 10;
+
+/// Of calls in each direction. A further caller displaces one, and a further dial waits.
+pub const CALLERS_MAX: usize = 128;
+pub const DIALS_MAX: usize = 256;
+/// A call ends if a step of it takes longer.
+pub const PATIENCE: Duration = Duration::from_secs(10);
+/// A call begins no batch after this, so that slow neighbours cannot keep all dials busy.
+pub const CALL_TIME_MAX: Duration = Duration::from_secs(20);
+
+/// Between the dials of one node, once it has used up its burst.
+pub const DIAL_GAP: Duration = Duration::from_millis(50);
+pub const DIAL_BURST: u32 = 16;
+/// Between calls to one neighbour. It doubles with each that was in vain, so many times at most.
+pub const CALL_GAP: Duration = Duration::from_millis(500);
+pub const DOUBLINGS_MAX: u32 = 4;
+/// How often news is offered to a neighbour that does not take it. After that the neighbour waits for its turn.
+pub const TRIES: u8 = 4;
+/// With no news, one neighbour after another gets a call at this pace.
+pub const ROTA_GAP: Duration = Duration::from_secs(2);
+
+/// A neighbour can have the log, and each roll call with its heartbeats, so many times at full speed.
+pub const FREE_COPIES: usize = 3;
+/// Beyond that it gets so many bytes a second of each, and all neighbours together no more than the second figure.
+pub const REPEAT_BYTES_PER_S: f64 = 1024.0;
+pub const ALL_REPEAT_BYTES_PER_S: f64 = 16.0 * REPEAT_BYTES_PER_S;
