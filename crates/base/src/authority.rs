@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use crate::{BadTopology, Certificate, Change, Charter, Edition, Enrolment, NodeId, PublicKeys, SEATS_MAX, SecretKey, Signed, Topology};
+use crate::{
+    BadTopology, Certificate, Change, Charter, Edition, Enrolment, NodeId, PublicKeys, SEATS_MAX, SecretKey, Signed,
+    Topology,
+};
 
 /// Issues the charters of one mesh.
 pub struct Authority {

@@ -36,7 +36,8 @@ impl Change {
         self.links.retain(|node, links| earlier.links.get(node) != Some(links));
         let had = |node, peer| earlier.links.get(&node).is_some_and(|links| links.binary_search(&peer).is_ok());
         let gains_link = |node| self.links.get(&node).into_iter().flatten().any(|&peer| !had(node, peer));
-        self.members.retain(|&node, now| !node.is_relay() || gains_link(node) || earlier.members.get(&node) != Some(now));
+        self.members
+            .retain(|&node, now| !node.is_relay() || gains_link(node) || earlier.members.get(&node) != Some(now));
         self
     }
 
@@ -69,7 +70,7 @@ impl Change {
         Charter { node, edition, neighbours, addresses, certificates, successors, topology }
     }
 
-    fn redraw(&self, old: &Topology) -> Topology {
+    pub fn redraw(&self, old: &Topology) -> Topology {
         let kept = old.links.iter().copied().filter(|(a, b)| !self.links.contains_key(a.min(b)));
         let stated = self.links.iter().flat_map(|(&node, peers)| peers.iter().map(move |&peer| (node, peer)));
         let links = kept.chain(stated.filter(|(node, peer)| node < peer)).collect();

@@ -80,6 +80,18 @@ impl Charter {
         !earlier.accepted_keys(node).all(|keys| self.accepts(node, keys))
     }
 
+    /// Apart from the serial, and from the order in which the topology lists its links.
+    pub fn says_same(&self, other: &Charter) -> bool {
+        let rest =
+            |it: &Charter| Charter { edition: Edition { serial: 0, ..it.edition }, topology: None, ..it.clone() };
+        rest(self) == rest(other) && self.has_same_topology(other)
+    }
+
+    pub fn has_same_topology(&self, other: &Charter) -> bool {
+        let neighbours = |it: &Charter| it.topology.as_ref().map(Topology::neighbours);
+        self.topology == other.topology || neighbours(self) == neighbours(other)
+    }
+
     pub fn is_neighbour(&self, node: NodeId) -> bool {
         self.neighbours.binary_search(&node).is_ok()
     }

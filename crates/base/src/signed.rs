@@ -8,6 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{PublicKey, scheme};
 
+const NO_SIGNATURE: [u8; 64] = [0; 64];
+
 /// A kind of statement.
 pub trait Signable: BorshSerialize {
     /// Unique to the type, so that a signature cannot be replayed in another role.
@@ -58,7 +60,11 @@ impl<T> Verified<T> {
     /// For what follows from this and other statements of the same signer. It has no signature of its own, so
     /// [`Verified::signed`] then gives nothing that another node would believe.
     pub(crate) fn derive(self, derive: impl FnOnce(&T) -> T) -> Verified<T> {
-        Verified { signed: Signed { body: derive(&self), signature: [0; 64] }, signer: self.signer }
+        Verified { signed: Signed { body: derive(&self), signature: NO_SIGNATURE }, signer: self.signer }
+    }
+
+    pub fn is_derived(&self) -> bool {
+        self.signed.signature == NO_SIGNATURE
     }
 
     pub fn signed(&self) -> &Signed<T> {

@@ -23,10 +23,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use scree_base::{NodeId, Verified};
+use scree_base::NodeId;
 use scree_log::Disk;
 use scree_mesh::{Event, Port};
 use scree_net::{Apart, EventLoop, Handle, Identity, Network};
+use scree_node::courier::Courier;
 use scree_node::{Config, reload};
 use scree_stream::{Receiver, Sender, Stop};
 use tonic::service::Routes;
@@ -50,13 +51,14 @@ pub fn run_endpoint(
     config: &Config,
     identity: Identity,
     network: impl Network,
+    courier: Courier,
     [disk, anchor]: [Arc<dyn Disk>; 2],
     on_ready: impl FnOnce(),
 ) -> Result<()> {
     let papers = Papers::new(config.endpoint()?, identity.charter.clone(), disk.clone(), anchor.clone())?;
     let (endpoint, Identity { charter, key, .. }) = (config.endpoint()?, identity.clone());
     let port = Port::new(charter.clone(), key.clone(), endpoint.mesh.clone(), rand::random());
-    let mesh = EventLoop::new(port.with_guarantee_bytes(config.guarantee_bytes), Apart(network), identity);
+    let mesh = EventLoop::new(port.with_guarantee_bytes(config.guarantee_bytes), Apart(network), identity.clone());
     let exclusions = Exclusions::start(disk.clone(), mesh.handle())?;
     let unreadable = || format!("cannot open the log in {}", endpoint.data.display());
     let settings = || endpoint.stream.clone();
@@ -65,12 +67,28 @@ pub fn run_endpoint(
         let (sender, store) = open_stream(&*disk, open).with_context(unreadable)?;
         let driver =
             Driver::start(submit::Sending::new(sender, &endpoint.stream), &store, mesh.handle(), mesh.clock())?;
-        serve(config, papers, submit::service(driver.clone(), store), driver, exclusions, mesh, on_ready)
+        serve(
+            config,
+            (papers, identity, courier),
+            submit::service(driver.clone(), store),
+            driver,
+            exclusions,
+            mesh,
+            on_ready,
+        )
     } else {
         let open = || Receiver::open(disk.clone(), anchor.clone(), &charter, key.clone(), settings(), rand::random());
         let (receiver, store) = open_stream(&*disk, open).with_context(unreadable)?;
         let driver = Driver::start(read::Receiving::new(receiver), &store, mesh.handle(), mesh.clock())?;
-        serve(config, papers, read::service(driver.clone(), store), driver, exclusions, mesh, on_ready)
+        serve(
+            config,
+            (papers, identity, courier),
+            read::service(driver.clone(), store),
+            driver,
+            exclusions,
+            mesh,
+            on_ready,
+        )
     }
 }
 
@@ -89,7 +107,7 @@ pub fn run_member(
 
 fn serve<R: Role>(
     config: &Config,
-    papers: Papers,
+    (papers, identity, courier): (Papers, Identity, Courier),
     api: Routes,
     driver: Arc<Driver<R>>,
     exclusions: Exclusions,
@@ -97,7 +115,7 @@ fn serve<R: Role>(
     on_ready: impl FnOnce(),
 ) -> Result<()> {
     let (reloaded, stream, port) = (papers.clone(), driver.clone(), mesh.handle());
-    reload::on_hangup(config, Verified::clone(&papers.charter()), move |config, identity| {
+    let reloader = reload::start(config, identity, courier, move |config, identity| {
         reloaded.reload(config.endpoint()?, identity, &stream, &port)
     })?;
     let watch = Watch::new(papers.clone(), driver.clone(), exclusions.clone(), config)?;
@@ -108,7 +126,7 @@ fn serve<R: Role>(
     let clients =
         service::start(config.api, ("clients", R::CLIENT_THREADS), for_clients, |door| service::grpc(door, api))?;
     let operators =
-        service::start(config.admin, ("operators", 1), for_operators, |door| for_admins(door, admin.routes()))?;
+        service::start(config.admin, ("operators", 1), for_operators, |door| for_admins(door, admin.routes(reloader)))?;
     operators.spawn(watch.run(mesh.handle(), clients.handle().clone()));
     operators.spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
     let scheme = if access.is_some() { "https" } else { "http" };

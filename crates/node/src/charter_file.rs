@@ -25,16 +25,21 @@ pub fn read_signed_by(path: &Path, root: &PublicKey, root_key: &Path) -> Result<
 
 /// The roster in a member's charter file.
 pub fn read_group(path: &Path, charter: &Verified<Charter>) -> Result<Verified<Roster>> {
-    let roster = read_parts(path)?.1.and_then(|roster| roster.verify(charter.signer()).ok());
+    let roster = check_group(read_parts(path)?.1, charter);
+    roster.with_context(|| format!("{} lacks the signed list of its group's members", path.display()))
+}
+
+pub(crate) fn check_group(roster: Option<Signed<Roster>>, charter: &Verified<Charter>) -> Option<Verified<Roster>> {
     let fits = |roster: &Verified<Roster>| roster.end == charter.node.end() && roster.seats == groups::seats(charter);
-    roster.filter(fits).with_context(|| format!("{} lacks the signed list of its group's members", path.display()))
+    roster?.verify(charter.signer()).ok().filter(fits)
 }
 
 /// A node goes only forward, or an old charter could bring a stolen key back.
 pub fn check_succession(current: &Verified<Charter>, next: &Verified<Charter>) -> Result<()> {
     let (serial, next_serial) = (current.edition.serial, next.edition.serial);
     ensure!((next.node, next.signer()) == (current.node, current.signer()), "it is for another node or root key");
-    ensure!(next_serial > serial || next == current, "charter {next_serial} is not newer than charter {serial}");
+    let is_same = next_serial == serial && next.says_same(current);
+    ensure!(next_serial > serial || is_same, "charter {next_serial} is not newer than charter {serial}");
     Ok(())
 }
 

@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use itertools::Itertools;
-use scree_base::{Charter, NodeId, Verified};
+use scree_base::{ChangeLog, Charter, NodeId, SecretKey, Verified};
 use scree_net::Identity;
 use serde::{Deserialize, Serialize};
 
-use crate::{address, charter_file, input, key_file, layout};
+use crate::{address, charter_file, input, key_file, layout, next_key, published};
 
 /// A smaller number is meant in another unit. A larger one fills the disk, since segments are written in advance.
 const SEGMENT_BYTES: RangeInclusive<u64> = 1 << 10..=4 << 30;
@@ -121,24 +121,49 @@ impl Config {
         Ok(config)
     }
 
-    /// Reads the key and the charter, and checks that they and this config belong together.
+    /// Reads the key, the charter and the changes that have been published since.
     pub fn identity(&self) -> Result<Identity> {
+        let (installed, key) = (self.installed_charter()?, key_file::read_secret(&self.key)?);
+        let log = published::load(self, &installed)?;
+        self.identity_under(installed, key, &log)
+    }
+
+    pub fn installed_charter(&self) -> Result<Verified<Charter>> {
         let (node, charter) = (self.node, charter_file::read(&self.charter, &self.root_key)?);
-        let key = key_file::read_secret(&self.key)?;
         ensure!(charter.node == node, "{} is the charter of {}, not of {node}", self.charter.display(), charter.node);
-        ensure!(charter.accepts(node, &key.public()), "{} is not the key of {node}", self.key.display());
+        Ok(charter)
+    }
+
+    /// Checks that all belong together. Nothing in the log keeps a relay from starting, and so from getting more of it.
+    pub fn identity_under(&self, installed: Verified<Charter>, key: SecretKey, log: &ChangeLog) -> Result<Identity> {
+        let (node, installed_neighbours) = (self.node, installed.neighbours.clone());
+        let outdated = next_key::held(self, &installed, key.clone()).into_iter().filter(|_| node.is_relay());
+        let charter = log.amend(installed);
+        let key = next_key::held(self, &charter, key).into_iter().chain(outdated).next();
+        let key = key.with_context(|| next_key::explain_lack(self, &charter))?;
         self.group(&charter)?;
-        if let Some(stranger) = self.neighbours.keys().find(|&&other| !charter.is_neighbour(other)) {
-            bail!("{stranger} is listed under [neighbours], but the charter does not link {node} to it");
+        let is_stranger = |other: &&NodeId| !charter.is_neighbour(**other) && !installed_neighbours.contains(other);
+        if let Some(stranger) = self.neighbours.keys().find(is_stranger) {
+            let words = format!("{stranger} is listed under [neighbours], but the charter does not link {node} to it");
+            ensure!(node.is_relay(), words);
+            tracing::warn!("{words}");
         }
-        let chartered = charter.neighbours.iter().copied().zip(charter.addresses.iter().copied());
-        let addresses = chartered.chain(self.neighbours.clone()).collect();
-        Ok(Identity { charter, key, addresses })
+        Ok(Identity { addresses: self.addresses(&charter), charter, key })
+    }
+
+    /// Of the neighbours in `charter`.
+    pub(crate) fn addresses(&self, charter: &Charter) -> BTreeMap<NodeId, SocketAddr> {
+        let chartered = charter.neighbours.iter().zip(&charter.addresses);
+        chartered.map(|(peer, address)| (*peer, *self.neighbours.get(peer).unwrap_or(address))).collect()
     }
 
     /// The roster of this node's group, if `charter` makes it a member of one.
     pub fn group(&self, charter: &Verified<Charter>) -> Result<Option<Verified<scree_group::Roster>>> {
-        charter.is_group(self.node).then(|| charter_file::read_group(&self.charter, charter)).transpose()
+        match (charter.is_group(self.node), charter.is_derived()) {
+            (false, _) => Ok(None),
+            (true, false) => charter_file::read_group(&self.charter, charter).map(Some),
+            (true, true) => published::read_group(self, charter).map(Some),
+        }
     }
 
     /// Where this node listens for the other members, if `charter` makes it one of a group.

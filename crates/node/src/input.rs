@@ -20,18 +20,23 @@ pub const CONFIG: Kind = Kind { name: "the config ", mib_max: 16 };
 pub const CERTIFICATE: Kind = Kind { name: "the certificate ", mib_max: 16 };
 /// A receipt or evidence.
 pub const PROOF: Kind = Kind { name: "", mib_max: 16 };
-// These three grow with the mesh. An endpoint's charter has 51 MB at 200,000 relays.
+// These four grow with the mesh. An endpoint's charter has 51 MB at 200,000 relays.
 pub const CHARTER: Kind = Kind { name: "the charter ", mib_max: 512 };
 pub const ROSTER: Kind = Kind { name: "the roster ", mib_max: 512 };
+pub const MEMBERSHIP: Kind = Kind { name: "the membership log ", mib_max: 512 };
 pub const TOPOLOGY: Kind = Kind { name: "the topology ", mib_max: 512 };
 
 /// For the error about a signed file that does not parse.
 pub const BINARY: &str = "such a file is binary, and is spoilt if it is edited or copied as text";
 
 impl Kind {
+    pub const fn bytes_max(self) -> u64 {
+        self.mib_max << 20
+    }
+
     pub fn read(self, path: &Path) -> Result<Vec<u8>> {
         let read = || {
-            let (file, bytes_max, mut bytes) = (File::open(path)?, self.mib_max << 20, Vec::new());
+            let (file, bytes_max, mut bytes) = (File::open(path)?, self.bytes_max(), Vec::new());
             // A pipe or a device states no length.
             let fits = file.metadata()?.len() <= bytes_max
                 && file.take(bytes_max + 1).read_to_end(&mut bytes)? as u64 <= bytes_max;

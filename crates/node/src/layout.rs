@@ -7,6 +7,8 @@ use scree_base::NodeId;
 pub const ROOT_SECRET: &str = "root.key";
 pub const ROOT_PUBLIC: &str = "root.pub";
 pub const ROSTER: &str = "roster.json";
+/// The log that `scree publish` takes.
+pub const MEMBERSHIP: &str = "membership";
 pub const KEY: &str = "node.key";
 pub const CHARTER: &str = "charter";
 pub const DATA: &str = "data";

@@ -4,15 +4,19 @@
 pub mod address;
 pub mod charter_file;
 pub mod config;
+pub mod courier;
 pub mod expiry;
 pub mod folder;
 pub mod input;
 pub mod key_file;
 pub mod layout;
 pub mod membership;
+pub mod next_key;
 pub mod output;
 pub mod pem_file;
 pub mod process;
+pub mod published;
+pub mod publisher;
 pub mod reload;
 
 pub use config::{Config, EndpointConfig, TlsConfig};

@@ -38,6 +38,14 @@ pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
     Draft::write(path, "new", bytes)?.commit()
 }
 
+/// Makes or replaces a public file in one step, also across a crash.
+pub fn put(path: &Path, bytes: &[u8]) -> Result<()> {
+    let draft = Draft { path: path.with_added_extension("new"), target: path.into() };
+    write_public(&draft.path, bytes)?;
+    sync(&draft.path)?;
+    draft.commit()
+}
+
 /// The next content of a file that a node may read at any moment. Dropping it leaves the file as it was.
 pub struct Draft {
     path: PathBuf,

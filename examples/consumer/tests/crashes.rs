@@ -13,6 +13,7 @@ use scree_api::Producer;
 use scree_base::{NodeId, Topology};
 use scree_net::Tcp;
 use scree_node::Config;
+use scree_node::courier::{Courier, Direct};
 
 const ROUNDS: u64 = 40;
 const COMMANDS_PER_ROUND: u64 = 2000;
@@ -125,8 +126,9 @@ fn start_endpoints(dir: &Path) -> [SocketAddr; 3] {
         let (config, (ready, is_ready)) = (Config::load(&scree_node::config_path(dir, node)).unwrap(), mpsc::channel());
         let thread = std::thread::spawn(move || {
             let identity = config.identity()?;
-            let (wire, folders) = (Tcp::new(config.listen()?, &identity)?, scree_endpoint::lock_folders(&config)?);
-            scree_endpoint::run_endpoint(&config, identity, wire, folders, || ready.send(()).unwrap())
+            let (mut wire, folders) = (Tcp::new(config.listen()?, &identity)?, scree_endpoint::lock_folders(&config)?);
+            let courier = Courier::beside(&mut wire, config.listen, Direct)?;
+            scree_endpoint::run_endpoint(&config, identity, wire, courier, folders, || ready.send(()).unwrap())
         });
         is_ready.recv().unwrap_or_else(|_| thread.join().unwrap().unwrap());
     }

@@ -42,6 +42,11 @@ impl Corruptible {
         }
     }
 
+    pub fn reload(&mut self, now: Instant, charter: Verified<Charter>, key: SecretKey) {
+        (self.host.charter, self.host.key) = (charter.clone(), key.clone());
+        self.host.relay.reload(now, charter, key);
+    }
+
     pub fn is_corrupt(&self) -> bool {
         self.sleeper.is_some() || self.tactics.is_some()
     }

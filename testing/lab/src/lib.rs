@@ -17,6 +17,7 @@ mod kernel;
 mod launcher;
 pub mod node;
 mod puppet;
+mod route;
 pub mod run;
 mod squat;
 mod tether;

@@ -13,13 +13,15 @@ use scree_faults::Lines;
 use scree_log::{Disk, Folder};
 use scree_net::{Carrier, Dual, EventLoop, Identity, Network, Tcp, Udp};
 use scree_node::Config;
+use scree_node::courier::Courier;
 
 use crate::board::{Board, Gauge, Memory};
 use crate::disk::{Undo, VolatileDisk};
 use crate::kernel::{self, Namespace};
 use crate::puppet::Puppet;
+use crate::route::FaultyRoute;
 use crate::tether::Tether;
-use crate::wire::{FaultyDatagrams, FaultyWire};
+use crate::wire::{FaultyDatagrams, FaultyWire, Links};
 
 /// Standard input is the doorbell, by which the injector wakes an idle relay.
 #[derive(clap::Args)]
@@ -51,14 +53,26 @@ pub fn run(args: &Args) -> Result<()> {
     let (identity, board, only) = (config.identity()?, Arc::new(Board::open(&args.board)?), forced_carrier()?);
     if let Some(path) = &args.namespace {
         let namespace = Namespace::open(path)?;
-        let sockets = namespace.visit(|| listen(&config, &identity))??;
+        let mut sockets = namespace.visit(|| listen(&config, &identity))??;
         let outside = if args.node.is_relay() { namespace.enter().map(|()| None)? } else { Some(namespace) };
-        return serve(args, &config, identity, kernel::counted(sockets, board.clone(), outside, only), board);
+        let namespace = outside.as_ref().map(|_| Namespace::open(path)).transpose()?;
+        let route = FaultyRoute { board: board.clone(), links: None, namespace };
+        let courier = Courier::beside(&mut sockets.0, config.listen, route)?;
+        return serve(
+            args,
+            &config,
+            identity,
+            (kernel::counted(sockets, board.clone(), outside, only), courier),
+            board,
+        );
     }
-    let ((tcp, udp), lines) = (listen(&config, &identity)?, Lines::in_memory(Memory::open(&args.lines)?));
+    let ((mut tcp, udp), lines) = (listen(&config, &identity)?, Lines::in_memory(Memory::open(&args.lines)?));
+    let links = Some(Links::new(config.node, identity.charter.neighbours.clone(), board.clone(), lines.clone()));
+    let courier =
+        Courier::beside(&mut tcp, config.listen, FaultyRoute { board: board.clone(), links, namespace: None })?;
     let datagrams = FaultyDatagrams::new(udp, &identity.charter, board.clone(), lines.clone());
     let wire = FaultyWire::new(tcp, &identity.charter, board.clone(), lines);
-    serve(args, &config, identity, Dual { wire, datagrams, only }, board)
+    serve(args, &config, identity, (Dual { wire, datagrams, only }, courier), board)
 }
 
 fn listen(config: &Config, identity: &Identity) -> Result<(Tcp, Udp)> {
@@ -68,16 +82,30 @@ fn listen(config: &Config, identity: &Identity) -> Result<(Tcp, Udp)> {
     Ok((tcp, udp))
 }
 
-fn serve(args: &Args, config: &Config, identity: Identity, network: impl Network, board: Arc<Board>) -> Result<()> {
+fn serve(
+    args: &Args,
+    config: &Config,
+    identity: Identity,
+    (network, courier): (impl Network, Courier),
+    board: Arc<Board>,
+) -> Result<()> {
     let Some(endpoint) = &config.endpoint else {
         let gang = Gang::new(Arc::new(Memory::open(&args.gang)?));
         let relay = Puppet::new(&identity, args.dir.clone(), board.clone(), gang);
+        let mesh = EventLoop::new(relay, network, identity.clone());
+        let handle = mesh.handle();
+        scree_node::reload::start(config, identity, courier, move |_, identity| {
+            handle.reload(identity, Puppet::reload);
+            Ok(())
+        })?;
         board.add(Gauge::Starts, 1);
-        return Ok(EventLoop::new(relay, network, identity).run(|_, _| {})?);
+        return Ok(mesh.run(|_, _| {})?);
     };
     let disk: Arc<dyn Disk> = Arc::new(VolatileDisk::new(Folder::lock(&endpoint.data)?, Undo::beside(&endpoint.data))?);
     let anchor = VolatileDisk::new(lock_anchor(config, &disk)?, Undo::beside(&anchor_path(config)?))?;
-    scree_endpoint::run_endpoint(config, identity, network, [disk, Arc::new(anchor)], || board.add(Gauge::Starts, 1))
+    scree_endpoint::run_endpoint(config, identity, network, courier, [disk, Arc::new(anchor)], || {
+        board.add(Gauge::Starts, 1)
+    })
 }
 
 /// For comparing the two. All nodes inherit the variable from whatever started the lab.

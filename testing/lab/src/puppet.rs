@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use scree_attack::{Corruptible, Gang};
-use scree_base::Instant;
+use scree_base::{Charter, Instant, SecretKey, Verified};
 use scree_mesh::{Input, Machine, Output};
 use scree_net::Identity;
 
@@ -25,6 +25,10 @@ impl Puppet {
     pub fn new(identity: &Identity, mesh_dir: PathBuf, board: Arc<Board>, gang: Gang) -> Puppet {
         let relay = Corruptible::new(identity.charter.clone(), identity.key.clone(), rand::random(), gang.clone());
         Puppet { relay, board, orders_seen: 0, gang, mesh_dir, squat: None }
+    }
+
+    pub fn reload(&mut self, now: Instant, charter: Verified<Charter>, key: SecretKey) {
+        self.current(now).reload(now, charter, key);
     }
 
     /// The relay as the adversary wants it now. Unless something has changed, this costs one load from shared memory.

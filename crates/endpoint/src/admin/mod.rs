@@ -1,5 +1,6 @@
-//! The operator's view of an endpoint, over HTTP. It changes nothing.
+//! The operator's view of an endpoint, over HTTP. It changes nothing but by what the root has signed.
 
+mod membership;
 mod pace;
 mod page;
 mod relays;
@@ -38,6 +39,7 @@ const INDEX: &str = "\
 /layout        where those relays lie between the endpoints
 /exclusions    every exclusion so far
 /evidence/ID   the file that `scree evidence verify` checks
+/membership    the log that has been published
 ";
 
 pub struct Admin<R> {
@@ -65,7 +67,7 @@ impl<R: Role> Admin<R> {
         Admin { watch, exclusions, papers, places: Mutex::default() }
     }
 
-    pub fn routes(self) -> Router {
+    pub fn routes(self, reloader: scree_node::reload::Handle) -> Router {
         let front = if self.papers.charter().node == NodeId::SENDER {
             page::routes()
         } else {
@@ -85,7 +87,7 @@ impl<R: Role> Admin<R> {
             .route("/evidence/{id}", get(Self::evidence))
             .fallback((StatusCode::NOT_FOUND, INDEX))
             .with_state(Arc::new(self));
-        pace::limit(routes)
+        pace::limit(routes.merge(membership::routes(reloader)))
     }
 
     async fn status(State(admin): State<Arc<Self>>) -> Json<Status> {

@@ -12,9 +12,15 @@ pub const MAGIC: [u8; 8] = *b"\0fleet\0\x01";
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// Answered with `Has`. Nothing proves the name, so it can only bring that neighbour a call.
-    Ask { caller: NodeId, has: Summary },
+    Ask {
+        caller: NodeId,
+        has: Summary,
+    },
     /// All that a callee ever says.
-    Has { has: Summary, hears_more: bool },
+    Has {
+        has: Summary,
+        hears_more: bool,
+    },
     Block(Signed<Block>),
     RollCall(Signed<RollCall>),
     Reply(RollId, Reply),

@@ -32,6 +32,11 @@ impl CharterFiles {
         CharterFiles { rosters: ends.filter_map(roster).collect() }
     }
 
+    /// By end, for the membership log.
+    pub(super) fn encoded_rosters(&self) -> BTreeMap<NodeId, Vec<u8>> {
+        self.rosters.iter().map(|(&end, roster)| (end, scree_base::encode(roster))).collect()
+    }
+
     pub fn bytes(&self, charter: &Signed<Charter>) -> Vec<u8> {
         charter_file::to_bytes(charter, self.rosters.get(&charter.unverified().node.end()))
     }

@@ -2,8 +2,10 @@
 
 mod claim;
 pub(crate) mod groups;
+mod history;
 mod office;
 mod paths;
+mod recovery;
 mod roster;
 pub mod serials;
 pub mod topology_file;

@@ -1,4 +1,4 @@
-//! The offline folder that holds the root key, the roster, and a copy of each node's public files.
+//! The offline folder that holds the root key, the roster, the membership log, and a copy of each node's public files.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -6,11 +6,12 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use scree_base::{Charter, Edition, NodeId, PublicKey, SecretKey, Signed, Verified};
+use scree_base::{Change, Charter, NodeId, PublicKey, SecretKey, Signed, Verified};
 
+use super::history::{self, History};
 use super::{CharterFiles, Claim, Roster};
 use crate::layout::{CHARTER, ROOT_PUBLIC, ROOT_SECRET, ROSTER, charter_path, config_path};
-use crate::{Config, charter_file, input, key_file, output};
+use crate::{Config, charter_file, input, key_file, output, published};
 
 /// Holds the first serial whose charters the operator has not been told of. It outlasts a command that fails.
 const UNREPORTED: &str = "unreported";
@@ -19,6 +20,7 @@ pub struct Office {
     pub roster: Roster,
     dir: PathBuf,
     root: SecretKey,
+    history: History,
     /// Or two commands could give out one serial.
     _lock: File,
 }
@@ -40,11 +42,13 @@ impl Office {
         let lock = File::open(dir)?;
         lock.lock()?;
         let roster = input::ROSTER.read_json(&dir.join(ROSTER))?;
-        Ok(Office { roster, dir: dir.into(), root, _lock: lock })
+        let history = History::open(dir, &root.public().signing)?;
+        Ok(Office { roster, dir: dir.into(), root, history, _lock: lock })
     }
 
     pub fn found(dir: &Path, roster: &Roster) -> Result<()> {
         output::write_public(&dir.join(ROSTER), &serde_json::to_vec_pretty(roster)?)?;
+        history::keep_roster(dir, roster)?;
         [ROOT_SECRET, ROOT_PUBLIC, ROSTER].into_iter().try_for_each(|name| output::sync(&dir.join(name)))
     }
 
@@ -53,15 +57,47 @@ impl Office {
         self.dir.join(UNREPORTED).try_exists()
     }
 
-    /// Stores the roster under the next serial, and writes the charters that it changes.
+    /// Takes the roster back to that of `serial`, or else to the one before the last.
+    pub fn undo(&mut self, serial: Option<u64>, restores_keys: bool) -> Result<()> {
+        let earlier: Vec<_> = self.history.serials()?.into_iter().filter(|&it| it < self.roster.serial).collect();
+        let (first, last) = earlier.first().zip(earlier.last()).context("the office has kept no earlier roster")?;
+        let roster = self.history.roster(serial.unwrap_or(*last))?;
+        self.roster
+            .revert(roster.with_context(|| format!("it can go back to serials {first} to {last}"))?, restores_keys)
+    }
+
+    /// Has the next issue state the whole mesh. First it takes over what the `published` log has and the office lacks.
+    pub fn restate(&mut self, published: Option<&Path>) -> Result<()> {
+        if let Some(path) = published {
+            let (log, own) = (published::read(path, &self.root.public().signing)?, &self.history.log);
+            let known: Vec<_> = own.changes().collect();
+            let first = known.first().map_or(self.roster.serial + 1, |change| change.edition.serial);
+            let missed = log.changes().filter(|change| change.edition.serial >= first && !known.contains(change));
+            missed.for_each(|change| self.roster.adopt(&change));
+            self.roster.serial = self.roster.serial.max(log.serial());
+        }
+        self.history.begin_volume();
+        Ok(())
+    }
+
+    /// Stores the roster under the next serial, adds to the log, and writes the charters that it changes.
     pub fn issue(&mut self) -> Result<Issued> {
         let before = self.claims_on_file()?;
+        self.history.check(&self.roster)?;
         self.roster.serial = self.roster.serial.checked_add(1).context("the roster's serial is too large")?;
         let authority = self.roster.authority(self.root.clone())?;
         let files = CharterFiles::new(&self.dir, &self.root, &authority, self.roster.members.keys().copied());
         let unreported_serial = self.begin().context("cannot write in the office's folder")?;
+        // An office from before the log has kept no roster to go back to, and this one may have been edited since.
+        let unkept = self.history.serials()?.is_empty().then(|| input::ROSTER.read_json(&self.dir.join(ROSTER)));
         // First, so that no crash can make one serial stand for two things.
         output::replace(&self.dir.join(ROSTER), &serde_json::to_vec_pretty(&self.roster)?)?;
+        if let Some(roster) = unkept {
+            history::keep_roster(&self.dir, &roster?)?;
+            self.history.begin_volume();
+        }
+        let statement = Change { groups: files.encoded_rosters(), ..authority.statement() };
+        self.history.record(&self.roster, statement, &self.root)?;
         let (mut nodes, mut after) = (Vec::new(), BTreeSet::new());
         for &node in self.roster.members.keys() {
             let charter = authority.charter(node);
@@ -117,7 +153,9 @@ impl Office {
     fn file_charter(&self, charter: &Signed<Charter>, file: &[u8]) -> Result<u64> {
         let node = charter.unverified().node;
         let path = charter_path(&self.dir, node);
-        if let Some(old) = self.charter_on_file(node)?.filter(|old| says_same(old, charter.unverified())) {
+        if let Some(old) = self.charter_on_file(node)?.filter(|old| old.says_same(charter.unverified())) {
+            // An endpoint that has had this serial from the log takes no lower one by hand.
+            (!node.is_relay()).then(|| output::replace(&path, file)).transpose()?;
             return Ok(old.edition.serial);
         }
         if path.try_exists()? {
@@ -139,9 +177,4 @@ pub fn write_public_files(dir: &Path, root: &PublicKey, charter_file: &[u8], con
     key_file::write_public(&path.with_file_name(ROOT_PUBLIC), root)?;
     output::write_public(&path, toml::to_string(config)?.as_bytes())?;
     output::write_public(&path.with_file_name(CHARTER), charter_file)
-}
-
-/// Apart from the serial.
-fn says_same(old: &Charter, new: &Charter) -> bool {
-    *new == Charter { edition: Edition { serial: new.edition.serial, ..old.edition }, ..old.clone() }
 }

@@ -149,7 +149,7 @@ impl Roster {
     fn check_keys(&self) -> Result<()> {
         let mut taken: BTreeSet<_> = self.retired_keys.iter().map(|NodeKey(keys)| keys.signing.0).collect();
         for member in self.members.values() {
-            for NodeKey(PublicKeys { signing, .. }) in [member.key].into_iter().chain(member.next_key) {
+            for NodeKey(PublicKeys { signing, .. }) in member.keys() {
                 ensure!(taken.insert(signing.0), "the key {signing} has been enrolled before");
             }
         }
@@ -160,6 +160,10 @@ impl Roster {
 impl Member {
     pub fn new(address: SocketAddr, key: PublicKeys) -> Member {
         Member { address, key: NodeKey(key), next_key: None, peer_address: None }
+    }
+
+    pub(super) fn keys(&self) -> impl Iterator<Item = NodeKey> {
+        [self.key].into_iter().chain(self.next_key)
     }
 }
 

@@ -21,7 +21,9 @@ pub fn claim_for_relay(config: &Config, charter: &Verified<Charter>) -> Result<(
     check_relay(config, charter)?;
     let folder = relay_folder(config);
     let note = folder.join(note(charter));
-    if !note.exists()
+    // One that has come from the log gets no note, since a relay that has lost its log must start to get it back.
+    if !charter.is_derived()
+        && !note.exists()
         && let Err(error) = File::create(note).and_then(|_| File::open(&folder)?.sync_all())
     {
         tracing::warn!(%error, ?folder, "cannot note the charter, so a restart could take an older one");
@@ -47,7 +49,7 @@ fn prefix(charter: &Verified<Charter>) -> String {
 }
 
 /// The one that its unit has made, or else that of its config.
-fn relay_folder(config: &Config) -> PathBuf {
+pub(crate) fn relay_folder(config: &Config) -> PathBuf {
     let made = env::var_os("STATE_DIRECTORY").and_then(|folders| env::split_paths(&folders).next());
     made.filter(|folder| !folder.as_os_str().is_empty()).unwrap_or_else(|| config.path.with_file_name("."))
 }

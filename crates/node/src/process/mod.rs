@@ -9,7 +9,6 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use anyhow::{Error, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -35,6 +34,7 @@ pub fn prepare() -> Result<()> {
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
     let (hangups, handler) = UnixStream::pair()?;
     signal_hook::low_level::pipe::register(SIGHUP, handler)?;
+    hangups.set_nonblocking(true)?;
     HANGUPS.get_or_init(|| hangups);
     Ok(())
 }
@@ -53,8 +53,12 @@ pub fn start_again() -> Error {
     Error::new(Command::new(program).args(env::args_os().skip(1)).exec()).context("cannot start again")
 }
 
-/// Returns whether there has been one since the last call. It may return false early.
-pub fn wait_for_hangup(patience: Duration) -> bool {
-    let mut hangups = HANGUPS.get().expect("a node prepares its process first");
-    hangups.set_read_timeout(Some(patience)).and_then(|()| hangups.read(&mut [0; 64])).is_ok()
+/// Readable after a SIGHUP, if the process has been prepared.
+pub(crate) fn hangups() -> Option<&'static UnixStream> {
+    HANGUPS.get()
+}
+
+/// Returns whether there has been one since the last call.
+pub(crate) fn take_hangup() -> bool {
+    hangups().is_some_and(|mut hangups| hangups.read(&mut [0; 64]).is_ok())
 }

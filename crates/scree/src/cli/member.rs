@@ -1,14 +1,16 @@
 //! `scree member`
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use scree_base::NodeId;
 use scree_node::expiry::{self, VALID_DAYS};
+use scree_node::folder;
 use scree_node::key_file::read_node_key;
-use scree_node::membership::{Issued, Office, Paths, Roster};
+use scree_node::layout::MEMBERSHIP;
+use scree_node::membership::{Issued, Office, Paths};
 
 use super::values;
 
@@ -49,12 +51,16 @@ enum Change {
         #[arg(value_parser = values::address)]
         address: SocketAddr,
     },
-    /// Replace a relay's key, or give an endpoint a second one
+    /// Replace relays' keys, or give an endpoint a second one
     Rekey {
-        node: NodeId,
-        /// What `scree keygen` printed on the node's machine
-        #[arg(long)]
-        key: PathBuf,
+        #[arg(required_unless_present = "keys", requires = "key")]
+        node: Option<NodeId>,
+        /// What `scree rekey` printed on the node's machine
+        #[arg(long, requires = "node")]
+        key: Option<PathBuf>,
+        /// For many nodes at once, a folder of such files with names like r17.pub
+        #[arg(long, conflicts_with_all = ["node", "key"])]
+        keys: Option<PathBuf>,
     },
     /// Withdraw an endpoint's old key, once it has changed over to its second
     Retire { endpoint: NodeId },
@@ -73,17 +79,34 @@ enum Change {
         #[arg(long, default_value_t = VALID_DAYS, value_parser = values::days())]
         days: u32,
     },
+    /// Sign the mesh as it was before the last change
+    Undo {
+        /// Go back to this serial instead
+        #[arg(long, value_name = "SERIAL")]
+        to: Option<u64>,
+        // It gains the way back from a mistaken re-keying. It is off because a key is mostly withdrawn for having been
+        // stolen. See journal/membership-log.md.
+        /// Even if that brings back keys that have been withdrawn
+        #[arg(long)]
+        restore_keys: bool,
+    },
+    /// Sign the whole mesh afresh, as an office must that has come from a backup
+    Restate {
+        /// What an endpoint's admin address gives at /membership. The office first takes over the changes that it lacks
+        #[arg(long, value_name = "FILE")]
+        published: Option<PathBuf>,
+    },
 }
 
 impl Member {
     pub fn run(self) -> Result<()> {
         let mut office = Office::open(&self.dir)?;
         let is_unfinished = office.is_unfinished()?;
-        let outcome = self.change.apply(&mut office.roster).and_then(move |added| issue(office, added));
+        let outcome = self.change.apply(&mut office).and_then(|added| issue(&self.dir, office, added));
         match outcome {
             // The same command, run again, may well be refused for what the first run did.
             Err(error) if is_unfinished => {
-                issue(Office::open(&self.dir)?, None)?;
+                issue(&self.dir, Office::open(&self.dir)?, None)?;
                 Err(error.context("an earlier command had failed and is now finished, but this one is refused"))
             }
             outcome => outcome,
@@ -91,7 +114,7 @@ impl Member {
     }
 }
 
-fn issue(mut office: Office, added: Option<NodeId>) -> Result<()> {
+fn issue(dir: &Path, mut office: Office, added: Option<NodeId>) -> Result<()> {
     let paths = Paths::require(&office.roster.topology)?;
     let Issued { nodes, signed, withdrawn } = office.issue()?;
     added.into_iter().try_for_each(|relay| outln!("name: {relay}"))?;
@@ -99,13 +122,15 @@ fn issue(mut office: Office, added: Option<NodeId>) -> Result<()> {
     withdrawn.iter().try_for_each(|claim| outln!("withdrawn: {claim}"))?;
     let all = nodes.len() == office.roster.members.len();
     let nodes = if all { "all nodes".to_owned() } else { nodes.iter().join(" ") };
-    outln!("{paths}\nserial: {}\nnew charters to install: {nodes}", office.roster.serial)?;
+    outln!("{paths}\nserial: {}\nfile to publish: {}", office.roster.serial, dir.join(MEMBERSHIP).display())?;
+    outln!("or new charters to install: {nodes}")?;
     office.finish()
 }
 
 impl Change {
     /// Gives the relay that it has added.
-    fn apply(self, roster: &mut Roster) -> Result<Option<NodeId>> {
+    fn apply(self, office: &mut Office) -> Result<Option<NodeId>> {
+        let roster = &mut office.roster;
         match self {
             Change::Add { key, address, links } => {
                 let relay = roster.add(address, read_node_key(&key)?);
@@ -116,7 +141,11 @@ impl Change {
             Change::Link { node, peer } => roster.link(node, peer),
             Change::Unlink { node, peer } => ensure!(roster.unlink(node, peer), "{node} has no link to {peer}"),
             Change::Move { node, address } => roster.member(node)?.address = address,
-            Change::Rekey { node, key } => roster.rekey(node, read_node_key(&key)?)?,
+            Change::Rekey { node, key, keys } => {
+                for (node, key) in keys.map_or_else(|| Ok(Vec::from_iter(node.zip(key))), |keys| list_keys(&keys))? {
+                    roster.rekey(node, read_node_key(&key)?)?;
+                }
+            }
             Change::Retire { endpoint } => roster.retire(endpoint)?,
             Change::Replace { endpoint, key, address } => {
                 ensure!(!endpoint.is_relay(), "a relay is replaced by `rekey` and `move`");
@@ -126,10 +155,23 @@ impl Change {
                 }
                 roster.rekey(endpoint, read_node_key(&key)?)?;
                 roster.retire(endpoint)?;
-                return address.map_or(Ok(None), |address| Change::Move { node: endpoint, address }.apply(roster));
+                return address.map_or(Ok(None), |address| Change::Move { node: endpoint, address }.apply(office));
             }
             Change::Renew { days } => roster.expires_unix_s = expiry::in_days(days).as_secs(),
+            Change::Undo { to, restore_keys } => office.undo(to, restore_keys)?,
+            Change::Restate { published } => office.restate(published.as_deref())?,
         }
         Ok(None)
     }
+}
+
+/// Any other file may be a key that would be left out, but for those that systems hide in folders.
+fn list_keys(keys: &Path) -> Result<Vec<(NodeId, PathBuf)>> {
+    let names: Vec<_> = folder::list(keys)?.into_iter().filter(|name| !name.starts_with('.')).sorted().collect();
+    ensure!(!names.is_empty(), "there are no keys in {}", keys.display());
+    let identify = |name: String| {
+        let (node, path) = (name.strip_suffix(".pub").and_then(|node| node.parse().ok()), keys.join(&name));
+        Ok((node.with_context(|| format!("{} is not named after a node, like r17.pub", path.display()))?, path))
+    };
+    names.into_iter().map(identify).collect()
 }

@@ -9,12 +9,14 @@ macro_rules! outln {
 }
 
 mod access;
+mod admin;
 mod check;
 mod init;
 mod lines;
 mod member;
 mod node;
 mod place;
+mod publish;
 mod read;
 mod readers;
 mod reinstate;
@@ -41,8 +43,12 @@ pub enum Command {
     Init(init::Init),
     /// Make a node's secret key, and print the public half
     Keygen(upkeep::Keygen),
-    /// Change who belongs to the mesh, and issue the charters that say so
+    /// Make the key that a node is to change to, and print the public half
+    Rekey(upkeep::Rekey),
+    /// Change who belongs to the mesh, and sign that
     Member(member::Member),
+    /// Have the mesh carry signed changes to every node, and name those that lag
+    Publish(publish::Publish),
     /// Put a new charter or key in a node's folder, if it fits and is not an old one
     Install(upkeep::Install),
     /// Check a config or a topology, and count its paths
@@ -90,7 +96,9 @@ impl Command {
             Command::Status(status) => return Ok(status.run()),
             Command::Init(init) => init.run(),
             Command::Keygen(keygen) => keygen.run(),
+            Command::Rekey(rekey) => rekey.run(),
             Command::Member(member) => member.run(),
+            Command::Publish(publish) => publish.run(),
             Command::Install(install) => install.run(),
             Command::Check(check) => check.run(),
             Command::Access(access) => access.run(),

@@ -7,6 +7,7 @@ use scree_base::NodeId;
 use scree_mesh::Relay;
 use scree_net::{Carrier, Dual, EventLoop, Identity, Network, Tcp, Udp};
 use scree_node::Config;
+use scree_node::courier::{Courier, Direct};
 use scree_node::membership::serials;
 
 #[derive(clap::Args)]
@@ -47,18 +48,21 @@ impl Node {
             return scree_endpoint::run_member(&config, identity, network, disk, || false, || {});
         }
         let folders = scree_endpoint::lock_folders(&config)?;
-        scree_endpoint::run_endpoint(&config, identity.clone(), self.network(&config, &identity)?, folders, || {})
+        let (network, courier) = self.network(&config, &identity)?;
+        scree_endpoint::run_endpoint(&config, identity, network, courier, folders, || {})
     }
 
     pub fn run_relay(self) -> Result<()> {
         let config = self.prepare(NodeId::is_relay)?;
         let identity = config.identity()?;
         serials::claim_for_relay(&config, &identity.charter)?;
-        serve_relay(&config, self.network(&config, &identity)?, identity)
+        let (network, courier) = self.network(&config, &identity)?;
+        serve_relay(&config, network, courier, identity)
     }
 
-    fn network(&self, config: &Config, identity: &Identity) -> Result<impl Network + use<>> {
-        let wire = Tcp::new(config.listen()?, identity)?;
+    fn network(&self, config: &Config, identity: &Identity) -> Result<(impl Network + use<>, Courier)> {
+        let mut wire = Tcp::new(config.listen()?, identity)?;
+        let courier = Courier::beside(&mut wire, config.listen, Direct)?;
         let datagrams = (self.links != Links::Tcp).then(|| Udp::beside(&wire)).transpose();
         let datagrams = datagrams.with_context(|| format!("cannot listen for UDP on {}", config.listen))?;
         let only = match self.links {
@@ -66,7 +70,7 @@ impl Node {
             Links::Tcp => Some(Carrier::Tcp),
             Links::Quic => Some(Carrier::Quic),
         };
-        Ok(Dual { wire, datagrams, only })
+        Ok((Dual { wire, datagrams, only }, courier))
     }
 
     fn prepare(&self, fits: impl Fn(NodeId) -> bool) -> Result<Config> {
@@ -82,14 +86,14 @@ impl Node {
     }
 }
 
-fn serve_relay(config: &Config, network: impl Network, identity: Identity) -> Result<()> {
+fn serve_relay(config: &Config, network: impl Network, courier: Courier, identity: Identity) -> Result<()> {
     let serial = identity.charter.edition.serial;
     tracing::info!(node = %config.node, serial, listen = %config.listen, "relaying");
     let mut relay = Relay::new(identity.charter.clone(), identity.key.clone(), rand::random());
     relay.slide_mut().forwarder.held_bytes_max = config.guarantee_bytes;
-    let (charter, mesh) = (identity.charter.clone(), EventLoop::new(relay, network, identity));
+    let mesh = EventLoop::new(relay, network, identity.clone());
     let handle = mesh.handle();
-    scree_node::reload::on_hangup(config, charter, move |config, identity| {
+    scree_node::reload::start(config, identity, courier, move |config, identity| {
         serials::claim_for_relay(config, &identity.charter)?;
         handle.reload(identity, Relay::reload);
         Ok(())

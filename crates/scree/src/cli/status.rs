@@ -2,25 +2,19 @@
 
 use std::io::{self, Write};
 use std::process::ExitCode;
-use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result};
 use itertools::Itertools;
-use scree_api::{Address, Tls};
 use scree_endpoint::{Health, Summary};
-use scree_node::process::printable;
 use serde::Deserialize;
 use serde_json::json;
-use tokio_rustls::rustls::crypto::ring;
-use ureq::tls::{ClientCert, PemItem, PrivateKey, TlsConfig};
 
+use super::admin::Admin;
 use super::tls::TlsOptions;
 
 /// Within the ten seconds that monitoring systems commonly allow a check.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
-/// Of a refusal, which may be a proxy's whole page.
-const QUOTED_CHARS_MAX: usize = 200;
 /// Follows the three values of [`Health`].
 const UNKNOWN: u8 = 3;
 
@@ -63,24 +57,7 @@ impl Status {
     }
 
     fn ask(&self) -> Result<(String, Answer)> {
-        let tls = self.tls.load()?;
-        let address = Address::parse(&self.at, tls.is_some())?;
-        let mut config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).max_redirects(0);
-        if let Some(tls) = &tls {
-            config = config.tls_config(tls_config(&tls.checked()?)?);
-        }
-        let agent = config.timeout_global(Some(ANSWER_WAIT_MAX)).build().new_agent();
-        let mut response = match agent.get(format!("{address}/status")).call() {
-            Err(ureq::Error::Protocol(_)) if tls.is_none() => {
-                bail!(
-                    "it does not answer in plain HTTP. Is it the admin address? If it has TLS, add --ca, --cert and --key"
-                )
-            }
-            response => response?,
-        };
-        let body = response.body_mut().read_to_string()?;
-        let quote = || printable(&format!("{:.QUOTED_CHARS_MAX$}", body.split_whitespace().join(" ")));
-        ensure!(response.status().is_success(), "{}: {}", response.status(), quote());
+        let body = Admin::new(&self.at, &self.tls, ANSWER_WAIT_MAX)?.get("/status")?;
         let answer = serde_json::from_str(&body).context("its answer is not an endpoint's status")?;
         Ok((body, answer))
     }
@@ -130,18 +107,4 @@ impl Answer {
         let none = routing.lanes.is_empty().then(|| ("lane", "none; searching".to_owned()));
         [("relays", relays)].into_iter().chain(lanes).chain(none).collect()
     }
-}
-
-fn tls_config(tls: &Tls) -> Result<TlsConfig> {
-    let certificates = |pem| -> Vec<_> {
-        let certificate =
-            |item| if let Ok(PemItem::Certificate(certificate)) = item { Some(certificate) } else { None };
-        ureq::tls::parse_pem(pem).filter_map(certificate).collect()
-    };
-    // The parser's own error is left out, since it can quote the file.
-    let key = PrivateKey::from_pem(&tls.key).map_err(|_| anyhow!("--key holds no private key in PEM form"))?;
-    let config = TlsConfig::builder().root_certs(certificates(&tls.ca).into());
-    let config = config.client_cert(Some(ClientCert::new_with_certs(&certificates(&tls.certificate), key)));
-    #[allow(deprecated, reason = "the endpoints have no other ciphers")]
-    Ok(config.unversioned_rustls_crypto_provider(Arc::new(ring::default_provider())).build())
 }

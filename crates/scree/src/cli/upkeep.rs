@@ -1,4 +1,4 @@
-//! `scree keygen` and `scree install`, which are run on a node's own machine.
+//! `scree keygen`, `scree rekey` and `scree install`, which are run on a node's own machine.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use scree_base::SecretKey;
 use scree_node::key_file::{self, NodeKey};
 use scree_node::output::{self, Draft};
-use scree_node::{Config, charter_file};
+use scree_node::{Config, charter_file, next_key, published};
 
 /// Not `new`, which is what people call the files that they bring.
 const DRAFT_EXTENSION: &str = "installing";
@@ -20,6 +20,13 @@ pub struct Keygen {
 }
 
 #[derive(clap::Args)]
+pub struct Rekey {
+    /// The node's config. The secret waits beside its key until a published change names it
+    #[arg(long)]
+    config: PathBuf,
+}
+
+#[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("files").required(true).multiple(true))]
 pub struct Install {
     #[arg(long)]
@@ -27,7 +34,7 @@ pub struct Install {
     /// A charter from `scree member`
     #[arg(long, group = "files")]
     charter: Option<PathBuf>,
-    /// A secret from `scree keygen`. It is moved, and the old key is gone
+    /// A secret from `scree keygen` or `scree rekey`. It is moved, and the old key is gone
     #[arg(long, group = "files")]
     key: Option<PathBuf>,
 }
@@ -36,10 +43,21 @@ impl Keygen {
     pub fn run(self) -> Result<()> {
         let key = SecretKey::generate(&mut rand::rng());
         key_file::write_secret(&self.file, &key)?;
-        // No command prints it again, so the secret would be of no use.
-        let printed = output::sync(&self.file).and_then(|()| outln!("{}", String::from(NodeKey(key.public()))));
-        printed.inspect_err(|_| _ = fs::remove_file(&self.file))
+        announce(&key, &self.file)
     }
+}
+
+impl Rekey {
+    pub fn run(self) -> Result<()> {
+        let key = SecretKey::generate(&mut rand::rng());
+        announce(&key, &next_key::write(&Config::load(&self.config)?, &key)?)
+    }
+}
+
+/// No command prints it again, so after a failure the secret would be of no use.
+fn announce(key: &SecretKey, file: &Path) -> Result<()> {
+    let printed = output::sync(file).and_then(|()| outln!("{}", String::from(NodeKey(key.public()))));
+    printed.inspect_err(|_| _ = fs::remove_file(file))
 }
 
 impl Install {
@@ -48,15 +66,21 @@ impl Install {
         let mut next = config.clone();
         next.charter = self.charter.clone().unwrap_or(next.charter);
         next.key = self.key.clone().unwrap_or(next.key);
-        let identity = next.identity()?;
+        let (installed, secret) = (next.installed_charter()?, key_file::read_secret(&next.key)?);
+        let log = published::load(&config, &installed)?;
+        let identity = next.identity_under(installed.clone(), secret.clone(), &log)?;
+        // A relay has to start without its log too.
+        let judge = if config.node.is_relay() { &installed } else { &identity.charter };
+        let is_accepted = self.key.is_none() || judge.accepts(config.node, &secret.public());
+        ensure!(is_accepted, "{} is not the key of {}", next.key.display(), config.node);
         let current = charter_file::read(&config.charter, &config.root_key)?;
-        charter_file::check_succession(&current, &identity.charter)?;
+        charter_file::check_succession(&current, &installed)?;
 
         // Both are written before either takes effect, since a node does not start with just one.
-        let group = next.group(&identity.charter)?;
-        let bytes = charter_file::to_bytes(identity.charter.signed(), group.as_ref().map(|roster| roster.signed()));
-        let charter = (current != identity.charter).then(|| Draft::write(&config.charter, DRAFT_EXTENSION, &bytes));
-        let (charter, key) = (charter.transpose()?, draft_key(&config.key, &next.key, &identity.key)?);
+        let group = next.group(&installed)?;
+        let bytes = charter_file::to_bytes(installed.signed(), group.as_ref().map(|roster| roster.signed()));
+        let charter = (current != installed).then(|| Draft::write(&config.charter, DRAFT_EXTENSION, &bytes));
+        let (charter, key) = (charter.transpose()?, draft_key(&config.key, &next.key, &secret)?);
         charter.map(Draft::commit).transpose()?;
         if let Some(key) = key {
             key.commit()?;

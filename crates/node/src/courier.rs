@@ -1,0 +1,186 @@
+//! The sockets of a node's [`Gossip`]. They share its TCP port, and nothing else with its links.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use mio::net::TcpStream;
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token, Waker};
+use scree_base::{Instant, NodeId};
+use scree_mesh::fleet::tuning::CALLERS_MAX;
+use scree_mesh::fleet::{Action, Call, Gossip, MAGIC};
+use scree_net::Tcp;
+
+const WAKER: Token = Token(0);
+const EVENTS_PER_WAIT_MAX: usize = 64;
+/// What one socket may bring before the others have had their turn.
+const READ_BYTES: usize = 8 << 10;
+/// Any path carries so much. These calls are too short to find out about one that silently drops more.
+const SEGMENT_BYTES: u32 = 536;
+
+/// The way to the neighbours. A test rig puts its faults here.
+pub trait Route: Send + 'static {
+    /// `dial` begins the call.
+    fn call(&mut self, _peer: NodeId, dial: &dyn Fn() -> Dialled) -> Dialled {
+        dial()
+    }
+
+    fn takes_calls(&mut self) -> bool {
+        true
+    }
+}
+
+pub type Dialled = io::Result<std::net::TcpStream>;
+
+pub struct Direct;
+
+impl Route for Direct {}
+
+pub struct Courier {
+    poll: Poll,
+    events: Events,
+    waker: Arc<Waker>,
+    route: Box<dyn Route>,
+    listen: SocketAddr,
+    /// With the bytes that the listener has read.
+    arrivals: mpsc::Receiver<(std::net::TcpStream, Vec<u8>)>,
+    sockets: BTreeMap<Call, Socket>,
+    calls: BTreeMap<Token, Call>,
+    /// Those that may have bytes to read, or room to write.
+    ready: BTreeSet<Call>,
+    next_token: Token,
+    /// For each neighbour, the dials since one was answered.
+    silent_dials: BTreeMap<NodeId, u64>,
+}
+
+struct Socket {
+    stream: TcpStream,
+    token: Token,
+    unsent: Vec<u8>,
+}
+
+impl Courier {
+    pub fn beside(tcp: &mut Tcp, listen: SocketAddr, route: impl Route) -> io::Result<Courier> {
+        let poll = Poll::new()?;
+        let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
+        let ((arrived, arrivals), bell) = (mpsc::sync_channel(CALLERS_MAX), waker.clone());
+        tcp.divert(MAGIC, move |stream, bytes| _ = arrived.try_send((stream, bytes)).map(|()| bell.wake()));
+        let (sockets, calls, ready, silent_dials) = Default::default();
+        let (events, route, next_token) = (Events::with_capacity(EVENTS_PER_WAIT_MAX), Box::new(route), WAKER);
+        Ok(Courier { poll, events, waker, route, listen, arrivals, sockets, calls, ready, next_token, silent_dials })
+    }
+
+    pub(crate) fn waker(&self) -> Arc<Waker> {
+        self.waker.clone()
+    }
+
+    pub(crate) fn wake_on(&self, source: &impl AsRawFd) -> io::Result<()> {
+        self.poll.registry().register(&mut SourceFd(&source.as_raw_fd()), WAKER, Interest::READABLE)
+    }
+
+    /// It may return early.
+    pub(crate) fn wait(&mut self, patience: Duration) {
+        self.poll.poll(&mut self.events, Some(if self.ready.is_empty() { patience } else { Duration::ZERO })).ok();
+        self.ready.extend(self.events.iter().filter_map(|event| self.calls.get(&event.token())));
+    }
+
+    pub(crate) fn receive(&mut self, now: Instant, gossip: &mut Gossip) {
+        for (stream, bytes) in Vec::from_iter(self.arrivals.try_iter().take(CALLERS_MAX)) {
+            let Some(source) = stream.peer_addr().ok().filter(|_| self.route.takes_calls()) else { continue };
+            let call = gossip.handle_accepted(now, source.ip());
+            let opened = self.open(call, stream);
+            self.check(now, gossip, call, opened);
+            gossip.handle_bytes(now, call, &bytes[MAGIC.len()..]);
+            self.ready.insert(call);
+        }
+        let mut buffer = [0; READ_BYTES];
+        for call in std::mem::take(&mut self.ready) {
+            let Some(socket) = self.sockets.get_mut(&call) else { continue };
+            let outcome = socket.read(&mut buffer).and_then(|count| {
+                if count > 0 {
+                    self.ready.insert(call);
+                    self.silent_dials.retain(|&peer, _| call != Call::Dialled(peer));
+                    gossip.handle_bytes(now, call, &buffer[..count]);
+                }
+                socket.flush()
+            });
+            self.check(now, gossip, call, outcome);
+        }
+    }
+
+    pub(crate) fn transmit(&mut self, now: Instant, gossip: &mut Gossip, addresses: &BTreeMap<NodeId, SocketAddr>) {
+        while let Some(action) = gossip.poll_action() {
+            match action {
+                Action::Dial(peer) => {
+                    let dialled = self.dial(peer, addresses);
+                    self.check(now, gossip, Call::Dialled(peer), dialled);
+                }
+                Action::Send(call, bytes) => {
+                    let Some(socket) = self.sockets.get_mut(&call) else { continue };
+                    socket.unsent.extend(bytes);
+                    let flushed = socket.flush();
+                    self.check(now, gossip, call, flushed);
+                }
+                Action::Close(call) => self.close(call),
+            }
+        }
+    }
+
+    fn dial(&mut self, peer: NodeId, addresses: &BTreeMap<NodeId, SocketAddr>) -> io::Result<()> {
+        let (listen, address) = (self.listen, *addresses.get(&peer).ok_or(ErrorKind::NotFound)?);
+        let dials = *self.silent_dials.entry(peer).and_modify(|dials| *dials += 1).or_insert(1);
+        let stream = self.route.call(peer, &|| scree_net::call(listen, address, dials, Some(SEGMENT_BYTES)))?;
+        self.open(Call::Dialled(peer), stream)
+    }
+
+    fn open(&mut self, call: Call, stream: std::net::TcpStream) -> io::Result<()> {
+        self.next_token.0 += 1;
+        let (mut stream, token) = (TcpStream::from_std(stream), self.next_token);
+        self.poll.registry().register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
+        self.calls.insert(token, call);
+        self.sockets.insert(call, Socket { stream, token, unsent: Vec::new() });
+        Ok(())
+    }
+
+    fn check(&mut self, now: Instant, gossip: &mut Gossip, call: Call, outcome: io::Result<()>) {
+        if outcome.is_err() {
+            self.close(call);
+            gossip.handle_closed(now, call);
+        }
+    }
+
+    /// A caller resets, or the kernel would go on sending what has been given up.
+    fn close(&mut self, call: Call) {
+        let Some(socket) = self.sockets.remove(&call) else { return };
+        self.calls.remove(&socket.token);
+        if let Call::Dialled(_) = call {
+            rustix::net::sockopt::set_socket_linger(&socket.stream, Some(Duration::ZERO)).ok();
+        }
+    }
+}
+
+impl Socket {
+    /// 0 if nothing has come. The end of the stream is an error.
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self.stream.read(buffer) {
+            Ok(0) => Err(ErrorKind::UnexpectedEof.into()),
+            outcome => unless_blocked(outcome),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        if !self.unsent.is_empty() {
+            let count = unless_blocked(self.stream.write(&self.unsent))?;
+            self.unsent = self.unsent.split_off(count);
+        }
+        Ok(())
+    }
+}
+
+fn unless_blocked(outcome: io::Result<usize>) -> io::Result<usize> {
+    outcome.or_else(|error| if error.kind() == ErrorKind::WouldBlock { Ok(0) } else { Err(error) })
+}

@@ -1,0 +1,83 @@
+//! A node's copies of the membership log.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use scree_base::{ChangeLog, Charter, PublicKey, Verified, decode};
+
+use crate::membership::serials;
+use crate::{Config, charter_file, input, output};
+
+/// Beside an endpoint's config.
+const FOLDER: &str = "published";
+
+pub fn read(path: &Path, root: &PublicKey) -> Result<ChangeLog> {
+    let file = input::MEMBERSHIP.read(path)?;
+    ChangeLog::from_file(&file, root).with_context(|| format!("cannot use {} ({})", path.display(), input::BINARY))
+}
+
+/// An empty log if there is no such file.
+pub(crate) fn read_if_there(path: &Path, root: &PublicKey) -> Result<ChangeLog> {
+    let is_there = path.try_exists().with_context(|| format!("cannot look for {}", path.display()))?;
+    if is_there { read(path, root) } else { Ok(ChangeLog::default()) }
+}
+
+/// The newest copy. A relay can do without, but an endpoint would believe in keys that have been withdrawn.
+pub fn load(config: &Config, charter: &Verified<Charter>) -> Result<ChangeLog> {
+    let (mut newest, mut failure) = (ChangeLog::default(), None);
+    for path in paths(config, charter) {
+        match read_if_there(&path, charter.signer()) {
+            Ok(log) => newest = std::cmp::max_by_key(newest, log, ChangeLog::serial),
+            Err(error) => failure = Some(error),
+        }
+    }
+    match failure {
+        Some(error) if newest.serial() == 0 && !config.node.is_relay() => {
+            return Err(error.context("no copy of the membership log is left: put the office's in its place"));
+        }
+        Some(error) => tracing::warn!("{error:#}"),
+        None => {}
+    }
+    Ok(newest)
+}
+
+/// The roster that goes with a member's `charter`, if that has come from the log.
+pub(crate) fn read_group(config: &Config, charter: &Verified<Charter>) -> Result<Verified<scree_group::Roster>> {
+    let change = load(config, charter)?.changes().find(|change| change.edition == charter.edition);
+    let roster = change.and_then(|change| decode(change.groups.get(&config.node.end())?).ok());
+    charter_file::check_group(roster, charter).context("the stored membership log lacks the group's members")
+}
+
+/// Writes the copies that differ, and tries all of them even if one fails.
+pub(crate) fn store(config: &Config, charter: &Verified<Charter>, log: &ChangeLog) -> Result<()> {
+    let file = log.to_file();
+    let store = |path: &PathBuf| {
+        if std::fs::read(path).is_ok_and(|stored| stored == file) {
+            return Ok(());
+        }
+        if path.with_file_name("").ends_with(FOLDER) {
+            output::create_folder(&path.with_file_name(""))?;
+        }
+        output::put(path, &file)
+    };
+    paths(config, charter).iter().map(store).fold(Ok(()), Result::and)
+}
+
+pub(crate) fn is_stored(config: &Config, charter: &Verified<Charter>) -> bool {
+    paths(config, charter).iter().all(|path| path.exists())
+}
+
+/// An endpoint keeps one beside its config, so that whatever has its key and its charter has the log too. That folder
+/// may be read-only or come from a backup, so another is in its anchor, or in a member's data folder.
+fn paths(config: &Config, charter: &Verified<Charter>) -> Vec<PathBuf> {
+    let folders = match &config.endpoint {
+        None => vec![serials::relay_folder(config)],
+        Some(endpoint) => {
+            let usual = [&endpoint.data, &config.path].map(|path| path.with_extension("anchor"));
+            let own_data = charter.is_group(config.node).then(|| endpoint.data.clone());
+            let lasting = endpoint.anchor.clone().into_iter().chain(usual).chain(own_data).find(|path| path.is_dir());
+            lasting.into_iter().chain([config.path.with_file_name(FOLDER)]).collect()
+        }
+    };
+    folders.iter().map(|folder| folder.join(format!("membership-{}-{}", charter.signer(), config.node))).collect()
+}

@@ -1,0 +1,172 @@
+//! What an endpoint does for `scree publish`: it checks a log, gives it to the mesh, and finds out who has it.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Result, anyhow, bail};
+use itertools::Itertools;
+use scree_base::{ChangeLog, Charter, NodeId, PublicKey};
+use scree_mesh::fleet::tuning::ROLL_NAMES_MAX;
+use serde::{Deserialize, Serialize};
+
+use crate::reload::{Handle, Reloader};
+
+/// For the holders of keys that are about to be withdrawn to say that they still use them.
+const OBJECTION_TIME: Duration = Duration::from_secs(5);
+/// Before a roll call that is not complete gives way to one for further names.
+const ROLL_TIME: Duration = Duration::from_secs(10);
+const LOOK_GAP: Duration = Duration::from_millis(100);
+
+/// A node and one of its signing keys.
+type Name = (NodeId, [u8; 32]);
+
+/// Each method blocks.
+pub struct Publisher {
+    reloader: Handle,
+    /// Of the log that the rest is about.
+    digest: [u8; 32],
+    uncalled: Vec<Name>,
+    present: BTreeSet<Name>,
+    called_at: Option<Instant>,
+    replaced: Vec<NodeId>,
+}
+
+/// Who runs under the whole log, by their own word.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Progress {
+    pub serial: u64,
+    /// Those that have links.
+    pub nodes: usize,
+    pub lagging: Vec<NodeId>,
+    /// Endpoints that have the change, but not the key that they are to change to.
+    pub lacking_next_key: Vec<NodeId>,
+    /// Members of an end whose places this change gives to other machines, which may not be running yet.
+    pub replaced: Vec<NodeId>,
+}
+
+impl Publisher {
+    pub fn new(reloader: Handle) -> Publisher {
+        let (digest, uncalled, present, called_at, replaced) = Default::default();
+        Publisher { reloader, digest, uncalled, present, called_at, replaced }
+    }
+
+    pub fn file(&self) -> Result<Vec<u8>> {
+        self.reloader.call(|node| node.log.to_file())
+    }
+
+    /// The same file again only calls the roll afresh.
+    pub fn publish(&mut self, file: &[u8], is_forced: bool) -> Result<Progress> {
+        let (log, charter) = self.reloader.call(|node| (node.gossip.log().clone(), node.charter.clone()))?;
+        let next_log = ChangeLog::from_file(file, charter.signer())?;
+        check_succession(&log, &next_log)?;
+        let next = next_log.amend(charter.clone());
+        let losers: Vec<_> = end_members(&charter).filter(|&member| next.revokes(&charter, member)).collect();
+        if !is_forced {
+            self.check_unused(&losers, &charter, &next)?;
+        }
+        self.reloader.call(|node| {
+            check_succession(node.gossip.log(), &next_log)?;
+            node.gossip.publish(next_log);
+            node.follow_log();
+            anyhow::Ok(())
+        })??;
+        self.begin()?;
+        let is_new = |&member: &NodeId| !next.accepted_keys(member).any(|keys| charter.accepts(member, keys));
+        self.replaced = end_members(&next).filter(is_new).collect();
+        self.progress()
+    }
+
+    /// Also calls the next names, if their time has come.
+    pub fn progress(&mut self) -> Result<Progress> {
+        let (digest, serial, names, successors) = self.reloader.call(|node| {
+            let successors =
+                node.charter.successors.iter().map(|it| (it.unverified().node, it.unverified().keys.signing.0));
+            (node.log.digest(), node.log.serial(), names(&node.charter), Vec::from_iter(successors))
+        })?;
+        if digest != self.digest {
+            self.begin()?;
+        }
+        let is_complete = self.gather()?;
+        if !self.uncalled.is_empty() && (is_complete || self.called_at.is_none_or(|at| at.elapsed() > ROLL_TIME)) {
+            let names = self.uncalled.drain(..self.uncalled.len().min(ROLL_NAMES_MAX)).collect();
+            self.call_roll(names)?;
+        }
+        let is_present = |node| self.present.range((node, [0; 32])..=(node, [u8::MAX; 32])).next().is_some();
+        let nodes: Vec<_> = names.into_iter().map(|(node, _)| node).dedup().collect();
+        let lacking = successors.into_iter().filter(|name| is_present(name.0) && !self.present.contains(name));
+        Ok(Progress {
+            serial,
+            nodes: nodes.len(),
+            lagging: nodes.into_iter().filter(|&node| !is_present(node)).collect(),
+            lacking_next_key: lacking.map(|(node, _)| node).collect(),
+            replaced: self.replaced.clone(),
+        })
+    }
+
+    fn begin(&mut self) -> Result<()> {
+        *self = Publisher::new(self.reloader.clone());
+        (self.digest, self.uncalled) = self.reloader.call(|node| (node.log.digest(), names(&node.charter)))?;
+        Ok(())
+    }
+
+    /// Asks the members that are to lose a key which ones they hold.
+    fn check_unused(&mut self, losers: &[NodeId], charter: &Charter, next: &Charter) -> Result<()> {
+        if losers.is_empty() {
+            return Ok(());
+        }
+        self.begin()?;
+        self.call_roll(losers.iter().flat_map(|&member| names_of(charter, member)).collect())?;
+        let asked_at = self.called_at.take().unwrap_or_else(Instant::now);
+        loop {
+            self.gather()?;
+            let holds_key = |charter, member| names_of(charter, member).any(|name| self.present.contains(&name));
+            let in_doubt: Vec<_> = losers.iter().copied().filter(|&member| !holds_key(next, member)).collect();
+            if in_doubt.is_empty() || asked_at.elapsed() > OBJECTION_TIME {
+                let Some(member) = in_doubt.into_iter().find(|&member| holds_key(charter, member)) else {
+                    return Ok(());
+                };
+                bail!("it would shut out the {member} that is running now. If that is meant, add --force");
+            }
+            std::thread::sleep(LOOK_GAP);
+        }
+    }
+
+    fn call_roll(&mut self, names: Vec<Name>) -> Result<()> {
+        let round = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let names = names.into_iter().map(|(node, key)| (node, PublicKey(key))).collect();
+        self.called_at = Some(Instant::now());
+        self.reloader.call(move |Reloader { gossip, key, .. }| gossip.call_roll(key, round, names))
+    }
+
+    /// Notes the replies so far, and returns whether those are all. Another endpoint's roll call counts as well.
+    fn gather(&mut self) -> Result<bool> {
+        let digest = self.digest;
+        let replies = self.reloader.call(move |node| {
+            let roll = node.gossip.roll().filter(|roll| roll.call.log_digest == digest)?;
+            Some((Vec::from_iter(roll.present()), roll.call.names.len()))
+        })?;
+        let (present, called) = replies.unwrap_or_default();
+        self.present.extend(present.iter().map(|&(node, key)| (node, key.0)));
+        Ok(present.len() == called)
+    }
+}
+
+fn check_succession(log: &ChangeLog, next: &ChangeLog) -> Result<()> {
+    let advice = "If the office has come from a backup, see `scree member restate --help`";
+    log.check_succession(next).map_err(|refusal| anyhow!("{refusal}. {advice}"))
+}
+
+fn end_members(charter: &Charter) -> impl Iterator<Item = NodeId> {
+    [NodeId::SENDER, NodeId::RECEIVER].into_iter().flat_map(|end| charter.members(end))
+}
+
+/// Of the ends' members, and then of all relays that have links.
+fn names(charter: &Charter) -> Vec<Name> {
+    let links = charter.topology.iter().flat_map(|topology| &topology.links);
+    let relays: BTreeSet<_> = links.flat_map(|&(a, b)| [a, b]).filter(|node| node.is_relay()).collect();
+    end_members(charter).chain(relays).flat_map(|node| names_of(charter, node)).collect()
+}
+
+fn names_of(charter: &Charter, node: NodeId) -> impl Iterator<Item = Name> {
+    charter.accepted_keys(node).map(move |keys| (node, keys.signing.0))
+}

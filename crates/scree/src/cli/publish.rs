@@ -1,0 +1,78 @@
+//! `scree publish`
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
+use scree_node::input;
+use scree_node::publisher::Progress;
+
+use super::admin::Admin;
+use super::tls::TlsOptions;
+
+/// An endpoint may first ask who still uses a key, and a large mesh's log takes a while to apply.
+const ANSWER_WAIT_MAX: Duration = Duration::from_secs(60);
+const LOOK_GAP: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+#[command(after_help = "Exits 1 if an endpoint has not confirmed. Relays that have not are only named, since a \
+                        corrupt one never does. It does no harm to run this again.")]
+pub struct Publish {
+    /// The file `membership` from the office
+    file: PathBuf,
+    /// The admin address of either endpoint, or of any of their members
+    #[arg(long, default_value = "127.0.0.1:7402")]
+    at: String,
+    /// How long to wait for all nodes to confirm
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    wait: u64,
+    // It gains the withdrawal of a key that a thief, or a machine that is to go, still uses. It is off because the same
+    // file can be a mistake that stops the stream. See journal/membership-log.md.
+    /// Withdraw an endpoint's key even though it is in use
+    #[arg(long)]
+    force: bool,
+    #[command(flatten)]
+    tls: TlsOptions,
+}
+
+impl Publish {
+    pub fn run(self) -> Result<()> {
+        let (file, at) = (input::MEMBERSHIP.read(&self.file)?, self.at.trim());
+        let admin = Admin::new(at, &self.tls, ANSWER_WAIT_MAX)?;
+        let answer = admin.put(if self.force { "/membership?force" } else { "/membership" }, &file);
+        let mut progress = parse(answer).with_context(|| format!("{at} has not taken {}", self.file.display()))?;
+        let (start, mut shown) = (Instant::now(), None);
+        loop {
+            let Progress { serial, nodes, lagging, lacking_next_key, .. } = &progress;
+            if shown.replace(lagging.len()) != Some(lagging.len()) {
+                let (count, seconds) = (nodes.saturating_sub(lagging.len()), start.elapsed().as_secs_f64());
+                outln!("{seconds:4.1} s: {count} of {nodes} nodes have confirmed serial {serial}")?;
+            }
+            if lagging.is_empty() && lacking_next_key.is_empty() || start.elapsed().as_secs() >= self.wait {
+                return judge(&progress);
+            }
+            std::thread::sleep(LOOK_GAP);
+            progress =
+                parse(admin.get("/membership/progress")).with_context(|| format!("{at} has stopped answering"))?;
+        }
+    }
+}
+
+fn parse(answer: Result<String>) -> Result<Progress> {
+    serde_json::from_str(&answer?).context("its answer is not an endpoint's")
+}
+
+fn judge(Progress { lagging, lacking_next_key, replaced, .. }: &Progress) -> Result<()> {
+    if !lagging.is_empty() {
+        outln!("not confirmed: {}", lagging.iter().join(" "))?;
+    }
+    let ends = lagging.iter().filter(|node| !node.is_relay() && !replaced.contains(node)).join(" and ");
+    ensure!(ends.is_empty(), "the {ends} may still believe in withdrawn keys: publish there too, and see its log");
+    let keyless = lacking_next_key.iter().join(" and ");
+    ensure!(
+        keyless.is_empty(),
+        "the {keyless} has not found its next key: make that with `scree rekey`, or install it"
+    );
+    Ok(())
+}
