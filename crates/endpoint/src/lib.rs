@@ -98,6 +98,7 @@ pub fn run_member(
     config: &Config,
     _identity: Identity,
     _network: impl Network,
+    _courier: Courier,
     _disk: Arc<dyn Disk>,
     _is_isolated: impl Fn() -> bool + Send + Sync + 'static,
     _on_ready: impl FnOnce(),

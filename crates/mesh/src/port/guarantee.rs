@@ -256,10 +256,8 @@ impl Port {
         }
     }
 
-    /// Its links are numbered by a topology that is gone, or its strikes are against a key that is.
-    pub(super) fn drop_ladder(&mut self) {
-        self.abandon_ladder_flights();
-        self.guarantee.ladder = None;
+    pub(super) fn redraw_ladder(&mut self, topology: &scree_base::Topology) {
+        self.with_ladder(|ladder, backlog| ladder.redraw(topology, backlog));
     }
 
     pub(super) fn abandon_ladder_flights(&mut self) {

@@ -15,13 +15,15 @@ impl Port {
         let has_new_key = key.public() != self.slide.key.public();
         self.seal.rekey(&key, Port::far_keys(&charter));
         let earlier = self.slide.reload(now, charter, key);
-        let has_new_links = earlier.topology != self.slide.charter.topology;
-        if has_new_key || has_new_links {
-            self.drop_ladder();
+        if has_new_key {
+            self.abandon_ladder_flights();
             self.abandon_flights();
         }
-        if has_new_links {
-            self.router.reload(self.slide.charter.topology.as_ref().expect("an endpoint's charter has the topology"));
+        if !earlier.has_same_topology(&self.slide.charter) {
+            let topology = self.slide.charter.topology.clone().expect("an endpoint's charter has the topology");
+            self.redraw_ladder(&topology);
+            self.abandon_flights();
+            self.router.reload(&topology);
             self.auditor = self.auditor.take().map(|_| Auditor::new(*self.slide.charter.signer()));
         }
         for relay in earlier.certificates.iter().map(|certificate| certificate.unverified().node) {
@@ -37,10 +39,10 @@ impl Port {
         self.outbox.handle_loss(0..self.outbox.end());
     }
 
-    /// All that was believed of the relay was learnt of whoever held its old key.
+    /// All that was believed of the relay was learnt of whoever held its old key. The ladder keeps its strikes, as it
+    /// does when a relay is healed. Otherwise routine re-keying would keep it from ever finding a path.
     fn start_afresh(&mut self, relay: NodeId) {
         self.router.start_afresh(relay);
-        self.drop_ladder();
         self.routes = Default::default();
         self.exclusions.retain(|&(excluded, _)| excluded != relay);
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use scree_base::Instant;
 
 use super::calendar::Calendar;
-use super::graph::{Hop, Path};
+use super::graph::{Graph, Hop, Path};
 use super::strikes::Strikes;
 use super::tuning::{
     DATA_BYTES_FIRST, DATA_BYTES_MAX, DATA_PER_OVERHEAD, EARNING, FILL, FULL_PACKET_TIME, HINT_PACKETS, LINE_SHARE,
@@ -78,6 +78,13 @@ impl Class {
             hint: None,
         };
         totals.map(class).collect()
+    }
+
+    pub fn redraw(&mut self, graph: &Graph) {
+        self.strikes.redraw(graph);
+        self.ready.retain(|flow| graph.has(&flow.path));
+        self.pinned.take_if(|path| !graph.has(path));
+        self.hint.take_if(|hint| !graph.has(&hint.path));
     }
 
     pub fn has_credit(&self) -> bool {
@@ -191,7 +198,6 @@ pub fn overhead_bytes(path: &[Hop]) -> usize {
 mod tests {
     use scree_base::{NodeId, Topology};
 
-    use super::super::graph::Graph;
     use super::super::tuning::{
         CEILING_MIN, COST_BYTES_MIN, HELD_BYTES_MAX, LINE_RATE, MBIT_S, PACKETS_PER_S, TRANSIT_BYTES,
     };

@@ -22,21 +22,40 @@ pub struct Graph {
     pub origin: NodeId,
     pub goal: NodeId,
     pub link_count: usize,
-    /// By [`NodeId::index`].
+    /// By [`NodeId::index`], and then in order of name.
     hops: Vec<Vec<Hop>>,
 }
 
 impl Graph {
     pub fn new(topology: &Topology, [origin, goal]: [NodeId; 2]) -> Graph {
-        let (mut hops, mut link_count) = (vec![Vec::new(); topology.node_count()], 0);
+        let mut graph = Graph { origin, goal, link_count: 0, hops: Vec::new() };
+        graph.redraw(topology);
+        graph
+    }
+
+    /// The links that stay keep their numbers, and no number is given out twice.
+    pub fn redraw(&mut self, topology: &Topology) {
+        let mut hops = vec![Vec::new(); topology.node_count()];
         for (from, neighbours) in topology.nodes().zip(topology.neighbours()) {
             for to in neighbours.into_iter().filter(|&to| from < to) {
-                hops[from.index()].push(Hop { link: link_count, to });
-                hops[to.index()].push(Hop { link: link_count, to: from });
-                link_count += 1;
+                let link = self.link(from, to).unwrap_or(self.link_count);
+                hops[from.index()].push(Hop { link, to });
+                hops[to.index()].push(Hop { link, to: from });
+                self.link_count = self.link_count.max(link + 1);
             }
         }
-        Graph { origin, goal, link_count, hops }
+        self.hops = hops;
+    }
+
+    /// Whether all links of a path from the origin are still there.
+    pub fn has(&self, path: &[Hop]) -> bool {
+        let tails = [self.origin].into_iter().chain(path.iter().map(|hop| hop.to));
+        tails.zip(path).all(|(from, hop)| self.link(from, hop.to) == Some(hop.link))
+    }
+
+    fn link(&self, from: NodeId, to: NodeId) -> Option<Link> {
+        let hops = self.hops.get(from.index())?;
+        Some(hops[hops.binary_search_by_key(&to, |hop| hop.to).ok()?].link)
     }
 
     pub fn node_count(&self) -> usize {

@@ -104,6 +104,18 @@ impl Ladder {
         }
     }
 
+    /// Forgets only the paths and the flights that have lost a link, and blames nobody for those.
+    pub fn redraw(&mut self, topology: &Topology, backlog: &mut impl Backlog) {
+        self.graph.redraw(topology);
+        let lost = self.flights.iter().filter(|(_, flight)| !self.graph.has(&flight.flow.path));
+        for packet in Vec::from_iter(lost.map(|(&packet, _)| packet)) {
+            self.land(backlog, packet);
+        }
+        self.search.redraw(&self.graph);
+        self.classes.iter_mut().for_each(|class| class.redraw(&self.graph));
+        self.hint.take_if(|hint| !self.graph.has(&hint.path));
+    }
+
     /// The fast router has been sending until now. On narrow links what it has left takes longer to clear than others may
     /// be spared, so those that were working are not closed until they have settled again.
     pub fn take_over(&mut self, now: Instant) {

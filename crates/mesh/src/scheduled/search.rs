@@ -41,6 +41,11 @@ impl Search {
         Search { links: vec![Record::default(); graph.link_count], fields: vec![Field::default(); classes] }
     }
 
+    pub fn redraw(&mut self, graph: &Graph) {
+        self.links.resize(graph.link_count, Record::default());
+        self.fields.fill(Field::default());
+    }
+
     pub fn begin_trial(&mut self, path: &[Hop]) {
         path.iter().for_each(|hop| self.links[hop.link].trials += 1);
     }

@@ -53,6 +53,11 @@ impl Strikes {
         }
     }
 
+    pub fn redraw(&mut self, graph: &Graph) {
+        self.counts.resize(graph.link_count, 0);
+        self.shortest.take_if(|path| !graph.has(path));
+    }
+
     pub fn count(&self, link: Link) -> u8 {
         self.counts[link]
     }

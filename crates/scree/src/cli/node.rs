@@ -44,8 +44,8 @@ impl Node {
         // Before any port, so that a second process on the same folder is told just that.
         if identity.charter.is_group(role) {
             let disk = scree_endpoint::lock_data(&config.endpoint()?.data)?;
-            let network = self.network(&config, &identity)?;
-            return scree_endpoint::run_member(&config, identity, network, disk, || false, || {});
+            let (network, courier) = self.network(&config, &identity)?;
+            return scree_endpoint::run_member(&config, identity, network, courier, disk, || false, || {});
         }
         let folders = scree_endpoint::lock_folders(&config)?;
         let (network, courier) = self.network(&config, &identity)?;
