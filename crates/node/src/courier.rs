@@ -142,7 +142,8 @@ impl Courier {
         let (mut stream, token) = (TcpStream::from_std(stream), self.next_token);
         self.poll.registry().register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
         self.calls.insert(token, call);
-        self.sockets.insert(call, Socket { stream, token, unsent: Vec::new() });
+        let unsent = if let Call::Dialled(_) = call { MAGIC.into() } else { Vec::new() };
+        self.sockets.insert(call, Socket { stream, token, unsent });
         Ok(())
     }
 

@@ -7,6 +7,7 @@
 mod cast;
 mod clock;
 mod decoders;
+mod gossip;
 mod group;
 mod port;
 mod quic;
@@ -32,7 +33,7 @@ pub struct Target {
 /// Borsh reserves up to 1 MiB on the word of a length field. No decoder may take much more than that.
 const DECODER_HEAP_BYTES_MAX: usize = (1 << 20) + (256 << 10);
 
-pub const TARGETS: [Target; 23] = [
+pub const TARGETS: [Target; 25] = [
     Target::decoder("frame", link::frame, link::frame_seeds),
     Target::decoder("connection", link::connection, link::connection_seeds),
     Target::decoder("record", account::record, account::record_seeds),
@@ -44,6 +45,8 @@ pub const TARGETS: [Target; 23] = [
     Target::decoder("batch", stream::batch, stream::batch_seeds),
     Target::decoder("config", files::config, files::config_seeds),
     Target::decoder("keys", files::keys, files::keys_seeds),
+    Target::decoder("membership", gossip::file, gossip::file_seeds),
+    Target::decoder("gossip", gossip::calls, gossip::call_seeds),
     Target::decoder("raft", raft::message, raft::message_seeds),
     Target { name: "member", run: raft::member, seeds: Vec::new, heap_bytes_max: raft::HEAP_BYTES_MAX },
     Target { name: "log", run: log::folder, seeds: log::folder_seeds, heap_bytes_max: log::HEAP_BYTES_MAX },

@@ -152,6 +152,10 @@ impl Ends for Ports {
 }
 
 impl Ports {
+    pub fn port_mut(&mut self, node: NodeId) -> Option<&mut Port> {
+        self.ports[node.index()].as_mut()
+    }
+
     /// The sender refuses what is beyond its window.
     fn submit(&mut self) {
         self.reach(SUBMITTED, self.saved + self.window.min(self.unsaved.len() as u64));

@@ -9,8 +9,8 @@ use super::callers::Callers;
 use super::message::Reader;
 use super::neighbour::{Debt, Neighbour};
 use super::tuning::{
-    ALL_REPEAT_BYTES_PER_S, BATCH_BYTES, CALL_TIME_MAX, DIAL_BURST, DIAL_GAP, DIALS_MAX, PATIENCE, REPEAT_BYTES_PER_S,
-    ROLL_NAMES_MAX, ROTA_GAP, TRIES,
+    ALL_REPEAT_BYTES_PER_S, BATCH_BYTES, CALL_TIME_MAX, DIAL_BURST, DIAL_GAP, DIALS_MAX, GREETINGS, PATIENCE,
+    REPEAT_BYTES_PER_S, ROLL_NAMES_MAX, ROTA_GAP, TRIES,
 };
 use super::{Message, Roll, RollCall, Summary};
 
@@ -160,7 +160,9 @@ impl Gossip {
         if self.rota_due_at().is_some_and(|at| at <= now) {
             let turn = (self.node.index() + self.rota_turns) % self.neighbours.len();
             self.neighbours.values_mut().nth(turn).into_iter().for_each(|it| it.tries = it.tries.max(1));
-            (self.rota_at, self.rota_turns) = (now + ROTA_GAP, self.rota_turns + 1);
+            // A node that has just started may be behind, and lets several neighbours know at once.
+            let gap = if self.rota_turns + 1 < self.neighbours.len().min(GREETINGS) { DIAL_GAP } else { ROTA_GAP };
+            (self.rota_at, self.rota_turns) = (now + gap, self.rota_turns + 1);
         }
         while let Some((_, peer)) = self.next_dial().filter(|&(at, _)| at <= now) {
             self.dial(now, peer);
@@ -180,7 +182,9 @@ impl Gossip {
         let ends = [NodeId::SENDER, NodeId::RECEIVER].into_iter().flat_map(|end| charter.accepted_of_end(end));
         self.endpoint_keys = ends.map(|it| (it.unverified().node, it.unverified().keys.signing)).collect();
         self.neighbours.retain(|&peer, _| charter.is_neighbour(peer));
-        charter.neighbours.iter().for_each(|&peer| _ = self.neighbours.entry(peer).or_default());
+        for &peer in &charter.neighbours {
+            self.neighbours.entry(peer).or_default().set_keys(charter.keys(peer).copied());
+        }
     }
 
     fn summary(&self) -> Summary {
@@ -303,7 +307,7 @@ impl Gossip {
         }
         match dial.answer.replace(has.clone()) {
             Some(earlier) if earlier == has => return false,
-            Some(_) => (neighbour.tries, neighbour.vain_calls) = (neighbour.tries.max(1), 0),
+            Some(_) => neighbour.vain_calls = 0,
             None => {}
         }
         let bytes_max = if hears_more && now < dial.began_at + CALL_TIME_MAX { BATCH_BYTES } else { 0 };

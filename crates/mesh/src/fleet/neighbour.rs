@@ -1,6 +1,6 @@
 //! When one neighbour is called, and how much it may be sent.
 
-use scree_base::{Instant, Position};
+use scree_base::{Instant, Position, PublicKeys};
 
 use super::tuning::{CALL_GAP, DOUBLINGS_MAX, FREE_COPIES};
 
@@ -16,9 +16,17 @@ pub(super) struct Neighbour {
     pub log: Option<Position>,
     pub log_debt: Debt,
     pub roll_debt: Debt,
+    keys: Option<PublicKeys>,
 }
 
 impl Neighbour {
+    /// A relay that has been cleaned does not pay for whoever had it before.
+    pub fn set_keys(&mut self, keys: Option<PublicKeys>) {
+        if std::mem::replace(&mut self.keys, keys) != keys {
+            self.log_debt = Debt::default();
+        }
+    }
+
     pub fn due_at(&self) -> Option<Instant> {
         let gap = CALL_GAP * (1 << self.vain_calls.min(DOUBLINGS_MAX));
         (self.tries > 0).then(|| self.called_at.map_or(Instant::START, |at| at + gap))

@@ -30,6 +30,8 @@ pub const DOUBLINGS_MAX: u32 = 4;
 pub const TRIES: u8 = 4;
 /// With no news, one neighbour after another gets a call at this pace.
 pub const ROTA_GAP: Duration = Duration::from_secs(2);
+/// So many get theirs right at the start.
+pub const GREETINGS: usize = 8;
 
 /// A neighbour can have the log, and each roll call with its heartbeats, so many times at full speed.
 pub const FREE_COPIES: usize = 3;

@@ -14,9 +14,9 @@ impl Roster {
     pub(super) fn revert(&mut self, earlier: Roster, restores_keys: bool) -> Result<()> {
         let seats = |roster: &Roster| roster.members.keys().filter(|node| !node.is_relay()).count();
         ensure!(seats(self) == seats(&earlier), "an end has grown since serial {}, which is final", earlier.serial);
-        let retired: BTreeSet<_> = self.retired_keys.iter().map(id).collect();
+        let in_use = self.keys_in_use();
         let revived =
-            earlier.keys().filter(|(_, key)| retired.contains(&id(key))).map(|(node, _)| node).dedup().join(" ");
+            earlier.keys().filter(|(_, key)| !in_use.contains(&id(key))).map(|(node, _)| node).dedup().join(" ");
         ensure!(
             restores_keys || revived.is_empty(),
             "that would bring back the withdrawn keys of {revived}. If nobody else has them, add --restore-keys"
@@ -43,8 +43,12 @@ impl Roster {
     }
 
     fn forget_retirement_of_keys_in_use(&mut self) {
-        let in_use: BTreeSet<_> = self.keys().map(|(_, key)| id(&key)).collect();
+        let in_use = self.keys_in_use();
         self.retired_keys.retain(|key| !in_use.contains(&id(key)));
+    }
+
+    fn keys_in_use(&self) -> BTreeSet<[u8; 32]> {
+        self.keys().map(|(_, key)| id(&key)).collect()
     }
 
     fn keys(&self) -> impl Iterator<Item = (NodeId, NodeKey)> {

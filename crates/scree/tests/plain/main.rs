@@ -14,6 +14,7 @@ mod logs;
 mod membership;
 mod mesh;
 mod mob;
+mod publishing;
 mod reading;
 mod replacements;
 mod restores;

@@ -9,7 +9,7 @@ use crate::mesh::{Mesh, NODES, Process, lines, wait_until};
 use crate::storage::replace_disk;
 
 /// The root key is in `office`, and no node's secret has ever been there.
-fn enrolled_mesh(links: &'static str) -> Mesh {
+pub fn enrolled_mesh(links: &'static str) -> Mesh {
     let mut mesh = Mesh::empty(links);
     NODES.into_iter().for_each(|node| keygen(&mesh, node));
     mesh.succeed(&format!("init --topology topology.json --keys . --dir office --first-port {}", mesh.first_port), "");
@@ -19,11 +19,11 @@ fn enrolled_mesh(links: &'static str) -> Mesh {
 }
 
 /// Writes `NAME.key` and `NAME.pub`.
-fn keygen(mesh: &Mesh, name: &str) {
+pub fn keygen(mesh: &Mesh, name: &str) {
     fs::write(mesh.path(&format!("{name}.pub")), mesh.succeed(&format!("keygen {name}.key"), "")).unwrap();
 }
 
-fn deploy(mesh: &Mesh, node: &str) {
+pub fn deploy(mesh: &Mesh, node: &str) {
     let (from, to) = (mesh.path("office").join(node), mesh.path(node));
     assert!(!from.join("node.key").exists());
     mesh.copy_folder(&from, &to);
@@ -32,11 +32,11 @@ fn deploy(mesh: &Mesh, node: &str) {
 
 /// Returns the nodes whose charters have changed.
 #[track_caller]
-fn member(mesh: &Mesh, change: &str) -> String {
+pub fn member(mesh: &Mesh, change: &str) -> String {
     mesh.succeed(&format!("member --dir office {change}"), "").rsplit(": ").next().unwrap().trim().to_owned()
 }
 
-fn install(node: &str) -> String {
+pub fn install(node: &str) -> String {
     format!("install --config {node}/config.toml --charter office/{node}/charter")
 }
 
@@ -57,7 +57,7 @@ fn change_key(mesh: &Mesh, load: &Load, node: &str, key: &str) {
     load.flows();
 }
 
-fn finish(mesh: &Mesh, load: Load) {
+pub fn finish(mesh: &Mesh, load: Load) {
     load.finish();
     assert_eq!(mesh.get("sender", "/exclusions").1, "[]");
 }

@@ -2,6 +2,7 @@
 
 mod decisions;
 mod faults;
+mod reload;
 mod turns;
 
 use std::iter::Peekable;

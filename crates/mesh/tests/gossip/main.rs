@@ -1,0 +1,153 @@
+//! The membership log and its roll call, among relays that withhold, lie, forge and crowd.
+
+mod world;
+
+use itertools::Itertools;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use scree_base::{NodeId, Position, Topology};
+use scree_mesh::fleet::tuning::{CALLERS_MAX, FREE_COPIES, REPEAT_BYTES_PER_S};
+use scree_mesh::fleet::{Action, Heartbeat, Message, Reply, RollCall, Summary};
+use world::{Lie, World};
+
+const LIES: [Lie; 3] = [Lie::Silence, Lie::HasNothing, Lie::Trickle];
+const R0: NodeId = NodeId::relay(0);
+
+fn relays(count: u32) -> impl Iterator<Item = NodeId> + Clone {
+    (0..count).map(NodeId::relay)
+}
+
+/// The first `honest` relays lie in a row between the ends. The others are corrupt, and have no links yet.
+fn row(honest: u32, count: u32) -> Topology {
+    let nodes = [NodeId::SENDER].into_iter().chain(relays(honest)).chain([NodeId::RECEIVER]);
+    Topology { relays: count, links: nodes.tuple_windows().collect() }
+}
+
+fn besieged(topology: Topology, honest: u32, lies: &[Lie]) -> World {
+    let mut world = World::new(topology);
+    world.corrupt = relays(world.topology.relays).skip(honest as usize).zip(lies.iter().copied().cycle()).collect();
+    world.flaps = true;
+    world
+}
+
+/// 400 of 600 are corrupt, and each has about eight links.
+fn siege() -> World {
+    let (mut topology, mut rng) = (row(200, 600), ChaCha8Rng::seed_from_u64(1));
+    let links = relays(600).cycle().take(2100).map(|relay| (relay, NodeId::relay(rng.random_range(0..600))));
+    topology.links.extend(links.filter(|(a, b)| a != b));
+    besieged(topology, 200, &LIES)
+}
+
+fn all_have_log(world: &mut World) -> bool {
+    world.honest().all(|node| world.has_log(node))
+}
+
+fn all_are_present(world: &mut World) -> bool {
+    world.present().eq(world.honest())
+}
+
+#[test]
+fn new_keys_for_all_reach_every_honest_relay_of_a_siege_and_the_roll_names_just_those() {
+    let mut world = siege();
+    world.rekey(world.topology.nodes());
+    let spread = world.run_until(30, all_have_log);
+    let confirmed = spread + world.run_until(30 - spread.as_secs() - 1, all_are_present);
+    println!(
+        "{spread:?} to spread, {confirmed:?} to confirm, {} bytes a node",
+        world.sent_bytes.values().sum::<usize>() / 202
+    );
+
+    // Healed relays come back with nothing but their first charter, in which every key is now wrong.
+    let is_reachable = |relay: &NodeId| world.topology.neighbours()[relay.index()].iter().any(|&it| world.has_log(it));
+    let healed = Vec::from_iter(relays(600).skip(200).filter(is_reachable).take(30));
+    let (quiet, greedy): (Vec<_>, Vec<_>) =
+        healed.iter().partition(|it| world.corrupt.remove(it) == Some(Lie::Silence));
+    healed.into_iter().for_each(|relay| world.restart_on_empty_disk(relay));
+    println!("{:?} to catch up", world.run_until(30, |world| quiet.iter().all(|&relay| world.has_log(relay))));
+    // The others have used up their allowance. They get a new one with a new key, or else have to wait.
+    let (rekeyed, _) = greedy.split_at(greedy.len() / 2);
+    world.rekey(rekeyed.iter().copied());
+    world.run_until(30, |world| rekeyed.iter().all(|&relay| world.has_log(relay)));
+    println!("{:?} more for the rest", world.run_until(120, all_have_log));
+}
+
+/// Its relays have the highest names, and so are called last.
+#[test]
+fn four_hundred_stalling_neighbours_cost_a_lone_path_under_half_a_minute_at_each_relay() {
+    let path = [NodeId::SENDER, NodeId::relay(400), NodeId::relay(401), NodeId::RECEIVER];
+    let links = path.into_iter().tuple_windows().chain(relays(402).skip(400).cartesian_product(relays(400)));
+    let mut world = World::new(Topology { relays: 402, links: links.collect() });
+    (world.corrupt, world.flaps) = (relays(400).map(|relay| (relay, Lie::Silence)).collect(), true);
+    world.rekey([R0]);
+    println!("{:?} for two relays", world.run_until(60, all_have_log));
+}
+
+#[test]
+fn an_idle_relay_makes_a_call_every_two_seconds_whatever_its_neighbours_say() {
+    let mut topology = row(3, 403);
+    topology.links.extend(relays(3).cartesian_product(relays(403).skip(3)));
+    let mut world = besieged(topology, 3, &LIES);
+    world.rekey(relays(403));
+    world.run(200);
+    let before = world.dials;
+    world.run(100);
+    assert!(world.dials - before <= 50 * world.honest().count(), "{} calls", world.dials - before);
+}
+
+#[test]
+fn a_neighbour_that_keeps_claiming_to_have_nothing_gets_few_copies() {
+    for lie in [Lie::HasNothing, Lie::Trickle] {
+        let (mut topology, liar) = (row(1, 600), NodeId::relay(1));
+        topology.links.push((R0, liar));
+        let mut world = besieged(topology, 1, &[lie]);
+        world.rekey(relays(600));
+        let end = world.now + std::time::Duration::from_secs(600);
+        world.run_until(601, |world| {
+            world.intrude(R0, &[Message::Ask { caller: liar, has: Summary::default() }]);
+            world.now >= end
+        });
+        let (sent, log) = (world.sent_bytes[&(R0, liar)], world.log.bytes());
+        assert!(sent > log && sent < FREE_COPIES * log + 600 * 3 / 2 * REPEAT_BYTES_PER_S as usize, "{sent} of {log}");
+    }
+}
+
+#[test]
+fn a_crowd_at_the_callers_own_address_does_not_keep_the_log_out() {
+    let mut world = besieged(row(1, 600), 1, &[Lie::Silence]);
+    world.rekey(relays(600));
+    // No call without news lasts for a round trip.
+    let took = world.run_until(30, |world| {
+        (0..CALLERS_MAX / 3).for_each(|_| _ = world.intrude(R0, &[]));
+        world.has_log(R0)
+    });
+    println!("{took:?}");
+}
+
+#[test]
+fn no_relays_key_can_forge_or_roll_back_anything() {
+    let mut world = World::new(row(2, 2));
+    let stolen = world.key(NodeId::SENDER);
+    world.rekey([NodeId::SENDER]);
+    let first = world.log.blocks_after(Position::default()).next().unwrap().clone();
+    world.corrupt.insert(NodeId::RECEIVER, Lie::Silence);
+    world.rekey([R0]);
+    world.run_until(30, all_are_present);
+    let (thief, roll) = (world.key(NodeId::relay(1)), world.nodes[R0.index()].roll().unwrap());
+    let (id, call) = (roll.id(), RollCall { round: u64::MAX, ..RollCall::clone(&roll.call) });
+    let signature = *thief.sign(Heartbeat { roll_digest: roll.call.digest(), report: Vec::new() }).signature();
+    let mut new_volume = first.unverified().clone();
+    new_volume.position = Position { volume: 9, serial: 9, blocks: 1 };
+    for (message, is_forged) in [
+        (Message::Block(first), false),
+        (Message::Block(thief.sign(new_volume)), true),
+        (Message::RollCall(stolen.sign(call.clone())), true),
+        (Message::RollCall(thief.sign(RollCall { origin: NodeId::relay(1), ..call })), true),
+        (Message::Reply(id, Reply { index: NodeId::RECEIVER.index() as u16, report: Vec::new(), signature }), true),
+    ] {
+        let call = world.intrude(R0, &[message]);
+        assert_eq!(world.nodes[R0.index()].poll_action(), is_forged.then_some(Action::Close(call)));
+        world.run(3);
+        assert!(all_have_log(&mut world) && all_are_present(&mut world));
+        assert_eq!(world.nodes[R0.index()].roll().unwrap().id(), id);
+    }
+}

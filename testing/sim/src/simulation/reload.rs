@@ -1,0 +1,23 @@
+//! Changes of membership, as far as the endpoints' routing is concerned.
+
+use scree_base::{Authority, NodeId, SecretKey, Topology};
+
+use super::{Simulation, charter};
+use crate::Ports;
+
+impl Simulation<Ports> {
+    /// Tells both ends of these links, and of a new key of one relay. The relays are not told. The charters have another
+    /// root, so nobody can be convicted afterwards.
+    pub fn reload_ends(&mut self, topology: Topology, rekeyed: NodeId) {
+        let [root, new_key] = [(); 2].map(|()| SecretKey::generate(&mut self.rng));
+        let keys = |node: NodeId| if node == rekeyed { &new_key } else { &self.keys[node.index()] }.public();
+        let authority = Authority::new(root.clone(), topology, keys).expect("a checked topology");
+        for end in [NodeId::SENDER, NodeId::RECEIVER] {
+            let (now, key) = (self.clock(end), self.keys[end.index()].clone());
+            if let Some(port) = self.ends.port_mut(end) {
+                port.reload(now, charter(&authority, &root.public().signing, end), key);
+            }
+            self.wake_process(end);
+        }
+    }
+}
