@@ -90,6 +90,7 @@ impl Publisher {
         if !self.uncalled.is_empty() && (is_complete || self.called_at.is_none_or(|at| at.elapsed() > ROLL_TIME)) {
             let names = self.uncalled.drain(..self.uncalled.len().min(ROLL_NAMES_MAX)).collect();
             self.call_roll(names)?;
+            self.gather()?;
         }
         let is_present = |node| self.present.range((node, [0; 32])..=(node, [u8::MAX; 32])).next().is_some();
         let nodes: Vec<_> = names.into_iter().map(|(node, _)| node).dedup().collect();
