@@ -2,7 +2,7 @@
 //! relay is a puppet.
 
 use std::ffi::CString;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
@@ -58,21 +58,15 @@ pub fn run(args: &Args) -> Result<()> {
         let namespace = outside.as_ref().map(|_| Namespace::open(path)).transpose()?;
         let route = FaultyRoute { board: board.clone(), links: None, namespace };
         let courier = Courier::beside(&mut sockets.0, config.listen, route)?;
-        return serve(
-            args,
-            &config,
-            identity,
-            (kernel::counted(sockets, board.clone(), outside, only), courier),
-            board,
-        );
+        return serve(args, &config, identity, kernel::counted(sockets, board.clone(), outside, only), courier, board);
     }
     let ((mut tcp, udp), lines) = (listen(&config, &identity)?, Lines::in_memory(Memory::open(&args.lines)?));
     let links = Some(Links::new(config.node, identity.charter.neighbours.clone(), board.clone(), lines.clone()));
-    let courier =
-        Courier::beside(&mut tcp, config.listen, FaultyRoute { board: board.clone(), links, namespace: None })?;
+    let route = FaultyRoute { board: board.clone(), links, namespace: None };
+    let courier = Courier::beside(&mut tcp, config.listen, route)?;
     let datagrams = FaultyDatagrams::new(udp, &identity.charter, board.clone(), lines.clone());
     let wire = FaultyWire::new(tcp, &identity.charter, board.clone(), lines);
-    serve(args, &config, identity, (Dual { wire, datagrams, only }, courier), board)
+    serve(args, &config, identity, Dual { wire, datagrams, only }, courier, board)
 }
 
 fn listen(config: &Config, identity: &Identity) -> Result<(Tcp, Udp)> {
@@ -86,7 +80,8 @@ fn serve(
     args: &Args,
     config: &Config,
     identity: Identity,
-    (network, courier): (impl Network, Courier),
+    network: impl Network,
+    courier: Courier,
     board: Arc<Board>,
 ) -> Result<()> {
     let Some(endpoint) = &config.endpoint else {
@@ -101,11 +96,17 @@ fn serve(
         board.add(Gauge::Starts, 1);
         return Ok(mesh.run(|_, _| {})?);
     };
-    let disk: Arc<dyn Disk> = Arc::new(VolatileDisk::new(Folder::lock(&endpoint.data)?, Undo::beside(&endpoint.data))?);
-    let anchor = VolatileDisk::new(lock_anchor(config, &disk)?, Undo::beside(&anchor_path(config)?))?;
-    scree_endpoint::run_endpoint(config, identity, network, courier, [disk, Arc::new(anchor)], || {
-        board.add(Gauge::Starts, 1)
-    })
+    let volatile = |folder, path: &Path| -> Result<Arc<dyn Disk>> {
+        Ok(Arc::new(VolatileDisk::new(folder, Undo::beside(path))?.slowed_by(board.clone())))
+    };
+    let (disk, on_ready) = (volatile(Folder::lock(&endpoint.data)?, &endpoint.data)?, || board.add(Gauge::Starts, 1));
+    if identity.charter.is_group(args.node) {
+        let board = board.clone();
+        let is_isolated = move || board.get(Gauge::Isolated) != 0;
+        return scree_endpoint::run_member(config, identity, network, courier, disk, is_isolated, on_ready);
+    }
+    let anchor = volatile(lock_anchor(config, &disk)?, &anchor_path(config)?)?;
+    scree_endpoint::run_endpoint(config, identity, network, courier, [disk, anchor], on_ready)
 }
 
 /// For comparing the two. All nodes inherit the variable from whatever started the lab.

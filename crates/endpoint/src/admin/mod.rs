@@ -1,5 +1,6 @@
-//! The operator's view of an endpoint, over HTTP. It changes nothing but by what the root has signed.
+//! The operator's view of an endpoint, over HTTP. Only `group` and `membership` change anything.
 
+mod group;
 mod membership;
 mod pace;
 mod page;
@@ -21,7 +22,7 @@ use tokio::sync::Mutex;
 use tokio_stream::{StreamExt, once};
 
 use self::relays::Places;
-use super::driver::Role;
+use super::driver::{Driver, Role};
 use super::exclusions::Exclusions;
 use super::papers::Papers;
 use super::watch::{Health, Second, Status, Watch};
@@ -39,11 +40,16 @@ const INDEX: &str = "\
 /layout        where those relays lie between the endpoints
 /exclusions    every exclusion so far
 /evidence/ID   the file that `scree evidence verify` checks
-/membership    the log that has been published
+/membership    the log that `scree publish` has put here
+
+POST /group/handover[/NAME]  passes the lead to another member
+POST /group/excuse/NAME      lets a group that waits for that member go on without it
+POST /group/overrule, /group/allow-plain-clients   what `scree reinstate --at` sends
 ";
 
 pub struct Admin<R> {
     watch: Arc<Watch<R>>,
+    driver: Arc<Driver<R>>,
     exclusions: Exclusions,
     papers: Papers,
     /// Worked out for the first viewer of each charter, by its serial, since a huge mesh takes a moment.
@@ -63,12 +69,12 @@ struct Entry {
 type Failure = (StatusCode, String);
 
 impl<R: Role> Admin<R> {
-    pub fn new(watch: Arc<Watch<R>>, exclusions: Exclusions, papers: Papers) -> Admin<R> {
-        Admin { watch, exclusions, papers, places: Mutex::default() }
+    pub fn new(watch: Arc<Watch<R>>, driver: Arc<Driver<R>>, exclusions: Exclusions, papers: Papers) -> Admin<R> {
+        Admin { watch, driver, exclusions, papers, places: Mutex::default() }
     }
 
     pub fn routes(self, reloader: scree_node::reload::Handle) -> Router {
-        let front = if self.papers.charter().node == NodeId::SENDER {
+        let front = if self.papers.charter().node.end() == NodeId::SENDER {
             page::routes()
         } else {
             Router::new().route("/", get(INDEX))
@@ -85,6 +91,7 @@ impl<R: Role> Admin<R> {
             .route("/layout", get(Self::layout))
             .route("/exclusions", get(Self::exclusions))
             .route("/evidence/{id}", get(Self::evidence))
+            .merge(group::routes(self.driver.clone()))
             .fallback((StatusCode::NOT_FOUND, INDEX))
             .with_state(Arc::new(self));
         pace::limit(routes.merge(membership::routes(reloader)))

@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use bytes::Bytes;
 use scree_base::{NodeId, SecretKey};
-use scree_group::{Config, Done, Event, Holder, Job, Member, OnDamage, Point, Roster, Snapshot, Store, Worker};
+use scree_group::{
+    Config, Done, Event, Holder, Job, Member, OnDamage, Point, Roster, Snapshot, Store, Witness, Worker,
+};
 use scree_group_net::{Arrival, Transport};
 use scree_log::{Folder, Log};
 
@@ -71,7 +73,7 @@ pub fn run(seat: usize, addresses: &[SocketAddr], folder: &Path, rate: u32) -> R
             Ok(Input::Done(done)) => member.handle_done(done),
             Ok(Input::HandOver) => _ = member.hand_over(None)?,
             Ok(Input::Stop) => return Ok(()),
-            Err(_) => {}
+            Ok(Input::Arrival(Arrival::Gossip(..))) | Err(_) => {}
         }
         member.handle_timeout(origin + started.elapsed());
         while let Some(event) = member.poll_event() {
@@ -115,7 +117,8 @@ impl Load {
             // It stands in for the far end, which is sound only while no majority loses its disks.
             Event::Lead { needs_incarnation: true, .. } => {
                 member.propose_adoption(member.report().committed.position, Bytes::new())?;
-                member.propose_incarnation(member.incarnation() + 1)?;
+                let granted = Witness::default().admit(member.introduction())?;
+                member.propose_incarnation(granted.expect("it needs one"))?;
             }
             Event::Commit(entry) => {
                 if let Some((point, proposed)) = self.under_way.pop_front_if(|(point, _)| *point == entry.point) {

@@ -1,48 +1,129 @@
-//! A client of an endpoint's admin address.
+//! Talks to the admin addresses of one end.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use itertools::Itertools;
 use scree_api::{Address, Tls};
+use scree_endpoint::Summary;
 use scree_node::process::printable;
+use serde::Deserialize;
 use tokio_rustls::rustls::crypto::ring;
-use ureq::http::Response;
 use ureq::tls::{ClientCert, PemItem, PrivateKey, TlsConfig};
-use ureq::{Agent, Body};
 
 use super::tls::TlsOptions;
 
+/// Within the ten seconds that monitoring systems commonly allow a check.
+const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
+/// For the other members, once the leader has answered.
+const STRAGGLER_WAIT_MAX: Duration = Duration::from_millis(200);
 /// Of a refusal, which may be a proxy's whole page.
 const QUOTED_CHARS_MAX: usize = 200;
 
+#[derive(clap::Args)]
+pub struct Admins {
+    /// An endpoint's admin address, or those of a group's members with commas between them
+    #[arg(long, default_value = "127.0.0.1:7402")]
+    at: String,
+    #[command(flatten)]
+    tls: TlsOptions,
+}
+
+pub struct Answer {
+    pub admin: Admin,
+    pub json: String,
+    pub status: Status,
+}
+
+#[derive(Deserialize)]
+pub struct Status {
+    #[serde(flatten)]
+    pub summary: Summary,
+    pub saved_through: u64,
+    pub log_bytes: u64,
+}
+
 pub struct Admin {
-    agent: Agent,
+    agent: ureq::Agent,
     address: Address,
     has_tls: bool,
 }
 
-impl Admin {
-    pub fn new(at: &str, tls: &TlsOptions, patience: Duration) -> Result<Admin> {
-        let tls = tls.load()?;
-        let address = Address::parse(at, tls.is_some())?;
-        let mut config = Agent::config_builder().proxy(None).http_status_as_error(false).max_redirects(0);
+impl Admins {
+    /// Gives at least one status. The first speaks for the end: the leader's, or else one of the latest term.
+    pub fn ask(&self) -> Result<Vec<Answer>> {
+        self.gather().with_context(|| format!("No status from {}", self.at.trim()))
+    }
+
+    fn gather(&self) -> Result<Vec<Answer>> {
+        let (sender, outcomes) = mpsc::channel();
+        for (index, admin) in self.each()?.into_iter().enumerate() {
+            let sender = sender.clone();
+            thread::Builder::new().spawn(move || drop(sender.send((index, admin.ask()))))?;
+        }
+        drop(sender);
+        let (mut answers, mut errors) = (Vec::<Answer>::new(), Vec::new());
+        let patience = |has_leader| if has_leader { STRAGGLER_WAIT_MAX } else { Duration::MAX };
+        while let Ok((index, outcome)) = outcomes.recv_timeout(patience(answers.iter().any(Answer::leads))) {
+            outcome.map_or_else(|error| errors.push((index, error)), |answer| answers.push(answer));
+        }
+        let reasons = errors.iter().sorted_by_key(|(index, _)| index).map(|(_, error)| format!("{error:#}"));
+        ensure!(!answers.is_empty(), "{}", reasons.dedup().join("; "));
+        let is_one_end = answers.iter().map(|answer| answer.status.summary.node.end()).all_equal();
+        ensure!(is_one_end, "these are addresses of both ends; ask one end at a time");
+        let rank = |answer: &Answer| (answer.leads(), answer.status.summary.group.as_ref().map(|group| group.term));
+        answers.sort_by_key(|answer| (std::cmp::Reverse(rank(answer)), answer.status.summary.node));
+        Ok(answers)
+    }
+
+    fn each(&self) -> Result<Vec<Admin>> {
+        let tls = self.tls.load()?;
+        let addresses = Address::parse_list(&self.at, tls.is_some())?;
+        let mut config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).max_redirects(0);
         if let Some(tls) = &tls {
             config = config.tls_config(tls_config(&tls.checked()?)?);
         }
-        Ok(Admin { agent: config.timeout_global(Some(patience)).build().new_agent(), address, has_tls: tls.is_some() })
+        let agent = config.timeout_global(Some(ANSWER_WAIT_MAX)).build().new_agent();
+        Ok(addresses
+            .into_iter()
+            .map(|address| Admin { agent: agent.clone(), address, has_tls: tls.is_some() })
+            .collect())
+    }
+}
+
+impl Answer {
+    /// A lone endpoint does.
+    pub fn leads(&self) -> bool {
+        let Summary { node, group, .. } = &self.status.summary;
+        group.as_ref().is_none_or(|group| group.leader == Some(*node))
+    }
+}
+
+impl Admin {
+    /// Gives the endpoint's words.
+    pub fn order(&self, path: &str) -> Result<String> {
+        let words = self.read(self.agent.post(format!("{}{path}", self.address)).send_empty())?;
+        Ok(printable(words.trim()))
     }
 
-    pub fn get(&self, path: &str) -> Result<String> {
-        self.read(self.agent.get(format!("{}{path}", self.address)).call())
+    /// Gets what is at `path`, or puts `file` there, for a request that may take long.
+    pub fn exchange(&self, path: &str, file: Option<&[u8]>, patience: Duration) -> Result<String> {
+        let (url, patience) = (format!("{}{path}", self.address), Some(patience));
+        self.read(match file {
+            None => self.agent.get(url).config().timeout_global(patience).build().call(),
+            Some(file) => self.agent.put(url).config().timeout_global(patience).build().send(file),
+        })
     }
 
-    pub fn put(&self, path: &str, body: &[u8]) -> Result<String> {
-        self.read(self.agent.put(format!("{}{path}", self.address)).send(body))
+    fn ask(self) -> Result<Answer> {
+        let json = self.read(self.agent.get(format!("{}/status", self.address)).call())?;
+        let status = serde_json::from_str(&json).context("its answer is not an endpoint's status")?;
+        Ok(Answer { admin: self, json, status })
     }
 
-    fn read(&self, response: Result<Response<Body>, ureq::Error>) -> Result<String> {
+    fn read(&self, response: Result<ureq::http::Response<ureq::Body>, ureq::Error>) -> Result<String> {
         let mut response = match response {
             Err(ureq::Error::Protocol(_)) if !self.has_tls => {
                 bail!(

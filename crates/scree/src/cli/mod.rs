@@ -11,6 +11,7 @@ macro_rules! outln {
 mod access;
 mod admin;
 mod check;
+mod group;
 mod init;
 mod lines;
 mod member;
@@ -49,6 +50,9 @@ pub enum Command {
     Member(member::Member),
     /// Have the mesh carry signed changes to every node, and name those that lag
     Publish(publish::Publish),
+    /// Hand over the lead of a group, or end its wait for a member
+    #[command(subcommand)]
+    Group(group::Group),
     /// Put a new charter or key in a node's folder, if it fits and is not an old one
     Install(upkeep::Install),
     /// Check a config or a topology, and count its paths
@@ -99,6 +103,7 @@ impl Command {
             Command::Rekey(rekey) => rekey.run(),
             Command::Member(member) => member.run(),
             Command::Publish(publish) => publish.run(),
+            Command::Group(group) => group.run(),
             Command::Install(install) => install.run(),
             Command::Check(check) => check.run(),
             Command::Access(access) => access.run(),

@@ -8,8 +8,7 @@ use itertools::Itertools;
 use scree_node::input;
 use scree_node::publisher::Progress;
 
-use super::admin::Admin;
-use super::tls::TlsOptions;
+use super::admin::{Admins, Answer};
 
 /// An endpoint may first ask who still uses a key, and a large mesh's log takes a while to apply.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(60);
@@ -21,9 +20,6 @@ const LOOK_GAP: Duration = Duration::from_millis(500);
 pub struct Publish {
     /// The file `membership` from the office
     file: PathBuf,
-    /// The admin address of either endpoint, or of any of their members
-    #[arg(long, default_value = "127.0.0.1:7402")]
-    at: String,
     /// How long to wait for all nodes to confirm
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     wait: u64,
@@ -33,15 +29,16 @@ pub struct Publish {
     #[arg(long)]
     force: bool,
     #[command(flatten)]
-    tls: TlsOptions,
+    admins: Admins,
 }
 
 impl Publish {
     pub fn run(self) -> Result<()> {
-        let (file, at) = (input::MEMBERSHIP.read(&self.file)?, self.at.trim());
-        let admin = Admin::new(at, &self.tls, ANSWER_WAIT_MAX)?;
-        let answer = admin.put(if self.force { "/membership?force" } else { "/membership" }, &file);
-        let mut progress = parse(answer).with_context(|| format!("{at} has not taken {}", self.file.display()))?;
+        let file = input::MEMBERSHIP.read(&self.file)?;
+        let Answer { admin, status, .. } = self.admins.ask()?.remove(0);
+        let (node, path) = (status.summary.node, if self.force { "/membership?force" } else { "/membership" });
+        let answer = parse(admin.exchange(path, Some(&file), ANSWER_WAIT_MAX));
+        let mut progress = answer.with_context(|| format!("the {node} has not taken {}", self.file.display()))?;
         let (start, mut shown) = (Instant::now(), None);
         loop {
             let Progress { serial, nodes, lagging, lacking_next_key, .. } = &progress;
@@ -53,8 +50,8 @@ impl Publish {
                 return judge(&progress);
             }
             std::thread::sleep(LOOK_GAP);
-            progress =
-                parse(admin.get("/membership/progress")).with_context(|| format!("{at} has stopped answering"))?;
+            let answer = parse(admin.exchange("/membership/progress", None, ANSWER_WAIT_MAX));
+            progress = answer.with_context(|| format!("the {node} has taken the file, but has stopped answering"))?;
         }
     }
 }

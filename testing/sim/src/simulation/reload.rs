@@ -2,7 +2,7 @@
 
 use scree_base::{Authority, NodeId, SecretKey, Topology};
 
-use super::{Simulation, charter};
+use super::Simulation;
 use crate::Ports;
 
 impl Simulation<Ports> {
@@ -10,12 +10,16 @@ impl Simulation<Ports> {
     /// root, so nobody can be convicted afterwards.
     pub fn reload_ends(&mut self, topology: Topology, rekeyed: NodeId) {
         let [root, new_key] = [(); 2].map(|()| SecretKey::generate(&mut self.rng));
-        let keys = |node: NodeId| if node == rekeyed { &new_key } else { &self.keys[node.index()] }.public();
+        let keys = |node: NodeId| if node == rekeyed { &new_key } else { &self.papers.keys[node.index()] }.public();
         let authority = Authority::new(root.clone(), topology, keys).expect("a checked topology");
         for end in [NodeId::SENDER, NodeId::RECEIVER] {
-            let (now, key) = (self.clock(end), self.keys[end.index()].clone());
+            let (now, key) = (self.clock(end), self.papers.keys[end.index()].clone());
             if let Some(port) = self.ends.port_mut(end) {
-                port.reload(now, charter(&authority, &root.public().signing, end), key);
+                port.reload(
+                    now,
+                    authority.charter(end).verify(&root.public().signing).expect("it was just signed"),
+                    key,
+                );
             }
             self.wake_process(end);
         }
