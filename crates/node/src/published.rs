@@ -41,6 +41,13 @@ pub fn load(config: &Config, charter: &Verified<Charter>) -> Result<ChangeLog> {
     Ok(newest)
 }
 
+/// Brings the charter from `path` up to date, if an endpoint has its config in the same folder.
+pub fn amend_from_beside(path: &Path, charter: Verified<Charter>) -> Result<Verified<Charter>> {
+    let folder = path.with_file_name(FOLDER);
+    let log = folder.is_dir().then(|| read_if_there(&folder.join(name(&charter)), charter.signer()));
+    Ok(log.transpose()?.unwrap_or_default().amend(charter))
+}
+
 /// The roster that goes with a member's `charter`, if that has come from the log.
 pub(crate) fn read_group(config: &Config, charter: &Verified<Charter>) -> Result<Verified<scree_group::Roster>> {
     let change = load(config, charter)?.changes().find(|change| change.edition == charter.edition);
@@ -48,8 +55,8 @@ pub(crate) fn read_group(config: &Config, charter: &Verified<Charter>) -> Result
     charter_file::check_group(roster, charter).context("the stored membership log lacks the group's members")
 }
 
-/// Writes the copies that differ, and tries all of them even if one fails.
-pub(crate) fn store(config: &Config, charter: &Verified<Charter>, log: &ChangeLog) -> Result<()> {
+/// Writes the copies that differ, and gives the outcome for each.
+pub(crate) fn store(config: &Config, charter: &Verified<Charter>, log: &ChangeLog) -> Vec<Result<()>> {
     let file = log.to_file();
     let store = |path: &PathBuf| {
         if std::fs::read(path).is_ok_and(|stored| stored == file) {
@@ -60,7 +67,7 @@ pub(crate) fn store(config: &Config, charter: &Verified<Charter>, log: &ChangeLo
         }
         output::put(path, &file)
     };
-    paths(config, charter).iter().map(store).fold(Ok(()), Result::and)
+    paths(config, charter).iter().map(store).collect()
 }
 
 pub(crate) fn is_stored(config: &Config, charter: &Verified<Charter>) -> bool {
@@ -79,5 +86,9 @@ fn paths(config: &Config, charter: &Verified<Charter>) -> Vec<PathBuf> {
             lasting.into_iter().chain([config.path.with_file_name(FOLDER)]).collect()
         }
     };
-    folders.iter().map(|folder| folder.join(format!("membership-{}-{}", charter.signer(), config.node))).collect()
+    folders.iter().map(|folder| folder.join(name(charter))).collect()
+}
+
+fn name(charter: &Verified<Charter>) -> String {
+    format!("membership-{}-{}", charter.signer(), charter.node)
 }

@@ -40,7 +40,8 @@ pub struct Progress {
     pub lagging: Vec<NodeId>,
     /// Endpoints that have the change, but not the key that they are to change to.
     pub lacking_next_key: Vec<NodeId>,
-    /// Members of an end whose places this change gives to other machines, which may not be running yet.
+    /// Members of an end whose places this change gives to other machines, which may not be running yet. None of an
+    /// end that has to hear of a withdrawal at the other.
     pub replaced: Vec<NodeId>,
 }
 
@@ -72,7 +73,8 @@ impl Publisher {
         })??;
         self.begin()?;
         let is_new = |&member: &NodeId| !next.accepted_keys(member).any(|keys| charter.accepts(member, keys));
-        self.replaced = end_members(&next).filter(is_new).collect();
+        let must_hear = |member: &NodeId| losers.iter().any(|loser| loser.end() != member.end());
+        self.replaced = end_members(&next).filter(|member| is_new(member) && !must_hear(member)).collect();
         self.progress()
     }
 

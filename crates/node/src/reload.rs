@@ -35,6 +35,7 @@ pub fn start(
     let handle = Handle { calls, waker: courier.waker() };
     let reloader = Reloader {
         is_stored: false,
+        has_copy: true,
         is_applied: charter.accepts(config.node, &key.public()),
         gossip,
         charter,
@@ -83,7 +84,9 @@ pub(crate) struct Reloader {
     /// As of the last SIGHUP. A published change reads no file that the operator may be editing.
     config: Config,
     apply: Apply,
+    /// In all places, and in any.
     is_stored: bool,
+    has_copy: bool,
     is_applied: bool,
     /// By subject, with the serial of the time.
     complaints: BTreeMap<&'static str, Option<(u64, String)>>,
@@ -137,7 +140,8 @@ impl Reloader {
         let serial = self.charter.edition.serial;
         if !self.is_stored {
             let stored = published::store(&self.started_with, &self.charter, &self.log);
-            self.is_stored = self.complain("lacks a copy of the membership log", stored);
+            self.has_copy = stored.iter().any(Result::is_ok);
+            self.is_stored = self.complain("lacks a copy of the membership log", stored.into_iter().collect());
         }
         if !self.is_applied {
             let applied = self.apply_charter();
@@ -181,8 +185,10 @@ impl Reloader {
         Ok(())
     }
 
+    /// An endpoint does not confirm what a restart would undo.
     fn tell_gossip(&mut self) {
-        let keys = self.is_applied.then(|| next_key::held(&self.config, &self.charter, self.key.clone()));
+        let confirms = self.is_applied && (self.has_copy || self.config.node.is_relay());
+        let keys = confirms.then(|| next_key::held(&self.config, &self.charter, self.key.clone()));
         self.gossip.reload(&self.charter, keys.unwrap_or_default());
     }
 

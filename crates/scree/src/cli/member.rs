@@ -127,8 +127,12 @@ fn issue(dir: &Path, mut office: Office, added: Option<NodeId>) -> Result<()> {
     withdrawn.iter().try_for_each(|claim| outln!("withdrawn: {claim}"))?;
     let all = nodes.len() == office.roster.members.len();
     let nodes = if all { "all nodes".to_owned() } else { nodes.iter().join(" ") };
-    outln!("{paths}\nserial: {}\nfile to publish: {}", office.roster.serial, dir.join(MEMBERSHIP).display())?;
-    outln!("or new charters to install: {nodes}")?;
+    outln!(
+        "{paths}\nserial: {}\nfile to publish, instead of installing: {}",
+        office.roster.serial,
+        dir.join(MEMBERSHIP).display()
+    )?;
+    outln!("new charters to install: {nodes}")?;
     office.finish()
 }
 

@@ -5,14 +5,14 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use scree_base::{NodeId, PublicKey};
 use scree_mesh::Evidence;
-use scree_node::{charter_file, input};
+use scree_node::{charter_file, input, published};
 
 #[derive(clap::Args)]
 pub struct Verify {
     /// The mesh's public root key, root.pub
     #[arg(long)]
     root_key: PathBuf,
-    /// An endpoint's newest charter. Refuses what was signed by a key that has since been replaced
+    /// An endpoint's charter, in its own folder or the office. Refuses what was signed by a key that has since been replaced
     #[arg(long)]
     charter: Option<PathBuf>,
     file: PathBuf,
@@ -44,7 +44,7 @@ impl Verify {
 
     fn check_current(&self, node: NodeId, key: &PublicKey, root: &PublicKey) -> Result<()> {
         let Some(path) = &self.charter else { return Ok(()) };
-        let charter = charter_file::read_signed_by(path, root, &self.root_key)?;
+        let charter = published::amend_from_beside(path, charter_file::read_signed_by(path, root, &self.root_key)?)?;
         let is_current = charter.accepted_of_end(node).any(|it| it.unverified().keys.signing == *key);
         ensure!(is_current, "it is signed by the key {key}, which {} does not list for {node}", path.display());
         Ok(())

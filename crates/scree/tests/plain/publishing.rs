@@ -158,7 +158,11 @@ fn an_endpoint_that_lacks_its_next_key_is_named_and_keeps_its_old_one() {
 #[test]
 fn no_lost_or_old_folder_revives_a_retired_key() {
     let mut mesh = enrolled_mesh("tcp");
+    mesh.succeed("send --receipt receipt", "first\n");
+    rotate(&mesh, "receiver");
+    fs::copy(mesh.path("office/receiver/charter"), mesh.path("halfway")).unwrap();
     rotate(&mesh, "sender");
+    mesh.fail("receipt verify --root-key office/root.pub --charter sender/charter receipt", "", "does not list");
     // The receiver's own charter says nothing of this.
     member(&mesh, &format!("move r0 127.0.0.1:{}", mesh.first_port + 10));
     mesh.run(&publish(&mesh, "receiver", "--wait 0"), "");
@@ -167,9 +171,9 @@ fn no_lost_or_old_folder_revives_a_retired_key() {
     for lost in [["data", "published"], ["data", "config.anchor"]] {
         lost.into_iter().for_each(|folder| remove(&mesh, folder));
         mesh.start("receiver");
-        assert_eq!(mesh.status("receiver")["charter_serial"], 4);
+        assert_eq!(mesh.status("receiver")["charter_serial"], 6);
         // Once this is answered, the lost copy has been written again.
-        mesh.hang_up("receiver", "reloaded serial=4");
+        mesh.hang_up("receiver", "reloaded serial=6");
         assert_eq!(mesh.get_bytes("receiver", "/membership").1, fs::read(mesh.path("office/membership")).unwrap());
         mesh.kill("receiver");
     }
@@ -178,7 +182,9 @@ fn no_lost_or_old_folder_revives_a_retired_key() {
     fs::write(&last_copy, "rot").unwrap();
     Process::start(&mesh, "receiver --config receiver/config.toml").fail("no copy of the membership log is left");
     fs::remove_file(last_copy).unwrap();
-    Process::start(&mesh, "receiver --config receiver/config.toml").fail("does not go back to charter 1");
+    Process::start(&mesh, "receiver --config receiver/config.toml").fail("is not the key of receiver");
+    fs::copy(mesh.path("halfway"), mesh.path("receiver/charter")).unwrap();
+    Process::start(&mesh, "receiver --config receiver/config.toml").fail("does not go back to charter 3");
     mesh.succeed(&install("receiver"), "");
     mesh.start("receiver");
 }
