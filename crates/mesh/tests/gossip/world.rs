@@ -39,12 +39,13 @@ pub struct World {
     applied: Vec<u64>,
     /// Each open end, with its connection's number and the other end.
     open: BTreeMap<End, (u64, End)>,
-    /// `None` ends the call.
-    agenda: BTreeMap<(Instant, u64), (End, u64, Option<Vec<u8>>)>,
+    agenda: BTreeMap<(Instant, u64), Delivery>,
     count: u64,
 }
 
 type End = (NodeId, Call);
+/// To which end of which connection. `None` ends the call.
+type Delivery = (End, u64, Option<Vec<u8>>);
 
 pub fn root() -> SecretKey {
     SecretKey::from_seed([255; 32])

@@ -180,7 +180,7 @@ fn no_lost_or_old_folder_revives_a_retired_key() {
     remove(&mesh, "published");
     let last_copy = mesh.path(&file_in(&mesh, "receiver/config.anchor", "membership-"));
     fs::write(&last_copy, "rot").unwrap();
-    Process::start(&mesh, "receiver --config receiver/config.toml").fail("no copy of the membership log is left");
+    Process::start(&mesh, "receiver --config receiver/config.toml").fail("cannot read any copy of the membership");
     fs::remove_file(last_copy).unwrap();
     Process::start(&mesh, "receiver --config receiver/config.toml").fail("is not the key of receiver");
     fs::copy(mesh.path("halfway"), mesh.path("receiver/charter")).unwrap();
