@@ -88,7 +88,7 @@ impl Publisher {
         if digest != self.digest {
             self.begin()?;
         }
-        let is_complete = self.gather()?;
+        let is_complete = self.called_at.is_some() && self.gather()?;
         if !self.uncalled.is_empty() && (is_complete || self.called_at.is_none_or(|at| at.elapsed() > ROLL_TIME)) {
             let names = self.uncalled.drain(..self.uncalled.len().min(ROLL_NAMES_MAX)).collect();
             self.call_roll(names)?;

@@ -140,6 +140,8 @@ fn publish_names_who_lags_and_fails_for_an_endpoint_that_is_cut_off() {
         let output = mesh.run(&publish(&mesh, "sender", "--wait 2"), "");
         output.status.success() && output.stdout.ends_with(b"not confirmed: r3\n")
     });
+    mesh.kill("receiver");
+    mesh.fail(&publish(&mesh, "sender", "--wait 0"), "", "the receiver may still");
 }
 
 #[test]
