@@ -140,6 +140,7 @@ fn serve<R: Role>(
     let unreadable = || format!("cannot open the log in {}", endpoint.data.display());
     let (seated, store) = open_stream(&*disk, open).with_context(unreadable)?;
     drop(anchor);
+    papers.note_again();
     let role = R::new(Leadership::new(config.node, seated, peers), &endpoint.stream);
     let driver = Driver::start(role, &store, mesh.handle(), mesh.clock())?;
     let api = service(driver.clone(), store);
@@ -161,8 +162,8 @@ fn serve<R: Role>(
     operators.spawn(watch.clone().run(mesh.handle(), clients.handle().clone()));
     operators.spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
     if let Some(joining) = joining {
-        let (driver, exclusions, readers) = (driver.clone(), exclusions.clone(), watch.readers.clone());
-        joining.join(Parts { node, driver, port: mesh.handle(), exclusions, readers }, operators.handle().clone())?;
+        let (driver, exclusions) = (driver.clone(), exclusions.clone());
+        joining.join(Parts { node, driver, port: mesh.handle(), exclusions, watch }, operators.handle().clone())?;
     }
     let scheme = if access.is_some() { "https" } else { "http" };
     tracing::info!(api = %config.api, admin = %format_args!("{scheme}://{}", config.admin), "serving");
