@@ -17,6 +17,7 @@ mod lines;
 mod member;
 mod node;
 mod place;
+mod publish;
 mod read;
 mod readers;
 mod reinstate;
@@ -43,8 +44,12 @@ pub enum Command {
     Init(init::Init),
     /// Make a node's secret key, and print the public half
     Keygen(upkeep::Keygen),
-    /// Change who belongs to the mesh, and issue the charters that say so
+    /// Make the key that a node is to change to, and print the public half
+    Rekey(upkeep::Rekey),
+    /// Change who belongs to the mesh, and sign that
     Member(member::Member),
+    /// Have the mesh carry signed changes to every node, and name those that lag
+    Publish(publish::Publish),
     /// Hand over the lead of a group, or end its wait for a member
     #[command(subcommand)]
     Group(group::Group),
@@ -95,7 +100,9 @@ impl Command {
             Command::Status(status) => return Ok(status.run()),
             Command::Init(init) => init.run(),
             Command::Keygen(keygen) => keygen.run(),
+            Command::Rekey(rekey) => rekey.run(),
             Command::Member(member) => member.run(),
+            Command::Publish(publish) => publish.run(),
             Command::Group(group) => group.run(),
             Command::Install(install) => install.run(),
             Command::Check(check) => check.run(),
