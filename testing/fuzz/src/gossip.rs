@@ -14,6 +14,9 @@ use crate::script::steps;
 const RELAY: NodeId = NodeId::relay(0);
 const NEIGHBOURS: [NodeId; 2] = [NodeId::SENDER, NodeId::relay(1)];
 
+/// This source takes all the room at once.
+const CROWD: u8 = 77;
+
 struct Stock {
     charter: Verified<Charter>,
     /// After each change. The third begins a volume, and takes two blocks.
@@ -69,7 +72,7 @@ pub fn file_seeds() -> Vec<Vec<u8>> {
 /// A `call` picks one of those that are open.
 #[derive(Arbitrary)]
 enum Step<'a> {
-    Accept { source: u8, count: u8 },
+    Accept { source: u8 },
     Close { call: u8 },
     Wait { ms: u16 },
     Raw { call: u8, bytes: &'a [u8] },
@@ -123,8 +126,8 @@ impl Bench {
         let Bench { now, gossip, open, .. } = self;
         let pick = |call: u8| open.iter().nth(usize::from(call) % open.len().max(1)).copied();
         match step {
-            Step::Accept { source, count } => {
-                for _ in 0..count {
+            Step::Accept { source } => {
+                for _ in 0..if source == CROWD { CALLERS_MAX } else { 1 } {
                     self.open.insert(self.gossip.handle_accepted(self.now, [192, 0, 2, source].into()));
                 }
             }
