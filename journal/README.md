@@ -99,6 +99,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Where evidence is kept](exclusion-archive.md). Three designs for a list that the adversary makes grow.
 - [Changing keys and members under a running stream](changing-keys.md). Both keys count for a while, and no date stops a node.
 - [Members in the mesh](members-in-the-mesh.md). One switch below all layers, terms that may go back, and what warms a follower.
+- [The mesh carries its own membership](membership-log.md). A signed log over plain calls, new volumes for forks, and a roll call.
 - [A second review, as the holder of 400 keys](security-review.md). What three readers found, and what held.
 
 ## Links
