@@ -42,6 +42,10 @@ The calls crossed loopback, where they meet outages but no delay. All 2,200,000 
 A first run ended before its third change was confirmed, since the script was too slow. One on the kernel network says nothing: the rig was behind from its first second, and dropped most packets.
 Its third `publish` failed for want of the receiver's confirmation.
 
+Without any change, 20 s of seed 46004 had a longest wait of 212 ms. Its largest honest relay took 21 MiB, against 24 to 26 in those runs of 55 s. How much of that difference is the log's was not traced.
+
+On `needle`, whose one path has ten relays, the receiver's confirmation took 11 s, since a node waits half a second between calls to one neighbour. The script's own limit of 10 s ended a first run there.
+
 An idle relay took 0.02 to 0.03% of a core. A flood of 3,300 forged or stalled calls a second from its neighbours' own address took a third of a core on the gossip's thread, a tenth on the mesh's, and 5 MB. A change still reached all in 1.5 s.
 
 Simulated, by `crates/mesh/tests/gossip`, with each link down for 2 s in every 4 to 8:
@@ -53,7 +57,7 @@ Simulated, by `crates/mesh/tests/gossip`, with each link down for 2 s in every 4
 | a crowd that lets no call last for a round trip | 4.8 s for 90 KB |
 | two relays in a row, each with 400 neighbours that stall | 20 s |
 
-**The ladder.** Each new key or link used to drop the guarantee layer's state. With one change a second elsewhere, a lone path among scapegoats then got 12% of its capacity. With the links keeping their numbers, and the strikes kept, it gets 69%.
+**The ladder.** Each new key or link used to drop the guarantee layer's state. With one change a second elsewhere, a lone path among scapegoats then got 12% of its capacity, and under 1% among withholders. With the links keeping their numbers, and the strikes kept, it gets 69% from both.
 Clearing just the re-keyed relay's strikes was not tried: a batch of new keys would hand the gang all of them back.
 
 ## Wrong guesses
