@@ -45,6 +45,7 @@ Its third `publish` failed for want of the receiver's confirmation.
 Without any change, 20 s of seed 46004 had a longest wait of 212 ms. Its largest honest relay took 21 MiB, against 24 to 26 in those runs of 55 s. How much of that difference is the log's was not traced.
 
 On `needle`, whose one path has ten relays, the receiver's confirmation took 11 s, since a node waits half a second between calls to one neighbour. The script's own limit of 10 s ended a first run there.
+A second used 89% of the path's capacity through the re-keying and the sender's change of key. In its drain, 6 s after the last change, nothing was saved for 3 s. That was not traced.
 
 An idle relay took 0.02 to 0.03% of a core. A flood of 3,300 forged or stalled calls a second from its neighbours' own address took a third of a core on the gossip's thread, a tenth on the mesh's, and 5 MB. A change still reached all in 1.5 s.
 
