@@ -9,7 +9,7 @@ use scree_base::{Instant, Life, Malformed, NodeId, decode, encode};
 
 use super::guarantee::Guarantee;
 use super::presence::Presence;
-use super::seal::Seal;
+use super::seal::{Seal, Ticket};
 use super::{Port, TOLD_TERM_MAX};
 use crate::limits::{ROUTES_BYTES_MAX, SHARED_EXCLUSIONS_MAX};
 use crate::router::Summary;
@@ -20,6 +20,8 @@ pub struct Routes {
     router: Summary,
     /// With the seconds that each has left.
     exclusions: Vec<(NodeId, u32)>,
+    /// What the far end will ask of the next life. With it, a successor saves a round trip.
+    ticket: Option<Ticket>,
 }
 
 impl Routes {
@@ -50,7 +52,8 @@ impl Port {
         self.slide.lead(now, term, life);
         self.seal = Seal::new(self.slide.charter.node, life, &self.slide.key, Port::far_keys(&self.slide.charter));
         (self.presence, self.guarantee) = (Presence::new(now, life), Guarantee::in_term(now, term));
-        let (Routes { router, exclusions }, imported_at) = std::mem::take(&mut self.routes);
+        let (Routes { router, exclusions, ticket }, imported_at) = std::mem::take(&mut self.routes);
+        self.ticket = ticket;
         self.router.import(now, &router, now - imported_at);
         for (relay, left_s) in exclusions {
             self.exclude(relay, (imported_at + Duration::from_secs(left_s.into())).min(now + TOLD_TERM_MAX));
@@ -75,7 +78,7 @@ impl Port {
     pub fn export_routes(&self, now: Instant) -> Routes {
         let running = self.router.exclusions(now).k_largest_by_key(SHARED_EXCLUSIONS_MAX, |&(_, left)| left);
         let exclusions = running.map(|(relay, left)| (relay, left.as_secs().try_into().unwrap_or(u32::MAX))).collect();
-        Routes { router: self.router.export(), exclusions }
+        Routes { router: self.router.export(), exclusions, ticket: self.next_ticket }
     }
 
     /// A follower keeps the latest, and starts from them when it is elected. A leader ignores them.
@@ -133,7 +136,7 @@ mod tests {
         let relay = (0..RELAYS).map(NodeId::relay).rfind(|relay| !known.contains(relay)).unwrap();
         let pace = Some((20_000u32, [2u8; 2], [4000u32; 3]));
         let links = vec![(NodeId::SENDER, relay, 10_000u32), (relay, NodeId::RECEIVER, 10_000)];
-        let routes = encode(&(pace, None::<u32>, [0u16; 2], links, [0u32; 2]));
+        let routes = encode(&(pace, None::<u32>, [0u16; 2], links, [0u32; 2], None::<Ticket>));
         port.import_routes(NOW, Routes::from_bytes(&routes).unwrap());
         let dialled = |output| if let Output::Dial(peer) = output { Some(peer) } else { None };
         let dials = outputs(&mut port, NOW).into_iter().filter_map(dialled).collect_vec();
