@@ -56,6 +56,22 @@ fn clock_holder(mesh: &mut Mesh, relay: NodeId) -> NodeId {
 }
 
 #[test]
+fn a_successor_with_its_leaders_routes_delivers_its_first_packet_and_floods_nothing() {
+    let mut mesh = running(2, [3, 3], Layer::Fast);
+    let (now, usual) = (mesh.clock.now, mesh.carry(sender(0), receiver(0), SECOND).unwrap());
+    let routes = mesh.ports[&sender(0)].export_routes(now);
+    // The second comes with a ticket that the first has used up.
+    let [first, second] = [1, 2].map(|seat| {
+        mesh.ports.get_mut(&sender(seat)).unwrap().import_routes(now, routes.clone());
+        mesh.step_down(sender(seat - 1));
+        mesh.elect(sender(seat), 5 + u64::from(seat));
+        mesh.carry(sender(seat), receiver(0), SECOND).unwrap()
+    });
+    assert!(first < 2 * usual && second > 2 * usual, "{usual:?} {first:?} {second:?}");
+    assert!(!mesh.sent.iter().any(|sent| sent.from == sender(1) && matches!(sent.frame, Frame::Flood(_))));
+}
+
+#[test]
 fn each_layer_carries_both_ways_after_each_end_has_lost_its_leader() {
     for (layer, patience) in [(Layer::Fast, SECOND), (Layer::Guarantee, 3 * SECOND), (Layer::Spreading, 60 * SECOND)] {
         for (relays, seats) in [(2, 3), (1, 5), (0, 3)] {
