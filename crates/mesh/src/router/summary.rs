@@ -75,7 +75,7 @@ impl Router {
         (self.budget.miss, self.map.delays.deviation) = (summary.loss.into(), summary.deviation.into());
         self.advance(now);
         // No acknowledgement is due before a round trip. A flood meanwhile would have the whole mesh dial.
-        self.moved_at = self.map.now + self.map.rtt;
+        (self.moved_at, self.is_cut_off) = (self.map.now + self.map.rtt, false);
         summary.line_rate.into_iter().for_each(|rate| self.line.assume_limit(self.map.now, rate.into()));
         let map = &mut self.map;
         for &(from, to, rtt) in &summary.links {
