@@ -19,6 +19,7 @@ mod papers;
 mod peers;
 mod read;
 mod service;
+mod stranding;
 mod submit;
 mod switchboard;
 mod term;
@@ -193,9 +194,15 @@ fn run_mesh(mesh: EventLoop<Port, impl Network>, driver: &Driver<impl Role>, exc
 }
 
 /// Relays cannot tell a fenced endpoint from its successor, whose links and packets it would otherwise go on taking.
+/// A member leaves only for this term, since an operator may overrule the stop while it runs.
 async fn leave_mesh_once_fenced<R: Role>(driver: Arc<Driver<R>>, mesh: Handle<Port>) {
-    while !driver.report().stop.is_some_and(Stop::is_dismissal) {
+    loop {
+        // Under the lock, so that this cannot come after the start of the next term.
+        driver.inspect(|role, _| match role.leadership() {
+            it if !it.report().stop.is_some_and(Stop::is_dismissal) => {}
+            it if it.seated.member().is_some() => mesh.call(Port::follow),
+            _ => mesh.stop(),
+        });
         tokio::time::sleep(STATE_CHECK_GAP).await;
     }
-    mesh.stop();
 }

@@ -2,23 +2,24 @@
 
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use scree_base::{NodeId, SecretKey, decode};
-use scree_group::{Member, Refusal, Seat};
+use scree_group::{Member, Refusal, Report, Seat};
 use scree_group_net::Arrival;
 use scree_mesh::{Port, Routes};
 use scree_net::Handle;
 use scree_node::process;
 use tokio::runtime;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::driver::{Driver, Role};
 use super::exclusions::Exclusions;
 use super::leadership::member_at;
 use super::peers::{Gossip, Peers};
+use super::stranding::Stranding;
 use super::watch::Watch;
 
 /// So old are the routes that a successor starts from, at most.
@@ -68,11 +69,13 @@ pub async fn hand_over(driver: &Driver<impl Role>, to: Option<NodeId>) -> Result
     })??;
     let deadline = Instant::now() + HANDOVER_WAIT_MAX;
     loop {
-        let (leader, end) = order(driver, |member| (member.leader(), member.roster().end))?;
+        let (Report { leader, wait, .. }, end) = order(driver, |member| (member.report(), member.roster().end))?;
         match leader.filter(|&leader| Some(leader) != own) {
             Some(leader) if to.is_none_or(|to| to == leader) => return Ok(member_at(end, leader)),
             Some(leader) => bail!("{} has been elected instead", member_at(end, leader)),
-            None if Instant::now() >= deadline => bail!("{} has not taken over; see its status", member_at(end, heir)),
+            None if wait.is_some() || Instant::now() >= deadline => {
+                bail!("{} has not taken over; see its status", member_at(end, heir))
+            }
             None => sleep(HANDOVER_CHECK_GAP).await,
         }
     }
@@ -118,16 +121,35 @@ impl<R: Role> Parts<R> {
     }
 
     async fn gossip(self: Arc<Self>, peers: Arc<Peers>) {
+        let mut stranding = Stranding::new(Instant::now());
         loop {
             sleep(GOSSIP_GAP).await;
-            let profile = self.watch.own_profile();
+            let (reply, answer) = oneshot::channel();
+            self.port.call(|port, now| {
+                reply.send((port.hears_neighbours(now), port.is_leading().then(|| port.export_routes(now)))).ok();
+            });
+            let (hears_mesh, routes) = answer.await.unwrap_or_default();
+            let profile = self.watch.own_profile(hears_mesh);
             self.watch.note_profile(self.node, profile.clone());
             peers.gossip_to_all(&Gossip::Profile(self.node, profile));
-            let (reply, routes) = oneshot::channel();
-            self.port.call(|port, now| drop(reply.send(port.is_leading().then(|| port.export_routes(now)))));
-            if let Ok(Some(routes)) = routes.await {
-                peers.gossip_to_all(&Gossip::Routes(routes.to_bytes()));
+            let heirs = match routes {
+                Some(routes) if hears_mesh => {
+                    peers.gossip_to_all(&Gossip::Routes(routes.to_bytes()));
+                    Vec::new()
+                }
+                Some(_) => self.watch.members_that_hear_mesh(),
+                None => Vec::new(),
+            };
+            if stranding.is_handover_due(Instant::now(), !heirs.is_empty()) {
+                self.make_way_for(&heirs);
             }
+        }
+    }
+
+    fn make_way_for(&self, heirs: &[NodeId]) {
+        let offer = |member: &mut Member| heirs.iter().find(|heir| member.hand_over(Some(heir.seat().into())).is_ok());
+        if let Ok(Some(heir)) = order(&self.driver, offer) {
+            tracing::warn!("this member hears no neighbour, and hands over to {heir}, which does");
         }
     }
 

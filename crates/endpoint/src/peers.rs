@@ -28,13 +28,14 @@ pub enum Gossip {
     Profile(NodeId, Profile),
 }
 
-/// What a member says of itself, for the others' status.
+/// What a member says of itself.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Profile {
     /// The named readers in its config.
     pub readers: BTreeSet<String>,
     /// Saved ones that are yet to be refilled.
     pub missing_messages: u64,
+    pub hears_mesh: bool,
 }
 
 impl Peers {

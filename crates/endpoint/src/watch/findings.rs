@@ -108,6 +108,7 @@ impl Facts<'_> {
             self.refused_reader(),
             self.absent_members(),
             self.refilling_members(),
+            self.stranded_members(),
             self.other_readers(),
             self.one_copy(),
             self.moved_anchor(),
@@ -148,6 +149,14 @@ impl Facts<'_> {
             "member_refilling",
             format!("Older messages are still being copied to {names}. Keep the other disks."),
         ))
+    }
+
+    /// If none hears the mesh, another finding says so.
+    fn stranded_members(&self) -> Option<Finding> {
+        let those = |hears| self.members_that(|member| member.state.is_current() && member.hears_mesh == Some(hears));
+        let names = those(true).and(those(false))?;
+        let advice = "Check its network, and that the relays have the newest charter.";
+        Some(warning("member_cut_off", format!("No neighbour reaches {names}, which so cannot take over. {advice}")))
     }
 
     fn members_that(&self, test: impl Fn(&&Member) -> bool) -> Option<String> {

@@ -33,6 +33,8 @@ pub struct Member {
     /// Older messages that it has yet to be refilled with. Absent if it has never said.
     pub missing_messages: Option<u64>,
     pub silent_s: Option<f64>,
+    /// Whether it last said that it hears some neighbour.
+    pub hears_mesh: Option<bool>,
     /// Its config names other readers than this member's.
     pub has_other_readers: bool,
 }
@@ -62,6 +64,7 @@ impl Group {
                 state: MemberState::new(it.standing, report.leader == Some(seat)),
                 lag_messages: it.lag_messages,
                 missing_messages: profile.map(|profile| profile.missing_messages),
+                hears_mesh: profile.map(|profile| profile.hears_mesh),
                 silent_s: it.silent_for.map(|span| span.as_secs_f64()),
                 has_other_readers: profile
                     .zip(profiles.get(&node))

@@ -201,13 +201,17 @@ impl<R: Role> Watch<R> {
         metrics::encode(&status, samples.survey.as_deref(), &samples.waits, self.exclusions.count())
     }
 
-    pub fn own_profile(&self) -> Profile {
+    pub fn own_profile(&self, hears_mesh: bool) -> Profile {
         let Report { missing, lost, .. } = self.driver.report();
-        Profile { readers: self.readers.clone(), missing_messages: missing.without(&lost).positions() }
+        Profile { readers: self.readers.clone(), missing_messages: missing.without(&lost).positions(), hears_mesh }
     }
 
     pub fn note_profile(&self, member: NodeId, profile: Profile) {
         self.samples().profiles.insert(member, profile);
+    }
+
+    pub fn members_that_hear_mesh(&self) -> Vec<NodeId> {
+        self.samples().profiles.iter().filter(|(_, profile)| profile.hears_mesh).map(|(&member, _)| member).collect()
     }
 
     pub fn survey(&self) -> Option<Arc<Survey>> {

@@ -12,6 +12,7 @@ use super::presence::Presence;
 use super::seal::{Seal, Ticket};
 use super::{Port, TOLD_TERM_MAX};
 use crate::limits::{ROUTES_BYTES_MAX, SHARED_EXCLUSIONS_MAX};
+use crate::link_tuning::{HEARTBEAT_INTERVAL, HEARTBEAT_PATIENCE};
 use crate::router::Summary;
 
 /// What a leader has learnt of the mesh. Only speed depends on it, so it may be lost, late or repeated.
@@ -39,6 +40,11 @@ impl Port {
     /// A lone end always does. A member starts as a follower.
     pub fn is_leading(&self) -> bool {
         self.slide.term().is_some()
+    }
+
+    /// Whether a neighbour has lately sent anything. While they hear one member, they send heartbeats to all.
+    pub fn hears_neighbours(&self, now: Instant) -> bool {
+        self.frame_at.is_some_and(|at| now - at < HEARTBEAT_INTERVAL + HEARTBEAT_PATIENCE)
     }
 
     /// This member has been elected in `term`, which is above 0. It means nothing to a lone end.

@@ -201,7 +201,8 @@ fn a_group_that_waits_says_for_whom_and_goes_on_once_that_one_is_excused() {
     SENDERS.into_iter().for_each(|member| mesh.kill(member));
     let at = mesh.at(&SENDERS);
     mesh.start("sender.1");
-    let (code, words) = mesh.await_findings("sender.1", &["group_waits", "one_copy"]);
+    let status = mesh.run(&format!("status {at}"), "");
+    let (code, words) = (status.status.code().unwrap(), String::from_utf8(status.stdout).unwrap());
     assert!(code == 2 && words.contains("waits for sender and sender.2,") && !words.contains("excuse"), "{words}");
     mesh.fail(&format!("group excuse sender {at}"), "", "none of these addresses answers as sender.2");
     mesh.fail(&format!("group excuse sender sender.2 {at}"), "", "no majority");
@@ -310,6 +311,27 @@ fn lone_ends_grow_into_groups_under_load_and_then_do_without_their_first_machine
     }
     load.finish();
     assert!(mesh.succeed("read", "").starts_with("000000001 "));
+}
+
+#[test]
+fn a_leader_that_reaches_its_peers_but_no_relay_makes_way() {
+    let mut mesh = Mesh::init_with_members(3);
+    for member in ["sender.1", "receiver.1"] {
+        mesh.configure(member, |config| {
+            let nowhere = SocketAddr::new(config.listen.ip(), 8499);
+            config.neighbours = config.identity().unwrap().charter.neighbours.iter().map(|&it| (it, nowhere)).collect();
+            config.listen.set_port(config.listen.port() + 50);
+        });
+    }
+    mesh.start_groups();
+    let load = Load::start(&mesh, "");
+    for end @ [first, stranded, _] in [SENDERS, RECEIVERS] {
+        mesh.await_whole(end);
+        wait_until("it warns", || mesh.get(first, "/status").1.contains(&format!("No neighbour reaches {stranded},")));
+        mesh.succeed(&format!("group handover --to {stranded} {}", mesh.at(&end)), "");
+        load.flows();
+    }
+    load.finish();
 }
 
 #[test]
