@@ -282,8 +282,8 @@ impl Samples {
     fn add_second(&mut self, report: Report, window: Option<&Window>, waits: &Waits) {
         let span_s = std::mem::replace(&mut self.taken_at, Instant::now()).elapsed().as_secs_f64();
         // While an endpoint catches up or follows, its positions leap to where the stream already was.
-        let rate = |position: fn(&Report) -> u64| match self.report.state {
-            State::CatchingUp | State::Following => 0.0,
+        let rate = |position: fn(&Report) -> u64| match (self.report.state, report.state) {
+            (State::CatchingUp, _) | (_, State::Following) => 0.0,
             _ => (position(&report).saturating_sub(position(&self.report)) as f64 / span_s).round(),
         };
         let second = Second {
