@@ -64,7 +64,7 @@ impl Papers {
         driver: &Driver<impl Role>,
         port: &Handle<Port>,
     ) -> Result<()> {
-        let (roster, config) = (config.group(&identity.charter)?, config.endpoint()?);
+        let (roster, config) = (config.group(&identity.charter).transpose(), config.endpoint()?);
         let own_key = |charter: &Charter| charter.keys(charter.node).copied();
         let is_same_member = roster.is_some() && own_key(&identity.charter) == own_key(&self.charter());
         ensure!(self.anchor.is_some() || is_same_member, "it takes a restart to give a member another key");
@@ -78,10 +78,15 @@ impl Papers {
         // The stream first, so that it knows the key of whatever the port lets in.
         driver.drive(|role, _| role.machine().reload(&identity.charter, identity.key.clone()));
         port.reload(identity, Port::reload);
-        match roster.map(|roster| member::order(driver, |member| member.handle_roster(roster))) {
-            Some(Err(_)) => tracing::warn!("this endpoint goes on alone, and joins its group at its next start"),
-            Some(Ok(Err(error))) => tracing::warn!("the group keeps its members: {error}"),
-            _ => {}
+        if let Some(roster) = roster {
+            let take = |roster| Ok(member::order(driver, |member| member.handle_roster(roster))??);
+            match roster.and_then(take) {
+                Ok(()) => {}
+                Err(_) if self.anchor.is_some() => {
+                    tracing::warn!("this endpoint goes on alone, and joins its group at its next start")
+                }
+                Err(error) => tracing::warn!("the group keeps its members: {error:#}"),
+            }
         }
         Ok(())
     }

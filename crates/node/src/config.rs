@@ -162,7 +162,7 @@ impl Config {
         match (charter.is_group(self.node), charter.is_derived()) {
             (false, _) => Ok(None),
             (true, false) => charter_file::read_group(&self.charter, charter).map(Some),
-            (true, true) => published::read_group(self, charter).map(Some),
+            (true, true) => published::read_group(self, charter.signer()).map(Some),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use scree_base::{ChangeLog, Charter, PublicKey, Verified, decode};
 
 use crate::membership::serials;
@@ -48,11 +48,25 @@ pub fn amend_from_beside(path: &Path, charter: Verified<Charter>) -> Result<Veri
     Ok(log.transpose()?.unwrap_or_default().amend(charter))
 }
 
-/// The roster that goes with a member's `charter`, if that has come from the log.
-pub(crate) fn read_group(config: &Config, charter: &Verified<Charter>) -> Result<Verified<scree_group::Roster>> {
-    let change = load(config, charter)?.changes().find(|change| change.edition == charter.edition);
+/// A member's newest roster that would outlast its data folder. It must work with no later key, or it could one day
+/// elect a leader together with the machines that were replaced.
+pub(crate) fn read_group(config: &Config, root: &PublicKey) -> Result<Verified<scree_group::Roster>> {
+    let installed = charter_file::read_signed_by(&config.charter, root, &config.root_key)?;
+    let folder = config.path.with_file_name(FOLDER);
+    let log =
+        folder.is_dir().then(|| read_if_there(&folder.join(name(&installed)), root)).transpose()?.unwrap_or_default();
+    let charter = log.amend(installed);
+    ensure!(
+        charter.is_group(config.node),
+        "install this member's charter, since {} lacks the change",
+        folder.display()
+    );
+    if !charter.is_derived() {
+        return charter_file::read_group(&config.charter, &charter);
+    }
+    let change = log.changes().find(|change| change.edition == charter.edition);
     let roster = change.and_then(|change| decode(change.groups.get(&config.node.end())?).ok());
-    charter_file::check_group(roster, charter).context("the stored membership log lacks the group's members")
+    charter_file::check_group(roster, &charter).context("the stored membership log lacks the group's members")
 }
 
 /// Writes the copies that differ, and gives the outcome for each.

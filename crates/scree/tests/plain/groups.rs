@@ -272,6 +272,28 @@ fn a_published_replacement_reaches_followers_too_and_does_not_wait_for_the_succe
 }
 
 #[test]
+fn a_member_works_with_no_successor_that_only_its_data_folder_knows_of() {
+    let mut mesh = Mesh::init_with_members(3);
+    // Not even root can write there.
+    std::os::unix::fs::symlink("nowhere", mesh.path("sender.1/published")).unwrap();
+    mesh.start_groups();
+    mesh.await_whole(SENDERS);
+    mesh.kill("sender.2");
+    let (key, installed) = (mesh.make_key("sender.2"), fs::read(mesh.path("sender.1/charter")).unwrap());
+    mesh.succeed(&format!("member replace sender.2 --key {key}"), "");
+    fs::rename(mesh.path("sender.1/charter"), mesh.path("issued")).unwrap();
+    fs::write(mesh.path("sender.1/charter"), installed).unwrap();
+    mesh.run(&format!("publish membership --wait 0 --force {}", mesh.at(&["sender.1"])), "");
+    wait_until("it has heard", || mesh.log("sender.1").contains("took a published change"));
+    mesh.hang_up("sender", "reloaded");
+    mesh.start("sender.2");
+    wait_until("it asks for its charter", || mesh.get("sender.1", "/status").1.contains("not_configured"));
+    mesh.succeed("install --config sender.1/config.toml --charter issued", "");
+    mesh.hang_up("sender.1", "reloaded serial");
+    mesh.await_whole(SENDERS);
+}
+
+#[test]
 fn lone_ends_grow_into_groups_under_load_and_then_do_without_their_first_machines() {
     let mut mesh = Mesh::init_with_members(1);
     mesh.start_all();
