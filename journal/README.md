@@ -61,7 +61,6 @@ What those need to know:
 - [Old files count only once the hash chain ties them](old-files.md). Two batches of each file are read, and nothing is cut on a guess.
 - [Groups: Raft on disks that go back](groups.md). The core, its checks, and two losses that were closed.
 - [A member's folder](member-folders.md). Refills between members, pruning, damage and growth.
-- [Groups: Raft on disks that go back](groups.md). The core, its checks, and the plan for wiring it into the endpoints.
 - [Groups in the daemon, and for operators](groups-in-the-daemon.md). Exclusions without consensus, a leader without a line, and the flood that slowed each handover.
 - [Slow transfers: nothing is given up for being late](slow-transfers.md). A probe finds lost items, in place of two timeouts.
 
