@@ -33,23 +33,27 @@ It does not notice a line that is merely bad, nor one on which a corrupt neighbo
 ## Where a handover's time went
 
 These are runs of `scree-lab run` on `corvane --members 3` over TCP, with 600 real relays and the logs in memory. Each row is one run, on a host with a load average of 100 to 460, where the
-p99 between the faults was 100 to 300 ms. So they show causes, and are no benchmark. Each row includes those above it.
+p99 between the faults was 70 to 300 ms. So they show causes, and are no benchmark. Each row includes those above it.
 
 | | a new sender serves after, ms | longest wait around its handover, ms | around a paused leader, ms |
 |---|---|---|---|
 | as first wired | 240, 320 | 620, about 550 | 1,070 |
 | it answers at its first receipt, and not once all that it inherited is saved | 230 to 290 | 570 to 910 | 1,250, 1,360 |
 | it knows its ticket, and sends at full pace at once | 200 to 260 | 620 to 710 | 1,030, 1,000 |
-| **it sends no first flood** | **60 to 90** | **220 to 350** | **590, 810** |
+| it sends no first flood | 60 to 90 | 220 to 350 | 590, 810 |
+| **as it is now, at a calmer moment** | **60 to 70** | **170 to 220** | **480, 420** |
 
-The receiver's handovers cost 110 to 430 ms throughout.
+The receiver's handovers cost 110 to 430 ms, and 90 and 110 in the last run.
 
 I guessed wrong twice. The first two changes each remove a round trip or more, and **neither showed any gain by itself**. In the simulator they had already brought the longest wait down to 95 ms.
 A trace of the real processes showed the first packet arrive after 28 ms, and then almost nothing for 200 ms. My third guess was cold TCP windows, but QUIC stalled alike.
 The flood is some 19,000 frames and 1,200 dials, and relays that share a host do nothing else meanwhile. The third change was not run without the first two.
 
-[An earlier entry](members-in-the-mesh.md#warm-followers) found it wrong to spare that flood, and to send at full pace. Both held while the far end threw away all before the ticket.
+[An earlier entry](members-in-the-mesh.md#warm-followers) found it wrong to send at full pace, since the far end threw away all before the ticket.
 Tickets now count up, so the leader can tell its followers the next. If that is stale, as when both ends fail at once, the successor loses a round trip and what it sent in it.
+
+It also found it wrong to spare the flood, and on `field` that still holds. So a successor floods if its predecessor was losing 15% or more. In the simulator, with three seeds of `field`,
+the longest wait after the first killed sender was 1,120, 880 and 820 ms without a flood, and 940, 440 and 640 with that rule.
 
 My version of the first change had three holes, which a review found and 1,000 seeds of the trial did not: a panic, and two ways for `saved` to fall. Commit 27de99f7 mends them.
 
@@ -66,7 +70,7 @@ On 12 cores, 20 s of `corvane --members 3` with real syncs had no election.
 
 ## Open
 
-- The aim of no wait over 250 ms in a handover needs a run on a quiet host.
+- No wait over 250 ms in a handover was seen in one run only, with the logs in memory. A restart of all six in turn was not timed.
 - `lone_ends_grow_into_groups…` once ran out of patience, with six tests on three cores beside compilers. The stream fell behind its 2,000 messages a second, and stayed there. Nothing was wrong in what it output.
 - Members' settings are their own. Only `readers` is compared, and only for a warning.
 - A monitor's certificate needs `--admin`, and so may also hand over and excuse.

@@ -1,4 +1,4 @@
-//! What one router hands another, so that the second needs no slow start, nor a first flood.
+//! What one router hands another, so that the second needs no slow start, nor an answer to a first flood.
 
 use std::time::Duration;
 
@@ -74,8 +74,10 @@ impl Router {
         self.budget.import(pace);
         (self.budget.miss, self.map.delays.deviation) = (summary.loss.into(), summary.deviation.into());
         self.advance(now);
-        // No acknowledgement is due before a round trip. A flood meanwhile would have the whole mesh dial.
-        (self.moved_at, self.is_cut_off) = (self.map.now + self.map.rtt, false);
+        // A first flood has the whole mesh dial, which pays only if the known paths lose much.
+        if self.budget.miss < LOSS_BEARABLE {
+            (self.moved_at, self.is_cut_off) = (self.map.now + self.map.rtt, false);
+        }
         summary.line_rate.into_iter().for_each(|rate| self.line.assume_limit(self.map.now, rate.into()));
         let map = &mut self.map;
         for &(from, to, rtt) in &summary.links {
