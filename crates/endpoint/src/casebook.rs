@@ -192,7 +192,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let disk = Arc::new(Folder::lock(dir.path()).unwrap());
         let mut casebook = Casebook::open(disk.clone(), 1, 0).unwrap();
-        (0..4).for_each(|now| casebook.add(&[case(now, 1)], now).unwrap());
+        (0..4).for_each(|now| _ = casebook.add(&[case(now, 1)], now).unwrap());
         for copy in ["exclusions.0", "exclusions.1"] {
             std::fs::write(dir.path().join(copy), [7; 100]).unwrap();
         }
