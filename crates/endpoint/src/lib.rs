@@ -33,6 +33,7 @@ use scree_base::{Charter, NodeId, SecretKey, Verified};
 use scree_log::Disk;
 use scree_mesh::{Event, Port};
 use scree_net::{Apart, EventLoop, Handle, Identity, Network};
+use scree_node::courier::Courier;
 use scree_node::{Config, config, reload};
 use scree_stream::{OpenError, Receiver, Seated, Sender, Settings, Stop, Store};
 use tonic::service::Routes;
@@ -59,11 +60,12 @@ pub fn run_endpoint(
     config: &Config,
     identity: Identity,
     network: impl Network,
+    courier: Courier,
     [disk, anchor]: [Arc<dyn Disk>; 2],
     on_ready: impl FnOnce(),
 ) -> Result<()> {
     ensure!(!identity.charter.is_group(config.node), "the charter makes {} one of a group", config.node);
-    run(Start { config, identity, disk, anchor: Some(anchor), joining: None }, network, on_ready)
+    run(Start { config, identity, courier, disk, anchor: Some(anchor), joining: None }, network, on_ready)
 }
 
 /// The same for a member of a group, which has no anchor. While `is_isolated` says so, it and its peers are silent to
@@ -72,6 +74,7 @@ pub fn run_member(
     config: &Config,
     identity: Identity,
     network: impl Network,
+    courier: Courier,
     disk: Arc<dyn Disk>,
     is_isolated: impl Fn() -> bool + Send + Sync + 'static,
     on_ready: impl FnOnce(),
@@ -79,13 +82,14 @@ pub fn run_member(
     let address = config.group_address(&identity.charter).context("the charter names no group")?;
     let socket = config::bind(address, "the other members")?;
     let joining = Some(Joining { peers: Peers::new(is_isolated), key: identity.key.clone(), socket });
-    run(Start { config, identity, disk, anchor: None, joining }, network, on_ready)
+    run(Start { config, identity, courier, disk, anchor: None, joining }, network, on_ready)
 }
 
 /// A lone end has an anchor, and a member has peers.
 struct Start<'a> {
     config: &'a Config,
     identity: Identity,
+    courier: Courier,
     disk: Arc<dyn Disk>,
     anchor: Option<Arc<dyn Disk>>,
     joining: Option<Joining>,
@@ -109,7 +113,7 @@ fn run(start: Start, network: impl Network, on_ready: impl FnOnce()) -> Result<(
 }
 
 fn serve<R: Role>(
-    Start { config, identity, disk, anchor, joining }: Start,
+    Start { config, identity, courier, disk, anchor, joining }: Start,
     network: impl Network,
     open_lone: OpenLone<R::End>,
     service: fn(Arc<Driver<R>>, Store) -> Routes,
@@ -118,7 +122,7 @@ fn serve<R: Role>(
     let (endpoint, Identity { charter, key, .. }) = (config.endpoint()?, identity.clone());
     let papers = Papers::new(endpoint, charter.clone(), disk.clone(), anchor.clone())?;
     let port = Port::new(charter.clone(), key.clone(), endpoint.mesh.clone(), rand::random());
-    let mesh = EventLoop::new(port.with_guarantee_bytes(config.guarantee_bytes), Apart(network), identity);
+    let mesh = EventLoop::new(port.with_guarantee_bytes(config.guarantee_bytes), Apart(network), identity.clone());
     let peers = joining.as_ref().map(|joining| joining.peers.clone());
     let exclusions = Exclusions::start(disk.clone(), mesh.handle(), peers.clone())?;
     let roster = config.group(&charter)?;
@@ -142,7 +146,7 @@ fn serve<R: Role>(
     let api = service(driver.clone(), store);
 
     let (reloaded, stream, port) = (papers.clone(), driver.clone(), mesh.handle());
-    reload::on_hangup(config, Verified::clone(&papers.charter()), move |config, identity| {
+    let reloader = reload::start(config, identity, courier, move |config, identity| {
         reloaded.reload(config, identity, &stream, &port)
     })?;
     let watch = Watch::new(papers.clone(), driver.clone(), exclusions.clone(), config)?;
@@ -154,7 +158,7 @@ fn serve<R: Role>(
     let clients =
         service::start(config.api, ("clients", R::CLIENT_THREADS), for_clients, |door| service::grpc(door, api))?;
     let operators =
-        service::start(config.admin, ("operators", 1), for_operators, |door| for_admins(door, admin.routes()))?;
+        service::start(config.admin, ("operators", 1), for_operators, |door| for_admins(door, admin.routes(reloader)))?;
     operators.spawn(watch.clone().run(mesh.handle(), clients.handle().clone()));
     operators.spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
     if let Some(joining) = joining {

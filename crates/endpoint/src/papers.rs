@@ -1,4 +1,4 @@
-//! The charter and the TLS policy that an endpoint works under, which SIGHUP replaces.
+//! The charter and the TLS policy that an endpoint works under, which a reload replaces.
 
 use std::sync::Arc;
 

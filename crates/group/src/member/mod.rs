@@ -51,6 +51,8 @@ pub struct Member {
     config: Config,
     /// The newest roster that the application has given, and so the one that an emptied folder would start with.
     configured: Verified<Roster>,
+    /// The life that was running at the last change of keys.
+    carried_over: Option<Life>,
     seat: Seat,
     replica: Replica,
     /// By seat. This member's own stays blank.
@@ -81,6 +83,7 @@ impl Member {
         Ok(Member {
             config,
             configured,
+            carried_over: None,
             seat,
             election: Election::new(replica.term()),
             replica,
@@ -130,7 +133,9 @@ impl Member {
 
     pub fn poll_job(&mut self, worker: Worker) -> Option<Job> {
         let end = self.replica.tail().end();
-        self.replica.writes.poll_job(worker, end)
+        let job = self.replica.writes.poll_job(worker, end)?;
+        let is_led = self.leader().is_some() && self.replica.committed().term == self.replica.term();
+        Some(Job { is_blocking: !is_led || self.replica.writes.has_other_entries(&job), ..job })
     }
 
     pub fn handle_done(&mut self, done: Done) {
