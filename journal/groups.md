@@ -158,7 +158,7 @@ That needs no config, but a member could then not be replaced while the mesh is 
 [`model/rosters.rs`](../crates/group/tests/model/rosters.rs) has an excuse, two emptied disks and up to two replacements. The rules hold in 8.7 million states, and each has a counterexample without it.
 
 Five bugs were planted in these two mends. All 27 are caught, by 100 seeds or a story. Seeds 100,000 to 119,999 then had one failure, 104,407: a member had cut its log for a new term, lost power,
-and come back in the old one. No commit rested on that, but the term is now stored first. SEEDS2
+and come back in the old one. No commit rested on that, but the term is now stored first. With all mends, seeds 200,000 to 219,999 pass.
 
 ## Limits
 

@@ -30,7 +30,8 @@ pub fn grow_if_lone(
 ) -> Result<(), OpenError> {
     let anchored = anchor.as_ref().map_or(Ok(Vec::new()), |it| or_if_gone(it.list(), Vec::new()));
     let anchored = anchored.map_err(OpenError::UnreadableAnchor)?;
-    let anchor = anchor.filter(|_| has_register(&anchored, "anchor") && !anchored.iter().any(|name| name == RETIRED));
+    let has_served = ["anchor", "session"].iter().any(|register| has_register(&anchored, register));
+    let anchor = anchor.filter(|_| has_served && !anchored.iter().any(|name| name == RETIRED));
     let may_be_lone = has_register(&disk.list()?, REPLACED[0]) || anchor.is_some();
     if may_be_lone && !scree_group::is_founded(disk.clone())? {
         // Without an anchor it is new, or a backup from before the group. That is an old disk like any other.

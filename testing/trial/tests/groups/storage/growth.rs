@@ -5,6 +5,7 @@ use std::sync::Arc;
 use rand::Rng;
 use scree_base::NodeId;
 use scree_stream::{FORMAT, OpenError, Seated};
+use scree_trial::Host;
 
 use super::*;
 
@@ -79,11 +80,14 @@ fn a_sender_that_would_give_up_its_ring_does_not_grow_and_can_catch_up_alone() {
         host.replace_disk(disk);
         assert!(matches!(host.start(&keys, &world.settings, &mut world.dice), Err(OpenError::CannotGrow(_))));
     }
+    let mut damaged = Host::<Seated<Sender>> { anchor: host.anchor.snapshot(), ..Host::new(host.disk.snapshot()) };
+    ["anchor.0", "anchor.1"].iter().for_each(|name| damaged.anchor.remove(name).unwrap());
+    assert!(matches!(damaged.start(&keys, &world.settings, &mut world.dice), Err(OpenError::DamagedAnchor(_))));
     recover(world);
     assert_eq!(guests_output(world), 1);
     grow::<Sender>(world, 3);
     recover(world);
-    let mut alone = scree_trial::Host::<Sender>::new(world.senders.hosts[0].disk.snapshot());
+    let mut alone = Host::<Sender>::new(world.senders.hosts[0].disk.snapshot());
     assert!(matches!(alone.start(&lone_keys, &world.settings, &mut world.dice), Err(OpenError::NotLone)));
 }
 
