@@ -11,6 +11,7 @@
 
 pub mod account;
 mod bulk;
+mod erasure;
 pub mod flood;
 pub mod limits;
 pub mod link_tuning;

@@ -22,8 +22,7 @@ pub struct WayBack {
     pub origin: NodeId,
     pub life: Life,
     pub proof: Proof,
-    /// Of its last piece.
-    pub offset: u64,
+    pub serial: u64,
     pub giver: NodeId,
     pub arrived_at: Instant,
 }

@@ -16,6 +16,8 @@ pub struct Map {
     pub rtt: f64,
     /// RTTs that a unit of risk costs.
     pub risk_scale: f64,
+    /// The risk of each packet that is staked on a relay, against the doubt about that.
+    pub stake_scale: f64,
     /// Whether the stream keeps up just now, and has lately lost little. Otherwise rare losses are not worth a detour, and drops
     /// may be forged or of its own making.
     pub is_at_ease: bool,
@@ -34,9 +36,11 @@ impl Map {
         self.risk_scale * self.rtt * risk
     }
 
-    /// What a link costs on top of its price as its window fills.
+    /// What a link costs on top of its price as its window fills, and as more is staked on its taker than that has proved.
+    /// Risks cost more while much is lost, and a full link has to keep up with them.
     pub fn crowding(&self, edge: Edge) -> f64 {
-        FULL_PRICE * self.rtt * self.delays.fill(edge).min(1.0).powi(6)
+        self.reputation.caution * FULL_PRICE * self.rtt * self.delays.fill(edge).min(1.0).powi(6)
+            + self.risk_price(self.stake_scale * self.reputation.exposure(edge))
     }
 
     pub fn is_shunned(&self, edge: Edge) -> bool {

@@ -1,0 +1,69 @@
+//! Chooses a block's code. Parity costs bytes, each shard costs hand-overs, and a block that is lost costs a round trip
+//! for all data behind it. So the code grows wider with the risk and with the round trip, and leaner as room runs out.
+
+use super::tuning::*;
+use crate::erasure::Code;
+
+/// What is to be sent.
+pub struct Demand {
+    pub bytes: f64,
+    /// The most of them that one shard may hold.
+    pub shard_bytes_max: f64,
+    /// How many bytes may be sent for each.
+    pub room: f64,
+    /// In RTTs: what it costs to lose the block, and to send a shard.
+    pub miss_price: f64,
+    pub shard_price: f64,
+}
+
+/// What a path offers a shard.
+#[derive(Clone, Copy)]
+pub struct Prospect {
+    /// The chance that it is lost or late.
+    pub miss: f64,
+    /// Its round trip, in RTTs.
+    pub time: f64,
+    /// The most of the block's paths so far that meet in one of its relays, itself included.
+    pub crowd: usize,
+}
+
+impl Demand {
+    /// The cheapest code for the first of these paths. It may count on `more`, which are taken to be like the last.
+    pub fn code(&self, paths: &[Prospect], more: usize) -> Code {
+        let all: Vec<_> = paths.iter().chain(paths.last().into_iter().cycle().take(more)).copied().collect();
+        let codes = (1..=all.len() as u8).flat_map(|shards| (1..shards.max(2)).map(move |needed| Code { needed, shards }));
+        let fitting = codes.filter(|&code| code == Code::PLAIN || self.fits(code));
+        let priced = fitting.map(|code| (self.price(code, &all[..code.shards.into()]), code));
+        priced.min_by(|a, b| a.0.total_cmp(&b.0)).map_or(Code::PLAIN, |(_, code)| code)
+    }
+
+    fn fits(&self, code: Code) -> bool {
+        let needed = f64::from(code.needed);
+        f64::from(code.shards) <= self.room.min(REDUNDANCY_MAX) * needed
+            && (code.needed == 1 || self.bytes >= needed * PACKET_MIN / 2.0)
+    }
+
+    fn price(&self, code: Code, paths: &[Prospect]) -> f64 {
+        let (needed, shards) = (usize::from(code.needed), f64::from(code.shards));
+        // One relay's failure is the block's if it has more than the spare shards.
+        let crowded = paths.iter().filter(|it| needed > 1 && it.crowd > paths.len() - needed).map(|it| it.miss / 4.0);
+        let miss = chance_of_fewer(needed, paths.iter().map(|it| it.miss)) + crowded.fold(0.0, f64::max);
+        let slowest = paths[..needed].iter().map(|it| it.time).fold(0.0, f64::max);
+        let (shard_bytes, header) = ((self.bytes / needed as f64).min(self.shard_bytes_max), HEADER_BYTES + DETOUR_BYTES);
+        let redundancy = shards * (shard_bytes + header) / (needed as f64 * shard_bytes + header);
+        self.miss_price * miss + slowest + knob!("COPY", COPY_PRICE) * redundancy + self.shard_price * shards
+    }
+}
+
+/// The chance that fewer than `needed` shards arrive, if each is missed by itself with its own chance.
+pub fn chance_of_fewer(needed: usize, misses: impl Iterator<Item = f64>) -> f64 {
+    // By the number that have arrived.
+    let mut chances = [0.0; SHARDS_MAX];
+    chances[0] = 1.0;
+    for miss in misses {
+        for count in (0..needed).rev() {
+            chances[count] = chances[count] * miss + if count > 0 { chances[count - 1] * (1.0 - miss) } else { 0.0 };
+        }
+    }
+    chances.iter().sum()
+}
