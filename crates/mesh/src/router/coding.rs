@@ -51,7 +51,7 @@ impl Demand {
         let slowest = paths[..needed].iter().map(|it| it.time).fold(0.0, f64::max);
         let (shard_bytes, header) = ((self.bytes / needed as f64).min(self.shard_bytes_max), HEADER_BYTES + DETOUR_BYTES);
         let redundancy = shards * (shard_bytes + header) / (needed as f64 * shard_bytes + header);
-        self.miss_price * miss + slowest + knob!("COPY", COPY_PRICE) * redundancy + self.shard_price * shards
+        self.miss_price * miss / (self.shard_price * shards) + slowest + knob!("COPY", COPY_PRICE) * redundancy + self.shard_price * shards
     }
 }
 

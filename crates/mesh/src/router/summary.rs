@@ -19,7 +19,7 @@ use crate::wire::Micros;
 pub struct Summary {
     /// `None` if nothing has been acknowledged.
     pace: Option<Pace>,
-    /// That the line was held to, if it has been full. The members' lines are taken to be alike.
+    /// The line's width, if it has been full. The members' lines are taken to be alike.
     line_rate: Option<u32>,
     /// Of data, which decides the number of copies.
     loss: Share,
@@ -55,7 +55,7 @@ impl Router {
         let known = relays.k_largest_by_key(SHARED_RELAYS_MAX, |&(_, beliefs)| news(beliefs).to_bits());
         Summary {
             pace: self.budget.export(),
-            line_rate: self.line.limit().map(|rate| rate as u32),
+            line_rate: self.line.width().map(|rate| rate as u32),
             deviation: self.map.delays.deviation.into(),
             loss: self.budget.miss.into(),
             links: latest.map(link).collect(),
@@ -74,7 +74,7 @@ impl Router {
         self.budget.import(pace);
         (self.budget.miss, self.map.delays.deviation) = (summary.loss.into(), summary.deviation.into());
         self.advance(now);
-        summary.line_rate.into_iter().for_each(|rate| self.line.assume_limit(self.map.now, rate.into()));
+        summary.line_rate.into_iter().for_each(|rate| self.line.assume_width(self.map.now, rate.into()));
         let map = &mut self.map;
         for &(from, to, rtt) in &summary.links {
             if let Some(edge) = map.graph.edge(from, to) {
