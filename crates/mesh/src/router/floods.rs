@@ -3,7 +3,7 @@
 use rand::Rng;
 
 use super::graph::GOAL;
-use super::line::LineState;
+use super::gauge::LineState;
 use super::map::Map;
 use super::tuning::*;
 use crate::limits::FLOOD_LINKS_MAX;

@@ -55,7 +55,7 @@ impl Router {
         let known = relays.k_largest_by_key(SHARED_RELAYS_MAX, |&(_, beliefs)| news(beliefs).to_bits());
         Summary {
             pace: self.budget.export(),
-            line_rate: self.line.width().map(|rate| rate as u32),
+            line_rate: self.line.data.width().map(|rate| rate as u32),
             deviation: self.map.delays.deviation.into(),
             loss: self.budget.miss.into(),
             links: latest.map(link).collect(),
@@ -74,7 +74,7 @@ impl Router {
         self.budget.import(pace);
         (self.budget.miss, self.map.delays.deviation) = (summary.loss.into(), summary.deviation.into());
         self.advance(now);
-        summary.line_rate.into_iter().for_each(|rate| self.line.assume_width(self.map.now, rate.into()));
+        summary.line_rate.into_iter().for_each(|rate| self.line.data.assume_width(self.map.now, rate.into()));
         let map = &mut self.map;
         for &(from, to, rtt) in &summary.links {
             if let Some(edge) = map.graph.edge(from, to) {
