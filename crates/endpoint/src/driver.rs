@@ -8,20 +8,28 @@ use std::time::Duration;
 use scree_base::Instant;
 use scree_mesh::{Event, Port};
 use scree_net::{Clock, Handle};
-use scree_stream::{Endpoint, Job, PortCall, Report, Store, Worker};
+use scree_stream::{Endpoint, Job, Machine, PortCall, Report, Settings, Store, Worker};
 use tokio::sync::oneshot;
 
+use super::leadership::Leadership;
 use super::watch::Gauge;
 
 /// A machine together with the clients that wait on it.
-pub trait Role: Send + 'static {
+pub trait Driven: Send + 'static {
+    fn machine(&mut self) -> &mut impl Endpoint;
+
+    /// Passes on to clients and to the other members what has changed.
+    fn publish(&mut self, now: Instant);
+}
+
+/// The sender or the receiver.
+pub trait Role: Driven {
+    type End: Machine;
     /// How many threads serve its clients (`journal/endpoint-threads.md`).
     const CLIENT_THREADS: usize;
 
-    fn machine(&mut self) -> &mut impl Endpoint;
-
-    /// Passes on to clients what has changed.
-    fn publish(&mut self, now: Instant);
+    fn new(leadership: Leadership<Self::End>, settings: &Settings) -> Self;
+    fn leadership(&mut self) -> &mut Leadership<Self::End>;
 
     /// Only the sender has a window to gauge.
     fn gauge(&mut self) -> Option<&mut Gauge> {
@@ -51,7 +59,7 @@ struct State<R> {
     echo: Option<oneshot::Sender<()>>,
 }
 
-impl<R: Role> Driver<R> {
+impl<R: Driven> Driver<R> {
     /// Its threads last as long as the process.
     pub fn start(role: R, store: &Store, port: Handle<Port>, clock: Clock) -> io::Result<Arc<Driver<R>>> {
         let ((commit, commit_jobs), (background, background_jobs)) = (mpsc::channel(), mpsc::channel());
@@ -138,7 +146,7 @@ impl<R: Role> Driver<R> {
     fn call_port(&self, machine: &mut impl Endpoint) {
         let calls: Vec<PortCall> = std::iter::from_fn(|| machine.poll_port()).collect();
         if !calls.is_empty() {
-            self.port.call(|port, _| calls.into_iter().for_each(|call| apply(call, port)));
+            self.port.call(|port, now| calls.into_iter().for_each(|call| apply(call, port, now)));
         }
     }
 
@@ -188,7 +196,7 @@ fn feed(event: Event, machine: &mut impl Endpoint, now: Instant) {
     }
 }
 
-fn apply(call: PortCall, port: &mut Port) {
+fn apply(call: PortCall, port: &mut Port, now: Instant) {
     match call {
         PortCall::Send { lane, item, payload_bytes } => port.send_in(lane, item, payload_bytes),
         PortCall::SendIfIdle(lane, item) => port.send_if_idle(lane, item),
@@ -196,6 +204,8 @@ fn apply(call: PortCall, port: &mut Port) {
         PortCall::ClearBulk => port.clear_bulk(),
         PortCall::Join(session) => port.join(session),
         PortCall::SetStatus(status) => port.set_status(status),
+        PortCall::Lead(term) => port.lead(now, term),
+        PortCall::Follow => port.follow(now),
     }
 }
 

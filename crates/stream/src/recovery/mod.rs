@@ -2,6 +2,8 @@
 
 pub mod admission;
 pub mod anchored;
+pub mod base;
 pub mod lineage;
 pub mod reconcile;
 pub mod seams;
+pub mod tenure;
