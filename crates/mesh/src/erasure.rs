@@ -71,3 +71,30 @@ impl Code {
         (self.needed.into(), self.shards.saturating_sub(self.needed).into())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+
+    use super::*;
+
+    #[test]
+    fn any_needed_shards_rebuild_the_block_and_fewer_do_not() {
+        for (needed, shards, bytes) in [(2, 3, 1), (2, 4, 1001), (3, 7, 4000), (7, 8, 65)] {
+            let (code, block) = (Code { needed, shards }, (0..bytes).map(|byte| (byte % 251) as u8).collect_vec());
+            let all = (0..).zip(code.encode(block.clone())).collect_vec();
+            for some in all.into_iter().combinations(needed.into()) {
+                assert!(code.decode(&some[1..].iter().cloned().collect()).is_none());
+                let mut some = BTreeMap::from_iter(some);
+                some.extend(code.decode(&some).unwrap());
+                assert_eq!(some.into_values().flatten().take(bytes).collect_vec(), block);
+            }
+        }
+    }
+
+    #[test]
+    fn the_data_shards_divide_a_block_of_several_pieces() {
+        let part = |index| Code { needed: 2, shards: 3 }.part(&[10..13, 20..25, 30..33], index);
+        assert_eq!([0, 1, 2].map(part), [vec![10..13, 20..23], vec![23..25, 30..33], vec![]]);
+    }
+}

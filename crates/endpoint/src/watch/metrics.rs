@@ -127,7 +127,7 @@ impl Families {
         self.one("far_end_silence_seconds", "Since the other endpoint was last heard.", survey.silence_s.into());
         self.one("round_trip_seconds", "Across the mesh, smoothed.", f64::from(routing.rtt_ms) / 1e3);
         self.one("lanes", "Paths that the latest data took.", routing.lanes.len() as f64);
-        self.one("copies", "Lanes that each packet is sent on. It rises under attack.", routing.copies as f64);
+        self.one("copies", "Lanes that each block is spread over. It rises under attack.", routing.copies as f64);
         let Routing { trusted, avoided, excluded, on_parole, .. } = *routing;
         let relays = [("trusted", trusted), ("avoided", avoided), ("excluded", excluded), ("on_parole", on_parole)];
         self.each(
@@ -151,7 +151,7 @@ impl Families {
         self.each("packets_total", "Sent into the mesh.", "role", roles.map(|(role, count)| (role, count as f64)));
         self.one(
             "lost_packets_total",
-            "Packets of data that were lost. Another copy may have arrived.",
+            "Packets of data that were lost. Parity may have made up for them.",
             data_lost as f64,
         );
         self.one("resends_total", "Times that data had to be sent again.", resends as f64);

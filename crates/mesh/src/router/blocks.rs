@@ -68,3 +68,31 @@ impl Block {
         self.shards.iter().filter(|&&it| it == state).count()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::outbox::total;
+
+    /// The bytes that are given back as these shards of a block of 200 arrive or are missed.
+    fn resent(code: Code, fates: &[(u64, bool)]) -> Vec<usize> {
+        let mut blocks = Blocks::default();
+        blocks.insert(10, &[0..50, 60..210], code);
+        let resent = fates.iter().map(|&(index, has_arrived)| total(&blocks.close(10 + index, has_arrived))).collect();
+        assert!(blocks.0.is_empty());
+        resent
+    }
+
+    #[test]
+    fn data_is_given_back_once_and_only_when_parity_cannot_make_up_for_it() {
+        let missed = [(0, false), (2, false), (3, false), (0, false), (1, false)];
+        assert_eq!(resent(Code { needed: 2, shards: 4 }, &missed), [0, 0, 100, 0, 100]);
+        assert_eq!(resent(Code { needed: 1, shards: 4 }, &missed), [0, 0, 0, 0, 200]);
+    }
+
+    #[test]
+    fn a_block_whose_shards_the_far_end_has_not_kept_is_given_back_in_the_end() {
+        let fates = [(0, false), (2, true), (1, true)];
+        assert_eq!(resent(Code { needed: 2, shards: 3 }, &fates), [0, 0, 200]);
+    }
+}

@@ -51,7 +51,7 @@ impl Demand {
         let slowest = paths[..needed].iter().map(|it| it.time).fold(0.0, f64::max);
         let (shard_bytes, header) = ((self.bytes / needed as f64).min(self.shard_bytes_max), HEADER_BYTES + DETOUR_BYTES);
         let redundancy = shards * (shard_bytes + header) / (needed as f64 * shard_bytes + header);
-        self.miss_price * miss / (self.shard_price * shards) + slowest + knob!("COPY", COPY_PRICE) * redundancy + self.shard_price * shards
+        self.miss_price * miss / (self.shard_price * shards.max(1.5)) + slowest + knob!("COPY", COPY_PRICE) * redundancy + self.shard_price * shards
     }
 }
 
@@ -66,4 +66,32 @@ pub fn chance_of_fewer(needed: usize, misses: impl Iterator<Item = f64>) -> f64 
         }
     }
     chances.iter().sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FULL: Demand =
+        Demand { bytes: 160e3, shard_bytes_max: 128e3, room: 4.0, miss_price: MISS_PRICE, shard_price: 0.025 };
+
+    fn code(demand: Demand, miss: f64) -> (u8, u8) {
+        let Code { needed, shards } = demand.code(&[Prospect { miss, time: 1.0, crowd: 1 }], SHARDS_MAX - 1);
+        (needed, shards)
+    }
+
+    #[test]
+    fn the_code_follows_the_risk_the_round_trip_and_the_room() {
+        assert_eq!([0.0, 0.005, 0.03, 0.07].map(|miss| code(FULL, miss)), [(1, 1), (2, 3), (3, 5), (4, 8)]);
+        assert_eq!(code(Demand { shard_price: 0.2, ..FULL }, 0.03), (1, 2));
+        assert_eq!(code(Demand { shard_price: 0.008, ..FULL }, 0.03), (5, 8));
+        assert_eq!([1.5, 1.0].map(|room| code(Demand { room, ..FULL }, 0.07)), [(4, 6), (1, 1)]);
+        assert_eq!(code(Demand { bytes: 1000.0, ..FULL }, 0.07), (1, 3));
+    }
+
+    #[test]
+    fn where_only_two_paths_keep_apart_they_get_copies() {
+        let paths = [1, 1, 2, 3].map(|crowd| Prospect { miss: 0.01, time: 1.0, crowd });
+        assert_eq!(FULL.code(&paths, 0), Code { needed: 1, shards: 2 });
+    }
 }

@@ -1,7 +1,7 @@
 //! Finds the width of a bottleneck from its queue, round by round.
 //!
-//! Waits for a core look like a queue, so one holds data back only while that shortens it, and the limit is soon
-//! lifted. What is remembered for longer limits only the parity.
+//! Waits for a core look like a queue. So a cut is measured from the most that has lately passed, and never from the
+//! last cut, and it is interrupted to try more. If more then passes, the wait was no queue.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -10,15 +10,15 @@ use super::tuning::*;
 #[derive(Debug, Default)]
 pub struct Gauge {
     pub state: LineState,
-    /// What has passed in the last few rounds, and the most of that. It fades only while there is a queue.
+    /// What passed in the last round, and at most in two. That fades only while the line is full.
     passed: f64,
     peak: f64,
-    /// When there last was one.
+    /// When that last was.
     full_at: f64,
-    /// What passed when one last outlived a round, and that time.
+    /// What passed as it last became full, and that time. It limits only the parity.
     width: Option<(f64, f64)>,
-    /// For how many rounds the rate has been cut since, and their shortest wait.
-    cut: Option<(f64, f64)>,
+    /// For how many rounds it has been full.
+    full_rounds: u32,
     /// The part of the wait that sending less does not cure: the links have become slower, or the cores busy.
     standing: f64,
 }
@@ -53,35 +53,74 @@ impl Gauge {
     /// A round of this length has ended. Its wait, if it has shown one, is a full line's beyond the `tolerance`.
     pub fn handle_round(&mut self, now: f64, length: f64, passed: f64, wait: Option<f64>, tolerance: f64) {
         let wait = wait.unwrap_or(self.standing);
+        let passed = std::mem::replace(&mut self.passed, passed).midpoint(passed);
         self.standing -= (self.standing - wait).max(0.0) / MEAN_PACKETS;
-        // A queue of our own would have kept the line busy, however much less was sent.
-        if let Some((_, least)) = self.cut.take_if(|&mut (rounds, _)| rounds >= LIMIT_ROUNDS)
-            && self.width.take_if(|&mut (width, _)| self.passed < SPARE_SHARE * width).is_some()
-        {
-            self.standing = least;
+        let has_room = self.state.is_full && passed > TRIAL_GAIN.midpoint(1.0) * self.peak;
+        if has_room || f64::from(self.full_rounds) * length > SHORT_MEMORY + RECENT_RTTS * wait {
+            (self.standing, self.width) = (self.standing.max(wait), None);
         }
         let queue = (wait - self.standing).max(0.0);
         let is_full = queue > tolerance;
-        self.passed += (passed - self.passed) / RECENT_RTTS;
-        self.peak = self.passed.max(self.peak * if is_full { (-length / SHORT_MEMORY).exp() } else { 1.0 });
-        self.full_at = if is_full { now } else { self.full_at };
-        let is_lasting = is_full && self.state.is_full;
-        if is_lasting && self.cut.is_none() {
-            let width = self.passed.max(passed.min(self.peak)).max(RATE_MIN);
-            (self.width, self.peak) = (Some((width, now)), self.peak.min(2.0 * width));
+        // One round may only have been held up.
+        self.full_rounds = if is_full && self.state.is_full { self.full_rounds + 1 } else { 0 };
+        if self.full_rounds > 0 {
+            (self.peak, self.full_at) = ((self.peak * (-2.0 * length / SHORT_MEMORY).exp()).min(PACE_GAIN * passed), now);
         }
-        self.cut = is_lasting.then(|| self.cut.map_or((1.0, wait), |(rounds, least)| (rounds + 1.0, least.min(wait))));
-        self.width.take_if(|&mut (width, _)| !is_full && SPARE_SHARE * self.passed > LINE_GAIN * width);
+        self.peak = self.peak.max(passed).max(RATE_MIN);
+        self.width = match self.full_rounds {
+            1 => Some((passed.max(RATE_MIN), now)),
+            _ => self.width.filter(|&(width, _)| passed < TRIAL_GAIN * width),
+        };
 
         // Limits are left slowly at first, and have doubled by the time that the line may have changed.
         let growth = |since: f64, time_to_double: f64| ((now - since) / time_to_double).powi(3).exp2();
-        let rate = match is_lasting {
-            true => self.passed * (1.0 - (queue / length).min(1.0) / 4.0),
-            false if is_full => self.peak,
-            false => LINE_GAIN * self.peak.max(RATE_MIN) * growth(self.full_at, LIMIT_ROUNDS * length.min(ROUND_MAX)),
-        };
+        let rate = self.peak
+            * match self.full_rounds {
+                0 => LINE_GAIN * growth(self.full_at, f64::from(LIMIT_ROUNDS) * length.min(ROUND_MAX)),
+                rounds if rounds % LIMIT_ROUNDS >= LIMIT_ROUNDS - 2 => TRIAL_GAIN,
+                _ => 1.0 - CUT_MAX * (queue / length).min(1.0),
+            };
         let width = self.width.map_or(f64::INFINITY, |(width, at)| width * growth(at, LONG_MEMORY));
         let [rate, spare_rate] = [rate, rate.min(knob!("SPARE", SPARE_SHARE) * width)].map(|it| it.clamp(RATE_MIN, RATE_MAX) as f32);
         self.state = LineState { rate, spare_rate, queue: queue as f32, is_full };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    const ROUND: f64 = 40.0;
+    const OFFERED: f64 = 100_000.0;
+
+    /// The mean rate and the longest true queue in the second half of 40 s, behind a line whose waits have this noise.
+    fn play(width: f64, mut noise: impl FnMut() -> f64) -> (f64, f64) {
+        let (mut gauge, mut queue, mut passed, mut figures) = (Gauge::default(), 0.0f64, RATE_MIN, (0.0, 0.0));
+        for round in 0..1000 {
+            let sent = OFFERED.min(2.0 * passed).min(gauge.state.rate.into());
+            passed = width.min(sent + queue * width / ROUND);
+            queue += (sent - passed) * ROUND / width;
+            gauge.handle_round(LONG_MEMORY + ROUND * f64::from(round), ROUND, passed, Some(queue + noise()), LINE_QUEUE);
+            figures = if round < 500 { figures } else { (figures.0 + passed / 500.0, queue.max(figures.1)) };
+        }
+        figures
+    }
+
+    #[test]
+    fn a_narrow_line_is_filled_behind_a_short_queue() {
+        let (rate, queue) = play(OFFERED / 4.0, || 0.0);
+        assert!(rate > 0.9 * OFFERED / 4.0 && queue < 3.0 * LINE_QUEUE, "{rate} {queue}");
+    }
+
+    #[test]
+    fn waits_that_do_not_depend_on_the_rate_leave_most_of_it() {
+        for (least, most) in [(0.0, 12.0), (0.0, 50.0), (30.0, 200.0)] {
+            let mut rng = ChaCha8Rng::seed_from_u64(1);
+            let (rate, _) = play(RATE_MAX, || rng.random_range(least..most));
+            assert!(rate > 0.7 * OFFERED, "{rate} with waits of {least} to {most}");
+        }
     }
 }

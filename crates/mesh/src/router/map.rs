@@ -52,7 +52,7 @@ impl Map {
         self.reputation.is_excluded(self.graph.head[edge])
     }
 
-    /// Whether it may take more than first copies.
+    /// Whether it may take more than first shards.
     pub fn has_spare(&self, edge: Edge) -> bool {
         self.delays.fill(edge) < SPARE_FILL && !self.is_excluded(edge)
     }

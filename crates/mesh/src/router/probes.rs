@@ -24,7 +24,7 @@ impl Probes {
         (self.targets, self.surveyed_at) = Default::default();
     }
 
-    /// The cheapest path over the next target. The copies of the latest data all had to pass the `shared` relays.
+    /// The cheapest path over the next target. The shards of the latest data all had to pass the `shared` relays.
     pub fn path(&mut self, map: &Map, shared: &[NodeId]) -> Option<Vec<Edge>> {
         let age = map.now - self.surveyed_at;
         if age > 8.0 * SURVEY_INTERVAL && (age > RECENT_RTTS * map.rtt || self.targets.len() < PROBE_TARGETS * 3 / 4) {
@@ -46,7 +46,7 @@ impl Probes {
     }
 
     /// News is worth more the older the last is, and the nearer a path over the link would come to the best.
-    /// Where the copies all share a relay, the best would be a way round it.
+    /// Where the shards all share a relay, the best would be a way round it.
     fn survey(&mut self, map: &Map, shared: &[NodeId]) {
         let graph = &map.graph;
         let overlap = |edge: Edge| f64::from(shared.contains(&graph.names[graph.head[edge]])) * OVERLAP_PRICE * map.rtt;

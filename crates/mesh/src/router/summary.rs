@@ -21,7 +21,7 @@ pub struct Summary {
     pace: Option<Pace>,
     /// The line's width, if it has been full. The members' lines are taken to be alike.
     line_rate: Option<u32>,
-    /// Of data, which decides the number of copies.
+    /// Of data, which decides the code.
     loss: Share,
     /// Of the acknowledgements' times, in RTTs.
     deviation: Share,

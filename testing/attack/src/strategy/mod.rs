@@ -50,9 +50,9 @@ pub struct Strategy {
 #[derive(Clone, Copy)]
 pub struct View<'a> {
     pub me: NodeId,
-    /// Tells it from all others, its copies too.
+    /// Tells it from all others, those of its block too.
     pub packet: u128,
-    /// The same for its copies.
+    /// The same for all shards of its block.
     pub content: u64,
     pub bytes: usize,
     /// Whether it can be told from the stream's load, as a test of the path.

@@ -55,7 +55,7 @@ function allWell({ last_second: second, routing, state, group }) {
   if (state === "following") return `This member follows. The page of ${group.leader} shows the stream and the mesh.`;
   const flow = second.saved_per_s ? "Messages are being saved as they come." : "Ready, and idle.";
   const routes = Math.min(routing?.copies, routing?.lanes.length);
-  return routes > 1 ? `${flow} To outlast losses in the mesh, each packet takes ${routes} routes.` : flow;
+  return routes > 1 ? `${flow} To outlast losses in the mesh, the data is spread over ${routes} routes.` : flow;
 }
 
 function drawVerdict(health, sentences) {

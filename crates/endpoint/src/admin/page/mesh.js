@@ -33,7 +33,9 @@ export function drawMesh(survey, layout, chosen) {
 
   const part = survey.relays.length < layout.relays ? `${count(survey.relays.length)} of ` : "";
   const copies = survey.copies === 1 ? "1 copy" : `${survey.copies} copies`;
-  const routes = `${plural(survey.lanes.length, "route")} · ${copies} of each packet · round trip ${span(survey.rtt_ms)}`;
+  const shards = `any ${survey.shards_needed} of ${survey.copies} shards suffice`;
+  const code = survey.shards_needed > 1 ? shards : `${copies} of each packet`;
+  const routes = `${plural(survey.lanes.length, "route")} · ${code} · round trip ${span(survey.rtt_ms)}`;
   document.querySelector("#routes").textContent =
     `${part}${plural(layout.relays, "relay")} · ${survey.lanes.length ? routes : "no route, searching"}`;
 }
