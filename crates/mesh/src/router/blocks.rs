@@ -49,7 +49,8 @@ impl Blocks {
         *state = if has_arrived || *state == State::Arrived { State::Arrived } else { State::Missed };
         let is_over = block.count(State::Awaited) == 0;
         let is_short = block.shards.len() - block.count(State::Missed) < block.parts.len();
-        let lost = block.parts.iter_mut().zip(&block.shards).filter(|&(_, &it)| is_over || is_short && it == State::Missed);
+        let lost =
+            block.parts.iter_mut().zip(&block.shards).filter(|&(_, &it)| is_over || is_short && it == State::Missed);
         let lost = lost.flat_map(|(part, _)| std::mem::take(part)).collect();
         if is_over {
             self.0.remove(&first);

@@ -31,7 +31,8 @@ impl Demand {
     /// The cheapest code for the first of these paths. It may count on `more`, which are taken to be like the last.
     pub fn code(&self, paths: &[Prospect], more: usize) -> Code {
         let all: Vec<_> = paths.iter().chain(paths.last().into_iter().cycle().take(more)).copied().collect();
-        let codes = (1..=all.len() as u8).flat_map(|shards| (1..shards.max(2)).map(move |needed| Code { needed, shards }));
+        let codes =
+            (1..=all.len() as u8).flat_map(|shards| (1..shards.max(2)).map(move |needed| Code { needed, shards }));
         let fitting = codes.filter(|&code| code == Code::PLAIN || self.fits(code));
         let priced = fitting.map(|code| (self.price(code, &all[..code.shards.into()]), code));
         priced.min_by(|a, b| a.0.total_cmp(&b.0)).map_or(Code::PLAIN, |(_, code)| code)
@@ -49,9 +50,13 @@ impl Demand {
         let crowded = paths.iter().filter(|it| needed > 1 && it.crowd > paths.len() - needed).map(|it| it.miss / 4.0);
         let miss = chance_of_fewer(needed, paths.iter().map(|it| it.miss)) + crowded.fold(0.0, f64::max);
         let slowest = paths[..needed].iter().map(|it| it.time).fold(0.0, f64::max);
-        let (shard_bytes, header) = ((self.bytes / needed as f64).min(self.shard_bytes_max), HEADER_BYTES + DETOUR_BYTES);
+        let (shard_bytes, header) =
+            ((self.bytes / needed as f64).min(self.shard_bytes_max), HEADER_BYTES + DETOUR_BYTES);
         let redundancy = shards * (shard_bytes + header) / (needed as f64 * shard_bytes + header);
-        self.miss_price * miss / (self.shard_price * shards.max(1.5)) + slowest + knob!("COPY", COPY_PRICE) * redundancy + self.shard_price * shards
+        self.miss_price * miss / (self.shard_price * shards.max(1.5))
+            + slowest
+            + COPY_PRICE * redundancy
+            + self.shard_price * shards
     }
 }
 

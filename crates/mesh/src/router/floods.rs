@@ -2,8 +2,8 @@
 
 use rand::Rng;
 
-use super::graph::GOAL;
 use super::gauge::LineState;
+use super::graph::GOAL;
 use super::map::Map;
 use super::tuning::*;
 use crate::limits::FLOOD_LINKS_MAX;

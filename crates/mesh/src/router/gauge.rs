@@ -64,7 +64,8 @@ impl Gauge {
         // One round may only have been held up.
         self.full_rounds = if is_full && self.state.is_full { self.full_rounds + 1 } else { 0 };
         if self.full_rounds > 0 {
-            (self.peak, self.full_at) = ((self.peak * (-2.0 * length / SHORT_MEMORY).exp()).min(PACE_GAIN * passed), now);
+            (self.peak, self.full_at) =
+                ((self.peak * (-2.0 * length / SHORT_MEMORY).exp()).min(PACE_GAIN * passed), now);
         }
         self.peak = self.peak.max(passed).max(RATE_MIN);
         self.width = match self.full_rounds {
@@ -81,7 +82,7 @@ impl Gauge {
                 _ => 1.0 - CUT_MAX * (queue / length).min(1.0),
             };
         let width = self.width.map_or(f64::INFINITY, |(width, at)| width * growth(at, LONG_MEMORY));
-        let [rate, spare_rate] = [rate, rate.min(knob!("SPARE", SPARE_SHARE) * width)].map(|it| it.clamp(RATE_MIN, RATE_MAX) as f32);
+        let [rate, spare_rate] = [rate, rate.min(SPARE_SHARE * width)].map(|it| it.clamp(RATE_MIN, RATE_MAX) as f32);
         self.state = LineState { rate, spare_rate, queue: queue as f32, is_full };
     }
 }
@@ -103,7 +104,13 @@ mod tests {
             let sent = OFFERED.min(2.0 * passed).min(gauge.state.rate.into());
             passed = width.min(sent + queue * width / ROUND);
             queue += (sent - passed) * ROUND / width;
-            gauge.handle_round(LONG_MEMORY + ROUND * f64::from(round), ROUND, passed, Some(queue + noise()), LINE_QUEUE);
+            gauge.handle_round(
+                LONG_MEMORY + ROUND * f64::from(round),
+                ROUND,
+                passed,
+                Some(queue + noise()),
+                LINE_QUEUE,
+            );
             figures = if round < 500 { figures } else { (figures.0 + passed / 500.0, queue.max(figures.1)) };
         }
         figures
