@@ -128,7 +128,7 @@ impl Peer {
     pub fn may_dial(&mut self, now: Instant, carrier: Carrier) -> bool {
         let progressing = self.alike(carrier, Class::Dial).any(|dial| dial.answer_due.is_some_and(|due| now < due));
         let present = self.connection(Side::Dialled).map(|open| open.socket.0);
-        // A call over QUIC and its answers take up to 10 KB. Ten a second would keep a narrow link too full for any.
+        // A call over QUIC and its answer take 1.3 KB each. Ten a second would keep a narrow link too full for any.
         let is_due = !progressing && (carrier == Carrier::Tcp || self.has_backed_off(now, carrier));
         present < Some(carrier) && is_due && self.dials[carrier as usize].allows(now)
     }
@@ -225,11 +225,10 @@ impl Peer {
         self.attempts.iter().filter(expired).map(|attempt| attempt.socket)
     }
 
-    /// Whether the dials that are under way have waited as long again as they took to make.
+    /// The more dials are under way, the longer the next one waits.
     fn has_backed_off(&self, now: Instant, carrier: Carrier) -> bool {
-        let dials = || self.alike(carrier, Class::Dial);
-        let span = dials().next().zip(dials().next_back());
-        span.is_none_or(|(first, last)| now - last.started >= last.started - first.started)
+        let last = self.alike(carrier, Class::Dial).zip(1..).last();
+        last.is_none_or(|(last, count)| now >= last.started + count * HANDSHAKE_GAP)
     }
 
     fn class(&self, purpose: Purpose) -> Class {
@@ -337,7 +336,7 @@ mod tests {
             let now = start + tenths * Duration::from_millis(100);
             peer.may_dial(now, Quic).then(|| peer.begin(now, (Quic, SocketId(tenths as usize)), Dial)).is_some()
         };
-        assert!((0..40).filter(|&tenths| dial(tenths)).eq([0, 1, 2, 4, 8, 16, 32]));
+        assert!((0..20).filter(|&tenths| dial(tenths)).eq([0, 1, 2, 4, 6, 9, 12, 16]));
     }
 
     #[test]

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use crate::select::retreat::HEAVY_LOSS_ONE_IN;
+const HEAVY_LOSS_ONE_IN: u64 = 10;
 
 /// The checks that a full group may get beyond its two. They bring a loss of a fifth down to one group in 80.
 pub(crate) const EXTRA_CHECKS_MAX: usize = 8;

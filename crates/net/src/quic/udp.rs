@@ -9,8 +9,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use rustix::io::Errno;
 use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
 
+use super::mtu::DATAGRAM_BYTES_MIN;
 use crate::Tcp;
 use crate::peer::address::{can_call_from, canonical};
 use crate::peer::rate::Warnings;
@@ -24,6 +26,8 @@ const BACKLOG_BYTES_MAX: usize = KERNEL_BUFFER_BYTES;
 const SLOT_BYTES: usize = 64 << 10;
 /// It takes no more in one call, since that with its headers has to pass for one datagram.
 const SEND_BYTES_MAX: usize = 63 << 10;
+/// No IPv4 path has to fragment these.
+const UNFRAGMENTED_BYTES_MAX: usize = 548;
 const SLOTS: usize = 8;
 /// For all neighbours together. An endpoint's turn brings hundreds of short answers, and none should wait for the next.
 const BYTES_PER_TURN: usize = 512 << 10;
@@ -65,7 +69,7 @@ pub struct Udp {
     /// The one that listens comes first.
     sockets: Vec<Socket>,
     watch: DatagramWatch,
-    /// Empty until the first datagram comes, which on clean links is never.
+    /// Empty until the first datagram comes.
     slots: Vec<u8>,
     warnings: Warnings,
 }
@@ -74,6 +78,7 @@ struct Socket {
     udp: UdpSocket,
     state: UdpSocketState,
     address: SocketAddr,
+    may_fragment: bool,
     /// Batches for which the kernel had no room, each with its stride.
     backlog: VecDeque<(Remote, Vec<u8>, usize)>,
     backlog_bytes: usize,
@@ -127,10 +132,8 @@ impl Socket {
         let state = UdpSocketState::new((&udp).into())?;
         state.set_recv_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES)?;
         state.set_send_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES)?;
-        // Datagrams have one size, which every IPv6 path carries. An IPv4 path that is narrower may fragment them.
-        set_ip_mtu_discover(&udp, Ipv4PathMtuDiscovery::OMIT)?;
         watch.add(&udp)?;
-        Ok(Socket { udp, state, address, backlog: VecDeque::new(), backlog_bytes: 0 })
+        Ok(Socket { udp, state, address, may_fragment: false, backlog: VecDeque::new(), backlog_bytes: 0 })
     }
 
     /// Each of the system's limits that has cut a buffer short, with what it allows.
@@ -179,8 +182,21 @@ impl Socket {
         Ok(())
     }
 
+    /// An IPv4 path that is narrower than IPv6 allows may fragment the smallest size of datagram. Were larger ones
+    /// fragmented, every probe would get through.
+    fn allow_fragments(&mut self, stride: usize) -> io::Result<()> {
+        let may_fragment = stride <= DATAGRAM_BYTES_MIN;
+        if stride > UNFRAGMENTED_BYTES_MAX && may_fragment != self.may_fragment {
+            let mode = if may_fragment { Ipv4PathMtuDiscovery::OMIT } else { Ipv4PathMtuDiscovery::PROBE };
+            set_ip_mtu_discover(&self.udp, mode)?;
+            self.may_fragment = may_fragment;
+        }
+        Ok(())
+    }
+
     /// Returns the datagrams for which the kernel has no room.
-    fn try_send<'a>(&self, to: Remote, Batch { mut bytes, stride }: Batch<'a>) -> io::Result<&'a [u8]> {
+    fn try_send<'a>(&mut self, to: Remote, Batch { mut bytes, stride }: Batch<'a>) -> io::Result<&'a [u8]> {
+        self.allow_fragments(stride)?;
         let mut together = self.state.max_gso_segments().min(SEND_BYTES_MAX / stride).max(1);
         while !bytes.is_empty() {
             let (contents, rest) = bytes.split_at(bytes.len().min(stride * together));
@@ -241,7 +257,10 @@ impl Datagrams for Udp {
     fn receive(&mut self, mut deliver: impl FnMut(Remote, Batch)) {
         for socket in &mut self.sockets {
             while let Err(error) = socket.send_backlog(&self.watch) {
-                self.warnings.warn(format_args!("cannot send over UDP: {error}"));
+                // A probe is meant to find out that it is too large.
+                if Errno::from_io_error(&error) != Some(Errno::MSGSIZE) {
+                    self.warnings.warn(format_args!("cannot send over UDP: {error}"));
+                }
             }
         }
         let mut turn_bytes = 0;

@@ -1,8 +1,6 @@
 //! Chooses the transport of each link.
 
 pub mod choice;
-pub mod cramp;
 pub mod dual;
+pub mod fallback;
 pub mod loss;
-pub mod overrun;
-pub mod retreat;

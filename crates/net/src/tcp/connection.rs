@@ -9,7 +9,6 @@ use scree_mesh::limits::LARGE_PACKET_BYTES;
 
 use crate::frame::{Deframer, FrameError, Framed, Outbox};
 use crate::peer::hoard::Turnover;
-use crate::select::cramp::Cramp;
 use crate::tcp::records::Records;
 use crate::{SocketId, Wire};
 
@@ -46,7 +45,6 @@ pub(crate) struct Connection {
     pub hoarding_since: Option<Instant>,
     pub sent: Turnover,
     pub taken: Turnover,
-    pub cramp: Cramp,
 }
 
 impl Connection {
@@ -65,7 +63,6 @@ impl Connection {
             hoarding_since: None,
             sent: Turnover::default(),
             taken: Turnover::default(),
-            cramp: Cramp::default(),
         }
     }
 

@@ -20,7 +20,7 @@ use crate::peer::sockets::{Purpose, Socket};
 use crate::peer::tls::Tls;
 use crate::peer::turns::Turns;
 use crate::tcp::connection::{Broken, Connection};
-use crate::{Cookie, Disorder, Identity, Peers, Ready, SocketId, System, Wire};
+use crate::{Cookie, Identity, Peers, Ready, SocketId, System, Wire};
 
 /// What all strangers together can make a relay hold, in half-sent frames and unread answers.
 const STRANGERS_BYTES_MAX: usize = 1 << 20;
@@ -76,16 +76,6 @@ impl<W: Wire> Links<W> {
             ready: Vec::new(),
             warnings: Warnings::new(),
         }
-    }
-
-    pub fn disorder(&self, socket: SocketId) -> Option<Disorder> {
-        self.wire.disorder(socket)
-    }
-
-    /// Whether the socket's buffers hold its link back, and have for a while.
-    pub fn is_cramped(&mut self, now: Instant, socket: SocketId) -> bool {
-        let Some((_, connection)) = self.sockets.get_mut(&socket) else { return false };
-        connection.cramp.look(now, connection.queued_bytes(), || self.wire.path(socket))
     }
 
     pub fn waker(&self) -> Waker {

@@ -102,8 +102,7 @@ impl Wire for CountedTcp {
 
 impl Datagrams for CountedUdp {
     fn send(&mut self, to: Remote, batch: Batch) -> io::Result<()> {
-        self.board.add(Gauge::BytesOut, batch.bytes.len() as u64);
-        self.real.send(to, batch)
+        self.real.send(to, batch).inspect(|()| self.board.add(Gauge::BytesOut, batch.bytes.len() as u64))
     }
 
     fn receive(&mut self, deliver: impl FnMut(Remote, Batch)) {

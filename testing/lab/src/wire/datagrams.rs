@@ -80,7 +80,10 @@ impl<D: Datagrams> FaultyDatagrams<D> {
 
 impl<D: Datagrams> Datagrams for FaultyDatagrams<D> {
     fn send(&mut self, to: Remote, batch: Batch) -> io::Result<()> {
-        assert!(batch.stride <= DATAGRAM_BYTES_MAX, "a real link would not carry it");
+        // Between hosts the real network has an MTU of its own.
+        if batch.stride > DATAGRAM_BYTES_MAX && to.address.ip().is_loopback() {
+            return Err(rustix::io::Errno::MSGSIZE.into());
+        }
         let stamp = encode(&(clock::to_nanos(clock::now()), self.node));
         self.stamped.clear();
         for part in batch.datagrams().flat_map(|datagram| [&stamp[..], datagram]) {

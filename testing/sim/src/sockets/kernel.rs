@@ -23,6 +23,8 @@ use crate::cpu::{meter, prices};
 const DATAGRAM_BUFFER_BYTES: usize = 4 << 20;
 /// As the product's socket gives.
 const DATAGRAM_BYTES_PER_TURN: usize = 512 << 10;
+/// By how much the header of TCP is longer.
+const TCP_OVER_UDP_BYTES: usize = 24;
 
 /// One node's. It outlasts the node's processes.
 #[derive(Clone)]
@@ -32,6 +34,7 @@ pub(super) struct State {
     node: NodeId,
     /// Whether a batch of datagrams passes the kernel in one piece.
     has_offload: bool,
+    datagram_bytes_max: usize,
     clock: Option<Clock>,
     /// The standard library's time at which the node's clock reads zero. Only differences from it are ever used.
     epoch: Instant,
@@ -79,12 +82,13 @@ fn node_at(address: SocketAddr) -> NodeId {
 }
 
 impl Kernel {
-    pub(super) fn new(node: NodeId, has_offload: bool, seed: u64) -> Kernel {
+    pub(super) fn new(node: NodeId, has_offload: bool, segment_bytes: usize, seed: u64) -> Kernel {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(node.index() as u64);
         Kernel(Arc::new(Mutex::new(State {
             node,
             has_offload,
+            datagram_bytes_max: segment_bytes + TCP_OVER_UDP_BYTES,
             clock: None,
             epoch: Instant::now(),
             rng,
@@ -264,6 +268,9 @@ impl Wire for Kernel {
 
 impl Datagrams for Kernel {
     fn send(&mut self, to: Remote, batch: Batch) -> io::Result<()> {
+        if batch.stride > self.lock().datagram_bytes_max {
+            return Err(io::Error::other("it exceeds the MTU"));
+        }
         prices::QUIC_BATCH.charge(1);
         prices::QUIC_BYTE.charge(batch.bytes.len());
         prices::UDP_SEND.charge(1);

@@ -62,7 +62,9 @@ enum Delivery {
 impl Sockets {
     pub fn new(nodes: usize, wires: Wires, placement: Option<Placement>, seed: u64) -> Sockets {
         let has_offload = !placement.is_some_and(Placement::is_rented);
-        let kernels = (0..nodes).map(|index| Kernel::new(NodeId::from_index(index), has_offload, seed)).collect();
+        let kernels = (0..nodes)
+            .map(|index| Kernel::new(NodeId::from_index(index), has_offload, segment_bytes(placement), seed))
+            .collect();
         let (events, events_made, flows, reached, tunnels, woken) = Default::default();
         Sockets { wires, placement, kernels, events, events_made, flows, reached, tunnels, woken }
     }
@@ -161,11 +163,15 @@ impl Sockets {
     }
 
     fn segment_bytes(&self) -> usize {
-        self.placement.and_then(Placement::segment_bytes).unwrap_or(scree_faults::SEGMENT_BYTES)
+        segment_bytes(self.placement)
     }
 
     fn schedule(&mut self, at: Duration, event: Event) {
         self.events_made += 1;
         self.events.insert((at, self.events_made), event);
     }
+}
+
+fn segment_bytes(placement: Option<Placement>) -> usize {
+    placement.and_then(Placement::segment_bytes).unwrap_or(scree_faults::SEGMENT_BYTES)
 }

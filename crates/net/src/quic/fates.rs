@@ -1,0 +1,105 @@
+//! What has become of the packets that were sent. QUIC tells that only to its congestion controller, so this poses as one.
+//!
+//! It holds nothing back. QUIC's own window and pacer count in packets of the largest size, which is more than a narrow
+//! line can queue.
+
+use std::any::Any;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use quinn_proto::RttEstimator;
+use quinn_proto::congestion::{Controller, ControllerFactory};
+
+/// QUIC's default, which no node changes.
+const ACK_DELAY_MAX: Duration = Duration::from_millis(25);
+
+#[derive(Clone, Default)]
+pub(super) struct Recorder(Arc<Mutex<(Fates, Numbers)>>);
+
+/// Since they were last taken.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Fates {
+    pub delivered_bytes: usize,
+    /// When the latest of those packets was sent, and the shortest of their round trips.
+    pub delivery: Option<(Instant, Duration)>,
+    pub lost_bytes: usize,
+    /// When the latest of those was sent.
+    pub loss: Option<Instant>,
+    pub smoothed_rtt: Duration,
+    /// As of the latest acknowledgement.
+    pub in_flight_bytes: Option<usize>,
+}
+
+/// The highest of our packets. QUIC remembers each one in between.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Numbers {
+    pub sent: u64,
+    pub acknowledged: u64,
+}
+
+impl Recorder {
+    pub fn take(&self) -> Fates {
+        std::mem::take(&mut self.lock().0)
+    }
+
+    pub fn numbers(&self) -> Numbers {
+        self.lock().1
+    }
+
+    fn lock(&self) -> MutexGuard<'_, (Fates, Numbers)> {
+        self.0.lock().expect("nothing that can panic holds it")
+    }
+}
+
+impl ControllerFactory for Recorder {
+    fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
+        self.clone_box()
+    }
+}
+
+impl Controller for Recorder {
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, estimate: &RttEstimator) {
+        let (fates, _) = &mut *self.lock();
+        // The far end may have put off its acknowledgement. Only QUIC's estimate leaves that time out.
+        let rtt = estimate.get().clamp((now - sent).saturating_sub(ACK_DELAY_MAX), now - sent);
+        fates.delivery = Some(fates.delivery.map_or((sent, rtt), |(latest, least)| (latest.max(sent), least.min(rtt))));
+        fates.delivered_bytes += bytes as usize;
+        fates.smoothed_rtt = estimate.get();
+    }
+
+    fn on_end_acks(&mut self, _: Instant, in_flight_bytes: u64, _: bool, number: Option<u64>) {
+        let (fates, numbers) = &mut *self.lock();
+        fates.in_flight_bytes = Some(in_flight_bytes as usize);
+        numbers.acknowledged = numbers.acknowledged.max(number.unwrap_or(0));
+    }
+
+    fn on_congestion_event(&mut self, _: Instant, sent: Instant, _: bool, lost_bytes: u64) {
+        let (fates, _) = &mut *self.lock();
+        fates.lost_bytes += lost_bytes as usize;
+        fates.loss = fates.loss.max(Some(sent));
+        fates.in_flight_bytes = fates.in_flight_bytes.map(|bytes| bytes.saturating_sub(lost_bytes as usize));
+    }
+
+    fn on_sent(&mut self, _: Instant, _: u64, number: u64) {
+        let (_, numbers) = &mut *self.lock();
+        numbers.sent = numbers.sent.max(number);
+    }
+
+    fn on_mtu_update(&mut self, _: u16) {}
+
+    fn window(&self) -> u64 {
+        u64::MAX
+    }
+
+    fn initial_window(&self) -> u64 {
+        u64::MAX
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}

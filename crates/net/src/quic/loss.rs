@@ -1,0 +1,99 @@
+//! How many datagrams a link loses without being full, and how much parity that is worth.
+
+use super::parity::CHECKS_MAX;
+
+/// The past counts for half once it has so many datagrams or losses.
+const SENT_MAX: f64 = 32_768.0;
+const LOST_MAX: f64 = 64.0;
+/// A new link counts as having sent so many. Or its first loss could pass for a tenth of all.
+const FIRST_SENT: f64 = 128.0;
+/// A new link starts with this history if its node's other links lose packets. It lasts for a few megabytes.
+const SUSPECTED: LossRate = LossRate { sent: 512.0, lost: 0.5 };
+/// A second check needs Reed-Solomon. It waits for this rate, beyond so many losses that could be chance.
+const DEAR_RATE_MIN: f64 = 0.003;
+const CHANCE_LOSSES: f64 = 4.0;
+/// What any datagram costs beyond its bytes, in headers and in work.
+const DATAGRAM_COST_BYTES: f64 = 100.0;
+
+/// In datagrams, with the past fading.
+#[derive(Clone, Copy)]
+pub(super) struct LossRate {
+    sent: f64,
+    pub lost: f64,
+}
+
+impl LossRate {
+    pub fn new(is_suspected: bool) -> LossRate {
+        if is_suspected { SUSPECTED } else { LossRate { sent: FIRST_SENT, lost: 0.0 } }
+    }
+
+    pub fn get(self) -> f64 {
+        self.lost / self.sent
+    }
+
+    pub fn add(&mut self, sent: f64, lost: f64) {
+        *self = LossRate { sent: self.sent + sent.max(lost), lost: self.lost + lost };
+        while (self.sent > SENT_MAX || self.lost > LOST_MAX) && self.fade() {}
+    }
+
+    /// Lets the present count for more. Returns whether there was enough of a past for that.
+    pub fn fade(&mut self) -> bool {
+        let has_past = self.sent >= 2.0 * FIRST_SENT;
+        if has_past {
+            *self = LossRate { sent: self.sent / 2.0, lost: self.lost / 2.0 };
+        }
+        has_past
+    }
+
+    pub fn checks(self, pieces: usize, piece_bytes: usize, stall_bytes: usize) -> usize {
+        let is_heavy = self.lost - CHANCE_LOSSES > DEAR_RATE_MIN * self.sent;
+        cheapest_checks(self.get(), pieces, piece_bytes, stall_bytes).min(if is_heavy { CHECKS_MAX } else { 1 })
+    }
+}
+
+/// The number of checks at which a group costs least. Each costs its bytes, and a group that is lost all the same costs
+/// `stall_bytes`, for holding up the link until it has been sent again.
+pub fn cheapest_checks(loss: f64, pieces: usize, piece_bytes: usize, stall_bytes: usize) -> usize {
+    let check_bytes = piece_bytes as f64 + DATAGRAM_COST_BYTES;
+    // The chance that the group is whole after just so many checks, and after no more. It is negative binomial.
+    let mut exactly = (1.0 - loss).powi(pieces as i32);
+    let (mut at_most, mut best) = (exactly, (f64::INFINITY, 0));
+    for checks in 0..=CHECKS_MAX {
+        let cost = checks as f64 * check_bytes + (1.0 - at_most) * stall_bytes as f64;
+        best = if cost < best.0 { (cost, checks) } else { best };
+        if (checks + 1) as f64 * check_bytes >= best.0 {
+            break;
+        }
+        exactly *= loss * (pieces + checks) as f64 / (checks + 1) as f64;
+        at_most += exactly;
+    }
+    best.1
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STALL_BYTES: usize = 1 << 20;
+
+    #[test]
+    fn parity_follows_the_loss() {
+        let checks = [0.0, 0.001, 0.01, 0.05, 0.2].map(|loss| cheapest_checks(loss, 40, 1400, STALL_BYTES));
+        assert_eq!(checks, [0, 1, 3, 7, 22]);
+    }
+
+    #[test]
+    fn light_loss_is_worth_a_copy_of_a_short_datagram_and_not_of_a_huge_one() {
+        assert_eq!([200, 50_000].map(|bytes| cheapest_checks(0.001, 1, bytes, STALL_BYTES)), [1, 0]);
+    }
+
+    #[test]
+    fn chance_losses_bring_one_check_and_a_clean_spell_ends_it() {
+        let mut rate = LossRate::new(false);
+        let mut checks_after = |sent, lost| {
+            rate.add(sent, lost);
+            rate.checks(40, 1400, STALL_BYTES)
+        };
+        assert_eq!([checks_after(50.0, 0.0), checks_after(50.0, 3.0), checks_after(200_000.0, 0.0)], [0, 1, 0]);
+    }
+}

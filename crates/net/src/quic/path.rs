@@ -1,0 +1,125 @@
+//! One connection's packets on their way out: how they are cut, how much parity they get, and when they leave.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use super::fates::Fates;
+use super::mtu::Mtu;
+use super::parity::{Arrival, Cut, Feedback, GROUP_BYTES_MAX, Protector, piece_bytes_max};
+use super::window::{Memory, Window};
+use crate::{Batch, Datagrams, Remote};
+
+/// A window is so many packets at least, so that a narrow line gets small ones.
+const PACKETS_PER_WINDOW: usize = 8;
+/// This part of the window may leave at once, up to the largest frame with its parity.
+const BURSTS_PER_WINDOW: usize = 4;
+const BURST_BYTES_MAX: usize = 192 << 10;
+/// Of a packet and its piece of the stream, with an acknowledgement.
+pub(super) const QUIC_HEADERS_BYTES: usize = 64;
+/// A probe repeats so much of a packet, by whose connection id the far end finds the session.
+pub(super) const PROBE_HEAD_BYTES: usize = 16;
+
+pub(super) struct Path {
+    pub window: Window,
+    mtu: Mtu,
+    /// For the far end.
+    feedback: Feedback,
+    /// At the window's pace, all that was sent would have left by then.
+    paced_until: Instant,
+    /// The end of a group that was more than a burst, with its stride. QUIC resends in packets of any size.
+    backlog: Option<(Remote, Vec<u8>, usize)>,
+    /// Of the latest packet.
+    checks: usize,
+}
+
+impl Path {
+    pub fn new(now: Instant, memory: Memory) -> Path {
+        let (mtu, feedback, backlog, checks) = Default::default();
+        Path { window: Window::new(now, memory), mtu, feedback, paced_until: now, backlog, checks }
+    }
+
+    pub fn handle_arrival(&mut self, arrival: &Arrival) {
+        self.feedback.mended = self.feedback.mended.saturating_add(arrival.mended as u8);
+        self.feedback.rung = self.feedback.rung.max(Mtu::rung_of(arrival.datagram_bytes));
+        self.window.note_mended(arrival.feedback.mended.into());
+        self.mtu.handle_feedback(arrival.feedback.rung);
+    }
+
+    pub fn handle_fates(&mut self, now: Instant, fates: Fates, lost_packets: usize) {
+        let was_stuck = self.window.is_stuck();
+        self.window.handle_fates(now, fates, lost_packets * (1 + self.checks), self.mtu.datagram_bytes());
+        if self.window.is_stuck() && !was_stuck {
+            self.mtu = Mtu::default();
+        }
+    }
+
+    /// How much of the stream the next packet should have. It fills whole datagrams.
+    pub fn packet_data_bytes(&self) -> usize {
+        let share_bytes = self.window.memory.bytes / PACKETS_PER_WINDOW;
+        let piece_bytes = piece_bytes_max(self.datagram_bytes());
+        GROUP_BYTES_MAX.min((share_bytes / piece_bytes).max(1) * piece_bytes) - QUIC_HEADERS_BYTES
+    }
+
+    /// Nothing may be sent before then, if that is still to come.
+    pub fn paused_until(&self, now: Instant) -> Option<Instant> {
+        let ahead = self.paced_until.checked_duration_since(now)?;
+        Some(now + ahead.checked_sub(self.time_of(self.burst_bytes()))?).filter(|&until| until > now)
+    }
+
+    /// Returns the bytes of its pieces and checks. Call it only while nothing is paused, and after `send_backlog`.
+    pub fn send(
+        &mut self,
+        now: Instant,
+        (datagrams, protector): (&mut impl Datagrams, &mut Protector),
+        to: Remote,
+        packet: &mut Vec<u8>,
+        is_in_flight: bool,
+    ) -> io::Result<usize> {
+        let (bytes, datagram_bytes_max) = (packet.len(), self.datagram_bytes());
+        let pieces = bytes.div_ceil(piece_bytes_max(datagram_bytes_max));
+        let Memory { loss, bytes: window_bytes, .. } = self.window.memory;
+        let checks = loss.checks(pieces, bytes / pieces, window_bytes + bytes);
+        self.checks = checks;
+        self.window.note_sent(if is_in_flight { bytes } else { 0 }, pieces);
+        let cut = Cut { datagram_bytes_max, checks, feedback: std::mem::take(&mut self.feedback) };
+        self.send_burst(now, datagrams, to, protector.protect(packet, cut))?;
+        for probe_bytes in self.mtu.note_sent(if is_in_flight { bytes } else { 0 }) {
+            // The host itself refuses one that is too large for its device.
+            if datagrams.send(to, protector.pad(&packet[..PROBE_HEAD_BYTES], probe_bytes)).is_err() {
+                break;
+            }
+        }
+        Ok(bytes + bytes / pieces * checks)
+    }
+
+    /// Returns whether there was any.
+    pub fn send_backlog(&mut self, now: Instant, datagrams: &mut impl Datagrams) -> io::Result<bool> {
+        let Some((to, bytes, stride)) = self.backlog.take() else { return Ok(false) };
+        self.send_burst(now, datagrams, to, Batch { bytes: &bytes, stride }).map(|()| true)
+    }
+
+    pub fn backlog_bytes(&self) -> usize {
+        self.backlog.as_ref().map_or(0, |(_, bytes, _)| bytes.len())
+    }
+
+    fn send_burst(&mut self, now: Instant, datagrams: &mut impl Datagrams, to: Remote, all: Batch) -> io::Result<()> {
+        let Batch { bytes, stride } = all;
+        let (bytes, rest) = bytes.split_at(bytes.len().min((self.burst_bytes() / stride).max(1) * stride));
+        self.backlog = (!rest.is_empty()).then(|| (to, rest.to_vec(), stride));
+        self.paced_until = self.paced_until.max(now) + self.time_of(bytes.len());
+        datagrams.send(to, Batch { bytes, stride })
+    }
+
+    /// A narrow line would take too long over a huge one.
+    fn datagram_bytes(&self) -> usize {
+        self.mtu.datagram_bytes().min(Mtu::default().datagram_bytes().max(self.burst_bytes()))
+    }
+
+    fn burst_bytes(&self) -> usize {
+        BURST_BYTES_MAX.min(self.window.memory.bytes / BURSTS_PER_WINDOW)
+    }
+
+    fn time_of(&self, bytes: usize) -> Duration {
+        self.window.bytes_per_s().map_or(Duration::ZERO, |rate| Duration::from_secs_f64(bytes as f64 / rate))
+    }
+}
