@@ -77,8 +77,7 @@ impl Path {
     ) -> io::Result<usize> {
         let (bytes, datagram_bytes_max) = (packet.len(), self.datagram_bytes());
         let pieces = bytes.div_ceil(piece_bytes_max(datagram_bytes_max));
-        let Memory { loss, bytes: window_bytes, .. } = self.window.memory;
-        let checks = loss.checks(pieces, bytes / pieces, window_bytes + bytes);
+        let checks = self.window.memory.loss.checks(pieces, bytes / pieces, self.window.stall_bytes() + bytes);
         self.checks = checks;
         self.window.note_sent(if is_in_flight { bytes } else { 0 }, pieces);
         let cut = Cut { datagram_bytes_max, checks, feedback: std::mem::take(&mut self.feedback) };

@@ -8,35 +8,62 @@ const INTERVAL_MIN: Duration = Duration::from_millis(50);
 /// A queue has to be this long, and this part of the path's own round trip.
 const QUEUE_MIN: Duration = Duration::from_millis(4);
 const QUEUE_ONE_IN: u32 = 8;
+/// The usual peak is the mean of about so many rounds.
+const PEAK_ROUNDS: u32 = 32;
+/// A queue is low if it is shorter than that by this part.
+const LOW_ONE_IN: u32 = 16;
 
 pub(super) struct RoundTrip {
-    base: Duration,
+    /// The shortest of all.
+    pub base: Duration,
     /// Of this interval and of the one before.
     least: [Duration; 2],
     interval_began: Instant,
+    latest: Duration,
     smoothed: Duration,
+    /// The longest of this round and of the one before.
+    peaks: [Duration; 2],
+    usual_peak: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Queue {
+    None,
+    /// It is shorter than usual, and so cannot have overflowed.
+    Low,
+    High,
 }
 
 impl RoundTrip {
     pub fn new(now: Instant, sample: Duration) -> RoundTrip {
-        RoundTrip { base: sample, least: [sample; 2], interval_began: now, smoothed: sample }
+        let ([base, latest, smoothed, usual_peak], [least, peaks]) = ([sample; 4], [[sample; 2]; 2]);
+        RoundTrip { base, least, interval_began: now, latest, smoothed, peaks, usual_peak }
     }
 
     pub fn add(&mut self, now: Instant, sample: Duration, smoothed: Duration) {
         if now >= self.interval_began + INTERVAL_MIN.max(self.base / 2) {
             (self.least, self.interval_began) = ([sample, self.least[0]], now);
         }
-        (self.base, self.least[0], self.smoothed) = (self.base.min(sample), self.least[0].min(sample), smoothed);
+        (self.base, self.least[0]) = (self.base.min(sample), self.least[0].min(sample));
+        (self.latest, self.smoothed, self.peaks[0]) = (sample, smoothed, self.peaks[0].max(sample));
     }
 
     pub fn present(&self) -> Duration {
         self.least[0].min(self.least[1])
     }
 
-    /// It must also exceed the jitter, whose least is above zero too when there are few samples.
-    pub fn has_queue(&self) -> bool {
-        let jitter = self.smoothed.saturating_sub(self.present());
-        self.present() - self.base > QUEUE_MIN.max(self.base / QUEUE_ONE_IN).max(jitter)
+    /// A wait that comes while the window is in use need not have lasted, since it is likely of the window's making.
+    pub fn end_round(&mut self, is_window_in_use: bool) -> Queue {
+        let peak = self.peaks[0].max(self.peaks[1]);
+        let is_low = peak < self.usual_peak - (self.usual_peak - self.base) / LOW_ONE_IN;
+        self.usual_peak = self.base.max((self.usual_peak * (PEAK_ROUNDS - 1) + peak) / PEAK_ROUNDS);
+        self.peaks = [Duration::ZERO, self.peaks[0]];
+        let (least, jitter) = (QUEUE_MIN.max(self.base / QUEUE_ONE_IN), self.smoothed.saturating_sub(self.present()));
+        match self.present() > self.base + least.max(jitter) || is_window_in_use && self.latest > self.base + least {
+            false => Queue::None,
+            true if is_low => Queue::Low,
+            true => Queue::High,
+        }
     }
 }
 
@@ -44,16 +71,20 @@ impl RoundTrip {
 mod tests {
     use super::*;
 
-    /// After a second with one sample in each millisecond, on a path of 10 ms.
-    fn has_queue(wait_ms: impl Fn(u64) -> u64) -> bool {
+    /// After a second with one round in each millisecond, on a path of 10 ms.
+    fn queue(wait_ms: impl Fn(u64) -> u64) -> Queue {
         let (start, ms) = (Instant::now(), Duration::from_millis);
         let mut round_trip = RoundTrip::new(start, ms(10));
-        (0..1000).for_each(|time| round_trip.add(start + ms(time), ms(10 + wait_ms(time)), ms(20)));
-        round_trip.has_queue()
+        let round = |_, time| {
+            round_trip.add(start + ms(time), ms(10 + wait_ms(time)), ms(20));
+            round_trip.end_round(false)
+        };
+        (0..1000).fold(Queue::None, round)
     }
 
     #[test]
     fn a_wait_that_every_packet_has_is_a_queue_and_stalls_are_none() {
-        assert_eq!([has_queue(|_| 10), has_queue(|_| 3), has_queue(|time| 20 - time % 20)], [true, false, false]);
+        assert_eq!([queue(|_| 3), queue(|time| 20 - time % 20)], [Queue::None; 2]);
+        assert_eq!([queue(|_| 10), queue(|time| if time < 995 { 20 } else { 10 })], [Queue::High, Queue::Low]);
     }
 }

@@ -18,7 +18,7 @@ const PERIOD_MIN: Duration = Duration::from_secs(1);
 const PERIOD_RTTS: u32 = 16;
 /// A trial begins at this strain. A period in which the window was cut with no queue, as at a policer, adds a quarter. One
 /// in which a queue stood adds little, since any full line has that. Other periods take as much away.
-const STRAIN_MAX: u32 = 32;
+const STRAIN_MAX: u32 = 64;
 const STRAIN_OF_CUTS: u32 = STRAIN_MAX / 4;
 const STRAIN_OF_QUEUE: u32 = 1;
 /// The end of a connection counts as cuts do, if it has lost this much more than it ever delivered.
