@@ -72,13 +72,7 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
 
     fn receive(&mut self, now: Instant, mut deliver: impl FnMut(Input)) {
         self.peers.sweep(now);
-        let mut cold = Vec::new();
         let mut hear = |carrier, input| {
-            match &input {
-                Input::Frame(_, frame) if frame.first() == Some(&0xff) => return,
-                &Input::Connected(it) if it.side == Side::Dialled && crate::tcp::socket::trial("warm") => cold.push(it),
-                _ => {}
-            }
             if let Input::Connected(Connection { peer, side: Side::Dialled }) = input {
                 self.fallbacks.entry(peer).or_default().handle_connected(now, carrier);
             }
@@ -87,8 +81,6 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
         self.quic.receive(&mut self.peers, now);
         std::iter::from_fn(|| self.peers.poll_input()).for_each(|input| hear(Carrier::Quic, input));
         self.tcp.receive(&mut self.peers, now, |input| hear(Carrier::Tcp, input));
-        // Slow start is got over with padding. Pings keep the window from then on.
-        cold.into_iter().for_each(|to| self.send(now, to, Transmit { head: vec![0xff; 100_000].into(), ..Transmit::default() }));
     }
 
     fn handle_output(&mut self, now: Instant, output: Output) {

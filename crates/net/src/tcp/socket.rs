@@ -374,18 +374,7 @@ pub fn call(
 /// strength is on lossy links, and those move to QUIC. Only Reno is sure to be allowed without privileges.
 fn avoid_bbr(socket: &impl AsFd) {
     use rustix::net::sockopt::set_tcp_congestion;
-    set_tcp_congestion(socket, if trial("bbr") { "bbr" } else { "cubic" }).or_else(|_| set_tcp_congestion(socket, "reno")).ok();
-    // TCP_THIN_LINEAR_TIMEOUTS, TCP_RTO_MIN_US and TCP_DELACK_MAX_US.
-    for (option, value) in [(16, 1), (45, 40_000), (46, 20_000)].into_iter().filter(|_| trial("rto")) {
-        #[expect(unsafe_code)]
-        let outcome = unsafe { libc::setsockopt(socket.as_fd().as_raw_fd(), 6, option, (&value as *const i32).cast(), 4) };
-        assert_eq!(outcome, 0);
-    }
-}
-
-pub(crate) fn trial(name: &str) -> bool {
-    static NAMES: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("X_TCP").unwrap_or_default());
-    NAMES.contains(name)
+    set_tcp_congestion(socket, "cubic").or_else(|_| set_tcp_congestion(socket, "reno")).ok();
 }
 
 struct PollWaker(mio::Waker);
