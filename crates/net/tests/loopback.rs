@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Barrier, mpsc};
 use std::time::Duration;
@@ -13,8 +13,8 @@ use scree_base::{Authority, Instant, NodeId, SecretKey, Topology};
 use scree_mesh::limits::CONNECTION_BYTES_MAX;
 use scree_mesh::{Connection, FRAME_BYTES_MAX, Input, Machine, Output, Transmit};
 use scree_net::{
-    Batch, Carrier, Cookie, Datagrams, Disorder, Dual, EventLoop, Handle, Identity, Network, Path, Preambles, Ready,
-    Remote, SocketId, Tcp, Tls, Udp, Wire,
+    Batch, Carrier, Cookie, Datagrams, Dual, EventLoop, Handle, Identity, Network, Preambles, Ready, Remote, SocketId,
+    Tcp, Tls, Udp, Wire,
 };
 
 const HUB: NodeId = NodeId::relay(0);
@@ -51,61 +51,31 @@ fn a_relay_drops_its_idlest_quic_connection_too() {
 }
 
 #[test]
-fn a_link_moves_to_quic_once_one_end_sees_loss() {
-    let star = Star::new(2);
-    let hub = Node::start_dual(&star, star.identity(HUB), None, SeesLoss::new);
-    let spoke = Node::start_dual(&star, star.identity(SPOKE), None, |tcp| tcp);
-    connect_and_speak(&hub, &spoke);
-    for node in [&hub, &spoke] {
-        while !matches!(node.next(), Input::Connected(_)) {}
-    }
-    check_frames_and_end((hub, spoke));
-}
-
-#[test]
-fn a_lossy_link_stays_on_tcp_where_udp_goes_unanswered() {
-    let star = Star::new(2);
-    let (hub, spoke) = (Node::start_dual(&star, star.identity(HUB), None, SeesLoss::new), star.start(SPOKE));
-    connect_and_speak(&hub, &spoke);
-    hub.output(Output::Close(hub.latest(SPOKE)));
-    assert!(matches!(spoke.next(), Input::Disconnected(Connection { peer: HUB, .. })));
-    hub.output(Output::Dial(SPOKE));
-    assert!(matches!(
-        [hub.next(), spoke.next()],
-        [Input::Connected(Connection { peer: SPOKE, .. }), Input::Connected(Connection { peer: HUB, .. })]
-    ));
-    check_frames_and_end((hub, spoke));
-}
-
-/// The spoke does not read, which to the hub is the same as a kernel that has all that it may under way.
-#[test]
-fn a_long_link_that_tcps_buffers_hold_back_is_dialled_over_quic() {
-    let (star, to, deadline) = (Star::new(2), Connection::dialled(SPOKE), std::time::Instant::now() + PATIENCE);
-    let hub = Node::start_dual(&star, star.identity(HUB), None, SeesLoss::new);
-    let (spoke, port) = (star.start(SPOKE), UdpSocket::bind(star.address(SPOKE)).unwrap());
-    hub.output(Output::Dial(SPOKE));
-    assert!(matches!([hub.next(), spoke.next()], [Input::Connected(_), Input::Connected(_)]));
-    let (_resume, pause) = mpsc::channel::<()>();
-    spoke.handle.call(move |_, _| pause.recv().unwrap_or_default());
-    hub.output(Output::Keep(to));
-    (0..150).for_each(|_| hub.send(SPOKE, vec![0; FRAME_BYTES_MAX].into()));
-    port.set_read_timeout(Some(Duration::from_millis(50))).unwrap();
-    while port.recv(&mut [0; 1500]).is_err() {
+fn a_link_takes_tcp_where_udp_goes_unanswered_and_quic_once_it_is_answered() {
+    let (star, is_blocked) = (Star::new(2), Arc::new(AtomicBool::new(true)));
+    let (hub, spoke) = behind_firewall(&star, is_blocked.clone(), Duration::ZERO);
+    is_blocked.store(false, Relaxed);
+    let deadline = std::time::Instant::now() + PATIENCE;
+    while !matches!(spoke.inputs.recv_timeout(Duration::from_millis(50)), Ok(Input::Connected(_))) {
         assert!(std::time::Instant::now() < deadline, "the link stays on TCP");
-        hub.send(SPOKE, "more".into());
+        spoke.send(HUB, "hello".into());
     }
+    while !matches!(hub.next(), Input::Connected(_)) {}
+    spoke.send(HUB, "moved".into());
+    while hub.next_frame(None).1 != "moved" {}
+    check_frames_and_end((hub, spoke));
 }
 
-/// TCP loses two segments and then none. A firewall lets QUIC's handshakes through, and little else.
 #[test]
-fn a_link_goes_back_to_tcp_where_udp_is_held_to_a_trickle() {
-    let (star, frame) = (Star::new(2), Bytes::from(vec![0; 20_000]));
-    let hub = Node::start_dual(&star, star.identity(HUB), None, |tcp| SeesLoss(tcp, Cell::new(0), 2, Arc::default()));
-    let wire = star.tcp(&star.identity(SPOKE));
-    let datagrams = Policed(Udp::beside(&wire).unwrap(), std::time::Instant::now());
-    let spoke = Node::start(Dual { wire, datagrams, only: None }, star.identity(SPOKE));
-    connect_and_speak(&hub, &spoke);
-    assert!(matches!(spoke.next(), Input::Connected(_)), "it moves");
+fn frames_cross_a_link_on_which_udp_stays_blocked() {
+    check_frames_and_end(behind_firewall(&Star::new(2), Arc::new(AtomicBool::new(true)), Duration::ZERO));
+}
+
+/// A firewall lets 100 KB of UDP through in a second, which is enough for QUIC's handshakes.
+#[test]
+fn a_link_goes_over_to_tcp_where_udp_is_held_to_a_trickle() {
+    let frame = Bytes::from(vec![0; 20_000]);
+    let (hub, spoke) = behind_firewall(&Star::new(2), Arc::default(), Duration::from_micros(10));
     let (deadline, mut arrived) = (std::time::Instant::now() + 2 * PATIENCE, 0);
     while arrived < 500 {
         assert!(std::time::Instant::now() < deadline, "only {arrived} frames have arrived");
@@ -116,39 +86,44 @@ fn a_link_goes_back_to_tcp_where_udp_is_held_to_a_trickle() {
     }
 }
 
-/// Sends 100 KB a second, and has paid for what it has sent until then.
-struct Policed(Udp, std::time::Instant);
+/// A hub, and a spoke with default settings that has dialled it.
+fn behind_firewall(star: &Star, is_blocked: Arc<AtomicBool>, time_per_byte: Duration) -> (Node, Node) {
+    let (hub, wire) = (Node::start_dual(star, star.identity(HUB), None, |tcp| tcp), star.tcp(&star.identity(SPOKE)));
+    let paid_until = std::time::Instant::now();
+    let datagrams = Firewall { udp: Udp::beside(&wire).unwrap(), is_blocked, time_per_byte, paid_until };
+    let spoke = Node::start(Dual { wire, datagrams, only: None }, star.identity(SPOKE));
+    while !matches!(spoke.inputs.recv_timeout(Duration::from_millis(100)), Ok(Input::Connected(_))) {
+        assert!(paid_until.elapsed() < PATIENCE, "no dial gets through");
+        spoke.output(Output::Dial(HUB));
+    }
+    spoke.connections.borrow_mut().push(Connection::dialled(HUB));
+    assert!(matches!(hub.next(), Input::Connected(Connection { peer: SPOKE, .. })));
+    (hub, spoke)
+}
 
-impl Datagrams for Policed {
+struct Firewall {
+    udp: Udp,
+    is_blocked: Arc<AtomicBool>,
+    time_per_byte: Duration,
+    paid_until: std::time::Instant,
+}
+
+impl Datagrams for Firewall {
     fn send(&mut self, to: Remote, batch: Batch) -> io::Result<()> {
         let now = std::time::Instant::now();
-        if self.1 < now + Duration::from_millis(200) {
-            self.1 = self.1.max(now) + Duration::from_micros(10 * batch.bytes.len() as u64);
-            self.0.send(to, batch)?;
+        if !self.is_blocked.load(Relaxed) && self.paid_until < now + Duration::from_millis(200) {
+            self.paid_until = self.paid_until.max(now) + self.time_per_byte * batch.bytes.len() as u32;
+            self.udp.send(to, batch)?;
         }
         Ok(())
     }
 
     fn receive(&mut self, deliver: impl FnMut(Remote, Batch)) {
-        self.0.receive(deliver);
+        self.udp.receive(deliver);
     }
 
     fn next_at(&self) -> Option<std::time::Instant> {
-        self.0.next_at()
-    }
-}
-
-fn connect_and_speak(hub: &Node, spoke: &Node) {
-    spoke.output(Output::Dial(HUB));
-    assert!(matches!(
-        [hub.next(), spoke.next()],
-        [Input::Connected(Connection { peer: SPOKE, .. }), Input::Connected(Connection { peer: HUB, .. })]
-    ));
-    // Far enough apart for two losses not to count as one burst.
-    for pause_ms in [0, 100] {
-        std::thread::sleep(Duration::from_millis(pause_ms));
-        spoke.send(HUB, "hello".into());
-        assert!(matches!(hub.next(), Input::Frame(Connection { peer: SPOKE, .. }, _)));
+        self.udp.next_at()
     }
 }
 
@@ -274,7 +249,7 @@ fn hoarders_cannot_have_a_busy_neighbour_cut_off_in_their_place() {
 #[test]
 fn a_connection_that_overflows_is_reset() {
     let (star, frame, was_reset) = (Star::new(2), Bytes::from(vec![0; FRAME_BYTES_MAX]), Arc::<AtomicBool>::default());
-    let wire = SeesLoss(star.tcp(&star.identity(HUB)), Cell::new(0), 0, was_reset.clone());
+    let wire = Jammable(star.tcp(&star.identity(HUB)), was_reset.clone());
     let hub = Node::start(wire, star.identity(HUB));
     let _stalled = stall((&hub, HUB), star.start(SPOKE));
     (0..1000).for_each(|_| hub.send(SPOKE, frame.clone()));
@@ -348,7 +323,7 @@ fn frames_that_have_half_come_count_on_kept_connections() {
 #[test]
 fn what_is_encrypted_ahead_counts_on_kept_connections() {
     let star = Star::new(23);
-    let hub = Node::start(SeesLoss::new(star.tcp(&star.identity(HUB))), star.identity(HUB));
+    let hub = Node::start(Jammable(star.tcp(&star.identity(HUB)), Arc::default()), star.identity(HUB));
     let _stalled: Vec<_> = (1..23).map(|number| stall((&hub, HUB), star.start(NodeId::relay(number)))).collect();
     let calls = hub.connections.borrow().clone();
     hub.handle.call(move |puppet, _| {
@@ -676,31 +651,15 @@ impl Drop for Node {
     }
 }
 
-/// Loopback loses nothing, so this one pretends, so many times. It also tells whether it has reset a socket.
-struct SeesLoss(Tcp, Cell<u32>, u32, Arc<AtomicBool>);
+/// It also tells whether it has reset a socket.
+struct Jammable(Tcp, Arc<AtomicBool>);
 
 thread_local! {
     /// Its sockets take nothing on this event loop, as if the kernel's buffers were full.
     static IS_JAMMED: Cell<bool> = const { Cell::new(false) };
 }
 
-impl SeesLoss {
-    fn new(tcp: Tcp) -> SeesLoss {
-        SeesLoss(tcp, Cell::new(0), u32::MAX, Arc::default())
-    }
-}
-
-impl Wire for SeesLoss {
-    fn disorder(&self, _: SocketId) -> Option<Disorder> {
-        let path = Path::over_ethernet(Duration::from_millis(5));
-        let looks = self.1.replace(self.1.get() + 1) + 1;
-        Some(Disorder { early_segments: if looks <= self.2 { looks } else { 0 }, path })
-    }
-
-    fn path(&self, _: SocketId) -> Option<Path> {
-        Some(Path::over_ethernet(Duration::from_millis(600)))
-    }
-
+impl Wire for Jammable {
     fn dial(&mut self, peer: NodeId, address: SocketAddr, cookie: Cookie) -> io::Result<SocketId> {
         self.0.dial(peer, address, cookie)
     }
@@ -718,7 +677,7 @@ impl Wire for SeesLoss {
     }
 
     fn reset(&mut self, socket: SocketId) {
-        self.3.store(true, Relaxed);
+        self.1.store(true, Relaxed);
         self.0.reset(socket);
     }
 
@@ -751,10 +710,6 @@ impl Wire for Inquirer {
 
     fn write(&mut self, socket: SocketId, buffers: &[IoSlice]) -> io::Result<usize> {
         self.0.write(socket, buffers)
-    }
-
-    fn disorder(&self, socket: SocketId) -> Option<Disorder> {
-        self.0.disorder(socket)
     }
 
     fn close(&mut self, socket: SocketId) {

@@ -37,7 +37,7 @@ pub use link::{Flap, Link, LinkChange, Shape};
 pub use load::{Due, Load, Schedule};
 pub use meter::{Headline, Meter, WaitFigures, Waits};
 pub use pipe::{Pipe, SEND_BUFFER_BYTES_MAX};
-pub use quic::{Parity, quic_bytes};
+pub use quic::{quic_bytes, quic_pieces};
 pub use reaper::{Blow, Reaper};
 pub use recipe::Recipe;
 pub use spread::Spread;

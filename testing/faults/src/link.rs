@@ -177,7 +177,7 @@ impl Link {
         let lines = [Way::Out, Way::In].into_iter().zip(taken_mbit_s);
         let spare = lines.filter_map(|(way, taken)| Some(self.line(way)?.mbit_s - taken));
         let width = spare.chain(self.shape.mbit_s).fold(f64::INFINITY, f64::min);
-        // A connection moves to QUIC once it has seen loss, and there loss costs parity instead of a window.
+        // Over QUIC, loss costs parity instead of a window.
         let loss = self.shape.loss;
         width * if loss > 0.0 { quic::frame_share(loss) * (1.0 - loss) } else { tcp::FRAME_SHARE }
     }

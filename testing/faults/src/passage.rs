@@ -20,10 +20,6 @@ pub struct Passage {
     pub loss: Option<Loss>,
     /// How many of its packets arrive at the first try.
     pub delivered: usize,
-    /// What QUIC has to send again.
-    pub lost_bytes: usize,
-    /// One of its segments arrives ahead of a lost one.
-    pub overtaken: bool,
 }
 
 /// A writer learns of a loss from the answer to a later packet. If it has none to send, it waits for a timeout.

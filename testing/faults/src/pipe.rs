@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crate::line::{Admission, LINE_QUEUE_MAX, Way};
 use crate::passage::{Backoff, Loss, Passage, REORDERING_MAX};
-use crate::{Link, Parity, quic, tcp};
+use crate::{Link, quic, tcp};
 
 /// The most that the kernel lets a send buffer grow to by default.
 pub const SEND_BUFFER_BYTES_MAX: usize = 4 << 20;
@@ -31,8 +31,6 @@ pub struct Pipe<T> {
     /// Its last write had the wire until then.
     sending_until: Duration,
     backoff: Option<Backoff>,
-    early_segments: u32,
-    tallies: [(u64, u64); 2],
     protocol: Protocol,
     /// Nothing is sent a second time.
     is_reset: bool,
@@ -45,7 +43,8 @@ enum Protocol {
         /// Until the first loss, the window grows by what is sent.
         slow_start_bytes: Option<usize>,
     },
-    Quic(Parity),
+    /// With so many checks for each group.
+    Quic(usize),
 }
 
 #[derive(Debug)]
@@ -59,8 +58,6 @@ struct Write<T> {
     reaches: Duration,
     arrives: Duration,
     loss: Option<Loss>,
-    /// A segment of it reaches the far end ahead of a lost one.
-    early: bool,
 }
 
 /// A TCP connection.
@@ -82,8 +79,6 @@ impl<T> Pipe<T> {
             paced_until: Duration::ZERO,
             sending_until: Duration::ZERO,
             backoff: None,
-            early_segments: 0,
-            tallies: Default::default(),
             protocol: Protocol::Tcp {
                 segment_bytes,
                 slow_start_bytes: Some(tcp::FIRST_WINDOW_SEGMENTS * segment_bytes),
@@ -93,13 +88,13 @@ impl<T> Pipe<T> {
     }
 
     pub fn over_quic() -> Pipe<T> {
-        Pipe { protocol: Protocol::Quic(Parity::default()), ..Pipe::default() }
+        Pipe { protocol: Protocol::Quic(0), ..Pipe::default() }
     }
 
     /// For what QUIC sends from now on.
-    pub fn set_parity(&mut self, parity: Parity) {
+    pub fn set_checks(&mut self, checks: usize) {
         if let Protocol::Quic(chosen) = &mut self.protocol {
-            *chosen = parity;
+            *chosen = checks;
         }
     }
 
@@ -116,16 +111,6 @@ impl<T> Pipe<T> {
         self.writes.is_empty()
     }
 
-    /// At least this many segments have come ahead of a lost one, as the far end's kernel would tell.
-    pub fn early_segments(&self) -> u32 {
-        self.early_segments
-    }
-
-    /// The bytes that have set out, and those of them that parity has not saved.
-    pub fn tallies(&self) -> [(u64, u64); 2] {
-        self.tallies
-    }
-
     pub fn push(&mut self, now: Duration, link: &mut Link, item: T, bytes: usize) {
         self.bytes += bytes;
         self.writes.push_back(Write {
@@ -136,7 +121,6 @@ impl<T> Pipe<T> {
             reaches: now,
             arrives: Duration::MAX,
             loss: None,
-            early: false,
         });
         self.transmit(now, link);
     }
@@ -170,7 +154,6 @@ impl<T> Pipe<T> {
                 self.flying -= 1;
                 self.landed -= 1;
                 self.bytes -= first.bytes;
-                self.early_segments += u32::from(first.early);
                 return self.writes.pop_front().map(|write| write.item);
             }
             if self.is_reset {
@@ -221,7 +204,7 @@ impl<T> Pipe<T> {
     /// long, wide links, where replies are many. On others a backlog can hold them up for longer than a real one would.
     fn transmit(&mut self, now: Duration, link: &mut Link) {
         let ahead = self.flying.checked_sub(1).map(|last| &self.writes[last]);
-        let (mut ahead_reaches, mut ahead_arrives) = ahead.map_or_else(Default::default, |it| (it.reaches, it.arrives));
+        let mut ahead_reaches = ahead.map_or(Duration::ZERO, |it| it.reaches);
         let mut turn_bytes =
             if link.busy_until > self.sending_until && link.is_long_and_wide() { TURN_BYTES } else { 0 };
         while self.backoff.is_none()
@@ -234,10 +217,6 @@ impl<T> Pipe<T> {
             }
             turn_bytes = turn_bytes.saturating_sub(write.bytes);
             let passage = self.protocol.passage(link, write.bytes);
-            for ((sent_bytes, lost_bytes), least) in self.tallies.iter_mut().zip(quic::COUNTED_BYTES_MIN) {
-                *sent_bytes += write.bytes.max(least) as u64;
-                *lost_bytes += if passage.lost_bytes > 0 { passage.lost_bytes.max(least) as u64 } else { 0 };
-            }
             link.busy_until = sent + link.wire_time(passage.wire_bytes);
             self.sending_until = link.busy_until;
             let line = link.line(Way::Out).map(|line| line.admit_write(sent, passage.wire_bytes)).unwrap_or_default();
@@ -245,9 +224,8 @@ impl<T> Pipe<T> {
             (write.sent, write.wire_bytes, write.loss) = (sent, passage.wire_bytes, passage.loss);
             write.reaches = ahead_reaches.max(sent + line.wait + link.spread(write.wire_bytes) + link.draw_delay());
             write.arrives = write.reaches + passage.stall;
-            write.early = passage.overtaken || ahead_arrives > write.arrives && link.shape().loss > 0.0;
             write.risk_overflow(link, &self.protocol, &line);
-            (ahead_reaches, ahead_arrives) = (write.reaches, write.arrives);
+            ahead_reaches = write.reaches;
             for earlier in self.writes.range_mut(self.latest_flying()) {
                 if let Some(loss) = &mut earlier.loss {
                     earlier.arrives -= loss.pass(ahead_reaches - earlier.reaches, passage.delivered);
@@ -288,7 +266,6 @@ impl<T> Write<T> {
         if link.happens(admission.loss) {
             let is_alone = self.bytes <= tcp::SEGMENT_BYTES;
             self.arrives += LINE_QUEUE_MAX + if is_alone { protocol.first_timeout(link) } else { link.round_trip() };
-            self.early |= !is_alone;
         }
     }
 }
@@ -299,7 +276,7 @@ impl Protocol {
             Protocol::Tcp { segment_bytes, slow_start_bytes } => {
                 tcp::passage(link, bytes, *segment_bytes, slow_start_bytes)
             }
-            Protocol::Quic(parity) => quic::passage(link, bytes, *parity),
+            Protocol::Quic(checks) => quic::passage(link, bytes, *checks),
         }
     }
 
@@ -375,7 +352,6 @@ mod tests {
         assert!([0, 250, 750, 999].map(|rank| (late[rank].as_micros() + 50) / 100) == [0, 5, 15, 20], "{late:?}");
         (0..100).for_each(|item| pipe.push(ms(20_000), &mut link, item, 100));
         assert!(arrivals(&mut pipe, &mut link, Duration::MAX).iter().map(|arrival| arrival.0).eq(0..100));
-        assert_eq!(pipe.early_segments(), 0);
     }
 
     /// Links of 5 ms, to or from the sender, whose line carries a write of ten segments in a millisecond. Each write is
@@ -466,17 +442,17 @@ mod tests {
         assert_eq!(arrivals(&mut pipe, &mut link, Duration::MAX), []);
     }
 
-    /// Each write is a time, a size and whether its last packet is lost. Gives the first one's stall, and the early segments.
-    fn stall(mut pipe: Pipe<u32>, writes: &[(u64, usize, bool)]) -> (Duration, u32) {
+    /// Each write is a time, a size and whether its last packet is lost. Gives the first one's stall.
+    fn stall(mut pipe: Pipe<u32>, writes: &[(u64, usize, bool)]) -> Duration {
         let (mut link, mut arrived) = (link(Shape::default()), Vec::new());
         for &(at, bytes, is_lost) in writes {
             arrived.extend(arrivals(&mut pipe, &mut link, ms(at)));
-            link = (0..).map(lossy_link).find(|link| loses_only_the_tail(link, &pipe, bytes, is_lost)).unwrap();
+            link = (0..).map(lossy_link).find(|link| loses_only_the_tail(link, bytes, is_lost)).unwrap();
             pipe.push(ms(at), &mut link, 0, bytes);
         }
         arrived.extend(arrivals(&mut pipe, &mut link, Duration::MAX));
         assert_eq!(arrived.len(), writes.len());
-        (arrived[0].1 - ms(4), pipe.early_segments())
+        arrived[0].1 - ms(4)
     }
 
     /// Its round trip takes 8 ms.
@@ -487,50 +463,48 @@ mod tests {
     }
 
     /// Whether the next draws lose a write's last packet once, or nothing of it.
-    fn loses_only_the_tail(link: &Link, pipe: &Pipe<u32>, bytes: usize, is_lost: bool) -> bool {
+    fn loses_only_the_tail(link: &Link, bytes: usize, is_lost: bool) -> bool {
         let segments = bytes.div_ceil(SEGMENT_BYTES);
-        // QUIC's parity mends one piece.
-        let tail = if let Protocol::Tcp { .. } = pipe.protocol { segments - 1..segments } else { 0..2 };
         let mut link = link.clone();
-        (0..segments + 8).all(|draw| link.loses() == (is_lost && tail.contains(&draw)))
+        (0..segments + 8).all(|draw| link.loses() == (is_lost && draw == segments - 1))
     }
 
     #[test]
-    fn later_writes_reveal_a_lost_small_write_and_arrive_early() {
+    fn later_writes_reveal_a_lost_small_write() {
         let after = |times: &[u64]| {
             let later = times.iter().map(|&at| (at, 300, false));
             stall(Pipe::default(), &[(0, 300, true)].into_iter().chain(later).collect::<Vec<_>>())
         };
-        assert_eq!(after(&[1, 2, 3, 4]), (ms(3 + 10), 1));
-        assert_eq!(after(&[1]), (ms(6 + 10), 1), "one may only have been reordered");
-        assert_eq!(after(&[40, 80]), (ms(40 + 10), 1));
-        assert_eq!(after(&[500]), (ms(206 + 10), 0));
+        assert_eq!(after(&[1, 2, 3, 4]), ms(3 + 10));
+        assert_eq!(after(&[1]), ms(6 + 10), "one may only have been reordered");
+        assert_eq!(after(&[40, 80]), ms(40 + 10));
+        assert_eq!(after(&[500]), ms(206 + 10));
     }
 
     #[test]
     fn a_lost_write_reveals_nothing() {
         let writes = [(0, 300, true), (20, 300, true), (40, 300, false)];
-        assert_eq!(stall(Pipe::default(), &writes), (ms(40 + 10), 1));
-        assert_eq!(stall(Pipe::default(), &writes[..2]), (ms(206 + 10), 0));
+        assert_eq!(stall(Pipe::default(), &writes), ms(40 + 10));
+        assert_eq!(stall(Pipe::default(), &writes[..2]), ms(206 + 10));
     }
 
     #[test]
     fn a_lost_tail_waits_for_the_next_write_or_a_timeout() {
-        assert_eq!(stall(Pipe::default(), &[(0, 4000, true), (40, 4000, false)]), (ms(40 + 10), 1));
-        assert_eq!(stall(Pipe::default(), &[(0, 4000, true), (500, 4000, false)]), (ms(214 + 10), 0));
+        assert_eq!(stall(Pipe::default(), &[(0, 4000, true), (40, 4000, false)]), ms(40 + 10));
+        assert_eq!(stall(Pipe::default(), &[(0, 4000, true), (500, 4000, false)]), ms(214 + 10));
     }
 
     #[test]
     fn a_write_that_was_held_back_reveals_a_loss_when_it_sets_out() {
-        let (stall, _) = stall(Pipe::default(), &[(0, 60_000, true), (0, 4000, false)]);
+        let stall = stall(Pipe::default(), &[(0, 60_000, true), (0, 4000, false)]);
         assert_eq!(stall.as_millis(), 27 + 10);
     }
 
     #[test]
     fn over_quic_a_loss_waits_for_the_next_write_or_a_probe() {
         for bytes in [300, 2000] {
-            assert_eq!(stall(Pipe::over_quic(), &[(0, bytes, true), (5, 300, false)]).0, ms(5 + 9));
-            assert_eq!(stall(Pipe::over_quic(), &[(0, bytes, true), (500, 300, false)]).0, ms(37 + 9));
+            assert_eq!(stall(Pipe::over_quic(), &[(0, bytes, true), (5, 300, false)]), ms(5 + 9));
+            assert_eq!(stall(Pipe::over_quic(), &[(0, bytes, true), (500, 300, false)]), ms(37 + 9));
         }
     }
 

@@ -9,62 +9,50 @@ use crate::link::DATAGRAM_OVERHEAD_BYTES;
 use crate::passage::{Loss, Passage, RETRIES_MAX};
 
 /// The sizes are those of `scree-net`'s parity.
-const PIECE_BYTES: usize = 1200;
-const PIECE_HEADER_BYTES: usize = 7;
+const PIECE_BYTES: usize = 1442;
+const PIECE_HEADER_BYTES: usize = 9;
 /// The headers of QUIC and of its stream, and the tag.
 const PACKET_HEADER_BYTES: usize = 11 + 9 + 16;
-const GROUP_PIECES_MAX: usize = 14;
-/// A group of up to this many pieces gets one check piece, and a larger one two.
-const SMALL_GROUP_PIECES: usize = 3;
-/// A smaller group of bulk gets none.
-const BULK_GROUP_PIECES_MIN: usize = 12;
-/// Beyond it such groups can be lost so often that they get their checks back.
-const BARE_LOSS_MAX: f64 = 0.01;
+const GROUP_PIECES_MAX: usize = 41;
 /// How long the far end may put off an acknowledgement, which a probe has to allow for.
 const ACK_DELAY: Duration = Duration::from_millis(25);
 const TIMER_GRANULARITY: Duration = Duration::from_millis(1);
-/// The checks that a full group may get beyond its two, and the loss that calls for each.
-const EXTRA_CHECKS_MAX: usize = 8;
-const LOSS_PER_EXTRA_CHECK: f64 = 0.04;
+/// A short frame of bulk, and the loss that calls for each of its checks.
+const BULK_PIECES: usize = 4;
+const LOSS_PER_CHECK: f64 = 0.04;
+const ROOM_BYTES: usize = GROUP_PIECES_MAX * PIECE_BYTES - PACKET_HEADER_BYTES;
 
-/// What a write is at least, in each of the two counts by which a connection chooses its checks.
-pub(crate) const COUNTED_BYTES_MIN: [usize; 2] = [4 << 10, 16 << 10];
-
-/// What a connection has chosen for its next writes.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Parity {
-    /// Small groups get none.
-    pub is_spared: bool,
-    pub extra_checks: usize,
+/// How many the first group of a write has, and their size.
+pub fn quic_pieces(bytes: usize) -> (usize, usize) {
+    let packet_bytes = bytes.min(ROOM_BYTES) + PACKET_HEADER_BYTES;
+    let pieces = packet_bytes.div_ceil(PIECE_BYTES);
+    (pieces, packet_bytes.div_ceil(pieces))
 }
 
-/// What a write comes to with headers and parity.
-pub fn quic_bytes(bytes: usize, parity: Parity) -> usize {
-    groups(bytes, parity).map(|group| group.bytes).sum()
+/// What a write comes to with headers, and with so many checks for each group.
+pub fn quic_bytes(bytes: usize, checks: usize) -> usize {
+    groups(bytes, checks).map(|group| group.bytes).sum()
 }
 
-/// Of the bytes on the wire, for frames of bulk just large enough for two check pieces.
+/// Of the bytes on the wire, for short frames of bulk.
 pub(crate) fn frame_share(loss: f64) -> f64 {
-    let bytes = (SMALL_GROUP_PIECES + 1) * PIECE_BYTES - PACKET_HEADER_BYTES;
+    let bytes = BULK_PIECES * PIECE_BYTES - PACKET_HEADER_BYTES;
     let on_wire = |group: Group| group.bytes + (group.data + group.checks) * DATAGRAM_OVERHEAD_BYTES;
-    let extra_checks = EXTRA_CHECKS_MAX.min((loss / LOSS_PER_EXTRA_CHECK) as usize);
-    let parity = Parity { is_spared: loss <= BARE_LOSS_MAX, extra_checks };
-    bytes as f64 / groups(bytes, parity).map(on_wire).sum::<usize>() as f64
+    let checks = (loss / LOSS_PER_CHECK) as usize;
+    bytes as f64 / groups(bytes, checks).map(on_wire).sum::<usize>() as f64
 }
 
 pub(crate) fn probe_timeout(link: &Link) -> Duration {
     3 * link.round_trip() / 2 + ACK_DELAY
 }
 
-pub(crate) fn passage(link: &mut Link, bytes: usize, parity: Parity) -> Passage {
+pub(crate) fn passage(link: &mut Link, bytes: usize, checks: usize) -> Passage {
     let mut passage = Passage::default();
-    for group in groups(bytes, parity) {
+    for group in groups(bytes, checks) {
         let datagrams = group.data + group.checks;
         passage.wire_bytes += group.bytes + datagrams * DATAGRAM_OVERHEAD_BYTES;
         let lost = group.lost(link);
-        passage.overtaken |= 0 < lost && lost < datagrams - 1;
         if lost > group.checks {
-            passage.lost_bytes += bytes.min(group.data * PIECE_BYTES);
             let tries = 1 + (0..RETRIES_MAX).take_while(|_| group.lost(link) > group.checks).count() as u32;
             let tries = tries.max(passage.loss.map_or(0, |loss| loss.tries));
             // quinn's probe carries none of the lost data, and reveals the loss as any later packet does.
@@ -94,15 +82,9 @@ impl Group {
     }
 }
 
-fn groups(bytes: usize, parity: Parity) -> impl Iterator<Item = Group> {
-    const ROOM_BYTES: usize = GROUP_PIECES_MAX * PIECE_BYTES - PACKET_HEADER_BYTES;
+fn groups(bytes: usize, checks: usize) -> impl Iterator<Item = Group> {
     (0..bytes.max(1)).step_by(ROOM_BYTES).map(move |start| {
-        let packet_bytes = (bytes - start).min(ROOM_BYTES) + PACKET_HEADER_BYTES;
-        let data = packet_bytes.div_ceil(PIECE_BYTES);
-        let is_bare = parity.is_spared && data < BULK_GROUP_PIECES_MIN;
-        let extra = (parity.extra_checks * (data + 2)).div_ceil(GROUP_PIECES_MAX + 2);
-        let checks = if is_bare { 0 } else { 1 + usize::from(data > SMALL_GROUP_PIECES) + extra };
-        let added_bytes = checks * packet_bytes.min(PIECE_BYTES) + (data + checks) * PIECE_HEADER_BYTES;
-        Group { data, checks, bytes: packet_bytes + added_bytes }
+        let (data, piece_bytes) = quic_pieces(bytes - start);
+        Group { data, checks, bytes: (data + checks) * (PIECE_HEADER_BYTES + piece_bytes) }
     })
 }

@@ -105,7 +105,6 @@ fn draw_losses(link: &mut Link, segments: usize) -> Passage {
         }
         (last_lost, repeats) = (Some(segment), repeats.max(backoff.retry_at));
         passage.delivered -= 1;
-        passage.overtaken |= segment < segments;
     }
     let Some(last_lost) = last_lost else { return passage };
     // The answer to the rest of a write starts the timer anew. With one segment left out, the probe is no quicker.

@@ -13,9 +13,9 @@ use crate::wires::Wires;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Links {
-    /// A model of the transports, in which QUIC has no congestion control
+    /// A model of QUIC, which has no congestion control
     Model,
-    /// The product's transports, which start on TCP and move to QUIC where packets are lost
+    /// The product's transports, which fall back from QUIC on TCP
     Auto,
     /// The product's, held to TCP
     Tcp,

@@ -11,7 +11,7 @@ use scree_mesh::limits::DIAL_PRECEDENCE;
 
 use crate::peer::cookie::Voucher;
 use crate::peer::rate::RateLimit;
-use crate::{Carrier, Cookie, SocketId};
+use crate::{Cookie, SocketId};
 
 /// Of each [`Class`]. At ten dials a second, enough for the two round trips of a handshake over a 300 ms link.
 const ATTEMPTS_MAX: usize = 8;
@@ -34,6 +34,13 @@ const COOKIE_AGE_MAX: Duration = Duration::from_secs(30);
 const GUARD_TIME: Duration = Duration::from_secs(60);
 /// A call that follows the last sooner than this is inquired about, so a thief cannot call often and stay unknown.
 const CALL_GAP_MIN: Duration = Duration::from_secs(1);
+
+/// Where dials over both get through, the greater stays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Carrier {
+    Tcp,
+    Quic,
+}
 
 pub(crate) type Socket = (Carrier, SocketId);
 

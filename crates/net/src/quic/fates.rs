@@ -1,7 +1,7 @@
 //! What has become of the packets that were sent. QUIC tells that only to its congestion controller, so this poses as one.
 //!
-//! It holds nothing back. QUIC's own window and pacer count in packets of the largest size, which is more than a narrow
-//! line can queue.
+//! QUIC's own window and pacer count in packets of the largest size, which is more than a narrow line can queue. So this
+//! window is either boundless or shut, as [ours](super::window) says.
 
 use std::any::Any;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -14,7 +14,14 @@ use quinn_proto::congestion::{Controller, ControllerFactory};
 const ACK_DELAY_MAX: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Default)]
-pub(super) struct Recorder(Arc<Mutex<(Fates, Numbers)>>);
+pub(super) struct Recorder(Arc<Mutex<Record>>);
+
+#[derive(Default)]
+struct Record {
+    fates: Fates,
+    numbers: Numbers,
+    is_shut: bool,
+}
 
 /// Since they were last taken.
 #[derive(Clone, Copy, Default)]
@@ -39,14 +46,19 @@ pub(super) struct Numbers {
 
 impl Recorder {
     pub fn take(&self) -> Fates {
-        std::mem::take(&mut self.lock().0)
+        std::mem::take(&mut self.lock().fates)
     }
 
     pub fn numbers(&self) -> Numbers {
-        self.lock().1
+        self.lock().numbers
     }
 
-    fn lock(&self) -> MutexGuard<'_, (Fates, Numbers)> {
+    /// While it is, QUIC resends nothing but its probes.
+    pub fn set_shut(&self, is_shut: bool) {
+        self.lock().is_shut = is_shut;
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Record> {
         self.0.lock().expect("nothing that can panic holds it")
     }
 }
@@ -59,7 +71,7 @@ impl ControllerFactory for Recorder {
 
 impl Controller for Recorder {
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, estimate: &RttEstimator) {
-        let (fates, _) = &mut *self.lock();
+        let fates = &mut self.lock().fates;
         // The far end may have put off its acknowledgement. Only QUIC's estimate leaves that time out.
         let rtt = estimate.get().clamp((now - sent).saturating_sub(ACK_DELAY_MAX), now - sent);
         fates.delivery = Some(fates.delivery.map_or((sent, rtt), |(latest, least)| (latest.max(sent), least.min(rtt))));
@@ -68,27 +80,27 @@ impl Controller for Recorder {
     }
 
     fn on_end_acks(&mut self, _: Instant, in_flight_bytes: u64, _: bool, number: Option<u64>) {
-        let (fates, numbers) = &mut *self.lock();
+        let Record { fates, numbers, .. } = &mut *self.lock();
         fates.in_flight_bytes = Some(in_flight_bytes as usize);
         numbers.acknowledged = numbers.acknowledged.max(number.unwrap_or(0));
     }
 
     fn on_congestion_event(&mut self, _: Instant, sent: Instant, _: bool, lost_bytes: u64) {
-        let (fates, _) = &mut *self.lock();
+        let fates = &mut self.lock().fates;
         fates.lost_bytes += lost_bytes as usize;
         fates.loss = fates.loss.max(Some(sent));
         fates.in_flight_bytes = fates.in_flight_bytes.map(|bytes| bytes.saturating_sub(lost_bytes as usize));
     }
 
     fn on_sent(&mut self, _: Instant, _: u64, number: u64) {
-        let (_, numbers) = &mut *self.lock();
+        let numbers = &mut self.lock().numbers;
         numbers.sent = numbers.sent.max(number);
     }
 
     fn on_mtu_update(&mut self, _: u16) {}
 
     fn window(&self) -> u64 {
-        u64::MAX
+        if self.lock().is_shut { 1 } else { u64::MAX }
     }
 
     fn initial_window(&self) -> u64 {

@@ -1,5 +1,7 @@
 //! How many datagrams a link loses without being full, and how much parity that is worth.
 
+use std::time::Duration;
+
 use super::parity::CHECKS_MAX;
 
 /// The past counts for half once it has so many datagrams or losses.
@@ -11,9 +13,11 @@ const FIRST_SENT: f64 = 128.0;
 const SUSPECTED: LossRate = LossRate { sent: 512.0, lost: 0.5 };
 /// A second check needs Reed-Solomon. It waits for this rate, beyond so many losses that could be chance.
 const DEAR_RATE_MIN: f64 = 0.003;
-const CHANCE_LOSSES: f64 = 4.0;
+const CHANCE_LOSSES: f64 = 12.0;
 /// What any datagram costs beyond its bytes, in headers and in work.
 const DATAGRAM_COST_BYTES: f64 = 100.0;
+/// A longer one counts for more in proportion, since the mesh may give up the connection meanwhile.
+const LONG_STALL: Duration = Duration::from_millis(50);
 
 /// In datagrams, with the past fading.
 #[derive(Clone, Copy)]
@@ -47,8 +51,17 @@ impl LossRate {
 
     pub fn checks(self, pieces: usize, piece_bytes: usize, stall_bytes: usize) -> usize {
         let is_heavy = self.lost - CHANCE_LOSSES > DEAR_RATE_MIN * self.sent;
-        cheapest_checks(self.get(), pieces, piece_bytes, stall_bytes).min(if is_heavy { CHECKS_MAX } else { 1 })
+        cheapest_checks(self.get(), pieces, piece_bytes, stall_bytes).min(if is_heavy || pieces == 1 {
+            CHECKS_MAX
+        } else {
+            1
+        })
     }
+}
+
+/// What a link could have carried while it waits for a resend.
+pub fn stall_bytes(window_bytes: usize, round_trip: Duration) -> usize {
+    (window_bytes as f64 * round_trip.div_duration_f64(LONG_STALL).max(1.0)) as usize
 }
 
 /// The number of checks at which a group costs least. Each costs its bytes, and a group that is lost all the same costs
@@ -79,7 +92,7 @@ mod tests {
     #[test]
     fn parity_follows_the_loss() {
         let checks = [0.0, 0.001, 0.01, 0.05, 0.2].map(|loss| cheapest_checks(loss, 40, 1400, STALL_BYTES));
-        assert_eq!(checks, [0, 1, 3, 7, 22]);
+        assert_eq!(checks, [0, 1, 3, 8, 21]);
     }
 
     #[test]

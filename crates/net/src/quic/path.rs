@@ -10,9 +10,9 @@ use super::window::{Memory, Window};
 use crate::{Batch, Datagrams, Remote};
 
 /// A window is so many packets at least, so that a narrow line gets small ones.
-const PACKETS_PER_WINDOW: usize = 8;
+const PACKETS_PER_WINDOW: usize = 16;
 /// This part of the window may leave at once, up to the largest frame with its parity.
-const BURSTS_PER_WINDOW: usize = 4;
+const BURSTS_PER_WINDOW: usize = 8;
 const BURST_BYTES_MAX: usize = 192 << 10;
 /// Of a packet and its piece of the stream, with an acknowledgement.
 pub(super) const QUIC_HEADERS_BYTES: usize = 64;

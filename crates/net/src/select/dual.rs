@@ -90,13 +90,8 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
             Output::Keep(connection) => self.peers.keep(now, connection),
             Output::Close(connection) => {
                 tracing::debug!("gave up a connection to {}", connection.peer);
-                match self.peers.socket(connection) {
-                    Some((Carrier::Tcp, socket)) => self.tcp.reset(socket),
-                    Some((Carrier::Quic, socket)) => {
-                        let totals = self.quic.totals(socket);
-                        self.fallback(connection).into_iter().for_each(|it| it.handle_quic_stall(now, totals));
-                    }
-                    None => {}
+                if let Some((Carrier::Tcp, socket)) = self.peers.socket(connection) {
+                    self.tcp.reset(socket);
                 }
                 self.peers.hang_up(connection);
             }

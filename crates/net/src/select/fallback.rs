@@ -1,7 +1,7 @@
 //! When a link is dialled over TCP: where QUIC gets no answer, and where a firewall lets less UDP through than TCP.
 //!
 //! A throttle looks like any narrow line, so only a trial tells them apart. TCP stays for as long as it carries clearly
-//! more than QUIC did, and each trial puts off the next. The dialler decides alone, and this does no IO.
+//! more than QUIC did, and each trial that it loses puts off the next. The dialler decides alone, and this does no IO.
 
 use std::time::{Duration, Instant};
 
@@ -28,8 +28,9 @@ const TRIAL_PERIODS: u32 = 4;
 const GAIN_MIN: f64 = 1.5;
 /// QUIC is tried again after so many periods, however well TCP does.
 const STAY_PERIODS: u32 = 32;
-/// Each trial doubles that stay and the strain that the next one takes, unless it was longer ago than this.
+/// Each trial that TCP wins doubles that stay, and each that it loses doubles the strain that the next one takes.
 const DOUBLINGS_MAX: u32 = 5;
+/// Until its outcome is forgotten.
 const TRIAL_MEMORY: Duration = Duration::from_secs(3600);
 
 /// For the connections that we dial to one neighbour.
@@ -40,9 +41,13 @@ pub(crate) struct Fallback {
     /// The most that QUIC has delivered in a second since the strain began.
     quic_bytes_per_s: f64,
     period: Duration,
+    /// Whether the connection would add strain by ending now.
+    is_stalled: bool,
     trial: Option<Trial>,
-    /// The doublings, with the time of the latest.
-    doublings: Option<(u32, Instant)>,
+    tried_at: Option<Instant>,
+    /// Trials in a row that TCP has won, or has lost.
+    wins: u32,
+    losses: u32,
 }
 
 #[derive(Default)]
@@ -61,11 +66,15 @@ struct Trial {
     ends_at: Instant,
     judged_at: Instant,
     sent_bytes: usize,
+    is_won: bool,
 }
 
 impl Fallback {
     /// What to dial with, in that order.
     pub fn dial(&mut self, now: Instant) -> &'static [Carrier] {
+        if std::mem::take(&mut self.is_stalled) {
+            self.add_strain(now, STRAIN_OF_CUTS);
+        }
         self.judge_trial(now);
         let both_from = match self.state {
             State::Dialling(both_from) => both_from,
@@ -108,7 +117,9 @@ impl Fallback {
     /// For each frame that goes over QUIC. Returns whether to end the connection for a trial of TCP.
     pub fn handle_quic_send(&mut self, now: Instant, totals: Totals) -> bool {
         self.period = PERIOD_MIN.max(PERIOD_RTTS * totals.round_trip);
+        self.is_stalled = totals.sent_bytes >= 2 * totals.delivered_bytes + STALL_BYTES_MIN;
         let State::OnQuic(judged_at, before) = self.state else { return false };
+        self.is_stalled |= totals.cuts_without_queue > before.cuts_without_queue;
         // A silent spell counts for nothing: it is an outage, or the connection is soon given up.
         if now < judged_at + self.period || totals.rounds == before.rounds {
             return false;
@@ -126,32 +137,105 @@ impl Fallback {
         }
     }
 
-    /// The machine has given up a connection over QUIC.
-    pub fn handle_quic_stall(&mut self, now: Instant, totals: Totals) {
-        if totals.sent_bytes >= 2 * totals.delivered_bytes + STALL_BYTES_MIN {
-            self.add_strain(now, STRAIN_OF_CUTS);
-        }
-    }
-
     /// Returns whether a trial begins.
     fn add_strain(&mut self, now: Instant, strain: u32) -> bool {
-        let doublings = self.doublings.filter(|&(_, at)| now < at + TRIAL_MEMORY).map_or(0, |(count, _)| count);
-        self.strain += strain;
-        if self.strain < STRAIN_MAX << doublings {
+        if self.tried_at.is_some_and(|at| now >= at + TRIAL_MEMORY) {
+            (self.wins, self.losses) = (0, 0);
+        }
+        // Once TCP has won, a queue is as telling as cuts are.
+        self.strain += if self.wins > 0 { STRAIN_OF_CUTS } else { strain };
+        if self.strain < STRAIN_MAX << self.losses {
             return false;
         }
-        let ends_at = now + (STAY_PERIODS << doublings) * self.period;
-        self.trial = Some(Trial { ends_at, judged_at: now, sent_bytes: 0 });
-        (self.strain, self.doublings) = (0, Some((DOUBLINGS_MAX.min(doublings + 1), now)));
+        let ends_at = now + (STAY_PERIODS << self.wins) * self.period;
+        self.trial = Some(Trial { ends_at, judged_at: now, sent_bytes: 0, is_won: false });
+        // It counts as lost until it is won, since it may end unjudged.
+        (self.strain, self.tried_at, self.losses) = (0, Some(now), DOUBLINGS_MAX.min(self.losses + 1));
         true
     }
 
     fn judge_trial(&mut self, now: Instant) {
-        let Some(trial) = self.trial.take_if(|trial| now >= trial.judged_at + TRIAL_PERIODS * self.period) else {
-            return;
+        let is_due = |trial: &mut Trial| now >= trial.judged_at + TRIAL_PERIODS * self.period;
+        let Some(trial) = self.trial.take_if(is_due) else { return };
+        let is_won = trial.sent_bytes as f64 / (now - trial.judged_at).as_secs_f64() > GAIN_MIN * self.quic_bytes_per_s;
+        if !trial.is_won {
+            (self.wins, self.losses) = if is_won { (DOUBLINGS_MAX.min(self.wins + 1), 0) } else { (0, self.losses) };
+        }
+        self.trial =
+            (is_won && now < trial.ends_at).then_some(Trial { judged_at: now, sent_bytes: 0, is_won, ..trial });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Carrier::{Quic, Tcp};
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// The carrier in each second of twenty minutes. QUIC delivers a megabyte in each.
+    fn carriers(cuts_without_queue: u32, queued_rounds: u32, tcp_bytes_per_s: usize) -> Vec<Carrier> {
+        let (start, mut fallback) = (Instant::now(), Fallback::default());
+        let (mut carrier, mut totals) = (Quic, Totals::default());
+        fallback.handle_connected(start, carrier);
+        let play = |second| {
+            let now = start + second * SECOND;
+            (totals.delivered_bytes, totals.rounds) = (totals.delivered_bytes + 1_000_000, totals.rounds + 10);
+            totals.cuts_without_queue += cuts_without_queue;
+            totals.queued_rounds += queued_rounds;
+            let next = match carrier {
+                Quic if fallback.handle_quic_send(now, totals) => fallback.dial(now)[0],
+                Tcp if fallback.handle_tcp_send(now, tcp_bytes_per_s) => Quic,
+                _ => return carrier,
+            };
+            fallback.handle_connected(now, next);
+            totals = Totals::default();
+            std::mem::replace(&mut carrier, next)
         };
-        let bytes_per_s = trial.sent_bytes as f64 / (now - trial.judged_at).as_secs_f64();
-        let goes_on = bytes_per_s > GAIN_MIN * self.quic_bytes_per_s && now < trial.ends_at;
-        self.trial = goes_on.then_some(Trial { judged_at: now, sent_bytes: 0, ..trial });
+        (1..=1200).map(play).collect()
+    }
+
+    fn seconds_on_tcp(carriers: &[Carrier]) -> usize {
+        carriers.iter().filter(|&&carrier| carrier == Tcp).count()
+    }
+
+    #[test]
+    fn behind_a_policer_a_link_is_soon_and_mostly_on_tcp() {
+        let carriers = carriers(1, 0, 20_000_000);
+        assert!(carriers[4] == Tcp && seconds_on_tcp(&carriers) > 1100, "{}", seconds_on_tcp(&carriers));
+    }
+
+    #[test]
+    fn behind_a_shaper_it_takes_longer() {
+        let carriers = carriers(0, 10, 20_000_000);
+        assert!(carriers[64] == Tcp && seconds_on_tcp(&carriers) > 1000, "{}", seconds_on_tcp(&carriers));
+    }
+
+    #[test]
+    fn a_line_that_is_as_full_over_tcp_loses_little_to_trials_and_a_free_one_nothing() {
+        let seconds =
+            [(1, 0), (0, 10), (0, 3)].map(|(cuts, queued)| seconds_on_tcp(&carriers(cuts, queued, 1_200_000)));
+        assert_eq!(seconds, [52, 16, 0]);
+    }
+
+    #[test]
+    fn tcp_is_dialled_too_once_quic_has_gone_unanswered_and_at_once_the_next_time() {
+        let (start, mut fallback) = (Instant::now(), Fallback::default());
+        assert_eq!([start, start + PATIENCE].map(|now| fallback.dial(now)), [&[Quic][..], &[Quic, Tcp]]);
+        fallback.handle_connected(start + PATIENCE, Tcp);
+        let minute = (1000..61_000).map(|ms| start + Duration::from_millis(ms));
+        assert_eq!(minute.filter(|&now| fallback.handle_tcp_send(now, 100)).count(), 8);
+        assert_eq!(fallback.dial(start + 61 * SECOND), [Quic, Tcp]);
+    }
+
+    #[test]
+    fn connections_that_carry_nothing_bring_a_trial_which_does_not_need_tcp_to_be_open() {
+        let (now, mut fallback) = (Instant::now(), Fallback::default());
+        let dials = [(); 4].map(|()| {
+            fallback.handle_connected(now, Quic);
+            fallback.handle_quic_send(now, Totals { sent_bytes: 20_000, delivered_bytes: 1500, ..Totals::default() });
+            fallback.dial(now)[0]
+        });
+        assert_eq!((dials, fallback.dial(now + SECOND)), ([Quic, Quic, Quic, Tcp], &[Quic, Tcp][..]));
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! There a handshake succeeds, and the first full segment is repeated for ever. Linux can probe for this, but only if
 //! it is switched on for the whole host. So when a connection is given up in that state, the next asks for smaller
-//! segments, which binds both of its ends. An outage can look the same, and so the smaller size is never remembered
-//! beyond one connection.
+//! segments, which binds both of its ends. An outage can look the same, and so the smaller size is forgotten as soon
+//! as one connection has carried data with it.
 
 use std::collections::BTreeMap;
 
@@ -13,11 +13,11 @@ use scree_base::NodeId;
 const SMALL_SEGMENT_BYTES: u32 = 1220;
 /// What fits the 576 bytes that every IPv4 host takes. It costs a tenth of a link, so it waits for more evidence.
 const TINY_SEGMENT_BYTES: u32 = 536;
-const STALLS_BEFORE_TINY: u32 = 3;
+const STALLS_BEFORE_TINY: u32 = 2;
 /// A direction that has carried this much has probably carried a full segment. If not, the next connection shows it.
 const PROOF_BYTES: u64 = 64 << 10;
 
-/// For each neighbour, how many dialled connections in a row have stalled as they would at a black hole.
+/// For each neighbour, how many dialled connections have stalled as they would at a black hole, since one last carried data.
 #[derive(Default)]
 pub(crate) struct BlackHoles(BTreeMap<NodeId, u32>);
 
@@ -27,8 +27,6 @@ pub(crate) struct Progress {
     pub acknowledged_bytes: u64,
     /// Sent, and not acknowledged.
     pub in_flight_bytes: u64,
-    /// The oldest of those have timed out.
-    pub is_retransmitting: bool,
     pub received_bytes: u64,
     /// A segment has arrived ahead of a missing one.
     pub has_seen_gap: bool,
@@ -40,24 +38,17 @@ impl BlackHoles {
         self.0.get(&peer).map(|&stalls| segment_bytes_after(stalls))
     }
 
-    /// A dialled connection has been given up.
-    pub fn handle_reset(&mut self, peer: NodeId, progress: Progress) {
-        let stalls = self.0.remove(&peer).unwrap_or(0).saturating_add(1);
-        let is_suspect = if progress.is_retransmitting {
-            progress.acknowledged_bytes < PROOF_BYTES && progress.in_flight_bytes > segment_bytes_after(stalls).into()
-        } else {
-            progress.received_bytes < PROOF_BYTES && progress.has_seen_gap
-        };
-        if is_suspect {
-            tracing::debug!("large packets may not cross the link to {peer}, so smaller ones are tried");
-            self.0.insert(peer, stalls);
-        }
-    }
-
-    /// A dialled connection, or a spare attempt at one, has ended otherwise.
-    pub fn handle_close(&mut self, peer: NodeId, progress: Progress) {
+    /// A dialled connection, or a spare attempt at one, has ended. Either end may have given it up, and often does so
+    /// before the kernel's timer has run out.
+    pub fn handle_end(&mut self, peer: NodeId, progress: Progress) {
         if progress.acknowledged_bytes >= PROOF_BYTES {
             self.0.remove(&peer);
+        }
+        let is_stuck =
+            progress.acknowledged_bytes < PROOF_BYTES && progress.in_flight_bytes > TINY_SEGMENT_BYTES.into();
+        if is_stuck || progress.received_bytes < PROOF_BYTES && progress.has_seen_gap {
+            tracing::debug!("large packets may not cross the link to {peer}, so smaller ones are tried");
+            self.0.entry(peer).and_modify(|stalls| *stalls = stalls.saturating_add(1)).or_insert(1);
         }
     }
 }
@@ -73,14 +64,14 @@ mod tests {
     const PEER: NodeId = NodeId::SENDER;
 
     fn stall(acknowledged_bytes: u64, in_flight_bytes: u64) -> Progress {
-        Progress { acknowledged_bytes, in_flight_bytes, is_retransmitting: true, ..Progress::default() }
+        Progress { acknowledged_bytes, in_flight_bytes, ..Progress::default() }
     }
 
     fn sizes_after<const N: usize>(resets: [Progress; N]) -> [Option<u32>; N] {
         let mut holes = BlackHoles::default();
         resets.map(|progress| {
-            holes.handle_reset(PEER, progress);
-            holes.handle_close(PEER, Progress::default());
+            holes.handle_end(PEER, progress);
+            holes.handle_end(PEER, Progress::default());
             holes.segment_bytes_max(PEER)
         })
     }
@@ -88,7 +79,7 @@ mod tests {
     #[test]
     fn segments_shrink_while_none_gets_through_and_grow_again_once_some_have() {
         let (hole, outage) = (stall(700, 14_000), stall(1 << 20, 14_000));
-        assert_eq!(sizes_after([hole, hole, hole, outage]), [Some(1220), Some(1220), Some(536), None]);
+        assert_eq!(sizes_after([hole, stall(700, 200), hole, outage]), [Some(1220), Some(1220), Some(536), None]);
     }
 
     #[test]

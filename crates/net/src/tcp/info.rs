@@ -1,28 +1,14 @@
 //! What the kernel has seen of a TCP connection.
 
 use std::os::fd::AsRawFd;
-use std::time::Duration;
 
 use crate::tcp::black_hole::Progress;
-use crate::{Disorder, Path};
-
-/// Kernels before 5.4 do not count early segments, and leave the zero.
-pub(crate) fn disorder(socket: &impl AsRawFd) -> Disorder {
-    let info = info(socket);
-    let path = Path {
-        round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
-        queue: Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into()),
-        segment_bytes: info.tcpi_snd_mss as usize,
-    };
-    Disorder { early_segments: info.tcpi_rcv_ooopack, path }
-}
 
 pub(crate) fn progress(socket: &impl AsRawFd) -> Progress {
     let info = info(socket);
     Progress {
         acknowledged_bytes: info.tcpi_bytes_acked,
         in_flight_bytes: info.tcpi_bytes_sent.saturating_sub(info.tcpi_bytes_retrans + info.tcpi_bytes_acked),
-        is_retransmitting: info.tcpi_retransmits > 0,
         received_bytes: info.tcpi_bytes_received,
         has_seen_gap: info.tcpi_rcv_ooopack > 0,
     }

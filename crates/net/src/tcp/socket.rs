@@ -23,8 +23,8 @@ use crate::peer::preamble::{PREAMBLE_BYTES, Preambles};
 use crate::peer::rate::Warnings;
 use crate::runtime::alarm::Alarm;
 use crate::tcp::black_hole::BlackHoles;
-use crate::tcp::info::{disorder, progress, unsent_bytes};
-use crate::{Cookie, Disorder, Identity, Ready, SocketId, Wire};
+use crate::tcp::info::{progress, unsent_bytes};
+use crate::{Cookie, Identity, Ready, SocketId, Wire};
 
 /// Callers that have not said who they are. The oldest makes way; a neighbour says so in its first packet.
 const CALLERS_MAX: usize = 128;
@@ -261,23 +261,19 @@ impl Wire for Tcp {
         stream.write_vectored(buffers)
     }
 
-    fn disorder(&self, socket: SocketId) -> Option<Disorder> {
-        self.sockets.get(&socket).map(|socket| disorder(&socket.stream))
-    }
-
     fn close(&mut self, socket: SocketId) {
         if self.sockets.get(&socket).is_some_and(|socket| unsent_bytes(&socket.stream) > LINGERING_BYTES_MAX) {
             self.reset(socket);
         }
         if let Some(Socket { stream, callee: Some(peer), .. }) = self.sockets.remove(&socket) {
-            self.black_holes.handle_close(peer, progress(&stream));
+            self.black_holes.handle_end(peer, progress(&stream));
         }
     }
 
     fn reset(&mut self, socket: SocketId) {
         if let Some(socket) = self.sockets.remove(&socket) {
             if let Some(peer) = socket.callee {
-                self.black_holes.handle_reset(peer, progress(&socket.stream));
+                self.black_holes.handle_end(peer, progress(&socket.stream));
             }
             rustix::net::sockopt::set_socket_linger(&socket.stream, Some(Duration::ZERO)).ok();
         }
@@ -370,8 +366,8 @@ pub fn call(
     }
 }
 
-/// Where BBR is the system's default, it stalls a busy link for 200 ms now and then to time the round trip. Its
-/// strength is on lossy links, and those move to QUIC. Only Reno is sure to be allowed without privileges.
+/// Where BBR is the system's default, it stalls a busy link for 200 ms now and then to time the round trip. Only
+/// Reno is sure to be allowed without privileges.
 fn avoid_bbr(socket: &impl AsFd) {
     use rustix::net::sockopt::set_tcp_congestion;
     set_tcp_congestion(socket, "cubic").or_else(|_| set_tcp_congestion(socket, "reno")).ok();

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use scree_base::NodeId;
 
-use crate::{Cookie, Identity, Path, System};
+use crate::{Cookie, Identity, System};
 
 /// Names one socket. A wire never uses a number twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -24,14 +24,6 @@ pub enum Ready {
     Writable(SocketId),
 }
 
-/// What a socket's reader can tell of loss.
-#[derive(Clone, Copy, Debug)]
-pub struct Disorder {
-    /// How many network packets have arrived ahead of a missing one. A busy machine also reorders a few.
-    pub early_segments: u32,
-    pub path: Path,
-}
-
 /// Byte streams to neighbours. Only `wait` blocks.
 pub trait Wire: Send + 'static {
     /// The socket is not written to before its first [`Ready::Writable`]. The cookie goes with that write.
@@ -41,14 +33,6 @@ pub trait Wire: Send + 'static {
     fn read(&mut self, socket: SocketId, buffer: &mut [u8]) -> io::Result<usize>;
 
     fn write(&mut self, socket: SocketId, buffers: &[IoSlice]) -> io::Result<usize>;
-
-    /// Nothing, unless the socket is open.
-    fn disorder(&self, socket: SocketId) -> Option<Disorder>;
-
-    /// As its writer sees it.
-    fn path(&self, socket: SocketId) -> Option<Path> {
-        self.disorder(socket).map(|disorder| disorder.path)
-    }
 
     /// Called once for each socket that was dialled or accepted, also after an error.
     fn close(&mut self, socket: SocketId);

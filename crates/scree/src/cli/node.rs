@@ -21,16 +21,14 @@ pub struct Node {
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Links {
-    /// TCP, and QUIC on links that are seen to lose packets
+    /// QUIC, and TCP on links where UDP is blocked or throttled
     Auto,
-    // It gains a node that QUIC cannot reach, and once held `corvane` at 40,156 a second where an earlier `auto` gave
-    // 17,940. It is off because a chain with 0.1% loss then saves 6,150 a second. Choose it where links lose nothing,
-    // or UDP is unwanted. See journal/weight-of-a-loss.md and journal/lossy-links.md.
+    // It gains a node that needs no UDP port. It is off because a chain with 0.1% loss then saves a quarter of the full
+    // rate or less. Choose it where UDP is unwanted. See journal/quic-first.md.
     /// TCP alone. Calls over QUIC are not answered
     Tcp,
-    // It gains the time that `auto` takes to notice loss, which was not measured. It is off because QUIC took 20 to 25%
-    // more CPU on clean links, and saved 26,226 a second of 40,000 where tunnels cost by the packet. Choose it where
-    // all links are known to be lossy. See journal/tcp-or-quic.md and journal/weight-of-a-loss.md.
+    // It gains a full line the few seconds that each trial of TCP costs. It is off because a link then carries little or
+    // nothing where UDP is throttled or blocked. Choose it where neither can happen. See journal/quic-first.md.
     /// QUIC alone. Calls over TCP are still answered
     Quic,
 }

@@ -8,8 +8,8 @@ use std::net::UdpSocket;
 use std::time::Duration;
 
 use scree_base::NodeId;
-use scree_net::quic::Protector;
-use scree_net::{Batch, Cookie, Identity, Preambles};
+use scree_net::quic::{Cut, Protector};
+use scree_net::{Cookie, Identity, Preambles};
 use tokio_rustls::rustls::{self, Side};
 
 use self::packets::{OWN_ID, PING, first_id, first_packet, initial, initial_keys};
@@ -36,7 +36,7 @@ fn wrong_tokens_do_not_fill_the_log() {
     let id = first_id(&corrupt, NodeId::relay(1));
     let (keys, mut protector) = (initial_keys(&id, Side::Client).local, Protector::default());
     let mut send = |bytes: &[u8]| {
-        let group = protector.protect(Batch { bytes, stride: bytes.len() }, true);
+        let group = protector.protect(&mut bytes.to_vec(), Cut::default());
         group.datagrams().for_each(|datagram| _ = socket.send(datagram).unwrap());
         socket.recv(&mut [0; 1500]).expect("the ping is acknowledged");
     };

@@ -13,7 +13,7 @@ use rustls::Side;
 use rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
 use rustls::quic::{DirectionalKeys, Version};
 use scree_base::NodeId;
-use scree_net::quic::{HEADER_BYTES, Protector, Quic};
+use scree_net::quic::{Cut, HEADER_BYTES, Protector, Quic};
 use scree_net::{Batch, Datagrams, Identity, Peers, Remote};
 
 use super::address;
@@ -56,8 +56,7 @@ pub fn first_packets(input: &[u8]) {
         flips.iter().for_each(|&(place, bits)| packet[usize::from(place % 512)] ^= bits);
         let agrees = |range: Range<usize>| packet[range.clone()] == GENUINE[range];
         has_shown_pass |= agrees(NAME) && HALVES.into_iter().any(agrees);
-        let packet = seal(packet);
-        let group = protector.protect(Batch { bytes: &packet, stride: packet.len() }, false);
+        let group = protector.protect(&mut seal(packet), Cut::default());
         relay.receive(address(100 + u16::from(port)), group.datagrams().map(<[u8]>::to_vec).collect());
         assert!(relay.peers.poll_input().is_none());
         assert!(relay.sent().is_empty() || has_shown_pass, "a stranger was answered");

@@ -2,7 +2,7 @@
 
 use arbitrary::Arbitrary;
 use scree_net::Batch;
-use scree_net::quic::{Arrival, GROUP_BYTES_MAX, HEADER_BYTES, Mender, Protector, Source};
+use scree_net::quic::{Arrival, Cut, GROUP_BYTES_MAX, HEADER_BYTES, Mender, Protector, Source};
 
 use super::address;
 use crate::script::steps;
@@ -14,7 +14,9 @@ const HOSTILE_PORTS: u8 = 4;
 #[derive(Arbitrary)]
 struct Round {
     bytes: u16,
-    /// Places among the honest datagrams. The second counts only where there are two checks.
+    /// Up to two.
+    checks: u8,
+    /// Places among the honest datagrams, of which as many count as there are checks.
     lost: [u8; 2],
     /// Arrives after each datagram of the honest packet, while it lasts.
     junk: Vec<Junk>,
@@ -25,7 +27,7 @@ struct Junk {
     port: u8,
     is_known: bool,
     /// Each is filled up to `stride`, so that short inputs can pass for whole datagrams.
-    starts: Vec<[u8; 8]>,
+    starts: Vec<[u8; HEADER_BYTES + 1]>,
     stride: u16,
 }
 
@@ -40,10 +42,10 @@ struct Receiver {
 /// An honest packet survives the losses that its checks cover, and nobody gets more bytes out than they sent in.
 pub fn datagrams(input: &[u8]) {
     let (mut protector, mut receiver) = (Protector::default(), Receiver::default());
-    for Round { bytes, lost, junk } in steps(input) {
+    for Round { bytes, checks, lost, junk } in steps(input) {
         let packet: Vec<u8> = (0..=usize::from(bytes) % GROUP_BYTES_MAX).map(|at| (at ^ (at / 251)) as u8).collect();
-        let group = protector.protect(Batch { bytes: &packet, stride: packet.len() }, false);
-        let checks = group.datagrams().len() - packet.len().div_ceil(group.stride - HEADER_BYTES);
+        let checks = usize::from(checks % 3);
+        let group = protector.protect(&mut packet.clone(), Cut { checks, ..Cut::default() });
         let mut junk = junk.iter();
         for (place, datagram) in (0..).zip(group.datagrams()) {
             if !lost[..checks].contains(&place) {
@@ -58,7 +60,8 @@ pub fn datagrams(input: &[u8]) {
 impl Receiver {
     fn take_junk(&mut self, junk: &Junk) {
         let stride = usize::from(junk.stride % 1500);
-        let datagram = |start: &[u8; 8]| (0..stride).map(|at| start[at.min(7)]).collect::<Vec<_>>();
+        let datagram =
+            |start: &[u8; HEADER_BYTES + 1]| (0..stride).map(|at| start[at.min(HEADER_BYTES)]).collect::<Vec<_>>();
         let bytes: Vec<u8> = junk.starts.iter().take(40).flat_map(datagram).collect();
         self.take(1 + u16::from(junk.port % HOSTILE_PORTS), Batch { bytes: &bytes, stride }, junk.is_known);
     }
@@ -66,8 +69,10 @@ impl Receiver {
     /// Keeps only the honest neighbour's packets.
     fn take(&mut self, port: u16, batch: Batch, is_known: bool) {
         let mut arrivals = Vec::new();
-        self.mender.take(address(port), batch, if is_known { Source::Paying } else { Source::Stranger }, &mut arrivals);
-        assert!(arrivals.iter().all(|arrival| arrival.from == address(port) && !arrival.packet.is_empty()));
+        self.mender.take(address(port), batch, if is_known { Source::Paying } else { Source::Stranger }, |arrival| {
+            arrivals.push(arrival)
+        });
+        assert!(arrivals.iter().all(|arrival| !arrival.packet.is_empty()));
         let bytes_out = arrivals.iter().map(|arrival| arrival.packet.len()).sum();
         let credit_bytes = &mut self.credit_bytes[usize::from(port)];
         *credit_bytes = (*credit_bytes + batch.bytes.len()).checked_sub(bytes_out).expect("more came out");

@@ -8,8 +8,7 @@ use std::time::Instant;
 
 use scree_base::NodeId;
 use scree_net::{
-    Batch, Carrier, Cookie, Datagrams, Disorder, Dual, Identity, Network, PREAMBLE_BYTES, Ready, Remote, SocketId, Tcp,
-    Udp, Wire,
+    Batch, Carrier, Cookie, Datagrams, Dual, Identity, Network, PREAMBLE_BYTES, Ready, Remote, SocketId, Tcp, Udp, Wire,
 };
 
 use super::Namespace;
@@ -63,10 +62,6 @@ impl Wire for CountedTcp {
         let preamble_bytes = if self.take_unwritten(socket) { PREAMBLE_BYTES } else { 0 };
         self.board.add(Gauge::BytesOut, (preamble_bytes + count) as u64);
         Ok(count)
-    }
-
-    fn disorder(&self, socket: SocketId) -> Option<Disorder> {
-        self.real.disorder(socket)
     }
 
     fn close(&mut self, socket: SocketId) {

@@ -23,7 +23,7 @@ use std::time::{Duration, Instant};
 
 use scree_base::{Charter, NodeId};
 use scree_faults::{Dial, Lines};
-use scree_net::{Cookie, Disorder, PREAMBLE_BYTES, Path, Ready, SocketId, Wire};
+use scree_net::{Cookie, PREAMBLE_BYTES, Ready, SocketId, Wire};
 
 use crate::board::{Board, Gauge};
 use crate::clock;
@@ -193,24 +193,6 @@ impl<W: Wire> Wire for FaultyWire<W> {
         self.board.add(Gauge::BytesOut, (count + std::mem::take(&mut connection.uncounted_bytes)) as u64);
         self.board.add(Gauge::StampBytesOut, STAMP_BYTES as u64);
         Ok(count)
-    }
-
-    /// Between hosts the real network may lose packets too, on a path of its own.
-    fn disorder(&self, id: SocketId) -> Option<Disorder> {
-        let Phase::Open(socket) = &self.connections.get(&id)?.phase else { return None };
-        let real = self.real.disorder(socket.real)?;
-        Some(match socket.early_segments() {
-            0 => real,
-            modelled => Disorder {
-                early_segments: modelled + real.early_segments,
-                path: Path { queue: socket.queue, ..Path::over_ethernet(socket.round_trip + real.path.round_trip) },
-            },
-        })
-    }
-
-    fn path(&self, id: SocketId) -> Option<Path> {
-        let Phase::Open(socket) = &self.connections.get(&id)?.phase else { return None };
-        Some(Path { queue: socket.queue, ..Path::over_ethernet(socket.round_trip) })
     }
 
     fn close(&mut self, id: SocketId) {

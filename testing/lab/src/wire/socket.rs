@@ -21,10 +21,6 @@ const HELD_ON_TIME_BYTES_MAX: usize = 4 << 20;
 
 pub struct Socket {
     pub real: SocketId,
-    /// Of the emulated link.
-    pub round_trip: Duration,
-    /// What the lines add to it.
-    pub queue: Duration,
     on_line: bool,
     /// What fills the link one way. Left to the kernel, that overflows its buffer, and loopback stalls for a timeout.
     wire_bytes: usize,
@@ -62,8 +58,6 @@ impl Socket {
     pub fn new(real: SocketId, abroad: bool) -> Socket {
         Socket {
             real,
-            round_trip: Duration::ZERO,
-            queue: Duration::ZERO,
             on_line: false,
             wire_bytes: 0,
             abroad,
@@ -85,7 +79,7 @@ impl Socket {
 
     /// Moves bytes from the kernel onto the link, and off the link once they are due. Returns whether any arrived.
     pub fn advance(&mut self, wire: &mut impl Wire, link: &mut Link, now: Duration, scratch: &mut [u8]) -> bool {
-        (self.round_trip, self.queue, self.on_line) = (2 * link.delay(), link.queueing(now), link.has_line());
+        self.on_line = link.has_line();
         self.wire_bytes = (link.shape().mbit_s.unwrap_or(0.0) / 8e-6 * link.delay().as_secs_f64()) as usize;
         while self.wants_input() {
             self.take_input(wire, link, now, scratch);
@@ -118,10 +112,6 @@ impl Socket {
     /// The far end is reset by what it sends next. What the link has queued by then still takes its time.
     pub fn abandon(mut self, link: &mut Link, now: Duration) {
         self.travelling.reset(now, link, Piece::End);
-    }
-
-    pub fn early_segments(&self) -> u32 {
-        self.travelling.early_segments()
     }
 
     pub fn wants_input(&self) -> bool {

@@ -168,19 +168,6 @@ fn the_line_of_either_end_slows_a_transfer() {
 }
 
 #[test]
-fn the_reader_can_tell_loss_from_an_outage() {
-    let mut pair = Pair::connected();
-    let early_segments = |pair: &Pair| pair.callee.wire.disorder(pair.callee.socket.unwrap()).unwrap().early_segments;
-    pair.change(LinkChange::Flap(Flap { up_s: [0.1, 0.3], down_s: [0.05, 0.1], seed: 1 }));
-    assert!((0..2000).any(|_| pair.transfer(&[7; 10_000]) >= Duration::from_millis(200)));
-    assert_eq!(early_segments(&pair), 0);
-    pair.change(LinkChange::Up);
-    pair.change(LinkChange::Shape(Shape { loss: 0.03, ..Shape::default() }));
-    pair.transfer(&[7; 1_000_000]);
-    assert!(early_segments(&pair) > 0);
-}
-
-#[test]
 fn an_outage_hides_data_and_the_close_until_a_retransmission() {
     let (mut pair, began) = (Pair::connected(), Instant::now());
     pair.change(LinkChange::Down);

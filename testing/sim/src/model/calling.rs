@@ -3,62 +3,51 @@
 use std::time::Duration;
 
 use scree_base::NodeId;
-use scree_faults::Dial;
 use scree_mesh::limits::DIAL_PRECEDENCE;
 use scree_mesh::{Input, Side};
-use scree_net::{Carrier, RELAY_NEIGHBOURS_MAX, Sparing};
+use scree_net::RELAY_NEIGHBOURS_MAX;
 
 use super::connection::{Connection, ConnectionId, Parcel};
 use super::{Entry, Model};
 
 /// What each side writes in a handshake. QUIC pads its first packets.
-const HANDSHAKE_BYTES: usize = 700;
-const QUIC_HANDSHAKE_BYTES: usize = 3000;
+const HANDSHAKE_BYTES: usize = 1500;
+const LAST_FLIGHT_BYTES: usize = 700;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Call {
     pub dialler: NodeId,
     pub callee: NodeId,
     pub began: Duration,
-    pub carrier: Carrier,
     pub round_trip: Duration,
 }
 
 impl Model {
-    /// TCP's round trip, then that of TLS; QUIC has one for both. A dial that fails is left to the machine's next one.
-    pub(super) fn dial(&mut self, now: Duration, dialler: NodeId, callee: NodeId, carrier: Carrier) {
+    /// It takes one round trip. A dial that fails is left to the machine's next one.
+    pub(super) fn dial(&mut self, now: Duration, dialler: NodeId, callee: NodeId) {
         let link = self.wires.link([dialler, callee]);
         let round_trip = link.round_trip() + link.queueing(now);
-        let done = now + if carrier == Carrier::Quic { round_trip } else { 2 * round_trip };
-        self.agenda.add(done, Entry::Handshake(Call { dialler, callee, began: now, carrier, round_trip }));
+        let done = now + round_trip;
+        self.agenda.add(done, Entry::Handshake(Call { dialler, callee, began: now, round_trip }));
     }
 
-    pub(super) fn finish_dial(&mut self, now: Duration, Call { dialler, callee, began, carrier, round_trip }: Call) {
+    pub(super) fn finish_dial(&mut self, now: Duration, Call { dialler, callee, began, round_trip }: Call) {
         let answers = |node: NodeId| self.hosts[node.index()].answering_since.is_some_and(|since| since <= began);
-        // Only a move from TCP to QUIC replaces a connection that stands.
         let dialled = scree_mesh::Connection::dialled(callee);
-        let present = self.hosts[dialler.index()].connections.get(&dialled).map(|id| self.connections[id].carrier);
+        let is_connected = self.hosts[dialler.index()].connections.contains_key(&dialled);
         let is_withdrawn = self.hosts[dialler.index()].hung_up_at.get(&callee).is_some_and(|&at| began < at);
-        if is_withdrawn || !answers(dialler) || !answers(callee) || present >= Some(carrier) {
+        if is_withdrawn || !answers(dialler) || !answers(callee) || is_connected {
             return;
         }
         let link = self.wires.link([dialler, callee]);
-        let through = match carrier {
-            Carrier::Tcp => Dial::taking(began, round_trip).poll(now, link),
-            Carrier::Quic => link.stayed_up(began, now) && link.shape().loss < 1.0,
-        };
-        if !through {
+        if !link.stayed_up(began, now) || link.shape().loss >= 1.0 {
             return;
         }
         let id = ConnectionId(self.connections_made);
         self.connections_made += 1;
-        let mut connection = Connection::new(now, dialler, callee, carrier);
-        for (side, (node, peer)) in [(dialler, callee), (callee, dialler)].into_iter().enumerate() {
-            let earlier = self.hosts[node.index()].sparings.get(&(peer, side));
-            connection.ends[side].sparing = earlier.map(Sparing::successor).unwrap_or_default();
-        }
+        let connection = Connection::new(now, dialler, callee);
         self.connections.insert(id, connection);
-        self.push(now, id, dialler, Parcel::Open, HANDSHAKE_BYTES);
+        self.push(now, id, dialler, Parcel::Open, LAST_FLIGHT_BYTES);
         self.close(now, dialler, dialled);
         self.adopt(now, id, dialler);
     }
@@ -79,12 +68,11 @@ impl Model {
 
     /// Gives the connection to the node's machine.
     fn adopt(&mut self, now: Duration, id: ConnectionId, node: NodeId) {
-        let (name, carrier) = (self.connections[&id].name(id, node), self.connections[&id].carrier);
+        let name = self.connections[&id].name(id, node);
         self.make_room(now, node, name.peer);
         let host = &mut self.hosts[node.index()];
-        host.traffic.bytes += if carrier == Carrier::Quic { QUIC_HANDSHAKE_BYTES } else { HANDSHAKE_BYTES } as u64;
+        host.traffic.bytes += HANDSHAKE_BYTES as u64;
         host.raise(name.peer, if name.side == Side::Dialled { now + DIAL_PRECEDENCE } else { now });
-        host.choice.handle_connected(now, name, carrier);
         host.connections.insert(name, id);
         self.inputs.push_back((node, Input::Connected(name)));
     }

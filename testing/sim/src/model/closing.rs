@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use scree_base::NodeId;
 use scree_mesh::{Connection, Input, Side};
-use scree_net::Choice;
 
 use super::Model;
 use super::connection::{ConnectionId, Parcel};
@@ -15,7 +14,6 @@ impl Model {
         while let Some((&name, _)) = self.hosts[node.index()].connections.first_key_value() {
             self.close(now, node, name);
         }
-        self.hosts[node.index()].choice = Choice::default();
     }
 
     /// Closes it, and tells the node's own machine.

@@ -1,4 +1,4 @@
-//! A quick model of the transports: whole frames over modelled TCP and QUIC, with no ciphers and no handshakes.
+//! A quick model of the transports: whole frames over modelled QUIC, with no ciphers and no handshakes.
 
 mod calling;
 mod closing;
@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use scree_base::NodeId;
-use scree_faults::{FRAMING_BYTES, Link, Pipe, SEND_BUFFER_BYTES_MAX, quic_bytes};
+use scree_faults::{FRAMING_BYTES, Link, Pipe, SEND_BUFFER_BYTES_MAX, quic_bytes, quic_pieces};
 use scree_mesh::limits::{CONNECTION_BYTES_MAX, KEEP_TIME};
-use scree_mesh::{FRAME_BYTES_MAX, Input, Output, Side, Transmit};
-use scree_net::{Carrier, Choice, Path, Sparing};
+use scree_mesh::{FRAME_BYTES_MAX, Input, Output, Transmit};
+use scree_net::quic::{FIRST_WINDOW_BYTES, cheapest_checks};
 
 use crate::Traffic;
 use crate::agenda::Agenda;
@@ -22,6 +22,7 @@ use connection::{Connection, ConnectionId, Parcel};
 
 /// A neighbour that lets more pile up is cut off. The daemon's own bound is higher, but is for all connections together.
 const QUEUED_BYTES_MAX: usize = CONNECTION_BYTES_MAX + SEND_BUFFER_BYTES_MAX;
+const SHORT_QUEUE: Duration = Duration::from_millis(50);
 
 pub struct Model {
     hosts: Vec<Host>,
@@ -41,9 +42,6 @@ struct Host {
     hung_up_at: BTreeMap<NodeId, Duration>,
     /// `None` while the process is dead or stopped. A handshake that began earlier fails.
     answering_since: Option<Duration>,
-    choice: Choice,
-    /// What the next connection over QUIC starts with, by neighbour and by place among its ends.
-    sparings: BTreeMap<(NodeId, usize), Sparing>,
     traffic: Traffic,
 }
 
@@ -72,11 +70,7 @@ impl Model {
     pub fn handle_output(&mut self, now: Duration, node: NodeId, output: Output) {
         match output {
             Output::Send(name, transmit) => self.send(now, node, name, &transmit),
-            Output::Dial(peer) => {
-                for &carrier in self.hosts[node.index()].choice.dial(now, peer) {
-                    self.dial(now, node, peer, carrier);
-                }
-            }
+            Output::Dial(peer) => self.dial(now, node, peer),
             Output::Keep(name) => self.hosts[node.index()].raise(name.peer, now + KEEP_TIME),
             Output::Close(name) => self.reset(now, node, name),
         }
@@ -122,18 +116,16 @@ impl Model {
             self.reset(now, node, name);
             return self.inputs.push_back((node, Input::Disconnected(name)));
         }
-        let side = connection.side(node);
-        connection.ends[side].sparing.round_trip = self.wires.link([node, name.peer]).round_trip();
-        let parity = connection.ends[side].choose_parity(now, bytes, transmit.is_bulk);
-        if connection.carrier == Carrier::Quic {
-            host.sparings.insert((name.peer, side), connection.ends[side].sparing.successor());
-        }
-        let written = if connection.carrier == Carrier::Quic { quic_bytes(bytes, parity) } else { bytes };
+        // The product has to measure the loss first.
+        let (loss, (pieces, piece_bytes)) = (self.wires.link([node, name.peer]).shape().loss, quic_pieces(bytes));
+        let checks =
+            cheapest_checks(loss, pieces, piece_bytes, stall_bytes(self.wires.link([node, name.peer])) + bytes);
+        let written = quic_bytes(bytes, checks);
         host.traffic.bytes += written as u64;
         host.traffic.payload_bytes += u64::from(transmit.payload_bytes) * written as u64 / bytes as u64;
         host.traffic.frames += 1;
         self.change_outbound(now, id, node, |pipe, link| {
-            pipe.set_parity(parity);
+            pipe.set_checks(checks);
             pipe.push(now, link, Parcel::Frame(frame), bytes);
         });
     }
@@ -151,33 +143,8 @@ impl Model {
                 Some(Parcel::Frame(_)) if connection.ends[1 - from].is_gone() => self.reset_end(now, id, target),
                 Some(_) if connection.ends[1 - from].closed => {}
                 Some(Parcel::Open) => self.accept(now, id, target, source),
-                Some(Parcel::Frame(frame)) => {
-                    self.hosts[target.index()].choice.handle_frame(source, frame.len());
-                    self.inputs.push_back((target, Input::Frame(name, frame)));
-                    self.look_for_loss(now, id, from);
-                }
-                Some(Parcel::Move) => {
-                    self.hosts[target.index()].choice.handle_request(now, source);
-                    self.dial(now, target, source, Carrier::Quic);
-                }
+                Some(Parcel::Frame(frame)) => self.inputs.push_back((target, Input::Frame(name, frame))),
                 Some(Parcel::Close) => self.disconnect(now, target, name),
-            }
-        }
-    }
-
-    fn look_for_loss(&mut self, now: Duration, id: ConnectionId, from: usize) {
-        let connection = self.connections.get_mut(&id).expect("it has just delivered");
-        let (node, source) = (connection.ends[1 - from].node, &mut connection.ends[from]);
-        let (peer, host) = (source.node, &mut self.hosts[node.index()]);
-        if source.take_news_of_loss() {
-            let link = self.wires.link([node, peer]);
-            let path = Path { queue: link.queueing(now), ..Path::over_ethernet(2 * link.delay()) };
-            host.choice.handle_tcp_loss(now, peer, path);
-        }
-        if connection.carrier == Carrier::Tcp && host.choice.start_move(now, connection.name(id, node)) {
-            match connection.name(id, node).side {
-                Side::Dialled => self.dial(now, node, peer, Carrier::Quic),
-                Side::Accepted(_) => self.push(now, id, node, Parcel::Move, FRAMING_BYTES),
             }
         }
     }
@@ -199,6 +166,13 @@ impl Model {
         change(&mut connection.ends[from].outbound, link);
         connection.ends[from].arm(&mut self.agenda, now, link, id, from);
     }
+}
+
+/// The product's window comes to what the link and a short queue hold.
+fn stall_bytes(link: &Link) -> usize {
+    let held_s = (link.round_trip() + SHORT_QUEUE).as_secs_f64();
+    let window_bytes = FIRST_WINDOW_BYTES.min((link.capacity_mbit_s([0.0; 2]) / 8e-6 * held_s) as usize);
+    scree_net::quic::stall_bytes(window_bytes, link.round_trip())
 }
 
 impl Host {

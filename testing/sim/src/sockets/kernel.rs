@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use scree_base::NodeId;
 use scree_faults::SEND_BUFFER_BYTES_MAX;
-use scree_net::{Batch, Cookie, Datagrams, Disorder, Identity, Ready, Remote, Simulated, SocketId, System, Wire};
+use scree_net::{Batch, Cookie, Datagrams, Identity, Ready, Remote, Simulated, SocketId, System, Wire};
 
 use super::udp::Volley;
 use crate::Traffic;
@@ -67,7 +67,6 @@ pub(super) struct Stream {
     pub is_ended: bool,
     pub unacknowledged_bytes: usize,
     pub is_blocked: bool,
-    pub disorder: Option<Disorder>,
     /// Until its first bytes have come, and the process is told of it.
     pub caller: Option<(NodeId, Cookie)>,
 }
@@ -220,10 +219,6 @@ impl Wire for Kernel {
         state.traffic.bytes += count as u64;
         state.call(Call::Write(socket, bytes.into()));
         Ok(count)
-    }
-
-    fn disorder(&self, socket: SocketId) -> Option<Disorder> {
-        self.lock().streams.get(&socket)?.disorder
     }
 
     fn close(&mut self, socket: SocketId) {

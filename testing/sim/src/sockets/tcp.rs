@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use scree_base::NodeId;
 use scree_faults::{Dial, Link, Pipe};
-use scree_net::{Cookie, Disorder, Path, Ready, SocketId};
+use scree_net::{Cookie, Ready, SocketId};
 
 use super::kernel::Stream;
 use super::{Delivery, Event, Sockets, Woken};
@@ -77,11 +77,7 @@ impl Sockets {
                 }
                 Phase::Open(far, ref mut pipe) => {
                     let Some(piece) = pipe.pop(now, link) else { break };
-                    let (early_segments, delay, queue) = (pipe.early_segments(), link.delay(), link.queueing(now));
-                    if let Some(stream) = self.kernel(peer).lock().streams.get_mut(&far) {
-                        let path = Path { round_trip: 2 * delay, queue, segment_bytes: self.segment_bytes() };
-                        stream.disorder = Some(Disorder { early_segments, path });
-                    }
+                    let delay = link.delay();
                     if let Piece::Data(bytes) = &piece {
                         self.schedule(now + delay, Event::Acknowledged(end, bytes.len()));
                     }

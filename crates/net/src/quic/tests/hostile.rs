@@ -1,5 +1,6 @@
 //! A corrupt neighbour, with its own key, sends packets that no honest node would.
 
+use bytes::BytesMut;
 use quinn_proto::ConnectionId;
 use rustls::Side;
 use rustls::quic::{ClientConnection, KeyChange, Keys, ServerConnection, Space, Version};
@@ -7,8 +8,7 @@ use rustls::quic::{ClientConnection, KeyChange, Keys, ServerConnection, Space, V
 use super::packets::*;
 use super::*;
 use crate::Tls;
-use crate::quic::session::SHORT_PIECES_MAX;
-use crate::quic::window::Numbers;
+use crate::quic::unsent::SHORT_PIECES_MAX;
 
 const IMMEDIATE_ACK: u8 = 0x1f;
 
@@ -111,7 +111,7 @@ fn unacknowledged_answers_are_kept_in_few_pieces() {
         call.victim.turn();
     }
     assert!(call.victim.is_connected());
-    assert!(call.session().unacknowledged.pieces() < 2 * SHORT_PIECES_MAX);
+    assert!(call.session().unsent.unacknowledged.pieces() < 2 * SHORT_PIECES_MAX);
 }
 
 /// QUIC remembers each, and forgets none that is followed by a frame.
@@ -130,7 +130,7 @@ fn feigned_loss_buys_few_copies() {
     call.answer(FRAME_BYTES);
     for _ in 0..200 {
         std::thread::sleep(Duration::from_millis(2));
-        let last = Numbers::of(&call.session().connection).sent as u32;
+        let last = call.session().recorder.numbers().sent as u32;
         // A short piece goes last, so that the long one is never acknowledged.
         sent_bytes += call.send(&[&[2][..], &varint(last), &[0, 0, 0]].concat()).concat().len();
         call.answer(10);
@@ -153,11 +153,11 @@ fn the_time_that_sending_takes_counts_towards_a_sessions_next_turn() {
 #[test]
 fn the_time_that_mending_takes_is_bounded_and_counts_towards_a_sessions_next_turn() {
     const GROUPS: usize = 2000;
-    let (mut call, junk) = (Call::new(), Batch { bytes: &[0x55; 8400], stride: 8400 });
+    let mut call = Call::new();
     let Outlet { datagrams, protector, .. } = &mut call.victim.quic.outlet;
     for _ in 0..GROUPS {
-        let group = protector.protect_with(junk, false, crate::quic::sparing::EXTRA_CHECKS_MAX);
-        datagrams.incoming.extend(group.datagrams().take(7).map(<[u8]>::to_vec));
+        let group = protector.protect(&mut vec![0x55; 8400], Cut { checks: 7, ..Cut::default() });
+        datagrams.incoming.extend(group.datagrams().skip(7).map(<[u8]>::to_vec));
     }
     let mended = call.victim.quic.take_arrivals().len();
     assert!((1..GROUPS / 2).contains(&mended), "{mended} groups were mended");
@@ -263,7 +263,7 @@ impl Victim {
 
     fn queue(&mut self, bytes: &[u8]) {
         let Outlet { datagrams, protector, .. } = &mut self.quic.outlet;
-        let group = protector.protect(Batch { bytes, stride: bytes.len() }, true);
+        let group = protector.protect(&mut bytes.to_vec(), Cut::default());
         datagrams.incoming.extend(group.datagrams().map(<[u8]>::to_vec));
     }
 
@@ -273,7 +273,7 @@ impl Victim {
         self.quic.flush(&mut self.peers);
         let (mut mender, mut arrivals) = (Mender::default(), Vec::new());
         for bytes in self.quic.outlet.datagrams.outgoing.drain(..) {
-            mender.take(ADDRESS, Batch { bytes: &bytes, stride: bytes.len() }, Source::Paying, &mut arrivals);
+            mender.take(ADDRESS, Batch { bytes: &bytes, stride: bytes.len() }, Source::Paying, |it| arrivals.push(it));
         }
         arrivals.into_iter().map(|arrival| arrival.packet.into()).collect()
     }

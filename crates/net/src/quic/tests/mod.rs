@@ -1,6 +1,7 @@
 //! Two ends over a network in memory, which an adversary controls.
 
 mod hostile;
+mod lines;
 mod packets;
 
 use std::mem;
@@ -68,57 +69,19 @@ fn mangle(datagrams: &mut Vec<Vec<u8>>, tape: &mut Vec<Vec<u8>>, rng: &mut StdRn
     }
 }
 
+/// They are short, and a lost one holds up the link as long as lost data does.
 #[test]
-fn bulk_gets_its_parity_back_where_one_datagram_in_twenty_is_lost() {
-    assert!(share_of_bulk_without_parity(0.0) > 0.9);
-    assert!(share_of_bulk_without_parity(0.05) < 0.1);
-}
-
-/// In the second half of 1,000 frames. They go two at a time, so that no group is large enough for parity anyway.
-fn share_of_bulk_without_parity(loss: f64) -> f64 {
+fn lost_answers_bring_checks_and_the_next_connection_has_them_too() {
     let (mut pair, mut rng) = (Pair::connected(), StdRng::seed_from_u64(1));
-    let (mut sent, mut arrived, mut are_bare) = (0, 0, Vec::new());
-    while arrived < 1000 {
-        if sent < arrived + 2 {
-            let frame = Transmit { head: vec![0; 5000].into(), is_bulk: true, ..Transmit::default() };
-            pair.near.send(&mut pair.peers[0], scree_mesh::Connection::dialled(FAR), frame);
-            sent += 1;
-        }
-        let inputs = pair.turn(|datagrams| {
-            let full = datagrams.iter().filter(|datagram| arrived > 500 && datagram.len() > 1000);
-            are_bare.extend(full.map(|datagram| datagram[parity::HEADER_BYTES - 1] & parity::BARE != 0));
-            datagrams.retain(|_| !rng.random_bool(loss));
-        });
-        arrived += inputs.iter().filter(|input| matches!(input, Input::Frame(..))).count();
-    }
-    are_bare.iter().filter(|&&is_bare| is_bare).count() as f64 / are_bare.len() as f64
-}
-
-#[test]
-fn a_link_that_loses_a_tenth_gets_extra_checks() {
-    let (mut pair, mut rng, mut last_place) = (Pair::connected(), StdRng::seed_from_u64(1), 0);
-    // The 17th datagram of a full group and the next two.
-    while last_place < 18 {
-        if pair.near.held.values().map(Held::bytes).sum::<usize>() < 100_000 {
-            pair.send(vec![0; 50_000].into());
-        }
-        pair.turn(|datagrams| {
-            last_place = datagrams.iter().map(|datagram| datagram[parity::HEADER_BYTES - 1]).fold(last_place, u8::max);
-            datagrams.retain(|_| !rng.random_bool(0.1));
-        });
-    }
-}
-
-/// They are short, as answers are. Counted by their bytes, all that are lost would come to a tenth of what brings a check.
-#[test]
-fn lost_answers_bring_extra_checks_and_the_next_connection_has_them_too() {
-    let (mut pair, mut rng) = (Pair::connected(), StdRng::seed_from_u64(1));
-    let extra_checks = |pair: &Pair| pair.near.sessions.values().map(|it| it.sparing.extra_checks()).max();
+    let checks = |pair: &Pair| {
+        let windows = pair.near.sessions.values().map(|session| &session.path.window);
+        windows.map(|window| window.memory.loss.checks(1, 50, window.stall_bytes())).max()
+    };
     for sent in 0.. {
-        if extra_checks(&pair) > Some(0) {
+        if checks(&pair) > Some(1) {
             break;
         }
-        assert!(sent < 800, "it still has no extra check");
+        assert!(sent < 800, "it still has no second check");
         pair.send(vec![0; 10].into());
         while !pair.near.held.is_empty() || !pair.near.unflushed.is_empty() {
             pair.turn(|datagrams| datagrams.retain(|_| !rng.random_bool(0.35)));
@@ -127,7 +90,7 @@ fn lost_answers_bring_extra_checks_and_the_next_connection_has_them_too() {
     pair.peers[0].hang_up(scree_mesh::Connection::dialled(FAR));
     pair.turn(|_| {});
     pair.near.dial(&mut pair.peers[0], Instant::now(), FAR);
-    assert!(pair.near.sessions.len() == 1 && extra_checks(&pair) > Some(0), "it starts without");
+    assert!(pair.near.sessions.len() == 1 && checks(&pair) > Some(1), "it starts without");
 }
 
 /// A corrupt relay further on can make an honest one pass back this many reports at once.
@@ -224,14 +187,27 @@ struct Tray {
 
 impl Pair {
     fn new() -> Pair {
+        Pair::on(&System::default())
+    }
+
+    fn on(system: &System) -> Pair {
         let key = |node: NodeId| SecretKey::from_seed([node.index() as u8; 32]);
         let (root, topology) = (SecretKey::from_seed([255; 32]), Topology { relays: 0, links: vec![(NEAR, FAR)] });
         let authority = Authority::new(root.clone(), topology, |node| key(node).public()).unwrap();
         let [near, far] = [(NEAR, FAR), (FAR, NEAR)].map(|(node, peer)| {
             let charter = authority.charter(node).verify(&root.public().signing).unwrap();
-            Quic::new(Tray::default(), Identity { charter, key: key(node), addresses: [(peer, ADDRESS)].into() })
+            Quic::on(
+                system.clone(),
+                Tray::default(),
+                Identity { charter, key: key(node), addresses: [(peer, ADDRESS)].into() },
+            )
         });
-        Pair { near, far, peers: [NEAR, FAR].map(Peers::new), deadline: Instant::now() + PATIENCE }
+        Pair {
+            near,
+            far,
+            peers: [NEAR, FAR].map(|node| Peers::on(system.clone(), node)),
+            deadline: Instant::now() + PATIENCE,
+        }
     }
 
     fn connected() -> Pair {

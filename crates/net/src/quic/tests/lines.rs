@@ -1,0 +1,188 @@
+//! One connection over a modelled line, on a clock of the test's own.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
+
+use super::*;
+use crate::Simulated;
+
+const MS: Duration = Duration::from_millis(1);
+const FRAME_BYTES: usize = 30_000;
+const WIDE: Line = Line { mbit_s: 1000.0, queue_ms: 50, delay_ms: 5, loss: 0.0, mtu: 1500 };
+
+/// Each way has one.
+#[derive(Clone, Copy, Debug)]
+struct Line {
+    mbit_s: f64,
+    queue_ms: u32,
+    delay_ms: u32,
+    loss: f64,
+    /// What exceeds it is dropped without a word.
+    mtu: usize,
+}
+
+/// Of the way to the far end.
+#[derive(Debug, Default)]
+struct Counts {
+    frame_bytes: usize,
+    wire_bytes: usize,
+    datagrams: usize,
+    overflows: usize,
+}
+
+#[test]
+fn the_largest_frame_crosses_a_new_or_idle_link_in_one_flight() {
+    let mut rig = Rig::new(WIDE);
+    for idle_ms in [0, 60_000] {
+        rig.run(idle_ms, 0);
+        rig.pair.send(vec![0; scree_mesh::FRAME_BYTES_MAX].into());
+        assert_eq!(rig.run(WIDE.delay_ms + 2, 0).frame_bytes, scree_mesh::FRAME_BYTES_MAX);
+    }
+}
+
+#[test]
+fn a_line_with_a_short_queue_is_filled_and_not_overrun() {
+    for (mbit_s, queue_ms) in [(0.25, 50), (1.0, 50), (2.0, 50), (4.0, 20), (10.0, 10), (100.0, 5)] {
+        let line = Line { mbit_s, queue_ms, ..WIDE };
+        let (share, counts) = settled_share(line);
+        assert!(share > 0.7 && counts.overflows * 4 < counts.datagrams, "{line:?}: {share:.2}, {counts:?}");
+    }
+}
+
+#[test]
+fn random_loss_leaves_a_line_well_used() {
+    for (mbit_s, delay_ms, loss) in [(2.0, 5, 0.05), (10.0, 5, 0.05), (10.0, 50, 0.1), (100.0, 5, 0.01)] {
+        let line = Line { mbit_s, delay_ms, loss, ..WIDE };
+        let (share, counts) = settled_share(line);
+        assert!(share > 0.5, "{line:?}: {share:.2}, {counts:?}");
+    }
+}
+
+#[test]
+fn parity_comes_only_with_loss_grows_with_it_and_goes_with_it() {
+    let mut rig = Rig::new(WIDE);
+    let overheads = [(0.0, 1000), (0.001, 5000), (0.05, 5000), (0.0, 80_000)].map(|(loss, settling_ms)| {
+        rig.line.loss = loss;
+        rig.run(settling_ms, 2);
+        let counts = rig.run(1000, 2);
+        counts.wire_bytes * 100 / counts.frame_bytes - 100
+    });
+    assert!(matches!(overheads, [0, 3..8, 15..40, 0]), "{overheads:?}");
+}
+
+#[test]
+fn datagrams_grow_to_what_the_path_carries_shrink_at_a_black_hole_and_grow_again() {
+    let mut rig = Rig::new(WIDE);
+    let sizes = [9000, 1300, 1500, 60_000].map(|mtu| {
+        rig.line.mtu = mtu;
+        rig.run(if mtu == 9000 || mtu == 1300 { 500 } else { 15_000 }, 2);
+        let counts = rig.run(100, 2);
+        counts.frame_bytes / counts.datagrams
+    });
+    assert!(matches!(sizes, [7000..8900, 1100..1232, 1300..1452, 25_000..60_000]), "{sizes:?}");
+}
+
+/// With a backlog, after five seconds or 150 round trips.
+fn settled_share(line: Line) -> (f64, Counts) {
+    let mut rig = Rig::new(line);
+    let [_, counts] = [5000.max(300 * line.delay_ms), 5000].map(|ms| rig.run(ms, 40));
+    (counts.frame_bytes as f64 * 8e-6 / 5.0 / line.mbit_s, counts)
+}
+
+struct Rig {
+    pair: Pair,
+    clock: Arc<Clock>,
+    line: Line,
+    /// To the far end, and back: when the line falls idle, and what arrives when.
+    ways: [(Instant, VecDeque<(Instant, Vec<u8>)>); 2],
+    frames_under_way: usize,
+    rng: StdRng,
+}
+
+struct Clock(Mutex<Instant>, Mutex<StdRng>);
+
+impl Rig {
+    fn new(line: Line) -> Rig {
+        let now = Instant::now();
+        let clock = Arc::new(Clock(now.into(), StdRng::seed_from_u64(1).into()));
+        let (pair, ways) = (Pair::on(&System::simulated(clock.clone())), [(); 2].map(|()| (now, VecDeque::new())));
+        let mut rig = Rig { pair, clock, line, ways, frames_under_way: 0, rng: StdRng::seed_from_u64(1) };
+        while !rig.pair.peers[0].is_connected(FAR) {
+            rig.run(1, 0);
+        }
+        rig
+    }
+
+    /// Keeps so many frames under way, and dials again if the connection ends.
+    fn run(&mut self, ms: u32, frames: usize) -> Counts {
+        let (until, mut counts) = (self.clock.now() + ms * MS, Counts::default());
+        while self.clock.now() < until {
+            if !self.pair.peers[0].is_connected(FAR) {
+                self.pair.near.dial(&mut self.pair.peers[0], self.clock.now(), FAR);
+                self.frames_under_way = 0;
+            }
+            while self.frames_under_way < frames && self.pair.peers[0].is_connected(FAR) {
+                self.pair.send(vec![0; FRAME_BYTES].into());
+                self.frames_under_way += 1;
+            }
+            self.launch(0, &mut counts);
+            self.launch(1, &mut Counts::default());
+            let arrivals = self.ways.iter().map(|(_, way)| way.front().map(|&(at, _)| at));
+            let next = arrivals
+                .chain([self.pair.near.next_at(), self.pair.far.next_at()])
+                .flatten()
+                .fold(until.min(self.clock.now() + 10 * MS), Ord::min);
+            let now = next.max(self.clock.now());
+            *self.clock.0.lock().unwrap() = now;
+            self.land(now, &mut counts);
+        }
+        counts
+    }
+
+    fn launch(&mut self, way: usize, counts: &mut Counts) {
+        let (Pair { near, far, peers, deadline }, line, now) = (&mut self.pair, self.line, self.clock.now());
+        assert!(Instant::now() < *deadline);
+        let (end, (idle_at, travelling)) = (if way == 0 { near } else { far }, &mut self.ways[way]);
+        end.flush(&mut peers[way]);
+        for datagram in end.outlet.datagrams.outgoing.drain(..).filter(|datagram| datagram.len() + 48 <= line.mtu) {
+            (counts.datagrams, counts.wire_bytes) = (counts.datagrams + 1, counts.wire_bytes + datagram.len());
+            if *idle_at > now + line.queue_ms * MS {
+                counts.overflows += 1;
+                continue;
+            }
+            *idle_at = now.max(*idle_at) + Duration::from_secs_f64((datagram.len() + 48) as f64 * 8e-6 / line.mbit_s);
+            travelling.extend((!self.rng.random_bool(line.loss)).then_some((*idle_at + line.delay_ms * MS, datagram)));
+        }
+    }
+
+    fn land(&mut self, now: Instant, counts: &mut Counts) {
+        let Pair { near, far, peers: [near_peers, far_peers], .. } = &mut self.pair;
+        for ((end, peers), (_, way)) in [(far, &mut *far_peers), (near, near_peers)].into_iter().zip(&mut self.ways) {
+            let arrived = std::iter::from_fn(|| way.pop_front_if(|(at, _)| *at <= now));
+            end.outlet.datagrams.incoming.extend(arrived.map(|(_, datagram)| datagram));
+            end.receive(peers, now);
+        }
+        while let Some(input) = far_peers.poll_input() {
+            if let Input::Frame(_, frame) = input {
+                counts.frame_bytes += frame.len();
+                self.frames_under_way = self.frames_under_way.saturating_sub(1);
+            }
+        }
+    }
+}
+
+impl Simulated for Clock {
+    fn now(&self) -> Instant {
+        *self.0.lock().unwrap()
+    }
+
+    fn thread_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn seed(&self) -> [u8; 32] {
+        self.1.lock().unwrap().random()
+    }
+
+    fn note_quic_session(&self) {}
+}
