@@ -5,6 +5,7 @@ mod frame;
 pub(crate) mod label;
 mod packet;
 mod report;
+mod signed_header;
 mod spread;
 mod timetable;
 
@@ -16,6 +17,7 @@ pub use frame::Frame;
 pub use packet::{Header, Packet, PacketId, Proof, VerifiedPacket};
 pub use report::{Hop, Outcome, Report, ReportKey};
 use scree_base::{Charter, NodeId, Signable, Signed, Verified};
+pub use signed_header::{KnownSignatures, SignedHeader};
 pub use spread::{Chunk, ChunkHeader, Extent, Floor, RoundId, Share};
 pub use timetable::{Answer, Beacon, Delivery, Mac, Mode, Stop, Timetable};
 
@@ -24,6 +26,9 @@ pub use timetable::{Answer, Beacon, Delivery, Mac, Mode, Stop, Timetable};
 pub enum Misbehavior {
     #[error("a frame does not parse")]
     Malformed,
+    /// A later version may send some, so this is an offence only beyond the budget for chatter.
+    #[error("a frame is of an unknown kind")]
+    UnknownKind,
     #[error("a packet is not signed by an endpoint")]
     ForgedPacket,
     #[error("a packet's body is not the one that was signed")]
@@ -38,6 +43,8 @@ pub enum Misbehavior {
     ForgedCustody,
     #[error("a custody statement does not cover the packets that it is for")]
     FalseCustody,
+    #[error("the neighbour takes packets and does not sign for them")]
+    NoCustody,
     #[error("far more pings and pongs come than there are questions for")]
     Chatter,
     #[error("a packet or a ping comes from the end that was dialled, or an answer from the end that dialled")]

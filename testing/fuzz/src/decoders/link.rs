@@ -29,7 +29,7 @@ pub fn frame(input: &[u8]) {
     let Ok(frame) = Frame::decode(Bytes::copy_from_slice(input)) else { return };
     assert_eq!(on_the_wire(&frame.encode()), input);
     if let Frame::Offer { packet, .. } | Frame::Flood(packet) = frame
-        && packet.clone().verify(CAST.charter(HONEST)).is_ok()
+        && packet.clone().verify(CAST.charter(HONEST), &mut Default::default()).is_ok()
     {
         assert!(SIGNED_PACKETS.iter().any(|signed| encode(signed) == encode(&packet) && signed.body == packet.body));
     }
@@ -55,7 +55,8 @@ pub fn frame_seeds() -> Vec<Vec<u8>> {
     let beacon = Beacon { origin: NodeId::SENDER, epoch: 1, life: life(0), time_us: 2, mode: Mode::Exclusive };
     let others = [
         Frame::Flood(SIGNED_PACKETS[2].clone()),
-        Frame::Custody { custody, height: Some(Micros(1)) },
+        Frame::Taken { packet, height: Some(Micros(1)) },
+        Frame::Custody(custody),
         Frame::Ping(1),
         Frame::Pong(2),
         Frame::Answer { packet, answer: Answer::Timeout(vec![[1; 16], [2; 16]]) },
