@@ -19,7 +19,6 @@ pub struct Call {
     pub dialler: NodeId,
     pub callee: NodeId,
     pub began: Duration,
-    pub round_trip: Duration,
 }
 
 impl Model {
@@ -28,10 +27,10 @@ impl Model {
         let link = self.wires.link([dialler, callee]);
         let round_trip = link.round_trip() + link.queueing(now);
         let done = now + round_trip;
-        self.agenda.add(done, Entry::Handshake(Call { dialler, callee, began: now, round_trip }));
+        self.agenda.add(done, Entry::Handshake(Call { dialler, callee, began: now }));
     }
 
-    pub(super) fn finish_dial(&mut self, now: Duration, Call { dialler, callee, began, round_trip }: Call) {
+    pub(super) fn finish_dial(&mut self, now: Duration, Call { dialler, callee, began }: Call) {
         let answers = |node: NodeId| self.hosts[node.index()].answering_since.is_some_and(|since| since <= began);
         let dialled = scree_mesh::Connection::dialled(callee);
         let is_connected = self.hosts[dialler.index()].connections.contains_key(&dialled);
