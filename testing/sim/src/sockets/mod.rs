@@ -62,7 +62,8 @@ enum Delivery {
 impl Sockets {
     pub fn new(nodes: usize, wires: Wires, placement: Option<Placement>, seed: u64) -> Sockets {
         let has_offload = !placement.is_some_and(Placement::is_rented);
-        let kernels = scree_faults::ByNode::new(nodes, |node| Kernel::new(node, has_offload, seed));
+        let kernels =
+            scree_faults::ByNode::new(nodes, |node| Kernel::new(node, has_offload, segment_bytes(placement), seed));
         let (events, events_made, flows, reached, tunnels, woken) = Default::default();
         Sockets { wires, placement, kernels, events, events_made, flows, reached, tunnels, woken }
     }
@@ -161,11 +162,15 @@ impl Sockets {
     }
 
     fn segment_bytes(&self) -> usize {
-        self.placement.and_then(Placement::segment_bytes).unwrap_or(scree_faults::SEGMENT_BYTES)
+        segment_bytes(self.placement)
     }
 
     fn schedule(&mut self, at: Duration, event: Event) {
         self.events_made += 1;
         self.events.insert((at, self.events_made), event);
     }
+}
+
+fn segment_bytes(placement: Option<Placement>) -> usize {
+    placement.and_then(Placement::segment_bytes).unwrap_or(scree_faults::SEGMENT_BYTES)
 }
