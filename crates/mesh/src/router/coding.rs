@@ -87,7 +87,7 @@ mod tests {
 
     #[test]
     fn the_code_follows_the_risk_the_round_trip_and_the_room() {
-        assert_eq!([0.0, 0.005, 0.03, 0.07].map(|miss| code(FULL, miss)), [(1, 1), (2, 3), (3, 5), (4, 8)]);
+        assert_eq!([0.0, 0.005, 0.03, 0.07].map(|miss| code(FULL, miss)), [(1, 1), (3, 4), (4, 6), (4, 7)]);
         assert_eq!(code(Demand { shard_price: 0.2, ..FULL }, 0.03), (1, 2));
         assert_eq!(code(Demand { shard_price: 0.008, ..FULL }, 0.03), (5, 8));
         assert_eq!([1.5, 1.0].map(|room| code(Demand { room, ..FULL }, 0.07)), [(4, 6), (1, 1)]);

@@ -54,7 +54,9 @@ impl Gauge {
     pub fn handle_round(&mut self, now: f64, length: f64, passed: f64, wait: Option<f64>, tolerance: f64) {
         let wait = wait.unwrap_or(self.standing);
         let passed = std::mem::replace(&mut self.passed, passed).midpoint(passed);
-        self.standing -= (self.standing - wait).max(0.0) / MEAN_PACKETS;
+        // Near the peak it may be a queue after all, which only another cut would show.
+        let least = if TRIAL_GAIN * passed > self.peak { 0.0 } else { wait };
+        self.standing -= (self.standing - least).max(0.0) / MEAN_PACKETS;
         let has_room = self.state.is_full && passed > TRIAL_GAIN.midpoint(1.0) * self.peak;
         if has_room || f64::from(self.full_rounds) * length > SHORT_MEMORY + RECENT_RTTS * wait {
             (self.standing, self.width) = (self.standing.max(wait), None);
