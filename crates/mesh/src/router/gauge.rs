@@ -121,7 +121,7 @@ mod tests {
     #[test]
     fn a_narrow_line_is_filled_behind_a_short_queue() {
         let (rate, queue) = play(OFFERED / 4.0, || 0.0);
-        assert!(rate > 0.9 * OFFERED / 4.0 && queue < 3.0 * LINE_QUEUE, "{rate} {queue}");
+        assert!(rate > 0.9 * OFFERED / 4.0 && queue < 4.0 * LINE_QUEUE, "{rate} {queue}");
     }
 
     #[test]

@@ -62,7 +62,8 @@ impl Probes {
             let distance = (through - to.distance[ORIGIN]).max(0.0) / map.rtt + PROBE_REACH;
             let age = map.now - self.tried_at[edge].max(map.reputation.heard_at(edge)) - map.rtt;
             let has_served = map.reputation.has_served_since(edge, map.now - SHORT_MEMORY);
-            let is_missed = !shared.is_empty() && has_served && !map.reputation.is_up(edge);
+            let is_door = graph.tail(edge) == ORIGIN || graph.head[edge] == GOAL;
+            let is_missed = !shared.is_empty() && (has_served || is_door) && !map.reputation.is_up(edge);
             let weight = if is_missed { MISSED_WEIGHT } else { 1.0 };
             weight * age.clamp(0.0, SHORT_MEMORY) / distance.powi(3) / (1.0 + map.delays.flying_bytes(edge))
         };
