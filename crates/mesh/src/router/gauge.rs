@@ -63,23 +63,26 @@ impl Gauge {
         }
         let queue = (wait - self.standing).max(0.0);
         let is_full = queue > tolerance;
-        // One round may only have been held up.
+        // One round may only have been held up, and a queue while next to nothing passes is not made of bytes.
         self.full_rounds = if is_full && self.state.is_full { self.full_rounds + 1 } else { 0 };
-        if self.full_rounds > 0 {
+        let cut_rounds = if passed > RATE_MIN / 2.0 { self.full_rounds } else { 0 };
+        if cut_rounds > 0 {
             (self.peak, self.full_at) =
                 ((self.peak * (-2.0 * length / SHORT_MEMORY).exp()).min(PACE_GAIN * passed), now);
         }
         self.peak = self.peak.max(passed).max(RATE_MIN);
-        self.width = match self.full_rounds {
+        self.width = match cut_rounds {
             1 => Some((passed.max(RATE_MIN), now)),
             _ => self.width.filter(|&(width, _)| passed < TRIAL_GAIN * width),
         };
 
         // Limits are left slowly at first, and have doubled by the time that the line may have changed.
         let growth = |since: f64, time_to_double: f64| ((now - since) / time_to_double).powi(3).exp2();
+        let time_to_double =
+            f64::from(LIMIT_ROUNDS) * length.min(if self.width.is_some() { ROUND_MAX } else { IDLE_INTERVAL });
         let rate = self.peak
-            * match self.full_rounds {
-                0 => LINE_GAIN * growth(self.full_at, f64::from(LIMIT_ROUNDS) * length.min(ROUND_MAX)),
+            * match cut_rounds {
+                0 => LINE_GAIN * growth(self.full_at, time_to_double),
                 rounds if rounds % LIMIT_ROUNDS >= LIMIT_ROUNDS - 2 => TRIAL_GAIN,
                 _ => 1.0 - CUT_MAX * (queue / length).min(1.0),
             };
