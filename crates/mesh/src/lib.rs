@@ -12,6 +12,7 @@
 pub mod account;
 mod bulk;
 mod erasure;
+pub mod fleet;
 pub mod flood;
 pub mod limits;
 pub mod link_tuning;
