@@ -47,7 +47,12 @@ pub const TARGETS: [Target; 23] = [
     Target::decoder("raft", raft::message, raft::message_seeds),
     Target { name: "member", run: raft::member, seeds: Vec::new, heap_bytes_max: raft::HEAP_BYTES_MAX },
     Target { name: "log", run: log::folder, seeds: log::folder_seeds, heap_bytes_max: log::HEAP_BYTES_MAX },
-    Target { name: "parity", run: quic::parity::datagrams, seeds: Vec::new, heap_bytes_max: quic::HEAP_BYTES_MAX },
+    Target {
+        name: "parity",
+        run: quic::parity::datagrams,
+        seeds: Vec::new,
+        heap_bytes_max: quic::parity::HEAP_BYTES_MAX,
+    },
     Target { name: "calls", run: quic::calls::first_packets, seeds: Vec::new, heap_bytes_max: quic::HEAP_BYTES_MAX },
     Target { name: "relay", run: relay::skirmish, seeds: Vec::new, heap_bytes_max: relay::HEAP_BYTES_MAX },
     Target { name: "siege", run: relay::siege, seeds: Vec::new, heap_bytes_max: relay::HEAP_BYTES_MAX },

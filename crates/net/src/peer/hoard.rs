@@ -73,6 +73,11 @@ impl Bounds {
         }
     }
 
+    /// So much fits, whichever way it is held.
+    pub fn least_bytes(&self) -> usize {
+        self.receiving_bytes.min(self.sending_bytes(self.receiving_bytes))
+    }
+
     /// While so much waits behind gaps. A relay has no room for the most of both.
     pub fn sending_bytes(&self, receiving_bytes: usize) -> usize {
         self.sending_bytes.min(self.both_bytes.saturating_sub(receiving_bytes))

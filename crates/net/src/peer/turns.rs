@@ -107,7 +107,7 @@ impl Turns {
     pub fn charge(&mut self, socket: SocketId, frames: &[Bytes], is_kept: bool) {
         let before = std::mem::replace(&mut self.thread_time, self.system.thread_time());
         let bytes = frames.iter().map(Bytes::len).sum();
-        let time = self.thread_time - before + std::mem::take(&mut self.backdated);
+        let time = self.thread_time.saturating_sub(before) + std::mem::take(&mut self.backdated);
         self.book(socket, time + TIME_PER_FRAME * frames.len() as u32, bytes, is_kept);
     }
 

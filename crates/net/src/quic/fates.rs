@@ -32,6 +32,8 @@ pub(super) struct Fates {
     pub lost_bytes: usize,
     /// When the latest of those was sent.
     pub loss: Option<Instant>,
+    /// All that was sent in several round trips is among them.
+    pub is_outage: bool,
     pub smoothed_rtt: Duration,
     /// As of the latest acknowledgement.
     pub in_flight_bytes: Option<usize>,
@@ -85,9 +87,10 @@ impl Controller for Recorder {
         numbers.acknowledged = numbers.acknowledged.max(number.unwrap_or(0));
     }
 
-    fn on_congestion_event(&mut self, _: Instant, sent: Instant, _: bool, lost_bytes: u64) {
+    fn on_congestion_event(&mut self, _: Instant, sent: Instant, is_outage: bool, lost_bytes: u64) {
         let fates = &mut self.lock().fates;
         fates.lost_bytes += lost_bytes as usize;
+        fates.is_outage |= is_outage;
         fates.loss = fates.loss.max(Some(sent));
         fates.in_flight_bytes = fates.in_flight_bytes.map(|bytes| bytes.saturating_sub(lost_bytes as usize));
     }

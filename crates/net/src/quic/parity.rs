@@ -147,7 +147,9 @@ impl Protector {
 impl Mender {
     /// Whether the batch could call for Reed-Solomon decoding. All else takes no longer than to copy it.
     pub(super) fn is_dear(batch: Batch) -> bool {
-        batch.datagrams().filter_map(Member::parse).any(|member| member.label.is_dear())
+        batch.datagrams().any(
+            |datagram| matches!(*datagram, [_, _, _, _, pieces, checks, ..] if !is_sum(pieces.into(), checks.into())),
+        )
     }
 
     pub fn take(&mut self, from: SocketAddr, batch: Batch, source: Source, mut deliver: impl FnMut(Arrival)) {

@@ -1,9 +1,12 @@
 //! The clocks and the chance that the transports go by, so that a simulator can run them and replay the run.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
+
+const READING_LIFE: Duration = Duration::from_micros(200);
 
 /// By default the operating system. Keys, cookies and connection ids come from that even in a simulation.
 #[derive(Clone, Default)]
@@ -42,6 +45,21 @@ impl System {
     }
 }
 
+/// Reading it takes a system call, so for a moment after each reading the thread counts as having run. It can step back
+/// by that much.
 pub(crate) fn thread_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
+    thread_local! {
+        /// When the clock was last asked for, until when it need not be read, and what it was said to be.
+        static LATEST: Cell<Option<(Instant, Instant, Duration)>> = const { Cell::new(None) };
+    }
+    let (now, latest) = (Instant::now(), LATEST.get());
+    let (until, time) = match latest {
+        Some((at, until, time)) if now < until => (until, time + (now - at)),
+        _ => {
+            let reading: Duration = clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative");
+            (now + READING_LIFE, reading)
+        }
+    };
+    LATEST.set(Some((now, until, time)));
+    time
 }

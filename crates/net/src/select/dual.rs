@@ -101,6 +101,11 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
     fn flush(&mut self) {
         self.tcp.flush(&mut self.peers);
         self.quic.flush(&mut self.peers);
+        let over_tcp =
+            self.tcp.held_bytes(&self.peers, Way::Sending) + self.tcp.held_bytes(&self.peers, Way::Receiving);
+        if over_tcp + self.quic.all_held_bytes() <= self.bounds.least_bytes() {
+            return;
+        }
         self.bound(Way::Receiving, |it| it.bounds.receiving_bytes);
         let sending_bytes = self.bounds.sending_bytes(self.held_bytes(Way::Receiving));
         self.bound(Way::Sending, |it| sending_bytes + it.bodies.repeated_bytes());

@@ -7,6 +7,8 @@ use scree_net::quic::{Arrival, Cut, GROUP_BYTES_MAX, HEADER_BYTES, Mender, Prote
 use super::address;
 use crate::script::steps;
 
+/// With the tables of Reed-Solomon, which a process makes once.
+pub const HEAP_BYTES_MAX: usize = super::HEAP_BYTES_MAX + (9 << 20);
 const HONEST_PORT: u16 = 0;
 /// Few enough that no table of open groups is full of senders with one group each.
 const HOSTILE_PORTS: u8 = 4;

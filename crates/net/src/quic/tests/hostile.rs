@@ -130,7 +130,9 @@ fn feigned_loss_buys_few_copies() {
     call.answer(FRAME_BYTES);
     for _ in 0..200 {
         std::thread::sleep(Duration::from_millis(2));
-        let last = call.session().recorder.numbers().sent as u32;
+        // It may give the connection up, which buys even less.
+        let Some(session) = call.victim.quic.sessions.values().next() else { break };
+        let last = session.recorder.numbers().sent as u32;
         // A short piece goes last, so that the long one is never acknowledged.
         sent_bytes += call.send(&[&[2][..], &varint(last), &[0, 0, 0]].concat()).concat().len();
         call.answer(10);
