@@ -9,8 +9,17 @@ use scree_mesh::{FRAME_BYTES_MAX, Transmit};
 pub(crate) const OUTBOX_BYTES_MAX: usize = 6 << 20;
 /// What a queued frame costs beyond its bytes, so that the bound also holds for many tiny ones.
 const FRAME_OVERHEAD_BYTES: usize = 256;
+/// More than a datagram.
+const LONE_BYTES_MIN: usize = 1500;
 
 const PREFIX_BYTES: usize = size_of::<u32>();
+
+/// Whether the frame is sent at once, in a packet or record of its own. Shorter ones wait for company until the turn ends.
+///
+/// Frames that are sealed together can only be opened together. A train of them would wait for its last at each hop.
+pub(crate) fn goes_alone(transmit: &Transmit) -> bool {
+    transmit.head.len() + transmit.body.len() >= LONE_BYTES_MIN
+}
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FrameError {

@@ -291,7 +291,9 @@ fn among_kept_neighbours_one_whose_bytes_have_stayed_longest_makes_way() {
         (1..=4).map(NodeId::relay).filter(|&node| node != busy).for_each(|hoarder| send(hoarder, 40));
         while !hub.has_sent_all() {}
         std::thread::sleep(Duration::from_secs(1));
-        send(busy, 240);
+        // In one turn, or on a crowded machine the first of these could grow as old as the hoards.
+        let (call, frames) = (hub.latest(busy), [(); 240].map(|()| whole(vec![0; FRAME_BYTES_MAX].into())));
+        hub.handle.call(move |puppet, _| puppet.outputs.extend(frames.map(|frame| Output::Send(call, frame))));
         assert!(matches!(hub.next(), Input::Disconnected(hoarder) if hoarder.peer != busy));
     }
 }
@@ -514,7 +516,9 @@ impl Star {
 
     fn around(centre: NodeId, relays: u32) -> Star {
         let topology = Topology { relays, links: (1..relays).map(|number| (centre, NodeId::relay(number))).collect() };
-        let listeners = topology.nodes().map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
+        // On an address of its own, no other test has the UDP port beside a listener.
+        let ip = std::net::Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1);
+        let listeners = topology.nodes().map(|_| TcpListener::bind((ip, 0)).unwrap()).collect();
         Star { authority: Authority::new(root(), topology, |node| key(node).public()).unwrap(), listeners }
     }
 

@@ -24,6 +24,8 @@ const ANSWERED_DIAL_AGE_MAX: Duration = Duration::from_secs(10);
 const ROUND_TRIP_MAX: Duration = Duration::from_micros(312_500);
 /// Twice the pace of an honest dialler. At under a millisecond each, a neighbour can claim 2% of a core.
 pub(crate) const HANDSHAKE_GAP: Duration = Duration::from_millis(50);
+/// A link on which one takes no longer has room for a few a second.
+const QUICK_HANDSHAKE_MAX: Duration = Duration::from_millis(200);
 const HANDSHAKE_BURST: u32 = 2 * ATTEMPTS_MAX as u32;
 /// A neighbour that has restarted need not wait for an inquiry to end its old call.
 pub(crate) const CALLS_MAX: usize = 2;
@@ -80,6 +82,8 @@ pub(crate) struct Peer {
     calls: [[RateLimit; 2]; 2],
     /// By carrier.
     dials: [RateLimit; 2],
+    /// As our latest dial was.
+    is_quick: bool,
 }
 
 pub(crate) struct Open {
@@ -115,6 +119,7 @@ impl Peer {
             last_call: None,
             calls: [[LIMIT; 2], [LIMIT; 2]],
             dials: [LIMIT; 2],
+            is_quick: false,
         }
     }
 
@@ -198,7 +203,10 @@ impl Peer {
     /// Makes an authenticated attempt a connection, if there is room. Returns the sockets that have to go.
     pub fn adopt(&mut self, now: Instant, socket: Socket, number: u32) -> Vec<Socket> {
         let index = self.attempts.iter().position(|attempt| attempt.socket == socket).expect("it is an attempt");
-        let Attempt { purpose, class, .. } = self.attempts[index];
+        let Attempt { purpose, class, started, .. } = self.attempts[index];
+        if purpose == Purpose::Dial {
+            self.is_quick = now < started + QUICK_HANDSHAKE_MAX;
+        }
         let mut replaced = self.connections.iter().find(|open| open.purpose == purpose);
         if replaced.is_none() && purpose != Purpose::Dial && self.open_calls().count() == CALLS_MAX {
             // A call has time to be vouched for. It gives way after that, in case no inquiry gets through.
@@ -232,10 +240,12 @@ impl Peer {
         self.attempts.iter().filter(expired).map(|attempt| attempt.socket)
     }
 
-    /// The more dials are under way, the longer the next one waits.
+    /// The more dials are under way, the longer the next one waits, and much longer on a link that may be narrow.
     fn has_backed_off(&self, now: Instant, carrier: Carrier) -> bool {
         let last = self.alike(carrier, Class::Dial).zip(1..).last();
-        last.is_none_or(|(last, count)| now >= last.started + count * HANDSHAKE_GAP)
+        last.is_none_or(|(last, count)| {
+            now >= last.started + count * if self.is_quick { 1 } else { count } * HANDSHAKE_GAP
+        })
     }
 
     fn class(&self, purpose: Purpose) -> Class {
@@ -337,13 +347,16 @@ mod tests {
 
     #[test]
     fn unanswered_dials_back_off() {
-        let start = Instant::now();
-        let mut peer = Peer::new(start);
-        let mut dial = |tenths: u32| {
-            let now = start + tenths * Duration::from_millis(100);
-            peer.may_dial(now, Quic).then(|| peer.begin(now, (Quic, SocketId(tenths as usize)), Dial)).is_some()
+        let dials = |is_quick| {
+            let start = Instant::now();
+            let mut peer = Peer { is_quick, ..Peer::new(start) };
+            let mut dial = |tenths: u32| {
+                let now = start + tenths * Duration::from_millis(100);
+                peer.may_dial(now, Quic).then(|| peer.begin(now, (Quic, SocketId(tenths as usize)), Dial)).is_some()
+            };
+            Vec::from_iter((0..20).filter(|&tenths| dial(tenths)))
         };
-        assert!((0..20).filter(|&tenths| dial(tenths)).eq([0, 1, 2, 4, 6, 9, 12, 16]));
+        assert_eq!([dials(false), dials(true)], [&[0, 1, 3, 8, 16][..], &[0, 1, 2, 4, 6, 9, 12, 16]]);
     }
 
     #[test]

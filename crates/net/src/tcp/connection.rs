@@ -5,9 +5,8 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use scree_mesh::Transmit;
-use scree_mesh::limits::LARGE_PACKET_BYTES;
 
-use crate::frame::{Deframer, FrameError, Framed, Outbox};
+use crate::frame::{Deframer, FrameError, Framed, Outbox, goes_alone};
 use crate::peer::hoard::Turnover;
 use crate::tcp::records::Records;
 use crate::{SocketId, Wire};
@@ -111,10 +110,8 @@ impl Connection {
         Ok(true)
     }
 
-    /// A small frame waits for the next flush, and so for company. A packet does not wait for the next to be signed,
-    /// and shares no record: frames that can only be opened together would all wait for the last.
     pub fn send(&mut self, wire: &mut impl Wire, transmit: Transmit, bytes_max: usize) -> Result<(), Broken> {
-        if transmit.body.len() < LARGE_PACKET_BYTES {
+        if !goes_alone(&transmit) {
             return Ok(self.outbox.push(transmit, bytes_max)?);
         }
         self.flush(wire)?;
