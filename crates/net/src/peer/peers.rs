@@ -147,6 +147,11 @@ impl Peers {
         open.is_some_and(|open| open.was_kept)
     }
 
+    /// Whether our latest handshake with it was.
+    pub(crate) fn is_quick(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(Peer::is_quick)
+    }
+
     /// The cookie to dial with, if a dial is due.
     pub(crate) fn admit_dial(&mut self, now: Instant, node: NodeId, carrier: Carrier) -> Option<Cookie> {
         let peer = self.peer(now, node);

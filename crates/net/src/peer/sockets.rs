@@ -26,6 +26,9 @@ const ROUND_TRIP_MAX: Duration = Duration::from_micros(312_500);
 pub(crate) const HANDSHAKE_GAP: Duration = Duration::from_millis(50);
 /// A link on which one takes no longer has room for a few a second.
 const QUICK_HANDSHAKE_MAX: Duration = Duration::from_millis(200);
+/// Between dials over QUIC on such a link, and on any other.
+const QUICK_GAPS_MAX: u32 = 8;
+const GAPS_MAX: u32 = 80;
 const HANDSHAKE_BURST: u32 = 2 * ATTEMPTS_MAX as u32;
 /// A neighbour that has restarted need not wait for an inquiry to end its old call.
 pub(crate) const CALLS_MAX: usize = 2;
@@ -82,8 +85,10 @@ pub(crate) struct Peer {
     calls: [[RateLimit; 2]; 2],
     /// By carrier.
     dials: [RateLimit; 2],
-    /// As our latest dial was.
-    is_quick: bool,
+    /// Of our latest dial that got through.
+    handshake_time: Option<Duration>,
+    /// How many there have been since a dial last got through, and when the latest was.
+    quic_dials: (u32, Instant),
 }
 
 pub(crate) struct Open {
@@ -119,7 +124,8 @@ impl Peer {
             last_call: None,
             calls: [[LIMIT; 2], [LIMIT; 2]],
             dials: [LIMIT; 2],
-            is_quick: false,
+            handshake_time: None,
+            quic_dials: (0, now),
         }
     }
 
@@ -141,8 +147,12 @@ impl Peer {
         let progressing = self.alike(carrier, Class::Dial).any(|dial| dial.answer_due.is_some_and(|due| now < due));
         let present = self.connection(Side::Dialled).map(|open| open.socket.0);
         // A call over QUIC and its answer take 1.3 KB each. Ten a second would keep a narrow link too full for any.
-        let is_due = !progressing && (carrier == Carrier::Tcp || self.has_backed_off(now, carrier));
+        let is_due = !progressing && (carrier == Carrier::Tcp || self.has_backed_off(now));
         present < Some(carrier) && is_due && self.dials[carrier as usize].allows(now)
+    }
+
+    pub fn is_quick(&self) -> bool {
+        self.handshake_time.is_some_and(|time| time <= QUICK_HANDSHAKE_MAX)
     }
 
     pub fn is_vouched(&self, cookie: Cookie) -> bool {
@@ -186,6 +196,9 @@ impl Peer {
     pub fn begin(&mut self, now: Instant, socket: Socket, purpose: Purpose) -> Option<Socket> {
         if purpose == Purpose::Dial {
             self.rank = self.rank.max(now + DIAL_PRECEDENCE);
+            if socket.0 == Carrier::Quic {
+                self.quic_dials = (GAPS_MAX.min(self.quic_dials.0 + 1), now);
+            }
         }
         let class = self.class(purpose);
         self.attempts.push(Attempt { socket, purpose, class, started: now, answer_due: None });
@@ -205,7 +218,8 @@ impl Peer {
         let index = self.attempts.iter().position(|attempt| attempt.socket == socket).expect("it is an attempt");
         let Attempt { purpose, class, started, .. } = self.attempts[index];
         if purpose == Purpose::Dial {
-            self.is_quick = now < started + QUICK_HANDSHAKE_MAX;
+            self.quic_dials.0 = 0;
+            self.handshake_time = Some(now - started);
         }
         let mut replaced = self.connections.iter().find(|open| open.purpose == purpose);
         if replaced.is_none() && purpose != Purpose::Dial && self.open_calls().count() == CALLS_MAX {
@@ -240,12 +254,12 @@ impl Peer {
         self.attempts.iter().filter(expired).map(|attempt| attempt.socket)
     }
 
-    /// The more dials are under way, the longer the next one waits, and much longer on a link that may be narrow.
-    fn has_backed_off(&self, now: Instant, carrier: Carrier) -> bool {
-        let last = self.alike(carrier, Class::Dial).zip(1..).last();
-        last.is_none_or(|(last, count)| {
-            now >= last.started + count * if self.is_quick { 1 } else { count } * HANDSHAKE_GAP
-        })
+    /// The more dials over QUIC have gone unanswered, the longer the next one waits. On a link that may be narrow it is
+    /// much longer, and TCP's short first packets watch for the link's return meanwhile.
+    fn has_backed_off(&self, now: Instant) -> bool {
+        let (count, latest) = self.quic_dials;
+        let gaps = if self.is_quick() { count.min(QUICK_GAPS_MAX) } else { (4 * count * count).min(GAPS_MAX) };
+        now >= latest + (gaps * HANDSHAKE_GAP).max(count.min(1) * 2 * self.handshake_time.unwrap_or_default())
     }
 
     fn class(&self, purpose: Purpose) -> Class {
@@ -347,16 +361,16 @@ mod tests {
 
     #[test]
     fn unanswered_dials_back_off() {
-        let dials = |is_quick| {
+        let dials = |handshake_time| {
             let start = Instant::now();
-            let mut peer = Peer { is_quick, ..Peer::new(start) };
+            let mut peer = Peer { handshake_time, ..Peer::new(start) };
             let mut dial = |tenths: u32| {
                 let now = start + tenths * Duration::from_millis(100);
                 peer.may_dial(now, Quic).then(|| peer.begin(now, (Quic, SocketId(tenths as usize)), Dial)).is_some()
             };
             Vec::from_iter((0..20).filter(|&tenths| dial(tenths)))
         };
-        assert_eq!([dials(false), dials(true)], [&[0, 1, 3, 8, 16][..], &[0, 1, 2, 4, 6, 9, 12, 16]]);
+        assert_eq!([dials(None), dials(Some(Duration::ZERO))], [&[0, 2, 10][..], &[0, 1, 2, 4, 6, 9, 12, 16]]);
     }
 
     #[test]

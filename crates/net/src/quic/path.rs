@@ -9,8 +9,12 @@ use super::parity::{Arrival, Cut, Feedback, GROUP_BYTES_MAX, Protector, piece_by
 use super::window::{Memory, Window};
 use crate::{Batch, Datagrams, Remote};
 
-/// A window is so many packets at least, so that a narrow line gets small ones.
+/// A window is so many packets, so that a narrow line gets small ones.
 const PACKETS_PER_WINDOW: usize = 16;
+/// Under heavy loss they are larger, since the checks of a small packet would outweigh it.
+const HEAVY_LOSS: f64 = 0.02;
+const LOSSY_PACKET_BYTES: usize = 12 << 10;
+const PACKETS_PER_WINDOW_MIN: usize = 4;
 /// This part of the window may leave at once, up to the largest frame with its parity.
 const BURSTS_PER_WINDOW: usize = 8;
 const BURST_BYTES_MAX: usize = 192 << 10;
@@ -30,12 +34,14 @@ pub(super) struct Path {
     backlog: Option<(Remote, Vec<u8>, usize)>,
     /// Of the latest packet.
     checks: usize,
+    /// The share of its datagrams that are not checks. The pace, like the window, counts only those.
+    data_share: f64,
 }
 
 impl Path {
     pub fn new(now: Instant, memory: Memory) -> Path {
         let (mtu, feedback, backlog, checks) = Default::default();
-        Path { window: Window::new(now, memory), mtu, feedback, paced_until: now, backlog, checks }
+        Path { window: Window::new(now, memory), mtu, feedback, paced_until: now, backlog, checks, data_share: 1.0 }
     }
 
     pub fn handle_arrival(&mut self, arrival: &Arrival) {
@@ -55,7 +61,10 @@ impl Path {
 
     /// How much of the stream the next packet should have. It fills whole datagrams.
     pub fn packet_data_bytes(&self) -> usize {
-        let share_bytes = self.window.memory.bytes / PACKETS_PER_WINDOW;
+        let Memory { bytes, loss, .. } = self.window.memory;
+        let least_bytes =
+            if loss.get() > HEAVY_LOSS { LOSSY_PACKET_BYTES.min(bytes / PACKETS_PER_WINDOW_MIN) } else { 0 };
+        let share_bytes = least_bytes.max(bytes / PACKETS_PER_WINDOW);
         let piece_bytes = piece_bytes_max(self.datagram_bytes());
         GROUP_BYTES_MAX.min((share_bytes / piece_bytes).max(1) * piece_bytes) - QUIC_HEADERS_BYTES
     }
@@ -78,7 +87,7 @@ impl Path {
         let (bytes, datagram_bytes_max) = (packet.len(), self.datagram_bytes());
         let pieces = bytes.div_ceil(piece_bytes_max(datagram_bytes_max));
         let checks = self.window.memory.loss.checks(pieces, bytes / pieces, self.window.stall_bytes() + bytes);
-        self.checks = checks;
+        (self.checks, self.data_share) = (checks, pieces as f64 / (pieces + checks) as f64);
         self.window.note_sent(if is_in_flight { bytes } else { 0 }, pieces);
         let cut = Cut { datagram_bytes_max, checks, feedback: std::mem::take(&mut self.feedback) };
         self.send_burst(now, datagrams, to, protector.protect(packet, cut))?;
@@ -105,7 +114,7 @@ impl Path {
         let Batch { bytes, stride } = all;
         let (bytes, rest) = bytes.split_at(bytes.len().min((self.burst_bytes() / stride).max(1) * stride));
         self.backlog = (!rest.is_empty()).then(|| (to, rest.to_vec(), stride));
-        self.paced_until = self.paced_until.max(now) + self.time_of(bytes.len());
+        self.paced_until = self.paced_until.max(now) + self.time_of(bytes.len()).mul_f64(self.data_share);
         datagrams.send(to, Batch { bytes, stride })
     }
 

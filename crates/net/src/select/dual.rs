@@ -174,7 +174,7 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
         };
         // TCP takes a round trip longer, so after an outage QUIC comes first as long as both start together.
         let is_due = !carriers.contains(&Carrier::Quic) || self.quic.dial(&mut self.peers, now, node);
-        if is_due && carriers.contains(&Carrier::Tcp) {
+        if (is_due || !self.peers.is_quick(node)) && carriers.contains(&Carrier::Tcp) {
             self.tcp.dial(&mut self.peers, now, node);
         }
     }
