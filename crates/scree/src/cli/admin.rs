@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use itertools::Itertools;
 use scree_api::{Address, Tls};
+use scree_base::NodeId;
 use scree_endpoint::Summary;
 use scree_node::process::printable;
 use serde::Deserialize;
@@ -57,6 +58,15 @@ impl Admins {
         self.gather().with_context(|| format!("No status from {}", self.at.trim()))
     }
 
+    /// Gives the first of those. Among several members, a follower that is well cannot stand in for its leader.
+    pub fn ask_for_end(&self) -> Result<Answer> {
+        let first = self.ask()?.swap_remove(0);
+        match first.status.other_leader().filter(|_| self.at.contains(',')) {
+            Some(leader) => bail!("No status from {leader}, which leads"),
+            None => Ok(first),
+        }
+    }
+
     fn gather(&self) -> Result<Vec<Answer>> {
         let (sender, outcomes) = mpsc::channel();
         for (index, admin) in self.each()?.into_iter().enumerate() {
@@ -93,6 +103,13 @@ impl Admins {
     }
 }
 
+impl Status {
+    /// The leader that this member follows.
+    pub fn other_leader(&self) -> Option<NodeId> {
+        self.summary.group.as_ref()?.leader.filter(|&leader| leader != self.summary.node)
+    }
+}
+
 impl Answer {
     /// A lone endpoint does.
     pub fn leads(&self) -> bool {
@@ -106,6 +123,15 @@ impl Admin {
     pub fn order(&self, path: &str) -> Result<String> {
         let words = self.read(self.agent.post(format!("{}{path}", self.address)).send_empty())?;
         Ok(printable(words.trim()))
+    }
+
+    /// Gets what is at `path`, or puts `file` there, for a request that may take long.
+    pub fn exchange(&self, path: &str, file: Option<&[u8]>, patience: Duration) -> Result<String> {
+        let (url, patience) = (format!("{}{path}", self.address), Some(patience));
+        self.read(match file {
+            None => self.agent.get(url).config().timeout_global(patience).build().call(),
+            Some(file) => self.agent.put(url).config().timeout_global(patience).build().send(file),
+        })
     }
 
     fn ask(self) -> Result<Answer> {

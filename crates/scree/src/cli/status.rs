@@ -26,7 +26,7 @@ pub struct Status {
 
 impl Status {
     pub fn run(self) -> ExitCode {
-        let (text, code) = match self.admins.ask().map(|mut answers| answers.swap_remove(0)) {
+        let (text, code) = match self.admins.ask_for_end() {
             Ok(Answer { json, status, .. }) => {
                 (if self.json { json } else { status.describe() }, status.summary.health as u8)
             }
@@ -49,7 +49,10 @@ impl admin::Status {
             Health::Critical => format!("CRITICAL: {}", finding.words),
             Health::Warning | Health::Ok => format!("WARNING: {}", finding.words),
         });
-        let all_well = (self.summary.health == Health::Ok).then(|| "OK: The stream is healthy.".to_owned());
+        let all_well = (self.summary.health == Health::Ok).then(|| match self.other_leader() {
+            Some(leader) => format!("OK: This member follows {leader}, which knows how the stream is."),
+            None => "OK: The stream is healthy.".to_owned(),
+        });
         let rows = [self.group_rows(), self.stream_rows(), self.mesh_rows()].concat();
         let rows = rows.into_iter().map(|(label, text)| format!("{label:<8} {text}"));
         findings.chain(all_well).chain([String::new()]).chain(rows).join("\n")
@@ -59,7 +62,9 @@ impl admin::Status {
         let Summary { node, group: Some(group), .. } = &self.summary else { return Vec::new() };
         let members = group.members.iter().map(|member| {
             let lag = member.lag_messages.map_or(String::new(), |lag| format!("; {lag} messages behind"));
-            ("member", format!("{} {}{lag}", member.name, member.state))
+            let missing = member.missing_messages.filter(|&count| count > 0);
+            let missing = missing.map_or(String::new(), |count| format!(", and {count} older ones to be refilled"));
+            ("member", format!("{} {}{lag}{missing}", member.name, member.state))
         });
         let margin = format!("{} more of {} may fail, as {node} sees it", group.may_fail, group.members.len());
         [("group", margin)].into_iter().chain(members).collect()

@@ -186,6 +186,8 @@ fn an_order_that_makes_no_sense_or_comes_from_a_web_page_changes_nothing() {
     mesh.fail(&format!("group handover --to sender.3 {at}"), "", "sender.3 is no member of the sender");
     mesh.fail(&format!("group handover {}", mesh.at(&[follower])), "", &format!("{leader} leads, and none of these"));
     mesh.fail(&format!("group excuse {dead} {at}"), "", "the group does not wait for");
+    let status = mesh.run(&format!("status {}", mesh.at(&[follower, dead])), "");
+    assert!(status.status.code() == Some(3) && String::from_utf8_lossy(&status.stdout).contains("which leads"));
     let url = format!("http://{}/group/handover", mesh.config(leader).endpoint.unwrap().admin);
     let posted = ureq::post(url).config().proxy(None).build().header("origin", "http://example.org").send_empty();
     assert!(matches!(posted, Err(ureq::Error::StatusCode(403))));
@@ -238,6 +240,37 @@ fn a_member_is_replaced_under_load_and_its_successor_serves_the_whole_stream() {
 }
 
 #[test]
+fn a_published_replacement_reaches_followers_too_and_does_not_wait_for_the_successor() {
+    let mut mesh = Mesh::init_with_members(3);
+    fs::create_dir(mesh.path("office")).unwrap();
+    for name in ["root.key", "roster.json", "history"].into_iter().chain(SENDERS).chain(RECEIVERS) {
+        mesh.copy_folder(&mesh.path(name), &mesh.path("office"));
+    }
+    RELAYS.into_iter().chain(SENDERS).chain(RECEIVERS).for_each(|node| mesh.start(node));
+    let load = Load::start(&mesh, "");
+    let [lost, emptied, _] = mesh.await_whole(RECEIVERS);
+    mesh.kill(lost);
+    fs::remove_dir_all(mesh.path(lost).join("data")).unwrap();
+    mesh.succeed(&format!("member --dir office replace {lost} --key {}", mesh.make_key(lost)), "");
+    let publish = format!("publish office/membership {}", mesh.at(&SENDERS));
+    let output = mesh.run(&format!("{publish} --wait 0"), "");
+    let complaint = String::from_utf8(output.stderr).unwrap();
+    assert!(complaint.contains("may still believe") && !complaint.split(' ').contains(&lost), "{complaint}");
+
+    fs::copy(mesh.path(&format!("office/{lost}/charter")), mesh.path(lost).join("charter")).unwrap();
+    mesh.start(lost);
+    assert!(mesh.succeed(&format!("{publish} --wait 60"), "").contains("10 of 10 nodes"));
+    mesh.await_whole(RECEIVERS);
+    mesh.kill(emptied);
+    fs::remove_dir_all(mesh.path(emptied).join("data")).unwrap();
+    mesh.start(emptied);
+    assert_eq!(mesh.status(emptied)["charter_serial"], 2);
+    mesh.await_whole(RECEIVERS);
+    mesh.succeed(&format!("group handover --to {lost} {}", mesh.at(&RECEIVERS)), "");
+    load.finish();
+}
+
+#[test]
 fn lone_ends_grow_into_groups_under_load_and_then_do_without_their_first_machines() {
     let mut mesh = Mesh::init_with_members(1);
     mesh.start_all();
@@ -277,6 +310,17 @@ fn lone_ends_grow_into_groups_under_load_and_then_do_without_their_first_machine
     }
     load.finish();
     assert!(mesh.succeed("read", "").starts_with("000000001 "));
+}
+
+#[test]
+fn members_that_name_different_readers_say_so() {
+    let mut mesh = Mesh::init_with_members(3);
+    mesh.configure("receiver.1", |config| config.endpoint.as_mut().unwrap().stream.readers = vec!["scada".into()]);
+    RECEIVERS.into_iter().for_each(|member| mesh.start(member));
+    for (member, others) in [("receiver", "receiver.1."), ("receiver.1", "receiver and receiver.2.")] {
+        let warning = format!("`readers` differs between this member and {others}");
+        wait_until("it warns", || mesh.get(member, "/status").1.contains(&warning));
+    }
 }
 
 #[test]
