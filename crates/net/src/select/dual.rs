@@ -101,6 +101,11 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
     fn flush(&mut self) {
         self.tcp.flush(&mut self.peers);
         self.quic.flush(&mut self.peers);
+        let over_tcp =
+            self.tcp.held_bytes(&self.peers, Way::Sending) + self.tcp.held_bytes(&self.peers, Way::Receiving);
+        if over_tcp + self.quic.all_held_bytes() <= self.bounds.least_bytes() {
+            return;
+        }
         self.bound(Way::Receiving, |it| it.bounds.receiving_bytes);
         let sending_bytes = self.bounds.sending_bytes(self.held_bytes(Way::Receiving));
         self.bound(Way::Sending, |it| sending_bytes + it.bodies.repeated_bytes());
@@ -169,7 +174,7 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
         };
         // TCP takes a round trip longer, so after an outage QUIC comes first as long as both start together.
         let is_due = !carriers.contains(&Carrier::Quic) || self.quic.dial(&mut self.peers, now, node);
-        if is_due && carriers.contains(&Carrier::Tcp) {
+        if (is_due || !self.peers.is_quick(node)) && carriers.contains(&Carrier::Tcp) {
             self.tcp.dial(&mut self.peers, now, node);
         }
     }
