@@ -57,7 +57,7 @@ impl Gauge {
         // Near the peak it may be a queue after all, which only another cut would show.
         let least = if TRIAL_GAIN * passed > self.peak { 0.0 } else { wait };
         self.standing -= (self.standing - least).max(0.0) / MEAN_PACKETS;
-        let has_room = self.state.is_full && passed > TRIAL_GAIN.midpoint(1.0) * self.peak;
+        let has_room = self.full_rounds > 0 && passed > TRIAL_GAIN.midpoint(1.0) * self.peak;
         if has_room || f64::from(self.full_rounds) * length > SHORT_MEMORY + RECENT_RTTS * wait {
             (self.standing, self.width) = (self.standing.max(wait), None);
         }
@@ -84,7 +84,7 @@ impl Gauge {
             * match cut_rounds {
                 0 => LINE_GAIN * growth(self.full_at, time_to_double),
                 rounds if rounds % LIMIT_ROUNDS >= LIMIT_ROUNDS - 2 => TRIAL_GAIN,
-                _ => 1.0 - CUT_MAX * (queue / length).min(1.0),
+                _ => 1.0 - CUT_MAX * (queue / tolerance / 4.0).min(1.0),
             };
         let width = self.width.map_or(f64::INFINITY, |(width, at)| width * growth(at, LONG_MEMORY));
         let [rate, spare_rate] = [rate, rate.min(SPARE_SHARE * width)].map(|it| it.clamp(RATE_MIN, RATE_MAX) as f32);
