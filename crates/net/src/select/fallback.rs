@@ -15,7 +15,7 @@ const RETRY_PAUSE_MIN: Duration = Duration::from_millis(250);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(64);
 /// A connection is judged this often, or once in so many round trips.
 const PERIOD_MIN: Duration = Duration::from_secs(1);
-const PERIOD_RTTS: u32 = 16;
+const PERIOD_RTTS: u32 = 8;
 /// A trial begins at this strain. A period in which the window was cut with no queue, as at a policer, adds a quarter. One
 /// in which a queue stood adds little, since any full line has that. Other periods take as much away.
 const STRAIN_MAX: u32 = 64;
@@ -120,13 +120,14 @@ impl Fallback {
         self.is_stalled = totals.sent_bytes >= 2 * totals.delivered_bytes + STALL_BYTES_MIN;
         let State::OnQuic(judged_at, before) = self.state else { return false };
         self.is_stalled |= totals.cuts_without_queue > before.cuts_without_queue;
+        let elapsed = (now - judged_at).max(PERIOD_MIN);
+        let bytes_per_s = (totals.delivered_bytes - before.delivered_bytes) as f64 / elapsed.as_secs_f64();
+        self.quic_bytes_per_s = if self.strain == 0 { bytes_per_s } else { self.quic_bytes_per_s.max(bytes_per_s) };
         // A silent spell counts for nothing: it is an outage, or the connection is soon given up.
         if now < judged_at + self.period || totals.rounds == before.rounds {
             return false;
         }
         self.state = State::OnQuic(now, totals);
-        let bytes_per_s = (totals.delivered_bytes - before.delivered_bytes) as f64 / (now - judged_at).as_secs_f64();
-        self.quic_bytes_per_s = if self.strain == 0 { bytes_per_s } else { self.quic_bytes_per_s.max(bytes_per_s) };
         if totals.cuts_without_queue > before.cuts_without_queue {
             self.add_strain(now, STRAIN_OF_CUTS)
         } else if 2 * (totals.queued_rounds - before.queued_rounds) > totals.rounds - before.rounds {
