@@ -10,9 +10,7 @@ use std::time::{Duration, Instant};
 use quinn_proto::RttEstimator;
 use quinn_proto::congestion::{Controller, ControllerFactory};
 
-/// The acknowledgement of less is put off for long, and so tells nothing of the round trip.
-pub(super) const PROMPT_ACK_BYTES: usize = 1 << 10;
-/// Of all others. It is QUIC's default, which no node changes.
+/// QUIC's default, which no node changes.
 const ACK_DELAY_MAX: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Default)]
@@ -29,10 +27,8 @@ struct Record {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Fates {
     pub delivered_bytes: usize,
-    /// When the latest of those packets was sent.
-    pub delivery: Option<Instant>,
-    /// The shortest of their round trips.
-    pub rtt: Option<Duration>,
+    /// When the latest of those packets was sent, and the shortest of their round trips.
+    pub delivery: Option<(Instant, Duration)>,
     pub lost_bytes: usize,
     /// When the latest of those was sent.
     pub loss: Option<Instant>,
@@ -80,10 +76,7 @@ impl Controller for Recorder {
         let fates = &mut self.lock().fates;
         // The far end may have put off its acknowledgement. Only QUIC's estimate leaves that time out.
         let rtt = estimate.get().clamp((now - sent).saturating_sub(ACK_DELAY_MAX), now - sent);
-        if bytes as usize >= PROMPT_ACK_BYTES {
-            fates.rtt = Some(fates.rtt.map_or(rtt, |least| least.min(rtt)));
-        }
-        fates.delivery = fates.delivery.max(Some(sent));
+        fates.delivery = Some(fates.delivery.map_or((sent, rtt), |(latest, least)| (latest.max(sent), least.min(rtt))));
         fates.delivered_bytes += bytes as usize;
         fates.smoothed_rtt = estimate.get();
     }

@@ -54,10 +54,6 @@ impl RoundTrip {
 
     /// A wait that comes while the window is in use need not have lasted, since it is likely of the window's making.
     pub fn end_round(&mut self, is_window_in_use: bool) -> Queue {
-        if self.peaks[0].is_zero() {
-            // The round has had no sample.
-            return Queue::None;
-        }
         let peak = self.peaks[0].max(self.peaks[1]);
         let is_low = peak < self.usual_peak - (self.usual_peak - self.base) / LOW_ONE_IN;
         self.usual_peak = self.base.max((self.usual_peak * (PEAK_ROUNDS - 1) + peak) / PEAK_ROUNDS);
