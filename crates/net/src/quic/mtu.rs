@@ -1,7 +1,7 @@
 //! Finds the largest datagram that a path carries, in the manner of RFC 8899, and so without ICMP.
 //!
-//! Each connection starts on the lowest rung of a ladder of common sizes. As it carries data it sends a padded probe for
-//! each higher rung, ever more rarely, and climbs to the highest that the far end says it has seen.
+//! The first connection to a host starts on the lowest rung of a ladder of common sizes. As it carries data it sends a
+//! padded probe for each higher rung, ever more rarely, and climbs to the highest that the far end says it has seen.
 
 /// IPv6's least, most tunnels, Ethernet, the smallest of the usual jumbo frames, and virtual networks.
 const MTUS: [usize; 5] = [1280, 1400, 1500, 8896, 60_000];
@@ -13,8 +13,11 @@ const FIRST_PAUSE_BYTES: usize = 16 << 10;
 const PAUSE_GROWTH: usize = 8;
 const PAUSE_BYTES_MAX: usize = 64 << 20;
 
+#[derive(Clone, Copy)]
 pub(super) struct Mtu {
     rung: usize,
+    /// The highest for which a probe has left. The far end is not believed beyond it.
+    probed: usize,
     /// What has to be sent between probes, and what has been.
     pause_bytes: usize,
     sent_bytes: usize,
@@ -22,7 +25,7 @@ pub(super) struct Mtu {
 
 impl Default for Mtu {
     fn default() -> Mtu {
-        Mtu { rung: 0, pause_bytes: FIRST_PAUSE_BYTES, sent_bytes: 0 }
+        Mtu { rung: 0, probed: 0, pause_bytes: FIRST_PAUSE_BYTES, sent_bytes: 0 }
     }
 }
 
@@ -32,20 +35,29 @@ impl Mtu {
         MTUS[1..].iter().filter(|&&mtu| mtu <= datagram_bytes + HEADERS_BYTES).count() as u8
     }
 
+    /// For the next connection to the same host.
+    pub fn successor(self) -> Mtu {
+        Mtu { rung: self.rung, ..Mtu::default() }
+    }
+
     pub fn datagram_bytes(&self) -> usize {
         MTUS[self.rung] - HEADERS_BYTES
     }
 
-    pub fn handle_feedback(&mut self, rung: u8) {
-        self.rung = usize::from(rung).clamp(self.rung, MTUS.len() - 1);
+    pub fn note_probe(&mut self, bytes: usize) {
+        self.probed = self.probed.max(Mtu::rung_of(bytes).into());
     }
 
-    /// Returns the sizes of the probes that are now due. None costs more than a fraction of the data since the last.
+    pub fn handle_feedback(&mut self, rung: u8) {
+        self.rung = usize::from(rung).min(self.probed).max(self.rung);
+    }
+
+    /// Returns the sizes of the probes that are now due. None is much larger than the data since the last.
     pub fn note_sent(&mut self, bytes: usize) -> impl Iterator<Item = usize> + use<> {
         self.sent_bytes += bytes;
         let mut bytes_max = 0;
         if self.sent_bytes >= self.pause_bytes {
-            bytes_max = self.pause_bytes / 2;
+            bytes_max = 2 * self.sent_bytes;
             (self.pause_bytes, self.sent_bytes) = (PAUSE_BYTES_MAX.min(PAUSE_GROWTH * self.pause_bytes), 0);
         }
         MTUS[self.rung + 1..].iter().map(|mtu| mtu - HEADERS_BYTES).take_while(move |&bytes| bytes <= bytes_max)
@@ -61,6 +73,7 @@ mod tests {
         let mut cost = 0;
         for _ in 0..bytes / 1000 {
             for probe in mtu.note_sent(1000).inspect(|bytes| cost += bytes) {
+                mtu.note_probe(probe);
                 if probe + HEADERS_BYTES <= path_mtu {
                     mtu.handle_feedback(Mtu::rung_of(probe));
                 }

@@ -4,9 +4,9 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use super::fates::Fates;
-use super::mtu::Mtu;
+use super::mtu::{DATAGRAM_BYTES_MIN, Mtu};
 use super::parity::{Arrival, Cut, Feedback, GROUP_BYTES_MAX, Protector, piece_bytes_max};
-use super::window::{Memory, Window};
+use super::window::{Memory, Totals, Window};
 use crate::{Batch, Datagrams, Remote};
 
 /// A window is so many packets, so that a narrow line gets small ones.
@@ -20,6 +20,10 @@ const BURSTS_PER_WINDOW: usize = 8;
 const BURST_BYTES_MAX: usize = 192 << 10;
 /// Of a packet and its piece of the stream, with an acknowledgement.
 pub(super) const QUIC_HEADERS_BYTES: usize = 64;
+/// A connection that has delivered this much has done so in its largest datagrams.
+const PROOF_BYTES: usize = 128 << 10;
+/// They count as delivered, and not as sent.
+const HANDSHAKE_BYTES: usize = 2400;
 /// A probe repeats so much of a packet, by whose connection id the far end finds the session.
 pub(super) const PROBE_HEAD_BYTES: usize = 16;
 
@@ -39,8 +43,8 @@ pub(super) struct Path {
 }
 
 impl Path {
-    pub fn new(now: Instant, memory: Memory) -> Path {
-        let (mtu, feedback, backlog, checks) = Default::default();
+    pub fn new(now: Instant, memory: Memory, mtu: Mtu) -> Path {
+        let (feedback, backlog, checks) = Default::default();
         Path { window: Window::new(now, memory), mtu, feedback, paced_until: now, backlog, checks, data_share: 1.0 }
     }
 
@@ -57,6 +61,14 @@ impl Path {
         if self.window.is_stuck() && !was_stuck {
             self.mtu = Mtu::default();
         }
+    }
+
+    /// What the next connection to this host should start with, if this one has shown anything. One that stalls early may
+    /// have met a black hole.
+    pub fn proven_mtu(&self, has_ended: bool) -> Option<Mtu> {
+        let Totals { sent_bytes, delivered_bytes, .. } = self.window.totals;
+        let has_stalled = has_ended && sent_bytes + HANDSHAKE_BYTES > delivered_bytes + DATAGRAM_BYTES_MIN;
+        (delivered_bytes >= PROOF_BYTES).then(|| self.mtu.successor()).or(has_stalled.then(Mtu::default))
     }
 
     /// How much of the stream the next packet should have. It fills whole datagrams.
@@ -96,6 +108,7 @@ impl Path {
             if datagrams.send(to, protector.pad(&packet[..PROBE_HEAD_BYTES], probe_bytes)).is_err() {
                 break;
             }
+            self.mtu.note_probe(probe_bytes);
         }
         Ok(bytes + bytes / pieces * checks)
     }
