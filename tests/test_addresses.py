@@ -116,6 +116,7 @@ def test_a_relay_works_behind_address_translation(hosts, links):
     ("links", "mtu", "addresses"),
     [
         ("tcp", 1420, "10.0.1.2,10.0.2.2,10.0.3.2"),
+        ("quic", 1420, "10.0.1.2,10.0.2.2,10.0.3.2"),
         ("tcp", 1280, "fd00:1::2,fd00:2::2,fd00:3::2"),
         ("quic", 1280, "fd00:1::2,fd00:2::2,fd00:3::2"),
         ("auto", 576, "10.0.1.2,10.0.2.2,10.0.3.2"),
@@ -127,8 +128,9 @@ def test_a_link_that_silently_drops_large_packets_is_crossed(hosts, links, mtu, 
     hosts.assert_saves()
 
 
-def test_a_black_hole_that_opens_under_a_working_connection_is_crossed(hosts):
-    hosts.start_mesh("tcp")
+@both_transports
+def test_a_black_hole_that_opens_under_a_working_connection_is_crossed(hosts, links):
+    hosts.start_mesh(links)
     hosts.assert_saves()
     hosts.firewall("router", "forward", "meta length > 1400 drop")
     hosts.assert_saves()
@@ -148,6 +150,13 @@ def test_a_missing_route_is_reported_and_outlived(hosts, links):
     eventually(lambda: "Network is unreachable" in hosts.log("sender"))
     hosts.run("sender", "ip route add default via 10.0.1.1")
     hosts.assert_saves()
+
+
+@pytest.mark.parametrize("verdict", ["drop", "reject", "limit rate over 20 kbytes/second drop"])
+def test_links_take_tcp_where_udp_is_blocked_or_throttled(hosts, verdict):
+    hosts.firewall("router", "forward", f"udp dport {LINK_PORTS} {verdict}")
+    hosts.start_mesh("auto")
+    hosts.assert_saves(20_000)
 
 
 def test_a_local_firewall_is_reported(hosts):

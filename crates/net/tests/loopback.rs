@@ -91,7 +91,7 @@ fn behind_firewall(star: &Star, is_blocked: Arc<AtomicBool>, time_per_byte: Dura
     let (hub, wire) = (Node::start_dual(star, star.identity(HUB), None, |tcp| tcp), star.tcp(&star.identity(SPOKE)));
     let paid_until = std::time::Instant::now();
     let datagrams = Firewall { udp: Udp::beside(&wire).unwrap(), is_blocked, time_per_byte, paid_until };
-    let spoke = Node::start(Dual { wire, datagrams, only: None }, star.identity(SPOKE));
+    let spoke = Node::start(Dual { wire: Jammable(wire, Arc::default()), datagrams, only: None }, star.identity(SPOKE));
     while !matches!(spoke.inputs.recv_timeout(Duration::from_millis(100)), Ok(Input::Connected(_))) {
         assert!(paid_until.elapsed() < PATIENCE, "no dial gets through");
         spoke.output(Output::Dial(HUB));
@@ -655,7 +655,7 @@ impl Drop for Node {
     }
 }
 
-/// It also tells whether it has reset a socket.
+/// It hides loopback's huge MTU, and tells whether it has reset a socket.
 struct Jammable(Tcp, Arc<AtomicBool>);
 
 thread_local! {

@@ -1,4 +1,4 @@
-//! QUIC, with TCP beside it for where UDP does not get through. To the machine, a link that moves from one to the other
+//! QUIC, with TCP beside it for [some links](super::fallback). To the machine, a link that moves from one to the other
 //! has been dialled anew.
 
 use std::collections::BTreeMap;
@@ -32,6 +32,7 @@ pub struct DualLinks<W, D> {
     /// Those on connections that have been kept.
     bodies: Bodies,
     only: Option<Carrier>,
+    /// For each link that has been dialled, unless its transport is set.
     fallbacks: BTreeMap<NodeId, Fallback>,
 }
 
@@ -74,7 +75,7 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
         self.peers.sweep(now);
         let mut hear = |carrier, input| {
             if let Input::Connected(Connection { peer, side: Side::Dialled }) = input {
-                self.fallbacks.entry(peer).or_default().handle_connected(now, carrier);
+                self.fallbacks.entry(peer).and_modify(|it| it.handle_connected(now, carrier));
             }
             deliver(input);
         };
@@ -113,33 +114,30 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
 
     fn reload(&mut self, identity: Identity) {
         self.peers.close_all(|node| !identity.keeps(&self.tcp.identity, node));
+        self.fallbacks.retain(|node, _| identity.addresses.get(node) == self.tcp.identity.addresses.get(node));
         self.tcp.reload(identity.clone());
         self.quic.reload(identity);
     }
 }
 
 impl<W: Wire, D: Datagrams> DualLinks<W, D> {
-    /// Unless the transport is not ours to choose.
-    fn fallback(&mut self, Connection { peer, side }: Connection) -> Option<&mut Fallback> {
-        (side == Side::Dialled && self.only.is_none()).then(|| self.fallbacks.entry(peer).or_default())
-    }
-
     fn send(&mut self, now: Instant, connection: Connection, mut transmit: Transmit) {
         let socket = self.peers.socket(connection);
         if socket.is_some_and(|socket| self.peers.was_kept(socket)) {
             transmit.body = self.bodies.lend(transmit.body);
         }
+        let fallback = self.fallbacks.get_mut(&connection.peer).filter(|_| connection.side == Side::Dialled);
         match socket {
             Some((Carrier::Tcp, socket)) => {
                 let bytes = transmit.head.len() + transmit.body.len();
                 self.tcp.send(&mut self.peers, now, socket, transmit);
-                if self.fallback(connection).is_some_and(|it| it.handle_tcp_send(now, bytes)) {
+                if fallback.is_some_and(|it| it.handle_tcp_send(now, bytes, || self.tcp.wire.is_hampered(socket))) {
                     self.quic.dial(&mut self.peers, now, connection.peer);
                 }
             }
             Some((Carrier::Quic, socket)) => {
                 let totals = self.quic.totals(socket);
-                if self.fallback(connection).is_some_and(|it| it.handle_quic_send(now, totals)) {
+                if fallback.is_some_and(|it| it.handle_quic_send(now, totals)) {
                     tracing::info!("the link to {} is full over UDP, so TCP is tried", connection.peer);
                     // The machine hears that the connection has ended, and dials again.
                     return self.peers.close((Carrier::Quic, socket));
@@ -168,9 +166,10 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
         if self.peers.socket(Connection::dialled(node)).is_some() {
             return;
         }
+        let has_huge_mtu = || self.tcp.identity.address(node).is_ok_and(|address| self.tcp.wire.has_huge_mtu(address));
         let carriers = match &self.only {
             Some(only) => std::slice::from_ref(only),
-            None => self.fallbacks.entry(node).or_default().dial(now),
+            None => self.fallbacks.entry(node).or_insert_with(|| Fallback::new(has_huge_mtu())).dial(now),
         };
         // TCP takes a round trip longer, so after an outage QUIC comes first as long as both start together.
         let is_due = !carriers.contains(&Carrier::Quic) || self.quic.dial(&mut self.peers, now, node);

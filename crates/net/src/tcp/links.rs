@@ -38,7 +38,7 @@ thread_local! {
 }
 
 pub(crate) struct Links<W> {
-    wire: W,
+    pub wire: W,
     system: System,
     pub identity: Identity,
     tls: Tls,

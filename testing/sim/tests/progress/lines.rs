@@ -22,6 +22,17 @@ fn unstated_line(mbit_s: f64, depth: u32) -> Case {
 }
 
 #[test]
+fn narrow_lines_with_short_queues_are_used_over_the_real_transports() {
+    for (mbit_s, loss) in [(4.0, 0.0), (10.0, 0.05)] {
+        let (mut case, shape) =
+            (Case::new(mbit_s, 50.0).unshaped_chain(4), Shape { delay_ms: 5.0, loss, ..Shape::default() });
+        case.options.links = scree_sim::Links::Auto;
+        let lines = Fault::Line { nodes: case.workload.topology.nodes().collect(), mbit_s: Some(mbit_s) };
+        case.at(0.0, lines).at(0.0, Fault::Shape { links: super::middle(), shape }).share_from(10.0).assert_holds();
+    }
+}
+
+#[test]
 fn the_search_leaves_room_on_a_line_that_is_not_stated() {
     unstated_line(0.5, 3).assert_holds();
 }

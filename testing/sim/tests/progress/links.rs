@@ -109,13 +109,23 @@ fn a_path_of_200_relays_is_used() {
     Case::new(0.25, 200.0).chain(200, 2.0).share_from(150.0).assert_holds();
 }
 
-/// Over the model of the transports this path holds. Real processes fail as these do.
+/// Frames that share a packet would wait for the last of them at each hop.
 #[test]
-#[should_panic(expected = "a long gap, and only a share of")]
 fn a_path_of_200_relays_is_used_over_the_real_transports() {
-    let mut case = Case::new(1.0, 200.0).chain(200, 2.0).share_from(150.0);
+    let mut case = Case::new(1.0, 50.0).chain(200, 2.0).share_from(40.0);
     case.options.links = scree_sim::Links::Auto;
     case.assert_holds();
+}
+
+/// Known issue. QUIC's handshakes and acknowledgements take much of such a link.
+#[test]
+#[should_panic(expected = "nothing was output for")]
+fn links_of_32_kbit_s_are_used_over_the_real_transports() {
+    for seed in 1..=3 {
+        let mut case = Case::new(0.032, 400.0).message_bytes(256).chain(2, 5.0).share_from(150.0);
+        (case.options.links, case.options.seed) = (scree_sim::Links::Auto, seed);
+        case.assert_holds();
+    }
 }
 
 /// A chunk alone needs 16 s for that path. Before the router's trials had a bound, spreading waited behind a hundred.
