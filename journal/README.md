@@ -18,7 +18,7 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 | 2. Groups | [The core](groups.md) and [members in the mesh](members-in-the-mesh.md) are built. **No endpoint uses them,** and the core has [two open losses](groups.md#two-losses-that-were-closed). Both entries end with the plan for the wiring |
 | 3. Real networks | Only the rigs: [the simulator](truthful-simulator.md) and [the kernel network](kernel-network.md) reproduce the prototype's gain and [its collapse](collapse-on-machines.md). The prototype is 1526a76, on today's layout |
 | 4. The roofline | Not begun, but commits no longer slow down with the log's length |
-| 6. Ordinary networks, hosts and files | Built: [addresses](addresses.md), [clients](clients-and-proxies.md), [input](operators-input.md). Pacing, warm TCP links and QUIC's recovery of its MTU wait for step 3 |
+| 6. Ordinary networks, hosts and files | Built: [addresses](addresses.md), [clients](clients-and-proxies.md), [input](operators-input.md). So are [pacing and the MTU's recovery](quic-first.md) |
 | 8. Control rooms | Batches have a time and room for attributes. The API has neither |
 | 11. Layout and manual | The files are moved. Left: sessions apart from gRPC, one token bucket and one meter, the field's words for identifiers, and the manual |
 | 5, 7, 9, 10 | Not begun |
@@ -108,7 +108,8 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Links: one thread, TCP and rustls](links.md). The event loop, handshakes and redials.
 - [A stolen key takes no link](stolen-links.md). Each end dials its own connection, and vouches for it at its address.
 - [TCP or QUIC under packet loss](tcp-or-quic.md). Four contenders under real loss.
-- [Lossy links with no setting](lossy-links.md). A link moves to QUIC with parity by itself.
+- [Lossy links with no setting](lossy-links.md). A link moves to QUIC with parity by itself. Overtaken by the next.
+- [QUIC first, and TCP where it is better](quic-first.md). The best of each, a window for narrow and lossy lines, and what links cost.
 - [Addresses and small MTUs](addresses.md). Which address a packet leaves from, and how TCP gets past a black hole.
 - [What a loss weighs](weight-of-a-loss.md). That move fired where TCP was coping.
 

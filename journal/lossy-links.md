@@ -5,7 +5,7 @@ starts on TCP, which is cheaper, and moves to QUIC by itself when it [loses pack
 QUIC mends most losses without a resend. To the routing, a move is only a redial. The full rate then holds at 1% loss,
 for more CPU.
 
-**Since then.** The rule for moving was changed once more: [each loss is weighed by its path](weight-of-a-loss.md). That
+**Since then.** Links [start on QUIC](quic-first.md), with other parity and another window. Before that, the rule for moving was changed once more: [each loss is weighed by its path](weight-of-a-loss.md). That
 entry also found reordering, and not overflowing queues, behind the stray losses of busy machines.
 
 **Problem.** Over TCP with CUBIC a chain that loses 0.1% of its packets carries 6,000 to 7,000 messages a second of
@@ -55,7 +55,7 @@ nothing at all. On 60 real machines with 12,000 relays and no loss set (at a com
 segment moved all of a node's links, and one gap in a group of QUIC's then did the same to each neighbour. The CPU
 doubled, and the rate was 24,457 a second against 38,215 with TCP alone.
 
-Now [each link has a credit](../crates/net/src/select/loss.rs) of losses. A burst of losses costs one, and it takes both 3,000
+Now each link has a credit of losses. A burst of losses costs one, and it takes both 3,000
 segments and a second of time to earn one back. The time is there because 0.01% is not always stray: lost one by one on
 a link at full rate, it is three losses a second, at which TCP carries about half of the stream. A link moves when its
 credit runs out, and two such links move all of the node's links.

@@ -21,15 +21,36 @@ fn unstated_line(mbit_s: f64, depth: u32) -> Case {
     case.at(0.0, wide()).at(0.0, line(NodeId::SENDER, mbit_s))
 }
 
+/// Each node of a chain has one, and one link loses this much.
+fn narrow_lines(mbit_s: f64, loss: f64) -> Case {
+    let (mut case, shape) =
+        (Case::new(mbit_s, 50.0).unshaped_chain(4), Shape { delay_ms: 5.0, loss, ..Shape::default() });
+    case.options.links = scree_sim::Links::Auto;
+    let lines = Fault::Line { nodes: case.workload.topology.nodes().collect(), mbit_s: Some(mbit_s) };
+    case.at(0.0, lines).at(0.0, Fault::Shape { links: super::middle(), shape }).share_from(10.0)
+}
+
 #[test]
 fn narrow_lines_with_short_queues_are_used_over_the_real_transports() {
-    for (mbit_s, loss) in [(4.0, 0.0), (10.0, 0.05)] {
-        let (mut case, shape) =
-            (Case::new(mbit_s, 50.0).unshaped_chain(4), Shape { delay_ms: 5.0, loss, ..Shape::default() });
-        case.options.links = scree_sim::Links::Auto;
-        let lines = Fault::Line { nodes: case.workload.topology.nodes().collect(), mbit_s: Some(mbit_s) };
-        case.at(0.0, lines).at(0.0, Fault::Shape { links: super::middle(), shape }).share_from(10.0).assert_holds();
-    }
+    narrow_lines(4.0, 0.0).assert_holds();
+    narrow_lines(10.0, 0.05).assert_holds();
+}
+
+/// Known issue. Their queues hold a datagram or two.
+#[test]
+#[should_panic(expected = "only a share of")]
+fn the_narrowest_lines_are_used_over_the_real_transports() {
+    narrow_lines(0.25, 0.0).assert_holds();
+}
+
+/// Known issue. The jitter passes for a queue, and so the loss for congestion.
+#[test]
+#[should_panic(expected = "no long gap, and only a share of")]
+fn links_with_jitter_and_loss_are_used_over_the_real_transports() {
+    let shape = Shape { delay_ms: 5.0, jitter_ms: 30.0, loss: 0.01, mbit_s: Some(25.0) };
+    let mut case = Case::new(25.0, 40.0).unshaped_chain(4).share_from(20.0);
+    case.options.links = scree_sim::Links::Auto;
+    case.at(0.0, Fault::Shape { links: Links::All, shape }).assert_holds();
 }
 
 #[test]

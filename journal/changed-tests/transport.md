@@ -1,0 +1,22 @@
+# Tests that changed when links began to start on QUIC
+
+[The change](../quic-first.md) deletes the rules that moved a link from TCP, and replaces the parity and the window. Paths are under `crates/net`.
+
+| old | why | successor |
+|---|---|---|
+| all of `select/{choice,loss,cramp,retreat,overrun,dual}.rs`, with the expected failure `a_hold_ends_soon_after_a_spell_of_heavy_loss` | Their rules are gone | `select/fallback.rs` |
+| `a_link_moves_to_quic_once_one_end_sees_loss`, `a_long_link_that_tcps_buffers_hold_back_is_dialled_over_quic` | Likewise | `a_link_takes_tcp_where_udp_goes_unanswered_and_quic_once_it_is_answered` |
+| `a_lossy_link_stays_on_tcp_where_udp_goes_unanswered` | Likewise | `frames_cross_a_link_on_which_udp_stays_blocked` |
+| `a_link_goes_back_to_tcp_where_udp_is_held_to_a_trickle` | It starts on QUIC | `a_link_goes_over_to_tcp_...`, with the same policer and limits |
+| all of `quic/window.rs`, with three expected failures `..._is_not_overrun` | A new window | `quic/tests/lines.rs` runs real connections, to the same bound of a quarter lost. It has one connection on a line, where two of the old had four. `narrow_lines_with_short_queues_are_used_over_the_real_transports` shares lines |
+| all of `quic/sparing.rs`, `bulk_gets_its_parity_back_...`, `a_link_that_loses_a_tenth_gets_extra_checks` | Parity follows the measured loss | `quic/loss.rs`; `parity_comes_only_with_loss_grows_with_it_and_goes_with_it`; `random_loss_leaves_a_line_well_used` |
+| `lost_answers_bring_extra_checks_...` | Likewise | `lost_answers_bring_checks_...`, with the same loss and limit |
+| all of `quic/parity.rs` | A new format, with one packet in each group | The same file. Any loss up to the number of checks is now mended, so the tests of shares went |
+| `feigned_loss_buys_few_copies` | The victim may now end the connection, which ends the loop | The same bound |
+| `the_time_that_mending_takes_...` | Checks come last | The same bound |
+| `unanswered_dials_back_off` | Two new paces | The same name |
+| `segments_shrink_while_none_gets_through_...` | A reset that proves nothing no longer starts the count again, and two stalls bring the least size | The same name |
+| `loopback.rs`, all | A free TCP port's UDP twin was now and then taken | Each star has an address of its own. `among_kept_neighbours_...` also queues its frames in one turn |
+| the lab's `the_reader_can_tell_loss_from_an_outage`, and the counts of early segments in `faults/src/pipe.rs` | Nothing reads them | The same stalls are asserted. A modelled QUIC write has no check by default, so one loss stalls it |
+| `a_path_of_200_relays_is_used_over_the_real_transports` | An expected failure that now holds | The same name and limits, over 50 s and not 200, which took five minutes. It no longer reaches the router's second turn |
+| the fuzzer's `parity` | Reed-Solomon's tables, and a longer header | 9 MiB more heap. Its corpus is from the old format |
