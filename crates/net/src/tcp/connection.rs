@@ -5,11 +5,9 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use scree_mesh::Transmit;
-use scree_mesh::limits::LARGE_PACKET_BYTES;
 
-use crate::frame::{Deframer, FrameError, Framed, Outbox};
+use crate::frame::{Deframer, FrameError, Framed, Outbox, goes_alone};
 use crate::peer::hoard::Turnover;
-use crate::select::cramp::Cramp;
 use crate::tcp::records::Records;
 use crate::{SocketId, Wire};
 
@@ -46,7 +44,6 @@ pub(crate) struct Connection {
     pub hoarding_since: Option<Instant>,
     pub sent: Turnover,
     pub taken: Turnover,
-    pub cramp: Cramp,
 }
 
 impl Connection {
@@ -65,7 +62,6 @@ impl Connection {
             hoarding_since: None,
             sent: Turnover::default(),
             taken: Turnover::default(),
-            cramp: Cramp::default(),
         }
     }
 
@@ -114,10 +110,8 @@ impl Connection {
         Ok(true)
     }
 
-    /// A small frame waits for the next flush, and so for company. A packet does not wait for the next to be signed,
-    /// and shares no record: frames that can only be opened together would all wait for the last.
     pub fn send(&mut self, wire: &mut impl Wire, transmit: Transmit, bytes_max: usize) -> Result<(), Broken> {
-        if transmit.body.len() < LARGE_PACKET_BYTES {
+        if !goes_alone(&transmit) {
             return Ok(self.outbox.push(transmit, bytes_max)?);
         }
         self.flush(wire)?;

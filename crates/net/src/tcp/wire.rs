@@ -7,7 +7,10 @@ use std::time::Instant;
 
 use scree_base::NodeId;
 
-use crate::{Cookie, Identity, Path, System};
+use crate::{Cookie, Identity, System};
+
+/// TCP's first window is ten segments. With these it holds the largest frame, and stray loss leaves it wide enough too.
+pub const HUGE_SEGMENT_BYTES: usize = scree_mesh::FRAME_BYTES_MAX / 10;
 
 /// Names one socket. A wire never uses a number twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -24,14 +27,6 @@ pub enum Ready {
     Writable(SocketId),
 }
 
-/// What a socket's reader can tell of loss.
-#[derive(Clone, Copy, Debug)]
-pub struct Disorder {
-    /// How many network packets have arrived ahead of a missing one. A busy machine also reorders a few.
-    pub early_segments: u32,
-    pub path: Path,
-}
-
 /// Byte streams to neighbours. Only `wait` blocks.
 pub trait Wire: Send + 'static {
     /// The socket is not written to before its first [`Ready::Writable`]. The cookie goes with that write.
@@ -42,12 +37,14 @@ pub trait Wire: Send + 'static {
 
     fn write(&mut self, socket: SocketId, buffers: &[IoSlice]) -> io::Result<usize>;
 
-    /// Nothing, unless the socket is open.
-    fn disorder(&self, socket: SocketId) -> Option<Disorder>;
+    /// Whether the host's route there takes [huge segments](HUGE_SEGMENT_BYTES).
+    fn has_huge_mtu(&self, _address: SocketAddr) -> bool {
+        false
+    }
 
-    /// As its writer sees it.
-    fn path(&self, socket: SocketId) -> Option<Path> {
-        self.disorder(socket).map(|disorder| disorder.path)
+    /// Whether the socket's segments have turned out smaller than that, or many are lost.
+    fn is_hampered(&self, _socket: SocketId) -> bool {
+        false
     }
 
     /// Called once for each socket that was dialled or accepted, also after an error.
