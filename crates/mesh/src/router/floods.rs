@@ -2,8 +2,8 @@
 
 use rand::Rng;
 
+use super::gauge::LineState;
 use super::graph::GOAL;
-use super::line::LineState;
 use super::map::Map;
 use super::tuning::*;
 use crate::limits::FLOOD_LINKS_MAX;

@@ -24,7 +24,7 @@ impl Probes {
         (self.targets, self.surveyed_at) = Default::default();
     }
 
-    /// The cheapest path over the next target. The copies of the latest data all had to pass the `shared` relays.
+    /// The cheapest path over the next target. The shards of the latest data all had to pass the `shared` relays.
     pub fn path(&mut self, map: &Map, shared: &[NodeId]) -> Option<Vec<Edge>> {
         let age = map.now - self.surveyed_at;
         if age > 8.0 * SURVEY_INTERVAL && (age > RECENT_RTTS * map.rtt || self.targets.len() < PROBE_TARGETS * 3 / 4) {
@@ -46,7 +46,7 @@ impl Probes {
     }
 
     /// News is worth more the older the last is, and the nearer a path over the link would come to the best.
-    /// Where the copies all share a relay, the best would be a way round it.
+    /// Where the shards all share a relay, the best would be a way round it.
     fn survey(&mut self, map: &Map, shared: &[NodeId]) {
         let graph = &map.graph;
         let overlap = |edge: Edge| f64::from(shared.contains(&graph.names[graph.head[edge]])) * OVERLAP_PRICE * map.rtt;
@@ -62,7 +62,8 @@ impl Probes {
             let distance = (through - to.distance[ORIGIN]).max(0.0) / map.rtt + PROBE_REACH;
             let age = map.now - self.tried_at[edge].max(map.reputation.heard_at(edge)) - map.rtt;
             let has_served = map.reputation.has_served_since(edge, map.now - SHORT_MEMORY);
-            let is_missed = !shared.is_empty() && has_served && !map.reputation.is_up(edge);
+            let is_door = graph.tail(edge) == ORIGIN || graph.head[edge] == GOAL;
+            let is_missed = !shared.is_empty() && (has_served || is_door) && !map.reputation.is_up(edge);
             let weight = if is_missed { MISSED_WEIGHT } else { 1.0 };
             weight * age.clamp(0.0, SHORT_MEMORY) / distance.powi(3) / (1.0 + map.delays.flying_bytes(edge))
         };
