@@ -32,7 +32,7 @@ It does not notice a line that is merely bad, nor one on which a corrupt neighbo
 
 ## Where a handover's time went
 
-These are runs of `scree-lab run` on `corvane --members 3` over TCP, with 600 real relays and the logs in memory. Each row is one run, on a host with a load average of 100 to 460, where the
+These are runs of `scree-lab run` on `corvane --members 3` over TCP, with 600 real relays and the logs in memory. Each row is one run, on a host with a load average of 100 to 590, where the
 p99 between the faults was 70 to 300 ms. So they show causes, and are no benchmark. Each row includes those above it.
 
 | | a new sender serves after, ms | longest wait around its handover, ms | around a paused leader, ms |
@@ -41,9 +41,10 @@ p99 between the faults was 70 to 300 ms. So they show causes, and are no benchma
 | it answers at its first receipt, and not once all that it inherited is saved | 230 to 290 | 570 to 910 | 1,250, 1,360 |
 | it knows its ticket, and sends at full pace at once | 200 to 260 | 620 to 710 | 1,030, 1,000 |
 | it sends no first flood | 60 to 90 | 220 to 350 | 590, 810 |
-| **as it is now, at a calmer moment** | **60 to 70** | **170 to 220** | **480, 420** |
+| the same, at a calmer moment | 60 to 70 | 170 to 220 | 480, 420 |
+| **with the coded router, over QUIC** | **50 to 90** | **180 to 230** | **500, 620** |
 
-The receiver's handovers cost 110 to 430 ms, and 90 and 110 in the last run.
+The receiver's handovers cost 110 to 430 ms, and 90 to 190 in the last two runs.
 
 I guessed wrong twice. The first two changes each remove a round trip or more, and **neither showed any gain by itself**. In the simulator they had already brought the longest wait down to 95 ms.
 A trace of the real processes showed the first packet arrive after 28 ms, and then almost nothing for 200 ms. My third guess was cold TCP windows, but QUIC stalled alike.
@@ -70,7 +71,7 @@ On 12 cores, 20 s of `corvane --members 3` with real syncs had no election.
 
 ## Open
 
-- No wait over 250 ms in a handover was seen in one run only, with the logs in memory. A restart of all six in turn was not timed.
+- No wait over 250 ms in a handover was seen in two runs of one workload, with the logs in memory. A restart of all six in turn was not timed.
 - `lone_ends_grow_into_groups…` once ran out of patience, with six tests on three cores beside compilers. The stream fell behind its 2,000 messages a second, and stayed there. Nothing was wrong in what it output.
 - Members' settings are their own. Only `readers` is compared, and only for a warning.
 - A monitor's certificate needs `--admin`, and so may also hand over and excuse.
