@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use scree_base::NodeId;
 use scree_group::Seat;
-use scree_stream::{Endpoint, Lease, Machine, Report, Seated, State};
+use scree_stream::{Endpoint, Machine, ReadIndex, Report, Seated, State};
 use tokio::sync::{oneshot, watch};
 use tonic::Status;
 
@@ -19,7 +19,7 @@ pub struct Leadership<E> {
     roster_serial: Option<u64>,
     lead: watch::Sender<Lead>,
     /// Oldest first. They are dropped at the end of the term, which a leader without a majority soon reaches.
-    leases: VecDeque<(Lease, oneshot::Sender<()>)>,
+    reads: VecDeque<(ReadIndex, oneshot::Sender<()>)>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -33,7 +33,7 @@ pub struct Lead {
 impl<E: Machine> Leadership<E> {
     pub fn new(node: NodeId, seated: Seated<E>, peers: Option<Arc<Peers>>) -> Leadership<E> {
         let lead = watch::Sender::new(Lead { term: seated.term(), is_running: false });
-        Leadership { seated, node, peers, roster_serial: None, lead, leases: VecDeque::new() }
+        Leadership { seated, node, peers, roster_serial: None, lead, reads: VecDeque::new() }
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Lead> {
@@ -66,7 +66,7 @@ impl<E: Machine> Leadership<E> {
     pub fn ask_group(&mut self, term: u64) -> Result<oneshot::Receiver<()>, Status> {
         self.machine(term)?;
         let (answer, answered) = oneshot::channel();
-        self.leases.push_back((self.seated.ask_group(), answer));
+        self.reads.push_back((self.seated.ask_group(), answer));
         Ok(answered)
     }
 
@@ -84,13 +84,13 @@ impl<E: Machine> Leadership<E> {
         if term != before.term {
             before.term.inspect(|term| tracing::info!(term, "stepped down"));
             term.inspect(|term| tracing::info!(term, "leading"));
-            self.leases.clear();
+            self.reads.clear();
             self.lead.send_replace(Lead { term, is_running: false });
         }
         if term.is_some() && !self.lead.borrow().is_running {
             self.report();
         }
-        while let Some((_, answer)) = self.leases.pop_front_if(|(lease, _)| self.seated.is_confirmed(*lease)) {
+        while let Some((_, answer)) = self.reads.pop_front_if(|(read, _)| self.seated.is_confirmed(*read)) {
             answer.send(()).ok();
         }
         term != before.term

@@ -45,7 +45,7 @@ pub use receiver::{ConfirmError, Receiver};
 pub use recovery::admission::Meeting;
 pub use report::{Report, State, Stop};
 pub use retention::Overreach;
-pub use seated::{Lease, Seated};
+pub use seated::{ReadIndex, Seated};
 pub use sender::{Answer, Bookmark, Fill, Reason, Refusal, Resend, Sender, Verification, Verifier};
 pub use settings::Settings;
 pub use store::{FORMAT, OpenError, Store, allow_plain_clients, found, found_keeping, overrule, ring_bytes_max};

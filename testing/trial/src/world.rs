@@ -303,6 +303,6 @@ pub fn signed_by<E>(receiver: &Host<E>) -> u64 {
     status_of(receiver).and_then(|status| status.grant?.receipt).map_or(0, |it| it.unverified().mark.position)
 }
 
-fn status_of<E>(receiver: &Host<E>) -> Option<ReceiverStatus> {
+pub fn status_of<E>(receiver: &Host<E>) -> Option<ReceiverStatus> {
     decode(receiver.process.as_ref()?.status.as_ref()?).ok()
 }

@@ -31,7 +31,7 @@ enum Place<E> {
 
 /// Asks a majority whether this member still leads. It trusts no clock.
 #[derive(Clone, Copy, Debug)]
-pub struct Lease {
+pub struct ReadIndex {
     term: u64,
     /// `None` if it did not lead.
     read: Option<Read>,
@@ -81,14 +81,14 @@ impl<E: Machine> Seated<E> {
     }
 
     /// A deposed leader's counts are old. So the first request of a call, and any that only asks for the counts, may go
-    /// to the machine only once a lease [is confirmed](Seated::is_confirmed) that was asked for after it arrived.
-    pub fn ask_group(&mut self) -> Lease {
+    /// to the machine only once a ReadIndex [is confirmed](Seated::is_confirmed) that was asked for after it arrived.
+    pub fn ask_group(&mut self) -> ReadIndex {
         let term = self.term().unwrap_or(0);
-        Lease { term, read: self.replica_mut().and_then(|replica| replica.member.begin_read().ok()) }
+        ReadIndex { term, read: self.replica_mut().and_then(|replica| replica.member.begin_read().ok()) }
     }
 
     /// A lone end's is at once. A member's never is after its term has ended.
-    pub fn is_confirmed(&self, Lease { term, read }: Lease) -> bool {
+    pub fn is_confirmed(&self, ReadIndex { term, read }: ReadIndex) -> bool {
         let Some(replica) = self.replica() else { return true };
         replica.reign().is_some_and(|reign| reign.term == term && read.is_some() && read <= reign.confirmed)
     }

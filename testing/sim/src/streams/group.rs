@@ -7,7 +7,7 @@ use rand::Rng;
 use scree_base::{Instant, NodeId};
 use scree_faults::Unsynced;
 use scree_log::SimDisk;
-use scree_stream::{Lease, Machine, Store};
+use scree_stream::{Machine, ReadIndex, Store};
 
 use super::site::{Letter, Running, Site};
 use crate::Score;
@@ -35,7 +35,7 @@ pub struct Group<E> {
 #[derive(Clone, Copy)]
 struct Calls {
     term: u64,
-    lease: Lease,
+    read: ReadIndex,
     are_new: bool,
 }
 
@@ -95,9 +95,9 @@ impl<E: Machine> Group<E> {
         self.calls.take_if(|calls| member == self.leader && Some(calls.term) != endpoint.term());
         let term = endpoint.term()?;
         if is_newest || self.calls.is_none() {
-            (self.leader, self.calls) = (member, Some(Calls { term, lease: endpoint.ask_group(), are_new: true }));
+            (self.leader, self.calls) = (member, Some(Calls { term, read: endpoint.ask_group(), are_new: true }));
         }
-        let calls = self.calls.as_mut().filter(|calls| member == self.leader && endpoint.is_confirmed(calls.lease))?;
+        let calls = self.calls.as_mut().filter(|calls| member == self.leader && endpoint.is_confirmed(calls.read))?;
         Some(Service { machine: endpoint.leader_mut()?, store, is_new: std::mem::take(&mut calls.are_new) })
     }
 

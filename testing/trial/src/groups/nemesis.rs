@@ -14,7 +14,7 @@ use scree_stream::{Machine, OpenError, PAYLOAD_BYTES_MAX, Seated, Settings, Stop
 
 use super::{End, World};
 use crate::clients::{Follower, Violation, require};
-use crate::nemesis::{Event, SlowBackup, copy_file, is_readable, rot, upset};
+use crate::nemesis::{Event, SlowBackup, copy_file, forged_status, is_readable, old_handshake, rot, upset};
 use crate::{Dice, Keys, Role, Weather};
 
 /// Each makes one request, of several batches.
@@ -77,7 +77,7 @@ impl Nemesis {
     /// Draws one fault. If it cannot happen just now, nothing does.
     pub fn strike(&mut self, world: &mut World) {
         let (end, before) = (if world.dice.random() { NodeId::SENDER } else { NodeId::RECEIVER }, world.keys.clone());
-        let event = match world.dice.random_range(0..20) {
+        let event = match world.dice.random_range(0..22) {
             0..2 => {
                 let channel = if end == NodeId::SENDER { &mut world.forward } else { &mut world.back };
                 channel.weather = if world.dice.random() { Weather::draw(&mut world.dice) } else { Weather::default() };
@@ -90,6 +90,8 @@ impl Nemesis {
                 Some("second readers")
             }
             3 => self.submit_in_bulk(world),
+            4 => forge_receipt(world),
+            5 => replay_handshake(world),
             _ => at!(self, world, end, strike()),
         };
         self.may_need_word |= self.impaired.is_some() && world.senders.seats.min(world.receivers.seats) == 1;
@@ -343,6 +345,18 @@ impl<E: Machine + Role> Scene<'_, E> {
         self.end.replace(self.keys, seat);
         Some(())
     }
+}
+
+fn forge_receipt(world: &mut World) -> Option<Event> {
+    let forgery = forged_status(&world.forward, &world.receivers.hosts[world.receivers.leader()?])?;
+    world.back.carry(world.now, forgery, &mut world.dice);
+    Some("receipts forged")
+}
+
+fn replay_handshake(world: &mut World) -> Option<Event> {
+    let parcels = old_handshake(&world.forward, &mut world.dice)?;
+    parcels.into_iter().for_each(|parcel| world.forward.carry(world.now, parcel, &mut world.dice));
+    Some("handshakes replayed")
 }
 
 /// It says so, and its disk hides no damage that it has yet to come upon.

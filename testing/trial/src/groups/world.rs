@@ -7,7 +7,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use scree_base::{Instant, NodeId};
 use scree_log::SimDisk;
-use scree_stream::{Lease, Machine, Receiver, Report, Seated, Sender, Settings, State, found_keeping};
+use scree_stream::{Machine, ReadIndex, Receiver, Report, Seated, Sender, Settings, State, found_keeping};
 
 use super::end::{End, Leader};
 use crate::clients::{Checker, Follower, Producers, Server, Twins, Violation, require};
@@ -44,7 +44,7 @@ pub struct World {
 /// The connection that an end's clients share. They use it as the daemon does, once the group has confirmed its leader.
 #[derive(Default)]
 struct Call {
-    to: Option<(Leader, Lease)>,
+    to: Option<(Leader, ReadIndex)>,
     number: u64,
 }
 
@@ -222,7 +222,7 @@ impl Call {
     }
 
     fn process<'a, E: Machine + Role>(&self, now: Instant, end: &'a mut End<E>) -> Option<&'a mut Process<Seated<E>>> {
-        let (leader, lease) = self.to?;
-        end.hosts[leader.host].running(now).filter(|process| process.endpoint.is_confirmed(lease))
+        let (leader, read) = self.to?;
+        end.hosts[leader.host].running(now).filter(|process| process.endpoint.is_confirmed(read))
     }
 }

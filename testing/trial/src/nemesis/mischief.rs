@@ -9,7 +9,8 @@ use scree_stream::{Batch, Receipt};
 
 use super::{End, Event};
 use crate::clients::Follower;
-use crate::{Dice, Host, Parcel, Role, Weather, World};
+use crate::world::status_of;
+use crate::{Channel, Dice, Host, Parcel, Role, Weather, World};
 
 /// Does one thing to a machine or its disk.
 pub fn upset<E: Role>(host: &mut Host<E>, now: Instant, dice: &mut Dice) -> Event {
@@ -34,29 +35,36 @@ pub fn change_weather(world: &mut World, from: End) -> Event {
     "changes of weather"
 }
 
-/// No real port lets this through: a current status, whose receipt is moved up to the last batch that was sent.
 pub fn forge_receipt(world: &mut World) -> Option<Event> {
-    let batch = world.forward.history().iter().rev().find_map(|parcel| {
-        let Parcel::Item(item) = parcel else { return None };
-        Batch::parse(Item::decode(item).ok().filter(|item| matches!(item.kind, Kind::Batch(_)))?.body).ok()
-    })?;
-    let mut status = world.receiver_status()?;
-    let receipt = status.grant.as_mut()?.receipt.as_mut()?;
-    *receipt = Signed::from_parts(Receipt { mark: batch.end, ..*receipt.unverified() }, *receipt.signature());
-    let forgery = [Parcel::Status(encode(&status).into())];
+    let forgery = [forged_status(&world.forward, &world.receiver)?];
     world.sites.iter_mut().for_each(|site| site.host.deliver(&forgery));
     Some("receipts forged")
 }
 
+/// No real port lets this through: a current status, whose receipt is moved up to the last batch that was sent.
+pub fn forged_status<E>(forward: &Channel, receiver: &Host<E>) -> Option<Parcel> {
+    let batch = forward.history().iter().rev().find_map(|parcel| {
+        let Parcel::Item(item) = parcel else { return None };
+        Batch::parse(Item::decode(item).ok().filter(|item| matches!(item.kind, Kind::Batch(_)))?.body).ok()
+    })?;
+    let mut status = status_of(receiver)?;
+    let receipt = status.grant.as_mut()?.receipt.as_mut()?;
+    *receipt = Signed::from_parts(Receipt { mark: batch.end, ..*receipt.unverified() }, *receipt.signature());
+    Some(Parcel::Status(encode(&status).into()))
+}
+
 /// Greets a receiver that has just started with an old claim, and then, in order, with what followed that.
 pub fn replay_handshake(world: &mut World) {
-    let history = world.forward.history();
-    let before = &history[..world.dice.random_range(0..=history.len())];
-    let Some(start) = before.iter().rposition(is_claim) else { return };
-    let parcels: Vec<Parcel> = history[start..].iter().take(8).cloned().collect();
+    let Some(parcels) = old_handshake(&world.forward, &mut world.dice) else { return };
     world.receiver.deliver(&parcels[..1]);
     parcels.into_iter().skip(1).for_each(|parcel| world.forward.carry(world.now, parcel, &mut world.dice));
     world.tally.note("handshakes replayed");
+}
+
+pub fn old_handshake(forward: &Channel, dice: &mut Dice) -> Option<Vec<Parcel>> {
+    let history = forward.history();
+    let start = history[..dice.random_range(0..=history.len())].iter().rposition(is_claim)?;
+    Some(history[start..].iter().take(8).cloned().collect())
 }
 
 /// Sets a second reader going, somewhere in what has been output.

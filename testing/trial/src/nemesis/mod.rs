@@ -15,8 +15,8 @@ use scree_log::{Disk, SimDisk, Spans};
 use crate::{Dice, Weather, World};
 pub use backup::{SlowBackup, copy_file};
 pub use inspection::is_readable;
-pub use mischief::upset;
 use mischief::{browse, change_weather, forge_receipt};
+pub use mischief::{forged_status, old_handshake, upset};
 use takeovers::Absence;
 
 /// The name under which the tally counts a fault.

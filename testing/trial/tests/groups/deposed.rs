@@ -44,12 +44,12 @@ fn it_is_not_confirmed_for_a_new_call() {
     let old = depose::<Sender>(&mut world);
     let seats = [old, leader::<Sender>(&mut world)];
     wake::<Sender>(&mut world, old);
-    let leases = seats.map(|seat| (seat, world.senders.hosts[seat].process.as_mut().unwrap().endpoint.ask_group()));
+    let reads = seats.map(|seat| (seat, world.senders.hosts[seat].process.as_mut().unwrap().endpoint.ask_group()));
     world.run_for(MOMENT).unwrap();
     assert_eq!(world.senders.leaders().count(), 2);
     let is_confirmed =
-        |(seat, lease): (usize, _)| world.senders.hosts[seat].process.as_ref().unwrap().endpoint.is_confirmed(lease);
-    assert_eq!(leases.map(is_confirmed), [false, true]);
+        |(seat, read): (usize, _)| world.senders.hosts[seat].process.as_ref().unwrap().endpoint.is_confirmed(read);
+    assert_eq!(reads.map(is_confirmed), [false, true]);
 }
 
 #[test]
