@@ -60,6 +60,7 @@ What those need to know:
 - [What a restart waits for](restart-time.md). Readers are served before the outage's backlog has arrived.
 - [Old files count only once the hash chain ties them](old-files.md). Two batches of each file are read, and nothing is cut on a guess.
 - [Groups: Raft on disks that go back](groups.md). The core, its checks, and two losses that were closed.
+- [A failover without a handshake](failover.md). The sender and the receiver on a group's log, and what the trial found there.
 - [A member's folder](member-folders.md). Refills between members, pruning, damage and growth.
 - [Slow transfers: nothing is given up for being late](slow-transfers.md). A probe finds lost items, in place of two timeouts.
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use scree_base::{Charter, Instant, NodeId, SecretKey, Verified, decode, encode};
+use scree_base::{Charter, Instant, SecretKey, Verified, decode, encode};
 use scree_group::{Config, Event, Member, Roster};
 use scree_log::Disk;
 
@@ -166,16 +166,13 @@ impl<E: Machine> Replica<E> {
         keeper_of(&mut self.role).note_refusals_committed(self.applied.notes.refusals.clone());
     }
 
-    /// At the receiver that is all that is committed. A sender's follower has it from the leader whose log it applies.
+    /// A follower has it from the leader whose log it applies.
     fn saved_position(&self) -> u64 {
         let told = || {
             let (term, position): (u64, u64) = decode(self.member.soft_state(self.member.leader()?)).ok()?;
             (term == self.applied.point().term).then_some(position)
         };
-        match E::END {
-            NodeId::SENDER => self.reign().map(|reign| reign.machine.saved_position()).or_else(told).unwrap_or(0),
-            _ => u64::MAX,
-        }
+        self.reign().map(|reign| reign.machine.saved_position()).or_else(told).unwrap_or(0)
     }
 
     fn tick(&mut self, now: Instant) {

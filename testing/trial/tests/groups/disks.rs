@@ -160,6 +160,44 @@ fn a_lost_site_beside_a_lone_end_that_has_restarted_waits_for_an_overrule() {
     recover(&mut world);
 }
 
+/// The receiver's site is restored from a backup with a write that it never committed. The sender's site was lost
+/// since, and the position has gone to another message. Gives that position.
+fn restore_a_dead_write(world: &mut World) -> u64 {
+    let (old, position) = (leader::<Receiver>(world), world.checker.output() + 1);
+    world.receivers.isolate(&[old]);
+    assert_eq!(machine::<Sender>(world).handle_submit(GUEST, 1, &[b"open"; 200]), None);
+    world.run_for(MOMENT / 2).unwrap();
+    assert_eq!(world.receivers.member(old).unwrap().end().position, position + 199);
+    restore::<Sender>(world, &[(); 3].map(|()| SimDisk::default()));
+    world.forward.forget();
+    world.run_for(SECOND).unwrap();
+    let dead = world.receivers.hosts[old].disk.snapshot();
+    recover(world);
+    restore::<Receiver>(world, &[dead.clone(), dead.clone(), dead]);
+    position
+}
+
+#[test]
+fn a_restored_receiver_gives_up_a_batch_that_was_never_committed() {
+    let mut world = running([3, 3]);
+    restore_a_dead_write(&mut world);
+    recover(&mut world);
+    read_all(&mut world);
+    assert_eq!(guests_output(&world), 0);
+}
+
+/// An open bug, which `journal/failover.md` describes.
+#[test]
+#[should_panic(expected = "position changed")]
+fn nor_should_it_show_that_batch_before_it_has_met_the_sender() {
+    let mut world = running([3, 3]);
+    let position = restore_a_dead_write(&mut world);
+    world.forward.weather.is_blocked = true;
+    world.start_all();
+    world.followers.push(Follower::new(position, true));
+    world.run_for(5 * SECOND).unwrap();
+}
+
 /// Mend 6.
 #[test]
 fn lone_ends_grow_with_no_loss_and_then_do_without_their_first_machines() {
