@@ -1,8 +1,4 @@
 //! Chooses the transport of each link.
 
-pub mod choice;
-pub mod cramp;
 pub mod dual;
-pub mod loss;
-pub mod overrun;
-pub mod retreat;
+pub mod fallback;

@@ -23,8 +23,8 @@ use crate::peer::preamble::{PREAMBLE_BYTES, Preambles};
 use crate::peer::rate::Warnings;
 use crate::runtime::alarm::Alarm;
 use crate::tcp::black_hole::BlackHoles;
-use crate::tcp::info::{disorder, progress, unsent_bytes};
-use crate::{Cookie, Disorder, Identity, Ready, SocketId, Wire};
+use crate::tcp::info::{is_hampered, progress, unsent_bytes};
+use crate::{Cookie, HUGE_SEGMENT_BYTES, Identity, Ready, SocketId, Wire};
 
 /// Callers that have not said who they are. The oldest makes way; a neighbour says so in its first packet.
 const CALLERS_MAX: usize = 128;
@@ -261,8 +261,12 @@ impl Wire for Tcp {
         stream.write_vectored(buffers)
     }
 
-    fn disorder(&self, socket: SocketId) -> Option<Disorder> {
-        self.sockets.get(&socket).map(|socket| disorder(&socket.stream))
+    fn has_huge_mtu(&self, address: SocketAddr) -> bool {
+        route_mtu(address).is_ok_and(|mtu| mtu as usize > HUGE_SEGMENT_BYTES)
+    }
+
+    fn is_hampered(&self, socket: SocketId) -> bool {
+        self.sockets.get(&socket).is_some_and(|socket| is_hampered(&socket.stream))
     }
 
     fn close(&mut self, socket: SocketId) {
@@ -270,14 +274,14 @@ impl Wire for Tcp {
             self.reset(socket);
         }
         if let Some(Socket { stream, callee: Some(peer), .. }) = self.sockets.remove(&socket) {
-            self.black_holes.handle_close(peer, progress(&stream));
+            self.black_holes.handle_end(peer, progress(&stream));
         }
     }
 
     fn reset(&mut self, socket: SocketId) {
         if let Some(socket) = self.sockets.remove(&socket) {
             if let Some(peer) = socket.callee {
-                self.black_holes.handle_reset(peer, progress(&socket.stream));
+                self.black_holes.handle_end(peer, progress(&socket.stream));
             }
             rustix::net::sockopt::set_socket_linger(&socket.stream, Some(Duration::ZERO)).ok();
         }
@@ -370,8 +374,16 @@ pub fn call(
     }
 }
 
-/// Where BBR is the system's default, it stalls a busy link for 200 ms now and then to time the round trip. Its
-/// strength is on lossy links, and those move to QUIC. Only Reno is sure to be allowed without privileges.
+/// Connecting a socket for datagrams looks up the route, and sends nothing.
+fn route_mtu(address: SocketAddr) -> rustix::io::Result<u32> {
+    let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let socket = rustix::net::socket_with(family, SocketType::DGRAM, SocketFlags::CLOEXEC, None)?;
+    rustix::net::connect(&socket, &address)?;
+    if address.is_ipv4() { rustix::net::sockopt::ip_mtu(&socket) } else { rustix::net::sockopt::ipv6_mtu(&socket) }
+}
+
+/// Where BBR is the system's default, it stalls a busy link for 200 ms now and then to time the round trip. Only
+/// Reno is sure to be allowed without privileges.
 fn avoid_bbr(socket: &impl AsFd) {
     use rustix::net::sockopt::set_tcp_congestion;
     set_tcp_congestion(socket, "cubic").or_else(|_| set_tcp_congestion(socket, "reno")).ok();

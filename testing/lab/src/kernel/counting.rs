@@ -8,8 +8,7 @@ use std::time::Instant;
 
 use scree_base::NodeId;
 use scree_net::{
-    Batch, Carrier, Cookie, Datagrams, Disorder, Dual, Identity, Network, PREAMBLE_BYTES, Ready, Remote, SocketId, Tcp,
-    Udp, Wire,
+    Batch, Carrier, Cookie, Datagrams, Dual, Identity, Network, PREAMBLE_BYTES, Ready, Remote, SocketId, Tcp, Udp, Wire,
 };
 
 use super::Namespace;
@@ -65,8 +64,13 @@ impl Wire for CountedTcp {
         Ok(count)
     }
 
-    fn disorder(&self, socket: SocketId) -> Option<Disorder> {
-        self.real.disorder(socket)
+    fn has_huge_mtu(&self, address: SocketAddr) -> bool {
+        let ask = || self.real.has_huge_mtu(address);
+        self.namespace.as_ref().map_or_else(ask, |namespace| namespace.visit(ask).unwrap_or(false))
+    }
+
+    fn is_hampered(&self, socket: SocketId) -> bool {
+        self.real.is_hampered(socket)
     }
 
     fn close(&mut self, socket: SocketId) {
@@ -102,8 +106,7 @@ impl Wire for CountedTcp {
 
 impl Datagrams for CountedUdp {
     fn send(&mut self, to: Remote, batch: Batch) -> io::Result<()> {
-        self.board.add(Gauge::BytesOut, batch.bytes.len() as u64);
-        self.real.send(to, batch)
+        self.real.send(to, batch).inspect(|()| self.board.add(Gauge::BytesOut, batch.bytes.len() as u64))
     }
 
     fn receive(&mut self, deliver: impl FnMut(Remote, Batch)) {
