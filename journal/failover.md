@@ -93,7 +93,7 @@ A deposed sender also takes its successor for a rival and stops as fenced. That 
 replaced and excused members, lost sites, growth and requests of several batches. Every leader, deposed or not, is joined to the far end, and clients try them all.
 The stories in `testing/trial/tests/groups` have mends 2 and 6 to 9. The others are the core's, or not about groups.
 
-SWEEP
+Seeds 700,000 to 709,999 passed at 77c9b3ba. Of the next 5,000, at b9a7c772, two failed: the last row below.
 
 What earlier seeds found in the product:
 
@@ -102,13 +102,26 @@ What earlier seeds found in the product:
 | 93 | 0cac34d0 | A loss. A compaction hid the unsaved batches of an earlier start, at every member |
 | 1964 | b37af616 | Readers were served behind. A receiver on a full disk spares them the wait if it is not seen to be old. But a restored group cannot see that, and a new sender knew of six saved messages too few. Only lone pairs make that exception now |
 | 12792 | 3abca1f0 | A stall. The roster changed while an incarnation was on its way, and the leader never asked again |
+| 710318 | b9a7c772 | A false stop. A restored receiver had a write that was never committed. I had seen that case, and wrongly took it for too rare to meet |
 
-PLANTED
+All 14 planted bugs are caught, at 77c9b3ba with the main line merged. Seven are caught only by a story in so few seeds.
+
+| bug | seeds that fail, of 64 | stories |
+|---|---|---|
+| `cold-group-resumes` | 38 | 13 |
+| `done-when-proposed` | 19 | 10 |
+| `cold-is-not-logged` | 13 | 5 |
+| `follower-saves-all` | 7 | 4 |
+| `session-is-not-withdrawn` | 3 | 1 |
+| `cold-majority` | 2 | 3 |
+| `no-read-index-for-calls` | 1 | 3 |
+| `no-read-index-for-statuses` | 0 | 3 |
+| `ack-before-sync`, `any-roster-is-welcome`, `deposed-leader-stops`, `incarnation-is-forgotten`, `leg-is-not-committed`, `torn-request-stays` | 0 | 1 each |
 
 ## Limits
 
 - A majority of machines that were all replaced, and that run on, give old counts and accept what is never saved. A call with a bookmark notices.
 - If both sites are restored at once, only a mark or a bookmark notices. Lone ends have their anchors for that.
-- A receiver's site may be restored from a backup with a batch that it never committed, and that a sender's lost site has since replaced. The stream then stops as forked, and `allow_behind` may show that batch. No seed has met this.
+- [W16](bugs/w16-a-groups-uncommitted-write.md) is open: a restored receiver can show `allow_behind` a write that it never committed.
 - After a handshake, a receiver whose disks are full of unconfirmed messages holds its readers if either end is a group. They must go on with `allow_behind`, or the disks must be given room.
 - Members decode an adopted checkpoint on their main thread. With millions of names that may cost an election.

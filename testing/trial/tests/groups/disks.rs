@@ -186,7 +186,7 @@ fn a_restored_receiver_gives_up_a_batch_that_was_never_committed() {
     assert_eq!(guests_output(&world), 0);
 }
 
-/// An open bug, which `journal/failover.md` describes.
+/// The open bug W16.
 #[test]
 #[should_panic(expected = "position changed")]
 fn nor_should_it_show_that_batch_before_it_has_met_the_sender() {

@@ -1,4 +1,4 @@
-# W12: a restored group shows `allow_behind` a write that it never committed
+# W16: a restored group shows `allow_behind` a write that it never committed
 
 **Open.** It breaks the second half of P22 for groups, and gives a wrong answer.
 
