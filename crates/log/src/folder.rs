@@ -6,7 +6,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{PoisonError, RwLock, RwLockReadGuard};
 
-use rustix::fs::OFlags;
+use rustix::fs::{AtFlags, OFlags, Statx, StatxFlags};
 
 use crate::disk::PAGE_BYTES;
 use crate::{Disk, File, Syncing};
@@ -190,7 +190,7 @@ impl File for fs::File {
     }
 
     fn size(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+        Ok(status(self, StatxFlags::SIZE)?.stx_size)
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
@@ -206,8 +206,13 @@ impl File for fs::File {
     }
 
     fn identity(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.ino())
+        Ok(status(self, StatxFlags::INO)?.stx_ino)
     }
+}
+
+/// Asks for no times. Once they have been read, Linux gives the next write new ones, and its sync has the inode to write.
+fn status(file: &fs::File, wanted: StatxFlags) -> io::Result<Statx> {
+    Ok(rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, wanted)?)
 }
 
 /// A file that is open for direct reads, whose offsets, lengths and buffers must all be aligned.

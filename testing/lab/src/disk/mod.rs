@@ -8,11 +8,11 @@ mod undo;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use scree_log::{Disk, File, Syncing};
 
 use crate::board::{Board, Gauge};
@@ -87,8 +87,9 @@ impl<D: Disk> VolatileDisk<D> {
         Ok(Some(inode))
     }
 
+    /// Like the real disk it reads no times, which would slow the next sync.
     fn inode(&self, name: &str) -> Option<u64> {
-        fs::metadata(self.undo.data.join(name)).ok().map(|metadata| metadata.ino())
+        statx(CWD, self.undo.data.join(name), AtFlags::empty(), StatxFlags::INO).ok().map(|status| status.stx_ino)
     }
 }
 
