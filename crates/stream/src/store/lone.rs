@@ -299,8 +299,11 @@ impl Lone {
         let position = records.last().map_or(0, |last| last.span.last);
         match &self.mirror {
             Some(mirror) => lock(mirror).commit((head, reach), records, saved)?,
-            // The note comes last, since the log may drop what a failed commit has synced.
-            None => head.append_with(records, |sync| sync().and_then(|()| reach.note(position, saved)))?,
+            None => {
+                // The log may now drop what a failed commit has synced, so no note of that may be left.
+                reach.sync()?;
+                head.append_with(records, |sync_voucher| reach.note_output(position, saved, sync_voucher))?;
+            }
         }
         Ok(())
     }

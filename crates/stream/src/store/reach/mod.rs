@@ -100,11 +100,20 @@ impl Reach {
         })
     }
 
-    /// The log must have synced that much.
-    pub fn note(&self, position: u64, saved: Option<Saved>) -> io::Result<()> {
-        self.update(|note, generation| {
-            (note.written, note.saved) = ((generation, position), saved.map(|saved| (generation, saved)));
-        })
+    /// Notes a commit of the receiver's while `sync` syncs its voucher. The log must have synced its batches.
+    /// If either fails, the note is taken back.
+    pub fn note_output(
+        &self,
+        position: u64,
+        saved: Option<Saved>,
+        sync: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let state = &mut *lock(&self.0);
+        let (written, saved) = ((state.generation, position), saved.map(|saved| (state.generation, saved)));
+        let note = Note { written, saved, ..state.note };
+        state.file.write_beside(note, sync).inspect_err(|_| drop(state.keep(state.note)))?;
+        (state.note, state.is_synced) = (note, true);
+        Ok(())
     }
 
     pub fn note_saved(&self, saved: Saved) -> io::Result<()> {
