@@ -1,6 +1,7 @@
 //! Gives a stream machine its disk, its port and its clock.
 
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -17,6 +18,9 @@ use super::watch::Gauge;
 /// A machine together with the clients that wait on it.
 pub trait Driven: Send + 'static {
     fn machine(&mut self) -> &mut impl Endpoint;
+
+    /// See [`Port::packet_gap`]. Only the sender goes by it.
+    fn set_packet_gap(&mut self, _gap: Duration) {}
 
     /// Passes on to clients and to the other members what has changed.
     fn publish(&mut self, now: Instant);
@@ -44,6 +48,7 @@ pub struct Driver<R> {
     /// What the far end has under way bounds this queue. An empty list only has the timer set again.
     news: mpsc::Sender<Vec<Event>>,
     port: Handle<Port>,
+    packet_gap_us: AtomicU64,
     clock: Clock,
     /// When each of the clients' reads that are under way began, oldest first.
     reads_since: Mutex<Vec<Instant>>,
@@ -66,7 +71,8 @@ impl<R: Driven> Driver<R> {
         let (news, arrivals) = mpsc::channel();
         let workers = [(Worker::Commit, commit), (Worker::Background, background)];
         let state = Mutex::new(State { role, timer_due: None, jobs_since: [None; 2], echo: None });
-        let driver = Arc::new(Driver { state, workers, news, port, clock, reads_since: Mutex::default() });
+        let (packet_gap_us, reads_since) = Default::default();
+        let driver = Arc::new(Driver { state, workers, news, port, packet_gap_us, clock, reads_since });
         for (index, (name, jobs)) in [("commit", commit_jobs), ("background", background_jobs)].into_iter().enumerate()
         {
             let (driver, store) = (driver.clone(), store.clone());
@@ -97,6 +103,10 @@ impl<R: Driven> Driver<R> {
     /// Returns at once, so that the mesh thread neither waits for the lock nor checks receipts and digests.
     pub fn handle_events(&self, events: Vec<Event>) {
         self.news.send(events).expect("the thread for news never ends");
+    }
+
+    pub fn set_packet_gap(&self, gap: Duration) {
+        self.packet_gap_us.store(gap.as_micros() as u64, Ordering::Relaxed);
     }
 
     pub fn report(&self) -> Report {
@@ -164,6 +174,7 @@ impl<R: Driven> Driver<R> {
         loop {
             let events: Vec<_> = first.into_iter().chain(arrivals.try_iter()).flatten().collect();
             self.drive(|role, now| {
+                role.set_packet_gap(Duration::from_micros(self.packet_gap_us.load(Ordering::Relaxed)));
                 events.into_iter().for_each(|event| feed(event, role.machine(), now));
                 if role.machine().poll_timeout().is_some_and(|deadline| deadline <= now) {
                     role.machine().handle_timeout(now);

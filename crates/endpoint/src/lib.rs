@@ -182,6 +182,7 @@ fn run_mesh(mesh: EventLoop<Port, impl Network>, driver: &Driver<impl Role>, exc
             }
         }
         if !events.is_empty() {
+            driver.set_packet_gap(port.packet_gap());
             driver.handle_events(std::mem::take(&mut events));
         }
     })

@@ -81,6 +81,10 @@ impl Driven for Sending {
         &mut self.leadership.seated
     }
 
+    fn set_packet_gap(&mut self, gap: Duration) {
+        self.leadership.seated.leader_mut().into_iter().for_each(|sender| sender.set_packet_gap(gap));
+    }
+
     fn publish(&mut self, now: Instant) {
         if self.leadership.publish() {
             (self.switchboard, self.has_logged_loss) = Default::default();

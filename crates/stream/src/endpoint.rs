@@ -46,6 +46,11 @@ pub trait Machine: Endpoint + Sized {
     fn set_disk_failure(&mut self, failure: Option<String>);
     fn saved_position(&self) -> u64;
     fn is_stopped(&self) -> bool;
+
+    /// When it will have a commit without any further input.
+    fn commit_due_at(&self) -> Option<Instant> {
+        None
+    }
 }
 
 /// The parts of a leader's machine that its group changes too.

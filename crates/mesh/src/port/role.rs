@@ -71,6 +71,11 @@ impl Port {
         *self = follower;
     }
 
+    /// How long after one packet the next leaves, unless it is full.
+    pub fn packet_gap(&self) -> Duration {
+        self.router.packet_gap()
+    }
+
     /// For the leader to send to its followers, several times a second.
     pub fn export_routes(&self, now: Instant) -> Routes {
         let running = self.router.exclusions(now).k_largest_by_key(SHARED_EXCLUSIONS_MAX, |&(_, left)| left);

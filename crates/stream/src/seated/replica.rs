@@ -277,9 +277,9 @@ impl<E: Machine> Endpoint for Replica<E> {
         })
     }
 
-    /// The member ticks so often that no other timer needs a wake-up of its own.
+    /// The member ticks so often that only a commit needs a wake-up of its own.
     fn poll_timeout(&self) -> Option<Instant> {
-        Some(self.member.poll_timeout())
+        self.reign().and_then(|it| it.machine.commit_due_at()).into_iter().chain([self.member.poll_timeout()]).min()
     }
 
     fn reload(&mut self, charter: &Verified<Charter>, key: SecretKey) {
