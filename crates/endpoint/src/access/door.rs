@@ -29,6 +29,14 @@ use super::lobby::{Caller, Lobby};
 use super::{Access, Holder, Lease, Quota, Right, Rights};
 
 const HANDSHAKES_MAX: usize = 1024;
+/// What the API leaves to the log, the links, the handshakes and the admin address, unless that is over half of all.
+const OTHER_FILES: usize = 6000;
+/// Clients that are being told at once that there is no room. Further ones are just closed.
+const REFUSALS_MAX: usize = 128;
+/// The state of TLS, a record that is coming in, and one that has been decrypted.
+const TLS_BYTES: usize = 42 << 10;
+/// What TLS keeps for a producer that takes no answers.
+const PRODUCERS_UNSENT_BYTES_MAX: usize = 2 << 10;
 /// Enough for fifty open pages, and for the monitoring.
 const ADMIN_CONNECTIONS_MAX: usize = 512;
 /// The admin address has no pings, so only the kernel's probes free the seat of a viewer that has vanished.
@@ -38,19 +46,21 @@ const UNSENT_BYTES_MAX: u32 = 64 << 10;
 /// Then a connection lets its calls use up what it has read, and the other connections have their turn.
 const TURN_BYTES: usize = 32 << 10;
 /// Anybody who can reach the port can earn a refusal, and must not be able to fill the log.
-const WARNING_GAP: Duration = Duration::from_secs(1);
+pub(crate) const WARNING_GAP: Duration = Duration::from_secs(1);
 
 pub(crate) struct Door {
     address: SocketAddr,
     clients: mpsc::Receiver<Client>,
 }
 
-/// Whom a door is for, and how many. Both doors together leave over a quarter of the process's file descriptors to the
-/// log, the links and a reload.
+/// Whom a door is for, and how many. Both doors together leave a quarter of the process's file descriptors, or
+/// 3,000, to the log, the links and a reload.
 #[derive(Clone)]
 pub(crate) struct Guests {
     useful_rights: &'static [Right<'static>],
     connections: Quota,
+    refusals: Quota,
+    tls_unsent_bytes_max: usize,
 }
 
 pub(crate) struct Client {
@@ -59,8 +69,13 @@ pub(crate) struct Client {
     pub holder: Holder,
     /// Set by each read that brings something.
     pub is_heard: Arc<AtomicBool>,
+    /// The most that TLS holds for it.
+    pub tls_bytes: usize,
     turn_bytes: usize,
-    _seat: Lease,
+    /// `None` if it is let in only to be told that there is none. It then has a `refusal`.
+    seat: Option<Lease>,
+    refusal: Option<Lease>,
+    refusals: Quota,
 }
 
 trait Duplex: AsyncRead + AsyncWrite + Send {}
@@ -81,16 +96,24 @@ impl Door {
 
 impl Guests {
     pub fn of_api(node: NodeId) -> Guests {
-        let useful_rights: &[_] = if node == NodeId::SENDER {
-            &[Right::Submit("")]
+        let (useful_rights, tls_unsent_bytes_max): (&[_], _) = if node == NodeId::SENDER {
+            (&[Right::Submit("")], PRODUCERS_UNSENT_BYTES_MAX)
         } else {
-            &[Right::Read, Right::Confirm(""), Right::Admin]
+            (&[Right::Read, Right::Confirm(""), Right::Admin], UNSENT_BYTES_MAX as usize)
         };
-        Guests { useful_rights, connections: Quota::new(files_max() / 2) }
+        let files = files_max();
+        let [connections, refusals] =
+            [files - OTHER_FILES.min(files / 2), REFUSALS_MAX.min(files / 32)].map(Quota::new);
+        Guests { useful_rights, connections, refusals, tls_unsent_bytes_max }
     }
 
     pub fn of_admin() -> Guests {
-        Guests { useful_rights: &[Right::Admin], connections: Quota::new(ADMIN_CONNECTIONS_MAX.min(files_max() / 16)) }
+        Guests {
+            useful_rights: &[Right::Admin],
+            connections: Quota::new(ADMIN_CONNECTIONS_MAX.min(files_max() / 16)),
+            refusals: Quota::new(0),
+            tls_unsent_bytes_max: UNSENT_BYTES_MAX as usize,
+        }
     }
 }
 
@@ -153,6 +176,14 @@ async fn keep_door(
 }
 
 impl Client {
+    pub fn has_seat(&self) -> bool {
+        self.seat.is_some()
+    }
+
+    pub fn turn_to_be_refused(&mut self) -> Option<Lease> {
+        self.refusal.take().or_else(|| self.refusals.take(&self.holder, 1))
+    }
+
     async fn admit(
         stream: TcpStream,
         access: Option<Arc<Access>>,
@@ -163,16 +194,20 @@ impl Client {
         SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
         sockopt::set_socket_keepalive(&stream, true)?;
         sockopt::set_tcp_keepidle(&stream, IDLE_PROBE_GAP)?;
-        let (stream, rights): (Pin<Box<dyn Duplex>>, _) = match access {
+        let (stream, rights, tls_bytes): (Pin<Box<dyn Duplex>>, _, _) = match access {
             Some(access) => {
-                let (stream, pass) = access.admit(stream, &has_greeted).await?;
-                (Box::pin(stream), Rights::Of(pass))
+                let (mut stream, pass) = access.admit(stream, &has_greeted).await?;
+                stream.get_mut().1.set_buffer_limit(Some(guests.tls_unsent_bytes_max));
+                (Box::pin(stream), Rights::Of(pass), TLS_BYTES + guests.tls_unsent_bytes_max)
             }
-            None => (Box::pin(stream), Rights::All),
+            None => (Box::pin(stream), Rights::All, 0),
         };
         let holder = rights.holder(guests.useful_rights);
-        let _seat = guests.connections.take(&holder, 1).context("too many connections are already open")?;
-        Ok(Client { stream, rights, holder, is_heard: Arc::default(), turn_bytes: 0, _seat })
+        let (seat, refusals) = (guests.connections.take(&holder, 1), guests.refusals);
+        let refusal =
+            seat.is_none().then(|| refusals.take(&holder, 1).context("too many connections are already open"));
+        let (refusal, is_heard) = (refusal.transpose()?, Arc::default());
+        Ok(Client { stream, rights, holder, is_heard, tls_bytes, turn_bytes: 0, seat, refusal, refusals })
     }
 
     /// Once its pass is withdrawn, not another byte goes either way.

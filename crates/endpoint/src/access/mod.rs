@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use anyhow::Result;
-pub(crate) use door::{Client, Door, Guests, for_admins};
+pub(crate) use door::{Client, Door, Guests, WARNING_GAP, for_admins};
 use futures_util::task::AtomicWaker;
 pub use policy::Policy;
 pub(crate) use quota::{Holder, Lease, Quota};
@@ -76,7 +76,9 @@ impl Access {
         let mut state = self.lock();
         state.policy.check(&credential)?;
         let pass = Arc::new(Pass { credential, withdrawn: AtomicBool::new(false), task: AtomicWaker::new() });
-        state.passes.retain(|pass| pass.strong_count() > 0);
+        if state.passes.len() == state.passes.capacity() {
+            state.passes.retain(|pass| pass.strong_count() > 0);
+        }
         state.passes.push(Arc::downgrade(&pass));
         Ok((stream, pass))
     }

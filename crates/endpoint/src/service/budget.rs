@@ -7,15 +7,22 @@ use tonic::Status;
 
 use crate::access::{Holder, Lease, Quota};
 
-/// For connections and calls. A connection that finds no room, for itself or for a call, is closed.
-const SEATS_BYTES: usize = 768 << 20;
-/// The buffers of TLS and HTTP/2, and the least window.
-const CONNECTION_BYTES: usize = WINDOW_BYTES_MIN + (96 << 10);
-/// Its task, its headers, a short request and the answers that wait.
-const CALL_BYTES: usize = 40 << 10;
+/// For connections and calls. Each pays for its least, and for more only while it holds more.
+const SEATS_BYTES: usize = 1312 << 20;
+/// A new connection must leave this much to those that are there, and the second to those of its own certificate.
+const SPARE_BYTES: usize = 128 << 20;
+const OWN_SPARE_BYTES: usize = 16 << 20;
+/// Long frames and backlogs must leave this much, so that no bulk can hold up a command.
+const COMMANDS_BYTES: usize = 4 << 20;
+/// HTTP/2's state and its buffers, at their first size.
+const CONNECTION_BYTES: usize = 32 << 10;
+/// Its task, its headers, gRPC's buffers and the answers that wait.
+pub const CALL_BYTES: usize = 40 << 10;
+/// Once the headers are gone, and while no answer waits.
+pub const FLOWING_CALL_BYTES: usize = 12 << 10;
 
-/// For requests that have come and are not yet looked at. Each new connection gets a share of what is left, so that a
-/// few are fast and many still fit.
+/// How much may come before it is looked at. Each new connection gets a share of what is left, so that a few are fast
+/// and many still fit. What does come is paid for out of the seats.
 const WINDOWS_BYTES: usize = 256 << 20;
 const WINDOWS_SHARE: usize = 32;
 pub const WINDOW_BYTES_MIN: usize = 128 << 10;
@@ -24,11 +31,11 @@ pub const WINDOW_BYTES_MIN: usize = 128 << 10;
 const BULK_BYTES: usize = 128 << 20;
 /// A request that is no longer needs none of that, so that no bulk can hold up a command.
 pub const SHORT_REQUEST_BYTES_MAX: usize = 4 << 10;
-/// For what has come of long requests that wait for such room. A call that finds none of this either ends at once.
+/// The most that may have come of long requests that wait for such room. A call beyond it ends at once.
 const PARKED_BYTES: usize = 128 << 20;
 
 /// Further calls of each kind are turned away until one ends.
-const SUBMITS_MAX: usize = 10_000;
+const SUBMITS_MAX: usize = 16_000;
 /// A stalled one holds about three responses.
 const READS_MAX: usize = 256;
 const REFLECTIONS_MAX: usize = 64;
@@ -52,6 +59,9 @@ pub struct Allowance {
     pub parked_bytes: watch::Sender<usize>,
 }
 
+/// Pays for a buffer that grows.
+pub struct Rent(Lease);
+
 /// Bytes that wait outside their connection's window, where they would hold up the very calls that they wait for.
 pub struct Parked {
     lease: Lease,
@@ -68,8 +78,13 @@ impl Default for Budget {
 }
 
 impl Allowance {
-    pub fn connection(&self) -> Option<Lease> {
-        self.extra(CONNECTION_BYTES)
+    pub fn connection(&self, tls_bytes: usize) -> Option<Lease> {
+        let mut seat = Some(self.rent().0).filter(|_| self.budget.seats.free() > SPARE_BYTES)?;
+        seat.resize_leaving(CONNECTION_BYTES + tls_bytes, OWN_SPARE_BYTES).map(|()| seat)
+    }
+
+    pub fn rent(&self) -> Rent {
+        Rent(self.budget.seats.empty_lease(&self.holder))
     }
 
     pub fn call(&self) -> Option<Lease> {
@@ -99,6 +114,13 @@ impl Allowance {
         let lease = self.budget.parked.take(&self.holder, bytes).ok_or_else(busy)?;
         self.parked_bytes.send_modify(|sum| *sum += bytes);
         Ok(Parked { lease, sum: self.parked_bytes.clone() })
+    }
+}
+
+impl Rent {
+    pub fn raise_to(&mut self, bytes: usize) -> Result<(), Status> {
+        let spare_bytes = if bytes > 2 * SHORT_REQUEST_BYTES_MAX { COMMANDS_BYTES } else { 0 };
+        self.0.resize_leaving(bytes, spare_bytes).ok_or_else(busy)
     }
 }
 

@@ -13,11 +13,12 @@ use tonic::codegen::http::{HeaderMap, HeaderValue, Request, Response};
 use tonic::codegen::{Body as _, Service};
 use tonic::service::Routes;
 
-use super::budget::{Allowance, Budget, SHORT_REQUEST_BYTES_MAX};
+use super::budget::{Allowance, Budget, CALL_BYTES, FLOWING_CALL_BYTES, SHORT_REQUEST_BYTES_MAX};
 use super::requests::{Limit, Requests};
 use crate::access::{Lease, Quota, Right, Rights};
 
 const SUBMIT: &str = "/scree.v1.Sender/Submit";
+const WATCH: &str = "/grpc.health.v1.Health/Watch";
 /// Room for the framing of a full request of one-byte payloads. A longer request is not even decoded, and ends its
 /// call.
 const SUBMIT_BYTES_MAX: usize = 4 * REQUEST_BYTES_MAX;
@@ -44,12 +45,15 @@ impl Call {
         match seats.map(|seats| seats.take(&self.allowance.holder, 1)) {
             Some(None) => {
                 let refusal = Status::unavailable("too many calls are already open").into_http();
-                self.respond(refusal, &mut reply).await;
+                self.respond(refusal, &mut reply, CALL_BYTES).await;
                 return;
             }
             seat => self.leases.extend(seat.flatten()),
         }
         let (mut head, body) = request.into_parts();
+        // Each producer keeps these two open, and their answers are short.
+        let is_light = head.uri.path() == WATCH || head.uri.path() == SUBMIT && seats.is_some();
+        let flowing_bytes = if is_light { FLOWING_CALL_BYTES } else { CALL_BYTES };
         let (requests, feed) = Requests::new(body, self.allowance.clone(), limit);
         head.extensions.insert(self.rights.clone());
         head.extensions.insert(self.allowance.clone());
@@ -62,26 +66,38 @@ impl Call {
         tokio::select! {
             biased;
             Err(_) = feed => {}
-            _ = self.answer(Request::from_parts(head, body), &mut reply) => {}
+            _ = self.answer(Request::from_parts(head, body), &mut reply, flowing_bytes) => {}
         }
     }
 
     /// This and those below give `None` if the client has left.
-    async fn answer(mut self, request: Request<Body>, reply: &mut SendResponse<Bytes>) -> Option<()> {
+    async fn answer(
+        mut self,
+        request: Request<Body>,
+        reply: &mut SendResponse<Bytes>,
+        flowing_bytes: usize,
+    ) -> Option<()> {
         let Ok(response) = tokio::select! {
             response = self.api.call(request) => response,
             _ = poll_fn(|context| reply.poll_reset(context)) => return None,
         };
-        self.respond(response, reply).await
+        self.respond(response, reply, flowing_bytes).await
     }
 
-    async fn respond(self, response: Response<Body>, reply: &mut SendResponse<Bytes>) -> Option<()> {
+    /// The call pays `flowing_bytes` while no answer waits for the client.
+    async fn respond(
+        mut self,
+        response: Response<Body>,
+        reply: &mut SendResponse<Bytes>,
+        flowing_bytes: usize,
+    ) -> Option<()> {
         let (mut head, mut body) = response.into_parts();
         if body.is_end_stream() {
             head.headers = self.farewell(head.headers);
             return reply.send_response(Response::from_parts(head, ()), true).ok().map(drop);
         }
         let mut stream = reply.send_response(Response::from_parts(head, ()), false).ok()?;
+        self.leases[0].resize(flowing_bytes)?;
         loop {
             let next = poll_fn(|context| Pin::new(&mut body).poll_frame(context));
             let frame = tokio::select! {
@@ -89,10 +105,20 @@ impl Call {
                 _ = poll_fn(|context| stream.poll_reset(context)) => return None,
             };
             match frame.into_data() {
-                Ok(data) => send(&mut stream, data).await?,
+                Ok(data) => self.send(&mut stream, data, flowing_bytes).await?,
                 Err(frame) => return stream.send_trailers(self.farewell(frame.into_trailers().ok()?)).ok(),
             }
         }
+    }
+
+    /// Waits until nearly all before it is written. A call that cannot pay for that is reset.
+    async fn send(&mut self, stream: &mut SendStream<Bytes>, data: Bytes, flowing_bytes: usize) -> Option<()> {
+        stream.reserve_capacity(1);
+        self.leases[0].resize(if stream.capacity() == 0 { CALL_BYTES } else { flowing_bytes })?;
+        while stream.capacity() == 0 {
+            poll_fn(|context| stream.poll_capacity(context)).await?.ok()?;
+        }
+        stream.send_data(data, false).ok()
     }
 
     fn farewell(self, mut headers: HeaderMap) -> HeaderMap {
@@ -133,13 +159,4 @@ fn terms<'a>(path: &str, rights: &Rights, budget: &'a Budget) -> (Option<&'a Quo
     } else {
         (None, Limit { refusal: Status::permission_denied, ..limit(SHORT_REQUEST_BYTES_MAX) })
     }
-}
-
-/// Waits until nearly all before it is written.
-async fn send(stream: &mut SendStream<Bytes>, data: Bytes) -> Option<()> {
-    stream.reserve_capacity(1);
-    while stream.capacity() == 0 {
-        poll_fn(|context| stream.poll_capacity(context)).await?.ok()?;
-    }
-    stream.send_data(data, false).ok()
 }

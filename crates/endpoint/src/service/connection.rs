@@ -13,6 +13,7 @@ use tonic::service::Routes;
 use super::budget::{Allowance, WINDOW_BYTES_MIN};
 use super::call::Call;
 use super::pace::Pace;
+use super::refusal::turn_away;
 use super::toll::{CALLS_MAX, HEADERS_BYTES_MAX, Toll};
 use crate::access::{Client, Lease};
 
@@ -32,7 +33,14 @@ const FRAMES_PER_WINDOW_MIN: u32 = 16;
 
 /// Ends when the client leaves, falls silent or asks for more than its allowance.
 pub async fn serve(client: Client, api: Routes, allowance: Allowance, pace: Pace) -> Option<()> {
-    let (_seat, window) = (allowance.connection()?, allowance.window());
+    if !client.has_seat() {
+        return Box::pin(turn_away(client, "too many connections are open for the endpoint's limit on files")).await;
+    }
+    let Some(_seat) = allowance.connection(client.tls_bytes) else {
+        return Box::pin(turn_away(client, "too many connections are open for the memory that this client may use"))
+            .await;
+    };
+    let window = allowance.window();
     let (rights, is_heard) = (client.rights.clone(), client.is_heard.clone());
     let window_bytes = (WINDOW_BYTES_MIN + window.as_ref().map_or(0, Lease::amount)) as u32;
     let (reader, writer) = tokio::io::split(client);

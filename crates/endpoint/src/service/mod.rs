@@ -4,6 +4,7 @@ mod budget;
 mod call;
 mod connection;
 mod pace;
+mod refusal;
 mod requests;
 mod toll;
 
@@ -22,6 +23,9 @@ use self::pace::Paces;
 pub use self::requests::Bypass;
 use crate::access::{Access, Door, Guests};
 
+/// After a failover all producers call at once. The kernel cuts this to its own limit.
+const BACKLOG: i32 = 1 << 15;
+
 /// Serves on threads of its own.
 pub fn start<F: Future<Output: Send> + Send + 'static>(
     address: SocketAddr,
@@ -33,6 +37,7 @@ pub fn start<F: Future<Output: Send> + Send + 'static>(
     let _context = runtime.enter();
     let listener = bind(address, callers)?;
     listener.set_nonblocking(true)?;
+    rustix::net::listen(&listener, BACKLOG)?;
     runtime.spawn(serve(Door::open(TcpListener::from_std(listener)?, access, guests)?));
     Ok(runtime)
 }

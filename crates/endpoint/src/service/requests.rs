@@ -10,7 +10,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 use tonic::{Request, Status};
 
-use super::budget::{Allowance, Parked, SHORT_REQUEST_BYTES_MAX};
+use super::budget::{Allowance, Parked, Rent, SHORT_REQUEST_BYTES_MAX};
 use crate::access::Lease;
 
 /// gRPC's: whether the request is compressed, and its length.
@@ -23,7 +23,7 @@ const ROOM_CHECK_GAP: Duration = Duration::from_millis(20);
 
 pub struct Requests {
     /// The window bounds these two, since it opens only for what has been used up.
-    arrived: Arc<Mutex<Vec<u8>>>,
+    arrived: Arc<Mutex<Arrived>>,
     unread: Bytes,
     unreleased_bytes: usize,
     window: FlowControl,
@@ -33,6 +33,13 @@ pub struct Requests {
     limit: Limit,
     room: Option<Lease>,
     count: usize,
+}
+
+struct Arrived {
+    bytes: Vec<u8>,
+    rent: Rent,
+    /// There was no room, and so the call ends.
+    refusal: Option<Status>,
 }
 
 pub struct Limit {
@@ -53,7 +60,7 @@ impl Requests {
         allowance: Allowance,
         limit: Limit,
     ) -> (Requests, impl Future<Output = Result<(), h2::Error>>) {
-        let (arrived, (ring, bell)) = (Arc::new(Mutex::new(Vec::new())), mpsc::channel(1));
+        let (arrived, (ring, bell)) = (Arc::new(Mutex::new(Arrived::new(&allowance))), mpsc::channel(1));
         let requests = Requests {
             arrived: arrived.clone(),
             unread: Bytes::new(),
@@ -67,7 +74,9 @@ impl Requests {
         };
         let feed = async move {
             while let Some(frame) = body.data().await {
-                arrived.lock().expect("nothing panics under this lock").extend_from_slice(&frame?);
+                if !arrived.lock().expect("nothing panics under this lock").push(&frame?) {
+                    break;
+                }
                 ring.try_send(()).ok();
             }
             Ok(())
@@ -94,16 +103,20 @@ impl Requests {
             tokio::task::yield_now().await;
         }
         let mut request = Vec::with_capacity(PREFIX_BYTES);
-        match self.fill(&mut request, PREFIX_BYTES).await {
-            Err(_) if request.is_empty() => return Ok(None),
-            filled => filled?,
+        if !self.await_unread().await? {
+            return Ok(None);
         }
+        self.fill(&mut request, PREFIX_BYTES).await?;
         let (bytes, Limit { bytes_max, refusal }) = ((&request[1..]).get_u32() as usize, &self.limit);
         if bytes > *bytes_max {
             return Err(refusal(format!("a request has {bytes} bytes, and this client's limit here is {bytes_max}")));
         }
         if bytes > SHORT_REQUEST_BYTES_MAX && self.room.is_none() {
             self.room = Some(self.await_room(room_bytes(bytes, *bytes_max)).await?);
+        }
+        let mut rent = self.allowance.rent();
+        if self.room.is_none() && bytes > self.unread.len() {
+            rent.raise_to(bytes)?;
         }
         request.reserve_exact(bytes);
         self.fill(&mut request, PREFIX_BYTES + bytes).await?;
@@ -131,12 +144,8 @@ impl Requests {
 
     async fn fill(&mut self, request: &mut Vec<u8>, bytes: usize) -> Result<(), Status> {
         while request.len() < bytes {
-            while self.unread.is_empty() {
-                self.unread = std::mem::take(&mut *self.arrived.lock().expect("nothing panics under this lock")).into();
-                self.unreleased_bytes = self.unread.len();
-                if self.unread.is_empty() && self.bell.recv().await.is_none() {
-                    return Err(Status::internal("the call ended within a request"));
-                }
+            if !self.await_unread().await? {
+                return Err(Status::internal("the call ended within a request"));
             }
             request.extend_from_slice(&self.unread.split_to(self.unread.len().min(bytes - request.len())));
             if self.unread.is_empty() {
@@ -145,6 +154,49 @@ impl Requests {
             }
         }
         Ok(())
+    }
+
+    /// Says whether there is any, or the client has closed its side.
+    async fn await_unread(&mut self) -> Result<bool, Status> {
+        while !self.refill_unread()? {
+            if self.bell.recv().await.is_none() {
+                return self.refill_unread();
+            }
+        }
+        Ok(true)
+    }
+
+    fn refill_unread(&mut self) -> Result<bool, Status> {
+        if self.unread.is_empty() {
+            let arrived = &mut *self.arrived.lock().expect("nothing panics under this lock");
+            arrived.refusal.take().map_or(Ok(()), Err)?;
+            if !arrived.bytes.is_empty() {
+                self.unread = Bytes::from_owner(std::mem::replace(arrived, Arrived::new(&self.allowance)));
+                self.unreleased_bytes = self.unread.len();
+            }
+        }
+        Ok(!self.unread.is_empty())
+    }
+}
+
+impl Arrived {
+    fn new(allowance: &Allowance) -> Arrived {
+        Arrived { bytes: Vec::new(), rent: allowance.rent(), refusal: None }
+    }
+
+    /// Says whether there was room.
+    fn push(&mut self, frame: &[u8]) -> bool {
+        self.bytes.extend_from_slice(frame);
+        if let Err(refusal) = self.rent.raise_to(self.bytes.capacity()) {
+            (self.bytes, self.refusal) = (Vec::new(), Some(refusal));
+        }
+        self.refusal.is_none()
+    }
+}
+
+impl AsRef<[u8]> for Arrived {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
     }
 }
 

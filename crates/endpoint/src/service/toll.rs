@@ -11,7 +11,7 @@ use tokio::io::{AsyncRead, ReadBuf};
 use tokio::sync::mpsc;
 use tokio::time::{Sleep, sleep_until};
 
-use super::budget::Allowance;
+use super::budget::{Allowance, Rent};
 use super::pace::{Pace, TIME_PER_CALL, TIME_PER_FRAME, TIME_PER_HEADER_BYTE, TIME_PER_VISIT};
 use crate::access::{Holder, Lease, Quota};
 
@@ -41,7 +41,7 @@ const PRIORITY: u8 = 0x20;
 /// HPACK's for "the table now has no room".
 const EMPTY_THE_TABLE: u8 = 0x20;
 
-/// What a call holds until its last answer is written.
+/// What a call holds until its last answer is written. Its memory comes first.
 pub type Ticket = Vec<Lease>;
 
 pub struct Toll<R> {
@@ -63,6 +63,8 @@ pub struct Toll<R> {
     /// Of the headers that are coming in.
     block_bytes: usize,
     longest_bytes: usize,
+    /// For what that has added to the buffer.
+    growth: Rent,
     table: Table,
     /// A path in the table holds on to the whole buffer that it came in.
     buffers: VecDeque<Lease>,
@@ -89,6 +91,7 @@ impl<R> Toll<R> {
         let (tickets, issued) = mpsc::unbounded_channel();
         let mut toll = Toll {
             client,
+            growth: allowance.rent(),
             allowance,
             pace,
             time: Duration::ZERO,
@@ -131,7 +134,7 @@ impl<R> Toll<R> {
 
     fn charge(&mut self, head: &Head) -> Option<()> {
         self.time += TIME_PER_FRAME;
-        self.longest_bytes = self.longest_bytes.max(head.bytes);
+        self.charge_length(head.bytes)?;
         match (head.kind, self.table) {
             (SETTINGS, Table::Allowed) if head.flags & ACK != 0 => self.table = Table::Forbidden,
             (HEADERS, Table::Forbidden) if head.empties_table => {
@@ -154,6 +157,15 @@ impl<R> Toll<R> {
         }
     }
 
+    fn charge_length(&mut self, bytes: usize) -> Option<()> {
+        self.longest_bytes = self.longest_bytes.max(bytes);
+        self.growth.raise_to(self.buffer_bytes() - BUFFER_BYTES_MIN).ok()
+    }
+
+    fn buffer_bytes(&self) -> usize {
+        BUFFER_BYTES_MIN.max(BUFFER_FRAMES_MAX * self.longest_bytes)
+    }
+
     fn charge_call(&mut self) -> Option<()> {
         self.time += TIME_PER_CALL;
         let ticket = vec![self.allowance.call()?, self.open_calls.take(&Holder::Anybody, 1)?];
@@ -167,12 +179,11 @@ impl<R> Toll<R> {
         let block_bytes = earlier_bytes + bytes;
         self.time += TIME_PER_HEADER_BYTE * bytes as u32;
         self.block_bytes = Some(block_bytes).filter(|&bytes| bytes <= BLOCK_BYTES_MAX)?;
-        self.longest_bytes = self.longest_bytes.max(block_bytes);
+        self.charge_length(block_bytes)?;
         if self.table != Table::Emptied {
             // Each is as large as any before it, so the last ones cover whichever are in the table.
             self.buffers.truncate(TABLE_PATHS_MAX - 1);
-            let buffer_bytes = BUFFER_BYTES_MIN.max(BUFFER_FRAMES_MAX * self.longest_bytes);
-            self.buffers.push_front(self.allowance.extra(buffer_bytes)?);
+            self.buffers.push_front(self.allowance.extra(self.buffer_bytes())?);
         }
         Some(())
     }

@@ -67,6 +67,12 @@ async fn call(calls: &SendRequest<Bytes>, method: &str, message: impl prost::Mes
     (&mut response).await.ok().map(|_| (response, requests))
 }
 
+pub fn start_with_files(mesh: &Mesh, node: &str, files: usize) -> Process {
+    let limited = format!("ulimit -n {files}; exec \"$0\" {node} --config {node}/config.toml 2> {node}.log");
+    let mut shell = Command::new("sh");
+    Process(shell.args(["-c", &limited, env!("CARGO_BIN_EXE_scree")]).current_dir(mesh.path("")).spawn().unwrap())
+}
+
 pub fn peak_mib(mesh: &mut Mesh, node: &str) -> u64 {
     let status = fs::read_to_string(format!("/proc/{}/status", mesh.process(node).id())).unwrap();
     status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap().parse::<u64>().unwrap() >> 10
@@ -76,9 +82,10 @@ pub fn peak_mib(mesh: &mut Mesh, node: &str) -> u64 {
 async fn no_certificate_takes_all_calls() {
     for name in ["onlooker", "rival"] {
         let (mesh, plant) = running_mesh();
-        let (connection, mut calls) = (connect(&mesh, "sender", Some(name)).await, Vec::new());
-        for _ in 0..10_000 {
-            calls.extend(open(&connection, SUBMIT).await);
+        let connections = [connect(&mesh, "sender", Some(name)).await, connect(&mesh, "sender", Some(name)).await];
+        let mut calls = Vec::new();
+        for connection in connections.iter().cycle().take(16_000) {
+            calls.extend(open(connection, SUBMIT).await);
         }
         for (response, _) in &mut calls {
             response.await.ok();
@@ -174,10 +181,7 @@ fn connections_leave_descriptors_for_the_log_and_for_a_reload() {
     let mut mesh = guarded_mesh();
     mesh.configure_stream(|stream| stream.segment_bytes = 100_000);
     ["r0", "r1", "sender"].into_iter().for_each(|node| mesh.start(node));
-    let limited = "ulimit -n 400; exec \"$0\" receiver --config receiver/config.toml 2> receiver.log";
-    let mut shell = Command::new("sh");
-    let receiver =
-        Process(shell.args(["-c", limited, env!("CARGO_BIN_EXE_scree")]).current_dir(mesh.path("")).spawn().unwrap());
+    let receiver = start_with_files(&mesh, "receiver", 400);
     let (plant, scada) = (client(&mesh, "plant", "--submit *"), client(&mesh, "scada", "--read"));
     client(&mesh, "hog", "--read");
     mesh.succeed(&format!("send {plant}"), "ready\n");

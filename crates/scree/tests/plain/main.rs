@@ -4,6 +4,7 @@ mod access;
 mod anchor;
 mod bad_input;
 mod clients;
+mod crowds;
 mod frames;
 mod greed;
 mod groups;
