@@ -21,7 +21,7 @@ use crate::access::{client, guarded_mesh, tls_config};
 use crate::clients::{channel, ready_mesh, request, submit};
 use crate::mesh::{Mesh, Process, lines, wait_until};
 
-const SUBMIT: &str = "scree.v1.Sender/Submit";
+pub const SUBMIT: &str = "scree.v1.Sender/Submit";
 const READ: &str = "scree.v1.Receiver/Read";
 const HEALTH: &str = "grpc.health.v1.Health/Check";
 
@@ -38,7 +38,7 @@ pub fn running_mesh() -> (Mesh, String) {
 }
 
 /// It takes none of the answers' data.
-async fn connect(mesh: &Mesh, node: &str, client: Option<&str>) -> SendRequest<Bytes> {
+pub async fn connect(mesh: &Mesh, node: &str, client: Option<&str>) -> SendRequest<Bytes> {
     let (socket, mut builder) =
         (tokio::net::TcpStream::connect(mesh.api(node)).await.unwrap(), h2::client::Builder::new());
     builder.initial_window_size(0);
@@ -54,7 +54,7 @@ async fn connect(mesh: &Mesh, node: &str, client: Option<&str>) -> SendRequest<B
 }
 
 /// `None` once the endpoint has hung up.
-async fn open(calls: &SendRequest<Bytes>, method: &str) -> Option<Call> {
+pub async fn open(calls: &SendRequest<Bytes>, method: &str) -> Option<Call> {
     let request = Request::post(format!("http://scree/{method}")).header("content-type", "application/grpc");
     calls.clone().ready().await.ok()?.send_request(request.body(()).unwrap(), false).ok()
 }
@@ -62,9 +62,12 @@ async fn open(calls: &SendRequest<Bytes>, method: &str) -> Option<Call> {
 /// Returns once the endpoint has answered its headers.
 async fn call(calls: &SendRequest<Bytes>, method: &str, message: impl prost::Message) -> Option<Call> {
     let (mut response, mut requests) = open(calls, method).await?;
-    let body = [&[0][..], &(message.encoded_len() as u32).to_be_bytes(), &message.encode_to_vec()].concat();
-    requests.send_data(body.into(), true).ok()?;
+    requests.send_data(framed(message), true).ok()?;
     (&mut response).await.ok().map(|_| (response, requests))
+}
+
+pub fn framed(message: impl prost::Message) -> Bytes {
+    [&[0][..], &(message.encoded_len() as u32).to_be_bytes(), &message.encode_to_vec()].concat().into()
 }
 
 pub fn start_with_files(mesh: &Mesh, node: &str, files: usize) -> Process {

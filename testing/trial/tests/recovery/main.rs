@@ -8,6 +8,7 @@ mod damage;
 mod damaged_anchors;
 mod histories;
 mod inputs;
+mod lingering;
 mod losses;
 mod marks;
 mod mixtures;

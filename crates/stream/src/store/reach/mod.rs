@@ -175,3 +175,20 @@ impl State {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use scree_log::SimDisk;
+
+    use super::*;
+
+    #[test]
+    fn the_note_of_a_commit_whose_voucher_fails_is_taken_back() {
+        let anchor = Arc::new(SimDisk::default());
+        let open = || Reach::open(anchor.clone(), Lineage::default(), false).unwrap();
+        let reach = open();
+        reach.note_output(1, None, || Ok(())).unwrap();
+        reach.note_output(2, None, || Err(io::ErrorKind::StorageFull.into())).unwrap_err();
+        assert_eq!([reach.written().position, open().written().position], [1, 1]);
+    }
+}

@@ -1,0 +1,31 @@
+//! Requests share one commit for each packet. A step of the world is longer than that, so these move the clock by hand.
+
+use super::*;
+
+const PACKET_GAP: Duration = Duration::from_millis(2);
+
+/// Returns how many more messages are synced.
+fn submit(world: &mut World, first_seq: u64, payloads: &[Vec<u8>]) -> u64 {
+    let before = sender_report(world).synced_through;
+    assert_eq!(reason(sender(world).handle_submit("early", first_seq, payloads)), None);
+    run_commits(world);
+    sender_report(world).synced_through - before
+}
+
+#[test]
+fn only_a_partial_batch_soon_after_a_commit_waits_and_a_timer_ends_that() -> Outcome {
+    let world = &mut world()?;
+    sender(world).set_packet_gap(PACKET_GAP);
+    assert_eq!([1, 2, 3].map(|seq| submit(world, seq, &[vec![7]])), [1, 0, 0]);
+    let accepted = std::iter::from_fn(|| sender(world).poll_answer()).map(|(_, answer)| answer.accepted_through).max();
+    assert_eq!(accepted, Some(1));
+
+    let due = sender(world).poll_timeout().unwrap();
+    assert_eq!(due, world.now + PACKET_GAP * 9 / 8);
+    world.now = due;
+    assert_eq!(submit(world, 4, &[]), 2);
+
+    let long = [vec![7; PAYLOAD_BYTES_MAX]];
+    assert_eq!([4, 5].map(|seq| submit(world, seq, &long)), [0, 2]);
+    Ok(())
+}
