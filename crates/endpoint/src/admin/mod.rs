@@ -1,6 +1,7 @@
-//! The operator's view of an endpoint, over HTTP. Only the orders in `group` change anything.
+//! The operator's view of an endpoint, over HTTP. Only `group` and `membership` change anything.
 
 mod group;
+mod membership;
 mod pace;
 mod page;
 mod relays;
@@ -39,6 +40,7 @@ const INDEX: &str = "\
 /layout        where those relays lie between the endpoints
 /exclusions    every exclusion so far
 /evidence/ID   the file that `scree evidence verify` checks
+/membership    the log that `scree publish` has put here
 
 POST /group/handover[/NAME]  passes the lead to another member
 POST /group/excuse/NAME      lets a group that waits for that member go on without it
@@ -71,7 +73,7 @@ impl<R: Role> Admin<R> {
         Admin { watch, driver, exclusions, papers, places: Mutex::default() }
     }
 
-    pub fn routes(self) -> Router {
+    pub fn routes(self, reloader: scree_node::reload::Handle) -> Router {
         let front = if self.papers.charter().node.end() == NodeId::SENDER {
             page::routes()
         } else {
@@ -92,7 +94,7 @@ impl<R: Role> Admin<R> {
             .merge(group::routes(self.driver.clone()))
             .fallback((StatusCode::NOT_FOUND, INDEX))
             .with_state(Arc::new(self));
-        pace::limit(routes)
+        pace::limit(routes.merge(membership::routes(reloader)))
     }
 
     async fn status(State(admin): State<Arc<Self>>) -> Json<Status> {

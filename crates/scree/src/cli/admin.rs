@@ -125,6 +125,15 @@ impl Admin {
         Ok(printable(words.trim()))
     }
 
+    /// Gets what is at `path`, or puts `file` there, for a request that may take long.
+    pub fn exchange(&self, path: &str, file: Option<&[u8]>, patience: Duration) -> Result<String> {
+        let (url, patience) = (format!("{}{path}", self.address), Some(patience));
+        self.read(match file {
+            None => self.agent.get(url).config().timeout_global(patience).build().call(),
+            Some(file) => self.agent.put(url).config().timeout_global(patience).build().send(file),
+        })
+    }
+
     fn ask(self) -> Result<Answer> {
         let json = self.read(self.agent.get(format!("{}/status", self.address)).call())?;
         let status = serde_json::from_str(&json).context("its answer is not an endpoint's status")?;

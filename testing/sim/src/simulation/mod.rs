@@ -3,6 +3,7 @@
 mod decisions;
 mod faults;
 mod papers;
+mod reload;
 mod turns;
 
 use std::collections::BTreeSet;
