@@ -56,6 +56,8 @@ pub const REWRITE_REST: Duration = Duration::from_millis(500);
 /// The log is tended this often, and after each `TEND_BYTES` appended.
 pub const TEND_PERIOD: Duration = Duration::from_millis(100);
 pub const TEND_BYTES: u64 = 16 << 20;
+/// With this much between two tendings, or 20 MB/s, zeroing spare files delays commits more than it speeds them up.
+pub const TORRENT_BYTES: u64 = 2 << 20;
 /// Each tending checks this much of the log for rot: 5 MB/s on an idle stream.
 pub const SCRUB_BYTES: usize = 512 << 10;
 /// It also checks as much as was appended, so that it gains on a log that grows and is pruned: twice the rated load.

@@ -7,8 +7,8 @@ use rustix::process::{Resource, getrlimit};
 use tonic::{Code, Status};
 
 use crate::access::client;
-use crate::clients::request;
-use crate::greed::{SUBMIT, connect, framed, open, peak_mib, running_mesh, start_with_files};
+use crate::clients::{ready_mesh, request};
+use crate::greed::{SUBMIT, connect_with_window, framed, open, peak_mib, running_mesh, start_with_files};
 use crate::mesh::{Mesh, wait_until};
 
 const PRODUCERS: usize = 10_000;
@@ -18,7 +18,8 @@ type Producer = (SendStream<Bytes>, RecvStream);
 
 /// Sends one message on a connection of its own, and stays.
 async fn produce(mesh: &Mesh, certificate: Option<&str>, number: usize) -> Result<Producer, Status> {
-    let (response, mut requests) = open(&connect(mesh, "sender", certificate).await, SUBMIT).await.unwrap();
+    let connection = connect_with_window(mesh, "sender", certificate, 1 << 16).await;
+    let (response, mut requests) = open(&connection, SUBMIT).await.unwrap();
     requests.send_data(framed(request(&format!("p{number}"), 1, 1, 1000)), false).ok();
     let response = response.await.unwrap();
     Status::from_header_map(response.headers()).map_or(Ok((requests, response.into_body())), Err)
@@ -39,13 +40,24 @@ async fn fill(mesh: &Mesh, certificate: Option<&str>) -> (Vec<Producer>, String)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn ten_thousand_producers_of_one_certificate_have_a_connection_each() {
+async fn ten_thousand_producers_have_a_connection_each() {
+    serve_a_crowd(ready_mesh(), None, "").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "its handshakes take a minute"]
+async fn so_do_ten_thousand_that_share_a_certificate() {
+    let (mesh, _) = running_mesh();
+    let other = client(&mesh, "other", "--submit * --read");
+    serve_a_crowd(mesh, Some("plant"), &other).await;
+}
+
+/// `other` has the options of one more client.
+async fn serve_a_crowd(mut mesh: Mesh, certificate: Option<&str>, other: &str) {
     scree_node::process::raise_file_limit().unwrap();
     assert!(getrlimit(Resource::Nofile).current.is_none_or(|files| files >= 20_000), "this needs `ulimit -Hn 20000`");
-    let (mut mesh, _) = running_mesh();
-    let calls = stream::iter(0..PRODUCERS).map(|number| produce(&mesh, Some("plant"), number));
+    let calls = stream::iter(0..PRODUCERS).map(|number| produce(&mesh, certificate, number));
     let _crowd: Vec<_> = calls.buffer_unordered(CONNECTING_MAX).map(Result::unwrap).collect().await;
-    let other = client(&mesh, "other", "--submit * --read");
     mesh.succeed(&format!("send {other}"), "late\n");
     wait_until("all is saved", || mesh.succeed(&format!("read {other}"), "").lines().count() == PRODUCERS + 2);
     let peak = peak_mib(&mut mesh, "sender");

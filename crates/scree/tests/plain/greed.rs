@@ -38,10 +38,14 @@ pub fn running_mesh() -> (Mesh, String) {
 }
 
 /// It takes none of the answers' data.
-pub async fn connect(mesh: &Mesh, node: &str, client: Option<&str>) -> SendRequest<Bytes> {
+async fn connect(mesh: &Mesh, node: &str, client: Option<&str>) -> SendRequest<Bytes> {
+    connect_with_window(mesh, node, client, 0).await
+}
+
+pub async fn connect_with_window(mesh: &Mesh, node: &str, client: Option<&str>, bytes: u32) -> SendRequest<Bytes> {
     let (socket, mut builder) =
         (tokio::net::TcpStream::connect(mesh.api(node)).await.unwrap(), h2::client::Builder::new());
-    builder.initial_window_size(0);
+    builder.initial_window_size(bytes);
     let Some(client) = client else {
         let (calls, connection) = builder.handshake(socket).await.unwrap();
         tokio::spawn(connection);

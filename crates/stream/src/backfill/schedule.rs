@@ -3,13 +3,15 @@
 use scree_base::Instant;
 
 use crate::limits::{
-    CHECKPOINT_PERIOD, CHECKPOINT_STEP_BYTES, REPLAY_BYTES, REPLAY_BYTES_MAX, TEND_BYTES, TEND_PERIOD,
+    CHECKPOINT_PERIOD, CHECKPOINT_STEP_BYTES, REPLAY_BYTES, REPLAY_BYTES_MAX, TEND_BYTES, TEND_PERIOD, TORRENT_BYTES,
 };
 use crate::producers::Counts;
 
 #[derive(Default)]
 pub struct Schedule {
     appended_bytes: u64,
+    /// That count at the last tending.
+    tended_bytes: u64,
     tending: Due,
     checkpoint: Due,
     is_torrent: bool,
@@ -40,9 +42,11 @@ impl Schedule {
 
     pub fn take_tending(&mut self, now: Instant) -> bool {
         let next = Due { at: now + TEND_PERIOD, bytes: self.appended_bytes + TEND_BYTES };
-        let is_due_by_bytes = self.appended_bytes >= self.tending.bytes.max(TEND_BYTES);
         let is_due = self.tending.take(now, self.appended_bytes, next);
-        self.is_torrent = if is_due { is_due_by_bytes } else { self.is_torrent };
+        if is_due {
+            self.is_torrent = self.appended_bytes - self.tended_bytes >= TORRENT_BYTES;
+            self.tended_bytes = self.appended_bytes;
+        }
         self.tending_since = is_due.then_some(now);
         is_due
     }
@@ -59,7 +63,7 @@ impl Schedule {
         now < self.refills_turn_until
     }
 
-    /// The log grows so fast that it is tended for its bytes and not for the time.
+    /// The log grows so fast that spare files do not pay.
     pub fn is_torrent(&self) -> bool {
         self.is_torrent
     }
@@ -98,9 +102,9 @@ mod tests {
     }
 
     #[test]
-    fn a_torrent_begins_well_above_the_rated_load_and_ends_with_it() {
+    fn a_torrent_begins_at_half_the_rated_load_and_ends_with_it() {
         let (mut schedule, mut now) = (Schedule::default(), Instant::START);
-        let torrents = [41, 410, 125, 410, 0].map(|megabytes_per_s| {
+        let torrents = [4, 410, 15, 41, 0].map(|megabytes_per_s| {
             for _ in 0..250 {
                 now += Duration::from_millis(1);
                 schedule.note_appended(megabytes_per_s * 1000);
