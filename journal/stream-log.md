@@ -4,7 +4,7 @@
 writes into files that were filled with zeros beforehand, which took a third to a half off a commit's median time, and
 it has no index to load at a start.
 
-**Since then.** Above 160 MB/s no files are zeroed ([stages.md](stages.md#zeros-at-ten-times-the-load)).
+**Since then.** Above 20 MB/s no files are zeroed ([commit-path.md](commit-path.md)).
 The second sync that the last section avoids came after all, [at the receiver](second-sync.md).
 
 The log is a row of files, called *segments*. A *commit* is one write and its sync, and a *checkpoint* is a saved
