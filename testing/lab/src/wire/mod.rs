@@ -23,7 +23,7 @@ use std::time::{Duration, Instant};
 
 use scree_base::{Charter, NodeId};
 use scree_faults::{Dial, Lines};
-use scree_net::{Cookie, Disorder, PREAMBLE_BYTES, Path, Ready, SocketId, Wire};
+use scree_net::{Cookie, PREAMBLE_BYTES, Ready, SocketId, Wire};
 
 use crate::board::{Board, Gauge};
 use crate::clock;
@@ -195,22 +195,14 @@ impl<W: Wire> Wire for FaultyWire<W> {
         Ok(count)
     }
 
-    /// Between hosts the real network may lose packets too, on a path of its own.
-    fn disorder(&self, id: SocketId) -> Option<Disorder> {
-        let Phase::Open(socket) = &self.connections.get(&id)?.phase else { return None };
-        let real = self.real.disorder(socket.real)?;
-        Some(match socket.early_segments() {
-            0 => real,
-            modelled => Disorder {
-                early_segments: modelled + real.early_segments,
-                path: Path { queue: socket.queue, ..Path::over_ethernet(socket.round_trip + real.path.round_trip) },
-            },
-        })
+    /// On loopback the links are Ethernet's. Between hosts the real network has an MTU and losses of its own.
+    fn has_huge_mtu(&self, address: SocketAddr) -> bool {
+        !address.ip().is_loopback() && self.real.has_huge_mtu(address)
     }
 
-    fn path(&self, id: SocketId) -> Option<Path> {
-        let Phase::Open(socket) = &self.connections.get(&id)?.phase else { return None };
-        Some(Path { queue: socket.queue, ..Path::over_ethernet(socket.round_trip) })
+    fn is_hampered(&self, id: SocketId) -> bool {
+        let Some(Connection { phase: Phase::Open(socket), .. }) = self.connections.get(&id) else { return false };
+        socket.is_lossy || self.real.is_hampered(socket.real)
     }
 
     fn close(&mut self, id: SocketId) {
