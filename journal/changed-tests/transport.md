@@ -20,3 +20,4 @@
 | the lab's `the_reader_can_tell_loss_from_an_outage`, and the counts of early segments in `faults/src/pipe.rs` | Nothing reads them | The same stalls are asserted. A modelled QUIC write has no check by default, so one loss stalls it |
 | `a_path_of_200_relays_is_used_over_the_real_transports` | An expected failure that now holds | The same name and limits, over 50 s and not 200, which took five minutes. It no longer reaches the router's second turn |
 | the fuzzer's `parity` | Reed-Solomon's tables, and a longer header | 9 MiB more heap. Its corpus is from the old format |
+| the lab's `the_counts_agree_with_the_kernel` | The kernel does not count a process's datagrams | It checks the payload over QUIC, and then runs whole over TCP |

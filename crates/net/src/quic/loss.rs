@@ -14,6 +14,7 @@ const SUSPECTED: LossRate = LossRate { sent: 512.0, lost: 0.5 };
 /// A second check needs Reed-Solomon. It waits for this rate, beyond so many losses that could be chance.
 const DEAR_RATE_MIN: f64 = 0.003;
 const CHANCE_LOSSES: f64 = 12.0;
+const HEAVY_RATE_MIN: f64 = 0.02;
 /// What any datagram costs beyond its bytes, in headers and in work.
 const DATAGRAM_COST_BYTES: f64 = 100.0;
 /// A longer one counts for more in proportion, since the mesh may give up the connection meanwhile.
@@ -35,6 +36,10 @@ impl LossRate {
         self.lost / self.sent
     }
 
+    pub fn is_heavy(self) -> bool {
+        self.get() > HEAVY_RATE_MIN
+    }
+
     pub fn add(&mut self, sent: f64, lost: f64) {
         *self = LossRate { sent: self.sent + sent.max(lost), lost: self.lost + lost };
         while (self.sent > SENT_MAX || self.lost > LOST_MAX) && self.fade() {}
@@ -50,8 +55,8 @@ impl LossRate {
     }
 
     pub fn checks(self, pieces: usize, piece_bytes: usize, stall_bytes: usize) -> usize {
-        let is_heavy = self.lost - CHANCE_LOSSES > DEAR_RATE_MIN * self.sent;
-        cheapest_checks(self.get(), pieces, piece_bytes, stall_bytes).min(if is_heavy || pieces == 1 {
+        let is_sure = self.lost - CHANCE_LOSSES > DEAR_RATE_MIN * self.sent;
+        cheapest_checks(self.get(), pieces, piece_bytes, stall_bytes).min(if is_sure || pieces == 1 {
             CHECKS_MAX
         } else {
             1

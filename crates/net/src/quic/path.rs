@@ -12,7 +12,6 @@ use crate::{Batch, Datagrams, Remote};
 /// A window is so many packets, so that a narrow line gets small ones.
 const PACKETS_PER_WINDOW: usize = 16;
 /// Under heavy loss they are larger, since the checks of a small packet would outweigh it.
-const HEAVY_LOSS: f64 = 0.02;
 const LOSSY_PACKET_BYTES: usize = 12 << 10;
 const PACKETS_PER_WINDOW_MIN: usize = 4;
 /// This part of the window may leave at once, up to the largest frame with its parity.
@@ -74,8 +73,7 @@ impl Path {
     /// How much of the stream the next packet should have. It fills whole datagrams.
     pub fn packet_data_bytes(&self) -> usize {
         let Memory { bytes, loss, .. } = self.window.memory;
-        let least_bytes =
-            if loss.get() > HEAVY_LOSS { LOSSY_PACKET_BYTES.min(bytes / PACKETS_PER_WINDOW_MIN) } else { 0 };
+        let least_bytes = if loss.is_heavy() { LOSSY_PACKET_BYTES.min(bytes / PACKETS_PER_WINDOW_MIN) } else { 0 };
         let share_bytes = least_bytes.max(bytes / PACKETS_PER_WINDOW);
         let piece_bytes = piece_bytes_max(self.datagram_bytes());
         GROUP_BYTES_MAX.min((share_bytes / piece_bytes).max(1) * piece_bytes) - QUIC_HEADERS_BYTES

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 const INTERVAL_MIN: Duration = Duration::from_millis(50);
 /// A queue has to be this long, and this part of the path's own round trip.
 const QUEUE_MIN: Duration = Duration::from_millis(4);
-const QUEUE_ONE_IN: u32 = 8;
+/// The second is for heavy loss, whose larger packets by themselves take an eighth.
+const QUEUE_ONE_IN: [u32; 2] = [8, 4];
 /// The usual peak is the mean of about so many rounds.
 const PEAK_ROUNDS: u32 = 32;
 /// A queue is low if it is shorter than that by this part.
@@ -53,12 +54,15 @@ impl RoundTrip {
     }
 
     /// A wait that comes while the window is in use need not have lasted, since it is likely of the window's making.
-    pub fn end_round(&mut self, is_window_in_use: bool) -> Queue {
+    pub fn end_round(&mut self, is_window_in_use: bool, is_lossy: bool) -> Queue {
         let peak = self.peaks[0].max(self.peaks[1]);
         let is_low = peak < self.usual_peak - (self.usual_peak - self.base) / LOW_ONE_IN;
         self.usual_peak = self.base.max((self.usual_peak * (PEAK_ROUNDS - 1) + peak) / PEAK_ROUNDS);
         self.peaks = [Duration::ZERO, self.peaks[0]];
-        let (least, jitter) = (QUEUE_MIN.max(self.base / QUEUE_ONE_IN), self.smoothed.saturating_sub(self.present()));
+        let (least, jitter) = (
+            QUEUE_MIN.max(self.base / QUEUE_ONE_IN[usize::from(is_lossy)]),
+            self.smoothed.saturating_sub(self.present()),
+        );
         match self.present() > self.base + least.max(jitter) || is_window_in_use && self.latest > self.base + least {
             false => Queue::None,
             true if is_low => Queue::Low,
@@ -77,7 +81,7 @@ mod tests {
         let mut round_trip = RoundTrip::new(start, ms(10));
         let round = |_, time| {
             round_trip.add(start + ms(time), ms(10 + wait_ms(time)), ms(20));
-            round_trip.end_round(false)
+            round_trip.end_round(false, false)
         };
         (0..1000).fold(Queue::None, round)
     }

@@ -148,6 +148,12 @@ fn the_counts_agree_with_the_kernel() {
     let report = rig.node("r0");
     assert!(((MESSAGES * MESSAGE_BYTES) as u64..report.bytes_out).contains(&report.payload_bytes_out));
 
+    // The kernel counts a process's writes to TCP, and not its datagrams.
+    if std::env::var("SCREE_LAB_LINKS").as_deref() != Ok("tcp") {
+        let mut again = std::process::Command::new(std::env::current_exe().unwrap());
+        let output = again.arg("the_counts_agree_with_the_kernel").env("SCREE_LAB_LINKS", "tcp").output().unwrap();
+        return assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
+    }
     // A relay writes to nothing but its sockets and its log. The pause may fall between a small write and its count.
     let io = std::fs::read_to_string(format!("/proc/{}/io", report.pid.unwrap())).unwrap();
     let written: u64 = io.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap();
