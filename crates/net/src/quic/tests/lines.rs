@@ -77,9 +77,31 @@ fn datagrams_grow_to_what_the_path_carries_shrink_at_a_black_hole_and_grow_again
         rig.line.mtu = mtu;
         rig.run(if mtu == 9000 || mtu == 1300 { 500 } else { 15_000 }, 2);
         let counts = rig.run(100, 2);
-        counts.frame_bytes / counts.datagrams
+        assert!(counts.frame_bytes >= 10 * FRAME_BYTES, "{mtu}: {counts:?}");
+        counts.wire_bytes / counts.datagrams
     });
     assert!(matches!(sizes, [7000..8900, 1100..1232, 1300..1452, 25_000..60_000]), "{sizes:?}");
+}
+
+/// They are short, and a lost one holds up the link as long as lost data does.
+#[test]
+fn lost_answers_bring_checks_and_the_next_connection_has_them_too() {
+    let mut rig = Rig::new(WIDE);
+    let checks = |rig: &Rig| {
+        let windows = rig.pair.near.sessions.values().map(|session| &session.path.window);
+        windows.map(|window| window.memory.loss.checks(1, 50, window.stall_bytes())).max()
+    };
+    rig.line.loss = 0.35;
+    let has_second_check = |_| {
+        rig.pair.send(vec![0; 10].into());
+        rig.run(100, 0);
+        checks(&rig) > Some(1)
+    };
+    assert!((0..800).any(has_second_check));
+    rig.pair.peers[0].hang_up(scree_mesh::Connection::dialled(FAR));
+    rig.pair.near.flush(&mut rig.pair.peers[0]);
+    rig.run(1, 0);
+    assert!(rig.pair.near.sessions.len() == 1 && checks(&rig) > Some(1), "it starts without");
 }
 
 /// With a backlog, after five seconds or 150 round trips.
@@ -94,10 +116,12 @@ struct Rig {
     clock: Arc<Clock>,
     line: Line,
     /// To the far end, and back: when the line falls idle, and what arrives when.
-    ways: [(Instant, VecDeque<(Instant, Vec<u8>)>); 2],
+    ways: [(Instant, Travelling); 2],
     frames_under_way: usize,
     rng: StdRng,
 }
+
+type Travelling = VecDeque<(Instant, Vec<u8>)>;
 
 struct Clock(Mutex<Instant>, Mutex<StdRng>);
 

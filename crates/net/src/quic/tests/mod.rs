@@ -69,30 +69,6 @@ fn mangle(datagrams: &mut Vec<Vec<u8>>, tape: &mut Vec<Vec<u8>>, rng: &mut StdRn
     }
 }
 
-/// They are short, and a lost one holds up the link as long as lost data does.
-#[test]
-fn lost_answers_bring_checks_and_the_next_connection_has_them_too() {
-    let (mut pair, mut rng) = (Pair::connected(), StdRng::seed_from_u64(1));
-    let checks = |pair: &Pair| {
-        let windows = pair.near.sessions.values().map(|session| &session.path.window);
-        windows.map(|window| window.memory.loss.checks(1, 50, window.stall_bytes())).max()
-    };
-    for sent in 0.. {
-        if checks(&pair) > Some(1) {
-            break;
-        }
-        assert!(sent < 800, "it still has no second check");
-        pair.send(vec![0; 10].into());
-        while !pair.near.held.is_empty() || !pair.near.unflushed.is_empty() {
-            pair.turn(|datagrams| datagrams.retain(|_| !rng.random_bool(0.35)));
-        }
-    }
-    pair.peers[0].hang_up(scree_mesh::Connection::dialled(FAR));
-    pair.turn(|_| {});
-    pair.near.dial(&mut pair.peers[0], Instant::now(), FAR);
-    assert!(pair.near.sessions.len() == 1 && checks(&pair) > Some(1), "it starts without");
-}
-
 /// A corrupt relay further on can make an honest one pass back this many reports at once.
 #[test]
 fn a_backlog_of_frames_arrives_whole_and_over_several_turns() {
