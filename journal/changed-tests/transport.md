@@ -12,12 +12,18 @@
 | all of `quic/sparing.rs`, `bulk_gets_its_parity_back_...`, `a_link_that_loses_a_tenth_gets_extra_checks` | Parity follows the measured loss | `quic/loss.rs`; `parity_comes_only_with_loss_grows_with_it_and_goes_with_it`; `random_loss_leaves_a_line_well_used` |
 | `lost_answers_bring_extra_checks_...` | Likewise | `lost_answers_bring_checks_...`, with the same loss and limit |
 | all of `quic/parity.rs` | A new format, with one packet in each group | The same file. Any loss up to the number of checks is now mended, so the tests of shares went |
-| `feigned_loss_buys_few_copies` | The victim may now end the connection, which ends the loop | The same bound |
+| `feigned_loss_buys_few_copies` | The victim may now end the connection, and is then called anew | The same bound, for each call and in each round |
 | `the_time_that_mending_takes_...` | Checks come last | The same bound |
 | `unanswered_dials_back_off` | Two new paces | The same name |
 | `segments_shrink_while_none_gets_through_...` | A reset that proves nothing no longer starts the count again, and two stalls bring the least size | The same name |
 | `loopback.rs`, all | A free TCP port's UDP twin was now and then taken | Each star has an address of its own. `among_kept_neighbours_...` also queues its frames in one turn |
 | the lab's `the_reader_can_tell_loss_from_an_outage`, and the counts of early segments in `faults/src/pipe.rs` | Nothing reads them | The same stalls are asserted. A modelled QUIC write has no check by default, so one loss stalls it |
-| `a_path_of_200_relays_is_used_over_the_real_transports` | An expected failure that now holds | The same name and limits, over 50 s and not 200, which took five minutes. It no longer reaches the router's second turn |
+| `a_path_of_200_relays_is_used_over_the_real_transports` | An expected failure that now holds | Unchanged, but run only with `--ignored`, since it now takes five minutes. `..._gets_going_...` plays its first 50 s |
 | the fuzzer's `parity` | Reed-Solomon's tables, and a longer header | 9 MiB more heap. Its corpus is from the old format |
 | the lab's `the_counts_agree_with_the_kernel` | The kernel does not count a process's datagrams | It checks the payload over QUIC, and then runs whole over TCP |
+| `rented_machines_stall_and_pay_for_each_datagram` | QUIC now finds their MTU, so its sockets no longer cost half as much again as TCP's | `..._take_datagrams_as_large_...` bounds that cost. Nothing now tests the price of a lone datagram |
+| the lab's assertion that a datagram fits 1,500 bytes | Probes are meant not to | They are refused, as by a device |
+
+Three expected failures are new: `the_narrowest_lines_...`, `links_with_jitter_and_loss_...` and `links_of_32_kbit_s_..._over_the_real_transports`. The first two failed before as well. **The last is a regression of the default.**
+
+The quick model, under most of the simulator's tests, is now QUIC from the first dial. It has no window, and knows each link's loss at once. Before, clean links had a model of TCP.

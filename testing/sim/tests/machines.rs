@@ -32,7 +32,7 @@ fn lossy_links_move_to_quic_and_so_keep_up() {
 }
 
 #[test]
-fn rented_machines_stall_and_pay_for_each_datagram() {
+fn rented_machines_stall_and_take_datagrams_as_large_as_their_segments() {
     let shape = Shape { delay_ms: 2.0, ..Shape::default() };
     let [own, tcp, quic] =
         [(Links::Quic, "host32"), (Links::Tcp, "sites"), (Links::Quic, "sites")].map(|(links, name)| {
@@ -40,7 +40,7 @@ fn rented_machines_stall_and_pay_for_each_datagram() {
             (figures.wait_p99_ms - figures.wait_p50_ms, usage.unwrap().cores_by_work)
         });
     assert!(quic.0 > 3.0 * own.0, "{quic:?} against {own:?}");
-    assert!(quic.1[&Work::Sockets] > 1.5 * tcp.1[&Work::Sockets], "{quic:?} against {tcp:?}");
+    assert!(quic.1[&Work::Sockets] < 1.25 * tcp.1[&Work::Sockets], "{quic:?} against {tcp:?}");
     assert!(tcp.1[&Work::Tunnels] > 0.1 && !own.1.contains_key(&Work::Tunnels), "{tcp:?} and {own:?}");
 }
 

@@ -368,9 +368,12 @@ mod tests {
                 let now = start + tenths * Duration::from_millis(100);
                 peer.may_dial(now, Quic).then(|| peer.begin(now, (Quic, SocketId(tenths as usize)), Dial)).is_some()
             };
-            Vec::from_iter((0..20).filter(|&tenths| dial(tenths)))
+            Vec::from_iter((0..40).filter(|&tenths| dial(tenths)))
         };
-        assert_eq!([dials(None), dials(Some(Duration::ZERO))], [&[0, 2, 10][..], &[0, 1, 2, 4, 6, 9, 12, 16]]);
+        assert_eq!(
+            [dials(None), dials(Some(Duration::ZERO))],
+            [&[0, 2, 10, 28][..], &[0, 1, 2, 4, 6, 9, 12, 16, 20, 24, 28, 32, 36]]
+        );
     }
 
     #[test]

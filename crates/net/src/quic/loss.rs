@@ -101,6 +101,18 @@ mod tests {
     }
 
     #[test]
+    fn the_checks_save_groups_of_any_size_where_a_fifth_is_lost() {
+        use rand::{Rng, SeedableRng};
+        let mut rng = rand::rngs::StdRng::seed_from_u64(1);
+        for pieces in [1, 2, 5, 14, 49] {
+            let checks = cheapest_checks(0.2, pieces, 1200, STALL_BYTES);
+            let lost =
+                (0..1000).filter(|_| (0..pieces + checks).filter(|_| rng.random_bool(0.2)).count() > checks).count();
+            assert!(lost < 30, "{pieces}: {lost}");
+        }
+    }
+
+    #[test]
     fn light_loss_is_worth_a_copy_of_a_short_datagram_and_not_of_a_huge_one() {
         assert_eq!([200, 50_000].map(|bytes| cheapest_checks(0.001, 1, bytes, STALL_BYTES)), [1, 0]);
     }

@@ -111,7 +111,22 @@ fn a_path_of_200_relays_is_used() {
 
 /// Frames that share a packet would wait for the last of them at each hop.
 #[test]
+#[ignore = "it takes five minutes"]
 fn a_path_of_200_relays_is_used_over_the_real_transports() {
+    let mut case = Case::new(1.0, 200.0).chain(200, 2.0).share_from(150.0);
+    case.options.links = scree_sim::Links::Auto;
+    case.assert_holds();
+}
+
+#[test]
+fn links_of_32_kbit_s_are_used_over_tcp() {
+    let mut case = Case::new(0.032, 400.0).message_bytes(256).chain(2, 5.0).share_from(150.0);
+    case.options.links = scree_sim::Links::Tcp;
+    case.assert_holds();
+}
+
+#[test]
+fn a_path_of_200_relays_gets_going_over_the_real_transports() {
     let mut case = Case::new(1.0, 50.0).chain(200, 2.0).share_from(40.0);
     case.options.links = scree_sim::Links::Auto;
     case.assert_holds();

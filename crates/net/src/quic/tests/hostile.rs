@@ -126,19 +126,22 @@ fn unacknowledged_acknowledgements_count_as_held() {
 #[test]
 fn feigned_loss_buys_few_copies() {
     const FRAME_BYTES: usize = 100_000;
-    let (mut call, start, mut sent_bytes) = (Call::new(), Instant::now(), 0);
+    let (mut call, mut start, mut sent_bytes) = (Call::new(), Instant::now(), 0);
     call.answer(FRAME_BYTES);
     for _ in 0..200 {
         std::thread::sleep(Duration::from_millis(2));
-        // It may give the connection up, which buys even less.
-        let Some(session) = call.victim.quic.sessions.values().next() else { break };
-        let last = session.recorder.numbers().sent as u32;
+        // It may give the connection up. The next call is held to the same bound.
+        if call.victim.quic.sessions.is_empty() {
+            (call, start, sent_bytes) = (Call::new(), Instant::now(), 0);
+            call.answer(FRAME_BYTES);
+        }
+        let last = call.session().recorder.numbers().sent as u32;
         // A short piece goes last, so that the long one is never acknowledged.
         sent_bytes += call.send(&[&[2][..], &varint(last), &[0, 0, 0]].concat()).concat().len();
         call.answer(10);
         sent_bytes += call.victim.turn().concat().len();
+        assert!(sent_bytes < 8 * FRAME_BYTES + 20 * start.elapsed().as_millis() as usize, "{sent_bytes} bytes");
     }
-    assert!(sent_bytes < 8 * FRAME_BYTES + 20 * start.elapsed().as_millis() as usize, "{sent_bytes} bytes");
 }
 
 /// A copy of a thousand short pieces takes five times as long to send as the packets that ask for it take to read.

@@ -27,6 +27,7 @@ struct Counts {
     frame_bytes: usize,
     wire_bytes: usize,
     datagrams: usize,
+    checks: usize,
     overflows: usize,
 }
 
@@ -47,6 +48,13 @@ fn a_line_with_a_short_queue_is_filled_and_not_overrun() {
         let (share, counts) = settled_share(line);
         assert!(share > 0.7 && counts.overflows * 4 < counts.datagrams, "{line:?}: {share:.2}, {counts:?}");
     }
+}
+
+#[test]
+fn the_losses_of_a_full_queue_bring_no_parity() {
+    let mut rig = Rig::new(Line { mbit_s: 100.0, ..WIDE });
+    let [_, counts] = [30_000, 10_000].map(|ms| rig.run(ms, 40));
+    assert!(counts.overflows > 0 && counts.overflows * 4 < counts.datagrams && counts.checks == 0, "{counts:?}");
 }
 
 #[test]
@@ -170,6 +178,8 @@ impl Rig {
         end.flush(&mut peers[way]);
         for datagram in end.outlet.datagrams.outgoing.drain(..).filter(|datagram| datagram.len() + 48 <= line.mtu) {
             (counts.datagrams, counts.wire_bytes) = (counts.datagrams + 1, counts.wire_bytes + datagram.len());
+            // Its place lies beyond the pieces.
+            counts.checks += usize::from(datagram[6] >= datagram[4]);
             if *idle_at > now + line.queue_ms * MS {
                 counts.overflows += 1;
                 continue;
