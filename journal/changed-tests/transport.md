@@ -22,6 +22,7 @@
 | the fuzzer's `parity` | Reed-Solomon's tables, and a longer header | 9 MiB more heap. Its corpus is from the old format |
 | the lab's `the_counts_agree_with_the_kernel` | The kernel does not count a process's datagrams | It checks the payload over QUIC, and then runs whole over TCP |
 | `rented_machines_stall_and_pay_for_each_datagram` | QUIC now finds their MTU, so its sockets no longer cost half as much again as TCP's | `..._take_datagrams_as_large_...` bounds that cost. Nothing now tests the price of a lone datagram |
+| `jammers_load_the_honest_links_...` | The honest relay's answers to the copies have QUIC's longer headers, and came to 6.6% | The same bounds, on payload alone |
 | the lab's assertion that a datagram fits 1,500 bytes | Probes are meant not to | They are refused, as by a device |
 
 Three expected failures are new: `the_narrowest_lines_...`, `links_with_jitter_and_loss_...` and `links_of_32_kbit_s_..._over_the_real_transports`. The first two failed before as well. **The last is a regression of the default.**

@@ -174,7 +174,8 @@ fn a_garbled_chain_falls_on_the_garblers_own_links() {
 #[test]
 fn jammers_load_the_honest_links_between_them_and_let_nothing_arrive() {
     let jam = Run::new(&[0, 3], &[Attack::Jam]);
-    let load = |run: &Run| run.sent_bytes(1) as f64 / run.simulation.traffic(NodeId::SENDER).bytes as f64;
+    let payload_bytes = |run: &Run, node| run.simulation.traffic(node).payload_bytes as f64;
+    let load = |run: &Run| payload_bytes(run, NodeId::relay(1)) / payload_bytes(run, NodeId::SENDER);
     let ratio = load(&jam) / load(&Run::new(&[3], &[Attack::Scapegoat]));
     assert!(
         (0.95..1.05).contains(&ratio),
