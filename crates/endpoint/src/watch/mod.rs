@@ -201,13 +201,17 @@ impl<R: Role> Watch<R> {
         metrics::encode(&status, samples.survey.as_deref(), &samples.waits, self.exclusions.count())
     }
 
-    pub fn own_profile(&self) -> Profile {
+    pub fn own_profile(&self, hears_mesh: bool) -> Profile {
         let Report { missing, lost, .. } = self.driver.report();
-        Profile { readers: self.readers.clone(), missing_messages: missing.without(&lost).positions() }
+        Profile { readers: self.readers.clone(), missing_messages: missing.without(&lost).positions(), hears_mesh }
     }
 
     pub fn note_profile(&self, member: NodeId, profile: Profile) {
         self.samples().profiles.insert(member, profile);
+    }
+
+    pub fn members_that_hear_mesh(&self) -> Vec<NodeId> {
+        self.samples().profiles.iter().filter(|(_, profile)| profile.hears_mesh).map(|(&member, _)| member).collect()
     }
 
     pub fn survey(&self) -> Option<Arc<Survey>> {
@@ -278,8 +282,8 @@ impl Samples {
     fn add_second(&mut self, report: Report, window: Option<&Window>, waits: &Waits) {
         let span_s = std::mem::replace(&mut self.taken_at, Instant::now()).elapsed().as_secs_f64();
         // While an endpoint catches up or follows, its positions leap to where the stream already was.
-        let rate = |position: fn(&Report) -> u64| match self.report.state {
-            State::CatchingUp | State::Following => 0.0,
+        let rate = |position: fn(&Report) -> u64| match (self.report.state, report.state) {
+            (State::CatchingUp, _) | (_, State::Following) => 0.0,
             _ => (position(&report).saturating_sub(position(&self.report)) as f64 / span_s).round(),
         };
         let second = Second {
