@@ -67,6 +67,8 @@ What those need to know:
 
 - [A layer that keeps promise 4](guarantee.md). Fixed rates, signed timetables, and turns with the fast router.
 - [Corridors](corridors.md). The fast router that replaced the first, and what sliding is worth.
+- [A code across paths](code-across-paths.md). Shards in place of copies, a price on the stake, and less work for a light load.
+- [Telling a full line from busy cores](line-gauge.md). Gauges that collapsed, and one that cuts from the peak.
 
 ### The earlier router
 
@@ -77,7 +79,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Excuses are free, so they cannot be trusted](blame.md). Corrupt relays pleaded slow links, and got away with it.
 - [A fixed or an adaptive number of copies](number-of-copies.md). No fixed number is both cheap when calm and fast under attack.
 - [More than three copies](more-copies.md). More copies beat finer rules of blame.
-- [Whole copies or an erasure code](copies-or-erasure-code.md). The code was built, saved bytes, was slower, and was removed.
+- [Whole copies or an erasure code](copies-or-erasure-code.md). The code was built, saved bytes, was slower, and was removed. [It came back](code-across-paths.md).
 - [Reports that stream back, or reports collected on a stall](streamed-or-collected-reports.md). Collecting them doubled the p99.
 - [Packet size against wait](packet-size.md). CPU against wait.
 - [Narrow links and throttles](narrow-links.md). The first design, with a limit for each link.
