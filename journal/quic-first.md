@@ -17,7 +17,8 @@ Real processes at f484cd30, with the code across paths. Cells are the median / p
 
 I had meant to keep TCP only as a fallback. But its faults all come from a window that counts segments. With segments of 60 KB it starts at 600 KB and shrugs off 0.1% loss,
 and the kernel acknowledges without waking anybody. So TCP comes first where ten segments hold the largest frame, until it proves to have smaller ones or resends 1%.
-**That rule was written after those runs.** By construction it gives the bold cell of each row.
+**That rule was written after those runs.** It picks the transport of each bold cell.
+The kernel network does not confirm it: on a crowded machine, `field` at an MTU of 60,000 gave 96 / 175 over QUIC, and 87 / 160 and 123 / 282 over TCP.
 
 ## The best TCP
 
@@ -74,9 +75,11 @@ What else each change gained by itself:
 **Fairness.** `bench/fairness`, one run on a busy machine, in Mbit/s for the stream and then for CUBIC. At 10 Mbit/s it gave 4.0 and 5.0 with a round trip of 10 ms, and 4.5 and 4.3 with 40.
 At 100 it gave 11.5 and 78.7, and 12.1 and 76.1. There the router yields first: over TCP the stream got 6.0 and 6.5. So the window's own fairness is shown only at 10 Mbit/s.
 
+**A silent MTU of 576** took 4 to 44 s, and now takes 4.1 to 5.6 in eleven runs. A connection that ends without proving anything no longer starts the count of stalls again, either end's close counts, and two stalls are enough.
+
 ## CPU
 
-A hop of 41 MB/s needs about 0.05 cores: 0.016 for AES both ways, 0.012 for the kernel with offload, and 0.02 for four copies. On a chain the whole relay took 0.18 cores over QUIC with huge datagrams.
+A hop of 41 MB/s needs about 0.05 cores: 0.016 for AES both ways, 0.012 for the kernel with offload, and 0.02 for four copies. On a chain a whole relay took 0.20 cores over QUIC at an MTU of 1,500, and 0.19 over TCP at 60,000 (one run each, on busy cores).
 **On `field` the links are far from that.** Its profile is flat: a relay spends a third in system calls, 15% in this crate, 10% in quinn, about a tenth in handshakes and 3% in AES.
 The cost is the count. In its first 5 s the simulated mesh has 60,000 turns, 53,000 packets and 1,150 handshakes a second, each with cold caches. A quarter of those packets are QUIC's own.
 
