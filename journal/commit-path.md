@@ -62,6 +62,8 @@ The simulator, with 0.7 to 1.3 ms for an append and 0.35 for a note, and a route
 | a gap of 1, and the port waits only half of its own | 27.7, 29.5 | 34.0, 37.8 | 49,000 |
 
 The second row adds a sync to each commit of a disk that is already full. The last is the next thing to try: two layers now gather bytes for the same packet.
+At first a gap of over 5 ms was cut to 5. On `corvane` at 4,000 a second, where packets are rarer than that, it added 2.5 ms to the median over six seeds (-0.9 to 6.0).
+Such a sender now commits back to back, as before. That rule itself was not simulated.
 The committed simulator does not pass the gap on, so its sender still commits back to back.
 
 **Zeros** save a commit 0.35 ms, and cost as many bytes as the stream. They now stop at 20 MB/s and not at 160. A file system with a journal was not measured, and growing files may cost more there.
@@ -80,4 +82,5 @@ The committed simulator does not pass the gap on, so its sender still commits ba
 - **The wait.** Four rounds of syncs are in series: the sender's three files, the receiver's log, its voucher and note, and the receipt's note. With those, and no CPU, the simulator adds 4.4 ms. The other 8 are threads and relays.
 - **The sender's gRPC** has about 0.9 cores of work, and on a quiet machine takes 0.4 more, presumably for sleeping and waking. Half is the kernel's, for a read of each request and a write of each answer on a hundred sockets.
   Hashing is a tenth, and no other function has over 4%. Only fewer answers, or a server without tonic's layers, would change much.
+- **Cost still falls too little with the load.** At a tenth of it the endpoints took 1.65 and 1.69 cores on a busy machine, against 1.72 and 1.80 before. A third is the syncs, whose number follows the packets'.
 - Members read their appends through a buffer, since TLS asks for 4 KiB at a time. Those reads were 3.5% of all members' CPU, and the gain was within the noise.

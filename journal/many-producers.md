@@ -15,7 +15,7 @@ Each connection was charged 264 KiB with its call: a whole window, the longest f
 | Charge the usual size | nothing bounds a greedy client then |
 | **Charge what is held** | the toll sees each frame first, and a call knows what it has yet to read and whether an answer waits |
 
-A producer now pays 54 KiB, or 98 with TLS. Those come from the buffers' sizes in h2, tonic and rustls. 10,000 without TLS took the sender to 368 MiB, against a charge of 527.
+A producer now pays 54 KiB, or 98 with TLS. Those come from the buffers' sizes in h2, tonic and rustls. 10,000 took the sender to 368 and 459 MiB, against charges of 527 and 957.
 The windows and the parked requests were memory of their own, and are now limits within one pool. All budgets together are 1,440 MiB, and were 1,280.
 
 ## What it costs

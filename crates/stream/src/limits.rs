@@ -33,7 +33,7 @@ pub const BATCH_BYTES_TARGET: usize = 128 << 10;
 pub const PIECE_BYTES: usize = 256 << 10;
 /// Keeps one commit to a few milliseconds when there is a backlog. The rest waits for the next.
 pub const COMMIT_BYTES_MAX: usize = 4 << 20;
-/// The longest that a request waits for others to share its commit, however rare the port's packets are.
+/// The longest that a request waits for others to share its commit.
 pub const LINGER_MAX: Duration = Duration::from_millis(5);
 
 /// Refill under way, which each end may hold in memory: 100 MB/s over a round trip of 80 ms.

@@ -16,9 +16,10 @@ pub struct Linger {
 }
 
 impl Linger {
-    /// The gap is a little longer, so that the port catches up after a slow commit.
+    /// The gap is a little longer, so that the port catches up after a slow commit. If that is too long there is none,
+    /// since a shorter one would only add to the wait in the port.
     pub fn set_packet_gap(&mut self, gap: Duration) {
-        self.gap = LINGER_MAX.min(gap.saturating_add(gap / 8));
+        self.gap = Some(gap.saturating_add(gap / 8)).filter(|&gap| gap <= LINGER_MAX).unwrap_or_default();
     }
 
     /// Whether a batch that `is_partial` is to wait for more. One that follows a lull does not.

@@ -29,3 +29,11 @@ fn only_a_partial_batch_soon_after_a_commit_waits_and_a_timer_ends_that() -> Out
     assert_eq!([4, 5].map(|seq| submit(world, seq, &long)), [0, 2]);
     Ok(())
 }
+
+#[test]
+fn nothing_waits_while_packets_are_rare() -> Outcome {
+    let world = &mut world()?;
+    sender(world).set_packet_gap(5 * PACKET_GAP);
+    assert_eq!([1, 2, 3].map(|seq| submit(world, seq, &[vec![7]])), [1, 1, 1]);
+    Ok(())
+}
