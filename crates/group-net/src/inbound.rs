@@ -1,6 +1,6 @@
 //! Accepts the other members' connections, and reads their frames.
 
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, BufReader, ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
@@ -17,6 +17,8 @@ use crate::{Arrival, Channel, GREETING, PATIENCE};
 const HANDSHAKES_MAX: usize = 32;
 /// After an error, such as too many open files.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
+/// TLS asks for 4 KiB at a time, which would take dozens of system calls for one append.
+const READ_BYTES: usize = 256 << 10;
 
 type Deliver = Box<dyn Fn(Arrival) + Send + Sync>;
 
@@ -45,6 +47,8 @@ struct Caller {
     socket: Arc<TcpStream>,
     identity: Option<(PublicKey, Channel)>,
 }
+
+struct Wire<'a>(BufReader<&'a TcpStream>);
 
 impl Listener {
     pub fn start(socket: TcpListener, tls: Arc<Tls>, deliver: Deliver) -> io::Result<Listener> {
@@ -128,7 +132,8 @@ impl Shared {
         socket.set_nodelay(true)?;
         socket.set_read_timeout(Some(PATIENCE))?;
         let config = self.tls.server_config(&self.table().keys).map(Arc::new);
-        let (mut connection, mut wire) = (config.and_then(ServerConnection::new).map_err(io::Error::other)?, &**socket);
+        let mut connection = config.and_then(ServerConnection::new).map_err(io::Error::other)?;
+        let mut wire = Wire(BufReader::with_capacity(READ_BYTES, socket));
         let mut stream = Stream::new(&mut connection, &mut wire);
         let Ok((GREETING, channel)) = scree_base::decode(&read_array::<{ GREETING.len() + 1 }>(&mut stream)?) else {
             return Err(io::Error::other("it speaks another protocol or version"));
@@ -150,6 +155,22 @@ impl Shared {
             let arrival = if channel == Channel::Gossip { Arrival::Gossip } else { Arrival::Frame };
             (self.deliver)(arrival(key, frame.into()));
         }
+    }
+}
+
+impl Read for Wire<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer)
+    }
+}
+
+impl Write for Wire<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.get_mut().write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
