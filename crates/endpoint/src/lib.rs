@@ -152,7 +152,7 @@ fn serve<R: Role>(
     let (for_clients, for_operators) =
         ((access.clone(), Guests::of_api(node.end())), (access.clone(), Guests::of_admin()));
     let clients =
-        service::start(config.api, ("clients", R::CLIENT_THREADS), for_clients, |door| service::grpc(door, api))?;
+        service::start(config.api, ("clients", if R::CLIENT_THREADS == 2 { scree_log::knob!("THREADS", 2) as usize } else { 1 }), for_clients, |door| service::grpc(door, api))?;
     let operators =
         service::start(config.admin, ("operators", 1), for_operators, |door| for_admins(door, admin.routes()))?;
     operators.spawn(watch.clone().run(mesh.handle(), clients.handle().clone()));

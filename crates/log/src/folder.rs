@@ -212,7 +212,7 @@ impl File for fs::File {
 
 /// Asks for no times. Once they have been read, Linux gives the next write new ones, and its sync has the inode to write.
 fn status(file: &fs::File, wanted: StatxFlags) -> io::Result<Statx> {
-    Ok(rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, wanted)?)
+    Ok(rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, if crate::knob!("STAT", 0) == 1 { StatxFlags::BASIC_STATS } else { wanted })?)
 }
 
 /// A file that is open for direct reads, whose offsets, lengths and buffers must all be aligned.

@@ -47,3 +47,9 @@ pub use sim::SimDisk;
 pub use spans::{Span, Spans};
 pub use syncing::Syncing;
 pub use versions::drop_earlier_versions;
+
+#[macro_export]
+macro_rules! knob { ($name:literal, $default:expr) => {{
+    static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
+    *VALUE
+}}}

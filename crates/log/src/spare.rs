@@ -14,7 +14,7 @@ use crate::segment::open_name;
 use crate::{Disk, File, Origin, Writer, salvage};
 
 /// Zeros go out in slices, so that a commit never queues behind more than this.
-const SLICE_BYTES: usize = 256 << 10;
+const SLICE_BYTES: usize = 4096 << 10;
 static ZEROS: [u8; SLICE_BYTES] = [0; SLICE_BYTES];
 
 /// A file without records, whose name is on disk for good.
@@ -105,7 +105,7 @@ impl Spares {
     /// Zeroes one slice, and says whether more are to come.
     pub fn prepare(&self) -> io::Result<bool> {
         let mut unfinished = lock(&self.unfinished);
-        if lock(&self.ready).is_some() {
+        if lock(&self.ready).is_some() || crate::knob!("ZERO", 1) == 0 {
             return Ok(false);
         }
         let mut blank = unfinished.take().map_or_else(|| self.create(), Ok)?;
@@ -120,7 +120,8 @@ impl Spares {
     }
 
     fn zero_slice(&self, blank: &mut Blank) -> io::Result<()> {
-        let bytes = (self.segment_bytes - blank.zeroed_bytes).min(SLICE_BYTES as u64);
+        let bytes = (self.segment_bytes - blank.zeroed_bytes).min(crate::knob!("SLICE", 256) << 10);
+        if crate::knob!("ZERO", 1) == 2 { blank.zeroed_bytes = self.segment_bytes; blank.file.truncate(self.segment_bytes)?; return blank.file.sync(); }
         blank.file.write_at(blank.zeroed_bytes, &ZEROS[..bytes as usize])?;
         blank.zeroed_bytes += bytes;
         blank.file.sync()

@@ -605,7 +605,7 @@ impl Keeper {
     }
 
     /// Zeros take as much of the disk as the stream does, and save a large commit next to nothing.
-    fn prepare(&self) -> Option<Chore> {
-        (self.spare_is_unfinished && !self.schedule.is_torrent()).then_some(Chore::Prepare)
+    fn prepare(&mut self) -> Option<Chore> {
+        (self.spare_is_unfinished && !self.schedule.is_torrent() && self.schedule.take_slice()).then_some(Chore::Prepare)
     }
 }

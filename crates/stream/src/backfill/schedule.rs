@@ -13,6 +13,9 @@ pub struct Schedule {
     tending: Due,
     checkpoint: Due,
     is_torrent: bool,
+    zeroed: u64,
+    at_tending: u64,
+    is_idle: bool,
     /// When the tending that is out began.
     tending_since: Option<Instant>,
     refills_turn_until: Instant,
@@ -30,6 +33,12 @@ impl Schedule {
         self.appended_bytes += bytes;
     }
 
+    pub fn take_slice(&mut self) -> bool {
+        let due = self.is_idle || self.appended_bytes >= self.zeroed + (scree_log::knob!("ZPACE", 0) << 10);
+        if due { self.zeroed = self.appended_bytes; }
+        due
+    }
+
     pub fn hurry(&mut self) {
         self.tending = Due::default();
     }
@@ -43,6 +52,7 @@ impl Schedule {
         let is_due_by_bytes = self.appended_bytes >= self.tending.bytes.max(TEND_BYTES);
         let is_due = self.tending.take(now, self.appended_bytes, next);
         self.is_torrent = if is_due { is_due_by_bytes } else { self.is_torrent };
+        if is_due { self.is_idle = std::mem::replace(&mut self.at_tending, self.appended_bytes) == self.appended_bytes; }
         self.tending_since = is_due.then_some(now);
         is_due
     }

@@ -18,7 +18,7 @@ pub struct Linger {
 impl Linger {
     /// The gap is a little longer, so that the port catches up after a slow commit.
     pub fn set_packet_gap(&mut self, gap: Duration) {
-        self.gap = LINGER_MAX.min(gap.saturating_add(gap / 8));
+        self.gap = LINGER_MAX.min(gap * scree_log::knob!("GAPX", 112) as u32 / 100 + Duration::from_micros(scree_log::knob!("GAP_US", 0)));
     }
 
     /// Whether a batch that `is_partial` is to wait for more. One that follows a lull does not.

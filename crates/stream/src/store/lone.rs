@@ -302,7 +302,7 @@ impl Lone {
             None => {
                 // The log may now drop what a failed commit has synced, so no note of that may be left.
                 reach.sync()?;
-                head.append_with(records, |sync_voucher| reach.note_output(position, saved, sync_voucher))?;
+                head.append_with(records, |sync_voucher| if scree_log::knob!("SERIAL", 0) == 1 { sync_voucher()?; reach.note_output(position, saved, || Ok(())) } else { reach.note_output(position, saved, sync_voucher) })?;
             }
         }
         Ok(())
