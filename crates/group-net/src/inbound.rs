@@ -149,7 +149,7 @@ impl Shared {
                 return Err(io::Error::other("its frame is too long"));
             }
             let mut frame = Vec::with_capacity(length);
-            if stream.by_ref().take(length as u64).read_to_end(&mut frame)? < length {
+            if (&mut stream).take(length as u64).read_to_end(&mut frame)? < length {
                 return Err(ErrorKind::UnexpectedEof.into());
             }
             let arrival = if channel == Channel::Gossip { Arrival::Gossip } else { Arrival::Frame };
