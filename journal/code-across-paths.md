@@ -49,7 +49,36 @@ Each row adds to the last. Rows with several changes were not taken apart, for l
 
 ## Figures
 
-FIGURES
+Simulated on fresh seeds, 20 s, with the real transports of 756f2420:
+
+| | round trip | median | p99 | p99.9 | crossings | cores |
+|---|---|---|---|---|---|---|
+| `field`, `host32`, two seeds | 36, 35 | 71, 67 | 94, 99 | 108, 173 | 14.6, 12.9 | 11.6 |
+| `corvane`, `host32` | 30 | 49 | 56 | 59 | 12.6 | 10.9 |
+| the same at 4,000 a second | 30 | 49 | 61 | 108 | 13.6 | 4.5 |
+| `corvane`, `sites` | | 92 | **839** | 883 | 15.3 | 18.9 |
+
+The last needed 11 s to get over its start. Each later second had a p99 of 108 to 137.
+
+Real, by the audit on a quiet 32-thread machine, one run each, without link-time optimisation:
+
+| | f484cd30: median / p99, crossings, cores | 31ec261c, before the gauge's last mend |
+|---|---|---|
+| `calm` | 37 / 43, 6.0, 6.9 | |
+| `corvane` | 50 / 60, 12.2, 14.2 | 50 / 60, 12.9, 13.0 |
+| `corvane --rate 4000` | 45 / 57; 6.3 cores | |
+| `field` | 70 / 117, 11.9, 18.1 | **263 / 847, 17.5, 19.7** |
+| `field --peace` | 50 / 68, 8.3, 9.6 | |
+| `field --line 600` | 345 / 1,316, at 35,600 a second | |
+| `field` on 12 cores | 5,230 / 6,077, at 30,600 | 370 / 603, at 39,300 |
+| `corvane` on 23 machines, over QUIC and TCP | p99 230 to about 400, and 281 | |
+| the same, capped at 1 Gbit/s | 466 to 1,136, and 314 | |
+
+## What the tests found
+
+- With the fast router off, among scapegoats, and with a change of membership each second, the guarantee had no answer from 10 s to 77 s on one seed of eight. Its narrow link had just taken strikes in the classes that fit it, and went on
+  carrying trials, none of which reached the receiver. The cause is not known. Without the changes no seed of eight failed.
+- `or_passes_for_a_narrow_path` saved 29% in one build and 70% in the next, whose only change has no bearing on it. So it passes by luck.
 
 ## What is left
 
