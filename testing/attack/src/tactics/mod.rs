@@ -102,7 +102,8 @@ fn unless_damning(host: &Host, frame: Frame) -> Option<Frame> {
     own_record(host, &frame).is_none_or(|record| record.outgoings().sum::<Tally>() == record.taken).then_some(frame)
 }
 
-/// The same for all shards of a block. They share a signature, with which the header ends.
+/// The same for packets that were signed together, as a block's shards nearly always are.
+/// A header ends with its signature.
 fn content(packet: &VerifiedPacket) -> u64 {
     let header = scree_base::encode(&packet.packet().header);
     u64::from_le_bytes(*header[header.len() - 64..].first_chunk().expect("a signature has 64 bytes"))
