@@ -36,7 +36,8 @@ class Groups:
     def await_leader(self, end):
         """Waits until all is well at that end."""
         at = ",".join(self.admin(member) for member in MEMBERS if member.startswith(end))
-        return eventually(lambda: re.search(r"^OK: .*?(\S+) leads", run_scree("status", "--at", at).stdout, re.DOTALL))[1]
+        healthy = re.compile(r"^OK: .*?(\S+) leads", re.DOTALL)
+        return eventually(lambda: healthy.search(run_scree("status", "--at", at).stdout))[1]
 
 
 @pytest.fixture
@@ -61,9 +62,9 @@ def test_the_stock_haproxy_config_follows_a_leader_that_dies_or_hangs(groups, st
 def test_the_leaders_metrics_are_well_formed_and_have_all_that_the_alerts_use(groups):
     leader = groups.await_leader("sender")
     groups.processes["sender.1" if leader == "sender" else "sender"].kill()
-    metrics = eventually(lambda: re.match(".*member_absent.*", fetch(f"http://{groups.admin(leader)}/metrics"), re.DOTALL))[
-        0
-    ]
+    metrics = eventually(
+        lambda: re.match(".*member_absent.*", fetch(f"http://{groups.admin(leader)}/metrics"), re.DOTALL)
+    )[0]
     promtool("check", "metrics", text=metrics)
     assert set(re.findall(r"scree_\w+", RULES.read_text())) <= set(re.findall(r"^scree_\w+", metrics, re.MULTILINE))
 

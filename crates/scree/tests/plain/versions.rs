@@ -233,5 +233,5 @@ fn a_call_from_a_later_version_is_refused_and_both_versions_are_named() {
     let (mut call, mut answer) = (TcpStream::connect(mesh.config("r0").listen).unwrap(), Vec::new());
     call.write_all(&preamble).and_then(|()| call.read_to_end(&mut answer)).unwrap();
     assert_eq!(answer, b"");
-    wait_until("it says why", || mesh.log("r0").contains("version 4 of the link protocol, and this node version 3"));
+    wait_until("it says why", || mesh.log("r0").contains("version 5 of the link protocol, and this node version 4"));
 }
