@@ -141,6 +141,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 
 - [A simulator that runs the real code](simulator.md). The product's code on a virtual clock.
 - [Real transports and CPU in the simulator](truthful-simulator.md). Measured prices, and simulated against measured figures, misses included.
+- [Groups in the rigs](groups-in-the-rigs.md). How each finds the leader, a stall that is not explained, and the last check of lone ends.
 - [What a packet costs on rented machines](packet-cost-on-machines.md). Far less than was assumed.
 - [Why coding over QUIC collapses there](collapse-on-machines.md). Stalls and lone datagrams fill the router's window. No core is full.
 - [Jitter and shared lines](shared-lines.md). One model for the lab and the simulator, set against real machines.
