@@ -180,6 +180,8 @@ pub struct Grant {
     pub is_open: bool,
     /// For a sender's group that has started cold.
     pub incarnation: Option<Incarnation>,
+    /// That group may have replaced a majority of the machines that had the last session.
+    pub has_served_others: bool,
     pub echo: Echo,
     /// Every named reader has confirmed this position.
     pub confirmed: u64,

@@ -55,6 +55,10 @@ impl Receiver {
         self.outbox.handle_probed(standing.probed);
         dialogue.asked = standing.echo.senders;
         self.anchoring.state.follow_key(holder, self.identity.far_keys());
+        // A session outlasts the replacement of a minority, and of no more.
+        if holder.is_group() && self.anchoring.state.generation == dialogue.claim.generation() {
+            self.anchoring.state.partner = Some(holder);
+        }
         match standing.verdict {
             Verdict::Behind { partial, saved } if matches!(dialogue.handover, Handover::Unasked) => {
                 dialogue.handover = Handover::Asked { partial, saved };
@@ -282,6 +286,7 @@ impl Receiver {
             },
             is_open: is_ready && dialogue.extent.is_some_and(|extent| extent.is_far_old || has_joined),
             incarnation: self.incarnation_given,
+            has_served_others: self.anchoring.state.has_served_others_than(dialogue.holder, self.identity.far_keys()),
             echo: Echo { senders: dialogue.asked, receivers: self.readers.asked },
             confirmed: self.keeper.confirmed,
             limits: self.keeper.receivers_limits,

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::PublicKey;
-use scree_group::{Incarnation, Introduction, Witness};
+use scree_group::{Incarnation, Introduction, Roster, Witness};
 
 use super::admission::{Ancestry, Reused, Testimony, Tip};
 use super::lineage::{Generation, Lineage};
@@ -26,8 +26,20 @@ pub struct Holder {
 }
 
 impl Holder {
-    /// A group speaks with one voice, whichever member leads.
-    pub const GROUP: Holder = Holder { anchor_id: [u8::MAX; 6], key: KeyId([u8::MAX; 4]) };
+    /// A group whose machines were not noted.
+    const GROUP: Holder = Holder { anchor_id: [u8::MAX; 6], key: KeyId([u8::MAX; 4]) };
+
+    /// A group speaks with one voice, whichever member leads. Its key stands for those of the first three seats, since
+    /// every majority has one of them and growth leaves them alone. Its id ends in its incarnation.
+    pub fn of_group(roster: &Roster, incarnation: u32) -> Holder {
+        let [low, high, ..] = incarnation.to_le_bytes();
+        let mixed = |index: usize| roster.seats.iter().take(3).fold(0, |sum, seat| sum ^ seat.key.0[index]);
+        Holder { anchor_id: [!0, !0, !0, !0, low, high], key: KeyId(std::array::from_fn(mixed)) }
+    }
+
+    pub fn is_group(self) -> bool {
+        self.anchor_id.starts_with(&[!0; 4])
+    }
 }
 
 /// Whether the sender takes calls without a bookmark.
@@ -75,6 +87,15 @@ impl AnchorState {
     pub fn admits(&self, far: Holder, far_keys: &[PublicKey]) -> bool {
         let is_in_office = |partner: &Holder| is_among(partner.key, far_keys);
         self.partner.filter(is_in_office).is_none_or(|partner| partner.anchor_id == far.anchor_id)
+    }
+
+    /// Whether `group` may have replaced a majority of the machines that had the last session, which can run on by
+    /// themselves. That takes other keys and a cold election.
+    pub fn has_served_others_than(&self, group: Holder, far_keys: &[PublicKey]) -> bool {
+        self.partner.is_some_and(|partner| match partner.is_group() {
+            true => partner.key != group.key && partner.anchor_id != group.anchor_id && partner != Holder::GROUP,
+            false => !is_among(partner.key, far_keys),
+        })
     }
 
     /// The partner may change its key in the midst of a session.

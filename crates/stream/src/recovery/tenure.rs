@@ -5,15 +5,17 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::NodeId;
-use scree_group::{Incarnation, Introduction};
+use scree_group::{Incarnation, Introduction, Member};
 
-use super::anchored::Anchoring;
+use super::anchored::{Anchoring, Holder};
 use super::lineage::Generation;
 use crate::wire::{Ballot, Session};
 
 /// One term as leader.
 pub struct Tenure {
     pub introduction: Introduction,
+    /// Of the roster that it introduces.
+    pub holder: Holder,
     /// By a far end whose log agrees with this group's.
     pub granted: Option<Incarnation>,
     /// The log ends in the front of a request, which can be dropped only once all before it is saved.
@@ -43,8 +45,10 @@ pub struct Leg {
 }
 
 impl Tenure {
-    pub fn new(term: u64, introduction: Introduction, committed: Option<Handoff>, has_torn_request: bool) -> Tenure {
-        Tenure { introduction, granted: None, has_torn_request, stored: 0, term, committed: Some(committed) }
+    pub fn new(term: u64, member: &Member, committed: Option<Handoff>, has_torn_request: bool) -> Tenure {
+        let introduction = member.introduction();
+        let holder = Holder::of_group(member.roster(), introduction.incarnation);
+        Tenure { introduction, holder, granted: None, has_torn_request, stored: 0, term, committed: Some(committed) }
     }
 
     /// All of the group's disks may be old. It anchors no session before it has led in a new incarnation.

@@ -14,6 +14,7 @@ use super::applied::Applied;
 use super::proposals::Proposals;
 use crate::endpoint::Machine;
 use crate::job::{Outcome, Task};
+use crate::recovery::anchored::Holder;
 use crate::{Done, Job, PortCall, Worker};
 
 pub struct Reign<E> {
@@ -96,6 +97,10 @@ impl<E: Machine> Reign<E> {
             member.hand_over(None).ok();
         }
         let Introduction { root, roster, .. } = member.introduction();
+        let tenure = self.machine.shared().tenure;
+        if tenure.introduction.roster == roster {
+            tenure.holder = Holder::of_group(member.roster(), tenure.introduction.incarnation);
+        }
         let introduction = Introduction { root, roster, ..self.last_introduction };
         if std::mem::replace(&mut self.last_introduction, introduction) != introduction {
             self.introductions.push(member, introduction);

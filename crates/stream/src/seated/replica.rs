@@ -143,12 +143,7 @@ impl<E: Machine> Replica<E> {
             settings: self.settings.clone(),
             recovered: self.applied.recovered(),
             keeper,
-            tenure: Some(Tenure::new(
-                term,
-                self.member.introduction(),
-                self.applied.notes.handoff,
-                self.applied.is_inside_request(),
-            )),
+            tenure: Some(Tenure::new(term, &self.member, self.applied.notes.handoff, self.applied.is_inside_request())),
             rng: ChaCha20Rng::from_seed(self.rng.random()),
         });
         self.role = Some(Role::Leader(Reign::new(term, machine).into()));

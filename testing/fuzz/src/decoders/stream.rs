@@ -88,6 +88,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         echo,
         confirmed: 13,
         limits: Limits::default(),
+        has_served_others: true,
         holds_pruning: true,
         stop: Some(Stop::Forked { position: 14 }),
         partial: Some(Partial { digest: Mark::origin(STREAM).digest.short(), pieces: 16 }),

@@ -104,16 +104,22 @@ impl Nemesis {
         for end in [NodeId::SENDER, NodeId::RECEIVER] {
             at!(self, world, end, attend())?.into_iter().for_each(|event| world.tally.note(event));
         }
-        for report in world.reports().flatten() {
+        let may_have_twin = world.senders.hosts.len() > world.senders.seats;
+        for (index, report) in world.reports().enumerate() {
+            let Some(report) = report else { continue };
             require!(
                 report.stop.is_none_or(|stop| stop == Stop::Unvouched && self.may_need_word),
                 "stopped",
                 "{report:?}"
             );
-            require!(!report.refuses_plain_clients || self.has_overruled, "false alarm", "{report:?}");
+            let may_refuse = self.has_overruled || may_have_twin && index < world.senders.seats;
+            require!(!report.refuses_plain_clients || may_refuse, "false alarm", "{report:?}");
             let is_quiet = report.lost.is_empty() && report.refused_readers == 0 && report.rolled_back.is_empty();
             let is_excused = report.unsaved_lost.is_empty() || world.lost_sites > 0;
             require!(is_quiet && is_excused, "false alarm", "{report:?}");
+        }
+        if may_have_twin && world.senders.report().is_some_and(|report| report.refuses_plain_clients) {
+            at!(self, world, NodeId::SENDER, allow_plain_clients());
         }
         if let Some(end) = self.impaired.filter(|_| world.senders.report().is_some_and(|it| it.stop.is_some())) {
             self.has_overruled = true;

@@ -1,6 +1,8 @@
 //! A leader that has a successor, does not know, and is joined to the far end by a corrupt relay. This is mend 7.
 
+use scree_base::NodeId;
 use scree_log::SimDisk;
+use scree_stream::Reason;
 
 use crate::*;
 
@@ -107,6 +109,9 @@ fn retired_machines_are_refused<E: Side, Far: Side>(seats: [usize; 2]) {
     (0..3).for_each(|seat| E::of(&mut world).replace(&keys, seat));
     (3..6).for_each(|host| E::of(&mut world).hosts[host].kill());
     world.reload();
+    if E::END == NodeId::SENDER {
+        waive_bookmarks(&mut world);
+    }
     recover(&mut world);
 
     (0..3).for_each(|seat| E::of(&mut world).hosts[seat].kill());
@@ -128,4 +133,45 @@ fn the_far_end_remembers_the_roster_through_a_restart_and_refuses_an_earlier_one
         retired_machines_are_refused::<Sender, Receiver>([3, far_seats]);
         retired_machines_are_refused::<Receiver, Sender>([far_seats, 3]);
     }
+}
+
+/// The group turns a plain call away until an operator says that its old machines are gone.
+fn waive_bookmarks(world: &mut World) {
+    world.start_all();
+    world.run_until("a refusal", |world| world.senders.report().is_some_and(|it| it.refuses_plain_clients)).unwrap();
+    world.run_for(SECOND).unwrap();
+    assert_eq!(guests_counts(world).refusal.unwrap().reason, Reason::NeedsBookmark);
+    let (now, leader) = (world.now, leader::<Sender>(world));
+    assert!(world.senders.hosts[leader].running(now).unwrap().endpoint.allow_plain_clients());
+}
+
+/// Those could give out old counts, and a message that is numbered from one would be skipped and called saved.
+#[test]
+fn the_successors_of_a_majority_demand_bookmarks() {
+    for (seats, replaced) in [([3, 1], 0..3), ([3, 3], 0..2), ([3, 3], 1..3), ([5, 3], 2..5)] {
+        let mut world = running(seats);
+        world.keys.seat_anew(NodeId::SENDER, replaced.clone());
+        replaced.for_each(|seat| world.senders.replace(&world.keys, seat));
+        world.senders.hosts[seats[0]..].iter_mut().for_each(|host| host.kill());
+        world.reload();
+        waive_bookmarks(&mut world);
+        recover(&mut world);
+        assert_takes_plain_calls_after_a_blackout(&mut world);
+    }
+}
+
+#[test]
+fn the_successor_of_one_member_demands_none() {
+    let mut world = running([3, 3]);
+    world.keys.seat_anew(NodeId::SENDER, [1]);
+    world.senders.replace(&world.keys, 1);
+    world.reload();
+    recover(&mut world);
+    assert_takes_plain_calls_after_a_blackout(&mut world);
+}
+
+fn assert_takes_plain_calls_after_a_blackout(world: &mut World) {
+    world.senders.hosts.iter_mut().for_each(|host| host.kill());
+    recover(world);
+    assert_eq!(guests_counts(world).refusal, None);
 }
