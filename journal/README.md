@@ -57,9 +57,12 @@ What those need to know:
 - [Two gaps in recovery: a late fence, and saved data that was hidden](fencing-and-doubt.md). Two rare faults that had been written down as limits.
 - [Pruned or lost, bad sectors, and readers that claim too much](losses.md). One floor for both ends made a loss look like pruning.
 - [A second copy of the unsaved batches](ring.md). A ring in the anchor, what its syncs cost, and read errors that passed for absence.
+- [Fewer syncs, fewer commits and fewer zeros](commit-path.md). Two milliseconds of twelve, and what limits the endpoints now.
+- [Ten thousand producers](many-producers.md). Connections pay for what they hold, and not for their worst case.
 - [What a restart waits for](restart-time.md). Readers are served before the outage's backlog has arrived.
 - [Old files count only once the hash chain ties them](old-files.md). Two batches of each file are read, and nothing is cut on a guess.
 - [Groups: Raft on disks that go back](groups.md). The core, its checks, and two losses that were closed.
+- [A failover without a handshake](failover.md). The sender and the receiver on a group's log, and what the trial found there.
 - [A member's folder](member-folders.md). Refills between members, pruning, damage and growth.
 - [Groups in the daemon, and for operators](groups-in-the-daemon.md). Exclusions without consensus, a leader without a line, and the flood that slowed each handover.
 - [Slow transfers: nothing is given up for being late](slow-transfers.md). A probe finds lost items, in place of two timeouts.
@@ -68,6 +71,8 @@ What those need to know:
 
 - [A layer that keeps promise 4](guarantee.md). Fixed rates, signed timetables, and turns with the fast router.
 - [Corridors](corridors.md). The fast router that replaced the first, and what sliding is worth.
+- [A code across paths](code-across-paths.md). Shards in place of copies, a price on the stake, and less work for a light load.
+- [Telling a full line from busy cores](line-gauge.md). Gauges that collapsed, and one that cuts from the peak.
 
 ### The earlier router
 
@@ -78,7 +83,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Excuses are free, so they cannot be trusted](blame.md). Corrupt relays pleaded slow links, and got away with it.
 - [A fixed or an adaptive number of copies](number-of-copies.md). No fixed number is both cheap when calm and fast under attack.
 - [More than three copies](more-copies.md). More copies beat finer rules of blame.
-- [Whole copies or an erasure code](copies-or-erasure-code.md). The code was built, saved bytes, was slower, and was removed.
+- [Whole copies or an erasure code](copies-or-erasure-code.md). The code was built, saved bytes, was slower, and was removed. [It came back](code-across-paths.md).
 - [Reports that stream back, or reports collected on a stall](streamed-or-collected-reports.md). Collecting them doubled the p99.
 - [Packet size against wait](packet-size.md). CPU against wait.
 - [Narrow links and throttles](narrow-links.md). The first design, with a limit for each link.

@@ -14,6 +14,7 @@ const SUSPECTED: LossRate = LossRate { sent: 512.0, lost: 0.5 };
 /// A second check needs Reed-Solomon. It waits for this rate, beyond so many losses that could be chance.
 const DEAR_RATE_MIN: f64 = 0.003;
 const CHANCE_LOSSES: f64 = 12.0;
+const HEAVY_RATE_MIN: f64 = 0.02;
 /// What any datagram costs beyond its bytes, in headers and in work.
 const DATAGRAM_COST_BYTES: f64 = 100.0;
 /// A longer one counts for more in proportion, since the mesh may give up the connection meanwhile.
@@ -35,6 +36,10 @@ impl LossRate {
         self.lost / self.sent
     }
 
+    pub fn is_heavy(self) -> bool {
+        self.get() > HEAVY_RATE_MIN
+    }
+
     pub fn add(&mut self, sent: f64, lost: f64) {
         *self = LossRate { sent: self.sent + sent.max(lost), lost: self.lost + lost };
         while (self.sent > SENT_MAX || self.lost > LOST_MAX) && self.fade() {}
@@ -50,8 +55,8 @@ impl LossRate {
     }
 
     pub fn checks(self, pieces: usize, piece_bytes: usize, stall_bytes: usize) -> usize {
-        let is_heavy = self.lost - CHANCE_LOSSES > DEAR_RATE_MIN * self.sent;
-        cheapest_checks(self.get(), pieces, piece_bytes, stall_bytes).min(if is_heavy || pieces == 1 {
+        let is_sure = self.lost - CHANCE_LOSSES > DEAR_RATE_MIN * self.sent;
+        cheapest_checks(self.get(), pieces, piece_bytes, stall_bytes).min(if is_sure || pieces == 1 {
             CHECKS_MAX
         } else {
             1
@@ -93,6 +98,18 @@ mod tests {
     fn parity_follows_the_loss() {
         let checks = [0.0, 0.001, 0.01, 0.05, 0.2].map(|loss| cheapest_checks(loss, 40, 1400, STALL_BYTES));
         assert_eq!(checks, [0, 1, 3, 8, 21]);
+    }
+
+    #[test]
+    fn the_checks_save_groups_of_any_size_where_a_fifth_is_lost() {
+        use rand::{Rng, SeedableRng};
+        let mut rng = rand::rngs::StdRng::seed_from_u64(1);
+        for pieces in [1, 2, 5, 14, 49] {
+            let checks = cheapest_checks(0.2, pieces, 1200, STALL_BYTES);
+            let lost =
+                (0..1000).filter(|_| (0..pieces + checks).filter(|_| rng.random_bool(0.2)).count() > checks).count();
+            assert!(lost < 30, "{pieces}: {lost}");
+        }
     }
 
     #[test]

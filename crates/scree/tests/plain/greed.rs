@@ -21,7 +21,7 @@ use crate::access::{client, guarded_mesh, tls_config};
 use crate::clients::{channel, ready_mesh, request, submit};
 use crate::mesh::{Mesh, Process, lines, wait_until};
 
-const SUBMIT: &str = "scree.v1.Sender/Submit";
+pub const SUBMIT: &str = "scree.v1.Sender/Submit";
 const READ: &str = "scree.v1.Receiver/Read";
 const HEALTH: &str = "grpc.health.v1.Health/Check";
 
@@ -39,9 +39,13 @@ pub fn running_mesh() -> (Mesh, String) {
 
 /// It takes none of the answers' data.
 async fn connect(mesh: &Mesh, node: &str, client: Option<&str>) -> SendRequest<Bytes> {
+    connect_with_window(mesh, node, client, 0).await
+}
+
+pub async fn connect_with_window(mesh: &Mesh, node: &str, client: Option<&str>, bytes: u32) -> SendRequest<Bytes> {
     let (socket, mut builder) =
         (tokio::net::TcpStream::connect(mesh.api(node)).await.unwrap(), h2::client::Builder::new());
-    builder.initial_window_size(0);
+    builder.initial_window_size(bytes);
     let Some(client) = client else {
         let (calls, connection) = builder.handshake(socket).await.unwrap();
         tokio::spawn(connection);
@@ -54,7 +58,7 @@ async fn connect(mesh: &Mesh, node: &str, client: Option<&str>) -> SendRequest<B
 }
 
 /// `None` once the endpoint has hung up.
-async fn open(calls: &SendRequest<Bytes>, method: &str) -> Option<Call> {
+pub async fn open(calls: &SendRequest<Bytes>, method: &str) -> Option<Call> {
     let request = Request::post(format!("http://scree/{method}")).header("content-type", "application/grpc");
     calls.clone().ready().await.ok()?.send_request(request.body(()).unwrap(), false).ok()
 }
@@ -62,9 +66,18 @@ async fn open(calls: &SendRequest<Bytes>, method: &str) -> Option<Call> {
 /// Returns once the endpoint has answered its headers.
 async fn call(calls: &SendRequest<Bytes>, method: &str, message: impl prost::Message) -> Option<Call> {
     let (mut response, mut requests) = open(calls, method).await?;
-    let body = [&[0][..], &(message.encoded_len() as u32).to_be_bytes(), &message.encode_to_vec()].concat();
-    requests.send_data(body.into(), true).ok()?;
+    requests.send_data(framed(message), true).ok()?;
     (&mut response).await.ok().map(|_| (response, requests))
+}
+
+pub fn framed(message: impl prost::Message) -> Bytes {
+    [&[0][..], &(message.encoded_len() as u32).to_be_bytes(), &message.encode_to_vec()].concat().into()
+}
+
+pub fn start_with_files(mesh: &Mesh, node: &str, files: usize) -> Process {
+    let limited = format!("ulimit -n {files}; exec \"$0\" {node} --config {node}/config.toml 2> {node}.log");
+    let mut shell = Command::new("sh");
+    Process(shell.args(["-c", &limited, env!("CARGO_BIN_EXE_scree")]).current_dir(mesh.path("")).spawn().unwrap())
 }
 
 pub fn peak_mib(mesh: &mut Mesh, node: &str) -> u64 {
@@ -76,9 +89,10 @@ pub fn peak_mib(mesh: &mut Mesh, node: &str) -> u64 {
 async fn no_certificate_takes_all_calls() {
     for name in ["onlooker", "rival"] {
         let (mesh, plant) = running_mesh();
-        let (connection, mut calls) = (connect(&mesh, "sender", Some(name)).await, Vec::new());
-        for _ in 0..10_000 {
-            calls.extend(open(&connection, SUBMIT).await);
+        let connections = [connect(&mesh, "sender", Some(name)).await, connect(&mesh, "sender", Some(name)).await];
+        let mut calls = Vec::new();
+        for connection in connections.iter().cycle().take(16_000) {
+            calls.extend(open(connection, SUBMIT).await);
         }
         for (response, _) in &mut calls {
             response.await.ok();
@@ -174,10 +188,7 @@ fn connections_leave_descriptors_for_the_log_and_for_a_reload() {
     let mut mesh = guarded_mesh();
     mesh.configure_stream(|stream| stream.segment_bytes = 100_000);
     ["r0", "r1", "sender"].into_iter().for_each(|node| mesh.start(node));
-    let limited = "ulimit -n 400; exec \"$0\" receiver --config receiver/config.toml 2> receiver.log";
-    let mut shell = Command::new("sh");
-    let receiver =
-        Process(shell.args(["-c", limited, env!("CARGO_BIN_EXE_scree")]).current_dir(mesh.path("")).spawn().unwrap());
+    let receiver = start_with_files(&mesh, "receiver", 400);
     let (plant, scada) = (client(&mesh, "plant", "--submit *"), client(&mesh, "scada", "--read"));
     client(&mesh, "hog", "--read");
     mesh.succeed(&format!("send {plant}"), "ready\n");
