@@ -65,6 +65,7 @@ What those need to know:
 - [A failover without a handshake](failover.md). The sender and the receiver on a group's log, and what the trial found there.
 - [A member's folder](member-folders.md). Refills between members, pruning, damage and growth.
 - [Groups in the daemon, and for operators](groups-in-the-daemon.md). Exclusions without consensus, a leader without a line, and the flood that slowed each handover.
+- [Attacking groups and the membership log](attacking-groups.md). A replaced majority that ran on, and a roster that went back.
 - [Slow transfers: nothing is given up for being late](slow-transfers.md). A probe finds lost items, in place of two timeouts.
 
 ## Routing

@@ -117,7 +117,7 @@ impl Founding<'_> {
     fn write_nodes(&self, nodes: impl Iterator<Item = NodeId>) -> Result<()> {
         let nodes: Vec<NodeId> = nodes.collect();
         let share = nodes.len().div_ceil(std::thread::available_parallelism().map_or(1, NonZero::get)).max(1);
-        let files = CharterFiles::new(self.dir, &self.root, &self.authority, nodes.iter().copied());
+        let files = CharterFiles::new(Some(self.dir), &self.root, &self.authority, nodes.iter().copied());
         let write = |&node| self.write_node(node, &files).with_context(|| format!("cannot write the files of {node}"));
         std::thread::scope(|scope| {
             let writers = nodes.chunks(share).map(|nodes| scope.spawn(move || nodes.iter().try_for_each(write)));

@@ -19,11 +19,17 @@ pub struct CharterFiles {
 impl CharterFiles {
     /// For those of `nodes`. A group whose members are as on file in `dir` keeps its roster, since members that are
     /// given a new one stop working together until all have it.
-    pub fn new(dir: &Path, root: &SecretKey, authority: &Authority, nodes: impl Iterator<Item = NodeId>) -> Self {
+    pub fn new(
+        dir: Option<&Path>,
+        root: &SecretKey,
+        authority: &Authority,
+        nodes: impl Iterator<Item = NodeId>,
+    ) -> Self {
         let roster = |end: NodeId| {
             let charter = Some(authority.charter(end)).filter(|charter| charter.unverified().is_group(end))?;
             let (serial, seats) = (charter.unverified().edition.serial, seats(charter.unverified()));
-            let on_file = end.seats().filter_map(|member| charter_file::read_parts(&charter_path(dir, member)).ok()?.1);
+            let on_file =
+                end.seats().filter_map(|member| charter_file::read_parts(&charter_path(dir?, member)).ok()?.1);
             let newest = on_file.filter_map(|it| it.verify(&root.public().signing).ok()).max_by_key(|it| it.serial);
             let serial = newest.filter(|roster| roster.seats == seats).map_or(serial, |roster| roster.serial);
             Some((end, root.sign(Roster { end, serial, seats })))

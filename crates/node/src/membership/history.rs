@@ -42,6 +42,10 @@ impl History {
         self.base_serial = None;
     }
 
+    pub fn has_begun_volume(&self) -> bool {
+        self.base_serial.is_none()
+    }
+
     /// Adds what is new in `statement`, which states all of `roster`.
     pub fn record(&mut self, roster: &Roster, statement: Change, root: &SecretKey) -> Result<()> {
         let is_short = self.log.bytes() <= 2 * encode(&statement).len() + SLACK_BYTES;

@@ -86,7 +86,9 @@ impl Office {
         self.history.check(&self.roster)?;
         self.roster.serial = self.roster.serial.checked_add(1).context("the roster's serial is too large")?;
         let authority = self.roster.authority(self.root.clone())?;
-        let files = CharterFiles::new(&self.dir, &self.root, &authority, self.roster.members.keys().copied());
+        // A group may have had later rosters than a restated office has on file, and its far end refuses an earlier one.
+        let on_file = Some(self.dir.as_path()).filter(|_| !self.history.has_begun_volume());
+        let files = CharterFiles::new(on_file, &self.root, &authority, self.roster.members.keys().copied());
         let unreported_serial = self.begin().context("cannot write in the office's folder")?;
         // An office from before the log has kept no roster to go back to, and this one may have been edited since.
         let unkept = self.history.serials()?.is_empty().then(|| input::ROSTER.read_json(&self.dir.join(ROSTER)));

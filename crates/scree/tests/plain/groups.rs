@@ -10,7 +10,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use scree_api::v1::receiver_client::ReceiverClient;
 use scree_api::v1::sender_client::SenderClient;
 use scree_api::v1::{ConfirmRequest, ReadRequest};
-use scree_node::TlsConfig;
+use scree_node::{TlsConfig, charter_file};
 use tokio_stream::StreamExt;
 use tonic::Code;
 use tonic_health::pb::HealthCheckRequest;
@@ -269,6 +269,24 @@ fn a_published_replacement_reaches_followers_too_and_does_not_wait_for_the_succe
     mesh.await_whole(RECEIVERS);
     mesh.succeed(&format!("group handover --to {lost} {}", mesh.at(&RECEIVERS)), "");
     load.finish();
+}
+
+/// The far end would refuse the group for good, once that had lost its disks and the later roster with them.
+#[test]
+fn an_office_from_a_backup_takes_no_group_back_to_an_earlier_roster() {
+    let mesh = Mesh::init_with_members(3);
+    fs::create_dir(mesh.path("backup")).unwrap();
+    for name in ["root.key", "roster.json", "history"].into_iter().chain(SENDERS).chain(RECEIVERS) {
+        mesh.copy_folder(&mesh.path(name), &mesh.path("backup"));
+    }
+    mesh.succeed(&format!("member replace sender.1 --key {}", mesh.make_key("sender.1")), "");
+    mesh.succeed("member undo --restore-keys", "");
+    mesh.succeed("member --dir backup restate --published membership", "");
+    let serials = ["sender", "backup/sender"].map(|folder| {
+        let path = mesh.path(folder).join("charter");
+        charter_file::read_group(&path, &charter_file::read(&path, &mesh.path("root.pub")).unwrap()).unwrap().serial
+    });
+    assert_eq!(serials, [3, 4]);
 }
 
 #[test]

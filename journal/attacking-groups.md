@@ -1,0 +1,52 @@
+# Attacking groups and the membership log
+
+Somebody who had written neither tried to make them lose a message or give a wrong answer. Each play had real processes, two relays,
+a network namespace of its own, and data folders in memory with segments of 2 MiB.
+
+## What was recorded
+
+- The Python producer and reader, and `scree send` and `scree read`, each with all members' addresses. The reader had a name, and confirmed 1.5 s late.
+- Two plain producers, which called members at random and numbered *new* content from whatever count they got. One sent requests of 1.2 to 3.6 MB.
+  Faults at a leader came within 40 ms after one of those where they could.
+- At every member, also a paused or isolated one, a client that kept asking for counts or for the stream's end.
+
+No count or end might be below one that anybody had been given before the question. No count might lie inside a request, and each request had to be output whole.
+Each position had to have one message for all readers, and no unconfirmed one might be missing. What was accepted had to be output, unless the sender later lost
+most of its disks or went on without a member after a cold start. Half the plays pruned to 12 MiB.
+
+## What broke
+
+**A replaced majority made its successors give a wrong answer.** Two or three of a sender's three members were cut off and replaced, and ran on. A plain client
+got the count 1 from them, and they accepted its message 2. The new leader then said that 2 was saved, but that was another message. A lone successor demands bookmarks for
+just this case. A group did not, on the ground that a site which has lost its disks has lost its leader too.
+
+| how the successor might know | result |
+|---|---|
+| it has forgotten its sessions, and its roster is not the first | A serial also rises with a change of addresses. Sites that had only lost their disks turned plain clients away, in four tests. |
+| the receiver last served other keys | Replacing members in turn tripped it, when the receiver's group had a cold election meanwhile. |
+| the receiver last served other keys *and* another incarnation | Chosen. It fits the ten bytes that name the partner in an anchor, so no stored format changes. |
+
+The rule is not exact. One replacement that coincides with a cold election demands bookmarks too. And a group that later loses all its disks forgets the demand.
+Mending either takes more room in the receiver's anchor: each seat's key, and whether an operator has waived the demand.
+
+**A restated office took a roster back.** A member was replaced, that was undone, and the office came back from a backup from before both. It found the same members as it had on file,
+and signed roster 1 again, after roster 3. Nothing showed until that site lost its disks, and then the far end refused it for good. `restate` now gives each group a roster of the new serial.
+
+## What held
+
+PLAYS
+
+## Left as it is
+
+- `publish --force` with a list of addresses can pick the very leader that the file replaces. That one hears no confirmations, so the command reported 0 of 8 nodes and failed, although the change had got out.
+- A far end that refuses an earlier roster says that the key "has served with another anchor", which misleads.
+- With up to fourteen plays on five busy cores, the stream fell to a trickle, and new leaders stayed `catching_up` for over a minute while a full window crossed. No answer was wrong.
+  That was before the code across paths, and was not tried again at such a load.
+
+## A wrong guess
+
+Growth from three to five once ended in `not_understood` for good. The program had been swapped for one with other packets in the midst of that play.
+
+## Not tried
+
+Lost power and slow disks, since folders were in memory. Hostile relays, and the full rate. A refused reader across a failover, and confirmations at a deposed leader.
