@@ -32,6 +32,9 @@ Mending either takes more room in the receiver's anchor: each seat's key, and wh
 **A restated office took a roster back.** A member was replaced, that was undone, and the office came back from a backup from before both. It found the same members as it had on file,
 and signed roster 1 again, after roster 3. Nothing showed until that site lost its disks, and then the far end refused it for good. `restate` now gives each group a roster of the new serial.
 
+**A machine from before the growth drew the clients away.** Restored whole, it started as a lone end, which always said that it led. Clients follow the newest such claim, so they
+waited there for as long as it ran, beside a healthy group. A lone end that has heard of its group now claims the lead only once it has caught up.
+
 ## What held
 
 PLAYS

@@ -42,13 +42,20 @@ impl<R: Role> Service<R> {
     /// Neither takes the stream's lock, since anybody may ask.
     fn test_for(&self, request: Request<HealthCheckRequest>) -> Result<fn(&Watch<R>) -> bool, Status> {
         match request.get_ref().service.as_str() {
-            LEADER_SERVICE => Ok(|watch| watch.lead.borrow().term.is_some()),
+            LEADER_SERVICE => Ok(claims_lead),
             name if ["", self.0.grpc_service()].contains(&name) => {
                 Ok(|watch| watch.is_live() && watch.lead.borrow().is_running)
             }
             _ => Err(Status::not_found("service not registered")),
         }
     }
+}
+
+/// A lone end that has been restored beside its group never catches up, and must not draw the leader's clients.
+fn claims_lead<R: Role>(watch: &Watch<R>) -> bool {
+    let (is_group, lead) = (watch.papers.charter().is_group(watch.node), watch.lead.borrow());
+    let is_alone = lead.term == Some(0);
+    if is_alone && is_group { lead.is_running } else { lead.term.is_some() }
 }
 
 fn answer(is_serving: bool) -> HealthCheckResponse {

@@ -353,6 +353,24 @@ fn lone_ends_grow_into_groups_under_load_and_then_do_without_their_first_machine
     assert!(mesh.succeed("read", "").starts_with("000000001 "));
 }
 
+/// It may be a machine that was restored from before the growth.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_lone_end_that_has_heard_of_its_group_and_is_behind_draws_no_clients() {
+    let mut mesh = Mesh::init_with_members(1);
+    mesh.start("sender");
+    wait_until("it answers", || mesh.get("sender", "/livez").0 == 200);
+    let mut health = HealthClient::new(channel(&mesh, "sender").await);
+    let question = HealthCheckRequest { service: scree_api::LEADER_SERVICE.into() };
+    assert_eq!(health.check(question.clone()).await.unwrap().into_inner().status(), ServingStatus::Serving);
+
+    let keys = SENDERS[1..].iter().map(|member| mesh.make_key(member)).join(",");
+    let host = mesh.api("sender").ip();
+    let [addresses, peers] = [8490..8492, 8492..8495].map(|ports| ports.map(|it| SocketAddr::new(host, it)).join(","));
+    mesh.succeed(&format!("member grow sender --keys {keys} --addresses {addresses} --peer-addresses {peers}"), "");
+    mesh.hang_up("sender", "reloaded");
+    assert_eq!(health.check(question).await.unwrap().into_inner().status(), ServingStatus::NotServing);
+}
+
 #[test]
 fn a_leader_that_reaches_its_peers_but_no_relay_makes_way() {
     let mut mesh = Mesh::init_with_members(3);
