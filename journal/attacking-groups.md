@@ -37,7 +37,21 @@ waited there for as long as it ran, beside a healthy group. A lone end that has 
 
 ## What held
 
-PLAYS
+Drawn plays of about a minute, for groups of three and five, in four kinds:
+
+| kind | faults |
+|---|---|
+| leaders | killed, stopped, paused, cut off from their peers (both ways or one) or from all but clients; handovers, full disks, all relays down |
+| a minority's disks | empty, old, a peer's backup, a backup or half its files copied over the folder; also with all members killed at once |
+| a site | all disks or all but one, in the same ways, with further faults during the refill |
+| operators | `excuse`; `replace` through `publish`, also of a running member or to end a wait; all disks full behind a reader; a blackout |
+
+And these by script:
+
+- Growth of both ends from one to three, also straight from a folder of 5d7c667, with 3 to 12 kills within 0.6 s of a start. Then the first member on its lone folder, with and without its anchor.
+- Growth from three to five, and then the first three put back whole. A site put back with a retired key.
+- Two offices that published one serial at the two ends, which `publish` reported and `restate` ended.
+- `publish` over TLS: without the right, of a cut file and of an old one. A relay that went back to its retired key carried nothing.
 
 ## Left as it is
 
