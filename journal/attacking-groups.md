@@ -37,7 +37,7 @@ waited there for as long as it ran, beside a healthy group. A lone end that has 
 
 ## What held
 
-Drawn plays of about a minute, for groups of three and five, in four kinds:
+Drawn plays of about a minute, for groups of three and five, in four kinds. About fifty of them gave no loss and no wrong answer.
 
 | kind | faults |
 |---|---|
@@ -57,8 +57,9 @@ And these by script:
 
 - `publish --force` with a list of addresses can pick the very leader that the file replaces. That one hears no confirmations, so the command reported 0 of 8 nodes and failed, although the change had got out.
 - A far end that refuses an earlier roster says that the key "has served with another anchor", which misleads.
-- With up to fourteen plays on five busy cores, the stream fell to a trickle, and new leaders stayed `catching_up` for over a minute while a full window crossed. No answer was wrong.
-  That was before the code across paths, and was not tried again at such a load.
+- **On crowded cores the mesh falls to a trickle,** with no attacker and at about 2 MB/s. With up to fourteen plays on five shared cores, seven did not recover within a minute. That was before the code across paths.
+  With that code, and four to six plays at once, 2 of 26 failed since messages waited over 40 s, and twelve recoveries took 9 to 39 s. One had a trickle of 22 s with the same leaders throughout. Both caught up in the end.
+  Three more plays on quieter cores had none of it. The cause is not known.
 
 ## A wrong guess
 
