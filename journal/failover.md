@@ -84,7 +84,7 @@ A deposed sender also takes its successor for a rival and stops as fenced. That 
 | An incarnation is granted within a session | Outside one, replayed requests would each use up a number and a sync |
 | A leader under an old roster is ignored, and not dismissed | Its status may be a replay from a leader that now has the new one |
 | The far end hears of a roster only after a ReadIndex | It refuses earlier ones for good, and a successor might not have had the news |
-| A lost site demands no bookmarks | Its old leader went with its disks. This leaves the first limit below |
+| A lost site demands no bookmarks | Its old leader went with its disks. I wrongly spared a *replaced* majority too, whose old machines may run on. That gave a wrong answer, and its successors now demand them |
 | A worker encodes each snapshot | It can have 256 MB, and the leader's heartbeats would wait |
 
 ## Checks
@@ -122,6 +122,6 @@ All 14 planted bugs are caught, at 77c9b3ba with the main line merged. Seven are
 
 - A majority of machines that were all replaced, and that run on, give old counts and accept what is never saved. A call with a bookmark notices.
 - If both sites are restored at once, only a mark or a bookmark notices. Lone ends have their anchors for that.
-- [W16](bugs/w16-a-groups-uncommitted-write.md) is open: a restored receiver can show `allow_behind` a write that it never committed.
+- After all of a receiver's members stop under load, `allow_behind` lacks about the last second until a sender has agreed ([W16](bugs/w16-a-groups-uncommitted-write.md)).
 - After a handshake, a receiver whose disks are full of unconfirmed messages holds its readers if either end is a group. They must go on with `allow_behind`, or the disks must be given room.
 - Members decode an adopted checkpoint on their main thread. With millions of names that may cost an election.

@@ -1,25 +1,23 @@
-# W16: a restored group shows `allow_behind` a write that it never committed
+# W16: a restored group showed `allow_behind` a write that it never committed
 
-**Open.** It breaks the second half of P22 for groups, and gives a wrong answer.
-
-It takes all of this, in order:
+**Mended,** at a price for `allow_behind` readers after a power cut. It took all of this, in order:
 
 1. A backup of a receiver's member catches a batch that its group never commits.
 2. The sender's whole site is lost before that batch is sent again, so its positions go to other messages.
 3. The receiver's whole site is later restored, and that backup wins the cold election.
-4. Before the two ends meet, a reader sets `allow_behind`.
 
-The reader then gets messages that were submitted, but not those that the stream has at these positions. No other reader can see them.
+Seeds 710,318 and 714,614 of `scree-trial --groups`, at b9a7c772, then stopped as forked. Before the ends met, `allow_behind` gave the dead batch.
 
-**Cause.** A cold election commits all that it finds. A lone receiver syncs a second time to vouch for each write, and a group does not.
-So its disks cannot tell a saved write from a dead one.
+**Cause.** A cold election commits all that it finds. A lone receiver syncs a second time to vouch for each write, and a group did not.
 
-**What is mended.** Seeds 710,318 and 714,614 of `scree-trial --groups`, at b9a7c772, met the first three, and stopped as forked. A cold receiver now keeps its snapshot until a sender has agreed,
-and goes back to it as a lone one drops a write in doubt. The test is `a_restored_receiver_gives_up_a_batch_that_was_never_committed`.
+**The fix.** A cold receiver doubts all that nothing vouches for, as a lone one does. It hides that until a sender has agreed, and drops it if a later sender has other messages there.
+The snapshot vouches, so no member compacts beyond what the leader trusts. So does a note, which the leader commits once no batch has come for 30 ms.
 
-| option for the rest | cost |
+| option | cost |
 |---|---|
-| Hide all after the snapshot until a sender has agreed | After a site's power cut, with no sender, up to a second of saved messages is withheld. That breaks the first half of P22 |
-| Vouch for each commit in the next, and sign only for what is vouched for | *Saved* waits for one more sync, though readers need not. It needs a cheaper entry than a note. Not tried |
+| Only the snapshot vouches | A site that stops within a second of its last message withholds that message |
+| A note when the stream rests. Chosen | A site that stops **in the midst of load** withholds what came after its last snapshot, about a second's worth, until it has met a sender. An empty sender will do. A sparse stream pays two more syncs for each message, after its output |
+| Vouch for each commit in the next, and sign only for that | It would withhold nothing. *Saved* would wait for one more sync, and it needs a cheaper entry than a note. Not tried |
 
-The test `nor_should_it_show_that_batch_before_it_has_met_the_sender` is expected to fail.
+The tests are `a_restored_receiver_gives_up_a_batch_that_was_never_committed`, `nor_does_it_show_that_batch_before_it_has_met_the_sender` and
+`a_site_that_loses_power_a_moment_after_its_last_message_shows_all_with_no_sender`.

@@ -8,3 +8,4 @@
 | planted `clone-fights-back`, `early-receipt`, `forgotten-looks-new`, `missing-fence`, `unanchored-receipt` | Their lines have moved. | the same bugs |
 | `planted/check.sh` | It takes `--groups`, and goes on after a bug that is not caught. | Without that option it still demands a failing seed for each |
 | `the_segments_of_another_stream_count_for_nothing_under_the_leaders_snapshot` | It raced a refill against the member's joining. | the same assertions, with refills dropped until the first |
+| `nor_should_it_show_that_batch_before_it_has_met_the_sender`, expected to fail | W16 is mended. | `nor_does_it_show_that_batch...`, which also restarts the site again |

@@ -80,6 +80,8 @@ struct Peer {
     offered: Spans,
     /// It has not answered when it was last asked, or only with nothing.
     has_failed: bool,
+    /// Those that have failed take turns, or a lost frame would leave all to one whose disk hangs.
+    asked_at: Instant,
     rests_until: Instant,
     /// What it has given does not fit this member's log.
     is_unfit: bool,
@@ -184,9 +186,11 @@ impl Peers {
         let mut starts = urgent.into_iter().chain([self.next, wanted.iter().next()?.first]);
         let hole = starts.find_map(|first| Some(Span::new(first, wanted.around(first)?.last)))?;
         // The leader's connections carry the appends, and its disk serves the readers.
-        let holders =
-            ready().filter_map(|(&seat, peer)| Some((peer.has_failed, seat, peer.offered.around(hole.first)?)));
-        let (_, seat, held) = holders.min_by_key(|&(has_failed, seat, _)| (has_failed, Some(seat) == leader))?;
+        let holders = ready().filter_map(|(&seat, peer)| {
+            Some((peer.has_failed.then_some(peer.asked_at), seat, peer.offered.around(hole.first)?))
+        });
+        let (_, seat, held) = holders.min_by_key(|&(failed_at, seat, _)| (failed_at, Some(seat) == leader))?;
+        self.peers.entry(seat).and_modify(|peer| peer.asked_at = now);
         let span = Span::new(hole.first, hole.last.min(held.last));
         (self.asks, self.asked) = (self.asks.wrapping_add(1), Some(Asked { seat, first: span.first, at: now }));
         self.outgoing.push((seat, PeerMessage::Ask { id: self.asks, first: span.first, last: span.last }, Vec::new()));

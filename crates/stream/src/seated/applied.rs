@@ -48,6 +48,8 @@ pub enum Note {
     Anchor(Box<AnchorState>),
     Handoff(Option<Handoff>),
     Refusals(Refusals),
+    /// Vouches that a receiver's group had committed all up to this position. It changes none of the notes.
+    Vouch(u64),
 }
 
 struct Later {
@@ -89,7 +91,9 @@ impl Applied {
             Change::Note(note) => self.notes.apply(note.clone()),
             Change::None => {}
         }
+        let vouched = if let Change::Note(Note::Vouch(position)) = change { position } else { 0 };
         self.later.push_back(Later { point, change, is_inside_request });
+        self.save_through(vouched);
     }
 
     /// The receiver has all whole requests up to `position`.
@@ -134,11 +138,17 @@ impl Applied {
     }
 
     /// What a new leader starts from, as a lone end does from its disks.
-    pub fn recovered(&self) -> Recovered {
+    ///
+    /// A cold election commits all that it finds, even a write that a backup caught and the stream went on without. So a
+    /// receiver then `doubts` what neither its snapshot nor a note vouches for.
+    pub fn recovered(&self, doubts: bool) -> Recovered {
         let batch = |it: &Later| if let Change::Batch(batch) = &it.change { Some(batch.clone()) } else { None };
         let mut batches: Vec<Batch> = self.later.iter().filter_map(batch).collect();
         batches.truncate(whole_requests(&batches).len());
+        let doubtful = batches.last().filter(|_| doubts);
         Recovered {
+            doubtful_from: doubtful.map(|_| self.saved_point.position + 1),
+            reach: doubtful.map_or(0, |last| last.end.position),
             term: self.notes.term,
             lineage: self.notes.lineage,
             anchor: self.notes.anchor,
@@ -165,6 +175,7 @@ impl Notes {
             Note::Anchor(anchor) => self.anchor = *anchor,
             Note::Handoff(handoff) => self.handoff = handoff,
             Note::Refusals(refusals) => self.refusals = refusals,
+            Note::Vouch(_) => {}
         }
     }
 }

@@ -2,13 +2,14 @@
 
 use std::collections::VecDeque;
 
-use scree_base::encode;
+use scree_base::{Instant, encode};
 use scree_group::{Member, Point, Refusal, Snapshot};
 
 use super::applied::{Applied, Note};
 use crate::batch::Batch;
 use crate::checkpoint::Checkpoint;
 use crate::job::{Commit, GroupState};
+use crate::limits::VOUCH_AFTER;
 use crate::retention::Refusals;
 
 /// What the group refuses for now is proposed again later. No commit fails: it is done, or else the term ends.
@@ -22,6 +23,8 @@ pub struct Proposals {
     batches: VecDeque<(Point, Batch)>,
     /// The index of the last note of the refused readers.
     refusals_index: u64,
+    /// The saved position, and when it is to be vouched for unless it has moved on.
+    vouching: (u64, Option<Instant>),
     /// The state that `next` is to adopt, on its way to the background worker and back.
     pub to_encode: Option<GroupState>,
     pub encoded: Option<Snapshot>,
@@ -42,6 +45,16 @@ impl Proposals {
     pub fn propose_refusals(&mut self, member: &mut Member, applied: &Applied, refusals: &Refusals) {
         if applied.point().index >= self.refusals_index && *refusals != applied.notes.refusals {
             self.refusals_index = note(member, Note::Refusals(refusals.clone())).map_or(0, |()| member.end().index);
+        }
+    }
+
+    /// While messages flow only the snapshots vouch, so that no batch waits behind a note's syncs.
+    pub fn vouch_if_idle(&mut self, now: Instant, member: &mut Member, applied: &Applied) {
+        let position = applied.saved_point().position;
+        if position != self.vouching.0 {
+            self.vouching = (position, Some(now + VOUCH_AFTER));
+        } else if self.is_idle() {
+            self.vouching.1.take_if(|due| *due <= now && note(member, Note::Vouch(position)).is_ok());
         }
     }
 

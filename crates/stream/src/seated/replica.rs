@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use scree_base::{Charter, Instant, SecretKey, Verified, decode, encode};
+use scree_base::{Charter, Instant, NodeId, SecretKey, Verified, decode, encode};
 use scree_group::{Config, Event, Member, Roster};
 use scree_log::Disk;
 
@@ -141,7 +141,9 @@ impl<E: Machine> Replica<E> {
         let machine = E::new(Parts {
             identity: self.identity.clone(),
             settings: self.settings.clone(),
-            recovered: self.applied.recovered(),
+            recovered: self
+                .applied
+                .recovered(E::END == NodeId::RECEIVER && self.member.introduction().needs_incarnation),
             keeper,
             tenure: Some(Tenure::new(term, &self.member, self.applied.notes.handoff, self.applied.is_inside_request())),
             rng: ChaCha20Rng::from_seed(self.rng.random()),
@@ -176,6 +178,9 @@ impl<E: Machine> Replica<E> {
         self.member.handle_timeout(now);
         if let Some(Role::Leader(reign)) = &mut self.role {
             reign.tick(&mut self.member);
+            if E::END == NodeId::RECEIVER {
+                reign.proposals.vouch_if_idle(now, &mut self.member, &self.applied);
+            }
         }
     }
 

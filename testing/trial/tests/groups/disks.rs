@@ -186,16 +186,35 @@ fn a_restored_receiver_gives_up_a_batch_that_was_never_committed() {
     assert_eq!(guests_output(&world), 0);
 }
 
-/// The open bug W16.
 #[test]
-#[should_panic(expected = "position changed")]
-fn nor_should_it_show_that_batch_before_it_has_met_the_sender() {
+fn nor_does_it_show_that_batch_before_it_has_met_the_sender() {
     let mut world = running([3, 3]);
     let position = restore_a_dead_write(&mut world);
     world.forward.weather.is_blocked = true;
     world.start_all();
     world.followers.push(Follower::new(position, true));
     world.run_for(5 * SECOND).unwrap();
+    assert_eq!(machine::<Receiver>(&mut world).horizon().through, position - 1);
+    // The cold leader has neither vouched for it nor compacted it.
+    world.receivers.hosts.iter_mut().for_each(|host| host.kill());
+    world.start_all();
+    world.run_for(5 * SECOND).unwrap();
+    assert_eq!(machine::<Receiver>(&mut world).horizon().through, position - 1);
+}
+
+#[test]
+fn a_site_that_loses_power_a_moment_after_its_last_message_shows_all_with_no_sender() {
+    let mut world = running([3, 3]);
+    for _ in 0..5 {
+        recover(&mut world);
+        work(&mut world);
+        world.run_for(MOMENT / 2).unwrap();
+        world.forward.weather.is_blocked = true;
+        world.receivers.hosts.iter_mut().for_each(|host| host.cut_power(&mut world.dice));
+        world.start_all();
+        world.run_for(2 * SECOND).unwrap();
+        assert_eq!(machine::<Receiver>(&mut world).horizon().through, world.checker.output());
+    }
 }
 
 /// Mend 6.
