@@ -140,6 +140,7 @@ A bug is fixed unless it is [listed above](#open).
 - [W14: after a rollback, saved messages were called "never saved"](w14-saved-called-unsaved.md)
 - [W14: above 5 MB/s the scrubber never ended a pass](w14-scrubber-under-load.md)
 - [W15: `scree member`, run again after a failure, leaves the endpoints out](w15-member-run-again.md)
+- [W16: a restored group showed `allow_behind` a write that it never committed](w16-a-groups-uncommitted-write.md)
 
 ### C: crashes, hangs and holes
 
