@@ -2,6 +2,7 @@
 
 mod growth;
 mod mesh;
+mod shards;
 mod survey;
 mod turns;
 mod twins;

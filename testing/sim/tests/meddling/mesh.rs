@@ -17,8 +17,9 @@ pub struct Mesh {
     /// These can call, but nobody answers at the addresses that their neighbours have for them.
     pub elsewhere: Vec<NodeId>,
     pub delivered_bytes: usize,
-    /// What each of `ports` has been given, if there are twins.
+    /// What each of `ports` has been given, if it `keeps_events`. It does where there are twins.
     pub events: Vec<Vec<Event>>,
+    pub keeps_events: bool,
     relays: Vec<Relay>,
     /// For each port after the first two: whose key it has, and the only relay that has its address.
     twins: Vec<(NodeId, NodeId)>,
@@ -72,6 +73,7 @@ impl Mesh {
             elsewhere,
             delivered_bytes: 0,
             events,
+            keeps_events: !twins.is_empty(),
             relays,
             twins,
             agenda,
@@ -115,7 +117,7 @@ impl Mesh {
             for (port, events) in self.ports.iter_mut().zip(&mut self.events) {
                 while let Some(event) = port.poll_event() {
                     self.delivered_bytes += if let Event::Item(item) = &event { item.len() } else { 0 };
-                    events.extend((!self.twins.is_empty()).then_some(event));
+                    events.extend(self.keeps_events.then_some(event));
                 }
             }
         }
