@@ -187,11 +187,23 @@ fn such_a_path_has_no_long_gap_between_the_turns() {
 }
 
 /// The link is up for nine tenths of the time, and a round trip takes 2.4 s.
-#[test]
-fn a_long_path_with_a_link_that_flaps_is_used() {
+fn long_path_with_a_link_that_flaps() -> Case {
     let flap = Flap { up_s: [8.0, 16.0], down_s: [0.5, 2.0], seed: 1 };
     let case = Case::new(10.0, 300.0).message_bytes(4096).chain(2, 400.0).share_from(150.0);
-    case.at(0.0, Fault::Flap { links: middle(), flap }).assert_holds();
+    case.at(0.0, Fault::Flap { links: middle(), flap })
+}
+
+#[test]
+fn a_long_path_with_a_link_that_flaps_is_used() {
+    long_path_with_a_link_that_flaps().assert_holds();
+}
+
+/// An outage of a round trip or two looks to QUIC like a full line.
+#[test]
+fn a_long_path_with_a_link_that_flaps_is_used_over_the_real_transports() {
+    let mut case = long_path_with_a_link_that_flaps();
+    case.options.links = scree_sim::Links::Auto;
+    case.assert_holds();
 }
 
 /// The router would offer the link more than a connection may queue.
