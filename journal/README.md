@@ -102,6 +102,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 ## Evidence and keys
 
 - [One signature check for each hand-over](shared-signatures.md). Custody for several packets, checked late; a Merkle root for packets; the hop's roofline.
+- [A review of shards and shared signatures](reviewing-shards.md). Nine attempts by the holder of the relays' keys, and why each fails.
 - [Records with no allowance](evidence.md). Held packets would be a place to hide losses. Its pause for a record is overtaken by [corridors](corridors.md).
 - [Where evidence is kept](exclusion-archive.md). Three designs for a list that the adversary makes grow.
 - [Changing keys and members under a running stream](changing-keys.md). Both keys count for a while, and no date stops a node.
@@ -161,5 +162,5 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Earlier checks](earlier-checks.md). Runs of the first router, on one machine and on seven.
 - [When a session opens](admission.md). Three rules in place of standbys, and what the model found in them.
 - [Backlogs on narrow paths](backlogs-on-narrow-paths.md). A status in every packet, and a trickle that kept its turn.
-- [Tests that were changed](changed-tests.md). Each change to a fault test, and whether it is as strict. [Those since 5d7c667](changed-tests/review.md) had a review of their own.
+- [Tests that were changed](changed-tests.md). Each change to a fault test, and whether it is as strict. [Those since 5d7c667](changed-tests/review.md) had a review of their own, as had [those since c790ce3](changed-tests/second-review.md).
 - [Fuzzing code that is mostly signatures](fuzzing.md). Real keys, and inputs that say what to sign.
