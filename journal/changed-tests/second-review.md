@@ -3,7 +3,7 @@
 By somebody who wrote none of them, from the diffs of all tests, rigs and planted bugs. The planted bugs were read and not run.
 
 **In short.** No check for a lost, repeated or wrong message became looser, but for one rule in one story. The checks of progress did. Most now run on a kinder model,
-which hid a regression that is mended here, and one failing test was given other seeds.
+which hid a regression that is mended here and two smaller failures that are not. One failing test was given other seeds.
 
 ## Weaker
 
@@ -44,6 +44,8 @@ It was an expected failure: two replaced machines run on, the third loses its di
 | the groups' nemeses, `dead_batches_in_a_backup...`, the simulator's producers | Harsher, or with more assertions. A roster that only a process has heard of now comes from a peer |
 | the lab's excuse for forgotten messages | For a lone sender it is as before. A group gets it only when a majority has lost its disks |
 | `a_group_that_waits_says_for_whom...` | A follower no longer warns of one copy. The rest is asserted, and without waiting |
+| the groups' "false alarm" for a refusal of plain calls | It is excused at a sender that has had any machine replaced, though only a majority calls for it. `the_successor_of_one_member_demands_none` covers the difference |
+| `nor_does_it_show_that_batch_before_it_has_met_the_sender` | The expected failure's own story, with two more assertions |
 | the quota, the torrent, `no_certificate_takes_all_calls`, the alerts' series, digests and versions | They follow the product, and keep their assertions |
 
 ## What the quick model hid
@@ -58,5 +60,15 @@ I ran 15 cases of narrow, long and lossy links over the real transports. One tha
 | **and a first cut is measured from what the link has delivered** | 48, 46, 50, 48, 43, 46% |
 
 QUIC calls it an outage only when all of about three round trips is lost, which is 2.5 s there. Shorter ones passed for a full line. The window was then cut to what that one round had delivered,
-from 2.9 MB to 14 KB in one case, and the next outage came before it had grown back. Now only a second setback in a row cuts that deep. A link that has proved nothing is cut as before.
-One that really narrows overflows for one cut more. The case now also runs over the real transports.
+from 2.9 MB to 14 KB in one case, and the next outage came before it had grown back. Now only a second setback in a row cuts that deep, on links with a round trip of over 100 ms.
+A link that is shorter, or has proved nothing, is cut as before. The case now also runs over the real transports.
+
+I then ran 36 cases, 26 of them new, with all of `refills.rs` and nearly all of `turns.rs`. Two more fail only over the real transports, both on a link that narrows to 1 Mbit/s. **They are not mended.**
+
+| case | over QUIC | bound |
+|---|---|---|
+| `live_messages_pass_a_refill_on_a_link_that_narrows` | a wait of 5.0 to 6.1 s in three builds. It now has an expected failure | 5 s |
+| `a_link_that_narrows_under_the_guarantee_is_soon_used_again` | 1 of 180 saved in 9 s. An earlier build passed | 100 |
+
+Both passed with `--links tcp` in that earlier build. I guessed that my mend was the cause, which at first applied to all links. They fail just the same where it does not apply.
+`gangs.rs`, most of `lines.rs` and the simulator's other files were not run over the real transports.
