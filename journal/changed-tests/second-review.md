@@ -63,7 +63,7 @@ QUIC calls it an outage only when all of about three round trips is lost, which 
 from 2.9 MB to 14 KB in one case, and the next outage came before it had grown back. Now only a second setback in a row cuts that deep, on links with a round trip of over 100 ms.
 A link that is shorter, or has proved nothing, is cut as before. The case now also runs over the real transports.
 
-I then ran 36 cases, 26 of them new, with all of `refills.rs` and nearly all of `turns.rs`. Two more fail only over the real transports, both on a link that narrows to 1 Mbit/s. **They are not mended.**
+I then ran 36 cases, 25 of them new, with all of `refills.rs` and nearly all of `turns.rs`. Two more fail only over the real transports, both on a link that narrows to 1 Mbit/s. **They are not mended.**
 
 | case | over QUIC | bound |
 |---|---|---|
