@@ -14,7 +14,7 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [G10](g10-gaps-in-the-proof.md) | a flooded line; the proof's bounds | `a_line_that_corrupt_neighbours_flood_is_used` | no node can order what comes in |
 | [G4](g4-hubs.md) | over 56 live neighbours that race a hub's successor | `a_successor_keeps_its_seat...` | |
 | [G4](g4-lent-floor.md), [G4](g4-stretched-turns.md) | long warm-ups: a lent floor beside a path of over 5 s, or a gang that carries 100 Mbit/s beside a wider path | `a_path_of_twelve_seconds_is_soon_used...`, `a_wide_path_is_soon_used...` | tried, and partly mended |
-| [G9](g9-a-fifth-lost.md) | a link of 600 ms that loses 20% is just under a third for minutes | **none**: 40 seeds of `a_long_link_that_loses_a_fifth_is_used` now hold | not measured again with real processes |
+| [G9](g9-a-fifth-lost.md) | a link of 600 ms that loses 20% is just under a third for minutes | **none**: 40 seeds of `a_long_link_that_loses_a_fifth_is_used` hold on the quick model | over the real transports the ninth seed still misses |
 | [G8](g8-search-fills-a-line.md), [G9](g9-slow-first-message.md), [G9](g9-extreme-links.md) | gaps of 33 to 37 s on a narrow line, a slow path or 200 relays, and of 48 to 57 s where a round trip takes 30. | `a_narrow_line_that_is_not_stated_is_used`, `the_first_message_crosses_four_links...`, `a_path_of_200_relays_is_used`, `such_a_path_has_no_long_gap...` | tried, and partly mended |
 | [G9](../quic-first.md#the-best-quic) | links of 32 kbit/s have gaps of up to 45 s over QUIC | `links_of_32_kbit_s_are_used_over_the_real_transports` | it came with starting on QUIC; slower dials mended most of it |
 | [G3](../truthful-simulator.md#what-it-found) | the search's handshakes stop 600 relays on two cores for 5 s or more | `sinkholes_hold_the_stream_up_only_briefly...` | not tried |
@@ -25,7 +25,7 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [N17](n17-old-sender-fences-the-only-copy.md) | a stray sender with a copy of the current anchor, or another stream's folder, shows its stop at the receiver for 5 s | `nor_does_that_of_one_with_a_copy_of_the_anchor` | mended for every other stray |
 | [N40](n40-receiver-off-the-ladder.md) | without the fast router a second receiver is not heard | `a_second_receiver_off_the_senders_path_is_heard` | not tried |
 | [S2](s2-gang-slows-a-refill.md) | a gang that delays packets holds a refill to 4 MB/s | `a_refill_is_quick_beside_a_gang_that_delays_it` | not tried |
-| [S2](s2-refill-holds-up-stream.md) | live messages wait 7 s beside a refill, on a link that narrows under the guarantee | `..._narrows_under_the_guarantee` | mended from 24 s in the simulator, but not over the kernel's TCP |
+| [S2](s2-refill-holds-up-stream.md) | live messages wait beside a refill on a link that narrows: [over QUIC](../changed-tests/second-review.md#what-the-quick-model-hid) 14 s under the guarantee, and 6 under the router | `..._narrows_under_the_guarantee`, `..._narrows_over_the_real_transports` | mended from 24 s in the simulator, but not over the kernel's TCP |
 | [S4](s4-backup-with-a-gap.md) | a standby, or a sender that has lost its anchor, on a backup with a gap stops as damaged | `a_standby_goes_on_from_a_backup_with_a_gap...` | it is just like a damaged disk that was moved |
 | [S4](s4-restore-over-a-long-log.md) | with no sound milestone, a restore over a long log has it read into memory | `..._both_copies_of_the_milestone_are_damaged` | four ways were weighed, and none was sound |
 | [S3](s3-takeovers.md) | a twin with the same key at another address gets no items | `a_twin_at_another_address...` | relays cannot tell it from a thief |
