@@ -80,4 +80,5 @@ def test_bash_completes_a_subcommand():
 @pytest.mark.parametrize("template", sorted(set(INSTANCES.values())))
 def test_a_unit_runs_nothing_that_a_minimal_system_lacks(template):
     programs = re.findall(r"^Exec\w+=(\S+)", (UNITS / f"{template}@.service").read_text(), re.MULTILINE)
-    assert set(programs) <= {"/usr/local/bin/scree", "/bin/sh"}
+    # `install` is in coreutils.
+    assert set(programs) <= {"/usr/local/bin/scree", "/bin/sh", "+/usr/bin/install"}

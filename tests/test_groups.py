@@ -48,8 +48,10 @@ def groups(stack, folder):
 def test_the_stock_haproxy_config_follows_a_leader_that_dies_or_hangs(groups, stack, folder):
     stock = (ROOT / "deploy/haproxy/haproxy.cfg").read_text()
     (folder / "haproxy.cfg").write_text(re.sub(r"\b7\d{3}\b", lambda port: str(int(port[0]) + groups.shift), stock))
-    start(stack, ["haproxy", "-f", folder / "haproxy.cfg"])
     sender, receiver = (groups.await_leader(end) for end in ["sender", "receiver"])
+    start(stack, ["haproxy", "-f", folder / "haproxy.cfg"])
+    # A client's first connection must succeed.
+    eventually(lambda: run_scree("read", "--at", groups.address(7501)).returncode == 0)
     with scree.Producer(groups.address(7500), "plant") as producer:
         for leader, fault in [(sender, signal.SIGSTOP), (receiver, signal.SIGKILL)]:
             producer.send(b"before")
