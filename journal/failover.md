@@ -94,6 +94,7 @@ replaced and excused members, lost sites, growth and requests of several batches
 The stories in `testing/trial/tests/groups` have mends 2 and 6 to 9. The others are the core's, or not about groups.
 
 Seeds 700,000 to 709,999 passed at 77c9b3ba. Of the next 5,000, at b9a7c772, two failed: the last row below.
+With that mended, 710,000 to 723,999 passed at af14d1ea. After the last mend, **14,500 new seeds from 730,000 passed** at 8d9705ef.
 
 What earlier seeds found in the product:
 
