@@ -15,25 +15,31 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 | step | state |
 |---|---|
 | 1. No loss, no wrong answer | Built: [the ring](ring.md), [admission](admission.md), [old files](old-files.md), [format 4](format-4.md). [Its check](checking-format-4.md) lists what is left, and [its cost](cost-of-format-4.md) is measured |
-| 2. Groups | [The core](groups.md) and [members in the mesh](members-in-the-mesh.md) are built. **No endpoint uses them,** and the core has [two open losses](groups.md#two-losses-that-were-closed). Both entries end with the plan for the wiring |
-| 3. Real networks | Only the rigs: [the simulator](truthful-simulator.md) and [the kernel network](kernel-network.md) reproduce the prototype's gain and [its collapse](collapse-on-machines.md). The prototype is 1526a76, on today's layout |
-| 4. The roofline | Not begun, but commits no longer slow down with the log's length |
-| 6. Ordinary networks, hosts and files | Built: [addresses](addresses.md), [clients](clients-and-proxies.md), [input](operators-input.md). So are [pacing and the MTU's recovery](quic-first.md) |
+| 2. Groups | They [fail over](failover.md) on a running mesh, also [on separate machines](groups-on-machines.md), and have been [attacked](attacking-groups.md) once. Left: handovers within 250 ms, three seeds of each target, nemesis (21 of 100 seeds, and 2 of 20), the trial (14,500 of 20,000), and destroying a real leader. A lone end shares the machines, but has a store of its own |
+| 3. Real networks | [A code across paths](code-across-paths.md), over links that [start on QUIC](quic-first.md). [No target is met](measuring-groups-and-the-code.md) yet. `--stretch`, most aimed attacks and `score` have not been run on this code |
+| 4. The roofline | [Shared signatures](shared-signatures.md), [the commit path](commit-path.md) and [10,000 producers](many-producers.md). No target is met, and `corvane` takes more cores than before |
+| 6. Ordinary networks, hosts and files | Built: [addresses](addresses.md), [clients](clients-and-proxies.md), [input](operators-input.md). Its scripts have not been played on the new links |
+| 7. The fleet | The membership log is built. Left: the fleet view and margin, the inventory, and packaging |
 | 8. Control rooms | Batches have a time and room for attributes. The API has neither |
 | 11. Layout and manual | The files are moved. Left: sessions apart from gRPC, one token bucket and one meter, the field's words for identifiers, and the manual |
-| 5, 7, 9, 10 | Not begun |
+| 5, 9, 10 | Not begun |
 
-**Next, in this order:** close the two losses of the groups' core, and wire it in. Redesign the data path. Build the membership log.
+**Next, in this order:**
+
+1. The wrong answer at the top of the README's known issues. Then restore P22 for groups, by vouching for each commit in the next.
+2. [The router's tests that became expected failures](changed-tests/merging-the-code.md), and the links' regressions under jitter and at 32 kbit/s. Judge over many seeds, and over the real transports: the quick model now has no window.
+3. The trickle on crowded cores, after a pause, a refill or a failover. It failed three of four full-size checks and seven drills at c790ce35, and has shown on the new code too. The whole check has not been repeated since.
+4. Profile a real `field`. Its cost goes by count: about 53,000 packets and 1,150 handshakes a second, simulated. Decoding takes 0.5 ms a block, which one relay can force.
 
 What those need to know:
 
-- The receiver's longest status fills all 512 bytes. A group needs one anchor id for all its members, and counts as having caught up.
-- An emulated failover of the sender on `field` missed 1.5 s in 5 of 14 runs. Handing over the rate helped, and handing over the paths did not.
-- On rented machines no core was full in the collapse. Stolen time and the router's window cause it. One receiving machine took at most about 60 MB/s from one peer, and three others 88.
+- The receiver's longest status fills all 544 bytes.
+- The sender's gRPC takes 1.4 cores, and four rounds of syncs are still in series. The router has 153 constants, where it had 143.
+- A client of a group holds two connections to the leader. TLS handshakes run on the clients' threads, so 10,000 would take some 20 s to return after a failover.
+- A monitor's certificate may also hand over, excuse and overrule. Calls that bring membership have no limit on their rate, and each node keeps that whole log in memory.
+- `publish --force` at the very leader that it replaces reports a failure, although the change gets out.
 - The simulator's default is still the imitation of the transports, without CPU. Set `SCREE_SIM_LINKS` and `SCREE_SIM_MACHINES`. It misses the collapse of `ceiling`, and `stages.rs` counts the syncs of 5d7c667.
-- The kernel network collapses further than real machines do, so it cannot choose the transport alone.
-- A sender that has lost its disk tells producers nothing until the ring's whole backlog is saved. On a narrow path that is minutes, and worse than at 5d7c667.
-- `Turns::renew` gained one more condition, for a backlog that only shrinks. Step 5's arbiter should replace it.
+- `Turns::renew` has a condition for a backlog that only shrinks. Step 5's arbiter should replace it.
 - Old formats are read in `store/migration.rs`, but also in the decoders, `reach/format3.rs` and the endpoint's `upgrade.rs`.
 
 ## How to read the figures
@@ -128,6 +134,9 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Halving the mesh thread, and 400,000 a second](mesh-thread.md). The connections cost more than planning did.
 - [The wait by stages, and what bounds the top rate](stages.md). The tail is routes, and half of the disk's work was zeros.
 - [A relay's memory, and a crowd at its door](relay-memory.md). Half of it was the program's code.
+- [What groups and the code across paths measure](measuring-groups-and-the-code.md). In turn with 5d7c667, and single runs on the way.
+- [The new data path on rented machines](new-path-on-machines.md). No collapse, and TCP beats QUIC there.
+- [Groups on separate machines](groups-on-machines.md). Real power cuts, partitions and lost machines.
 - [One lab across many machines](many-machines.md). What real machines showed that one had hidden.
 
 ## Operators and clients

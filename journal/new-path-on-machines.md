@@ -22,3 +22,17 @@ The machines tunnel their traffic at an MTU of 60,000, and their processors diff
 \* Judged from the figures of single seconds. The hosts were stopped during the final reading, so only the live stream was checked. † The cap came into force late in this run.
 
 Nothing collapsed. But TCP had the shorter tail on the same seed, for two thirds of the CPU, where on one host QUIC wins by 117 ms to 318.
+
+## Against 5d7c667
+
+So links now take TCP where the MTU is this large. a517c4ca ran in turn with 5d7c667 on fresh machines, with default settings, for 26 s on seeds 66101 to 66103. The first two seeds had been used above.
+Every run kept 99% of the rate or more, and had every message checked. The path's own round trip was 44 to 45 ms, and 48 to 51 at the p99.
+
+| sender's line | program | median, ms | p99, ms | crossings | CPU, s |
+|---|---|---|---|---|---|
+| no cap | 5d7c667 | 168 / 131 / 152 | 610 / 309 / 468 | 20.4 / 21.5 / 18.6 | 236 / 244 / 238 |
+| | a517c4ca | 110 / 95 / 84 | **287 / 220 / 117** | 14.5 / 14.4 / 16.0 | 257 / 263 / 262 |
+| 1 Gbit/s | 5d7c667 | 109 / 140 / 198 | 380 / 466 / 615 | 16.1 / 17.0 / 16.5 | 204 / 214 / 230 |
+| | a517c4ca | 82 / 99 / 108 | **115 / 235 / 226** | 13.1 / 12.6 / 13.3 | 248 / 256 / 269 |
+
+The target is 150 ms and a third of the old figure. Two runs of six meet it. QUIC was not run again, and nothing was run at an MTU of 1,500.
