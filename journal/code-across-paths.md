@@ -79,6 +79,8 @@ Real, by the audit on a quiet 32-thread machine, one run each, without link-time
 - With the fast router off, among scapegoats, and with a change of membership each second, the guarantee had no answer from 10 s to 77 s on one seed of eight. Its narrow link had just taken strikes in the classes that fit it, and went on
   carrying trials, none of which reached the receiver. The cause is not known. Without the changes no seed of eight failed.
 - `or_passes_for_a_narrow_path` saved 29% in one build and 70% in the next, whose only change has no bearing on it. So it passes by luck.
+- Resends that never wait for the spacing failed two tests of a lone path: a hoarding gang left 0.5 to 2.7 Mbit/s of 8, and silent neighbours a gap of 37 s. Pacing them whenever the stream is behind mended both, and left 23,000 a second among scapegoats with every key.
+  So they are paced only while under a quarter of the stream gets through. **The tests chose that rule,** and six of them went red and green over the last five builds.
 
 ## What is left
 
