@@ -80,7 +80,8 @@ Real, by the audit on a quiet 32-thread machine, one run each, without link-time
   carrying trials, none of which reached the receiver. The cause is not known. Without the changes no seed of eight failed.
 - `or_passes_for_a_narrow_path` saved 29% in one build and 70% in the next, whose only change has no bearing on it. So it passes by luck.
 - Resends that never wait for the spacing failed two tests of a lone path: a hoarding gang left 0.5 to 2.7 Mbit/s of 8, and silent neighbours a gap of 37 s. Pacing them whenever the stream is behind mended both, and left 23,000 a second among scapegoats with every key.
-  So they are paced only while under a quarter of the stream gets through. **The tests chose that rule,** and six of them went red and green over the last five builds.
+  So they are paced only while under a quarter of the stream gets through. **The tests chose that rule,** and eight of them went red and green over the last five builds. Three still fail: the hoarder leaves 3.3 Mbit/s where 4 are asked for,
+  links of 32 kbit/s have a gap of 44 s, and one dropper of 1 in 2,000 in a siege is not named for long enough.
 
 ## What is left
 
