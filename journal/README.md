@@ -65,6 +65,7 @@ What those need to know:
 - [A failover without a handshake](failover.md). The sender and the receiver on a group's log, and what the trial found there.
 - [A member's folder](member-folders.md). Refills between members, pruning, damage and growth.
 - [Groups in the daemon, and for operators](groups-in-the-daemon.md). Exclusions without consensus, a leader without a line, and the flood that slowed each handover.
+- [Attacking groups and the membership log](attacking-groups.md). A replaced majority that ran on, and a roster that went back.
 - [Slow transfers: nothing is given up for being late](slow-transfers.md). A probe finds lost items, in place of two timeouts.
 
 ## Routing
@@ -102,6 +103,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 ## Evidence and keys
 
 - [One signature check for each hand-over](shared-signatures.md). Custody for several packets, checked late; a Merkle root for packets; the hop's roofline.
+- [A review of shards and shared signatures](reviewing-shards.md). Nine attempts by the holder of the relays' keys, and why each fails.
 - [Records with no allowance](evidence.md). Held packets would be a place to hide losses. Its pause for a record is overtaken by [corridors](corridors.md).
 - [Where evidence is kept](exclusion-archive.md). Three designs for a list that the adversary makes grow.
 - [Changing keys and members under a running stream](changing-keys.md). Both keys count for a while, and no date stops a node.
@@ -141,6 +143,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 
 - [A simulator that runs the real code](simulator.md). The product's code on a virtual clock.
 - [Real transports and CPU in the simulator](truthful-simulator.md). Measured prices, and simulated against measured figures, misses included.
+- [Groups in the rigs](groups-in-the-rigs.md). How each finds the leader, a stall that is not explained, and the last check of lone ends.
 - [What a packet costs on rented machines](packet-cost-on-machines.md). Far less than was assumed.
 - [Why coding over QUIC collapses there](collapse-on-machines.md). Stalls and lone datagrams fill the router's window. No core is full.
 - [Jitter and shared lines](shared-lines.md). One model for the lab and the simulator, set against real machines.
@@ -161,5 +164,5 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Earlier checks](earlier-checks.md). Runs of the first router, on one machine and on seven.
 - [When a session opens](admission.md). Three rules in place of standbys, and what the model found in them.
 - [Backlogs on narrow paths](backlogs-on-narrow-paths.md). A status in every packet, and a trickle that kept its turn.
-- [Tests that were changed](changed-tests.md). Each change to a fault test, and whether it is as strict. [Those since 5d7c667](changed-tests/review.md) had a review of their own.
+- [Tests that were changed](changed-tests.md). Each change to a fault test, and whether it is as strict. [Those since 5d7c667](changed-tests/review.md) had a review of their own, as had [those since c790ce3](changed-tests/second-review.md).
 - [Fuzzing code that is mostly signatures](fuzzing.md). Real keys, and inputs that say what to sign.

@@ -10,7 +10,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use scree_api::v1::receiver_client::ReceiverClient;
 use scree_api::v1::sender_client::SenderClient;
 use scree_api::v1::{ConfirmRequest, ReadRequest};
-use scree_node::TlsConfig;
+use scree_node::{TlsConfig, charter_file};
 use tokio_stream::StreamExt;
 use tonic::Code;
 use tonic_health::pb::HealthCheckRequest;
@@ -271,6 +271,24 @@ fn a_published_replacement_reaches_followers_too_and_does_not_wait_for_the_succe
     load.finish();
 }
 
+/// The far end would refuse the group for good, once that had lost its disks and the later roster with them.
+#[test]
+fn an_office_from_a_backup_takes_no_group_back_to_an_earlier_roster() {
+    let mesh = Mesh::init_with_members(3);
+    fs::create_dir(mesh.path("backup")).unwrap();
+    for name in ["root.key", "roster.json", "history"].into_iter().chain(SENDERS).chain(RECEIVERS) {
+        mesh.copy_folder(&mesh.path(name), &mesh.path("backup"));
+    }
+    mesh.succeed(&format!("member replace sender.1 --key {}", mesh.make_key("sender.1")), "");
+    mesh.succeed("member undo --restore-keys", "");
+    mesh.succeed("member --dir backup restate --published membership", "");
+    let serials = ["sender", "backup/sender"].map(|folder| {
+        let path = mesh.path(folder).join("charter");
+        charter_file::read_group(&path, &charter_file::read(&path, &mesh.path("root.pub")).unwrap()).unwrap().serial
+    });
+    assert_eq!(serials, [3, 4]);
+}
+
 #[test]
 fn a_member_works_with_no_successor_that_only_its_data_folder_knows_of() {
     let mut mesh = Mesh::init_with_members(3);
@@ -333,6 +351,24 @@ fn lone_ends_grow_into_groups_under_load_and_then_do_without_their_first_machine
     }
     load.finish();
     assert!(mesh.succeed("read", "").starts_with("000000001 "));
+}
+
+/// It may be a machine that was restored from before the growth.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_lone_end_that_has_heard_of_its_group_and_is_behind_draws_no_clients() {
+    let mut mesh = Mesh::init_with_members(1);
+    mesh.start("sender");
+    wait_until("it answers", || mesh.get("sender", "/livez").0 == 200);
+    let mut health = HealthClient::new(channel(&mesh, "sender").await);
+    let question = HealthCheckRequest { service: scree_api::LEADER_SERVICE.into() };
+    assert_eq!(health.check(question.clone()).await.unwrap().into_inner().status(), ServingStatus::Serving);
+
+    let keys = SENDERS[1..].iter().map(|member| mesh.make_key(member)).join(",");
+    let host = mesh.api("sender").ip();
+    let [addresses, peers] = [8490..8492, 8492..8495].map(|ports| ports.map(|it| SocketAddr::new(host, it)).join(","));
+    mesh.succeed(&format!("member grow sender --keys {keys} --addresses {addresses} --peer-addresses {peers}"), "");
+    mesh.hang_up("sender", "reloaded");
+    assert_eq!(health.check(question).await.unwrap().into_inner().status(), ServingStatus::NotServing);
 }
 
 #[test]
