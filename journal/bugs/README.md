@@ -9,6 +9,7 @@ Worst first. Each test that is named runs, and is expected to fail.
 
 | bug | what is left | test | next |
 |---|---|---|---|
+| [replaced majority](../attacking-groups.md) | successors that lose all their disks demand no bookmarks, though the old members run on | **none** | have the far end remember the demand |
 | [G8](../quic-first.md#the-best-quic) | lines of 1 Mbit/s or less with short queues, and links with both much jitter and loss, stay under a third | `the_narrowest_lines_are_used_over_the_real_transports`, `links_with_jitter_and_loss_are_used_over_the_real_transports` | wider lines are mended; what helps one of these harms the other |
 | [G4](g4-stolen-keys.md) | stolen keys and leeches, on shared lines | `lines_of_healed_relays_among_leeches_are_used` | tried: 13 to 17%, and worse elsewhere |
 | [G10](g10-gaps-in-the-proof.md) | a flooded line; the proof's bounds | `a_line_that_corrupt_neighbours_flood_is_used` | no node can order what comes in |
@@ -20,6 +21,8 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [G3](../truthful-simulator.md#what-it-found) | the search's handshakes stop 600 relays on two cores for 5 s or more | `sinkholes_hold_the_stream_up_only_briefly...` | not tried |
 | [G9](g9-jitter.md) | 200 ms of jitter can hold a path under a third for minutes | `a_path_with_much_jitter_is_soon_used` | not tried |
 | [lost path](../code-across-paths.md#what-the-tests-found) | among scapegoats the guarantee alone can lose its path for a minute | `nor_do_they_among_scapegoats_on_any_seed` | not tried |
+| [hoarders](../changed-tests/merging-the-code.md) | the fast router is slow to return to a lone path | `so_it_does_among_hoarders` | pacing resends helped, and broke others |
+| [long refill](../changed-tests/merging-the-code.md) | live messages slow a refill on a path that has become long | `live_messages_do_not_slow_a_refill...` | fb7c5be9 passes it |
 | [G7](g7-choosing-dropper.md) | a dropper that picks idle links, or pleads a detour | `a_dropper_that_picks_packets...`, `a_dropper_that_pleads_a_detour...` | one try named honest relays |
 | [S1](s1-reader-that-seldom-confirms.md) | with small segments, a failed commit outgrows the room that a full receiver can lend it | `so_it_does_for_one_of_many_segments` | not tried |
 | [N17](n17-old-sender-fences-the-only-copy.md) | a stray sender with a copy of the current anchor, or another stream's folder, shows its stop at the receiver for 5 s | `nor_does_that_of_one_with_a_copy_of_the_anchor` | mended for every other stray |
