@@ -15,10 +15,10 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 | step | state |
 |---|---|
 | 1. No loss, no wrong answer | Built: [the ring](ring.md), [admission](admission.md), [old files](old-files.md), [format 4](format-4.md). [Its check](checking-format-4.md) lists what is left, and [its cost](cost-of-format-4.md) is measured |
-| 2. Groups | They [fail over](failover.md) on a running mesh, also [on separate machines](groups-on-machines.md), and have been [attacked](attacking-groups.md) once. Left: handovers within 250 ms, three seeds of each target, nemesis (21 of 100 seeds, and 2 of 20), the trial (14,500 of 20,000), and destroying a real leader. A lone end shares the machines, but has a store of its own |
+| 2. Groups | They [fail over](failover.md) on a running mesh, also [on separate machines](groups-on-machines.md), and have been [attacked](attacking-groups.md) once. Left: handovers within 250 ms, three seeds of each target, nemesis (41 of 100 seeds over several commits, and 2 of 20), the trial (14,500 of 20,000), and destroying a real leader. A lone end shares the machines, but has a store of its own |
 | 3. Real networks | [A code across paths](code-across-paths.md), over links that [start on QUIC](quic-first.md). [No target is met](measuring-groups-and-the-code.md) yet. `--stretch`, most aimed attacks and `score` have not been run on this code |
 | 4. The roofline | [Shared signatures](shared-signatures.md), [the commit path](commit-path.md) and [10,000 producers](many-producers.md). No target is met, and `corvane` takes more cores than before |
-| 6. Ordinary networks, hosts and files | Built: [addresses](addresses.md), [clients](clients-and-proxies.md), [input](operators-input.md). Its scripts have not been played on the new links |
+| 6. Ordinary networks, hosts and files | Built: [addresses](addresses.md), [clients](clients-and-proxies.md), [input](operators-input.md). Its scripts pass on the new links. Fairness to TCP is shown only at 10 Mbit/s |
 | 7. The fleet | The membership log is built. Left: the fleet view and margin, the inventory, and packaging |
 | 8. Control rooms | Batches have a time and room for attributes. The API has neither |
 | 11. Layout and manual | The files are moved. Left: sessions apart from gRPC, one token bucket and one meter, the field's words for identifiers, and the manual |

@@ -2,7 +2,7 @@
 
 **Summary.** On `field` the p99 has fallen from 300-408 ms to 123-184, where the target is 63. `calm` and `corvane` are no faster, and `corvane` takes more cores. Failovers meet their targets in single runs, and handovers do not.
 
-All runs had a machine of 32 hyperthreads to themselves, and none had a violation.
+All timed runs had a virtual machine of 32 hyperthreads, and none had a violation.
 
 ## In turn with 5d7c667
 
@@ -46,3 +46,19 @@ These were built without link-time optimisation, and lasted 7 to 29 s, but for `
 | `restarts` of all six | **692** at the first, and at most 232 at the others | 250 |
 | `slow`: each leader killed where a sync takes 30 ms | 1,122 and 672 | 3,000 |
 | `field`: each leader killed for good | 430 and 418, and normal within 2 s | 1,500 |
+
+## The last commit
+
+8e668668, without link-time optimisation, ran on two machines. The first one's host took 2 to 5 cores from it.
+
+| workload, seed | on the contended machine | on a quiet one |
+|---|---|---|
+| `failover`, 66301 | ended after 150 s, with no verdict | it took 144 s. The full rate; p99 660 ms, p99.9 814; the longest gap 0.51 s; 19.6 cores |
+| `corvane`, 66302 | 58 / 103 ms | |
+| the same with three members | **36,300 a second; 597 / 2,281 ms** | 58 / 72 ms on a round trip of 29.5; 16.8 cores |
+| `crash`, 66303 | **31,600 a second; p99 8 s** | |
+
+So stolen time still makes the stream fall behind.
+
+On the development machine, that commit passed 20 new seeds of nemesis with three members, 10 with one, and 13 scripts of step 6's and step 1's bugs. Of the 44 scripts of earlier bugs, 39 passed and four are outdated.
+**`healed-path` had given no verdict** when the run was ended after seven minutes. The full-size check, the progress cases and most drills were not played.
