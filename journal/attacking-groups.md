@@ -26,8 +26,7 @@ just this case. A group did not, on the ground that a site which has lost its di
 | the receiver last served other keys | Replacing members in turn tripped it, when the receiver's group had a cold election meanwhile. |
 | the receiver last served other keys *and* another incarnation | Chosen. It fits the ten bytes that name the partner in an anchor, so no stored format changes. |
 
-The rule is not exact. One replacement that coincides with a cold election demands bookmarks too. And a group that later loses all its disks forgets the demand.
-Mending either takes more room in the receiver's anchor: each seat's key, and whether an operator has waived the demand.
+The rule is not exact. One replacement that coincides with a cold election demands bookmarks too. And a loss of disks could end the demand, until [W17](bugs/w17-forgotten-demand.md) was mended.
 
 **A restated office took a roster back.** A member was replaced, that was undone, and the office came back from a backup from before both. It found the same members as it had on file,
 and signed roster 1 again, after roster 3. Nothing showed until that site lost its disks, and then the far end refused it for good. `restate` now gives each group a roster of the new serial.

@@ -9,7 +9,6 @@ Worst first. Each test that is named runs, and is expected to fail.
 
 | bug | what is left | test | next |
 |---|---|---|---|
-| [replaced majority](../attacking-groups.md) | successors that lose all their disks demand no bookmarks, though the old members run on | **none** | have the far end remember the demand |
 | [G8](../quic-first.md#the-best-quic) | lines of 1 Mbit/s or less with short queues, and links with both much jitter and loss, stay under a third | `the_narrowest_lines_are_used_over_the_real_transports`, `links_with_jitter_and_loss_are_used_over_the_real_transports` | wider lines are mended; what helps one of these harms the other |
 | [G4](g4-stolen-keys.md) | stolen keys and leeches, on shared lines | `lines_of_healed_relays_among_leeches_are_used` | tried: 13 to 17%, and worse elsewhere |
 | [G10](g10-gaps-in-the-proof.md) | a flooded line; the proof's bounds | `a_line_that_corrupt_neighbours_flood_is_used` | no node can order what comes in |
@@ -144,6 +143,7 @@ A bug is fixed unless it is [listed above](#open).
 - [W14: above 5 MB/s the scrubber never ended a pass](w14-scrubber-under-load.md)
 - [W15: `scree member`, run again after a failure, leaves the endpoints out](w15-member-run-again.md)
 - [W16: a restored group showed `allow_behind` a write that it never committed](w16-a-groups-uncommitted-write.md)
+- [W17: a loss of disks ended the demand for bookmarks](w17-forgotten-demand.md)
 
 ### C: crashes, hangs and holes
 

@@ -8,7 +8,7 @@ pub use scree_group::{Incarnation, Introduction};
 pub use crate::backfill::PeerMessage;
 use crate::checkpoint::Seal;
 pub use crate::recovery::admission::{Reused, Testimony, Tip};
-pub use crate::recovery::anchored::Holder;
+pub use crate::recovery::anchored::{Holder, Predecessor};
 pub use crate::recovery::lineage::{Generation, Lineage};
 use crate::recovery::seams::Seam;
 pub use crate::retention::{Floors, Limits};
@@ -134,6 +134,7 @@ pub struct Extent {
     /// For the receiver's anchor to remember.
     pub output: Tip,
     pub reused: Option<Reused>,
+    pub requires_bookmarks: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -180,8 +181,7 @@ pub struct Grant {
     pub is_open: bool,
     /// For a sender's group that has started cold.
     pub incarnation: Option<Incarnation>,
-    /// That group may have replaced a majority of the machines that had the last session.
-    pub has_served_others: bool,
+    pub predecessor: Predecessor,
     pub echo: Echo,
     /// Every named reader has confirmed this position.
     pub confirmed: u64,

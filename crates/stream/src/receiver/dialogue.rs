@@ -109,6 +109,7 @@ impl Receiver {
             self.anchoring.state.confirm();
             (self.written, self.is_foreign) = (Tip::default(), false);
         }
+        self.anchoring.state.note_senders_demand(extent.requires_bookmarks);
         let Extent { due, head, .. } = self.target.filter(|_| !extent.is_far_old).unwrap_or(extent);
         self.target = Some(Extent { due: due.min(extent.head), head: head.min(extent.head), ..extent });
     }
@@ -286,7 +287,7 @@ impl Receiver {
             },
             is_open: is_ready && dialogue.extent.is_some_and(|extent| extent.is_far_old || has_joined),
             incarnation: self.incarnation_given,
-            has_served_others: self.anchoring.state.has_served_others_than(dialogue.holder, self.identity.far_keys()),
+            predecessor: self.anchoring.state.predecessor_of(dialogue.holder, self.identity.far_keys()),
             echo: Echo { senders: dialogue.asked, receivers: self.readers.asked },
             confirmed: self.keeper.confirmed,
             limits: self.keeper.receivers_limits,

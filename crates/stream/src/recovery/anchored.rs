@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::PublicKey;
 use scree_group::{Incarnation, Introduction, Roster, Witness};
 
-use super::admission::{Ancestry, Reused, Testimony, Tip};
+use super::admission::{Ancestry, Meeting, Reused, Testimony, Tip};
 use super::lineage::{Generation, Lineage};
 
 /// The front of a public key. Keys that share it count as one, which can only refuse a replacement.
@@ -51,11 +51,24 @@ pub enum Bookmarks {
     Required,
     /// An operator has said that no other does. This lasts through the next session's start.
     Waived,
+    /// At the receiver, which remembers the demand for a sender that loses all its disks.
+    RequiredBySender,
+}
+
+/// What the receiver knows of the sender that had its last session, beside the one that asks for the next.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Predecessor {
+    #[default]
+    Unknown,
+    Same,
+    SameAndRequiredBookmarks,
+    /// A majority of its machines may have been replaced, and can run on by themselves.
+    Replaced,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AnchorState {
-    /// Zeros until the first start.
+    /// Zeros until the first start. A group's is [that of its last session](AnchorState::id_of_group).
     pub id: [u8; 6],
     /// The last that this anchor has noted, and the last that the far one is known to have noted too.
     pub generation: Generation,
@@ -89,13 +102,49 @@ impl AnchorState {
         self.partner.filter(is_in_office).is_none_or(|partner| partner.anchor_id == far.anchor_id)
     }
 
-    /// Whether `group` may have replaced a majority of the machines that had the last session, which can run on by
-    /// themselves. That takes other keys and a cold election.
-    pub fn has_served_others_than(&self, group: Holder, far_keys: &[PublicKey]) -> bool {
-        self.partner.is_some_and(|partner| match partner.is_group() {
-            true => partner.key != group.key && partner.anchor_id != group.anchor_id && partner != Holder::GROUP,
+    /// Four bytes for the roster, and two for the incarnation.
+    pub fn id_of_group(Introduction { root, roster, incarnation, .. }: Introduction) -> [u8; 6] {
+        let [a, b, c, d] = (u32::from_le_bytes(root) ^ roster as u32).to_le_bytes();
+        let [low, high, ..] = incarnation.to_le_bytes();
+        [a, b, c, d, low, high]
+    }
+
+    /// At the receiver. Replacing a group's majority takes other keys and a cold election.
+    pub fn predecessor_of(&self, group: Holder, far_keys: &[PublicKey]) -> Predecessor {
+        let Some(partner) = self.partner.filter(|&it| it != Holder::GROUP) else { return Predecessor::Unknown };
+        let is_replaced = match partner.is_group() {
+            true => partner.key != group.key && partner.anchor_id != group.anchor_id,
             false => !is_among(partner.key, far_keys),
-        })
+        };
+        match self.bookmarks {
+            _ if is_replaced => Predecessor::Replaced,
+            Bookmarks::RequiredBySender => Predecessor::SameAndRequiredBookmarks,
+            _ => Predecessor::Same,
+        }
+    }
+
+    /// At the sender, as a session opens: whether machines that it has replaced may still be giving out counts.
+    ///
+    /// Either end's memory can rule that out, and the lack of both never does.
+    pub fn may_have_twin(&self, group: Option<Introduction>, meeting: &Meeting, predecessor: Predecessor) -> bool {
+        let (has_forgotten, has_far_forgotten) = (meeting.has_sender_forgotten(), meeting.has_receiver_forgotten());
+        let Some(id) = group.map(AnchorState::id_of_group) else {
+            return has_forgotten || has_far_forgotten && self.generation == Generation::default();
+        };
+        let is_same_by_own_log = id[..4] == self.id[..4] || id[4..] == self.id[4..];
+        match predecessor {
+            Predecessor::Replaced => true,
+            // Its own log is the first to hear of an operator's word.
+            Predecessor::SameAndRequiredBookmarks if has_forgotten => true,
+            Predecessor::Unknown if has_forgotten => !is_same_by_own_log,
+            // A site that has only lost its disks has lost its leader too.
+            _ => has_far_forgotten && !is_same_by_own_log,
+        }
+    }
+
+    /// At the receiver. It is stored along with the partner, so that no disk has the one without the other.
+    pub fn note_senders_demand(&mut self, requires_bookmarks: bool) {
+        self.bookmarks = if requires_bookmarks { Bookmarks::RequiredBySender } else { Bookmarks::Optional };
     }
 
     /// The partner may change its key in the midst of a session.
@@ -113,7 +162,8 @@ impl AnchorState {
     pub fn allowing_plain_clients(self) -> AnchorState {
         // The place of the fork stays, since a later rollback may go back to the abandoned side of it.
         let reused = self.reused.map(|reused| Reused { last: 0, ..reused });
-        AnchorState { bookmarks: Bookmarks::Waived, reused, ..self }
+        let bookmarks = if self.bookmarks == Bookmarks::RequiredBySender { self.bookmarks } else { Bookmarks::Waived };
+        AnchorState { bookmarks, reused, ..self }
     }
 
     pub fn note_stop(&mut self, far: Generation) {

@@ -54,7 +54,15 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
     };
     let (output, reused) = (Tip { position: 9, seam: 24.try_into().ok() }, Some(Reused { first: 3, last: 4 }));
     let (verdict, echo) = (
-        Verdict::Open(Extent { due: 9, head: 10, is_far_old: true, has_far_forgotten: false, output, reused }),
+        Verdict::Open(Extent {
+            due: 9,
+            head: 10,
+            is_far_old: true,
+            has_far_forgotten: false,
+            output,
+            reused,
+            requires_bookmarks: true,
+        }),
         Echo::default(),
     );
     let standing = Some(Standing {
@@ -88,7 +96,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         echo,
         confirmed: 13,
         limits: Limits::default(),
-        has_served_others: true,
+        predecessor: Default::default(),
         holds_pruning: true,
         stop: Some(Stop::Forked { position: 14 }),
         partial: Some(Partial { digest: Mark::origin(STREAM).digest.short(), pieces: 16 }),

@@ -136,7 +136,7 @@ fn the_far_end_remembers_the_roster_through_a_restart_and_refuses_an_earlier_one
 }
 
 /// The group turns a plain call away until an operator says that its old machines are gone.
-fn waive_bookmarks(world: &mut World) {
+pub fn waive_bookmarks(world: &mut World) {
     world.start_all();
     world.run_until("a refusal", |world| world.senders.report().is_some_and(|it| it.refuses_plain_clients)).unwrap();
     world.run_for(SECOND).unwrap();

@@ -5,6 +5,7 @@ mod disks;
 mod failovers;
 mod seeds;
 mod storage;
+mod successors;
 
 use std::time::Duration;
 
