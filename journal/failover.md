@@ -123,6 +123,5 @@ All 14 planted bugs are caught, at 77c9b3ba with the main line merged. Seven are
 
 - A majority of machines that were all replaced, and that run on, give old counts and accept what is never saved. A call with a bookmark notices.
 - If both sites are restored at once, only a mark or a bookmark notices. Lone ends have their anchors for that.
-- After all of a receiver's members stop under load, `allow_behind` lacks about the last second until a sender has agreed ([W16](bugs/w16-a-groups-uncommitted-write.md)).
 - After a handshake, a receiver whose disks are full of unconfirmed messages holds its readers if either end is a group. They must go on with `allow_behind`, or the disks must be given room.
 - Members decode an adopted checkpoint on their main thread. With millions of names that may cost an election.

@@ -24,6 +24,8 @@ pub struct Job {
     pub(crate) worker: Worker,
     /// Those that are left. A job that fails is run again before any other of its worker.
     pub(crate) steps: VecDeque<Step>,
+    /// It is synced side by side with the steps.
+    pub(crate) voucher: Option<Point>,
     /// Where the stored log ends afterwards.
     pub(crate) end: Point,
     /// An election or a note waits for its batches.

@@ -32,7 +32,7 @@ pub struct Header {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Body {
-    /// From each member to each other, as often as heartbeats. The blob is its soft state.
+    /// From each member to each other, as often as heartbeats and for each voucher. The blob is its soft state.
     Status(Status),
     /// For a member that has an older one.
     Roster(Signed<Roster>),
@@ -94,9 +94,12 @@ pub enum Campaign {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Status {
-    /// The author's clock, which orders the statuses of one life.
-    pub tick: u64,
+    /// Orders the statuses of one life.
+    pub number: u64,
     pub synced: Point,
+    /// The voucher that the author has synced, and the one that it asks for as the leader.
+    pub vouched: Point,
+    pub to_vouch: Option<Point>,
     pub is_stalled: bool,
     /// Its disk is so far behind that it takes no entries.
     pub is_full: bool,

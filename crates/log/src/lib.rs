@@ -3,7 +3,8 @@
 //! A [`Log`] holds records, each of which covers a [`Span`] of positions. It may have holes: a restored backup, a
 //! flipped bit, a bad sector and a refill in progress all look the same, as positions that are not [held](Log::held).
 //! An [`Appender`] writes and any number of [`Cursor`]s read. Beside the log, a [`Register`] keeps a small value,
-//! an [`Archive`] a list that is never pruned, and a [`Ring`] a second copy of the newest records.
+//! a [`Slate`] one that changes with each commit, an [`Archive`] a list that is never pruned, and a [`Ring`] a second
+//! copy of the newest records.
 #![forbid(unsafe_code)]
 
 mod appender;
@@ -24,6 +25,7 @@ mod ring;
 mod salvage;
 mod segment;
 mod sim;
+mod slate;
 mod spans;
 mod spare;
 mod syncing;
@@ -44,6 +46,7 @@ pub use ring::{Ring, RingContents};
 pub use salvage::{is_damage, is_full, or_if_gone, replace};
 pub use segment::Writer;
 pub use sim::SimDisk;
+pub use slate::{Slate, take_sealed};
 pub use spans::{Span, Spans};
 pub use syncing::Syncing;
 pub use versions::drop_earlier_versions;

@@ -128,8 +128,6 @@ pub const EPOCH_LEAP_MAX: u64 = 1 << 8;
 
 /// A leader begins its next append once its own disk is free, while up to this many wait for the other members.
 pub const APPENDS_OUT_MAX: usize = 4;
-/// A receiver's group vouches for its last batch once no other has come for this long.
-pub const VOUCH_AFTER: Duration = Duration::from_millis(30);
 /// A member keeps this much of the log before its snapshot, so that one that has lagged for a second needs no refill.
 pub const GROUP_SLACK_BYTES: usize = 64 << 20;
 

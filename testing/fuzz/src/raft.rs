@@ -111,8 +111,10 @@ impl Liar<'_> {
     fn message(&mut self) -> Result<Message> {
         let body = match self.input.int_in_range(0..=11)? {
             0 => Body::Status(Status {
-                tick: self.near(9)?,
+                number: self.near(9)?,
                 synced: self.point()?,
+                vouched: self.point()?,
+                to_vouch: Some(self.point()?),
                 is_stalled: self.flag()?,
                 is_full: self.flag()?,
             }),

@@ -63,8 +63,12 @@ impl Member {
         }
     }
 
+    pub(super) fn is_term_synced(&self) -> bool {
+        self.replica.writes.has_passed(self.election.term_stored)
+    }
+
     pub(super) fn tick_election(&mut self) {
-        if !self.replica.writes.has_passed(self.election.term_stored) {
+        if !self.is_term_synced() {
             return;
         }
         self.election.ticks_left = self.election.ticks_left.saturating_sub(1);

@@ -10,6 +10,7 @@ mod peer;
 mod proposals;
 mod receive;
 mod report;
+mod vouching;
 
 use std::collections::VecDeque;
 
@@ -64,6 +65,7 @@ pub struct Member {
     told: Told,
     soft_state: Bytes,
     directs: VecDeque<(Seat, Option<Life>, Vec<Bytes>)>,
+    statuses_sent: u64,
     tick: u64,
     next_tick_at: Instant,
 }
@@ -93,6 +95,7 @@ impl Member {
             told: Told::default(),
             soft_state: Bytes::new(),
             directs: VecDeque::new(),
+            statuses_sent: 0,
             tick: 0,
             next_tick_at: now,
         })
@@ -139,7 +142,10 @@ impl Member {
     }
 
     pub fn handle_done(&mut self, done: Done) {
+        let vouched = self.replica.writes.vouched();
         if self.replica.handle_done(done) {
+            let is_waiting = |&leader: &Seat| leader != self.seat && vouched != self.replica.writes.vouched();
+            self.leader().filter(is_waiting).into_iter().for_each(|leader| self.send_status(leader));
             self.reign.iter_mut().for_each(Reign::note_sync);
             self.outbox.release(&self.replica.writes);
             self.settle();

@@ -58,9 +58,12 @@ impl Member {
     }
 
     pub(super) fn send_status(&mut self, seat: Seat) {
+        self.statuses_sent += 1;
         let writes = &self.replica.writes;
         let status = Status {
-            tick: self.tick,
+            number: self.statuses_sent,
+            vouched: writes.vouched(),
+            to_vouch: self.reign.as_ref().and_then(|reign| reign.to_vouch),
             synced: writes.synced(),
             is_stalled: writes.is_stalled(),
             is_full: writes.is_full(),

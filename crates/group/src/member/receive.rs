@@ -77,8 +77,9 @@ impl Member {
 
     fn handle_status(&mut self, seat: Seat, status: Status, soft_state: &Bytes) {
         let peer = &mut self.peers[seat];
-        if peer.status.is_none_or(|known| known.tick < status.tick) {
+        if peer.status.is_none_or(|known| known.number < status.number) {
             (peer.status, peer.soft_state) = (Some(status), soft_state.clone());
+            status.to_vouch.into_iter().for_each(|point| self.handle_call_to_vouch(seat, point));
         }
     }
 

@@ -65,7 +65,7 @@ impl Replica {
         recovered.entries.into_iter().for_each(|entry| tail.push(entry));
         let term = recovered.term;
         Replica {
-            writes: Writes::new(tail.end()),
+            writes: Writes::new(tail.end(), recovered.vouched),
             raft: library::start(seat, seats, term, tail),
             life: Life::draw(&mut rng),
             rng,

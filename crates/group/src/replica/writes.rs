@@ -15,6 +15,10 @@ pub struct Writes {
     begun: Barrier,
     done: Barrier,
     synced: Point,
+    /// The last voucher that was asked for, that a job was given, and that is synced.
+    voucher: Point,
+    begun_voucher: Point,
+    vouched: Point,
     snapshots: u64,
     /// It may not overtake the writes before it.
     compaction: Option<(Barrier, Step)>,
@@ -35,8 +39,12 @@ struct Slot {
 }
 
 impl Writes {
-    pub fn new(synced: Point) -> Writes {
-        Writes { synced, ..Writes::default() }
+    pub fn new(synced: Point, vouched: Point) -> Writes {
+        Writes { synced, voucher: vouched, begun_voucher: vouched, vouched, ..Writes::default() }
+    }
+
+    pub fn vouch(&mut self, point: Point) {
+        self.voucher = point;
     }
 
     pub fn push(&mut self, step: Step) {
@@ -85,9 +93,11 @@ impl Writes {
         if let Some(age) = slot.age {
             return slot.retry.take_if(|(due, _)| *due <= age).map(|(_, job)| job);
         }
+        let voucher = Some(self.voucher).filter(|&point| worker == Worker::Commit && point != self.begun_voucher);
         let steps = match worker {
-            Worker::Commit if self.steps.is_empty() => return None,
+            Worker::Commit if self.steps.is_empty() && voucher.is_none() => return None,
             Worker::Commit => {
+                self.begun_voucher = self.voucher;
                 self.begun.0 += 1;
                 self.running_bytes = std::mem::take(&mut self.queued_bytes);
                 std::mem::take(&mut self.steps)
@@ -95,7 +105,7 @@ impl Writes {
             Worker::Background => [self.compaction.take_if(|(barrier, _)| *barrier <= self.done)?.1].into(),
         };
         slot.age = Some(0);
-        Some(Job { worker, steps, end, is_blocking: false })
+        Some(Job { worker, steps, voucher, end, is_blocking: false })
     }
 
     /// Gives the end of the log, if this job has synced it.
@@ -109,6 +119,7 @@ impl Writes {
         *slot = Slot::default();
         (job.worker == Worker::Commit).then(|| {
             (self.done, self.running_bytes, self.synced) = (self.begun, 0, job.end);
+            self.vouched = self.begun_voucher;
             job.end
         })
     }
@@ -144,6 +155,10 @@ impl Writes {
 
     pub fn synced(&self) -> Point {
         self.synced
+    }
+
+    pub fn vouched(&self) -> Point {
+        self.vouched
     }
 
     pub fn failure(&self) -> Option<&str> {

@@ -5,6 +5,7 @@
 //! | segments | the batches, written once, where readers find them |
 //! | the register `snapshot` | the application's state, and its point |
 //! | the register `raft` | the term, the roster, and the few entries that are not batches |
+//! | the slate `vouched` | a point that was committed, if the application has asked for one |
 //!
 //! A batch is stored without index or term. A start finds those by counting on from the snapshot, and checks them by the
 //! batch's tag. Each file is synced before the next is touched, so wherever a crash falls the folder holds a prefix of a
@@ -22,7 +23,7 @@ use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 
 use bytes::Bytes;
 use scree_base::Signed;
-use scree_log::{Appender, BadFile, Disk, Log, Record, Span};
+use scree_log::{Appender, BadFile, Disk, Log, Record, Slate, Span, is_full};
 
 use self::head::Head;
 use self::snapshots::Snapshots;
@@ -39,6 +40,8 @@ struct Shared {
     log: Log,
     head: Mutex<Head>,
     snapshots: Mutex<Snapshots>,
+    /// With the last point that was written.
+    voucher: Mutex<(Slate<Point>, Point)>,
     /// The index of the stored snapshot, which a commit can read while the next is being written.
     compacted: AtomicU64,
     /// A segment cannot be cut while it is being sealed. The cut is the writer, so that it goes ahead of more tending.
@@ -51,6 +54,7 @@ pub struct Recovered {
     pub roster: Option<Signed<Roster>>,
     pub snapshot: Snapshot,
     pub entries: Vec<Entry>,
+    pub vouched: Point,
     /// The positions that were given up since they are damaged, or follow damage.
     pub dropped: Option<Span>,
 }
@@ -180,6 +184,7 @@ impl Store {
         if snapshot.is_none() && log.reach() > 0 {
             return Err(OpenError::NoSnapshot);
         }
+        let (slate, vouched) = open_voucher(disk.clone())?;
         let (head, snapshot) = (Head::open(disk, &log)?, snapshot.unwrap_or_default());
         let recovery::Replay { entries, position, is_damaged, is_unreadable } =
             recovery::replay(&log, snapshot.point, head.entries(), bytes_max)?;
@@ -192,13 +197,14 @@ impl Store {
         recovery::cut_dead_copies(&log, snapshot.point, &entries)?;
         let (index, (term, roster)) = (snapshot.point.index + entries.len() as u64, head.promises());
         let (head, snapshots, compacted) = (head.into(), snapshots.into(), snapshot.point.index.into());
-        let store = Store(Arc::new(Shared { log, head, snapshots, compacted, sealing: RwLock::default() }));
+        let voucher = Mutex::new((slate, vouched));
+        let store = Store(Arc::new(Shared { log, head, snapshots, voucher, compacted, sealing: RwLock::default() }));
         // What is left over would otherwise be counted into the log that grows over it.
         store.take(&Step::Cut { index, position: Some(position) }, &())?;
         lock(&store.0.head).sync(snapshot.point.index)?;
         // In a backup the snapshot can be later than the register.
         let term = term.max(entries.last().map_or(snapshot.point, |entry| entry.point).term);
-        Ok((store, Recovered { term, roster, snapshot, entries, dropped }))
+        Ok((store, Recovered { term, roster, snapshot, entries, vouched, dropped }))
     }
 
     /// Blocks until the job is done or has failed.
@@ -207,7 +213,10 @@ impl Store {
     }
 
     pub fn run_with(&self, mut job: Job, hooks: &dyn Hooks) -> Done {
-        let result = self.take_all(&mut job, hooks);
+        let result = match job.voucher {
+            Some(point) => self.vouch_beside(point, &mut job, hooks),
+            None => self.take_all(&mut job, hooks),
+        };
         Done { job, result }
     }
 
@@ -225,18 +234,39 @@ impl Store {
     /// Puts back what another program has removed or replaced. It leaves out whatever is being written.
     pub fn watch(&self) -> io::Result<()> {
         self.0.head.try_lock().map_or(Ok(()), |mut head| head.watch())?;
+        if let Ok((slate, point)) = self.0.voucher.try_lock().as_deref_mut() {
+            slate.put_back_if_removed(*point)?;
+        }
         self.0.snapshots.try_lock().map_or(Ok(()), |mut snapshots| snapshots.watch())
     }
 
-    /// Reads both registers from the device, and writes them again if they are damaged.
+    /// Reads the small files from the device, and writes them again if they are damaged.
     pub fn mend(&self) -> io::Result<()> {
         lock(&self.0.head).mend()?;
-        lock(&self.0.snapshots).mend()
+        lock(&self.0.snapshots).mend()?;
+        let (slate, point) = &mut *lock(&self.0.voucher);
+        slate.mend(*point)
     }
 
     /// Writes no more batches to that file.
     pub fn leave(&self, file: BadFile) -> io::Result<()> {
         lock(&self.0.head).appender.leave(file)
+    }
+
+    fn vouch_beside(&self, point: Point, job: &mut Job, hooks: &dyn Hooks) -> io::Result<()> {
+        lock(&self.0.voucher).1 = point;
+        let mut taken = None;
+        if !job.steps.is_empty() && job.steps.iter().all(|step| matches!(step, Step::Batches(_))) {
+            let take = || {
+                taken = Some(self.take_all(job, hooks));
+                Ok(())
+            };
+            let is_vouched = lock(&self.0.voucher).0.write_beside(point, take).is_ok();
+            job.voucher.take_if(|_| is_vouched);
+        }
+        // By itself it may have the room that is kept for small files.
+        job.voucher.iter().try_for_each(|_| hooks.with_room(&|| lock(&self.0.voucher).0.write(point)))?;
+        taken.unwrap_or_else(|| self.take_all(job, hooks))
     }
 
     fn take_all(&self, job: &mut Job, hooks: &dyn Hooks) -> io::Result<()> {
@@ -332,6 +362,20 @@ impl Store {
             log.cut_where(position, |_| true)?;
         }
         log.cut_after(position)
+    }
+}
+
+/// One that is damaged makes an old disk.
+fn open_voucher(disk: Arc<dyn Disk>) -> io::Result<(Slate<Point>, Point)> {
+    let mut slate = Slate::new(disk, "vouched", |error| error);
+    let found = match slate.read() {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => None,
+        found => found?,
+    };
+    // What was read may be unsynced.
+    match found.map_or(Ok(()), |point| slate.write(point)) {
+        Err(error) if !is_full(&error) => Err(error),
+        _ => Ok((slate, found.unwrap_or_default())),
     }
 }
 

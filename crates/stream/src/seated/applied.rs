@@ -48,8 +48,8 @@ pub enum Note {
     Anchor(Box<AnchorState>),
     Handoff(Option<Handoff>),
     Refusals(Refusals),
-    /// Vouches that a receiver's group had committed all up to this position. It changes none of the notes.
-    Vouch(u64),
+    /// Stored, and without meaning.
+    Reserved(u64),
 }
 
 struct Later {
@@ -91,9 +91,7 @@ impl Applied {
             Change::Note(note) => self.notes.apply(note.clone()),
             Change::None => {}
         }
-        let vouched = if let Change::Note(Note::Vouch(position)) = change { position } else { 0 };
         self.later.push_back(Later { point, change, is_inside_request });
-        self.save_through(vouched);
     }
 
     /// The receiver has all whole requests up to `position`.
@@ -140,7 +138,7 @@ impl Applied {
     /// What a new leader starts from, as a lone end does from its disks.
     ///
     /// A cold election commits all that it finds, even a write that a backup caught and the stream went on without. So a
-    /// receiver then `doubts` what neither its snapshot nor a note vouches for.
+    /// receiver then `doubts` all that is not known to be saved.
     pub fn recovered(&self, doubts: bool) -> Recovered {
         let batch = |it: &Later| if let Change::Batch(batch) = &it.change { Some(batch.clone()) } else { None };
         let mut batches: Vec<Batch> = self.later.iter().filter_map(batch).collect();
@@ -175,7 +173,7 @@ impl Notes {
             Note::Anchor(anchor) => self.anchor = *anchor,
             Note::Handoff(handoff) => self.handoff = handoff,
             Note::Refusals(refusals) => self.refusals = refusals,
-            Note::Vouch(_) => {}
+            Note::Reserved(_) => {}
         }
     }
 }

@@ -2,14 +2,13 @@
 
 use std::collections::VecDeque;
 
-use scree_base::{Instant, encode};
+use scree_base::encode;
 use scree_group::{Member, Point, Refusal, Snapshot};
 
 use super::applied::{Applied, Note};
 use crate::batch::Batch;
 use crate::checkpoint::Checkpoint;
 use crate::job::{Commit, GroupState};
-use crate::limits::VOUCH_AFTER;
 use crate::retention::Refusals;
 
 /// What the group refuses for now is proposed again later. No commit fails: it is done, or else the term ends.
@@ -23,11 +22,21 @@ pub struct Proposals {
     batches: VecDeque<(Point, Batch)>,
     /// The index of the last note of the refused readers.
     refusals_index: u64,
-    /// The saved position, and when it is to be vouched for unless it has moved on.
-    vouching: (u64, Option<Instant>),
+    /// Only at a receiver that has no doubts.
+    vouching: Option<Vouching>,
     /// The state that `next` is to adopt, on its way to the background worker and back.
     pub to_encode: Option<GroupState>,
     pub encoded: Option<Snapshot>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Vouching {
+    /// The index at which the term began. Its first receipt covers all before, and follows its first commit.
+    inherited: u64,
+    /// Of the last voucher that was asked for.
+    position: u64,
+    /// The index that a majority vouches for.
+    vouched: u64,
 }
 
 impl Proposals {
@@ -48,14 +57,15 @@ impl Proposals {
         }
     }
 
-    /// While messages flow only the snapshots vouch, so that no batch waits behind a note's syncs.
-    pub fn vouch_if_idle(&mut self, now: Instant, member: &mut Member, applied: &Applied) {
-        let position = applied.saved_point().position;
-        if position != self.vouching.0 {
-            self.vouching = (position, Some(now + VOUCH_AFTER));
-        } else if self.is_idle() {
-            self.vouching.1.take_if(|due| *due <= now && note(member, Note::Vouch(position)).is_ok());
+    /// Has the members vouch for all that is committed, since a cold start shows readers no more than that.
+    pub fn vouch(&mut self, member: &mut Member, applied: &Applied) {
+        let point = applied.point();
+        if self.vouching.is_none_or(|it| it.position != point.position) {
+            let first = Vouching { inherited: point.index, ..Vouching::default() };
+            self.vouching.get_or_insert(first).position = point.position;
+            member.vouch(point);
         }
+        self.vouching.iter_mut().for_each(|it| it.vouched = it.vouched.max(member.vouched_by_majority()));
     }
 
     pub fn take_batch(&mut self, point: Point) -> Option<Batch> {
@@ -66,7 +76,9 @@ impl Proposals {
     pub fn poll_done(&mut self, member: &Member, applied: &Applied) -> Option<Commit> {
         let (stored, committed) = (member.stored()?.index, applied.point().index);
         let is_done = |(index, commit): &mut (u64, Commit)| {
-            *index <= committed && (*index <= stored || matches!(commit, Commit::Append(..)))
+            let is_append = matches!(commit, Commit::Append(..));
+            let is_vouched = self.vouching.is_none_or(|it| it.vouched >= if is_append { *index } else { it.inherited });
+            *index <= committed && (*index <= stored || is_append) && is_vouched
         };
         self.proposed.pop_front_if(is_done).map(|(_, commit)| commit)
     }

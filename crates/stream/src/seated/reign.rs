@@ -76,6 +76,9 @@ impl<E: Machine> Reign<E> {
     /// Tells the machine what the group has done.
     pub fn settle(&mut self, now: Instant, member: &mut Member, applied: &Applied) {
         self.machine.shared().tenure.stored = member.stored().map_or(0, |point| point.position);
+        if E::END == NodeId::RECEIVER && !self.machine.shared().tenure.is_cold() {
+            self.proposals.vouch(member, applied);
+        }
         while let Some(commit) = self.proposals.poll_done(member, applied) {
             self.machine.handle_done(now, Done(Outcome::Commit(Ok(commit))));
         }

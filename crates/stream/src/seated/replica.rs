@@ -138,12 +138,12 @@ impl<E: Machine> Replica<E> {
     fn lead(&mut self, term: u64) {
         let mut keeper = self.take_keeper();
         keeper.lead();
+        let doubts = E::END == NodeId::RECEIVER && self.member.introduction().needs_incarnation;
+        self.applied.save_through(if doubts { self.member.vouched_by_any() } else { 0 });
         let machine = E::new(Parts {
             identity: self.identity.clone(),
             settings: self.settings.clone(),
-            recovered: self
-                .applied
-                .recovered(E::END == NodeId::RECEIVER && self.member.introduction().needs_incarnation),
+            recovered: self.applied.recovered(doubts),
             keeper,
             tenure: Some(Tenure::new(term, &self.member, self.applied.notes.handoff, self.applied.is_inside_request())),
             rng: ChaCha20Rng::from_seed(self.rng.random()),
@@ -178,9 +178,6 @@ impl<E: Machine> Replica<E> {
         self.member.handle_timeout(now);
         if let Some(Role::Leader(reign)) = &mut self.role {
             reign.tick(&mut self.member);
-            if E::END == NodeId::RECEIVER {
-                reign.proposals.vouch_if_idle(now, &mut self.member, &self.applied);
-            }
         }
     }
 

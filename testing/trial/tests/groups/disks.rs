@@ -119,9 +119,13 @@ fn a_restored_receiver_with_full_disks_holds_its_readers() {
     world.run_for(SECOND).unwrap();
     let old = backups::<Receiver>(&mut world);
     machine::<Sender>(&mut world).handle_submit(GUEST, 2, &[[7; 60_000]]);
+    world.run_until("its acceptance", |world| guests_counts(world).accepted_through == 2).unwrap();
+    let first = leader::<Sender>(&mut world);
+    world.senders.isolate(&[first]);
     world.run_until("it to be saved", |world| guests_counts(world).saved.seq == 2).unwrap();
     restore::<Receiver>(&mut world, &old);
     fail_over::<Sender>(&mut world);
+    world.senders.network.heal();
     world.start_all();
     world.receivers.hosts.iter().for_each(|host| host.disk.set_capacity(Some(host.disk.used_bytes() + 30_000)));
     let is_full = |world: &mut World| world.receivers.report().is_some_and(|it| it.state == State::StorageFailed);
@@ -214,6 +218,27 @@ fn a_site_that_loses_power_a_moment_after_its_last_message_shows_all_with_no_sen
         world.start_all();
         world.run_for(2 * SECOND).unwrap();
         assert_eq!(machine::<Receiver>(&mut world).horizon().through, world.checker.output());
+    }
+}
+
+#[test]
+fn so_does_one_that_loses_power_and_a_minority_of_its_disks_under_load() {
+    for seats in [3, 5] {
+        let mut world = running([3, seats]);
+        for turn in 0..6 {
+            recover(&mut world);
+            let saved = |world: &World| world.senders.report().unwrap().saved_through;
+            let goal = saved(&world) + 100;
+            world.load = 0.5;
+            world.run_until("more to be saved", |world| saved(world) >= goal).unwrap();
+            let signed = world.receivers.report().unwrap().saved_through;
+            (world.load, world.forward.weather.is_blocked) = (0.0, true);
+            world.receivers.hosts.iter_mut().for_each(|host| host.cut_power(&mut world.dice));
+            (turn..turn + seats / 2).for_each(|seat| world.receivers.hosts[seat % seats].disk = SimDisk::default());
+            world.start_all();
+            world.run_for(2 * SECOND).unwrap();
+            assert!(machine::<Receiver>(&mut world).horizon().through >= signed);
+        }
     }
 }
 

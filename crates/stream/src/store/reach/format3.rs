@@ -2,18 +2,24 @@
 
 use std::io;
 
-use scree_log::File;
+use scree_log::{File, take_sealed};
 
-use super::note::{Note, take_sealed};
+use super::note::Note;
 use crate::Mark;
 use crate::recovery::lineage::Generation;
 use crate::recovery::seams::{Saved, Seam};
 
 const NOTE_BYTES_MAX: usize = 234;
+/// A later format has more pages, and leaves the first blank.
+pub const FILE_BYTES_MAX: u64 = 4096;
 
 pub fn read(file: &dyn File) -> io::Result<Option<Note>> {
     let mut bytes = [0; NOTE_BYTES_MAX];
-    file.read_at(0, &mut bytes).map(|_| decode(&bytes))
+    match file.read_at(0, &mut bytes) {
+        // Format 3 writes there again only after a downgrade, which a bad sector in a blank page is no sign of.
+        Err(_) if file.size()? > FILE_BYTES_MAX => Ok(None),
+        read => read.map(|_| decode(&bytes)),
+    }
 }
 
 fn decode(mut rest: &[u8]) -> Option<Note> {

@@ -4,16 +4,14 @@
 //!
 //! Each commit waits for its note, since a disk is often lost in a power cut. It fails if the note does.
 
-mod file;
 mod format3;
 mod note;
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex};
 
-use scree_log::{Disk, is_full};
+use scree_log::{Disk, File, Slate, is_full, or_if_gone};
 
-use self::file::NoteFile;
 use self::note::Note;
 pub use self::note::RingMarks;
 use super::anchor::of_anchor;
@@ -22,10 +20,12 @@ use crate::Mark;
 use crate::recovery::lineage::{Generation, Lineage, Stage};
 use crate::recovery::seams::Saved;
 
+const NAME: &str = "reach";
+
 pub struct Reach(Mutex<State>);
 
 struct State {
-    file: NoteFile,
+    file: Slate<Note>,
     note: Note,
     /// The disk is known to hold just that.
     is_synced: bool,
@@ -38,8 +38,8 @@ struct State {
 impl Reach {
     /// An anchor that has a generation has a note too. Without it a backup would pass for current.
     pub fn open(anchor: Arc<dyn Disk>, lineage: Lineage, is_overruled: bool) -> Result<Reach, OpenError> {
-        let mut file = NoteFile::new(anchor);
-        let (found, is_lost) = match file.read(lineage.anchor != Generation::default()) {
+        let mut file = Slate::new(anchor.clone(), NAME, of_anchor);
+        let (found, is_lost) = match read(&*anchor, &mut file, lineage.anchor != Generation::default()) {
             Err(_) if is_overruled => (None, true),
             found => (found.map_err(OpenError::of_anchor)?, false),
         };
@@ -146,17 +146,13 @@ impl Reach {
 
     /// Writes the note again if it is damaged or gone.
     pub fn mend(&self) -> io::Result<()> {
-        self.renew_unless(NoteFile::is_intact)
+        let State { file, note, .. } = &mut *lock(&self.0);
+        file.mend(*note)
     }
 
     pub fn put_back_if_removed(&self) -> io::Result<()> {
-        self.renew_unless(NoteFile::is_named)
-    }
-
-    fn renew_unless(&self, is_sound: fn(&NoteFile) -> io::Result<bool>) -> io::Result<()> {
         let State { file, note, .. } = &mut *lock(&self.0);
-        let mut renew = || if !file.was_written() || is_sound(file)? { Ok(()) } else { file.renew(*note) };
-        renew().map_err(of_anchor)
+        file.put_back_if_removed(*note)
     }
 
     fn update(&self, change: impl FnOnce(&mut Note, Generation)) -> io::Result<()> {
@@ -173,6 +169,20 @@ impl State {
         self.file.write(note)?;
         (self.note, self.is_synced) = (note, true);
         Ok(())
+    }
+}
+
+/// Fails if read errors may hide the newest note, or if there is none and one `is_due`.
+fn read(anchor: &dyn Disk, slate: &mut Slate<Note>, is_due: bool) -> io::Result<Option<Note>> {
+    let read_either = |file: Box<dyn File>| match format3::read(&*file)? {
+        None if file.size()? > format3::FILE_BYTES_MAX => slate.read(),
+        earlier => Ok(earlier),
+    };
+    let damaged = || io::Error::new(ErrorKind::InvalidData, format!("the anchor's file {NAME} is damaged or gone"));
+    match or_if_gone(anchor.open(NAME).and_then(read_either), None) {
+        Ok(None) if is_due => Err(damaged()),
+        Err(error) if error.kind() == ErrorKind::InvalidData => Err(damaged()),
+        found => found,
     }
 }
 

@@ -1,11 +1,10 @@
 //! What the note says.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use scree_base::encode;
 
+use crate::Mark;
 use crate::recovery::lineage::Generation;
 use crate::recovery::seams::Saved;
-use crate::{Digest, Mark};
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Note {
@@ -34,14 +33,4 @@ impl Note {
         self.saved = Some((generation, saved));
         self.ring.iter_mut().for_each(|ring| ring.base = saved.mark);
     }
-}
-
-/// The value with its digest after it.
-pub fn sealed(value: &impl BorshSerialize) -> Vec<u8> {
-    encode(&(value, Digest::of(&encode(value))))
-}
-
-pub fn take_sealed<T: BorshSerialize + BorshDeserialize>(bytes: &mut &[u8]) -> Option<T> {
-    let (value, digest) = <(T, Digest)>::deserialize(bytes).ok()?;
-    (digest == Digest::of(&encode(&value))).then_some(value)
 }
