@@ -2,8 +2,7 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
-
+use crate::Draft;
 use crate::channel::PIECE_BYTES;
 
 /// Enough for 40,000 messages of 1 KB a second over a round trip of a second. A full backlog pushes back.
@@ -16,7 +15,7 @@ const FRAMING_BYTES: usize = 2;
 #[derive(Default)]
 pub(crate) struct Backlog {
     saved_through: u64,
-    payloads: VecDeque<Bytes>,
+    drafts: VecDeque<Draft>,
     bytes: usize,
 }
 
@@ -26,34 +25,34 @@ impl Backlog {
     }
 
     pub fn last_seq(&self) -> u64 {
-        self.saved_through + self.payloads.len() as u64
+        self.saved_through + self.drafts.len() as u64
     }
 
     pub fn has_room(&self) -> bool {
-        self.bytes < BYTES_MAX && self.payloads.len() < MESSAGES_MAX
+        self.bytes < BYTES_MAX && self.drafts.len() < MESSAGES_MAX
     }
 
-    pub fn push(&mut self, payload: Bytes) {
-        self.bytes += payload.len();
-        self.payloads.push_back(payload);
+    pub fn push(&mut self, draft: Draft) {
+        self.bytes += draft.bytes();
+        self.drafts.push_back(draft);
     }
 
     pub fn release_through(&mut self, seq: u64) {
         let count = seq.min(self.last_seq()).saturating_sub(self.saved_through);
-        self.bytes -= self.payloads.drain(..count as usize).map(|payload| payload.len()).sum::<usize>();
+        self.bytes -= self.drafts.drain(..count as usize).map(|draft| draft.bytes()).sum::<usize>();
         self.saved_through += count;
     }
 
     /// As many as fit a small request, and at least one. `first_seq` must be in the backlog.
-    pub fn batch(&self, first_seq: u64, messages_max: usize) -> Vec<Bytes> {
+    pub fn batch(&self, first_seq: u64, messages_max: usize) -> Vec<Draft> {
         let mut bytes = 0;
-        let fits = |payload: &&Bytes| {
+        let fits = |draft: &&Draft| {
             let is_first = bytes == 0;
-            bytes += FRAMING_BYTES + payload.len();
+            bytes += FRAMING_BYTES + draft.bytes();
             is_first || bytes <= PIECE_BYTES
         };
         let skipped = (first_seq - self.saved_through - 1) as usize;
-        self.payloads.range(skipped..).take(messages_max).take_while(fits).cloned().collect()
+        self.drafts.range(skipped..).take(messages_max).take_while(fits).cloned().collect()
     }
 }
 
@@ -65,10 +64,10 @@ mod tests {
     #[test]
     fn a_batch_starts_at_its_seq_and_fits_a_request() {
         let mut backlog = Backlog::default();
-        (1..=39).for_each(|seq| backlog.push(vec![seq; 1000].into()));
-        backlog.push(vec![40; PAYLOAD_BYTES_MAX].into());
+        (1..=39).for_each(|seq| backlog.push(Draft::new(vec![seq; 1000])));
+        backlog.push(Draft::new(vec![40; PAYLOAD_BYTES_MAX]));
         backlog.release_through(3);
-        let firsts = |batch: Vec<Bytes>| batch.iter().map(|payload| payload[0]).collect::<Vec<_>>();
+        let firsts = |batch: Vec<Draft>| batch.iter().map(|draft| draft.payload[0]).collect::<Vec<_>>();
         assert_eq!(firsts(backlog.batch(5, 2)), [5, 6]);
         assert_eq!(firsts(backlog.batch(4, 99)), Vec::from_iter(4..20));
         assert_eq!([39, 40].map(|seq| firsts(backlog.batch(seq, 99))), [[39], [40]]);

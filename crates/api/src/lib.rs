@@ -21,18 +21,23 @@ mod address;
 mod backlog;
 mod channel;
 mod leader;
+mod lease;
 mod line;
+mod message;
 mod producer;
 mod reader;
 mod reply;
+mod ticket;
 mod tls;
 
 pub use address::{Address, BadAddress};
 pub use channel::{CONNECTION_WINDOW_BYTES, FRAME_BYTES, STREAM_WINDOW_BYTES, Unreachable, connect, connect_with};
 pub use leader::LEADER_SERVICE;
+pub use message::Draft;
 pub use producer::{Producer, ProducerError, Progress, dated_name};
-pub use reader::Reader;
+pub use reader::{Event, Reader, describe};
 pub use reply::reason;
+pub use ticket::{Saved, Ticket, Unanswered};
 pub use tls::{BadTls, Tls};
 
 /// Generated from `proto/scree.proto`.
@@ -45,7 +50,15 @@ pub mod v1 {
 
 /// The trailer in which a read with `stop_at_end` names the last position. A header of this name says that it will.
 pub const END_TRAILER: &str = "scree-end";
+/// An exclusive reader's lease may go to a standby this long after it was last renewed.
+pub const LEASE: std::time::Duration = std::time::Duration::from_millis(1500);
+/// A sender that has not been heard for longer counts as dead or cut off.
+pub const SILENCE_MAX: std::time::Duration = std::time::Duration::from_millis(1500);
+/// With heartbeats this often, a reader knows that within 2 s.
+pub const HEARTBEAT_MS: u32 = 250;
 /// The sender refuses a longer message.
 pub const PAYLOAD_BYTES_MAX: usize = 64 << 10;
+/// Of one message's key and headers, with about 9 bytes of framing for each.
+pub const ATTRIBUTES_BYTES_MAX: usize = 32 << 10;
 /// Of all the payloads in one request.
 pub const REQUEST_BYTES_MAX: usize = 1 << 20;

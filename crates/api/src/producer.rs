@@ -4,22 +4,25 @@ use std::pin::pin;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::transport::Channel;
 use tonic::{Code, Status};
 
-use crate::PAYLOAD_BYTES_MAX;
 use crate::backlog::Backlog;
 use crate::channel::RETRY_GAP;
 use crate::reply::{Screened, is_transient, root_cause, screened};
+use crate::ticket::{Saved, Ticket, Tickets};
 use crate::v1::refusal::Reason;
 use crate::v1::sender_client::SenderClient;
 use crate::v1::{Bookmark, Refusal, SubmitRequest, SubmitResponse};
+use crate::{ATTRIBUTES_BYTES_MAX, Draft, PAYLOAD_BYTES_MAX};
 
 /// Between [`Producer::send`] and the task that submits.
 const QUEUED_MESSAGES_MAX: usize = 1024;
+
+type Queued = (Draft, Option<oneshot::Sender<Saved>>);
 
 /// A name for one run of a program. It is random, and shows its date so that the stream can forget it in time.
 pub fn dated_name(label: &str) -> String {
@@ -30,7 +33,7 @@ pub fn dated_name(label: &str) -> String {
 /// Numbers its messages from 1. The sender skips those that it already has under this name, and if it has others under
 /// the same numbers, the producer fails with [`ProducerError::Conflict`].
 pub struct Producer {
-    payloads: mpsc::Sender<Bytes>,
+    queue: mpsc::Sender<Queued>,
     progress: watch::Receiver<Progress>,
     task: JoinHandle<Result<(), ProducerError>>,
 }
@@ -57,6 +60,8 @@ pub struct Progress {
 pub enum ProducerError {
     #[error("a message has {0} bytes, and the limit is {PAYLOAD_BYTES_MAX}")]
     PayloadTooLarge(usize),
+    #[error("a message's key and headers take {0} bytes, and the limit is {ATTRIBUTES_BYTES_MAX}")]
+    AttributesTooLarge(usize),
     #[error("the sender refused: {0}")]
     Refused(String),
     #[error("{0}")]
@@ -88,33 +93,45 @@ impl Producer {
     /// For a program that has restarted. It gives the messages after the bookmark again in the same order, and the
     /// sender skips those that it has.
     pub fn resume(channel: Channel, name: String, bookmark: Bookmark) -> Producer {
-        let (payloads, input) = mpsc::channel(QUEUED_MESSAGES_MAX);
+        let (queue, input) = mpsc::channel(QUEUED_MESSAGES_MAX);
         let (given, saved_through) = (bookmark.seq, bookmark.seq);
         let (report, progress) =
             watch::channel(Progress { given, saved_through, bookmark: bookmark.clone(), ..Progress::default() });
         let (client, backlog) = (SenderClient::new(screened(channel)), Backlog::after(saved_through));
+        let tickets = Tickets::default();
         let submitter =
-            Submitter { client, name, input: Some(input), bookmark, backlog, batch_max: usize::MAX, report };
-        Producer { payloads, progress, task: tokio::spawn(submitter.run()) }
+            Submitter { client, name, input: Some(input), bookmark, backlog, tickets, batch_max: usize::MAX, report };
+        Producer { queue, progress, task: tokio::spawn(submitter.run()) }
     }
 
     /// Waits while too much is unsaved. That it returns says nothing about the message's fate.
     pub async fn send(&self, payload: Bytes) -> Result<(), ProducerError> {
-        if payload.len() > PAYLOAD_BYTES_MAX {
-            return Err(ProducerError::PayloadTooLarge(payload.len()));
-        }
-        self.payloads.send(payload).await.map_err(|_| ProducerError::Stopped)
+        self.enqueue((Draft::new(payload), None)).await
+    }
+
+    /// Like [`Producer::send`], for a message that has attributes or whose position is wanted.
+    pub async fn submit(&self, draft: Draft) -> Result<Ticket, ProducerError> {
+        let (ticket, stub) = Ticket::new();
+        self.enqueue((draft, Some(stub))).await.map(|()| ticket)
     }
 
     pub fn progress(&self) -> watch::Receiver<Progress> {
         self.progress.clone()
     }
 
-    /// Waits until every message is saved.
+    /// Waits until every message is saved, and every ticket that is kept has its answer.
     pub async fn finish(self) -> Result<Progress, ProducerError> {
-        drop(self.payloads);
+        drop(self.queue);
         self.task.await.map_err(|_| ProducerError::Stopped)??;
         Ok(self.progress.borrow().clone())
+    }
+
+    async fn enqueue(&self, queued: Queued) -> Result<(), ProducerError> {
+        match (queued.0.payload.len(), queued.0.attributes_bytes()) {
+            (bytes, _) if bytes > PAYLOAD_BYTES_MAX => Err(ProducerError::PayloadTooLarge(bytes)),
+            (_, bytes) if bytes > ATTRIBUTES_BYTES_MAX => Err(ProducerError::AttributesTooLarge(bytes)),
+            _ => self.queue.send(queued).await.map_err(|_| ProducerError::Stopped),
+        }
     }
 }
 
@@ -122,10 +139,11 @@ struct Submitter {
     client: SenderClient<Screened>,
     name: String,
     /// `None` once the producer has finished giving.
-    input: Option<mpsc::Receiver<Bytes>>,
+    input: Option<mpsc::Receiver<Queued>>,
     /// Where the backlog and each call start. It runs ahead of what is saved while repeats wait to be verified.
     bookmark: Bookmark,
     backlog: Backlog,
+    tickets: Tickets,
     /// Shrinks if the sender's window turns out to be smaller than a request.
     batch_max: usize,
     report: watch::Sender<Progress>,
@@ -157,6 +175,7 @@ struct Call {
     /// and grows with each message accepted, so that other producers cannot keep a request from ever fitting.
     allowance: Option<u64>,
     batch_largest: usize,
+    has_asked_for_positions: bool,
     /// The sender cannot verify the messages before `next_seq`, unless more follow.
     unverifiable: Option<Refusal>,
 }
@@ -199,7 +218,8 @@ impl Submitter {
 
     async fn call(&mut self) -> Result<(), Interruption> {
         let (requests, outgoing) = mpsc::channel(1);
-        let first = SubmitRequest { after: Some(self.bookmark.clone()), ..self.request(1, Vec::new()) };
+        let mut call = Call { sent_through: self.bookmark.seq, ..Call::default() };
+        let first = SubmitRequest { after: Some(self.bookmark.clone()), ..self.request(1, Vec::new(), &mut call) };
         requests.try_send(first).expect("a new channel has room");
         let mut client = self.client.clone();
         let opening = async {
@@ -207,7 +227,6 @@ impl Submitter {
             Ok::<_, Status>((answers.message().await?, answers))
         };
         let Some((first, mut answers)) = self.take_input_during(opening).await.transpose()? else { return Ok(()) };
-        let mut call = Call { sent_through: self.bookmark.seq, ..Call::default() };
         self.handle_answer(first, &mut call).await?;
         while !self.is_finished(&call)? {
             // Whatever an answer has asked for, the backlog begins after the bookmark.
@@ -216,9 +235,9 @@ impl Submitter {
                 biased;
                 answer = answers.message() => self.handle_answer(answer?, &mut call).await?,
                 Ok(slot) = requests.reserve(), if call.sent_through < self.backlog.last_seq() && call.room() > 0 => {
-                    let payloads = self.backlog.batch(call.sent_through + 1, self.batch_max.min(call.room()));
-                    let count = payloads.len();
-                    slot.send(self.request(call.sent_through + 1, payloads));
+                    let drafts = self.backlog.batch(call.sent_through + 1, self.batch_max.min(call.room()));
+                    let count = drafts.len();
+                    slot.send(self.request(call.sent_through + 1, drafts, &mut call));
                     call.sent_through += count as u64;
                     call.batch_largest = call.batch_largest.max(count);
                 }
@@ -242,12 +261,13 @@ impl Submitter {
     }
 
     fn wants_input(&self) -> bool {
-        self.input.is_some() && self.backlog.has_room()
+        self.input.is_some() && self.backlog.has_room() && self.tickets.has_room()
     }
 
     fn is_all_saved(&self) -> bool {
         let progress = self.report.borrow();
-        self.input.is_none() && progress.saved_through >= self.backlog.last_seq() && !progress.receipt.is_empty()
+        let is_saved = progress.saved_through >= self.backlog.last_seq() && !progress.receipt.is_empty();
+        self.input.is_none() && is_saved && self.tickets.first_seq().is_none()
     }
 
     fn is_finished(&self, call: &Call) -> Result<bool, Interruption> {
@@ -264,20 +284,24 @@ impl Submitter {
     }
 
     async fn take_input(&mut self) {
-        let mut payloads = Vec::new();
+        let mut queued = Vec::new();
         if let Some(input) = &mut self.input
-            && input.recv_many(&mut payloads, QUEUED_MESSAGES_MAX).await == 0
+            && input.recv_many(&mut queued, QUEUED_MESSAGES_MAX).await == 0
         {
             self.input = None;
         }
-        payloads.into_iter().for_each(|payload| self.backlog.push(payload));
+        for (draft, stub) in queued {
+            self.backlog.push(draft);
+            stub.into_iter().for_each(|stub| self.tickets.push(self.backlog.last_seq(), stub));
+        }
         self.report.send_modify(|progress| progress.given = self.backlog.last_seq());
     }
 
     async fn handle_answer(&mut self, answer: Option<SubmitResponse>, call: &mut Call) -> Result<(), Interruption> {
         let mut answer = answer.ok_or_else(|| Status::unavailable("it ended the call"))?;
         let passed = answer.bookmark.as_ref().map_or(0, |bookmark| bookmark.seq);
-        if passed.max(answer.verified_through()) > self.backlog.last_seq() {
+        let placed = answer.positions.iter().map(|run| run.first_seq.saturating_sub(1).saturating_add(run.count)).max();
+        if passed.max(answer.verified_through()) > self.backlog.last_seq() || placed > answer.verified_through {
             return Err(Interruption::Final(ProducerError::BadAnswer));
         }
         call.note_accepted(answer.accepted_through);
@@ -317,6 +341,7 @@ impl Submitter {
         if accepted < saved {
             return Err(Interruption::Final(ProducerError::SavedWentBack { saved, accepted }));
         }
+        self.tickets.answer(&answer.positions);
         if let Some(bookmark) = answer.bookmark.filter(|bookmark| bookmark.seq >= self.bookmark.seq) {
             self.backlog.release_through(bookmark.seq);
             self.bookmark = bookmark;
@@ -338,7 +363,14 @@ impl Submitter {
         Ok(())
     }
 
-    fn request(&self, first_seq: u64, payloads: Vec<Bytes>) -> SubmitRequest {
-        SubmitRequest { producer: self.name.clone(), first_seq, payloads, after: None }
+    fn request(&self, first_seq: u64, mut drafts: Vec<Draft>, call: &mut Call) -> SubmitRequest {
+        let positions_from = self.tickets.first_seq().filter(|_| !call.has_asked_for_positions).unwrap_or(0);
+        call.has_asked_for_positions |= positions_from > 0;
+        let mut attributes = Vec::new();
+        if drafts.iter().any(|draft| draft.attributes.is_some()) {
+            attributes.extend(drafts.iter_mut().map(|draft| draft.attributes.take().map(|it| *it).unwrap_or_default()));
+        }
+        let payloads = drafts.into_iter().map(|draft| draft.payload).collect();
+        SubmitRequest { producer: self.name.clone(), first_seq, payloads, after: None, attributes, positions_from }
     }
 }

@@ -2,7 +2,8 @@
 
 use scree_api::v1::receiver_server::{Receiver, ReceiverServer};
 use scree_api::v1::{
-    ConfirmRequest, ConfirmResponse, Message, ReadRequest, ReadResponse, ResetReaderRequest, ResetReaderResponse,
+    ConfirmRequest, ConfirmResponse, DescribeRequest, DescribeResponse, Message, ReadRequest, ReadResponse,
+    ResetReaderRequest, ResetReaderResponse,
 };
 use scree_api::{Reader, connect};
 use tokio::sync::mpsc;
@@ -18,7 +19,7 @@ impl Receiver for Recorder {
     type ReadStream = tokio_stream::Once<Result<ReadResponse>>;
 
     async fn read(&self, _: Request<ReadRequest>) -> Result<Response<Self::ReadStream>> {
-        Ok(Response::new(tokio_stream::once(Ok(ReadResponse { messages: vec![message(1)] }))))
+        Ok(Response::new(tokio_stream::once(Ok(ReadResponse { messages: vec![message(1)], ..Default::default() }))))
     }
 
     async fn confirm(&self, request: Request<ConfirmRequest>) -> Result<Response<ConfirmResponse>> {
@@ -27,6 +28,10 @@ impl Receiver for Recorder {
     }
 
     async fn reset_reader(&self, _: Request<ResetReaderRequest>) -> Result<Response<ResetReaderResponse>> {
+        Err(Status::unimplemented("a reader never calls this"))
+    }
+
+    async fn describe(&self, _: Request<DescribeRequest>) -> Result<Response<DescribeResponse>> {
         Err(Status::unimplemented("a reader never calls this"))
     }
 }

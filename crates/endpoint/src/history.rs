@@ -3,14 +3,7 @@
 use std::collections::HashMap;
 use std::sync::{Mutex, MutexGuard};
 
-use scree_api::v1;
-use scree_stream::{Horizon, ReadError, Reader, Seen, ShortDigest, Store};
-use tonic::Status;
-
-pub fn decode_mark(v1::Mark { position, digest }: v1::Mark) -> Result<Seen, Status> {
-    let digest = digest[..].try_into().ok().filter(|_| position > 0).map(ShortDigest);
-    Ok(Seen { position, digest: digest.ok_or_else(|| Status::invalid_argument("the mark is not a message's"))? })
-}
+use scree_stream::{Horizon, ReadError, Reader, Seen, Store};
 
 /// Checks the marks that come with confirmations.
 pub struct History {

@@ -7,8 +7,8 @@ use scree_base::NodeId;
 use scree_group::Seat;
 use scree_stream::{Endpoint, Machine, ReadIndex, Report, Seated, State};
 use tokio::sync::{oneshot, watch};
-use tonic::Status;
 
+use super::call_error::{CallError, Cause};
 use super::peers::Peers;
 
 pub struct Leadership<E> {
@@ -41,16 +41,16 @@ impl<E: Machine> Leadership<E> {
     }
 
     /// Each term has a new one, which knows nothing of the calls of the last.
-    pub fn machine(&mut self, term: u64) -> Result<&mut E, Status> {
+    pub fn machine(&mut self, term: u64) -> Result<&mut E, CallError> {
         if self.seated.term() != Some(term) {
             return Err(stepped_down());
         }
         self.seated.leader_mut().ok_or_else(stepped_down)
     }
 
-    pub fn term(&self) -> Result<u64, Status> {
+    pub fn term(&self) -> Result<u64, CallError> {
         self.seated.term().ok_or_else(|| {
-            Status::unavailable(match self.leader().filter(|&leader| leader != self.node) {
+            Cause::Unavailable.with(match self.leader().filter(|&leader| leader != self.node) {
                 Some(leader) => format!("{} does not lead its group; {leader} does", self.node),
                 None => format!("{} does not lead its group, and knows of no leader", self.node),
             })
@@ -63,7 +63,7 @@ impl<E: Machine> Leadership<E> {
     }
 
     /// Is answered once a majority has confirmed the lead, and dropped if the term ends first.
-    pub fn ask_group(&mut self, term: u64) -> Result<oneshot::Receiver<()>, Status> {
+    pub fn ask_group(&mut self, term: u64) -> Result<oneshot::Receiver<()>, CallError> {
         self.machine(term)?;
         let (answer, answered) = oneshot::channel();
         self.reads.push_back((self.seated.ask_group(), answer));
@@ -110,6 +110,6 @@ pub fn member_at(node: NodeId, seat: Seat) -> NodeId {
     node.seats().nth(seat).expect("a roster has no more seats than an end")
 }
 
-pub fn stepped_down() -> Status {
-    Status::unavailable("this member leads its group no longer")
+pub fn stepped_down() -> CallError {
+    Cause::Unavailable.with("this member leads its group no longer")
 }

@@ -7,17 +7,24 @@
 
 pub mod access;
 mod admin;
+mod call_error;
 mod case_exchange;
 mod casebook;
 mod data;
 mod driver;
 mod exclusions;
+mod grpc;
 mod history;
 mod leadership;
+mod leases;
+mod liveness;
 mod member;
 mod papers;
 mod peers;
 mod read;
+mod readers;
+mod receiving;
+mod sending;
 mod service;
 mod stranding;
 mod submit;
@@ -107,9 +114,9 @@ type OpenLone<E> = fn(
 
 fn run(start: Start, network: impl Network, on_ready: impl FnOnce()) -> Result<()> {
     if start.config.node.end() == NodeId::SENDER {
-        serve(start, network, Sender::open, submit::service, on_ready)
+        serve(start, network, Sender::open, grpc::sender::service, on_ready)
     } else {
-        serve(start, network, Receiver::open, read::service, on_ready)
+        serve(start, network, Receiver::open, grpc::receiver::service, on_ready)
     }
 }
 

@@ -1,4 +1,4 @@
-//! The sender's gRPC service.
+//! One producer's session with the sender.
 
 use std::io;
 use std::pin::Pin;
@@ -6,34 +6,32 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, SystemTime};
 
+use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::BoxStream;
-use prost::Message;
-use scree_api::v1::sender_server::{self, SenderServer};
-use scree_api::v1::{self, SubmitRequest, SubmitResponse};
-use scree_base::Instant;
 use scree_stream::{
-    Answer, Bookmark, Endpoint, ProducerId, Reason, Refusal, Resend, Sender, Settings, Store, Verifier,
+    Answer, Attributes, Bookmark, Content, Locator, Placement, ProducerId, Reason, Refusal, Resend, Sender, Store,
+    Verification, Verifier,
 };
 use tokio::sync::Semaphore;
 use tokio::time::{Sleep, sleep};
 use tokio_stream::Stream;
-use tonic::service::Routes;
-use tonic::{Request, Response, Status, Streaming};
 
-use super::driver::{Driven, Driver, Role};
-use super::leadership::Leadership;
-use super::service::{Allowance, Bypass};
-use super::switchboard::{Mailbox, Switchboard};
+use super::call_error::{CallError, Cause};
+use super::driver::Driver;
+use super::sending::Sending;
+use super::service::Allowance;
+use super::switchboard::Mailbox;
 use super::term::Term;
-use super::watch::Gauge;
 use crate::access::{Lease, Right, Rights};
 
 /// A call keeps no more of a name. That is still too long, so it is refused all the same.
 const NAME_BYTES_KEPT: usize = 1024;
 /// Before each step of a lookup. Most calls go on sending meanwhile, and then need none.
 const LOOKUP_GAP: Duration = Duration::from_millis(50);
+/// Before each step of a search for positions.
+const SEARCH_GAP: Duration = Duration::from_millis(10);
 /// Sending puts a lookup off for no longer. A standby may follow the first producer at a distance for ever.
 const LOOKUP_DELAY_MAX: Duration = Duration::from_secs(2);
 /// Steps under way at once, so that a crowd of restarted producers leaves the disk to the stream.
@@ -41,147 +39,81 @@ static LOOKUPS: Semaphore = Semaphore::const_new(2);
 /// Before each try to correct a refusal that had no exact number. Most calls ask again sooner, and then need none.
 const CORRECTION_GAP: Duration = Duration::from_secs(2);
 
-pub struct Sending {
-    leadership: Leadership<Sender>,
-    switchboard: Switchboard,
-    gauge: Gauge,
-    has_logged_loss: bool,
+pub struct Request {
+    pub producer: String,
+    pub first_seq: u64,
+    pub messages: Vec<Submitted>,
+    pub after: Option<Bookmark>,
+    /// The seq from which the call is to be told positions.
+    pub positions_from: Option<u64>,
+    /// Of the buffer that it came in.
+    pub buffer_bytes: usize,
 }
 
-impl Sending {
-    /// Gives the refusal, if the answer is one.
-    fn pass_on(&mut self, now: Instant, answer: Option<Answer>, to: &Mailbox, is_behind: bool) -> Option<Refusal> {
-        let answer = answer?;
-        let refusal = answer.refusal.clone().inspect(|refusal| self.gauge.handle_refusal(now, refusal, is_behind));
-        to.put(answer);
-        refusal
-    }
+/// Its bytes are slices of the buffer that it came in.
+pub struct Submitted {
+    pub payload: Bytes,
+    pub attributes: Option<Box<Attributes>>,
 }
 
-impl Role for Sending {
-    type End = Sender;
-    /// One receipt is answered on dozens of calls, and with one thread the last of them wait a millisecond or two.
-    const CLIENT_THREADS: usize = 2;
-
-    fn new(leadership: Leadership<Sender>, settings: &Settings) -> Sending {
-        Sending { leadership, switchboard: Switchboard::default(), gauge: Gauge::new(settings), has_logged_loss: false }
-    }
-
-    fn leadership(&mut self) -> &mut Leadership<Sender> {
-        &mut self.leadership
-    }
-
-    fn gauge(&mut self) -> Option<&mut Gauge> {
-        Some(&mut self.gauge)
-    }
+/// Any refusal in it leaves the call open.
+#[derive(Clone)]
+pub struct Response {
+    pub answer: Answer,
+    pub verification: Option<Verification>,
+    pub positions: Vec<Placement>,
 }
 
-impl Driven for Sending {
-    fn machine(&mut self) -> &mut impl Endpoint {
-        &mut self.leadership.seated
-    }
-
-    fn set_packet_gap(&mut self, gap: Duration) {
-        self.leadership.seated.leader_mut().into_iter().for_each(|sender| sender.set_packet_gap(gap));
-    }
-
-    fn publish(&mut self, now: Instant) {
-        if self.leadership.publish() {
-            (self.switchboard, self.has_logged_loss) = Default::default();
-            self.gauge.handle_fill(now, Default::default());
-        }
-        let Some(sender) = self.leadership.seated.leader_mut() else { return };
-        while let Some((producer, answer)) = sender.poll_answer() {
-            self.switchboard.announce(producer, &answer);
-        }
-        self.has_logged_loss = self.has_logged_loss || log_loss(sender);
-        self.gauge.handle_fill(now, sender.fill());
+impl Request {
+    /// What it holds in memory.
+    fn bytes(&self) -> usize {
+        let of_message = |it: &Submitted| size_of_val(it) + it.attributes().map_or(0, Attributes::memory_bytes);
+        self.buffer_bytes + self.messages.iter().map(of_message).sum::<usize>()
     }
 }
 
-/// Says whether there is one. It is logged a round trip before the anchors forget it, so no crash can hide it.
-fn log_loss(sender: &Sender) -> bool {
-    if !sender.has_given_up_messages() {
-        return false;
+impl Content for Submitted {
+    fn payload(&self) -> &[u8] {
+        &self.payload
     }
-    let report = sender.report();
-    for span in report.rolled_back.iter() {
-        tracing::warn!(
-            reason = "rolled_back",
-            "Both data folders have gone back, and positions {span} will go to other messages. \
-             What they held may have been saved and read."
-        );
+
+    fn attributes(&self) -> Option<&Attributes> {
+        self.attributes.as_deref()
     }
-    for span in report.unsaved_lost.iter() {
-        tracing::warn!(
-            reason = "unsaved_lost",
-            "Positions {span} were written here and never saved, and have been given up. \
-             Producers must resend what was accepted there."
-        );
-    }
-    true
 }
 
-pub fn service(driver: Arc<Driver<Sending>>, store: Store) -> Routes {
-    Routes::new(SenderServer::new(Service { driver, store }))
-}
-
-struct Service {
-    driver: Arc<Driver<Sending>>,
-    store: Store,
-}
-
-#[tonic::async_trait]
-impl sender_server::Sender for Service {
-    type SubmitStream = Call;
-
-    async fn submit(&self, request: Request<Streaming<SubmitRequest>>) -> Result<Response<Call>, Status> {
-        let term = Term::current(&self.driver)?;
-        Ok(Response::new(Call {
-            term_end: (!term.is_of_lone_end()).then(|| term.clone().await_end().boxed()),
-            term,
-            unconfirmed: None,
-            driver: self.driver.clone(),
-            store: self.store.clone(),
-            rights: Rights::of(&request),
-            allowance: request.extensions().get::<Allowance>().cloned().expect("each call is given one"),
-            requests: Some(Bypass::decode(&request)),
-            mailbox: Arc::default(),
-            producer: None,
-            verifier: None,
-            held: None,
-            has_had_counts: false,
-            lookup_gap: None,
-            needs_lookup_since: None,
-            correction_gap: None,
-            has_sent_payloads: false,
-            is_behind_refusal: false,
-            taken_through: 0,
-            saved_through: 0,
-        }))
+impl Response {
+    /// As far as this call may take it for its own.
+    fn saved_through(&self) -> u64 {
+        self.verification.map_or(self.answer.saved.seq, |verification| verification.verified_through)
     }
 }
 
 /// One producer's call. Requests are read only as answers are taken, so a client that stalls holds up itself alone.
-struct Call {
+pub struct Call {
     driver: Arc<Driver<Sending>>,
     store: Store,
     term: Term,
-    term_end: Option<BoxFuture<'static, Status>>,
+    term_end: Option<BoxFuture<'static, CallError>>,
     /// A request that waits for the group to confirm the lead.
-    unconfirmed: Option<BoxFuture<'static, Result<SubmitRequest, Status>>>,
+    unconfirmed: Option<BoxFuture<'static, Result<Request, CallError>>>,
     rights: Rights,
     allowance: Allowance,
     /// `None` once the client has closed its side.
-    requests: Option<BoxStream<'static, Result<SubmitRequest, Status>>>,
+    requests: Option<BoxStream<'static, Result<Request, CallError>>>,
     mailbox: Arc<Mailbox>,
     /// Set by the first request.
     producer: Option<String>,
     verifier: Option<Verifier>,
     held: Option<Held>,
+    locator: Option<Locator>,
+    locator_room: Option<Lease>,
+    /// The last counts, while positions are owed for them.
+    unplaced: Option<Response>,
     /// A producer without a bookmark takes them for its own, so from then on it is too late to compare its repeats.
     has_had_counts: bool,
     lookup_gap: Option<Pin<Box<Sleep>>>,
+    search_gap: Option<Pin<Box<Sleep>>>,
     needs_lookup_since: Option<std::time::Instant>,
     /// The call was given [`Refusal::UNKNOWN_SEQ`]. A producer that goes on from there would never send again.
     correction_gap: Option<Pin<Box<Sleep>>>,
@@ -201,12 +133,12 @@ struct Held {
 }
 
 impl Stream for Call {
-    type Item = Result<SubmitResponse, Status>;
+    type Item = Result<Response, CallError>;
 
     fn poll_next(mut self: Pin<&mut Call>, context: &mut Context) -> Poll<Option<Self::Item>> {
-        if let Some(Poll::Ready(status)) = self.term_end.as_mut().map(|end| end.poll_unpin(context)) {
+        if let Some(Poll::Ready(error)) = self.term_end.as_mut().map(|end| end.poll_unpin(context)) {
             self.term_end = None;
-            return Poll::Ready(Some(Err(status)));
+            return Poll::Ready(Some(Err(error)));
         }
         loop {
             if let Some(request) = &mut self.unconfirmed {
@@ -220,8 +152,12 @@ impl Stream for Call {
             if let Poll::Ready(answer) = self.mailbox.poll_take(context) {
                 return Poll::Ready(Some(self.respond(answer)));
             }
+            if let Poll::Ready(response) = self.poll_positions(context) {
+                return Poll::Ready(Some(response));
+            }
             let verifier_is = |state: fn(&Verifier) -> bool| self.verifier.as_ref().is_some_and(state);
-            let is_done = self.saved_through >= self.taken_through || verifier_is(Verifier::has_given_up);
+            let is_settled = self.saved_through >= self.taken_through || verifier_is(Verifier::has_given_up);
+            let is_done = is_settled && self.unplaced.is_none();
             let (may_read, needs_lookup) = (!verifier_is(Verifier::needs_start), verifier_is(Verifier::needs_lookup));
             self.needs_lookup_since =
                 needs_lookup.then(|| self.needs_lookup_since.unwrap_or_else(std::time::Instant::now));
@@ -241,13 +177,47 @@ impl Stream for Call {
 }
 
 impl Call {
+    pub fn open(
+        (driver, store): (Arc<Driver<Sending>>, Store),
+        (rights, allowance): (Rights, Allowance),
+        requests: BoxStream<'static, Result<Request, CallError>>,
+    ) -> Result<Call, CallError> {
+        let term = Term::current(&driver)?;
+        Ok(Call {
+            term_end: (!term.is_of_lone_end()).then(|| term.clone().await_end().boxed()),
+            term,
+            unconfirmed: None,
+            driver,
+            store,
+            rights,
+            allowance,
+            requests: Some(requests),
+            mailbox: Arc::default(),
+            producer: None,
+            verifier: None,
+            held: None,
+            locator: None,
+            locator_room: None,
+            unplaced: None,
+            has_had_counts: false,
+            lookup_gap: None,
+            search_gap: None,
+            needs_lookup_since: None,
+            correction_gap: None,
+            has_sent_payloads: false,
+            is_behind_refusal: false,
+            taken_through: 0,
+            saved_through: 0,
+        })
+    }
+
     /// A deposed leader's counts are old, so a request that asks for the counts waits for the group.
-    fn admit(&mut self, request: SubmitRequest) -> Result<(), Status> {
+    fn admit(&mut self, request: Request) -> Result<(), CallError> {
         let is_first = self.producer.is_none();
-        if self.term.is_of_lone_end() || !(is_first || request.payloads.is_empty()) {
+        if self.term.is_of_lone_end() || !(is_first || request.messages.is_empty()) {
             return self.handle_request(request);
         }
-        let room = self.allowance.hold(request.encoded_len() + size_of_val(&request.payloads[..]))?;
+        let room = self.allowance.hold(request.bytes())?;
         let (mut term, driver) = (self.term.clone(), self.driver.clone());
         self.unconfirmed = Some(Box::pin(async move {
             term.confirm(&driver).await?;
@@ -260,11 +230,11 @@ impl Call {
         Ok(())
     }
 
-    fn handle_request(&mut self, request: SubmitRequest) -> Result<(), Status> {
-        let SubmitRequest { producer, first_seq, payloads, after } = request;
+    fn handle_request(&mut self, request: Request) -> Result<(), CallError> {
+        let Request { producer, first_seq, messages: payloads, after, positions_from, .. } = request;
         let producer = producer[..producer.floor_char_boundary(NAME_BYTES_KEPT)].to_owned();
         if after.is_some() && (self.producer.is_some() || !payloads.is_empty()) {
-            return Err(Status::invalid_argument("`after` belongs in a call's first request, without payloads"));
+            return Err(Cause::BadRequest.with("`after` belongs in a call's first request, without payloads"));
         }
         let last_seq = match &after {
             None if !payloads.is_empty() => Some(first_seq.saturating_add(payloads.len() as u64 - 1)),
@@ -274,10 +244,11 @@ impl Call {
             None => self.begin(producer, after)?,
             Some(served) if *served == producer => {}
             Some(_) => {
-                return Err(Status::invalid_argument(
-                    "one call serves one producer: open another call for another name",
-                ));
+                return Err(Cause::BadRequest.with("one call serves one producer: open another call for another name"));
             }
+        }
+        if let Some((producer, seq)) = self.producer.as_ref().zip(positions_from) {
+            (self.locator, self.locator_room) = (Some(Locator::new(producer, seq)), None);
         }
         // The answer to a question does not tell that earlier payloads are to be sent again.
         self.correction_gap.take_if(|_| !payloads.is_empty() || !self.has_sent_payloads);
@@ -299,17 +270,15 @@ impl Call {
         self.lookup_gap.take_if(|_| self.needs_lookup_since.is_none_or(|since| since.elapsed() < LOOKUP_DELAY_MAX));
     }
 
-    fn begin(&mut self, producer: String, after: Option<v1::Bookmark>) -> Result<(), Status> {
+    fn begin(&mut self, producer: String, after: Option<Bookmark>) -> Result<(), CallError> {
         self.rights.require(Right::Submit(&producer))?;
-        let after = after.map(decode_bookmark).transpose()?;
         self.driver.drive(|sending, _| {
             let sender = sending.leadership.machine(self.term.number)?;
             if after.is_some_and(|after| sender.may_be_behind(&producer, after.seq)) {
-                return Err(Status::unavailable(
+                return Err(Cause::Unavailable.with(
                     "this sender knows of fewer messages than the bookmark, and asks whether another has taken over",
                 ));
             }
-            sender.set_clock(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
             sending.switchboard.connect(ProducerId::of(&producer), self.mailbox.clone());
             Ok(())
         })?;
@@ -319,10 +288,10 @@ impl Call {
     }
 
     /// Says whether it got past without a refusal.
-    fn submit(&mut self, first_seq: u64, payloads: &[impl AsRef<[u8]>]) -> Result<bool, Status> {
+    fn submit(&mut self, first_seq: u64, payloads: &[Submitted]) -> Result<bool, CallError> {
         let producer = self.producer.as_deref().expect("the call has begun");
         self.driver.drive(|sending, now| {
-            let sender = sending.leadership.machine(self.term.number)?;
+            let sender = sender_now(sending, &self.term)?;
             let answer = match &mut self.verifier {
                 Some(verifier) => sender.handle_verified_submit(verifier, first_seq, payloads),
                 None => sender.handle_submit(producer, first_seq, payloads),
@@ -332,15 +301,16 @@ impl Call {
     }
 
     /// A difference ends the call ahead of the counts that wait in its mailbox.
-    fn resend(&mut self, resend: &mut Resend, last_seq: u64) -> Result<Poll<()>, Status> {
+    fn resend(&mut self, resend: &mut Resend, last_seq: u64) -> Result<Poll<()>, CallError> {
         let refusal = self.driver.drive(|sending, now| {
-            let answer = sending.leadership.machine(self.term.number)?.handle_resend(resend);
-            Ok::<_, Status>(answer.map(|answer| sending.pass_on(now, answer, &self.mailbox, self.is_behind_refusal)))
+            let answer = sender_now(sending, &self.term)?.handle_resend(resend);
+            Ok::<_, CallError>(answer.map(|answer| sending.pass_on(now, answer, &self.mailbox, self.is_behind_refusal)))
         })?;
         match refusal {
             Poll::Pending => return Ok(Poll::Pending),
             Poll::Ready(Some(refusal)) if resend.differs() => {
-                return Err(Status::unavailable(encode_refusal(refusal)?.detail));
+                check_passing(&refusal)?;
+                return Err(Cause::Unavailable.with(refusal.detail));
             }
             Poll::Ready(Some(_)) => {}
             Poll::Ready(None) => self.note_passed(last_seq),
@@ -348,7 +318,7 @@ impl Call {
         Ok(Poll::Ready(()))
     }
 
-    fn poll_lookup(&mut self, context: &mut Context) -> Poll<Result<(), Status>> {
+    fn poll_lookup(&mut self, context: &mut Context) -> Poll<Result<(), CallError>> {
         ready!(self.lookup_gap.get_or_insert_with(|| Box::pin(sleep(LOOKUP_GAP))).as_mut().poll(context));
         self.lookup_gap = None;
         let Ok(_turn) = LOOKUPS.try_acquire() else { return Poll::Ready(Ok(())) };
@@ -357,7 +327,7 @@ impl Call {
             self.held = self.resend(&mut held.resend, held.last_seq)?.is_pending().then_some(held);
         } else if let Some(verifier) = &mut self.verifier {
             read_log(&self.driver, || verifier.look_up(&self.store))?;
-            self.submit(1, &[[]; 0])?;
+            self.submit(1, &[])?;
         }
         Poll::Ready(Ok(()))
     }
@@ -383,7 +353,7 @@ impl Call {
         Poll::Ready(())
     }
 
-    fn respond(&mut self, mut answer: Answer) -> Result<SubmitResponse, Status> {
+    fn respond(&mut self, mut answer: Answer) -> Result<Response, CallError> {
         let has_counts = answer.refusal.as_ref().is_none_or(|it| it.next_seq != Refusal::UNKNOWN_SEQ);
         self.has_had_counts |= has_counts;
         if self.verifier.is_none() && !has_counts {
@@ -391,16 +361,44 @@ impl Call {
         }
         self.is_behind_refusal |= answer.refusal.as_ref().is_some_and(|it| it.reason != Reason::OutOfSequence);
         let verification = self.verifier.as_mut().map(|verifier| verifier.judge(&mut answer));
-        let verified_through = verification.map(|verification| verification.verified_through);
-        self.saved_through = verified_through.unwrap_or(answer.saved.seq);
-        Ok(SubmitResponse {
-            accepted_through: answer.accepted_through,
-            saved_through: answer.saved.seq,
-            refusal: answer.refusal.map(encode_refusal).transpose()?,
-            receipt: answer.receipt,
-            verified_through,
-            bookmark: verification.and_then(|verification| verification.bookmark).map(encode_bookmark),
-        })
+        answer.refusal.iter().try_for_each(check_passing)?;
+        let response = Response { answer, verification, positions: Vec::new() };
+        self.saved_through = response.saved_through();
+        self.add_positions(response)
+    }
+
+    /// Those that take no disk, and no more than fit an answer.
+    fn add_positions(&mut self, mut response: Response) -> Result<Response, CallError> {
+        let (saved, last_seq) = (response.answer.saved, response.saved_through());
+        let Some(locator) = self.locator.as_mut().filter(|it| !it.has_passed(last_seq)) else { return Ok(response) };
+        let positions = self.driver.inspect(|sending, _| {
+            sending.leadership.machine(self.term.number).map(|sender| sender.locate(locator, saved, last_seq))
+        })?;
+        self.locator_room.take_if(|_| locator.bytes() == 0);
+        self.unplaced = (!locator.has_passed(last_seq)).then(|| response.clone());
+        self.unplaced.iter_mut().for_each(|counts| counts.answer.refusal = None);
+        response.positions = positions;
+        Ok(response)
+    }
+
+    /// Repeats the last counts, with more of their positions.
+    fn poll_positions(&mut self, context: &mut Context) -> Poll<Result<Response, CallError>> {
+        while self.unplaced.is_some() {
+            if let Some((gap, locator)) = self.search_gap.as_mut().zip(self.locator.as_mut()) {
+                ready!(gap.as_mut().poll(context));
+                self.search_gap = None;
+                if let Ok(_turn) = LOOKUPS.try_acquire() {
+                    read_log(&self.driver, || locator.look_up(&self.store))?;
+                    self.locator_room = self.allowance.hold(locator.bytes())?;
+                }
+            }
+            let counts = self.unplaced.take().expect("the loop has checked that");
+            match self.add_positions(counts)? {
+                response if response.positions.is_empty() => self.search_gap = Some(Box::pin(sleep(SEARCH_GAP))),
+                response => return Poll::Ready(Ok(response)),
+            }
+        }
+        Poll::Pending
     }
 }
 
@@ -412,31 +410,25 @@ impl Drop for Call {
     }
 }
 
-fn read_log(driver: &Driver<Sending>, read: impl FnOnce() -> io::Result<()>) -> Result<(), Status> {
+fn read_log(driver: &Driver<Sending>, read: impl FnOnce() -> io::Result<()>) -> Result<(), CallError> {
     let outcome = tokio::task::block_in_place(|| driver.time_read(read));
-    outcome.map_err(|error| Status::unavailable(format!("the log cannot be read: {error}")))
+    outcome.map_err(|error| Cause::Unavailable.with(format!("the log cannot be read: {error}")))
 }
 
-fn decode_bookmark(v1::Bookmark { seq, checksum }: v1::Bookmark) -> Result<Bookmark, Status> {
-    let checksum = (!checksum.is_empty()).then(|| checksum[..].try_into().map(u128::from_le_bytes)).transpose();
-    Ok(Bookmark { seq, checksum: checksum.map_err(|_| Status::invalid_argument("the bookmark is not the sender's"))? })
+/// The sender of this term, with its clock set.
+fn sender_now<'a>(sending: &'a mut Sending, term: &Term) -> Result<&'a mut Sender, CallError> {
+    let sender = sending.leadership.machine(term.number)?;
+    sender.set_clock(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+    Ok(sender)
 }
 
-fn encode_bookmark(Bookmark { seq, checksum }: Bookmark) -> v1::Bookmark {
-    v1::Bookmark { seq, checksum: checksum.into_iter().flat_map(u128::to_le_bytes).collect() }
-}
-
-fn encode_refusal(Refusal { reason, next_seq, detail }: Refusal) -> Result<v1::Refusal, Status> {
-    let reason = match reason {
-        Reason::WindowFull => v1::refusal::Reason::WindowFull,
-        Reason::OutOfSequence => v1::refusal::Reason::OutOfSequence,
-        Reason::TooLarge => v1::refusal::Reason::TooLarge,
-        Reason::CatchingUp => v1::refusal::Reason::CatchingUp,
-        Reason::StorageFailed => v1::refusal::Reason::StorageFailed,
-        Reason::Unverifiable => v1::refusal::Reason::Unverifiable,
-        Reason::Conflict => return Err(Status::already_exists(detail)),
-        Reason::Forgotten => return Err(Status::not_found(detail)),
-        Reason::Stopped | Reason::NeedsBookmark => return Err(Status::failed_precondition(detail)),
+/// Fails if the refusal ends the call.
+fn check_passing(refusal: &Refusal) -> Result<(), CallError> {
+    let cause = match refusal.reason {
+        Reason::Conflict => Cause::Conflict,
+        Reason::Forgotten => Cause::UnknownName,
+        Reason::Stopped | Reason::NeedsBookmark => Cause::Refused,
+        _ => return Ok(()),
     };
-    Ok(v1::Refusal { reason: reason.into(), next_seq, detail })
+    Err(cause.with(&refusal.detail))
 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tokio::sync::watch;
-use tonic::Status;
 
+use super::call_error::CallError;
 use super::driver::{Driver, Role};
 use super::leadership::{Lead, stepped_down};
 
@@ -19,7 +19,7 @@ pub struct Term {
 
 impl Term {
     /// Fails at a member that does not lead.
-    pub fn current(driver: &Driver<impl Role>) -> Result<Term, Status> {
+    pub fn current(driver: &Driver<impl Role>) -> Result<Term, CallError> {
         driver.inspect(|role, _| Ok(Term { number: role.leadership().term()?, lead: role.leadership().subscribe() }))
     }
 
@@ -30,7 +30,7 @@ impl Term {
 
     /// Returns once a majority has shown that no other member had taken over when this was called. So what the machine
     /// says from then on is no older than the call.
-    pub async fn confirm(&self, driver: &Driver<impl Role>) -> Result<(), Status> {
+    pub async fn confirm(&self, driver: &Driver<impl Role>) -> Result<(), CallError> {
         if self.is_of_lone_end() {
             return Ok(());
         }
@@ -43,8 +43,8 @@ impl Term {
         tokio::time::timeout(CATCH_UP_WAIT_MAX, self.lead.wait_for(is_over)).await.ok();
     }
 
-    /// Gives the status for its calls.
-    pub async fn await_end(mut self) -> Status {
+    /// Gives the error for its calls.
+    pub async fn await_end(mut self) -> CallError {
         self.lead.wait_for(|lead| lead.term != Some(self.number)).await.ok();
         stepped_down()
     }

@@ -46,6 +46,6 @@ pub use recovery::admission::Meeting;
 pub use report::{Report, State, Stop};
 pub use retention::Overreach;
 pub use seated::{ReadIndex, Seated};
-pub use sender::{Answer, Bookmark, Fill, Reason, Refusal, Resend, Sender, Verification, Verifier};
+pub use sender::{Answer, Bookmark, Fill, Locator, Placement, Reason, Refusal, Resend, Sender, Verification, Verifier};
 pub use settings::Settings;
 pub use store::{FORMAT, OpenError, Store, allow_plain_clients, found, found_keeping, overrule, ring_bytes_max};

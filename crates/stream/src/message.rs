@@ -94,6 +94,11 @@ impl Attributes {
         borsh::object_length(self).unwrap_or(usize::MAX)
     }
 
+    /// Once they are decoded.
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(self) + size_of_val(&self.headers[..]) + self.bytes()
+    }
+
     /// Takes them off the front of `bytes`.
     pub(crate) fn take(bytes: &mut &[u8]) -> Result<Attributes, Malformed> {
         let mut allowed = &bytes[..bytes.len().min(ATTRIBUTES_BYTES_MAX)];

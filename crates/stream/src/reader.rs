@@ -58,7 +58,22 @@ impl Horizon {
     pub fn since(self, question: Question, position: u64) -> Horizon {
         let end = question.through.max(self.target);
         let through = if position.saturating_sub(1) > end { self.through.min(end) } else { self.through };
-        Horizon { through, caught_up: self.caught_up && self.answered >= question.number, ..self }
+        Horizon { through, caught_up: self.caught_up && self.has_answered(question), ..self }
+    }
+
+    /// Whether the sender has been in a session with this receiver since the question was asked.
+    pub fn has_answered(&self, question: Question) -> bool {
+        self.answered >= question.number
+    }
+
+    /// Fails if the stream has stopped.
+    pub fn check_running(&self) -> Result<(), ReadError> {
+        self.stop.map_or(Ok(()), |stop| Err(ReadError::Stopped(stop)))
+    }
+
+    /// From here on nothing is pruned.
+    pub fn first_kept(&self) -> u64 {
+        self.floor + 1
     }
 
     /// A reader has had all up to `position`. If that has gone to another message, only a mark shows which one it had.
@@ -149,6 +164,14 @@ impl Reader {
     /// It then gives nothing until the stream is known to have that message.
     pub fn after(self, seen: Option<Seen>) -> Reader {
         Reader { resumed: (self.resumed.0, seen), unchecked: seen, ..self }
+    }
+
+    /// Passes over what another has confirmed under the same name. Its own mark is still checked, unless that is pruned.
+    pub fn skip_through(&mut self, confirmed: u64, horizon: &Horizon) {
+        if confirmed >= self.position() {
+            self.cursor.seek(confirmed + 1);
+            self.unchecked.take_if(|seen| seen.position < horizon.floor);
+        }
     }
 
     /// The next position to be read.

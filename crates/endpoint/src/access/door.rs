@@ -124,7 +124,7 @@ pub(crate) async fn for_admins(door: Door, routes: Router) -> io::Result<()> {
             return Err((StatusCode::FORBIDDEN, "without TLS, ask for localhost or for an IP address\n".to_owned()));
         }
         let allowed = rights.require(Right::Admin);
-        allowed.map(|()| request).map_err(|status| (StatusCode::FORBIDDEN, format!("{}\n", status.message())))
+        allowed.map(|()| request).map_err(|error| (StatusCode::FORBIDDEN, format!("{error}\n")))
     });
     axum::serve(door, routes.layer(guard).into_make_service_with_connect_info::<Rights>()).await
 }

@@ -3,9 +3,10 @@
 use std::fmt;
 use std::sync::Arc;
 
-use tonic::{Request, Status};
+use tonic::Request;
 
 use super::{Holder, Pass};
+use crate::call_error::{CallError, Cause};
 
 #[derive(Clone, Copy)]
 pub enum Right<'a> {
@@ -58,12 +59,12 @@ impl Rights {
         }
     }
 
-    pub fn require(&self, right: Right) -> Result<(), Status> {
+    pub fn require(&self, right: Right) -> Result<(), CallError> {
         match self {
             Rights::Of(pass) if !pass.credential.uris.iter().any(|uri| right.is_granted_by(uri)) => {
                 // Cut short, since the client chose the name and gRPC carries errors in headers of a few KiB.
                 let (name, right) = (&pass.credential.name, right.to_string());
-                Err(Status::permission_denied(format!("the certificate {name} lacks {right:.300}")))
+                Err(Cause::Forbidden.with(format!("the certificate {name} lacks {right:.300}")))
             }
             _ => Ok(()),
         }

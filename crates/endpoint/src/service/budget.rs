@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use tokio::sync::watch;
-use tonic::Status;
 
 use crate::access::{Holder, Lease, Quota};
+use crate::call_error::{CallError, Cause};
 
 /// For connections and calls. Each pays for its least, and for more only while it holds more.
 const SEATS_BYTES: usize = 1312 << 20;
@@ -101,16 +101,16 @@ impl Allowance {
         self.budget.windows.take(&self.holder, self.budget.windows.free() / WINDOWS_SHARE)
     }
 
-    pub fn bulk(&self, bytes: usize) -> Result<Lease, Status> {
+    pub fn bulk(&self, bytes: usize) -> Result<Lease, CallError> {
         self.budget.bulk.take(&self.holder, bytes).ok_or_else(busy)
     }
 
     /// For a request that is kept after it has come in.
-    pub fn hold(&self, bytes: usize) -> Result<Option<Lease>, Status> {
+    pub fn hold(&self, bytes: usize) -> Result<Option<Lease>, CallError> {
         (bytes > SHORT_REQUEST_BYTES_MAX).then(|| self.bulk(bytes)).transpose()
     }
 
-    pub fn park(&self, bytes: usize) -> Result<Parked, Status> {
+    pub fn park(&self, bytes: usize) -> Result<Parked, CallError> {
         let lease = self.budget.parked.take(&self.holder, bytes).ok_or_else(busy)?;
         self.parked_bytes.send_modify(|sum| *sum += bytes);
         Ok(Parked { lease, sum: self.parked_bytes.clone() })
@@ -118,7 +118,7 @@ impl Allowance {
 }
 
 impl Rent {
-    pub fn raise_to(&mut self, bytes: usize) -> Result<(), Status> {
+    pub fn raise_to(&mut self, bytes: usize) -> Result<(), CallError> {
         let spare_bytes = if bytes > 2 * SHORT_REQUEST_BYTES_MAX { COMMANDS_BYTES } else { 0 };
         self.0.resize_leaving(bytes, spare_bytes).ok_or_else(busy)
     }
@@ -136,6 +136,6 @@ impl Drop for Parked {
     }
 }
 
-fn busy() -> Status {
-    Status::unavailable("other calls hold all the memory that this client may use")
+fn busy() -> CallError {
+    Cause::Unavailable.with("other calls hold all the memory that this client may use")
 }

@@ -145,6 +145,7 @@ fn terms<'a>(path: &str, rights: &Rights, budget: &'a Budget) -> (Option<&'a Quo
     let (right, seats, bytes_max) = match path {
         SUBMIT => (Right::Submit(""), Some(&budget.submits), SUBMIT_BYTES_MAX),
         "/scree.v1.Receiver/Read" => (Right::Read, Some(&budget.reads), READER_BYTES_MAX),
+        "/scree.v1.Receiver/Describe" => (Right::Read, None, SHORT_REQUEST_BYTES_MAX),
         "/scree.v1.Receiver/Confirm" => (Right::Confirm(""), None, READER_BYTES_MAX),
         "/scree.v1.Receiver/ResetReader" => (Right::Admin, None, READER_BYTES_MAX),
         _ => {

@@ -128,7 +128,7 @@ impl Requests {
         loop {
             match self.allowance.bulk(bytes) {
                 Err(_) if Instant::now() < deadline => {}
-                outcome => return outcome,
+                outcome => return Ok(outcome?),
             }
             let arrived_bytes = self.window.used_capacity();
             if parked.as_ref().map(Parked::bytes) != Some(arrived_bytes) {
@@ -188,7 +188,7 @@ impl Arrived {
     fn push(&mut self, frame: &[u8]) -> bool {
         self.bytes.extend_from_slice(frame);
         if let Err(refusal) = self.rent.raise_to(self.bytes.capacity()) {
-            (self.bytes, self.refusal) = (Vec::new(), Some(refusal));
+            (self.bytes, self.refusal) = (Vec::new(), Some(refusal.into()));
         }
         self.refusal.is_none()
     }

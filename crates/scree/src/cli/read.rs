@@ -76,6 +76,7 @@ impl Read {
             allow_behind: self.allow_behind,
             stop_at_end: !self.follow,
             reader: self.reader.clone().unwrap_or_default(),
+            ..ReadRequest::default()
         };
         let mut reader = Reader::new(self.tls.connect(&self.at).await?, request);
         while let Some(messages) = self.next_batch(&mut reader).await.map_err(refused)? {

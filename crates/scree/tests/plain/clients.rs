@@ -27,7 +27,7 @@ pub fn request(producer: &str, first_seq: u64, count: usize, bytes: usize) -> Su
         producer: producer.into(),
         first_seq,
         payloads: vec![Bytes::from(vec![b'x'; bytes]); count],
-        after: None,
+        ..Default::default()
     }
 }
 
@@ -117,7 +117,7 @@ async fn long_names_on_short_messages_do_not_overfill_a_response() {
 #[tokio::test]
 async fn an_error_about_an_endless_name_still_reaches_the_client() {
     let mesh = ready_mesh();
-    let confirm = scree_api::v1::ConfirmRequest { reader: "é".repeat(100_000), position: 1, after: None };
+    let confirm = scree_api::v1::ConfirmRequest { reader: "é".repeat(100_000), position: 1, ..Default::default() };
     let refused = ReceiverClient::new(channel(&mesh, "receiver").await).confirm(confirm).await;
     assert_eq!(refused.unwrap_err().code(), Code::NotFound);
 }

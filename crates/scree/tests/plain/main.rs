@@ -2,6 +2,7 @@
 
 mod access;
 mod anchor;
+mod attributes;
 mod bad_input;
 mod clients;
 mod crowds;
@@ -16,6 +17,7 @@ mod logs;
 mod membership;
 mod mesh;
 mod mob;
+mod positions;
 mod publishing;
 mod reading;
 mod replacements;

@@ -156,7 +156,8 @@ async fn a_read_that_may_be_behind_does_not_wait_for_ever_for_a_later_mark() {
     mesh.start("receiver");
     for from_position in 1..=3 {
         let after = Some(Mark { position: 2, digest: vec![0; 16].into() });
-        let request = ReadRequest { from_position, after, allow_behind: true, stop_at_end: true, reader: "".into() };
+        let request =
+            ReadRequest { from_position, after, allow_behind: true, stop_at_end: true, ..ReadRequest::default() };
         let mut reader = Reader::new(channel(&mesh, "receiver").await, request);
         let outcome = tokio::time::timeout(PATIENCE, reader.next_batch()).await.expect("the read ends");
         assert_eq!(outcome.unwrap_err().code(), Code::FailedPrecondition);

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use super::Receiver;
 use crate::Question;
 use crate::backfill::Keeper;
 use crate::retention::Overreach;
+use crate::wire::Generation;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ConfirmError {
@@ -45,6 +47,19 @@ pub struct Bounds {
     pub synced: u64,
     /// No reader can have seen more. `None` until a sender has said so.
     pub end: Option<u64>,
+}
+
+impl Receiver {
+    /// How far each named reader has confirmed.
+    pub fn confirmations(&self) -> &BTreeMap<String, u64> {
+        &self.keeper.retention.confirmations
+    }
+
+    /// Of the last session that this machine has had, once both ends are sure to remember it. No other life of a lone
+    /// receiver has the same, and all later sessions have higher ones.
+    pub fn generation(&self) -> Option<Generation> {
+        self.target.filter(|_| self.anchoring.is_synced()).map(|_| self.anchoring.state.generation)
+    }
 }
 
 impl Readers {

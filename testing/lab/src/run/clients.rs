@@ -131,7 +131,7 @@ impl Call<'_> {
                 producer: producer_name(self.producer),
                 first_seq: 1,
                 payloads: Vec::new(),
-                after: None,
+                ..Default::default()
             };
             requests.send(question).await?;
             let answer = answers.message().await?.context("the sender ended the call")?;
@@ -171,7 +171,7 @@ impl Call<'_> {
             producer: producer_name(producer),
             first_seq,
             payloads: payloads.collect(),
-            after: None,
+            ..Default::default()
         })
     }
 }

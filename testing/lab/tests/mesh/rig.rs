@@ -132,7 +132,7 @@ impl Rig {
 
     fn ask(&self, first_seq: u64, count: usize) -> SubmitResponse {
         let payloads = vec![vec![7; MESSAGE_BYTES].into(); count];
-        let request = SubmitRequest { producer: "rig".into(), first_seq, payloads, after: None };
+        let request = SubmitRequest { producer: "rig".into(), first_seq, payloads, ..Default::default() };
         self.runtime.block_on(async {
             let channel = scree_api::connect(&self.mesh.addresses.sender_api.to_string()).await.unwrap();
             // The requests must end with the poll, or the call would stay open.

@@ -124,13 +124,13 @@ impl Producer {
 
 /// Only asks for progress.
 pub fn question(producer: &str) -> SubmitRequest {
-    SubmitRequest { producer: producer.to_owned(), first_seq: 1, payloads: Vec::new(), after: None }
+    SubmitRequest { producer: producer.to_owned(), first_seq: 1, payloads: Vec::new(), ..Default::default() }
 }
 
 pub fn note_request(shared: &Shared, producer: &Name, first_seq: u64, last_seq: u64) -> SubmitRequest {
     let payloads: Vec<_> = (first_seq..=last_seq).map(|seq| payload(producer, seq)).collect();
     shared.recorder.note(Event::Submitted(run_of(producer, first_seq, &payloads)));
-    SubmitRequest { producer: producer.to_string(), first_seq, payloads, after: None }
+    SubmitRequest { producer: producer.to_string(), first_seq, payloads, ..Default::default() }
 }
 
 pub fn note_answer(shared: &Shared, producer: &Name, answer: &SubmitResponse) -> Option<Refusal> {

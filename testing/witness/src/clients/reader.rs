@@ -51,7 +51,7 @@ pub async fn stall(shared: Arc<Shared>) -> Result<()> {
 }
 
 pub async fn confirm(shared: &Shared, reader: &str, position: u64) -> Result<()> {
-    let request = ConfirmRequest { reader: reader.to_owned(), position, after: None };
+    let request = ConfirmRequest { reader: reader.to_owned(), position, ..Default::default() };
     ReceiverClient::new(shared.connect(&shared.receiver).await?).confirm(request).await?;
     Ok(())
 }

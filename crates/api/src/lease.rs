@@ -1,0 +1,55 @@
+//! An exclusive reader's lease, which a task renews for as long as it is kept.
+
+use std::time::{Duration, Instant};
+
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use crate::LEASE;
+use crate::reply::{Screened, is_transient};
+use crate::v1::ConfirmRequest;
+use crate::v1::receiver_client::ReceiverClient;
+
+/// Four in a row may fail.
+const RENEWAL_GAP: Duration = Duration::from_millis(250);
+
+pub(crate) struct Lease {
+    pub token: String,
+    /// Until then no other can have it. The channel closes once a renewal is refused.
+    certain_until: watch::Receiver<Instant>,
+    _renewal: JoinSet<()>,
+}
+
+impl Lease {
+    /// The grant may have been under way for any time, so only a renewal makes it certain.
+    pub fn new(mut client: ReceiverClient<Screened>, reader: String, token: String) -> Lease {
+        let request = ConfirmRequest { reader, fencing_token: token.clone(), ..ConfirmRequest::default() };
+        let ((report, certain_until), mut renewal) = (watch::channel(Instant::now()), JoinSet::new());
+        renewal.spawn(async move {
+            loop {
+                let sent_at = Instant::now();
+                match client.confirm(request.clone()).await {
+                    Ok(_) => report.send_modify(|until| *until = sent_at + LEASE),
+                    Err(status) if is_transient(&status) && !is_fenced(&status) => {}
+                    Err(_) => return,
+                }
+                tokio::time::sleep_until((sent_at + RENEWAL_GAP).into()).await;
+            }
+        });
+        Lease { token, certain_until, _renewal: renewal }
+    }
+
+    /// Whether no standby can have taken over. After a failover the token is void even so.
+    pub fn is_running(&self) -> bool {
+        Instant::now() < *self.certain_until.borrow()
+    }
+
+    /// Waits for a renewal if it has run out, as it has after a pause of this process.
+    pub async fn is_held(&mut self) -> bool {
+        self.certain_until.wait_for(|&until| Instant::now() < until).await.is_ok()
+    }
+}
+
+pub(crate) fn is_fenced(status: &tonic::Status) -> bool {
+    status.code() == tonic::Code::Aborted
+}

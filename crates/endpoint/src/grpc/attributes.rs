@@ -1,0 +1,17 @@
+//! A message's attributes, between the API's form and the stream's.
+
+use scree_api::v1;
+use scree_stream::Attributes;
+
+/// Empty ones only fill a place in the list, and are not stored.
+pub fn decode(attributes: v1::Attributes) -> Option<Box<Attributes>> {
+    let v1::Attributes { deadline_unix_us, created_unix_us, key, headers, is_null } = attributes;
+    let headers = headers.into_iter().map(|header| (header.name, header.value)).collect();
+    let attributes = Attributes { deadline_unix_us, created_unix_us, key, headers, is_null };
+    (attributes != Attributes::default()).then(|| attributes.into())
+}
+
+pub fn encode(Attributes { deadline_unix_us, created_unix_us, key, headers, is_null }: Attributes) -> v1::Attributes {
+    let headers = headers.into_iter().map(|(name, value)| v1::Header { name, value }).collect();
+    v1::Attributes { deadline_unix_us, created_unix_us, key, headers, is_null }
+}

@@ -1,0 +1,114 @@
+//! The service `scree.v1.Receiver`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::stream::{BoxStream, StreamExt};
+use scree_api::END_TRAILER;
+use scree_api::v1::receiver_server::{self, ReceiverServer};
+use scree_api::v1::{
+    self, ConfirmRequest, ConfirmResponse, DescribeRequest, DescribeResponse, ReadRequest, ReadResponse,
+    ResetReaderRequest, ResetReaderResponse,
+};
+use scree_stream::{Message, Seen, ShortDigest, Store};
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::metadata::MetadataValue;
+use tonic::service::Routes;
+use tonic::{Request, Response, Status};
+
+use super::{attributes, caller};
+use crate::access::Rights;
+use crate::driver::Driver;
+use crate::read::{self, Event};
+use crate::readers::{Confirmation, Service};
+use crate::receiving::Receiving;
+
+pub fn service(driver: Arc<Driver<Receiving>>, store: Store) -> Routes {
+    Routes::new(ReceiverServer::new(Api(Service::new(driver, store))))
+}
+
+struct Api(Service);
+
+#[tonic::async_trait]
+impl receiver_server::Receiver for Api {
+    type ReadStream = BoxStream<'static, Result<ReadResponse, Status>>;
+
+    async fn read(&self, request: Request<ReadRequest>) -> Result<Response<Self::ReadStream>, Status> {
+        let events = read::open(&self.0, caller(&request), decode_read(request.into_inner())?).await?;
+        let mut response = Response::new(ReceiverStream::new(events).map(|event| encode_event(event?)).boxed());
+        response.metadata_mut().insert(END_TRAILER, MetadataValue::from_static("follows"));
+        Ok(response)
+    }
+
+    async fn confirm(&self, request: Request<ConfirmRequest>) -> Result<Response<ConfirmResponse>, Status> {
+        let rights = Rights::of(&request);
+        let ConfirmRequest { reader, position, after, fencing_token } = request.into_inner();
+        let (after, token) = (after.map(decode_mark).transpose()?, decode_token(fencing_token));
+        self.0.confirm(&rights, Confirmation { reader, position, after, token }).await?;
+        Ok(Response::new(ConfirmResponse {}))
+    }
+
+    async fn reset_reader(
+        &self,
+        request: Request<ResetReaderRequest>,
+    ) -> Result<Response<ResetReaderResponse>, Status> {
+        self.0.reset_reader(&Rights::of(&request), &request.get_ref().reader).await?;
+        Ok(Response::new(ResetReaderResponse {}))
+    }
+
+    async fn describe(&self, request: Request<DescribeRequest>) -> Result<Response<DescribeResponse>, Status> {
+        let (first_position, end_position) = self.0.kept_positions(&Rights::of(&request)).await?.into_inner();
+        Ok(Response::new(DescribeResponse { first_position, end_position }))
+    }
+}
+
+fn decode_read(request: ReadRequest) -> Result<read::Request, Status> {
+    Ok(read::Request {
+        from_position: request.from_position,
+        allow_behind: request.allow_behind,
+        stop_at_end: request.stop_at_end,
+        reader: request.reader,
+        after: request.after.map(decode_mark).transpose()?,
+        heartbeat_gap: (request.heartbeat_ms > 0).then(|| Duration::from_millis(request.heartbeat_ms.into())),
+        is_exclusive: request.exclusive,
+        token: decode_token(request.fencing_token),
+    })
+}
+
+fn decode_mark(v1::Mark { position, digest }: v1::Mark) -> Result<Seen, Status> {
+    let digest = digest[..].try_into().ok().filter(|_| position > 0).map(ShortDigest);
+    Ok(Seen { position, digest: digest.ok_or_else(|| Status::invalid_argument("the mark is not a message's"))? })
+}
+
+fn decode_token(token: String) -> Option<String> {
+    Some(token).filter(|token| !token.is_empty())
+}
+
+fn encode_event(event: Event) -> Result<ReadResponse, Status> {
+    let mut response = ReadResponse::default();
+    match event {
+        Event::Messages(messages) => response.messages = messages.into_iter().map(encode_message).collect(),
+        Event::Heartbeat { end, sender_heard_at, is_catching_up } => {
+            let sender_heard_ms_ago = sender_heard_at.map(|at| at.elapsed().as_micros().div_ceil(1000) as u64);
+            response.heartbeat =
+                Some(v1::Heartbeat { end_position: end, sender_heard_ms_ago, catching_up: is_catching_up });
+        }
+        Event::Lease { token, from_position } => {
+            (response.fencing_token, response.from_position) = (token, from_position)
+        }
+        // Status OK, with a trailer by which a client can tell that it has had all.
+        Event::End(position) => {
+            let mut status = Status::ok("");
+            status.metadata_mut().insert(END_TRAILER, position.into());
+            return Err(status);
+        }
+    }
+    Ok(response)
+}
+
+fn encode_message(message: Message) -> v1::Message {
+    let Message { position, producer, seq, payload, digest, accepted_unix_us, attributes } = message;
+    let (producer, digest) = (String::from_utf8_lossy(&producer).into_owned(), digest.0.to_vec().into());
+    let attributes = attributes.map(|boxed| attributes::encode(*boxed));
+    v1::Message { position, producer, seq, payload, digest, accepted_unix_us, attributes }
+}

@@ -1,0 +1,138 @@
+//! The service `scree.v1.Sender`.
+
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut};
+use futures_util::stream::{BoxStream, StreamExt};
+use prost::DecodeError;
+use prost::encoding::{DecodeContext, WireType};
+use scree_api::v1::sender_server::{self, SenderServer};
+use scree_api::v1::{self, SubmitRequest, SubmitResponse};
+use scree_stream::{Bookmark, Placement, Reason, Refusal, Store};
+use tonic::service::Routes;
+use tonic::{Status, Streaming};
+
+use super::{attributes, caller};
+use crate::driver::Driver;
+use crate::sending::Sending;
+use crate::service::Bypass;
+use crate::submit::{Call, Request, Response, Submitted};
+
+/// In one request. Empty ones take two bytes there, and fifty times that once they are decoded.
+const ATTRIBUTES_MAX: usize = 1 << 16;
+
+pub fn service(driver: Arc<Driver<Sending>>, store: Store) -> Routes {
+    Routes::new(SenderServer::new(Service { driver, store }))
+}
+
+struct Service {
+    driver: Arc<Driver<Sending>>,
+    store: Store,
+}
+
+#[tonic::async_trait]
+impl sender_server::Sender for Service {
+    type SubmitStream = BoxStream<'static, Result<SubmitResponse, Status>>;
+
+    async fn submit(
+        &self,
+        request: tonic::Request<Streaming<SubmitRequest>>,
+    ) -> Result<tonic::Response<Self::SubmitStream>, Status> {
+        let requests = Bypass::decode(&request).map(|request| Ok(decode_request(request?)?));
+        let call = Call::open((self.driver.clone(), self.store.clone()), caller(&request), requests.boxed())?;
+        Ok(tonic::Response::new(call.map(|response| Ok(encode_response(response?))).boxed()))
+    }
+}
+
+/// A request whose decoder keeps only one of the attributes that are too many.
+#[derive(Debug, Default)]
+struct Bounded(SubmitRequest);
+
+impl prost::Message for Bounded {
+    fn merge_field(
+        &mut self,
+        tag: u32,
+        wire_type: WireType,
+        buffer: &mut impl Buf,
+        context: DecodeContext,
+    ) -> Result<(), DecodeError> {
+        self.0.merge_field(tag, wire_type, buffer, context).map(|()| self.0.attributes.truncate(ATTRIBUTES_MAX + 1))
+    }
+
+    fn encode_raw(&self, buffer: &mut impl BufMut) {
+        self.0.encode_raw(buffer);
+    }
+
+    fn encoded_len(&self) -> usize {
+        self.0.encoded_len()
+    }
+
+    fn clear(&mut self) {
+        self.0.clear();
+    }
+}
+
+fn decode_request(Bounded(request): Bounded) -> Result<Request, Status> {
+    let buffer_bytes = prost::Message::encoded_len(&request);
+    let SubmitRequest { producer, first_seq, payloads, after, attributes, positions_from } = request;
+    if attributes.len() > ATTRIBUTES_MAX {
+        return Err(Status::out_of_range(format!("a request with attributes may have {ATTRIBUTES_MAX} messages")));
+    }
+    if !attributes.is_empty() && attributes.len() != payloads.len() {
+        return Err(Status::invalid_argument("a request has no attributes, or one entry for each payload"));
+    }
+    if attributes.iter().zip(&payloads).any(|(attributes, payload)| attributes.is_null && !payload.is_empty()) {
+        return Err(Status::invalid_argument("a payload that is null must be empty"));
+    }
+    let mut attributes = attributes.into_iter().map(attributes::decode);
+    let messages = payloads.into_iter().map(|payload| Submitted { payload, attributes: attributes.next().flatten() });
+    Ok(Request {
+        producer,
+        first_seq,
+        messages: messages.collect(),
+        after: after.map(decode_bookmark).transpose()?,
+        positions_from: Some(positions_from).filter(|&seq| seq > 0),
+        buffer_bytes,
+    })
+}
+
+fn encode_response(Response { answer, verification, positions }: Response) -> SubmitResponse {
+    let encode_placement = |Placement { seqs, first_position }| v1::Placement {
+        first_seq: seqs.first,
+        count: seqs.last - seqs.first + 1,
+        first_position,
+    };
+    SubmitResponse {
+        accepted_through: answer.accepted_through,
+        saved_through: answer.saved.seq,
+        refusal: answer.refusal.map(encode_refusal),
+        receipt: answer.receipt,
+        verified_through: verification.map(|verification| verification.verified_through),
+        bookmark: verification.and_then(|verification| verification.bookmark).map(encode_bookmark),
+        positions: positions.into_iter().map(encode_placement).collect(),
+    }
+}
+
+fn decode_bookmark(v1::Bookmark { seq, checksum }: v1::Bookmark) -> Result<Bookmark, Status> {
+    let checksum = (!checksum.is_empty()).then(|| checksum[..].try_into().map(u128::from_le_bytes)).transpose();
+    Ok(Bookmark { seq, checksum: checksum.map_err(|_| Status::invalid_argument("the bookmark is not the sender's"))? })
+}
+
+fn encode_bookmark(Bookmark { seq, checksum }: Bookmark) -> v1::Bookmark {
+    v1::Bookmark { seq, checksum: checksum.into_iter().flat_map(u128::to_le_bytes).collect() }
+}
+
+fn encode_refusal(Refusal { reason, next_seq, detail }: Refusal) -> v1::Refusal {
+    let reason = match reason {
+        Reason::WindowFull => v1::refusal::Reason::WindowFull,
+        Reason::OutOfSequence => v1::refusal::Reason::OutOfSequence,
+        Reason::TooLarge => v1::refusal::Reason::TooLarge,
+        Reason::CatchingUp => v1::refusal::Reason::CatchingUp,
+        Reason::StorageFailed => v1::refusal::Reason::StorageFailed,
+        Reason::Unverifiable => v1::refusal::Reason::Unverifiable,
+        Reason::Conflict | Reason::Forgotten | Reason::Stopped | Reason::NeedsBookmark => {
+            unreachable!("those end the call")
+        }
+    };
+    v1::Refusal { reason: reason.into(), next_seq, detail }
+}

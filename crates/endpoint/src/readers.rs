@@ -1,0 +1,193 @@
+//! What the receiver does for its clients: the short calls, and what those share with a read.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use scree_stream::{ConfirmError, Horizon, Question, ReadError, Receiver, Seen, Store};
+use tokio::sync::{Semaphore, watch};
+
+use super::call_error::{CallError, Cause};
+use super::driver::Driver;
+use super::history::History;
+use super::leadership::stepped_down;
+use super::leases::Leases;
+use super::receiving::Receiving;
+use super::term::Term;
+use crate::access::{Right, Rights};
+
+/// Reads of the log under way at once, which bounds what is unpacked and not yet counted.
+static LOG_READS: Semaphore = Semaphore::const_new(8);
+/// A change of a reader's standing is answered once it is on disk. That is looked for this often, for 5 s.
+const SYNC_CHECK_GAP: Duration = Duration::from_millis(10);
+const SYNC_CHECKS_MAX: usize = 500;
+
+#[derive(Clone)]
+pub struct Service {
+    pub driver: Arc<Driver<Receiving>>,
+    pub store: Store,
+    history: Arc<History>,
+}
+
+pub struct Confirmation {
+    pub reader: String,
+    pub position: u64,
+    pub after: Option<Seen>,
+    pub token: Option<String>,
+}
+
+impl Service {
+    pub fn new(driver: Arc<Driver<Receiving>>, store: Store) -> Service {
+        Service { history: Arc::new(History::new(store.clone())), driver, store }
+    }
+
+    pub async fn confirm(&self, rights: &Rights, confirmation: Confirmation) -> Result<(), CallError> {
+        let Confirmation { reader, position, after, token } = confirmation;
+        rights.require(Right::Confirm(&reader))?;
+        let call = Call::begin(self).await?;
+        let check_lease = || call.with_leases(|leases, _| leases.check(Instant::now(), &reader, token.as_deref()))?;
+        check_lease()?;
+        if let Some(seen) = after {
+            call.check_confirm(&reader, position, seen).await?;
+            check_lease()?;
+        }
+        let confirm = |receiver: &mut Receiver| receiver.handle_confirm_after(&reader, position, after);
+        Ok(call.once_past(&[ConfirmError::Unsynced], confirm).await??)
+    }
+
+    pub async fn reset_reader(&self, rights: &Rights, reader: &str) -> Result<(), CallError> {
+        rights.require(Right::Admin)?;
+        let passing = [ConfirmError::Unsynced, ConfirmError::CatchingUp];
+        let call = Call::begin(self).await?;
+        let outcome = call.once_past(&passing, |receiver| receiver.reset_reader(reader)).await?;
+        let is_unshared = outcome == Err(ConfirmError::Unsynced)
+            && call.drive(|receiver| receiver.check_reader(reader, 0).is_ok())?;
+        if !is_unshared {
+            outcome?;
+        }
+        tracing::info!(reader, "an operator has reset a reader");
+        if is_unshared {
+            return Err(Cause::Unavailable.with(
+                "the reset is in effect, but the sender has yet to take it; until then, the refusal would come back \
+                 with the loss of the receiver's disk",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Waits until the sender has shown that the stream went no further when this was called.
+    pub async fn kept_positions(&self, rights: &Rights) -> Result<RangeInclusive<u64>, CallError> {
+        rights.require(Right::Read)?;
+        let (mut horizons, question) = Call::begin(self).await?.subscribe()?;
+        let is_settled = |it: &Horizon| it.caught_up && it.has_answered(question) || it.check_running().is_err();
+        let horizon = horizons.wait_for(is_settled).await.map_err(|_| stepped_down())?;
+        horizon.check_running()?;
+        Ok(horizon.first_kept()..=horizon.through)
+    }
+}
+
+/// The service for one call.
+pub struct Call {
+    pub service: Service,
+    pub term: Term,
+    pub began_at: Instant,
+}
+
+impl Call {
+    pub async fn begin(service: &Service) -> Result<Call, CallError> {
+        let term = Term::current(&service.driver)?;
+        term.confirm(&service.driver).await?;
+        Ok(Call { service: service.clone(), term, began_at: Instant::now() })
+    }
+
+    pub fn drive<T>(&self, feed: impl FnOnce(&mut Receiver) -> T) -> Result<T, CallError> {
+        self.service.driver.drive(|receiving, _| receiving.leadership.machine(self.term.number).map(feed))
+    }
+
+    pub fn with_leases<T>(&self, feed: impl FnOnce(&mut Leases, &mut Receiver) -> T) -> Result<T, CallError> {
+        self.service.driver.drive(|it, _| Ok(feed(&mut it.leases, it.leadership.machine(self.term.number)?)))
+    }
+
+    pub async fn off_thread<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, CallError> {
+        let (turn, driver) = (LOG_READS.acquire().await, self.service.driver.clone());
+        let done = tokio::task::spawn_blocking(move || (driver.time_read(work), turn)).await;
+        done.map(|(outcome, _)| outcome).map_err(|error| Cause::Internal.with(error))
+    }
+
+    /// Asks again for a while if the answer is one of `passing`.
+    pub async fn once_past(
+        &self,
+        passing: &[ConfirmError],
+        question: impl Fn(&mut Receiver) -> Result<(), ConfirmError>,
+    ) -> Result<Result<(), ConfirmError>, CallError> {
+        for _ in 0..SYNC_CHECKS_MAX {
+            match self.drive(&question)? {
+                Err(error) if passing.contains(&error) => tokio::time::sleep(SYNC_CHECK_GAP).await,
+                answer => return Ok(answer),
+            }
+        }
+        self.drive(question)
+    }
+
+    pub fn subscribe(&self) -> Result<(watch::Receiver<Horizon>, Question), CallError> {
+        self.service.driver.drive(|Receiving { leadership, horizon, .. }, _| {
+            let receiver = leadership.machine(self.term.number)?;
+            Ok((horizon.get_or_insert_with(|| watch::Sender::new(receiver.horizon())).subscribe(), receiver.ask()))
+        })
+    }
+
+    async fn check_confirm(&self, name: &str, position: u64, seen: Seen) -> Result<(), CallError> {
+        let claimed = position.max(seen.position);
+        let check =
+            |receiver: &mut Receiver| receiver.check_running().and_then(|()| receiver.check_reader(name, claimed));
+        self.once_past(&[ConfirmError::Unsynced], check).await??;
+        let horizon = self.drive(|receiver| receiver.horizon())?;
+        let (history, own_name) = (self.service.history.clone(), name.to_owned());
+        match self.off_thread(move || history.check(&own_name, seen, &horizon)).await? {
+            Ok(true) => Ok(()),
+            // There is nothing left to compare with, and nothing left to prune.
+            Err(ReadError::Pruned { position: pruned, .. }) if position <= pruned => Ok(()),
+            Ok(false) => Err(ConfirmError::CatchingUp.into()),
+            Err(error) => Err(self.turn_away(name, error).await),
+        }
+    }
+
+    /// A named reader from another history stays refused, whatever it says next.
+    pub async fn turn_away(&self, name: &str, error: ReadError) -> CallError {
+        let ReadError::OtherHistory { position } = error else { return error.into() };
+        match self.once_past(&[ConfirmError::Unsynced], |receiver| receiver.refuse_reader(name, position)).await {
+            Ok(Err(refusal @ ConfirmError::Refused(_))) => refusal.into(),
+            Ok(_) => error.into(),
+            Err(deposed) => deposed,
+        }
+    }
+}
+
+impl From<ReadError> for CallError {
+    fn from(error: ReadError) -> CallError {
+        let cause = match error {
+            ReadError::Pruned { .. } | ReadError::Ahead { .. } => Cause::OutOfRange,
+            ReadError::Lost { .. } => Cause::Lost,
+            ReadError::Stopped(..)
+            | ReadError::OtherHistory { .. }
+            | ReadError::NeedsMark(_)
+            | ReadError::Unproven { .. } => Cause::Refused,
+            ReadError::Disk(..) => Cause::Unavailable,
+        };
+        cause.with(error)
+    }
+}
+
+impl From<ConfirmError> for CallError {
+    fn from(error: ConfirmError) -> CallError {
+        let cause = match error {
+            ConfirmError::UnknownReader(_) => Cause::UnknownName,
+            ConfirmError::CatchingUp | ConfirmError::Unsynced => Cause::Unavailable,
+            ConfirmError::Refused(_) | ConfirmError::Stopped(_) | ConfirmError::NeedsMark(_) => Cause::Refused,
+        };
+        cause.with(error)
+    }
+}

@@ -1,0 +1,52 @@
+//! The receiver's machine, with the readers that wait on it.
+
+use scree_base::Instant;
+use scree_stream::{Endpoint, Horizon, Receiver, Settings};
+use tokio::sync::watch;
+
+use super::driver::{Driven, Role};
+use super::leadership::Leadership;
+use super::leases::Leases;
+use super::liveness::Liveness;
+
+/// All but the leadership begins anew with each term.
+pub struct Receiving {
+    pub leadership: Leadership<Receiver>,
+    /// Once the term has had a reader.
+    pub horizon: Option<watch::Sender<Horizon>>,
+    pub leases: Leases,
+    pub liveness: Liveness,
+}
+
+impl Role for Receiving {
+    type End = Receiver;
+    const CLIENT_THREADS: usize = 1;
+
+    fn new(leadership: Leadership<Receiver>, _: &Settings) -> Receiving {
+        let leases = Leases::new(std::time::Instant::now());
+        Receiving { leadership, horizon: None, leases, liveness: Liveness::default() }
+    }
+
+    fn leadership(&mut self) -> &mut Leadership<Receiver> {
+        &mut self.leadership
+    }
+}
+
+impl Driven for Receiving {
+    fn machine(&mut self) -> &mut impl Endpoint {
+        &mut self.leadership.seated
+    }
+
+    fn publish(&mut self, _: Instant) {
+        if self.leadership.publish() {
+            (self.horizon, self.liveness) = Default::default();
+            self.leases = Leases::new(std::time::Instant::now());
+        }
+        if let Some((published, receiver)) = self.horizon.as_ref().zip(self.leadership.seated.leader()) {
+            let horizon = receiver.horizon();
+            if *published.borrow() != horizon {
+                published.send_replace(horizon);
+            }
+        }
+    }
+}

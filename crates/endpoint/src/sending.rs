@@ -1,0 +1,92 @@
+//! The sender's machine, with the producers that wait on it.
+
+use std::time::Duration;
+
+use scree_base::Instant;
+use scree_stream::{Answer, Endpoint, Refusal, Sender, Settings};
+
+use super::driver::{Driven, Role};
+use super::leadership::Leadership;
+use super::switchboard::{Mailbox, Switchboard};
+use super::watch::Gauge;
+
+pub struct Sending {
+    pub leadership: Leadership<Sender>,
+    pub switchboard: Switchboard,
+    gauge: Gauge,
+    has_logged_loss: bool,
+}
+
+impl Sending {
+    /// Gives the refusal, if the answer is one.
+    pub fn pass_on(&mut self, now: Instant, answer: Option<Answer>, to: &Mailbox, is_behind: bool) -> Option<Refusal> {
+        let answer = answer?;
+        let refusal = answer.refusal.clone().inspect(|refusal| self.gauge.handle_refusal(now, refusal, is_behind));
+        to.put(answer);
+        refusal
+    }
+}
+
+impl Role for Sending {
+    type End = Sender;
+    /// One receipt is answered on dozens of calls, and with one thread the last of them wait a millisecond or two.
+    const CLIENT_THREADS: usize = 2;
+
+    fn new(leadership: Leadership<Sender>, settings: &Settings) -> Sending {
+        Sending { leadership, switchboard: Switchboard::default(), gauge: Gauge::new(settings), has_logged_loss: false }
+    }
+
+    fn leadership(&mut self) -> &mut Leadership<Sender> {
+        &mut self.leadership
+    }
+
+    fn gauge(&mut self) -> Option<&mut Gauge> {
+        Some(&mut self.gauge)
+    }
+}
+
+impl Driven for Sending {
+    fn machine(&mut self) -> &mut impl Endpoint {
+        &mut self.leadership.seated
+    }
+
+    fn set_packet_gap(&mut self, gap: Duration) {
+        self.leadership.seated.leader_mut().into_iter().for_each(|sender| sender.set_packet_gap(gap));
+    }
+
+    fn publish(&mut self, now: Instant) {
+        if self.leadership.publish() {
+            (self.switchboard, self.has_logged_loss) = Default::default();
+            self.gauge.handle_fill(now, Default::default());
+        }
+        let Some(sender) = self.leadership.seated.leader_mut() else { return };
+        while let Some((producer, answer)) = sender.poll_answer() {
+            self.switchboard.announce(producer, &answer);
+        }
+        self.has_logged_loss = self.has_logged_loss || log_loss(sender);
+        self.gauge.handle_fill(now, sender.fill());
+    }
+}
+
+/// Says whether there is one. It is logged a round trip before the anchors forget it, so no crash can hide it.
+fn log_loss(sender: &Sender) -> bool {
+    if !sender.has_given_up_messages() {
+        return false;
+    }
+    let report = sender.report();
+    for span in report.rolled_back.iter() {
+        tracing::warn!(
+            reason = "rolled_back",
+            "Both data folders have gone back, and positions {span} will go to other messages. \
+             What they held may have been saved and read."
+        );
+    }
+    for span in report.unsaved_lost.iter() {
+        tracing::warn!(
+            reason = "unsaved_lost",
+            "Positions {span} were written here and never saved, and have been given up. \
+             Producers must resend what was accepted there."
+        );
+    }
+    true
+}
