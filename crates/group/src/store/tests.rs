@@ -54,7 +54,13 @@ fn end(recovered: &Recovered) -> Point {
 }
 
 fn run(store: &Store, steps: Vec<Step>) -> Done {
-    store.run(Job { worker: Worker::Commit, steps: steps.into(), end: Point::default(), is_blocking: false })
+    store.run(Job {
+        worker: Worker::Commit,
+        steps: steps.into(),
+        voucher: None,
+        end: Point::default(),
+        is_blocking: false,
+    })
 }
 
 /// A folder with several segments, and its entries, of which the first has index 2.
