@@ -35,6 +35,8 @@ pub const PIECE_BYTES: usize = 256 << 10;
 pub const COMMIT_BYTES_MAX: usize = 4 << 20;
 /// The longest that a request waits for others to share its commit.
 pub const LINGER_MAX: Duration = Duration::from_millis(5);
+/// While receipts take no longer, a lone sender says *saved* on credit. A restart may then wait twice this for its counts.
+pub const CREDIT_ROUND_TRIP_MAX: Duration = Duration::from_millis(250);
 
 /// Refill under way, which each end may hold in memory: 100 MB/s over a round trip of 80 ms.
 pub const REFILL_BYTES_MAX: u64 = 8 << 20;
@@ -128,6 +130,8 @@ pub const EPOCH_LEAP_MAX: u64 = 1 << 8;
 
 /// A leader begins its next append once its own disk is free, while up to this many wait for the other members.
 pub const APPENDS_OUT_MAX: usize = 4;
+/// A sender's new leader waits this long for a receipt, before it sends all that may be unsaved.
+pub const RESUME_PATIENCE: Duration = Duration::from_millis(200);
 /// A member keeps this much of the log before its snapshot, so that one that has lagged for a second needs no refill.
 pub const GROUP_SLACK_BYTES: usize = 64 << 20;
 

@@ -66,6 +66,8 @@ pub struct Meeting {
     /// The sender is a group that has started cold. Its log may end in batches that a backup caught before they were
     /// committed, and that the stream went on without.
     pub may_have_dead_tail: bool,
+    /// An earlier life of the sender's may have called all that it had accepted saved.
+    pub has_credit: bool,
 }
 
 /// The log that a session would go on from.
@@ -119,7 +121,7 @@ impl Meeting {
     /// Whether a lone sender is known to have called nothing saved beyond `position`. Its anchor notes that first.
     pub fn covers_all_saved(&self, position: u64) -> bool {
         let are_sound = !self.has_sender_forgotten() && !self.has_receiver_forgotten() && !self.is_overruled();
-        are_sound && self.output_through() <= position
+        are_sound && self.output_through() <= position && !self.has_credit
     }
 
     /// The rule. `first_lacked` gives the first position up to a tip that the log lacks, or has another message at.
@@ -140,8 +142,9 @@ impl Meeting {
     pub fn admit(&self, log: &Outline) -> Result<Terms, Stop> {
         self.check(|tip| log.first_lacked(tip))?;
         let is_lacked = |tip: &Tip| log.first_lacked(*tip).is_some();
-        // A receiver that has forgotten may have output all that was sent.
-        let sent = Some(self.accepted).filter(|_| self.has_receiver_forgotten());
+        // A receiver that has forgotten may have output all that was sent. Credit can hide that it has.
+        let may_hide = self.has_credit && self.receiver.lineage.anchor == self.sender.lineage.anchor;
+        let sent = Some(self.accepted).filter(|_| self.has_receiver_forgotten() || may_hide);
         let outputs = [self.sender.output, self.receiver.output];
         let is_one_history = !self.has_sender_forgotten() && !self.has_receiver_forgotten();
         let own =

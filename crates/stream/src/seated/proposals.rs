@@ -104,7 +104,7 @@ impl Proposals {
                 batches[*count..].iter().try_for_each(|batch| self.append(member, applied, batch).map(|()| *count += 1))
             }
             // These keep a lone end's two disks in step.
-            Commit::Restore(..) | Commit::Saved(_) | Commit::Vouch | Commit::EndDoubt => Ok(()),
+            Commit::Restore(..) | Commit::Saved { .. } | Commit::Vouch | Commit::EndDoubt => Ok(()),
         }
     }
 

@@ -18,7 +18,7 @@ use super::memory::{Memory, gone_through};
 use super::milestone::{Milestone, Milestones};
 use super::mirror::Mirror;
 use super::pruned::{Pruned, SeamedFloors};
-use super::reach::Reach;
+use super::reach::{Reach, Standing};
 use super::reserve::Reserve;
 use super::stamps::{Released, Stamps};
 use super::ties::Ties;
@@ -154,6 +154,7 @@ impl Store {
             own_through,
             reach,
             anchored_saved: anchor.stream().and(anchored_reach.saved()),
+            has_credit: anchored_reach.ring().is_some_and(|marks| marks.standing == Standing::MayBeSaved),
             doubtful_from: doubt.first().or(unreadable_end),
         };
         let ties = Arc::new(Mutex::new(ties));
@@ -190,7 +191,9 @@ impl Lone {
             Commit::Append(batches, saved) => self.append(&Vec::from_iter(batches.iter().map(Batch::record)), *saved),
             Commit::Handoff(_) => unreachable!("a lone end has no successor"),
             Commit::Restore(saved, batches) => self.restore(*saved, batches),
-            Commit::Saved(saved) => self.reach.note_saved(*saved).map(|()| self.mirror().release(*saved)),
+            Commit::Saved { saved, has_credit } => {
+                self.reach.note_saved(*saved, *has_credit).map(|()| self.mirror().release(*saved))
+            }
             Commit::Vouch => self.reach.sync(),
             Commit::Adopt { checkpoint, cut_after, trusted } => {
                 lock(&self.ties).note_true(trusted.iter().copied().collect());

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use scree_log::{Appender, Disk, Log, Record, Ring, Span, is_full};
 
 use super::anchor::of_anchor;
-use super::reach::{Reach, RingMarks};
+use super::reach::{Reach, RingMarks, Standing};
 use super::unsaved::{Noted, Unsaved};
 use super::{OpenError, invalid};
 use crate::batch::{Batch, chain, commit_group};
@@ -67,7 +67,8 @@ impl Mirror {
             return Err(OpenError::UnreadableAnchor(io::Error::other(detail)));
         }
         let logged = log.iter().map(|batch| batch.end.digest.0).collect();
-        let is_log_later = lineage.folder > lineage.anchor || marks.is_none_or(|marks| !marks.is_agreed);
+        let is_log_later =
+            lineage.folder > lineage.anchor || marks.is_none_or(|marks| marks.standing == Standing::Found);
         let unsaved = Unsaved {
             all_noted: noted.batches.clone(),
             ..Unsaved::merge(checkpoint, log, noted.batches, is_log_later)
@@ -78,7 +79,7 @@ impl Mirror {
 
     /// How far earlier lives may have sent the stream.
     pub fn sent_through(&self, reach: &Reach) -> u64 {
-        self.head.filter(|_| reach.ring().is_some_and(|marks| marks.is_agreed)).map_or(0, |head| head.position)
+        self.head.filter(|_| standing(reach) != Standing::Found).map_or(0, |head| head.position)
     }
 
     /// Makes a new or damaged ring whole at a start, if that gives up nothing which the note names.
@@ -88,8 +89,8 @@ impl Mirror {
             return Ok(());
         }
         let (marks, is_whole) = self.keep_only(reach, checkpoint, &batches)?;
-        let is_agreed = reach.ring().is_some_and(|marks| marks.is_agreed);
-        let noted = if is_whole { reach.note_ring(RingMarks { is_agreed, ..marks }) } else { Ok(()) };
+        let standing = standing(reach);
+        let noted = if is_whole { reach.note_ring(RingMarks { standing, ..marks }) } else { Ok(()) };
         noted.or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })
     }
 
@@ -183,6 +184,11 @@ impl Mirror {
             kept => kept.map(|()| true).map_err(of_anchor)?,
         };
         self.is_settled = true;
-        Ok((RingMarks { salt: self.ring.salt(), base, synced: head, head, is_agreed: true }, is_whole))
+        let standing = standing(reach).max(Standing::Agreed);
+        Ok((RingMarks { salt: self.ring.salt(), base, synced: head, head, standing }, is_whole))
     }
+}
+
+fn standing(reach: &Reach) -> Standing {
+    reach.ring().map_or(Standing::Found, |marks| marks.standing)
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 
-use super::reach::RingMarks;
+use super::reach::{RingMarks, Standing};
 use crate::Mark;
 use crate::batch::Batch;
 use crate::recovery::seams::{Saved, Seam};
@@ -40,7 +40,7 @@ impl Noted {
         let first = ring.iter().map(|batch| batch.before).min_by_key(|mark| mark.position);
         let last = ring.iter().map(|batch| batch.end).max_by_key(|mark| mark.position);
         let Some((base, head)) = first.zip(last) else { return Noted::default() };
-        let marks = RingMarks { salt: 0, base, synced: head, head, is_agreed: false };
+        let marks = RingMarks { salt: 0, base, synced: head, head, standing: Standing::Found };
         Noted { batches: Noted::find(marks, ring, &[]).batches, ..Noted::default() }
     }
 

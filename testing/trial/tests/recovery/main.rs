@@ -4,6 +4,7 @@ mod accepted;
 mod admission;
 mod backups;
 mod clones;
+mod credit;
 mod damage;
 mod damaged_anchors;
 mod histories;

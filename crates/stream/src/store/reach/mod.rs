@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex};
 use scree_log::{Disk, File, Slate, is_full, or_if_gone};
 
 use self::note::Note;
-pub use self::note::RingMarks;
+pub use self::note::{RingMarks, Standing};
 use super::anchor::of_anchor;
 use super::{OpenError, lock};
 use crate::Mark;
@@ -116,8 +116,12 @@ impl Reach {
         Ok(())
     }
 
-    pub fn note_saved(&self, saved: Saved) -> io::Result<()> {
-        self.update(|note, generation| note.set_saved(generation, saved))
+    pub fn note_saved(&self, saved: Saved, has_credit: bool) -> io::Result<()> {
+        let standing = if has_credit { Standing::MayBeSaved } else { Standing::Agreed };
+        self.update(|note, generation| {
+            note.set_saved(generation, saved);
+            note.ring.iter_mut().for_each(|ring| ring.standing = standing);
+        })
     }
 
     /// The ring must have synced that much.

@@ -24,8 +24,18 @@ pub struct RingMarks {
     pub synced: Mark,
     /// The end of the commit that was synced side by side with this note. It may be torn.
     pub head: Mark,
-    /// A receiver has agreed with this history. Otherwise it is only what a start has found in some folder.
-    pub is_agreed: bool,
+    pub standing: Standing,
+}
+
+/// Of the batches in the ring.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Standing {
+    /// They are only what a start has found in some folder.
+    Found,
+    /// A receiver has agreed with this history.
+    Agreed,
+    /// And the sender may have called them saved, on credit.
+    MayBeSaved,
 }
 
 impl Note {
