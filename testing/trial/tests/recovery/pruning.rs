@@ -216,6 +216,7 @@ fn a_full_receiver_is_cured_by_pruning_although_its_session_has_ended() -> Outco
     offer(world, 300)?;
     world.run_for(A_WHILE)?;
     world.receiver.disk.set_capacity(Some(world.receiver.disk.used_bytes()));
+    world.twins.guests.push("early");
     assert_eq!(sender(world).handle_submit("early", 1, &[[7; 100]; 100]), None);
     world.run_until("a full disk", |world| receiver(world).report().state == State::StorageFailed)?;
     world.start_sender(0).unwrap();
