@@ -8,6 +8,7 @@ tests:
       - {series: 'up{job="scree", instance="well"}', values: 1x60}
       - {series: 'scree_health{instance="well"}', values: 0x4 2 0x55}
       - {series: 'scree_finding{instance="well", reason="one_copy"}', values: 1x3 stale}
+      - {series: 'scree_disjoint_paths{instance="well"}', values: 2x60}
       - {series: 'scree_lost_messages{instance="well"}', values: 0x60}
       - {series: 'scree_rolled_back_messages{instance="well"}', values: 0x60}
       - {series: 'scree_unsaved_lost_messages{instance="well"}', values: 0x60}
@@ -27,6 +28,8 @@ tests:
       - {series: 'up{job="scree", instance="ill"}', values: 1x9 0x50}
       - {series: 'scree_health{instance="ill"}', values: 0x9 2x50}
       - {series: 'scree_finding{instance="ill", reason="one_copy"}', values: _x10 1x50}
+      - {series: 'scree_finding{instance="ill", reason="few_paths"}', values: _x34 1x26}
+      - {series: 'scree_disjoint_paths{instance="ill"}', values: 8x9 2x50}
       - {series: 'scree_lost_messages{instance="ill"}', values: 0x9 7x50}
       - {series: 'scree_rolled_back_messages{instance="ill"}', values: 0x9 2x50}
       - {series: 'scree_unsaved_lost_messages{instance="ill"}', values: 0x9 2x50}
@@ -61,5 +64,6 @@ tests:
           - {labels: '{alertname="ScreeReaderRefused", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeWindowFilling", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeSlow", instance="ill"}', value: 1}
+          - {labels: '{alertname="ScreeFewPaths", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeRelaysExcluded", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeDiskFilling", instance="ill"}', value: 1}

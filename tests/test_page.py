@@ -31,6 +31,7 @@ def test_it_follows_the_stream_into_a_stall_and_owns_up_to_a_dead_sender(mesh, p
     expect(page.locator("#health")).to_have_text("Healthy")
     expect(page.locator("#map a")).to_have_count(4)
     expect(page.locator("#map .lane").first).to_have_attribute("d", re.compile("C"))
+    expect(page.locator("#routes")).to_contain_text("2 disjoint paths")
     expect(page.locator("#waits b")).to_contain_text("ms")
     for chart in ["rate", "waits", "window"]:
         expect(page.locator(f"#{chart} path.main")).to_have_attribute("d", re.compile("L"))

@@ -90,6 +90,12 @@ groups:
         annotations:
           summary: "One message in a hundred waits over 250 ms to be saved."
 
+      - alert: ScreeFewPaths
+        expr: scree_disjoint_paths and ignoring (reason) scree_finding{reason="few_paths"}
+        labels: {severity: page}
+        annotations:
+          summary: "Disjoint paths are down to {{ $value }}. `scree fleet` shows which relays are silent."
+
       - alert: ScreeRelaysExcluded
         expr: increase(scree_exclusions_total[30m]) > 0
         labels: {severity: ticket}

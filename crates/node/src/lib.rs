@@ -10,6 +10,7 @@ pub mod folder;
 pub mod input;
 pub mod key_file;
 pub mod layout;
+pub mod margin;
 pub mod membership;
 pub mod next_key;
 pub mod output;

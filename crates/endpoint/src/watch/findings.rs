@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::gauge::Window;
 use super::group::{Group, Member, MemberState};
+use super::spares::DisjointPaths;
 
 /// Longer than the mesh takes to find its way round a failure.
 const SILENCE_S: f32 = 1.5;
@@ -57,6 +58,7 @@ pub struct Facts<'a> {
     pub window: Option<&'a Window>,
     /// Absent while the mesh loop does not run.
     pub survey: Option<&'a Survey>,
+    pub disjoint_paths: Option<DisjointPaths>,
     pub ages: Ages,
     pub probe_failure: Option<&'a str>,
     pub has_anchor_moved: bool,
@@ -113,6 +115,7 @@ impl Facts<'_> {
             self.one_copy(),
             self.moved_anchor(),
             self.fallback(),
+            self.few_paths(),
             self.expiry(),
             self.names(),
         ];
@@ -309,6 +312,17 @@ impl Facts<'_> {
         (self.has_fast_router && self.survey.is_some_and(is_carrying)).then(|| warning("fallback", words.to_owned()))
     }
 
+    fn few_paths(&self) -> Option<Finding> {
+        self.survey.filter(|survey| survey.silence_s <= SILENCE_S)?;
+        let (count, wanted) = (self.disjoint_paths?.count, self.disjoint_paths?.short_of?);
+        let risk = match count {
+            0 | 1 => "One more relay".to_owned(),
+            count => format!("{count} more relays"),
+        };
+        let found = format!("Of {wanted} disjoint paths that the stream should have, {count} lately worked.");
+        Some(warning("few_paths", format!("{found} {risk} may cut it. `scree fleet` shows which ones are silent.")))
+    }
+
     fn one_copy(&self) -> Option<Finding> {
         let words = "Some saved messages may be on one disk alone. Replace neither disk until the refill has ended.";
         let Report { only_one_copy, state, missing, lost, .. } = self.report;
@@ -380,6 +394,7 @@ mod tests {
             first_expiry,
             window,
             survey,
+            disjoint_paths: None,
             ages,
             probe_failure: None,
             has_anchor_moved: false,

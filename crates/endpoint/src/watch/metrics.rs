@@ -23,6 +23,8 @@ pub fn encode(status: &Status, survey: Option<&Survey>, waits: &Waits, exclusion
         families.add_window(window);
         families.add_waits(waits);
         families.one("exclusions_total", "Terms of exclusion handed out.", exclusions as f64);
+        let paths = status.summary.disjoint_paths.map_or(f64::NAN, |paths| paths.count as f64);
+        families.one("disjoint_paths", "That lately worked and share no relay, up to 8. NaN if unknown.", paths);
     }
     if let Some((survey, routing)) = survey.zip(status.summary.routing.as_ref()) {
         families.add_routing(survey, routing);

@@ -9,6 +9,7 @@ mod group;
 mod health;
 mod metrics;
 mod probe;
+mod spares;
 mod summary;
 mod workers;
 
@@ -38,6 +39,7 @@ pub use self::gauge::Gauge;
 use self::gauge::{Waits, Window};
 pub use self::group::Group;
 use self::probe::Probe;
+use self::spares::DisjointPaths;
 use self::summary::Routing;
 pub use self::summary::{Second, Summary};
 use self::workers::Workers;
@@ -76,6 +78,7 @@ struct Samples {
     report: Report,
     survey: Option<Arc<Survey>>,
     routing: Option<Routing>,
+    paths: Option<DisjointPaths>,
     history: VecDeque<Second>,
     /// The latest of each member of the group.
     profiles: BTreeMap<NodeId, Profile>,
@@ -107,6 +110,7 @@ impl<R: Role> Watch<R> {
             report: Report::default(),
             survey: None,
             routing: None,
+            paths: None,
             history: VecDeque::new(),
             profiles: BTreeMap::new(),
             waits: Waits::default(),
@@ -139,6 +143,9 @@ impl<R: Role> Watch<R> {
     }
 
     pub async fn run(self: Arc<Self>, port: Handle<Port>, clients: runtime::Handle) {
+        if self.node.end() == NodeId::SENDER {
+            tokio::spawn(self.clone().count_paths(port.clone()));
+        }
         let mut ticks = tokio::time::interval(SAMPLE_GAP);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut findings, mut workers) = (Vec::new(), Workers::new(clients.metrics()));
@@ -167,12 +174,14 @@ impl<R: Role> Watch<R> {
         let [sample_s, probe_s] = [self.samples().taken_at, probe.taken_at].map(|at| at.elapsed().as_secs_f64());
         let (first_expiry, samples) = (self.papers.first_expiry(), self.samples());
         let delivered_s = samples.delivered_since.map_or(0.0, |since| (samples.taken_at - since).as_secs_f64());
+        let disjoint_paths = samples.paths.filter(|_| samples.survey.is_some());
         let findings = Facts {
             report: &report,
             group: group.as_ref().map(|group| (self.node, group)),
             first_expiry: &first_expiry,
             window: window.as_ref(),
             survey: samples.survey.as_deref(),
+            disjoint_paths,
             ages: Ages { sample_s, commit_s, chore_s, read_s, probe_s, delivered_s },
             probe_failure: probe.failure.as_deref(),
             has_anchor_moved: probe.has_anchor_moved,
@@ -188,6 +197,7 @@ impl<R: Role> Watch<R> {
             last_second: samples.history.back().copied().unwrap_or_default(),
             window,
             routing: samples.routing.clone(),
+            disjoint_paths,
             disk_free_bytes: probe.free_bytes,
             charter_serial: self.papers.charter().edition.serial,
             first_expiry,

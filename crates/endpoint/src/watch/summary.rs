@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::findings::{Finding, Health};
 use super::gauge::Window;
 use super::group::Group;
+use super::spares::DisjointPaths;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Summary {
@@ -22,6 +23,8 @@ pub struct Summary {
     pub window: Option<Window>,
     /// As of the last second. Absent at a follower, and while the mesh loop does not run.
     pub routing: Option<Routing>,
+    /// The leading sender's, while the fast router sends.
+    pub disjoint_paths: Option<DisjointPaths>,
     pub disk_free_bytes: Option<u64>,
     pub charter_serial: u64,
     /// Of the charter, the endpoint's TLS certificates and those of the clients that are connected.

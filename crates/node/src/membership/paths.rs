@@ -1,12 +1,13 @@
 //! How much of a topology has to fail before the stream stops.
 
 use std::fmt;
+use std::iter::successors;
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use petgraph::algo::{dinics, dominators};
 use petgraph::graph::{DiGraph, EdgeIndex, NodeIndex};
-use petgraph::visit::Bfs;
+use petgraph::visit::{Bfs, EdgeRef};
 use scree_base::{NodeId, Topology};
 
 /// More than any flow, so that only relays are ever the bottleneck.
@@ -16,8 +17,8 @@ const RELAYS_MAX: u32 = 1_000_000;
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Paths {
-    /// From sender to receiver, with no relay in common.
-    pub disjoint: usize,
+    /// The relays of as many paths from sender to receiver as can have none in common.
+    pub disjoint: Vec<Vec<NodeId>>,
     /// One of the smallest sets of relays without which no path over relays is left.
     pub cut: Vec<NodeId>,
     /// Those that every path crosses.
@@ -30,15 +31,21 @@ impl Paths {
         ensure!(topology.relays <= RELAYS_MAX, "a mesh may have {RELAYS_MAX} relays, and this has {}", topology.relays);
         topology.check().context("the topology is broken")?;
         let paths = Paths::find(topology);
-        ensure!(paths.disjoint > 0, "these links would leave no path from the sender to the receiver");
+        ensure!(!paths.disjoint.is_empty(), "these links would leave no path from the sender to the receiver");
         Ok(paths)
     }
 
     /// By Menger's theorem, as the largest flow when each relay is an edge that carries 1.
-    fn find(topology: &Topology) -> Paths {
+    pub fn find(topology: &Topology) -> Paths {
         let (source, sink) = (way_out(NodeId::SENDER), way_in(NodeId::RECEIVER));
         let network = network(topology);
-        let (disjoint, flows) = dinics(&network, source, sink);
+        let (_, flows) = dinics(&network, source, sink);
+        let takers = |node| {
+            let used = network.edges(way_out(node)).filter(|edge| flows[edge.id().index()] > 0);
+            used.map(|edge| NodeId::from_index(edge.target().index() / 2))
+        };
+        let onward = |first| successors(Some(first), |&node| takers(node).next()).take_while(|node| node.is_relay());
+        let disjoint = takers(NodeId::SENDER).map(|first| onward(first).collect()).collect();
 
         let residual = residual(&network, &flows);
         let mut search = Bfs::new(&residual, source);
@@ -50,14 +57,14 @@ impl Paths {
         let dominators = dominators::simple_fast(&network, source);
         let unavoidable = dominators.dominators(sink).into_iter().flatten().collect_vec();
         let choke_points = relays().filter(|&relay| unavoidable.contains(&way_in(relay))).collect();
-        Paths { disjoint: disjoint as usize, cut, choke_points }
+        Paths { disjoint, cut, choke_points }
     }
 }
 
 impl fmt::Display for Paths {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let list = |relays: &[NodeId]| if relays.is_empty() { "none".to_owned() } else { relays.iter().join(" ") };
-        writeln!(f, "disjoint paths: {}", self.disjoint)?;
+        writeln!(f, "disjoint paths: {}", self.disjoint.len())?;
         writeln!(f, "narrowest place: {}", list(&self.cut))?;
         write!(f, "choke points: {}", list(&self.choke_points))
     }
@@ -100,7 +107,7 @@ mod tests {
     fn paths(chains: &[&str]) -> (usize, String, String) {
         let links = chains.iter().flat_map(|chain| chain.split(' ').map(|name| name.parse().unwrap()).tuple_windows());
         let Paths { disjoint, cut, choke_points } = Paths::find(&Topology { relays: 6, links: links.collect() });
-        (disjoint, cut.iter().join(" "), choke_points.iter().join(" "))
+        (disjoint.len(), cut.iter().join(" "), choke_points.iter().join(" "))
     }
 
     #[test]

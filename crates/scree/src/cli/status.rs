@@ -99,6 +99,10 @@ impl admin::Status {
         );
         let lanes = routing.lanes.iter().map(|lane| ("lane", format!("sender {} receiver", lane.iter().join(" "))));
         let none = routing.lanes.is_empty().then(|| ("lane", "none; searching".to_owned()));
-        [("relays", relays)].into_iter().chain(lanes).chain(none).collect()
+        let paths = self.summary.disjoint_paths.map_or("not counted just now".to_owned(), |paths| {
+            let more = if paths.count == paths.count_max { " or more" } else { "" };
+            format!("{}{more} with no relay in common lately worked", paths.count)
+        });
+        [("relays", relays), ("paths", paths)].into_iter().chain(lanes).chain(none).collect()
     }
 }

@@ -1,6 +1,7 @@
 //! Corrupt relays that are scripted frame by frame.
 
 mod growth;
+mod margin;
 mod mesh;
 mod shards;
 mod survey;

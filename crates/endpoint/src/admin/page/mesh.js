@@ -20,7 +20,7 @@ const [relayLayer, laneLayer, nameLayer] = [svg("g"), svg("g"), svg("g")];
 map.append(relayLayer, laneLayer, nameLayer);
 let drawn = { key: null, spots: new Map() };
 
-export function drawMesh(survey, layout, chosen) {
+export function drawMesh(survey, layout, chosen, paths) {
   const [width, height] = [map.clientWidth, map.clientHeight];
   const key = JSON.stringify([width, height, layout.places]);
   if (key !== drawn.key) drawn = { key, ...arrange(layout.places, width, height) };
@@ -36,8 +36,9 @@ export function drawMesh(survey, layout, chosen) {
   const shards = `any ${survey.shards_needed} of ${survey.copies} shards suffice`;
   const code = survey.shards_needed > 1 ? shards : `${copies} of each packet`;
   const routes = `${plural(survey.lanes.length, "route")} · ${code} · round trip ${span(survey.rtt_ms)}`;
+  const spares = paths ? `${paths.count === paths.count_max ? "at least " : ""}${plural(paths.count, "disjoint path")} · ` : "";
   document.querySelector("#routes").textContent =
-    `${part}${plural(layout.relays, "relay")} · ${survey.lanes.length ? routes : "no route, searching"}`;
+    `${part}${plural(layout.relays, "relay")} · ${spares}${survey.lanes.length ? routes : "no route, searching"}`;
 }
 
 function arrange(places, width, height) {

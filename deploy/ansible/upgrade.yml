@@ -1,0 +1,19 @@
+# Restarts the nodes on a new package while the stream goes on. It stops at the first that does not come back.
+- name: Upgrade the relays
+  hosts: scree_relays
+  become: true
+  gather_facts: false
+  # Neighbours in the inventory are often all the relays of one region.
+  order: shuffle
+  serial: 10%
+  max_fail_percentage: 0
+  tasks: &upgrade
+    - name: Upgrade the node
+      ansible.builtin.import_role: {name: scree, tasks_from: upgrade}
+
+- name: Upgrade the endpoints
+  hosts: scree_receivers:scree_senders
+  become: true
+  gather_facts: false
+  serial: 1
+  tasks: *upgrade
