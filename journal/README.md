@@ -170,6 +170,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Making SIGKILL a power cut](lab-power-cuts.md). Undoing what was not synced.
 - [Checking from outside](witness.md). Clients that record, and a judge that shares no code with the product.
 - [Thirty minutes under attack](soak.md). What grows with the age of a stream.
+- [Checking the promises](checking-the-promises.md). What each independent check found, and trickles on crowded cores.
 - [Earlier checks](earlier-checks.md). Runs of the first router, on one machine and on seven.
 - [When a session opens](admission.md). Three rules in place of standbys, and what the model found in them.
 - [Backlogs on narrow paths](backlogs-on-narrow-paths.md). A status in every packet, and a trickle that kept its turn.

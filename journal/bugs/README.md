@@ -276,7 +276,7 @@ A bug is fixed unless it is [listed above](#open).
 
 ### N: found by the check of the promises
 
-[The promises](../../docs/promises.md) describe them all. Those that have no file here were mended as sequels above.
+[The checks](../checking-the-promises.md#bugs-that-the-check-found) describe them all. Those that have no file here were mended as sequels above.
 
 - [N2: a term that began under a wrong clock came back at every start](n2-term-after-clock-step.md)
 - [N3: a quiet stream gave receipts under a retired key](n3-receipt-after-rotation.md)

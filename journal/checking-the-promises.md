@@ -1,0 +1,201 @@
+# Checking the promises
+
+What each independent check of [the promises](../docs/promises.md) found, from 96a3072 on. That of 67ab14d was the first whole one of the code across paths, the links that start on QUIC, and groups.
+It found no loss. Its failures were all slow refills or trickles on crowded cores.
+
+## The check of 67ab14d
+
+Seeds were from 70000. All but the runs with 600 relays shared the machine with compilers, at a load average of 100 to 380.
+
+| what showed | figures |
+|---|---|
+| 600 relays under `scapegoat`, after a pause of the receiver for 20 s | From 60 to 80 s later the p99 was 14.4 s, with a gap of 4.6 s. It passed, because the rule asks only for the rate, and it was catching up at 64,890 a second. Without `scapegoat` the p99 was 211 ms |
+| `shown-not-saved` | One copy for over 90 s, on two honest relays and 80 Mbit/s, while the live stream mostly kept up. The record was clean |
+| `lossy-siege` | A refill of some 800 MB had not ended after 90 s. The record was clean |
+| storm 70004, three members | With all 54 relays healed, messages of 64 KiB and a window of 2 MiB, the fast router saved 1 to 4 a second for 80 s. A refill of 29 MB took 90 s. The guarantee then carried three times as much |
+| storm 70010, three members | With all 73 relays healed and a window of 100 messages, 50 MB were not refilled in 52 s. The seed was void twice, and held with 212 s of peace |
+| members that restart in turn, at 2,000 messages of 100 bytes a second | After a handover and 4 s of silence the sender reported `trickle` for 55 s, until the script gave up. The guarantee did not take over, and the stream was not read back |
+| a member that restarts | It logs `group_waits` as an error for about a second, and advises to replace or excuse members that are well |
+
+**The trickle can be had without load.** Stop each process of a mesh with two relays for 0 to 500 ms, let it run for 4 ms, and so on. The stream then saved about 300 of 2,000 messages a second, in one play.
+How much of that is the short share of CPU was not measured. The first guess was that late relays suffice, and was wrong: with only those stopped, for up to 1.6 s at a time, the stream kept up.
+
+**`healed-path` never hung.** It had run out of time in several checks. It simulates 300 s of 600 relays, which takes 6.5 minutes of one core, and took 18 on crowded ones.
+
+**Two scripts pass without reaching their bug.** `unread-anchor-passes-a-backup` deletes the receiver's anchor, which now stops the stream by itself. `go-back-after-move` calls `reinstate` with no flag, which is refused, and
+passes all the same. `site-lost` covers the second.
+
+## Earlier checks
+
+| check | commit | result |
+|---|---|---|
+| storms of groups, seeds from 65100; the three drills of groups | up to 4147f9b | 21 seeds held with three members and 2 with five, and none failed. On overloaded cores 15 of 41 plays were void. The drills passed |
+| 600 relays at the full rate; storms; the drills; the scripts; promise 4 in the simulator. Seeds from 65000 | c790ce3 | **1 of 4**, 24 of 24, **8 of the 15 played**, 39 of 44 and 28 of 28, on a busy machine. No loss or wrong answer. [The journal](groups-in-the-rigs.md#the-check-of-c790ce3) has each failure |
+| 600 relays at the full rate; storms; the drills; promise 4 in the simulator. Seeds from 64000 | 93d6ace | 4 of 4, 24 of 24, 36 of 36 and 28 of 28, each at its first play. An author ran these |
+| storms, seeds 62000 to 62059; the trial, from seed 62,000,000; planted bugs | 0b40885 | 60 of 60, 20,000 of 20,000 and 14 of 14. [The journal](checking-format-4.md) has the scripts, and the plays that failed |
+| 600 relays at the full rate, seed 12000 | d33223a | 4 of 4 cases hold, at the first play. An author ran this, and the next three |
+| the trial, from seed 20,000,000; `chaos --whole`, from seed 200,000 | d33223a | 20,000 of 20,000 and 2,000 of 2,000 |
+| 330 s of each fuzz target, on crowded cores | d33223a | 18 of 19 found nothing. `spread` found [a fault of its own bench](bugs/t1-unanswered-dial.md), and nothing in 330 s after that was mended |
+| the model's long cases | 0645954 | 3 of 3. The model has not changed since |
+| storms, seeds 12000 to 12059 | d33223a | 60 of 60 plays, with 2,026,333 messages and 4,459 faults, no violation, and no gap above 15.9 s. The cores were overloaded, and the data in memory |
+| storms of machines, seeds 12500 to 12529 | d33223a | 55 of 57 plays held, with 582,980 messages and 3,801 faults in all. By a slip 27 seeds were played twice, side by side, and each seed held at least once. In one play of seed 12525 the receiver found its config empty, probably while the rig rewrote it. In one of seed 12506 the sender lost its anchor, and was restored from a live backup that had the last file's tag without that file. It stopped as damaged, which by the files is [what is left of S4](bugs/s4-backup-with-a-gap.md). That was not repeated. Neither lost a saved message or gave a wrong answer as far as it ran |
+| the same with passing read errors, seeds 12600 to 12611 | d33223a | 12 of 12 plays held, where a stop or a loss that ends with the errors is excused |
+| the drills; the scripts of the known bugs; promise 4 in the simulator, seed 12000 | d33223a | 36 of 36, 44 of 44 and 28 of 28, each at its first play |
+| the scripts of promises, and of the bugs that testers have found since | d33223a | one play each. All pass but eight, which show what is left of W1 (two), W2, W7, W8, W11, S3 and S4. One more of W2 passes by its own rule, with both ends stopped. Not played: those of N34, N36, G4 and G7 that need a changed relay, the one that deletes the exclusions and fails in its setup, and those of narrow lines on QUIC and of the hold to TCP. What is left of S1 and N17 did not show |
+| storms, seeds 10000 to 10059 | 0645954 | 62 plays with 1,561,705 messages and 4,895 faults, no violation, and no gap above 12.1 s. The cores were overloaded, and the data in memory. In two plays a refill had not ended when the other disk was due to go. Their seeds then held with a longer peace |
+| storms of machines, from seed 10500 | 0645954 | 33 of 34 plays held, with 369,654 messages and 2,240 faults in all. So did two plays of N40's seed. Seed 10529 stopped, with a restored sender beside a receiver that had lost its anchor, which is [a known cost](bugs/w1-standby-on-a-backup.md) if the sender had unsaved messages. Three more plays of it held |
+| the same with passing errors of reads, opens and listings at both ends, seeds 10600 to 10619 | 0645954 | 19 of 20 plays held, where a stop or a loss that ends with the errors is excused. One showed N45 |
+| the drills | 0645954 | 27 of 36 passed on overloaded cores. The other nine ran out of time, and passed at a second play on free cores. In a full play on those, 35 passed. The other is N44, which failed in 1 of 18 further plays that were recorded |
+| the scripts of the known bugs; promise 4 in the simulator, seed 10000 | 0645954 | 44 of 44 and 28 of 28, each at its first play |
+| the scripts of promises, and of the bugs that testers have found since | 0645954 | all pass but those of what is left of W1, W7, W8, W11, S1, S3, S4 and N17. One each of P50 and P122 failed on overloaded cores, and passed on free ones. One played a pipeline that the guide no longer has, and one left its reader too little time. Mended copies pass. One that deletes the exclusions failed in its setup, as before. Those that need a changed relay, as for N34, N36, G4 and G7, were not played. New scripts showed N45 to N52. Two new finds against promise 4, of old beacons in a rotation and of narrow lines on QUIC, were not played again, and the rows lack them |
+| storms, seeds 9800 to 9817 | e7ea431 | no violation. On overloaded cores 8 of 22 plays were void, which left four seeds without a verdict. An author replayed those on a quiet machine, and they held |
+| the drills; promise 4 in the simulator, seed 9900; the trial, from seed 18,000,000 | e7ea431 | 36 of 36, 28 of 28 and 20,000 of 20,000, each at its first play. An author ran these |
+| 600 relays at the full rate, seed 9700 | 3235d06 | 4 of 4 cases hold, at the first play, beside some other load. An author ran it. |
+| 600 relays at the full rate, seed 9000 | 6990b8f | 4 of 4 cases hold, at the first play, on a quiet machine |
+| the drills | 6990b8f | 35 of 36 pass, in one play, on a busy machine but ahead of its other work. The other is N44 |
+| storms, seeds 9000 to 9059 | 6990b8f | 69 plays with 2,290,509 messages and 5,282 faults, no violation, and no gap above 10.6 s. The cores were overloaded, and the data in memory. In 9 plays a refill had not ended when the other disk was due to go. Their seven seeds then held with a longer peace. The two that needed the longest held with the shortest on freer cores |
+| storms of machines, seeds 9500 to 9541 | 6990b8f | now also with read errors, too few file descriptors, changed settings and rotations. Of 43 plays, 42 held, with over 370,000 messages and 2,400 faults. One failed by the rig's own fault, and its seed then held. Six plays of N40's seed held too |
+| the scripts of the known bugs | 6990b8f | 44 of 44 pass, five at their second play: four had a broken copy of grpcio, and that of G4 ran out of time on crowded cores |
+| promise 4 in the simulator, seed 9000 | 6990b8f | 28 of 28 cases hold |
+| the scripts of promises, and of N11 to N33 and N37 to N39 | 6990b8f | all pass but those of what is left of W1, N31, N37 and N39, and one of P122. Two of the example consumer, and those of N34 and N36, were not played. New scripts found N41 to N43 |
+| 600 relays at the full rate, seed 8500; promise 4's simulated cases, seed 8500; the drills | 6bd110b | 4 of 4, 28 of 28 and 36 of 36, each at its first play, on a quiet machine. An author ran these. N35 did not show |
+| storms, from seed 8400 | 3642f34 | seeds 8400 to 8435: 41 plays with 1,096,774 messages and 3,535 faults, no violation, and no gap above 18.1 s. The cores were overloaded, and the data in memory. In 5 plays a refill had not ended when the other disk was due to go. Their three seeds then held with a longer peace, two only with the longest |
+| storms of machines, from seed 9400 | 3642f34 | more often with a standby. Of 40 plays, with 357,344 messages and 2,300 faults, 39 held. One found N40. None lost a message or gave a wrong answer |
+| the scripts of the known bugs | 3642f34 | 43 of 44 pass. That of G4 ran out of time on an unoptimized simulator |
+| the scripts of N19 to N34, N36 and N37, and of their sequels | 3642f34 | 39 of 41 plays pass. The others show what is left of N31 and N37. Those of N34 and N36 say little on overloaded cores. N35, the simulated cases of promise 4 and the drills were not played again |
+| storms, seeds 8000 to 8059 | 9c99fd2 | 64 plays with 1,752,144 messages and 5,025 faults, no violation, and no gap above 9 s. In 4 plays, on overloaded cores, a refill had not ended when the other disk was due to go. They count only up to there, and their seeds then held with a longer peace |
+| storms of machines | 9c99fd2 | a new rig, with full, failing and slow disks, and without rotations and upgrades. Of 131 plays, 126 held, with 1,299,898 messages and 7,598 faults. One found N23 and one N31. Three failed by the rig's own fault: a race in its producer, and twice a backup of a fenced machine that it had not reinstated |
+| the scripts of the known bugs | 9c99fd2 | 43 of 44 pass. The other is that of G4, which needs the simulator and was not played. It showed G4 at c69c06f |
+| the scripts of promises, written anew | 9c99fd2 | all pass but those of P50 |
+| the cases of N11 to N18, written anew | 9c99fd2 | each passes. What is left of W1, N11 and N17 still shows |
+| the scripts of N19 to N34, N36 and N37 | 9c99fd2 | each shows its bug. Those of N33, N34, N36 and N37 were played only by whoever found them |
+| promise 4 in the simulator, seed 6200 | 34a9cb0 | 18 of 28 cases hold |
+| 600 relays at the full rate, seed 8000 | 9c99fd2 | 3 of 4 cases hold, on a busy machine and with the data in memory. The fourth is N35. At 34a9cb0 all held, on seed 6200 |
+| the drills | 9c99fd2 | 35 of 36 pass, on a busy machine but ahead of its other work. [Every play is listed](#every-play-of-the-drills) |
+
+## Every play of the drills
+
+The plays of 0a0aa60 ran three at a time on four or six cores, which other work shared, and some were played twice as those came free. Those of 34a9cb0 and 152be61 had cores to spare, and those of 9c99fd2 and 6990b8f ran on a busy machine.
+`intruders` failed because it read payloads with line breaks, which `scree read` now refuses without `--long`. With that added by a wrapper, it passed at 34a9cb0 too. The two `after-pruning` drills failed as P57 says.
+Those of d33223a ran nine at a time on 30 cores. At 0645954 the first play was on overloaded cores, and the later ones on free cores. There and at 6990b8f, `twins-on-shared-links` failed by N44. Every other failure was a wait of 90 s for a refill or a read. For `shown-not-saved` up to 9c99fd2 that is [T2](bugs/t2-drills.md); for the rest overload is the likely cause, and was not proved to be the only one.
+
+| drill | 0a0aa60 | 34a9cb0 | 152be61 | 9c99fd2 | 6990b8f | 0645954 | d33223a |
+|---|---|---|---|---|---|---|---|
+| `bad-sectors` | 52 s | | 12 s | 13 s | 16 s | 73 s, then 19 s | 10 s |
+| `bit-rot` | **failed** in 129 s, then 89 s | | 20 s | 81 s | 23 s | 372 s, then 23 s | 29 s |
+| `choked-siege` | **failed** in 178 s | 45 s | 41 s | 63 s | 46 s | **failed** in 133 s, then 54 s, then 55 s | 58 s |
+| `crashes` | 24 s | | 15 s | 21 s | 16 s | 48 s, then 16 s | 14 s |
+| `cut-off` | 26 s, then 11 s | | 10 s | 10 s | 10 s | 13 s, then 11 s | 10 s |
+| `empty-after-pruning` | **failed** in 31 s, then 17 s | | 12 s | 19 s | 13 s | 27 s, then 12 s | 14 s |
+| `forgotten-names` | 210 s | | 42 s | 68 s | 57 s | 101 s, then 63 s | 78 s |
+| `full-disks` | 81 s, then 15 s | | 12 s | 14 s | 10 s | 58 s, then 10 s | 13 s |
+| `intruders` | **failed** in 1 s | **failed** in 0 s | 6 s | 8 s | 5 s | 13 s, then 6 s | 7 s |
+| `loss-below-the-sender` | 20 s | | 8 s | 14 s | 8 s | 30 s, then 8 s | 10 s |
+| `lossy-siege` | **failed** in 220 s | 34 s | 36 s | 44 s | 29 s | **failed** in 181 s, then 37 s, then 44 s | 50 s |
+| `million-names` | 373 s | | 95 s | 129 s | 106 s | 222 s, then 155 s | 123 s |
+| `missing-files` | **failed** in 105 s, then 17 s | | 7 s | 6 s | 8 s | 20 s, then 9 s | 10 s |
+| `named-readers` | **failed** in 101 s, then 26 s | | 14 s | 24 s | 15 s | **failed** in 178 s, then 15 s, then 18 s | 18 s |
+| `namesakes` | **failed** in 154 s | 81 s | 19 s | 66 s | 20 s | 54 s, then 41 s | 30 s |
+| `namesakes-in-python` | **failed** in 200 s | 50 s | 20 s | 59 s | 23 s | **failed** in 198 s, then 24 s, then 33 s | 31 s |
+| `old-after-pruning` | **failed** in 31 s, then 13 s | | 8 s | 9 s | 9 s | 10 s, then 11 s | 10 s |
+| `old-disks` | 99 s | | 15 s | 79 s | 19 s | **failed** in 220 s, then 14 s, then 17 s | 21 s |
+| `reader-ahead` | **failed** in 161 s | 28 s | 8 s | 94 s | 9 s | 82 s, then 19 s | 16 s |
+| `removal` | 10 s, then 8 s | | 7 s | 8 s | 6 s | 12 s, then 6 s | 7 s |
+| `rot-in-both-copies` | 32 s, then 3 s | | 3 s | 3 s | 3 s | 3 s, then 3 s | 3 s |
+| `rot-in-the-only-copy` | 12 s, then 5 s | | 3 s | 4 s | 5 s | 7 s, then 4 s | 5 s |
+| `rotation` | **failed** in 204 s | 53 s | 16 s | 34 s | 15 s | **failed** in 152 s, then 16 s, then 17 s | 20 s |
+| `rotation-in-siege` | **failed** in 247 s | 26 s | 32 s | 43 s | 30 s | 163 s, then 32 s | 42 s |
+| `second-loss-in-refill` | 97 s, then 31 s | | 8 s | 13 s | 14 s | 17 s, then 28 s | 37 s |
+| `shown-not-saved` | **failed** in 158 s, then **failed** in 166 s | **failed** in 174 s | **failed** in 211 s | **failed** in 220 s | 168 s | **failed** in 245 s, then 161 s, then 179 s | 155 s |
+| `siege` | **failed** in 206 s | 54 s | 18 s | 29 s | 23 s | 85 s, then 28 s | 19 s |
+| `site-lost` | **failed** in 110 s, then 7 s | | 8 s | 9 s | 6 s | 11 s, then 5 s | 5 s |
+| `stalled-clients` | 95 s, then 25 s | | 13 s | 14 s | 13 s | 49 s, then 13 s | 15 s |
+| `stolen-keys` | 23 s, then 12 s | | 13 s | 16 s | 10 s | 19 s, then 10 s | 11 s |
+| `twins-on-own-paths` | **failed** in 126 s | 47 s | 29 s | 144 s | 18 s | **failed** in 225 s, then 12 s, then 12 s | 35 s |
+| `twins-on-shared-links` | 8 s | | 4 s | 18 s | **failed** in 91 s | 20 s, then **failed** in 91 s | 8 s |
+| `twins-reinstated` | **failed** in 117 s | 33 s | 22 s | 135 s | 11 s | **failed** in 152 s, then 9 s, then 15 s | 13 s |
+| `two-empty-disks` | 6 s, then 1 s | | 1 s | 1 s | 1 s | 1 s, then 2 s | 1 s |
+| `two-old-disks` | 5 s, then 1 s | | 1 s | 1 s | 1 s | 2 s, then 2 s | 1 s |
+| `unsaved-outlasts-pruning` | 14 s, then 10 s | | 9 s | 8 s | 10 s | 13 s, then 9 s | 12 s |
+
+## Bugs that the check found
+
+The scripts of N1 to N10 pass at c69c06f. What is left of N5 and N8 is [in the journal](bugs/n8-abandoned-history.md).
+
+| | what happened at 96a3072 |
+|---|---|
+| N1 | A receiver that has stopped, on another stream's folder, takes a `Confirm` and prunes that folder on it. A higher one gets `UNAVAILABLE` for ever, so `scree confirm` waits in silence |
+| N2 | A relay that is convicted while the sender's clock is ahead is excluded anew at every restart, and gets no further term, until that date has come |
+| N3 | After the receiver's key is retired on a quiet stream, the sender still gives out that key's receipt, which `verify --charter` refuses |
+| N4 | The file that an endpoint is writing is removed or cut, or its whole folder is removed. Both ends go on reporting two copies, and all is lost with the other disk |
+| N5 | After both disks were rolled back, the receiver is restored from a backup of the dead history. Readers get its messages at saved positions: until the stream stops, or for good if the sender has pruned the seam |
+| N6 | A sender that is cut off prunes by settings that the receiver has changed since, and raises the receiver's floor. Damage there is neither mended nor reported |
+| N7 | Under `keep_seconds`, a receiver that starts with its clock ahead, or on files dated 1970, prunes messages that are seconds old |
+| N8 | As N5, at either end, with a dead history that is the longer. Both ends take it up and report good health, and saved messages are replaced |
+| N9 | A `.log` file of another stream is put into the receiver's folder, as from the wrong backup. Its messages are output at saved positions, and the status is healthy |
+| N10 | The receiver gets another stream's folder with a higher ballot. The sender is fenced, and stays so after the documented remedy |
+
+The next eight are of c69c06f. [The list of bugs](bugs/README.md) says what has become of them.
+
+| | what happened at c69c06f |
+|---|---|
+| N11 | As N8, with a sender that is killed within a second of a receipt. It drops those saved messages from its current disk, and takes up the dead history |
+| N12 | A running endpoint's anchor is removed, and the status stays healthy. Without its note, a backup and an empty disk reuse saved positions. Without its folder, the far end's next restart stops the stream |
+| N13 | Backups of different ages, with no restart between them, pass for a matching pair. Saved positions go to other messages, though both anchors have noted them |
+| N14 | An empty folder beside another stream's anchor stops both ends. The words blame the data folders, and the remedy does not work |
+| N15 | A displaced receiver ends a read before what was saved, after the sender has restarted on its current folder without its anchor |
+| N16 | A receiver that the sender has left, and that is not fenced, says that it is ready and healthy |
+| N17 | A displaced sender has stopped beside an emptied receiver, and the newest machine is started. The stopped one outbids and fences it in the midst of the refill. Both ends then report two copies, and saved messages as lost |
+| N18 | The receiver that refills an emptied sender is paused twice. The sender stays with a displaced one for good, and reports as lost what the first still has |
+
+The next are of 9c99fd2. N20 is what was left of N17. The rows above say how their cases went at 3642f34.
+
+| | what happened at 9c99fd2 |
+|---|---|
+| N19 | A standby starts on a backup of the last generation, and the far end has lost its data but not its anchor. Saved positions go to other messages, and both ends say that they are healthy |
+| N20 | A displaced sender returns while its successor refills the receiver, and that refill stands still for 5 s, as in a pause or a cut. The successor is fenced with the only copy, and readers are told that saved messages are lost |
+| N21 | A signal makes the Python reader skip a message |
+| N22 | A signal ends `scree read` in the midst of a line, and the consumer takes the cut command under its true mark |
+| N23 | A displaced receiver tells an `allow_behind` reader that the stream ends early, and that both ends have lost the rest |
+| N24 | An `allow_behind` read after a mark that the receiver cannot reach ends with OK |
+| N25 | After a crash in mid-commit, an `allow_behind` reader with a true mark is told that its position is pruned |
+| N26 | One end says that it is healthy, with two copies, while the other is empty and cannot write |
+| N27 | After both disks were rolled back, the sender calls saved messages never saved, and asks for them to be resent |
+| N28 | An idle endpoint whose anchor's disk has become read-only says that it is healthy |
+| N29 | A kill of the receiver can leave a whole segment's file, of which `keep_bytes` counts only the records |
+| N30 | After an overrule, a displaced sender's unsaved messages stop both ends as another history |
+| N31 | A live backup of the sender has missed a file that was sealed meanwhile, with unsaved messages. Restored in the same outage, it stops both ends, where an empty folder goes on |
+| N32 | A standby producer that never pauses is told neither that its messages are saved nor that they differ |
+| N33 | The Rust client never tries a name's second address if the first is silent |
+| N34 | Hostile neighbours take a relay to 140 MiB |
+| N35 | A minute after a pause of the receiver, 600 relays under `scapegoat` saved 5,271 messages a second of 40,000. That is one play on a busy machine, and was not traced |
+| N36 | One neighbour fills a relay's thread with short datagrams, for each of which parity is solved anew |
+| N37 | On a path with a round trip of over 3 s, a few live messages cut a refill to a tenth |
+
+| | what happened at 3642f34 |
+|---|---|
+| [N38](bugs/w7-crash-passes-for-a-restore.md) | The sender is killed as it moves its `.last` file, and an accepted message rots. It takes its folder for a backup, and drops all later accepted messages where it should stop. It names them as `unsaved_lost`. The case passes at 617d3c6 |
+| [N39](bugs/n17-only-sender-overtaken.md) | Both ends lack a range that they have yet to name as lost, and the only sender is killed as a session begins. It then stops until it is overruled, and says that another has served. At 617d3c6 that takes two such kills in a row |
+| N40 | With `fast_router = false`, a standby sender wins the stream beside one that is working, after pauses, restarts and disk faults. The receiver's lane still leads to the older one, and the newer never catches up. Nothing is saved for the 70 or 120 s that were watched, and the status blames the receiver's disk. Stopping the standby ended it. That is seed 9427 of the storms of machines, in 6 of 9 plays. It showed at 17df709 too. It was not traced, and has no test |
+
+| | what happened at 6990b8f |
+|---|---|
+| N41 | Reads of the only copy fail for 3 s, as in a refill, and no byte changes. Until a restart, readers are told that those messages are lost, and neither end warns of one copy |
+| N42 | One end's reads fail for a second. The scrubber condemns the rest of its pass, all of which is refilled beside the intact files. The disk fills, and the stream stands, also after a restart |
+| N43 | A folder is emptied under a running endpoint, which refills its log and reports two copies up to 30 s before it has put back its checkpoint and generation. If the other disk goes then and this end restarts, the stream stops, or the start advises to empty the only copy |
+| N44 | In `twins-on-shared-links` the twin can call a relay before the sender has. It then hears the receiver in that relay's answers, and takes over. The drill expects it to stay out. No answer was wrong |
+
+N44 still shows at 0645954, now and then. The mended drill waits for the twin to lose its neighbours, and one relay had kept it, because it had [dropped an inquiry](bugs/n44-dropped-inquiry.md). That has since been mended.
+
+| | what happened at 0645954 |
+|---|---|
+| N45 | While an end's reads fail, the scrubber replaces both copies of a small file by zeros before it writes them anew. After a kill in between, that end does not start, and advises to empty what may be the only copy |
+| N46 | A data folder goes back in time under a running endpoint: its disk is mounted late or returns, or a backup is copied over it. Both ends report two copies, but its checkpoint or generation stays old. If the other disk goes then and this end restarts, the stream stops |
+| N47 | The receiver's disk goes before a standby sender is refilled, and the first sender is started again. It gives up its batches after its checkpoint, which were saved and are the last copy |
+| N48 | A slow backup has a later confirmation than its log, and is restored again after a rollback. Both ends prune what the named reader never had |
+| N49 | A slow backup of the receiver has later `ties` than its checkpoint, and is restored after a rollback. Readers get a dead history's messages at saved positions |
+| N50 | A displaced sender that holds a namesake's unsaved message tells the producer whose message is saved `ALREADY_EXISTS` |
+| N51 | A Python reader that confirms for two names repeats only one. After a kill of a full receiver, nothing is saved |
+| N52 | After a rollback and the guide's remedy, the example consumer can fail at every start, on a command that it sets aside at a position where it once set aside another |
+
+The scripts of N45 to N52 pass at d33223a, and so does the drill of N44. What is left of N49 is [in the journal](bugs/w2-history-of-the-ties.md#what-is-left).
