@@ -16,5 +16,6 @@ A group's log also notes the roster and incarnation of its last session. That st
 No stored field and no byte of the receiver's status is new: one flag has become four values, and a group's anchor id had been unused.
 
 **Cost.** A group demands bookmarks needlessly if its roster changes, it has a cold election and the receiver forgets, all with no session between them.
+At first that went for a lone sender that grew meanwhile too, which the trial called a false alarm in 3 of 120 seeds. Growth now notes its roster.
 
 The tests are in `testing/trial/tests/groups/successors.rs`.

@@ -1,6 +1,9 @@
 //! What the far end remembers of a group. All of the group's own disks may be old, or those of retired machines.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use scree_base::Verified;
+
+use crate::roster::Roster;
 
 /// What a leader tells the far end in each session. It comes from [`Member::introduction`](crate::Member::introduction).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,6 +40,14 @@ pub struct Witness {
 pub struct Superseded {
     pub offered: u64,
     pub known: u64,
+}
+
+impl Introduction {
+    /// Of a group that has yet to be granted any incarnation.
+    pub fn first(roster: &Verified<Roster>) -> Introduction {
+        let root = *roster.signer().0.first_chunk().expect("it has 32");
+        Introduction { root, roster: roster.serial, incarnation: 0, needs_incarnation: true }
+    }
 }
 
 impl Witness {

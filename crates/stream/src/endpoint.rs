@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use scree_base::{Charter, Instant, Lane, NodeId, Rope, SecretKey, Verified};
+use scree_base::{Charter, Instant, Lane, NodeId, Rope, SecretKey, Signed, Verified};
 use scree_log::Disk;
 
 use crate::backfill::Keeper;
@@ -13,7 +13,7 @@ use crate::identity::Identity;
 use crate::recovery::anchored::Anchoring;
 use crate::recovery::tenure::Tenure;
 use crate::store::Recovered;
-use crate::{Done, Job, OpenError, Report, Settings, Store, Worker};
+use crate::{Done, Job, OpenError, Receipt, Report, Settings, Store, Worker};
 
 /// A [`Sender`](crate::Sender) or a [`Receiver`](crate::Receiver).
 ///
@@ -46,6 +46,14 @@ pub trait Machine: Endpoint + Sized {
     fn set_disk_failure(&mut self, failure: Option<String>);
     fn saved_position(&self) -> u64;
     fn is_stopped(&self) -> bool;
+
+    /// Of a sender that steps down. No producer has heard of a higher one.
+    fn last_receipt(&self) -> Option<Signed<Receipt>> {
+        None
+    }
+
+    /// Gives that to the leader of the very next term, which then needs none from the receiver to take requests.
+    fn inherit_receipt(&mut self, _: Instant, _: Signed<Receipt>) {}
 
     /// When it will have a commit without any further input.
     fn commit_due_at(&self) -> Option<Instant> {

@@ -82,7 +82,9 @@ pub fn run(seat: usize, addresses: &[SocketAddr], folder: &Path, rate: u32) -> R
         load.propose(&mut member);
         std::iter::from_fn(|| member.poll_transmit()).for_each(|transmit| transport.send(transmit));
         for (worker, jobs) in &workers {
-            member.poll_job(*worker).map_or(Ok(()), |job| jobs.send(job))?;
+            if let Some(job) = member.poll_job(*worker) {
+                jobs.send(job)?;
+            }
         }
     }
 }

@@ -120,7 +120,7 @@ impl Member {
             return;
         }
         if self.tick.is_multiple_of(HEARTBEAT_TICKS) {
-            self.others().for_each(|seat| self.send_status(seat));
+            self.send_soft_state();
         }
         if self.replica.leads() {
             self.tick_leader()
@@ -155,6 +155,11 @@ impl Member {
     /// Replaces what this member tells the others with each heartbeat. It is neither stored nor sure to arrive.
     pub fn set_soft_state(&mut self, state: Bytes) -> Result<(), Refusal> {
         (state.len() <= SOFT_STATE_BYTES_MAX).then(|| self.soft_state = state).ok_or(Refusal::Invalid)
+    }
+
+    /// Without waiting for the next heartbeat.
+    pub fn send_soft_state(&mut self) {
+        self.others().for_each(|seat| self.send_status(seat));
     }
 
     /// The newest that has come from a peer since it started. Empty if none has.

@@ -88,10 +88,9 @@ impl Member {
     pub fn introduction(&self) -> Introduction {
         let (roster, granted) = (&self.config.roster, self.replica.tail().end().granted);
         Introduction {
-            root: *roster.signer().0.first_chunk().expect("it has 32"),
-            roster: roster.serial,
             incarnation: incarnation_of(self.replica.term()).max(granted),
             needs_incarnation: granted == 0,
+            ..Introduction::first(roster)
         }
     }
 

@@ -14,7 +14,7 @@ impl Member {
         if let Some(reign) = &mut self.reign {
             reign.to_vouch = Some(point);
             self.replica.writes.vouch(point);
-            self.others().for_each(|seat| self.send_status(seat));
+            self.send_soft_state();
         }
     }
 

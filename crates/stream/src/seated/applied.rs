@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use scree_base::{decode, encode};
-use scree_group::{Entry, Kind, Point, Snapshot};
+use scree_base::{Verified, decode, encode};
+use scree_group::{Entry, Introduction, Kind, Point, Roster, Snapshot};
 
 use crate::batch::{Batch, whole_requests};
 use crate::checkpoint::Checkpoint;
@@ -161,8 +161,12 @@ impl Applied {
 
 impl Notes {
     /// Of a lone end that becomes a group.
-    pub fn of(lone: &Recovered) -> Notes {
-        let Recovered { term, lineage, anchor, .. } = *lone;
+    pub fn of(lone: &Recovered, roster: &Verified<Roster>) -> Notes {
+        let Recovered { term, lineage, mut anchor, .. } = *lone;
+        // It has brought its anchor along, so it is the machine that had the last session.
+        if anchor.partner.is_some() && !anchor.has_missed_sessions {
+            anchor.id = AnchorState::id_of_group(Introduction::first(roster));
+        }
         Notes { term, lineage, anchor, handoff: None, refusals: lone.retention.refusals.clone() }
     }
 

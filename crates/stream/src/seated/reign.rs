@@ -29,6 +29,7 @@ pub struct Reign<E> {
     /// Began after the machine had stopped.
     stop_check: Option<Read>,
     has_proposed_incarnation: bool,
+    pub has_inherited: bool,
     /// Only a new machine acts on an operator's order, or asks again for an incarnation that a new roster has voided.
     pub is_resigning: bool,
 }
@@ -48,6 +49,7 @@ impl<E: Machine> Reign<E> {
             introductions: Held(VecDeque::new()),
             stop_check: None,
             has_proposed_incarnation: false,
+            has_inherited: false,
             is_resigning: false,
         }
     }

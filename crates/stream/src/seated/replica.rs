@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use scree_base::{Charter, Instant, NodeId, SecretKey, Verified, decode, encode};
+use scree_base::{Charter, Instant, NodeId, SecretKey, Signed, Verified, decode, encode};
 use scree_group::{Config, Event, Member, Roster};
 use scree_log::Disk;
 
@@ -19,7 +20,7 @@ use crate::job::{GroupState, Outcome, Purpose, Task};
 use crate::limits::{GROUP_SLACK_BYTES, group_log_bytes_max};
 use crate::outbox::Outbox;
 use crate::recovery::tenure::Tenure;
-use crate::{Done, Endpoint, Job, OpenError, PortCall, Report, Settings, State, Store, Worker};
+use crate::{Done, Endpoint, Job, OpenError, PortCall, Receipt, Report, Settings, State, Store, Worker};
 
 pub struct Replica<E> {
     pub member: Member,
@@ -28,6 +29,8 @@ pub struct Replica<E> {
     applied: Applied,
     /// The index of the member's snapshot.
     compacted: u64,
+    /// Of the last term in which this member led.
+    farewell: Option<Farewell>,
     /// Whether each worker has a job.
     is_writing: bool,
     is_tending: bool,
@@ -39,6 +42,18 @@ pub struct Replica<E> {
     settings: Settings,
     rng: ChaCha20Rng,
 }
+
+/// What each member tells the others with its heartbeats.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct SoftState {
+    /// In which it leads, or 0.
+    term: u64,
+    saved_position: u64,
+    farewell: Option<Farewell>,
+}
+
+/// A term that is over, and its last receipt.
+type Farewell = (u64, Signed<Receipt>);
 
 enum Role<E> {
     Follower(Box<Keeper>),
@@ -56,8 +71,9 @@ impl<E: Machine> Replica<E> {
         seed: [u8; 32],
     ) -> Result<(Replica<E>, Store), OpenError> {
         let mut rng = ChaCha20Rng::from_seed(seed);
-        let (store, recovered, keeper) =
-            Store::open_member(E::END, disk, anchor, &settings, rng.random(), |lone| encode(&Notes::of(lone)))?;
+        let (store, recovered, keeper) = Store::open_member(E::END, disk, anchor, &settings, rng.random(), |lone| {
+            encode(&Notes::of(lone, &roster))
+        })?;
         let (key, log_bytes_max) = (identity.key.public().signing, group_log_bytes_max(&settings));
         let config = Config { key, roster, log_bytes_max, slack_bytes: GROUP_SLACK_BYTES };
         let mut replica = Replica {
@@ -65,6 +81,7 @@ impl<E: Machine> Replica<E> {
             role: Some(Role::Follower(keeper.into())),
             applied: Applied::default(),
             compacted: 0,
+            farewell: None,
             is_writing: false,
             is_tending: false,
             calls: VecDeque::new(),
@@ -101,6 +118,7 @@ impl<E: Machine> Replica<E> {
         if let Some(Role::Leader(reign)) = &mut self.role {
             reign.settle(now, &mut self.member, &self.applied);
         }
+        self.inherit_receipt();
         self.applied.save_through(self.saved_position());
         keeper_of(&mut self.role).exchange_with_peers(now, &mut self.member);
     }
@@ -125,11 +143,14 @@ impl<E: Machine> Replica<E> {
             }
             Event::Lead { term, .. } => self.lead(term),
             Event::StepDown => {
+                self.farewell = self.reign().and_then(|reign| Some((reign.term, reign.machine.last_receipt()?)));
                 let mut keeper = self.take_keeper();
                 keeper.follow();
                 self.role = Some(Role::Follower(keeper.into()));
                 self.note_refusals();
                 self.calls.push_back(PortCall::Follow);
+                self.renew_soft_state();
+                self.member.send_soft_state();
             }
             Event::Read(read) => self.reign_mut().expect("only a leader reads").confirmed = Some(read),
         }
@@ -166,15 +187,33 @@ impl<E: Machine> Replica<E> {
     /// A follower has it from the leader whose log it applies.
     fn saved_position(&self) -> u64 {
         let told = || {
-            let (term, position): (u64, u64) = decode(self.member.soft_state(self.member.leader()?)).ok()?;
-            (term == self.applied.point().term).then_some(position)
+            let SoftState { term, saved_position, .. } = decode(self.member.soft_state(self.member.leader()?)).ok()?;
+            (term == self.applied.point().term).then_some(saved_position)
         };
         self.reign().map(|reign| reign.machine.saved_position()).or_else(told).unwrap_or(0)
     }
 
+    /// A term has one leader. So if the terms follow on, nobody has had a higher receipt in between.
+    fn inherit_receipt(&mut self) {
+        let Some(Role::Leader(reign)) = &mut self.role else { return };
+        if E::END != NodeId::SENDER || reign.has_inherited {
+            return;
+        }
+        let farewell_of = |seat| decode::<SoftState>(self.member.soft_state(seat)).ok()?.farewell;
+        let mut farewells = (0..self.member.roster().seats.len()).filter_map(farewell_of);
+        let last = farewells.find(|&(term, _)| term == reign.term - 1);
+        reign.has_inherited = last.is_some() || reign.machine.last_receipt().is_some();
+        last.into_iter().for_each(|(_, receipt)| reign.machine.inherit_receipt(self.now, receipt));
+    }
+
+    fn renew_soft_state(&mut self) {
+        let (term, saved_position) = (self.reign().map_or(0, |reign| reign.term), self.applied.saved_point().position);
+        let state = SoftState { term, saved_position, farewell: self.farewell.clone() };
+        self.member.set_soft_state(encode(&state).into()).expect("it is short");
+    }
+
     fn tick(&mut self, now: Instant) {
-        let progress = (self.reign().map_or(0, |reign| reign.term), self.applied.saved_point().position);
-        self.member.set_soft_state(encode(&progress).into()).expect("it is short");
+        self.renew_soft_state();
         self.member.handle_timeout(now);
         if let Some(Role::Leader(reign)) = &mut self.role {
             reign.tick(&mut self.member);

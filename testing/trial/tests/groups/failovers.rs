@@ -75,6 +75,29 @@ fn a_new_sender_resends_before_it_has_heard_anything_and_gives_counts_only_after
     assert_eq!(guests_counts(&mut world).saved.seq, 1);
 }
 
+#[test]
+fn only_the_very_next_leader_inherits_the_counts_of_one_that_hands_over() {
+    let mut world = running([3, 3]);
+    let first = leader::<Sender>(&mut world);
+    accept_unsaved(&mut world);
+    world.senders.with_member(world.now, first, |member| member.hand_over(None).unwrap());
+    world.run_for(MOMENT).unwrap();
+    assert_ne!(leader::<Sender>(&mut world), first);
+    let Answer { accepted_through, refusal, .. } = guests_counts(&mut world);
+    assert_eq!((accepted_through, refusal), (1, None));
+
+    // The others cannot know what the heir calls saved.
+    let heir = leader::<Sender>(&mut world);
+    world.senders.isolate(&[heir]);
+    world.forward.weather.is_blocked = false;
+    world.run_until("a third leader", |world| world.senders.leader().is_some_and(|it| it != heir)).unwrap();
+    world.back.weather.is_blocked = true;
+    world.run_for(MOMENT).unwrap();
+    assert_eq!(guests_counts(&mut world).refusal.unwrap().reason, Reason::CatchingUp);
+    recover(&mut world);
+    assert_eq!(guests_output(&world), 1);
+}
+
 /// Mend 9.
 #[test]
 fn a_member_that_is_elected_again_writes_a_new_seam() {
