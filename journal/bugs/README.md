@@ -47,7 +47,6 @@ No test plays a dropper in the full `corvane` siege. Paths that [carry nothing](
 **Seen, and without a test:** on a crowded machine the stream can stay behind for 15 to over 40 s after an outage, and a refill can trickle for minutes. 5d7c667 does the latter too.
 
 **Seen with twins:** after a takeover, a restart of the receiver can leave the mesh at a trickle for a minute, so that two `twins` drills run out of time. It trickled at 5d7c667 too.
-Of two running copies of one receiver, anchor included, a restarted sender can dismiss the current one and then stop beside the other. That has no test.
 
 ## What the fixes cost
 

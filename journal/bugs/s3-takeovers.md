@@ -31,3 +31,8 @@ It no longer [keeps out a sender that works](n40-two-senders-without-the-fast-ro
 A dead clone's claim holds the stream up for 5 s. A takeover at another address needs the office. The receiver's status names its stream and its last agreement.
 
 **Attacked.** The scripts pass. A reading for replayed and held-back statuses found no way to fence a lone sender or receiver.
+
+## Sequel: a restarted sender dismissed the current receiver
+
+Two copies of one receiver ran, anchor included. A restarted sender met the older first, dismissed the other as that one's predecessor, and then found that it could not go on with the older.
+It now dismisses a copy only once its session with the other is open. `a_restarted_sender_that_meets_the_older_copy_first...` in `recovery/admission.rs` failed without that.

@@ -40,7 +40,7 @@ pub struct Index {
 
 impl Casebook {
     pub fn open(disk: Arc<dyn Disk>, volume_cases_max: usize, now_unix_s: u64) -> io::Result<Casebook> {
-        let last = last_volume(&disk.list()?);
+        let last = last_volume(&disk.list_unsealed()?);
         let shelved_volumes = (last + 1).saturating_sub(VOLUMES_IN_MEMORY);
         let mut index = Index { disk, shelved_volumes, running: Vec::new(), recent: Vec::new() };
         for number in shelved_volumes..last {

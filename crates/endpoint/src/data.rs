@@ -53,7 +53,7 @@ fn admit_if_empty(path: &Path) -> io::Result<()> {
 
 /// Opens the endpoint's anchor, and makes it ready for a data folder of an earlier format.
 pub fn lock_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Folder> {
-    let (path, files) = (anchor_path(config)?, data.list().context("cannot list the data folder")?);
+    let (path, files) = (anchor_path(config)?, data.list_unsealed().context("cannot list the data folder")?);
     let anchor = Folder::lock_lasting(&path).context(UNUSABLE_ANCHOR)?;
     upgrade::check_room(config, &path, is_earlier(&files))?;
     if is_earlier(&files) {
@@ -64,14 +64,15 @@ pub fn lock_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Folder> {
 
 /// The anchor that a member still has from its time as a lone end, if any.
 pub fn lock_former_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Option<Arc<dyn Disk>>> {
-    let has_one = anchor_path(config)?.is_dir() || is_earlier(&data.list().context("cannot list the data folder")?);
+    let has_one =
+        anchor_path(config)?.is_dir() || is_earlier(&data.list_unsealed().context("cannot list the data folder")?);
     Ok(if has_one { Some(Arc::new(lock_anchor(config, data)?)) } else { None })
 }
 
 /// Like [`lock_anchor`], for an operator's command. Outside the unit, that could move the anchor to where the
 /// endpoint cannot write.
 pub fn lock_used_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Arc<dyn Disk>> {
-    let files = data.list().context("cannot list the data folder")?;
+    let files = data.list_unsealed().context("cannot list the data folder")?;
     if is_earlier(&files) && upgrade::has_anchor(&files) {
         bail!("the anchor is still in the data folder; start the endpoint once, which moves it");
     }
@@ -121,7 +122,7 @@ pub fn open_stream<T>(data: &dyn Disk, mut open: impl FnMut() -> Result<T, OpenE
 }
 
 pub fn note_format(data: &dyn Disk) -> io::Result<()> {
-    data.list().map(|files| mark(data, &files, FORMAT))
+    data.list_unsealed().map(|files| mark(data, &files, FORMAT))
 }
 
 /// Whether an endpoint would start on its data folder and its anchor, which may be in use or may not exist yet.
@@ -139,14 +140,14 @@ pub fn check_data(config: &Config, charter: &Verified<Charter>) -> Result<()> {
 
 /// What [`claim`] would say of a member's folder.
 pub fn check_claim(data: &dyn Disk, charter: &Verified<Charter>) -> Result<()> {
-    check(&data.list().context("cannot list the data folder")?, charter)
+    check(&data.list_unsealed().context("cannot list the data folder")?, charter)
 }
 
 /// Checks the folders, and notes the charter in both. A member has no anchor.
 pub fn claim(data: &dyn Disk, anchor: Option<&dyn Disk>, charter: &Verified<Charter>) -> Result<()> {
     let anchored = anchor.map_or(Ok(Vec::new()), |anchor| or_if_gone(anchor.list(), Vec::new()));
     let anchored = anchored.context("cannot list the anchor's folder")?;
-    let files = data.list().context("cannot list the data folder")?;
+    let files = data.list_unsealed().context("cannot list the data folder")?;
     check(&[&files[..], &anchored].concat(), charter)?;
     mark(data, &files, &serials::note(charter));
     anchor.into_iter().for_each(|anchor| mark(anchor, &anchored, &serials::note(charter)));

@@ -54,7 +54,7 @@ pub fn has_anchor(files: &[String]) -> bool {
 
 /// Format 3 kept the anchor in the data folder if it could write nowhere else. One that is outside too is the later.
 pub fn move_anchor(data: &Arc<dyn Disk>, anchor: &dyn Disk) -> io::Result<()> {
-    let files = data.list()?;
+    let files = data.list_unsealed()?;
     let present: Vec<&str> =
         OTHERS.into_iter().chain(RECORD).filter(|name| files.iter().any(|it| it == name)).collect();
     if present.is_empty() {

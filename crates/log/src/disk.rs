@@ -10,6 +10,11 @@ pub(crate) const PAGE_BYTES: usize = 4096;
 /// One flat folder. A change of names may be undone by a power cut until [`Disk::sync`] has returned.
 pub trait Disk: Send + Sync {
     fn list(&self) -> io::Result<Vec<String>>;
+    /// It may leave out the sealed segments, of which there can be millions. Among so many, a file that another
+    /// program has added may take minutes to show.
+    fn list_unsealed(&self) -> io::Result<Vec<String>> {
+        self.list()
+    }
     /// Opens for reading and writing, and makes an empty file if there is none.
     fn create(&self, name: &str) -> io::Result<Box<dyn File>>;
     /// Opens for reading and writing.

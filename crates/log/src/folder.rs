@@ -1,14 +1,17 @@
 //! The real disk.
 
+use std::ffi::OsString;
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{PoisonError, RwLock, RwLockReadGuard};
+use std::sync::{Mutex, PoisonError, RwLock, RwLockReadGuard};
 
 use rustix::fs::{AtFlags, OFlags, Statx, StatxFlags};
 
 use crate::disk::PAGE_BYTES;
+use crate::listing::{Listing, is_unsealed};
+use crate::lock::lock;
 use crate::{Disk, File, Syncing};
 
 /// A folder that no other process is using.
@@ -16,6 +19,7 @@ pub struct Folder {
     path: PathBuf,
     /// Holds the lock, which the kernel releases however the process ends.
     handle: RwLock<fs::File>,
+    listing: Mutex<Listing>,
     is_made_again: bool,
     admit: fn(&Path) -> io::Result<()>,
 }
@@ -23,7 +27,13 @@ pub struct Folder {
 impl Folder {
     /// Makes the folder if there is none.
     pub fn lock(path: &Path) -> io::Result<Folder> {
-        Ok(Folder { path: path.to_owned(), handle: take(path)?.into(), is_made_again: false, admit: |_| Ok(()) })
+        Ok(Folder {
+            path: path.to_owned(),
+            handle: take(path)?.into(),
+            listing: Mutex::default(),
+            is_made_again: false,
+            admit: |_| Ok(()),
+        })
     }
 
     /// The same, for a user that can put all of its files back. If the folder is removed, the next new file makes it again.
@@ -57,6 +67,7 @@ impl Folder {
             if is_stale(&handle) {
                 (self.admit)(&self.path)?;
                 *handle = take(&self.path)?;
+                *lock(&self.listing) = Listing::default();
             }
         }
         Ok(())
@@ -122,12 +133,21 @@ fn make_private(folder: &fs::File) -> io::Result<()> {
 
 impl Disk for Folder {
     fn list(&self) -> io::Result<Vec<String>> {
-        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+        let text = |name: OsString| name.into_string().unwrap_or_else(|odd| odd.to_string_lossy().into_owned());
+        let names = fs::read_dir(&self.path)?.map(|entry| Ok(text(entry?.file_name())));
+        let names = names.collect::<io::Result<Vec<String>>>()?;
+        let unsealed = names.iter().filter(|name| is_unsealed(name)).cloned().collect();
+        lock(&self.listing).note_listed(&self.path, unsealed, names.len()).map(|()| names)
+    }
+
+    fn list_unsealed(&self) -> io::Result<Vec<String>> {
+        let remembered = lock(&self.listing).unsealed(&self.path);
+        remembered.unwrap_or_else(|| self.list())
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
         self.follow_path()?;
-        self.open_to_write(name, true)
+        self.open_to_write(name, true).inspect(|_| lock(&self.listing).note_made(name))
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
@@ -151,7 +171,7 @@ impl Disk for Folder {
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         self.follow_path()?;
-        fs::rename(self.path.join(from), self.path.join(to))
+        fs::rename(self.path.join(from), self.path.join(to)).map(|()| lock(&self.listing).note_made(to))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -272,6 +292,18 @@ mod tests {
             let read = file.read_at(offset as u64, &mut buffer).unwrap();
             assert_eq!(buffer[..read], content[offset.min(10_000)..(offset + bytes).min(10_000)]);
         }
+    }
+
+    #[test]
+    fn a_large_folder_knows_its_other_names_without_a_listing() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (folder, path) = (Folder::lock(scratch.path()).unwrap(), |name: &str| scratch.path().join(name));
+        ["kept", "removed", "renamed"].iter().for_each(|name| drop(folder.create(name).unwrap()));
+        (0..crate::listing::FILES_MIN).for_each(|it| fs::hard_link(path("kept"), path(&format!("{it}.log"))).unwrap());
+        folder.list().unwrap();
+        fs::remove_file(path("removed")).unwrap();
+        folder.create("made").and_then(|_| folder.rename("renamed", "new")).unwrap();
+        assert_eq!(folder.list_unsealed().unwrap(), ["kept", "made", "new"]);
     }
 
     #[test]

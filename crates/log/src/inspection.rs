@@ -1,6 +1,6 @@
 //! Looking into a log's files, apart from reading the stream.
 
-use std::collections::BTreeSet;
+use std::collections::HashSet;
 use std::io::{self, ErrorKind};
 
 use crate::segment::{Segment, SegmentId};
@@ -27,7 +27,7 @@ impl Log {
     pub fn notice_missing_files(&self) -> io::Result<usize> {
         let is_held = |segment: &Segment| segment.sealed && !segment.damaged.gaps_in(segment.span()).is_empty();
         let sealed: Vec<Segment> = self.newest_first().filter(is_held).collect();
-        let names: BTreeSet<String> = self.disk().list()?.into_iter().collect();
+        let names: HashSet<String> = self.disk().list()?.into_iter().collect();
         for segment in sealed.iter().filter(|segment| !names.contains(&segment.sealed_name())) {
             // A cursor makes sure, since the file may have been renamed since.
             Cursor::of_writer(self, segment.id.writer()).survey(segment.span(), |_| Ok(()))?;

@@ -14,6 +14,7 @@ mod disk;
 mod folder;
 mod index;
 mod inspection;
+mod listing;
 mod lock;
 mod log;
 mod open_files;

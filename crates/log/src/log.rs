@@ -6,6 +6,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::index::Index;
+use crate::listing::is_unsealed;
 use crate::lock::lock;
 use crate::recovery::recover;
 use crate::segment::{Segment, SegmentId, open_name, salt_of_unsealed_name};
@@ -50,25 +51,24 @@ impl Log {
     ) -> io::Result<Log> {
         let (mut index, mut has_unreadable_end, mut doubted) = (Index::default(), false, Vec::new());
         let (mut names, mut unread_through) = (disk.list()?, 0);
+        let sealed = names.extract_if(.., |name| !is_unsealed(name)).filter_map(|it| Segment::from_sealed_name(&it));
+        let mut segments: Vec<Segment> = sealed.collect();
         names.sort_unstable();
         for name in names {
-            let segment = match salt_of_unsealed_name(&name) {
-                Some(salt) => {
-                    let recovery = recover(&*disk, &name, salt, |unvouched| is_in_doubt(salt, unvouched))?;
-                    has_unreadable_end |= recovery.has_unreadable_end;
-                    let last = recovery.segment.as_ref().filter(|_| recovery.has_read_errors).map_or(0, |it| it.last);
-                    unread_through = if recovery.may_go_further { u64::MAX } else { unread_through.max(last) };
-                    doubted.extend(recovery.segment.iter().filter(|_| !recovery.has_read_errors).map(|it| it.id));
-                    recovery.segment
-                }
-                None => Segment::from_sealed_name(&name),
-            };
-            let Some(segment) = segment else { continue };
-            if let Some(twin) = index.get(segment.id).filter(|twin| twin.sealed_name() != segment.sealed_name()) {
-                return Err(two_versions(twin, &segment));
-            }
-            index.insert(segment);
+            let Some(salt) = salt_of_unsealed_name(&name) else { continue };
+            let recovery = recover(&*disk, &name, salt, |unvouched| is_in_doubt(salt, unvouched))?;
+            has_unreadable_end |= recovery.has_unreadable_end;
+            let last = recovery.segment.as_ref().filter(|_| recovery.has_read_errors).map_or(0, |it| it.last);
+            unread_through = if recovery.may_go_further { u64::MAX } else { unread_through.max(last) };
+            doubted.extend(recovery.segment.iter().filter(|_| !recovery.has_read_errors).map(|it| it.id));
+            segments.extend(recovery.segment);
         }
+        segments.sort_unstable_by_key(|segment| (segment.id, segment.last));
+        let are_twins = |pair: &&[Segment]| pair[0].id == pair[1].id && pair[0].sealed_name() != pair[1].sealed_name();
+        if let Some(twins) = segments.windows(2).find(are_twins) {
+            return Err(two_versions(&twins[0], &twins[1]));
+        }
+        segments.into_iter().for_each(|segment| index.insert(segment));
         disk.sync()?;
         let spares = Spares::new(disk.clone(), segment_bytes, seed, origin);
         Ok(Log(Arc::new(Shared {

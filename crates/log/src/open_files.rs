@@ -22,7 +22,7 @@ pub struct BadFile {
 impl OpenFiles {
     pub fn of(log: &Log) -> io::Result<OpenFiles> {
         Ok(OpenFiles {
-            salts: log.disk().list()?.iter().filter_map(|name| salt_of_open_name(name)).collect(),
+            salts: log.disk().list_unsealed()?.iter().filter_map(|name| salt_of_open_name(name)).collect(),
             offset: 0,
         })
     }

@@ -13,9 +13,6 @@ use crate::{Disk, File, Span, Spans, salvage};
 pub fn unvouched(disk: &dyn Disk) -> io::Result<Vec<u64>> {
     let names = disk.list()?;
     let mut vouched = BTreeMap::<Writer, Spans>::new();
-    for segment in names.iter().filter_map(|name| Segment::from_sealed_name(name)) {
-        vouched.entry(segment.id.writer()).or_default().insert(segment.span());
-    }
     let mut kept = Vec::new();
     for (name, salt) in names.iter().filter_map(|name| Some((name, salt_of_unsealed_name(name)?))) {
         let Scan { traces, bad_until, .. } = scan(disk.open(name)?, salt)?;
@@ -29,6 +26,10 @@ pub fn unvouched(disk: &dyn Disk) -> io::Result<Vec<u64>> {
             vouched.entry(writer).or_default().insert(Span::new(span.first, synced));
             kept.push((writer, span));
         }
+    }
+    let first_kept = kept.iter().map(|(_, span)| span.first).min().unwrap_or(u64::MAX);
+    for segment in names.iter().filter_map(|name| Segment::from_sealed_name(name)).filter(|it| it.last >= first_kept) {
+        vouched.entry(segment.id.writer()).or_default().insert(segment.span());
     }
     // A commit that failed in one file may have been written again, and vouched for, in another. Another start may
     // have put other messages there.

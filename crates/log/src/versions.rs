@@ -6,14 +6,18 @@ use std::io;
 
 use crate::record::Scanner;
 use crate::recovery::{Contents, contents};
-use crate::segment::{Segment, salt_of_unsealed_name, split_version, with_version};
+use crate::segment::{Segment, salt_in, salt_of_unsealed_name, split_version, with_version};
 use crate::{Disk, Spans};
 
 /// Drops each version of a file that has nothing which cannot be read in a later one. Any others get names under which
 /// the log can hold them side by side, since they agree wherever they overlap.
 pub fn drop_earlier_versions(disk: &dyn Disk) -> io::Result<()> {
+    // Nearly all have one name, and there may be millions, so the others are found before any name is checked in full.
+    let mut names = Vec::from_iter(disk.list()?.into_iter().filter_map(|name| Some((salt_in(&name)?, name))));
+    names.sort_unstable_by_key(|&(salt, _)| salt);
+    let repeated = names.chunk_by(|one, next| one.0 == next.0).filter(|alike| alike.len() > 1).flatten();
     let mut files = BTreeMap::<u64, Vec<String>>::new();
-    for name in disk.list()? {
+    for (_, name) in repeated.cloned() {
         let sealed = Segment::from_sealed_name(&name).map(|segment| segment.id.salt);
         if let Some(salt) = sealed.or(salt_of_unsealed_name(&name)) {
             files.entry(salt).or_default().push(name);

@@ -60,7 +60,7 @@ impl Doubt {
     }
 
     fn named(&self) -> io::Result<Vec<u64>> {
-        Ok(self.disk.list()?.iter().filter_map(|name| name.strip_suffix(SUFFIX)?.parse().ok()).collect())
+        Ok(self.disk.list_unsealed()?.iter().filter_map(|name| name.strip_suffix(SUFFIX)?.parse().ok()).collect())
     }
 }
 

@@ -32,7 +32,7 @@ pub fn grow_if_lone(
     let anchored = anchored.map_err(OpenError::UnreadableAnchor)?;
     let has_served = ["anchor", "session"].iter().any(|register| has_register(&anchored, register));
     let anchor = anchor.filter(|_| has_served && !anchored.iter().any(|name| name == RETIRED));
-    let may_be_lone = has_register(&disk.list()?, REPLACED[0]) || anchor.is_some();
+    let may_be_lone = has_register(&disk.list_unsealed()?, REPLACED[0]) || anchor.is_some();
     if may_be_lone && !scree_group::is_founded(disk.clone())? {
         // Without an anchor it is new, or a backup from before the group. That is an old disk like any other.
         let blank = || Arc::new(SimDisk::default()) as Arc<dyn Disk>;
@@ -45,7 +45,7 @@ pub fn grow_if_lone(
 
 /// Only once no earlier program would start here.
 pub fn remove_leftovers(disk: &dyn Disk) -> io::Result<()> {
-    let names = disk.list()?;
+    let names = disk.list_unsealed()?;
     if has_register(&names, REPLACED[0]) && names.iter().any(|name| name == FORMAT) {
         milestone::remove_all(disk)?;
         REPLACED.iter().rev().try_for_each(|name| Register::discard(disk, name))?;

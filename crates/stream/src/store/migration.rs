@@ -65,7 +65,7 @@ pub fn receivers_floor(shared_floor: u64, held: &Spans) -> u64 {
 
 /// Removes the files that only earlier programs need, if none of those would start here. The stamps must be stored.
 pub fn remove_leftovers(disk: &dyn Disk) -> io::Result<()> {
-    let names = disk.list()?;
+    let names = disk.list_unsealed()?;
     if !names.iter().any(|name| name == FORMAT) {
         return Ok(());
     }

@@ -69,7 +69,7 @@ pub fn remove_all(disk: &dyn Disk) -> io::Result<()> {
 }
 
 fn positions(disk: &dyn Disk) -> io::Result<BTreeSet<u64>> {
-    Ok(disk.list()?.iter().filter_map(|name| name.split_once(SUFFIX)?.0.parse().ok()).collect())
+    Ok(disk.list_unsealed()?.iter().filter_map(|name| name.split_once(SUFFIX)?.0.parse().ok()).collect())
 }
 
 fn name_of(position: u64) -> String {

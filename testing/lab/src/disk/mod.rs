@@ -98,6 +98,10 @@ impl<D: Disk> Disk for VolatileDisk<D> {
         self.real.list()
     }
 
+    fn list_unsealed(&self) -> io::Result<Vec<String>> {
+        self.real.list_unsealed()
+    }
+
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
         let mut names = lock(&self.names);
         if self.inode(name).is_none() {

@@ -183,6 +183,28 @@ fn of_two_copies_of_a_receiver_one_stops_and_the_stream_goes_on() -> Outcome {
 }
 
 #[test]
+fn a_restarted_sender_that_meets_the_older_copy_first_does_not_dismiss_the_current_one() -> Outcome {
+    for (seed, has_lost_folder) in (0..4).zip([false, true].into_iter().cycle()) {
+        let world = &mut World::new(seed, settings(), 3);
+        offer(world, 20)?;
+        let mut twin = Host { anchor: world.receiver.anchor.snapshot(), ..Host::new(world.receiver.disk.snapshot()) };
+        offer(world, 100).and_then(|()| drain(world))?;
+        twin.start(&world.keys, &world.settings, &mut world.dice).unwrap();
+        (world.standby, world.receiver.paused_until) = (Some(twin), world.now + A_WHILE);
+        if has_lost_folder {
+            world.replace_sender_disk(0, SimDisk::default());
+        }
+        world.start_sender(0).unwrap();
+        world.run_until("the older copy's session", |world| sender_report(world).sessions == 1)?;
+        let (now, status) = (world.now, world.receiver.process.as_ref().unwrap().status.clone().unwrap());
+        sender(world).handle_status(now, status);
+        world.run_for(A_WHILE).and_then(|()| offer(world, 20)).and_then(|()| drain(world))?;
+        assert_eq!(world.standby.take().unwrap().report().unwrap().stop, Some(Stop::Displaced));
+    }
+    Ok(())
+}
+
+#[test]
 fn an_overrule_beside_another_streams_folder_gives_up_nothing_of_the_anchors() -> Outcome {
     let world = &mut world()?;
     (world.followers, world.twins.guests) = (Vec::new(), vec!["last"]);
