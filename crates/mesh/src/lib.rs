@@ -20,6 +20,7 @@ mod machine;
 pub mod mode;
 mod outbox;
 pub mod port;
+pub mod reed_solomon;
 pub mod relay;
 pub mod router;
 pub mod scheduled;
