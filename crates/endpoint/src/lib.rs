@@ -160,11 +160,11 @@ fn serve<R: Role>(
         service::start(config.api, ("clients", R::CLIENT_THREADS), for_clients, |door| service::grpc(door, api))?;
     let operators =
         service::start(config.admin, ("operators", 1), for_operators, |door| for_admins(door, admin.routes(reloader)))?;
-    operators.spawn(watch.clone().run(mesh.handle(), clients.handle().clone()));
-    operators.spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
+    operators.first().spawn(watch.clone().run(mesh.handle(), clients.handles()));
+    operators.first().spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
     if let Some(joining) = joining {
         let (driver, exclusions) = (driver.clone(), exclusions.clone());
-        joining.join(Parts { node, driver, port: mesh.handle(), exclusions, watch }, operators.handle().clone())?;
+        joining.join(Parts { node, driver, port: mesh.handle(), exclusions, watch }, operators.first().clone())?;
     }
     let scheme = if access.is_some() { "https" } else { "http" };
     tracing::info!(api = %config.api, admin = %format_args!("{scheme}://{}", config.admin), "serving");

@@ -22,11 +22,12 @@ use scree_base::NodeId;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use super::lobby::{Caller, Lobby};
-use super::{Access, Holder, Lease, Quota, Right, Rights};
+use super::{Access, Handles, Holder, Lease, Quota, Right, Rights};
 
 const HANDSHAKES_MAX: usize = 1024;
 /// What the API leaves to the log, the links, the handshakes and the admin address, unless that is over half of all.
@@ -67,6 +68,8 @@ pub(crate) struct Client {
     stream: Pin<Box<dyn Duplex>>,
     pub rights: Rights,
     pub holder: Holder,
+    /// The one that hears its socket, and is to serve it.
+    pub thread: Handle,
     /// Set by each read that brings something.
     pub is_heard: Arc<AtomicBool>,
     /// The most that TLS holds for it.
@@ -83,9 +86,14 @@ impl<T: AsyncRead + AsyncWrite + Send> Duplex for T {}
 
 impl Door {
     /// Without `access` it lets everybody in, in the clear.
-    pub fn open(listener: TcpListener, access: Option<Arc<Access>>, guests: Guests) -> io::Result<Door> {
+    pub fn open(
+        listener: TcpListener,
+        access: Option<Arc<Access>>,
+        guests: Guests,
+        threads: Handles,
+    ) -> io::Result<Door> {
         let (address, (admitted, clients)) = (listener.local_addr()?, mpsc::channel(1));
-        tokio::spawn(keep_door(listener, access, guests, admitted));
+        tokio::spawn(keep_door(listener, access, guests, threads, admitted));
         Ok(Door { address, clients })
     }
 
@@ -148,6 +156,7 @@ async fn keep_door(
     mut listener: TcpListener,
     access: Option<Arc<Access>>,
     guests: Guests,
+    threads: Handles,
     admitted: mpsc::Sender<Client>,
 ) {
     let (mut handshakes, mut quiet_until) = (JoinSet::new(), Instant::now());
@@ -156,7 +165,7 @@ async fn keep_door(
         tokio::select! {
             (stream, from) = Listener::accept(&mut listener) => {
                 let has_greeted = Arc::new(AtomicBool::new(false));
-                let admission = Client::admit(stream, access.clone(), guests.clone(), has_greeted.clone());
+                let admission = Client::admit(stream, threads.draw(), access.clone(), guests.clone(), has_greeted.clone());
                 let handshake = handshakes.spawn(async move { (from, admission.await) });
                 if lobby.enter(Caller { from: from.ip(), has_greeted, handshake }) {
                     // The one that made way has yet to close its socket.
@@ -186,10 +195,15 @@ impl Client {
 
     async fn admit(
         stream: TcpStream,
+        thread: Handle,
         access: Option<Arc<Access>>,
         guests: Guests,
         has_greeted: Arc<AtomicBool>,
     ) -> Result<Client> {
+        let stream = {
+            let _context = thread.enter();
+            TcpStream::from_std(stream.into_std()?)?
+        };
         stream.set_nodelay(true)?;
         SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
         sockopt::set_socket_keepalive(&stream, true)?;
@@ -207,7 +221,7 @@ impl Client {
         let refusal =
             seat.is_none().then(|| refusals.take(&holder, 1).context("too many connections are already open"));
         let (refusal, is_heard) = (refusal.transpose()?, Arc::default());
-        Ok(Client { stream, rights, holder, is_heard, tls_bytes, turn_bytes: 0, seat, refusal, refusals })
+        Ok(Client { stream, rights, holder, thread, is_heard, tls_bytes, turn_bytes: 0, seat, refusal, refusals })
     }
 
     /// Once its pass is withdrawn, not another byte goes either way.

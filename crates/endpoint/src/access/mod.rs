@@ -6,6 +6,7 @@ pub mod mint;
 mod policy;
 mod quota;
 mod rights;
+mod threads;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -18,6 +19,7 @@ pub(crate) use quota::{Holder, Lease, Quota};
 pub use rights::Right;
 pub(crate) use rights::Rights;
 use scree_node::expiry::Expiry;
+pub(crate) use threads::{Handles, Threads};
 use tokio::net::TcpStream;
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::rustls::server::Acceptor;

@@ -14,14 +14,13 @@ use std::sync::Arc;
 use anyhow::Result;
 use scree_node::config::bind;
 use tokio::net::TcpListener;
-use tokio::runtime::{Builder, Runtime};
 use tonic::service::Routes;
 
 pub use self::budget::Allowance;
 use self::budget::Budget;
 use self::pace::Paces;
 pub use self::requests::Bypass;
-use crate::access::{Access, Door, Guests};
+use crate::access::{Access, Door, Guests, Threads};
 
 /// After a failover all producers call at once. The kernel cuts this to its own limit.
 const BACKLOG: i32 = 1 << 15;
@@ -32,14 +31,14 @@ pub fn start<F: Future<Output: Send> + Send + 'static>(
     (callers, threads): (&str, usize),
     (access, guests): (Option<Arc<Access>>, Guests),
     serve: impl FnOnce(Door) -> F,
-) -> Result<Runtime> {
-    let runtime = Builder::new_multi_thread().worker_threads(threads).thread_name(callers).enable_all().build()?;
-    let _context = runtime.enter();
+) -> Result<Threads> {
+    let threads = Threads::start(callers, threads, access.is_some())?;
+    let _context = threads.for_handshakes().enter();
     let listener = bind(address, callers)?;
     listener.set_nonblocking(true)?;
     rustix::net::listen(&listener, BACKLOG)?;
-    runtime.spawn(serve(Door::open(TcpListener::from_std(listener)?, access, guests)?));
-    Ok(runtime)
+    threads.first().spawn(serve(Door::open(TcpListener::from_std(listener)?, access, guests, threads.handles())?));
+    Ok(threads)
 }
 
 pub async fn grpc(mut clients: Door, api: Routes) {
@@ -49,6 +48,6 @@ pub async fn grpc(mut clients: Door, api: Routes) {
         let allowance =
             Allowance { budget: budget.clone(), holder: client.holder.clone(), parked_bytes: Default::default() };
         let pace = paces.of(&client.holder);
-        tokio::spawn(connection::serve(client, api.clone(), allowance, pace));
+        client.thread.clone().spawn(connection::serve(client, api.clone(), allowance, pace));
     }
 }

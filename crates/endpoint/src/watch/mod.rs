@@ -10,13 +10,13 @@ mod health;
 mod metrics;
 mod probe;
 mod summary;
-mod workers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use crate::access::Handles;
 use anyhow::Result;
 use scree_api::v1::{DESCRIPTORS, receiver_server, sender_server};
 use scree_base::NodeId;
@@ -26,7 +26,6 @@ use scree_node::Config;
 use scree_node::expiry::unix_s;
 use scree_stream::{Report, State};
 use serde::Serialize;
-use tokio::runtime;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{MissedTickBehavior, timeout};
 use tonic::service::Routes;
@@ -40,7 +39,6 @@ pub use self::group::Group;
 use self::probe::Probe;
 use self::summary::Routing;
 pub use self::summary::{Second, Summary};
-use self::workers::Workers;
 use super::data::anchor_path;
 use super::driver::{Driver, Role};
 use super::exclusions::Exclusions;
@@ -138,10 +136,10 @@ impl<R: Role> Watch<R> {
         Ok(api.add_service(health).add_service(reflection().build_v1()?).add_service(reflection().build_v1alpha()?))
     }
 
-    pub async fn run(self: Arc<Self>, port: Handle<Port>, clients: runtime::Handle) {
+    pub async fn run(self: Arc<Self>, port: Handle<Port>, clients: Handles) {
         let mut ticks = tokio::time::interval(SAMPLE_GAP);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut findings, mut workers) = (Vec::new(), Workers::new(clients.metrics()));
+        let mut findings = Vec::new();
         let mut announce = || {
             let Status { summary, .. } = self.status();
             let before = std::mem::replace(&mut findings, summary.findings);
@@ -149,7 +147,7 @@ impl<R: Role> Watch<R> {
         };
         loop {
             ticks.tick().await;
-            let mut round = pin!(self.go_round(&port, &clients, &mut workers));
+            let mut round = pin!(self.go_round(&port, &clients));
             while timeout(SAMPLE_GAP, &mut round).await.is_err() {
                 announce();
             }
@@ -234,13 +232,12 @@ impl<R: Role> Watch<R> {
     }
 
     /// Takes a sample once each thread has answered, so that the sample's age tells of any that hangs.
-    async fn go_round(&self, port: &Handle<Port>, clients: &runtime::Handle, workers: &mut Workers) {
+    async fn go_round(&self, port: &Handle<Port>, Handles(clients): &Handles) {
         self.samples().awaited = "stream";
         self.driver.echo().await;
         self.samples().awaited = "clients";
-        clients.spawn(async {}).await.ok();
-        while workers.is_any_hung(Instant::now()) {
-            tokio::time::sleep(SAMPLE_GAP).await;
+        for thread in clients.iter() {
+            thread.spawn(async {}).await.ok();
         }
         self.samples().awaited = "mesh";
         let (reply, survey) = oneshot::channel();
