@@ -339,6 +339,12 @@ impl DatagramWatch {
         self.registry.register(&mut SourceFd(&socket.as_raw_fd()), DATAGRAMS, Interest::READABLE)
     }
 
+    /// The socket stays registered, for an event that UDP never has.
+    pub fn replace(&self, socket: &impl AsRawFd, signal: &impl AsRawFd) -> io::Result<()> {
+        self.registry.reregister(&mut SourceFd(&socket.as_raw_fd()), DATAGRAMS, Interest::PRIORITY)?;
+        self.add(signal)
+    }
+
     /// Whether room to send should end a wait too. If it always did, each send would bring a wake.
     pub fn await_room(&self, socket: &impl AsRawFd, is_wanted: bool) -> io::Result<()> {
         let interest = if is_wanted { Interest::READABLE | Interest::WRITABLE } else { Interest::READABLE };
