@@ -106,7 +106,8 @@ mod tests {
         let (relay, fast_bytes) = (NodeId::relay(0), BUFFER_STRETCH_MAX as usize * BUFFER_BYTES_MAX);
         let bounds = Bounds::new(relay, CONNECTION_BYTES_MAX);
         let sending_bytes = bounds.sending_bytes(bounds.receiving_bytes);
-        let transport_bytes = sending_bytes + bounds.receiving_bytes + strangers_bytes_max(relay);
+        let transport_bytes =
+            sending_bytes + bounds.receiving_bytes + strangers_bytes_max(relay) + crate::quic::parity::PARITY_BYTES_MAX;
         let all_bytes = scree_mesh::scheduled::tuning::HELD_BYTES_MAX + fast_bytes + transport_bytes;
         assert!(all_bytes <= 128_000_000 / 8 * 7 && sending_bytes >= fast_bytes, "{all_bytes}");
     }

@@ -11,7 +11,7 @@ const LOST_MAX: f64 = 64.0;
 const FIRST_SENT: f64 = 128.0;
 /// A new link starts with this history if its node's other links lose packets. It lasts for a few megabytes.
 const SUSPECTED: LossRate = LossRate { sent: 512.0, lost: 0.5 };
-/// A second check needs Reed-Solomon. It waits for this rate, beyond so many losses that could be chance.
+/// A second check takes five times the work of the first. It waits for this rate, beyond so many losses that could be chance.
 const DEAR_RATE_MIN: f64 = 0.003;
 const CHANCE_LOSSES: f64 = 12.0;
 const HEAVY_RATE_MIN: f64 = 0.02;

@@ -11,8 +11,8 @@
 use std::net::SocketAddr;
 
 use bytes::BytesMut;
+use scree_base::reed_solomon::{append_check, rebuild};
 
-use super::checks::{append_checks, is_sum, mend};
 use super::mtu::DATAGRAM_BYTES_MIN;
 use crate::Batch;
 
@@ -23,8 +23,11 @@ const PIECES_MAX: usize = u64::BITS as usize;
 /// Enough for a full group on a link that loses a quarter.
 pub(super) const CHECKS_MAX: usize = 32;
 /// The datagrams of a group arrive close together, so few groups are ever open. Whoever has most makes way.
-const OPEN_GROUPS_MAX: usize = 32;
+const OPEN_GROUPS_MAX: usize = 27;
+/// All that parity can make a node hold.
+pub(crate) const PARITY_BYTES_MAX: usize = 1_890_000;
 
+const _: () = assert!(OPEN_GROUPS_MAX * GROUP_BYTES_MAX < PARITY_BYTES_MAX);
 const _: () = assert!(GROUP_BYTES_MAX <= PIECES_MAX * (DATAGRAM_BYTES_MIN - HEADER_BYTES - 1));
 
 /// How a packet is to be sent. By default every path carries it, and it has no check.
@@ -57,7 +60,6 @@ struct Label {
 #[derive(Default)]
 pub struct Protector {
     groups: u16,
-    checks: Vec<u8>,
     buffer: Vec<u8>,
 }
 
@@ -72,7 +74,8 @@ struct Group {
     label: Label,
     /// One bit for each place that has come.
     places: u128,
-    checks: Vec<(usize, Vec<u8>)>,
+    /// Of the first to come, as many as there are pieces: their places, and their bodies end to end.
+    order: [u8; PIECES_MAX],
     /// Gone once it is whole, which may be before the last datagram has come.
     data: Option<BytesMut>,
 }
@@ -107,7 +110,7 @@ impl Default for Cut {
     }
 }
 
-/// What one datagram has room for. Reed-Solomon's symbols have two bytes.
+/// What one datagram has room for. Pieces have an even size.
 pub(super) fn piece_bytes_max(datagram_bytes_max: usize) -> usize {
     (datagram_bytes_max - HEADER_BYTES) & !1
 }
@@ -118,12 +121,13 @@ impl Protector {
         let label = self.label(packet.len(), cut);
         let width = label.width();
         packet.resize(label.pieces() * width, 0);
-        self.checks.clear();
-        append_checks(packet, width, cut.checks, &mut self.checks);
         self.buffer.clear();
-        for (place, body) in (0..).zip(packet.chunks(width).chain(self.checks.chunks(width))) {
-            self.buffer.extend_from_slice(&label.header(place));
-            self.buffer.extend_from_slice(body);
+        for place in 0..label.places() {
+            self.buffer.extend_from_slice(&label.header(place as u8));
+            match place.checked_sub(label.pieces()) {
+                None => self.buffer.extend_from_slice(&packet[place * width..][..width]),
+                Some(number) => append_check(packet.chunks(width), number, &mut self.buffer),
+            }
         }
         Batch { bytes: &self.buffer, stride: HEADER_BYTES + width }
     }
@@ -183,24 +187,15 @@ impl Mender {
 impl Group {
     fn new(from: SocketAddr, label: Label) -> Group {
         let data = BytesMut::with_capacity(label.pieces() * label.width());
-        Group { from, label, places: 0, checks: Vec::new(), data: Some(data) }
+        Group { from, label, places: 0, order: [0; PIECES_MAX], data: Some(data) }
     }
 
     fn add(&mut self, Member { label, place, body }: Member) {
-        let is_new = self.places & 1 << place == 0;
+        let (is_new, count) = (self.places & 1 << place == 0, self.places.count_ones() as usize);
         self.places |= 1 << place;
-        let Some(data) = self.data.as_mut().filter(|_| is_new) else { return };
-        let (body, start) = (&body[..label.width()], place * label.width());
-        if place >= label.pieces() {
-            // No more can be of use, and so they take no more memory than the packet.
-            if self.checks.len() < label.pieces() {
-                self.checks.push((place - label.pieces(), body.to_vec()));
-            }
-        } else if start < data.len() {
-            data[start..][..body.len()].copy_from_slice(body);
-        } else {
-            data.resize(start, 0);
-            data.extend_from_slice(body);
+        if let Some(data) = self.data.as_mut().filter(|_| is_new && count < label.pieces()) {
+            self.order[count] = place as u8;
+            data.extend_from_slice(&body[..label.width()]);
         }
     }
 
@@ -210,15 +205,12 @@ impl Group {
         if (self.places.count_ones() as usize) < label.pieces() {
             return None;
         }
-        let missing = Vec::from_iter((0..label.pieces()).filter(|place| self.places & 1 << place == 0));
-        let mut data = self.data.take_if(|_| missing.is_empty() || source == Source::Paying || !label.is_dear())?;
-        if !missing.is_empty() {
-            data.resize(label.pieces() * label.width(), 0);
-            mend(&mut data, label.width(), &missing, label.checks.into(), &self.checks);
-        }
-        self.checks = Vec::new();
-        data.truncate(label.bytes.into());
-        Some((data, missing.len()))
+        let order = &self.order[..label.pieces()];
+        let mended = order.iter().filter(|&&place| place >= label.pieces).count();
+        let data = self.data.take_if(|_| mended == 0 || source == Source::Paying || !label.is_dear())?;
+        let mut packet = if mended == 0 && order.is_sorted() { data } else { arrange(order, &data) };
+        packet.truncate(label.bytes.into());
+        Some((packet, mended))
     }
 
     /// A check that came after its group was forgotten would open another.
@@ -263,6 +255,26 @@ impl Member<'_> {
         let is_whole = fits && place < label.places() && body.len() >= label.width();
         is_whole.then_some(Member { label, place, body })
     }
+}
+
+/// The pieces of a group in their order, from as many of its datagrams.
+fn arrange(places: &[u8], bodies: &[u8]) -> BytesMut {
+    let (count, width) = (places.len(), bodies.len() / places.len());
+    let members = places.iter().map(|&place| usize::from(place)).zip(bodies.chunks(width));
+    let (mut pieces, mut checks): (Vec<_>, Vec<_>) = members.partition(|&(place, _)| place < count);
+    checks.iter_mut().for_each(|(place, _)| *place -= count);
+    let missing = Vec::from_iter((0..count).filter(|&place| !places.contains(&(place as u8))));
+    let rebuilt = rebuild(&missing, &pieces, &checks);
+    pieces.extend(missing.into_iter().zip(rebuilt.chunks(width)));
+    pieces.sort_unstable_by_key(|&(place, _)| place);
+    let mut packet = BytesMut::with_capacity(bodies.len());
+    pieces.into_iter().for_each(|(_, piece)| packet.extend_from_slice(piece));
+    packet
+}
+
+/// Whether each check is the pieces' plain sum, with which mending takes no longer than copying.
+fn is_sum(pieces: usize, checks: usize) -> bool {
+    pieces == 1 || checks <= 1
 }
 
 #[cfg(test)]
@@ -343,6 +355,24 @@ mod tests {
         let outcomes = [Source::Stranger, Source::Overdrawn, Source::Paying]
             .map(|source| [mended(source, 1, 1), mended(source, 2, 0), mended(source, 2, 1)]);
         assert_eq!(outcomes, [[1, 1, 0], [1, 1, 0], [1, 1, 1]]);
+    }
+
+    /// The groups have all the checks that they may. Half of them are mended, and the others lack one datagram.
+    #[test]
+    fn a_neighbour_cannot_make_parity_take_more_memory_than_its_bound() {
+        let (mut mender, mut protector, mut packets) = (Mender::default(), Protector::default(), 0);
+        let mut group = |short_by: usize| {
+            let batch = protector.protect(&mut vec![7; GROUP_BYTES_MAX], Cut { checks: CHECKS_MAX, ..Cut::default() });
+            (batch.bytes[(CHECKS_MAX + short_by) * batch.stride..].to_vec(), batch.stride)
+        };
+        let groups = Vec::from_iter((0..4 * OPEN_GROUPS_MAX).map(|number| group(number % 2)));
+        let heap = allocation_counter::measure(|| {
+            for &(ref bytes, stride) in &groups {
+                mender.take(address(1), Batch { bytes, stride }, Source::Paying, |_| packets += 1);
+            }
+        });
+        assert_eq!((packets, mender.open.len()), (2 * OPEN_GROUPS_MAX, OPEN_GROUPS_MAX));
+        assert!(heap.bytes_max as usize <= PARITY_BYTES_MAX, "{heap:?}");
     }
 
     #[test]
