@@ -10,7 +10,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::outbox::{Pieces, total};
-use crate::reed_solomon;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Code {
@@ -62,7 +61,9 @@ impl Code {
     /// The data shards that are not among these, by index. `None` if they are too few, or not of this code.
     pub fn decode(self, shards: &BTreeMap<u8, Bytes>) -> Option<impl Iterator<Item = (u8, Bytes)> + use<>> {
         let (needed, spare) = self.counts();
-        let rebuilt = reed_solomon::decode(needed, spare, shards.iter().map(|(&index, it)| (index.into(), &it[..])))?;
+        let data = shards.range(..self.needed).map(|(&index, shard)| (index.into(), shard));
+        let parity = shards.range(self.needed..).map(|(&index, shard)| (usize::from(index) - needed, shard));
+        let rebuilt = reed_solomon_simd::decode(needed, spare, data, parity).ok()?;
         Some(rebuilt.into_iter().map(|(index, shard)| (index as u8, shard.into())))
     }
 

@@ -20,7 +20,6 @@ mod machine;
 pub mod mode;
 mod outbox;
 pub mod port;
-pub mod reed_solomon;
 pub mod relay;
 pub mod router;
 pub mod scheduled;
