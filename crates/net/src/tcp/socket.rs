@@ -164,8 +164,8 @@ impl Tcp {
         loop {
             let now = Instant::now();
             let busy = self.calls_waiting || deadline.is_some_and(|deadline| deadline <= now);
-            if let Some(deadline) = deadline.filter(|_| !busy) {
-                self.alarm.ring_by(now, deadline)?;
+            if !busy {
+                self.alarm.set(now, deadline)?;
             }
             match self.poll.poll(&mut self.events, busy.then_some(Duration::ZERO)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
