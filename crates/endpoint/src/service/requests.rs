@@ -102,10 +102,17 @@ impl Requests {
         if self.count.is_multiple_of(REQUESTS_PER_TURN) {
             tokio::task::yield_now().await;
         }
-        let mut request = Vec::with_capacity(PREFIX_BYTES);
         if !self.await_unread().await? {
             return Ok(None);
         }
+        // Nearly all have come whole, and need neither a copy nor further room.
+        let stated_bytes = self.unread.get(1..PREFIX_BYTES).map(|mut length| length.get_u32() as usize);
+        if let Some(bytes) = stated_bytes.filter(|&bytes| bytes <= SHORT_REQUEST_BYTES_MAX.min(self.limit.bytes_max))
+            && PREFIX_BYTES + bytes <= self.unread.len()
+        {
+            return Ok(Some(self.take_unread(PREFIX_BYTES + bytes)));
+        }
+        let mut request = Vec::with_capacity(PREFIX_BYTES);
         self.fill(&mut request, PREFIX_BYTES).await?;
         let (bytes, Limit { bytes_max, refusal }) = ((&request[1..]).get_u32() as usize, &self.limit);
         if bytes > *bytes_max {
@@ -147,13 +154,18 @@ impl Requests {
             if !self.await_unread().await? {
                 return Err(Status::internal("the call ended within a request"));
             }
-            request.extend_from_slice(&self.unread.split_to(self.unread.len().min(bytes - request.len())));
-            if self.unread.is_empty() {
-                self.unread = Bytes::new();
-                self.window.release_capacity(self.unreleased_bytes).ok();
-            }
+            request.extend_from_slice(&self.take_unread(bytes - request.len()));
         }
         Ok(())
+    }
+
+    fn take_unread(&mut self, bytes_max: usize) -> Bytes {
+        let taken = self.unread.split_to(self.unread.len().min(bytes_max));
+        if self.unread.is_empty() {
+            self.unread = Bytes::new();
+            self.window.release_capacity(self.unreleased_bytes).ok();
+        }
+        taken
     }
 
     /// Says whether there is any, or the client has closed its side.
