@@ -167,6 +167,11 @@ impl Link {
         queues.iter().flatten().flatten().map(|queue| queue.backlog(now)).sum()
     }
 
+    /// What a volley takes to cross both of them while they are idle.
+    pub fn time_on_lines(&self, bytes: usize) -> Duration {
+        [Way::Out, Way::In].into_iter().filter_map(|way| Some(self.line(way)?.wire_time(bytes))).sum()
+    }
+
     pub fn has_line(&self) -> bool {
         self.line(Way::Out).or(self.line(Way::In)).is_some()
     }

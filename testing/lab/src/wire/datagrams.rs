@@ -23,6 +23,8 @@ const STAMP_BYTES: usize = size_of::<u64>() + size_of::<NodeId>();
 const DATAGRAM_BYTES_MAX: usize = 1472;
 /// The rest waits in the kernel, which drops what it has no room for.
 const HELD_BYTES_MAX: usize = 8 << 20;
+/// A volley that loses datagrams crosses the lines sooner than its writer reckons, and is read late by a part of this.
+const FORESEEN_LINE_TIME_MAX: Duration = Duration::from_micros(1100);
 
 pub struct FaultyDatagrams<D> {
     real: D,
@@ -106,7 +108,9 @@ impl<D: Datagrams> Datagrams for FaultyDatagrams<D> {
         self.real.send(to, Batch { bytes: &self.stamped, stride: STAMP_BYTES + batch.stride })?;
         if let Some(&(peer, alarm)) = self.alarms.get(&to.address) {
             // Both ways of a link have one shape.
-            alarm.set(sent, self.links.incoming(peer).jittered_delay(jitter_share(sent)), self.stamped.len())?;
+            let link = self.links.incoming(peer);
+            let on_lines = link.time_on_lines(batch.bytes.len()).min(FORESEEN_LINE_TIME_MAX);
+            alarm.set(sent, link.jittered_delay(jitter_share(sent)) + on_lines, self.stamped.len())?;
         }
         self.board.add(Gauge::BytesOut, batch.bytes.len() as u64);
         self.board.add(Gauge::StampBytesOut, (self.stamped.len() - batch.bytes.len()) as u64);
