@@ -5,3 +5,5 @@
 | `each_version_is_written_as_it_always_was` | a new digest for `stream` | The verdict has one more flag, for [W17](../bugs/w17-forgotten-demand.md). That version of the wire is not released |
 | `a_restored_receiver_with_full_disks_holds_its_readers` | The sender's leader is cut off from its followers before the receipt comes | The story needs followers that have not heard of that receipt, and had left that to the phase of a heartbeat. Vouchers moved the receipt onto one. Its assertions are as they were |
 | `a_full_receiver_is_cured_by_pruning_although_its_session_has_ended` | The hundred messages that find the disk full have 100 bytes each, and no longer drawn sizes | Fewer commits changed the draws. The hundred then had 65 KB, on a disk with room for 35 in all, which no pruning can cure |
+| those that call `unvouched` or `Log::open_doubting` | They pass a listing | A start now makes only one |
+| the planted bugs `done-when-proposed` and `stale-end` | The same bugs, in lines that have changed | |

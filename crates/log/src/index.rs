@@ -36,6 +36,10 @@ impl Index {
         self.bytes
     }
 
+    pub fn len(&self) -> usize {
+        self.segments.len()
+    }
+
     pub fn get(&self, id: SegmentId) -> Option<&Segment> {
         self.segments.get(&id)
     }

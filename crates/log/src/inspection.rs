@@ -1,10 +1,9 @@
 //! Looking into a log's files, apart from reading the stream.
 
-use std::collections::HashSet;
 use std::io::{self, ErrorKind};
 
 use crate::segment::{Segment, SegmentId};
-use crate::{Cursor, Log, Record, Span, Writer};
+use crate::{Cursor, Files, Log, Record, Span, Writer};
 
 impl Log {
     /// The writer's record that contains `position`, even if it is hidden. That is quick at either end of a file.
@@ -23,16 +22,15 @@ impl Log {
     }
 
     /// Takes the sealed files that are gone from the folder for damage, without waiting for a cursor to get there.
-    /// Gives the number of files.
-    pub fn notice_missing_files(&self) -> io::Result<usize> {
+    pub fn notice_missing_files(&self) -> io::Result<()> {
         let is_held = |segment: &Segment| segment.sealed && !segment.damaged.gaps_in(segment.span()).is_empty();
         let sealed: Vec<Segment> = self.newest_first().filter(is_held).collect();
-        let names: HashSet<String> = self.disk().list()?.into_iter().collect();
-        for segment in sealed.iter().filter(|segment| !names.contains(&segment.sealed_name())) {
+        let files = Files::list(self.disk())?;
+        for segment in sealed.iter().filter(|segment| !files.has(segment)) {
             // A cursor makes sure, since the file may have been renamed since.
             Cursor::of_writer(self, segment.id.writer()).survey(segment.span(), |_| Ok(()))?;
         }
-        Ok(names.len())
+        Ok(())
     }
 
     /// Looks again at the first damage within `span` that no other segment makes up for, since read errors can pass.

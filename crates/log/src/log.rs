@@ -6,12 +6,11 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::index::Index;
-use crate::listing::is_unsealed;
 use crate::lock::lock;
 use crate::recovery::recover;
-use crate::segment::{Segment, SegmentId, open_name, salt_of_unsealed_name};
+use crate::segment::{Segment, SegmentId, open_name};
 use crate::spare::Spares;
-use crate::{Cursor, Disk, Origin, Record, Span, Spans, Writer, or_if_gone};
+use crate::{Cursor, Disk, Files, Origin, Record, Span, Spans, Writer, or_if_gone};
 
 /// A walk through all segments takes this many from the index at a time.
 const WALK_SEGMENTS: usize = 256;
@@ -36,7 +35,7 @@ impl Log {
     /// Reads only the files that were still being written. All that is held afterwards is synced.
     /// `seed` must be fresh at each start.
     pub fn open(disk: Arc<dyn Disk>, segment_bytes: u64, seed: [u8; 32]) -> io::Result<Log> {
-        Log::open_doubting(disk, segment_bytes, seed, Origin::Tentative, |_, _| false)
+        Log::open_doubting(disk.clone(), Files::list(&*disk)?, segment_bytes, seed, Origin::Tentative, |_, _| false)
     }
 
     /// The same, but leaves a file unsealed if it `is_in_doubt`, given its salt and the positions that nothing in it
@@ -44,18 +43,15 @@ impl Log {
     /// `origin` is that of the files which this start makes.
     pub fn open_doubting(
         disk: Arc<dyn Disk>,
+        Files { sealed: mut segments, unsealed }: Files,
         segment_bytes: u64,
         seed: [u8; 32],
         origin: Origin,
         is_in_doubt: impl Fn(u64, Span) -> bool,
     ) -> io::Result<Log> {
         let (mut index, mut has_unreadable_end, mut doubted) = (Index::default(), false, Vec::new());
-        let (mut names, mut unread_through) = (disk.list()?, 0);
-        let sealed = names.extract_if(.., |name| !is_unsealed(name)).filter_map(|it| Segment::from_sealed_name(&it));
-        let mut segments: Vec<Segment> = sealed.collect();
-        names.sort_unstable();
-        for name in names {
-            let Some(salt) = salt_of_unsealed_name(&name) else { continue };
+        let mut unread_through = 0;
+        for (name, salt) in unsealed {
             let recovery = recover(&*disk, &name, salt, |unvouched| is_in_doubt(salt, unvouched))?;
             has_unreadable_end |= recovery.has_unreadable_end;
             let last = recovery.segment.as_ref().filter(|_| recovery.has_read_errors).map_or(0, |it| it.last);
@@ -63,7 +59,7 @@ impl Log {
             doubted.extend(recovery.segment.iter().filter(|_| !recovery.has_read_errors).map(|it| it.id));
             segments.extend(recovery.segment);
         }
-        segments.sort_unstable_by_key(|segment| (segment.id, segment.last));
+        segments.sort_by_key(Segment::name_parts);
         let are_twins = |pair: &&[Segment]| pair[0].id == pair[1].id && pair[0].sealed_name() != pair[1].sealed_name();
         if let Some(twins) = segments.windows(2).find(are_twins) {
             return Err(two_versions(&twins[0], &twins[1]));
@@ -170,6 +166,10 @@ impl Log {
     /// Hides what an earlier writer has written after `position`, until the next call or start. No file changes.
     pub fn show_only(&self, writer: Writer, position: u64) {
         self.index().show_only(writer, position);
+    }
+
+    pub fn files(&self) -> usize {
+        self.index().len()
     }
 
     pub fn bytes(&self) -> u64 {

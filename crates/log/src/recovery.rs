@@ -5,16 +5,15 @@ use std::io;
 use std::ops::Range;
 
 use crate::record::{Scanner, last_slot, trailer_after};
-use crate::segment::{Segment, SegmentId, Writer, aside_name, salt_of_unsealed_name, split_version};
-use crate::{Disk, File, Span, Spans, salvage};
+use crate::segment::{Segment, SegmentId, Writer, aside_name, split_version};
+use crate::{Disk, File, Files, Span, Spans, salvage};
 
 /// The first position of each commit that the next start will keep without knowing that it was ever synced. In a
 /// backup, such a commit may be one that the original went on to lose. Ask before opening the log, which forgets this.
-pub fn unvouched(disk: &dyn Disk) -> io::Result<Vec<u64>> {
-    let names = disk.list()?;
+pub fn unvouched(disk: &dyn Disk, files: &Files) -> io::Result<Vec<u64>> {
     let mut vouched = BTreeMap::<Writer, Spans>::new();
     let mut kept = Vec::new();
-    for (name, salt) in names.iter().filter_map(|name| Some((name, salt_of_unsealed_name(name)?))) {
+    for &(ref name, salt) in &files.unsealed {
         let Scan { traces, bad_until, .. } = scan(disk.open(name)?, salt)?;
         if bad_until > 0 && *name == aside_name(salt, split_version(name).0) {
             // The start that set it aside has listed its commits.
@@ -28,7 +27,7 @@ pub fn unvouched(disk: &dyn Disk) -> io::Result<Vec<u64>> {
         }
     }
     let first_kept = kept.iter().map(|(_, span)| span.first).min().unwrap_or(u64::MAX);
-    for segment in names.iter().filter_map(|name| Segment::from_sealed_name(name)).filter(|it| it.last >= first_kept) {
+    for segment in files.sealed.iter().filter(|it| it.last >= first_kept) {
         vouched.entry(segment.id.writer()).or_default().insert(segment.span());
     }
     // A commit that failed in one file may have been written again, and vouched for, in another. Another start may

@@ -2,7 +2,6 @@
 //!
 //! A sealed segment's name says all that the index needs, so a start reads none of them.
 
-use crate::listing::is_unsealed;
 use crate::{Span, Spans};
 
 /// Orders segments by their first position. The salt tells apart two that start alike.
@@ -71,6 +70,11 @@ impl Segment {
         self.shown().contains(position) && self.damaged.around(position).is_none()
     }
 
+    /// All that a sealed name says.
+    pub fn name_parts(&self) -> (SegmentId, u64, u64) {
+        (self.id, self.last, self.bytes)
+    }
+
     pub fn sealed_name(&self) -> String {
         let SegmentId { first, salt, version } = self.id;
         if self.is_aside {
@@ -105,14 +109,9 @@ pub(crate) fn aside_name(salt: u64, version: u32) -> String {
 
 /// Of an open file, or one that was set aside.
 pub(crate) fn salt_of_unsealed_name(name: &str) -> Option<u64> {
-    let (salt, version) = (is_unsealed(name).then(|| salt_in(name))??, split_version(name).0);
+    let (version, plain) = split_version(name);
+    let salt = u64::from_str_radix(plain.split_once('.')?.0, 16).ok()?;
     (name == with_version(version, &open_name(salt)) || name == aside_name(salt, version)).then_some(salt)
-}
-
-/// Of a segment's name of any kind. It is quick, and may take another name for one.
-pub(crate) fn salt_in(name: &str) -> Option<u64> {
-    let stem = name.rsplit_once('.')?.0;
-    u64::from_str_radix(stem.get(stem.len().checked_sub(16)?..)?, 16).ok()
 }
 
 pub(crate) fn with_version(version: u32, name: &str) -> String {

@@ -6,24 +6,28 @@ use std::io;
 
 use crate::record::Scanner;
 use crate::recovery::{Contents, contents};
-use crate::segment::{Segment, salt_in, salt_of_unsealed_name, split_version, with_version};
-use crate::{Disk, Spans};
+use crate::segment::{Segment, split_version, with_version};
+use crate::{Disk, Files, Spans};
 
 /// Drops each version of a file that has nothing which cannot be read in a later one. Any others get names under which
 /// the log can hold them side by side, since they agree wherever they overlap.
-pub fn drop_earlier_versions(disk: &dyn Disk) -> io::Result<()> {
-    // Nearly all have one name, and there may be millions, so the others are found before any name is checked in full.
-    let mut names = Vec::from_iter(disk.list()?.into_iter().filter_map(|name| Some((salt_in(&name)?, name))));
-    names.sort_unstable_by_key(|&(salt, _)| salt);
-    let repeated = names.chunk_by(|one, next| one.0 == next.0).filter(|alike| alike.len() > 1).flatten();
-    let mut files = BTreeMap::<u64, Vec<String>>::new();
-    for (_, name) in repeated.cloned() {
-        let sealed = Segment::from_sealed_name(&name).map(|segment| segment.id.salt);
-        if let Some(salt) = sealed.or(salt_of_unsealed_name(&name)) {
-            files.entry(salt).or_default().push(name);
-        }
+///
+/// Gives the files that are left.
+pub fn drop_earlier_versions(disk: &dyn Disk) -> io::Result<Files> {
+    let files = Files::list(disk)?;
+    let mut salts: Vec<u64> =
+        files.sealed.iter().map(|it| it.id.salt).chain(files.unsealed.iter().map(|it| it.1)).collect();
+    salts.sort_unstable();
+    let repeated = salts.windows(2).filter(|pair| pair[0] == pair[1]);
+    let mut names: BTreeMap<u64, Vec<String>> = repeated.map(|pair| (pair[0], Vec::new())).collect();
+    if names.is_empty() {
+        return Ok(files);
     }
-    files.into_iter().filter(|(_, names)| names.len() > 1).try_for_each(|(salt, names)| sift(disk, salt, &names))
+    for (name, salt) in files.sealed.iter().map(|it| (it.sealed_name(), it.id.salt)).chain(files.unsealed) {
+        names.entry(salt).and_modify(|alike| alike.push(name));
+    }
+    names.into_iter().try_for_each(|(salt, names)| sift(disk, salt, &names))?;
+    Files::list(disk)
 }
 
 fn sift(disk: &dyn Disk, salt: u64, names: &[String]) -> io::Result<()> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use scree_log::{Appender, Cursor, Disk, Folder, Log, Origin, Record, Register, SimDisk, Span, Spans};
+use scree_log::{Appender, Cursor, Disk, Files, Folder, Log, Origin, Record, Register, SimDisk, Span, Spans};
 
 const SEGMENT_BYTES: u64 = 400;
 
@@ -74,16 +74,17 @@ fn a_commit_that_failed_in_one_file_and_was_vouched_for_in_another_is_not_in_dou
     appender.append(&records(1..=1)).unwrap();
     disk.fail_syncs(1);
     appender.append(&records(2..=3)).unwrap_err();
-    assert_eq!(scree_log::unvouched(&disk).unwrap(), [3]);
+    assert_eq!(scree_log::unvouched(&disk, &Files::list(&disk).unwrap()).unwrap(), [3]);
     while log.tend().unwrap() {}
     appender.append(&records(2..=3)).unwrap();
-    assert_eq!(scree_log::unvouched(&disk).unwrap(), []);
+    assert_eq!(scree_log::unvouched(&disk, &Files::list(&disk).unwrap()).unwrap(), []);
 }
 
 #[test]
 fn what_a_backup_vouches_for_is_all_that_was_acknowledged_and_outlasts_a_power_cut_in_the_original() {
     let vouched = |disk: &SimDisk| {
-        let doubtful_from = scree_log::unvouched(disk).unwrap().into_iter().min().unwrap_or(u64::MAX);
+        let doubtful_from =
+            scree_log::unvouched(disk, &Files::list(disk).unwrap()).unwrap().into_iter().min().unwrap_or(u64::MAX);
         read_from(&open(&disk.snapshot(), 1), 1).iter().filter(|record| record.span.first < doubtful_from).count()
     };
     for (changes, seed) in (0..90).flat_map(|changes| (0..20).map(move |seed| (changes, seed))) {
@@ -108,7 +109,15 @@ fn a_file_that_was_in_doubt_takes_no_more_room_than_is_counted() {
         let log = Log::open(Arc::new(disk.clone()), 10_000, [0; 32]).unwrap();
         while log.tend().unwrap() {}
         Appender::urgent(&log).vouching().append(&records(1..=3)).unwrap();
-        let log = Log::open_doubting(Arc::new(disk.clone()), 10_000, [1; 32], Origin::Final, |_, _| true).unwrap();
+        let log = Log::open_doubting(
+            Arc::new(disk.clone()),
+            Files::list(&disk).unwrap(),
+            10_000,
+            [1; 32],
+            Origin::Final,
+            |_, _| true,
+        )
+        .unwrap();
         if is_cut { log.cut_after(2) } else { log.end_doubt() }.unwrap();
         assert_eq!(disk.used_bytes(), log.bytes());
     }
@@ -122,7 +131,7 @@ fn no_flipped_bit_puts_an_acknowledged_commit_in_doubt() {
         for bit in 0..8 * original.open(&name).unwrap().size().unwrap() {
             let disk = original.snapshot();
             disk.flip_bit(&name, bit);
-            assert_eq!(scree_log::unvouched(&disk).unwrap(), [], "bit {bit}");
+            assert_eq!(scree_log::unvouched(&disk, &Files::list(&disk).unwrap()).unwrap(), [], "bit {bit}");
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use scree_log::{Appender, Archive, Cursor, Disk, Log, Record, Register, SimDisk, Span, drop_earlier_versions};
+use scree_log::{Appender, Archive, Cursor, Disk, Files, Log, Record, Register, SimDisk, Span, drop_earlier_versions};
 
 const RECORDS: u64 = 10;
 
@@ -57,7 +57,7 @@ fn an_appender_leaves_a_file_that_it_cannot_write_to() {
         for position in 1..=RECORDS {
             appender.append(&[record(position)]).or_else(|_| appender.append(&[record(position)])).unwrap();
         }
-        assert_eq!(scree_log::unvouched(&disk).unwrap(), []);
+        assert_eq!(scree_log::unvouched(&disk, &Files::list(&disk).unwrap()).unwrap(), []);
         assert_eq!(readable(&open(&disk, 1)).len() as u64, RECORDS);
     }
 }

@@ -69,12 +69,12 @@ impl Store {
         let anchor = Anchor::open(disk.clone(), anchor_disk.clone(), checkpoint.get().map(|it| it.stream))?;
         let anchored_reach = Reach::open(anchor_disk.clone(), anchor.lineage(), anchor.is_overruled())?;
         let mut doubt = Doubt::open(disk.clone())?;
-        scree_log::drop_earlier_versions(&*disk)?;
+        let files = scree_log::drop_earlier_versions(&*disk)?;
         let checkpoint_position = checkpoint.get().map_or(0, |checkpoint| checkpoint.mark.position);
-        let unvouched = if node == NodeId::RECEIVER { scree_log::unvouched(&*disk)? } else { Vec::new() };
+        let unvouched = if node == NodeId::RECEIVER { scree_log::unvouched(&*disk, &files)? } else { Vec::new() };
         doubt.begin(unvouched, checkpoint_position)?;
         let origin = if node == NodeId::RECEIVER { Origin::Final } else { Origin::Tentative };
-        let log = Log::open_doubting(disk.clone(), settings.segment_bytes, seed, origin, |_, unvouched| {
+        let log = Log::open_doubting(disk.clone(), files, settings.segment_bytes, seed, origin, |_, unvouched| {
             doubt.covers(unvouched)
         })?;
         // Otherwise the note says how far the log went.

@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use scree_base::{Malformed, NodeId, decode, encode};
 use scree_group::{Hooks, OnDamage, Snapshot};
-use scree_log::{Disk, Log};
+use scree_log::{Disk, Log, Origin};
 
 use super::ages::Ages;
 use super::chores::Chores;
@@ -62,8 +62,15 @@ impl Store {
     ) -> Result<(Store, scree_group::Recovered, Keeper), OpenError> {
         let mut rng = ChaCha20Rng::from_seed(seed);
         growth::grow_if_lone(node, &disk, anchor, settings, rng.random(), notes_of)?;
-        scree_log::drop_earlier_versions(&*disk)?;
-        let log = Log::open(disk.clone(), settings.segment_bytes, rng.random())?;
+        let files = scree_log::drop_earlier_versions(&*disk)?;
+        let log = Log::open_doubting(
+            disk.clone(),
+            files,
+            settings.segment_bytes,
+            rng.random(),
+            Origin::Tentative,
+            |_, _| false,
+        )?;
         // A follower's snapshot can lag the leader's.
         let bytes_max = group_log_bytes_max(settings).saturating_mul(2);
         let (group, recovered) =

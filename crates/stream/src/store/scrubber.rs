@@ -43,7 +43,7 @@ impl Scrubber {
             slices: 0,
             open_files,
             rest: 0,
-            until_listing: 0,
+            until_listing: log.files() / SCRUB_LISTED_FILES,
             unopened: Some(1),
         }
     }
@@ -59,7 +59,8 @@ impl Scrubber {
             self.unopened = self.log.check_access(first, SCRUB_OPENED_FILES)?;
         }
         if self.until_listing == 0 {
-            self.until_listing = SCRUB_LISTING.max(self.log.notice_missing_files()? / SCRUB_LISTED_FILES);
+            self.log.notice_missing_files()?;
+            self.until_listing = SCRUB_LISTING.max(self.log.files() / SCRUB_LISTED_FILES);
         }
         self.until_listing -= 1;
         if let Some(suspect) = self.suspects.at_or_after(0) {

@@ -1,6 +1,6 @@
 //! Folders from before there were seams and ties, which only the hash chain can judge. They are written here byte by byte.
 
-use scree_log::{Appender, Log, Origin, Record, Register};
+use scree_log::{Appender, Files, Log, Origin, Record, Register};
 use scree_stream::{ATTRIBUTES_BYTES_MAX, Attributes, Digest, Draft, Mark, ProducerId, StreamId};
 
 use super::*;
@@ -211,7 +211,17 @@ impl History {
         let record = |at: u64| Record { span: Span::new(at, at), body: self.0[at as usize - 1].clone().into() };
         for records in Vec::from_iter((first..=last).map(record)).chunks(FILE_BATCHES as usize) {
             let (disk, seed) = (SimDisk::default(), Digest::of(&records[records.len() - 1].body).0);
-            let open = || Log::open_doubting(Arc::new(disk.clone()), 2000, seed, Origin::Final, |_, _| false).unwrap();
+            let open = || {
+                Log::open_doubting(
+                    Arc::new(disk.clone()),
+                    Files::list(&disk).unwrap(),
+                    2000,
+                    seed,
+                    Origin::Final,
+                    |_, _| false,
+                )
+                .unwrap()
+            };
             Appender::background(&open()).append(records).unwrap();
             open();
             disk.list().unwrap().iter().for_each(|name| scree_trial::copy_file(&disk, folder, name).unwrap());

@@ -1,6 +1,6 @@
 //! How far the log has got, noted in the anchor's folder. It shows up a backup from the same generation.
 //!
-//! The sender also notes how far it is saved, before it tells anybody, and the receiver the mark that it is to output.
+//! The sender also notes how far it may call it saved, before it tells anybody, and the receiver the mark that it is to output.
 //!
 //! Each commit waits for its note, since a disk is often lost in a power cut. It fails if the note does.
 
