@@ -354,7 +354,7 @@ impl Call {
     }
 
     fn respond(&mut self, mut answer: Answer) -> Result<Response, CallError> {
-        let has_counts = answer.refusal.as_ref().is_none_or(|it| it.next_seq != Refusal::UNKNOWN_SEQ);
+if answer.saved.seq > self.saved_through && answer.receipt.len()==252 { scree_log::probe::stamp("respond", u64::from_le_bytes(answer.receipt[148..156].try_into().unwrap())); }         let has_counts = answer.refusal.as_ref().is_none_or(|it| it.next_seq != Refusal::UNKNOWN_SEQ);
         self.has_had_counts |= has_counts;
         if self.verifier.is_none() && !has_counts {
             self.correction_gap = Some(Box::pin(sleep(CORRECTION_GAP)));

@@ -27,7 +27,7 @@ pub struct Job {
     /// It is synced side by side with the steps.
     pub(crate) voucher: Option<Point>,
     /// Where the stored log ends afterwards.
-    pub(crate) end: Point,
+    pub end: Point,
     /// An election or a note waits for its batches.
     pub(crate) is_blocking: bool,
 }

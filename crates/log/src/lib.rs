@@ -50,3 +50,4 @@ pub use slate::{Slate, take_sealed};
 pub use spans::{Span, Spans};
 pub use syncing::Syncing;
 pub use versions::drop_earlier_versions;
+pub mod probe;

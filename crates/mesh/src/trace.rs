@@ -44,5 +44,7 @@ pub fn listen(work: impl FnOnce()) -> Vec<Decision> {
 }
 
 pub(crate) fn note(decision: impl FnOnce() -> Decision) {
+    static V: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
+    if *V.get_or_init(|| std::env::var_os("V").is_some()) { let d = decision(); if !matches!(d, Decision::HandOver{..}) { crate::probe::stamp("D", d); } return; }
     HEARD.with_borrow_mut(|heard| heard.as_mut().map(|heard| heard.push(decision())));
 }

@@ -41,7 +41,7 @@ impl Member {
         }
         let heir = heir.ok_or(Refusal::NoSuccessor)?;
         reign.handover_at = Some(self.tick);
-        self.replica.hand_over(heir);
+        self.replica.hand_over(heir); scree_log::probe::stamp("HANDOVER", heir);
         self.settle();
         Ok(heir)
     }

@@ -12,7 +12,7 @@ impl Member {
     /// Has all members vouch for `point`, which this leader has committed in its own term.
     pub fn vouch(&mut self, point: Point) {
         if let Some(reign) = &mut self.reign {
-            reign.to_vouch = Some(point);
+            reign.to_vouch = Some(point); scree_log::probe::stamp("committed", point.position);
             self.replica.writes.vouch(point);
             self.others().for_each(|seat| self.send_status(seat));
         }

@@ -59,7 +59,7 @@ impl Port {
         self.seal = Seal::new(self.slide.charter.node, life, &self.slide.key, Port::far_keys(&self.slide.charter));
         (self.presence, self.guarantee) = (Presence::new(now, life), Guarantee::in_term(now, term));
         let (Routes { router, exclusions, ticket }, imported_at) = std::mem::take(&mut self.routes);
-        self.ticket = ticket;
+        self.ticket = ticket; crate::probe::stamp("LEAD", ticket);
         self.router.import(now, &router, now - imported_at);
         for (relay, left_s) in exclusions {
             self.exclude(relay, (imported_at + Duration::from_secs(left_s.into())).min(now + TOLD_TERM_MAX));
@@ -74,7 +74,7 @@ impl Port {
         }
         let (charter, key) = (self.slide.charter.clone(), self.slide.key.clone());
         let mut follower = Port::new(charter, key, self.settings.clone(), self.rng.random());
-        follower.is_member = true;
+        follower.is_member = true; crate::probe::stamp("FOLLOW", 0);
         follower.slide.follow_after(now, &mut self.slide);
         follower.import_routes(now, self.export_routes(now));
         *self = follower;

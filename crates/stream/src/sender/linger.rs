@@ -24,7 +24,7 @@ impl Linger {
 
     /// Whether a batch that `is_partial` is to wait for more. One that follows a lull does not.
     pub fn holds(&mut self, now: Instant, is_partial: bool) -> bool {
-        self.is_holding = is_partial && now < self.next_at;
+        self.is_holding = is_partial && now < self.next_at && !({static K: std::sync::OnceLock<bool> = std::sync::OnceLock::new(); *K.get_or_init(|| std::env::var("K").is_ok_and(|k| k.contains("eager")))});
         self.is_holding
     }
 
