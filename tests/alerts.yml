@@ -12,6 +12,7 @@ tests:
       - {series: 'scree_rolled_back_messages{instance="well"}', values: 0x60}
       - {series: 'scree_unsaved_lost_messages{instance="well"}', values: 0x60}
       - {series: 'scree_refused_readers{instance="well"}', values: 0x60}
+      - {series: 'scree_reader_lag_seconds{instance="well", reader="scada"}', values: 0x4 12 1x55}
       - {series: 'scree_window_used_ratio{instance="well"}', values: 0.01x60}
       - {series: 'scree_wait_seconds_bucket{instance="well", le="0.1"}', values: 0+999x60}
       - {series: 'scree_wait_seconds_bucket{instance="well", le="0.5"}', values: 0+1000x60}
@@ -31,6 +32,7 @@ tests:
       - {series: 'scree_rolled_back_messages{instance="ill"}', values: 0x9 2x50}
       - {series: 'scree_unsaved_lost_messages{instance="ill"}', values: 0x9 2x50}
       - {series: 'scree_refused_readers{instance="ill"}', values: 0x9 1x50}
+      - {series: 'scree_reader_lag_seconds{instance="ill", reader="scada"}', values: 0x9 60+60x50}
       - {series: 'scree_window_used_ratio{instance="ill"}', values: 0x9 0.8x50}
       - {series: 'scree_wait_seconds_bucket{instance="ill", le="0.1"}', values: 0x9 0+900x50}
       - {series: 'scree_wait_seconds_bucket{instance="ill", le="0.5"}', values: 0x9 0+1000x50}
@@ -59,6 +61,7 @@ tests:
           - {labels: '{alertname="ScreeRolledBack", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeUnsavedLost", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeReaderRefused", instance="ill"}', value: 1}
+          - {labels: '{alertname="ScreeReaderLags", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeWindowFilling", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeSlow", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeRelaysExcluded", instance="ill"}', value: 1}

@@ -76,6 +76,13 @@ groups:
         annotations:
           summary: "A reader claimed a message that the stream lacks. It has a bug, or both disks were rolled back."
 
+      - alert: ScreeReaderLags
+        expr: scree_reader_lag_seconds > 30
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "The reader {{ $labels.reader }} has left a message unconfirmed for {{ $value | humanizeDuration }}."
+
       - alert: ScreeWindowFilling
         expr: scree_window_used_ratio > 0.5
         for: 30s

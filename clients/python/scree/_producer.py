@@ -1,9 +1,11 @@
 """Submits messages and sends them again, across refusals and restarts, until they are saved."""
 
+import copy
 import sys
 import threading
 import time
 import uuid
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Self
@@ -12,8 +14,9 @@ import grpc
 
 from ._channel import RETRY_GAP_S, Connection, raise_unless_transient
 from ._errors import Error, Refused
+from ._message import ATTRIBUTES_BYTES_MAX, stored_bytes
 from ._tls import Tls
-from .scree_pb2 import Bookmark, Refusal, SubmitRequest, SubmitResponse
+from .scree_pb2 import Attributes, Bookmark, Refusal, SubmitRequest, SubmitResponse
 
 PAYLOAD_BYTES_MAX = 64 << 10
 _SUBMIT = "/scree.v1.Sender/Submit", SubmitRequest.SerializeToString, SubmitResponse.FromString
@@ -74,6 +77,9 @@ class Producer:
         self._start = self.bookmark
         self._unverifiable: Refusal | None = None
         self._backlog = _Backlog(self.saved_through, unsaved_max, unsaved_bytes_max)
+        self._tickets: deque[Ticket] = deque()
+        # Positions that take a search of the sender's log come late, and then this pushes back.
+        self._tickets_max = 2 * unsaved_max
         self._batch_max = _REQUEST_BYTES_MAX // _FRAMING_BYTES
         self._failure: Exception | None = None
         # A signal's handler can raise between a Condition's taking of its lock and the block, but not a bare lock's.
@@ -82,7 +88,7 @@ class Producer:
         self._connection = Connection(address, tls, sizes_window=False)
         threading.Thread(target=self._run, name=f"scree producer {name}", daemon=True).start()
 
-    def send(self, payload: bytes, timeout: float | None = None) -> int:
+    def send(self, payload: bytes, timeout: float | None = None, *, attributes: Attributes | None = None) -> int:
         """Returns the message's number, which says nothing yet of its fate. After a `TimeoutError` it was not taken.
 
         If a signal's handler raises, it may have been taken or not. So limit the wait with `timeout`, and not an alarm.
@@ -91,19 +97,28 @@ class Producer:
         payload = bytes(memoryview(payload))
         if len(payload) > PAYLOAD_BYTES_MAX:
             raise ValueError(f"a message has {len(payload)} bytes, and the limit is {PAYLOAD_BYTES_MAX}")
+        if attributes is not None and (size := stored_bytes(attributes)) > ATTRIBUTES_BYTES_MAX:
+            raise ValueError(f"a message's key and headers take {size} bytes, and the limit is {ATTRIBUTES_BYTES_MAX}")
         with self._lock:
-            self._wait(lambda: not self._failure and self._backlog.has_room(), timeout)
+            self._wait(self._has_room, timeout)
             # First, so that no exception can leave a message unnoticed.
             self._changed.notify_all()
-            self._backlog.push(payload)
+            self._backlog.push(payload, attributes and copy.deepcopy(attributes))
             return self._backlog.last_seq
+
+    def submit(self, payload: bytes, timeout: float | None = None, *, attributes: Attributes | None = None) -> "Ticket":
+        """Like `send`, and the ticket tells where the message is saved."""
+        self._connection.refuse_if_inherited()
+        with self._lock:
+            self._tickets.append(Ticket(self, self.send(payload, timeout, attributes=attributes)))
+            return self._tickets[-1]
 
     def flush(self, seq: int | None = None, timeout: float | None = None) -> None:
         """Waits until message `seq` is saved, or else all that were sent. After a `TimeoutError` they still may be."""
         self._connection.refuse_if_inherited()
         with self._lock:
             goal = self._backlog.last_seq if seq is None else seq
-            self._wait(lambda: self._has_proof_of(goal) or self._is_stuck(), timeout)
+            self._wait(lambda: self._has_answers_for(goal) or self._is_stuck(), timeout)
             if self._unverifiable and not self._has_proof_of(goal):
                 raise Refused("UNVERIFIABLE", self._unverifiable.detail)
 
@@ -128,6 +143,12 @@ class Producer:
         self._changed.wait_for(lambda: is_done() or self._failure, timeout)
         if not is_done():
             raise self._failure or TimeoutError(self.obstacle or "no receipt has come back")
+
+    def _has_room(self) -> bool:
+        return not self._failure and self._backlog.has_room() and len(self._tickets) < self._tickets_max
+
+    def _has_answers_for(self, seq: int) -> bool:
+        return self._has_proof_of(seq) and not (self._tickets and self._tickets[0].seq <= seq)
 
     def _has_proof_of(self, seq: int) -> bool:
         """A producer that has resumed counts messages as saved before it has a receipt for them."""
@@ -186,7 +207,9 @@ class Producer:
         If a proxy ends a call with no status, grpcio says so only once the requests have ended too. So they end when
         a question goes unanswered. A call that is merely slow is still answered until its messages are saved.
         """
-        yield SubmitRequest(producer=self.name, first_seq=1, after=self._start)
+        with self._lock:
+            positions_from = call.ask_once_for(self._tickets)
+        yield SubmitRequest(producer=self.name, first_seq=1, after=self._start, positions_from=positions_from)
         while True:
             with self._lock:
                 call.is_silent = True
@@ -203,7 +226,15 @@ class Producer:
                 call.sent_through += len(payloads)
                 call.sent_bytes += sum(map(len, payloads))
                 call.batch_largest = max(call.batch_largest, len(payloads))
-            yield SubmitRequest(producer=self.name, first_seq=first_seq, payloads=payloads)
+                attributes = self._backlog.attributes(range(first_seq, first_seq + len(payloads)))
+                positions_from = call.ask_once_for(self._tickets)
+            yield SubmitRequest(
+                producer=self.name,
+                first_seq=first_seq,
+                payloads=payloads,
+                attributes=attributes,
+                positions_from=positions_from,
+            )
 
     def _handle_counts(self, answer: SubmitResponse, call: "_Call") -> None:
         accepted, saved = answer.accepted_through, max(self.saved_through, self._start.seq)
@@ -230,6 +261,11 @@ class Producer:
             self.receipt = answer.receipt
         if self._start.seq <= self.saved_through:
             self.bookmark = self._start
+        for run in answer.positions:
+            while self._tickets and 0 <= (index := self._tickets[0].seq - run.first_seq) < run.count:
+                self._tickets.popleft()._position = (
+                    run.first_position + index if run.HasField("first_position") else None
+                )
 
     def _handle_refusal(self, refusal: Refusal, call: "_Call") -> str | None:
         """Returns why the call must end, if it must."""
@@ -256,6 +292,20 @@ class Producer:
         return None
 
 
+class Ticket:
+    """Stands for one submitted message, whose number is `seq`."""
+
+    def __init__(self, producer: Producer, seq: int):
+        self.seq, self._producer = seq, producer
+        self._position: int | None = None
+
+    def position(self, timeout: float | None = None) -> int | None:
+        """Waits as `Producer.flush` does. `None` is only for a message that was saved long before, if the sender has
+        pruned or lost that part of its log."""
+        self._producer.flush(self.seq, timeout)
+        return self._position
+
+
 @dataclass
 class _Call:
     sent_through: int
@@ -272,6 +322,14 @@ class _Call:
     is_silent: bool = False
     is_asked: bool = False
     is_over: bool = False
+    has_asked_for_positions: bool = False
+
+    def ask_once_for(self, tickets: Sequence[Ticket]) -> int:
+        """A request's `positions_from`."""
+        if self.has_asked_for_positions or not tickets:
+            return 0
+        self.has_asked_for_positions = True
+        return tickets[0].seq
 
     def is_short_of(self, seq: int) -> bool:
         return self.may_send and self.sent_through < seq and self.room() > 0
@@ -295,20 +353,33 @@ class _Backlog:
     def __init__(self, last_seq: int, messages_max: int, bytes_max: int):
         self.last_seq = last_seq
         self._payloads: dict[int, bytes] = {}
+        # With their size, for the messages that have any.
+        self._attributes: dict[int, tuple[Attributes, int]] = {}
         self._bytes = 0
         self._messages_max, self._bytes_max = messages_max, bytes_max
 
     def has_room(self) -> bool:
         return len(self._payloads) < self._messages_max and self._bytes < self._bytes_max
 
-    def push(self, payload: bytes) -> None:
-        self._bytes += len(payload)
+    def push(self, payload: bytes, attributes: Attributes | None) -> None:
+        size = attributes.ByteSize() if attributes else 0
+        self._bytes += len(payload) + size
         self.last_seq += 1
         self._payloads[self.last_seq] = payload
+        if attributes is not None:
+            self._attributes[self.last_seq] = attributes, size
 
     def release_through(self, seq: int) -> None:
         for saved in range(self.last_seq - len(self._payloads) + 1, min(seq, self.last_seq) + 1):
             self._bytes -= len(self._payloads.pop(saved))
+            if saved in self._attributes:
+                self._bytes -= self._attributes.pop(saved)[1]
+
+    def attributes(self, seqs: range) -> list[Attributes]:
+        """None, or one for each."""
+        if not self._attributes or self._attributes.keys().isdisjoint(seqs):
+            return []
+        return [self._attributes[seq][0] if seq in self._attributes else Attributes() for seq in seqs]
 
     def batch(self, first_seq: int, messages_max: int, bytes_max: float) -> list[bytes]:
         """As many as fit one request, and at least one."""
@@ -316,6 +387,8 @@ class _Backlog:
         size = 0
         for seq in range(first_seq, min(first_seq + messages_max, self.last_seq + 1)):
             size += _FRAMING_BYTES + len(self._payloads[seq])
+            if seq in self._attributes:
+                size += self._attributes[seq][1]
             if payloads and size > bytes_max:
                 break
             payloads.append(self._payloads[seq])

@@ -5,7 +5,7 @@ import math
 import threading
 import time
 import weakref
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from queue import Empty, SimpleQueue
 from typing import Self
 
@@ -13,8 +13,9 @@ import grpc
 
 from ._channel import Connection, raise_unless_transient
 from ._errors import Error, Refused
+from ._lease import Lease
 from ._tls import Tls
-from .scree_pb2 import ConfirmRequest, Mark, Message, ReadRequest, ReadResponse
+from .scree_pb2 import ConfirmRequest, Heartbeat, Mark, Message, ReadRequest, ReadResponse
 
 _READ = "/scree.v1.Receiver/Read", ReadRequest.SerializeToString, ReadResponse.FromString
 _CONFIRM = "/scree.v1.Receiver/Confirm", ConfirmRequest.SerializeToString
@@ -24,6 +25,8 @@ _END = "scree-end"
 _RECONFIRM_GAP_S = 5
 # The warning of an outage is repeated, since its cause can change.
 _WARNING_GAP_S = 10
+# With heartbeats this often, a dead sender shows within 2 s.
+_HEARTBEAT_MS = 250
 _log = logging.getLogger("scree")
 
 
@@ -38,6 +41,10 @@ class Reader:
 
     A program that restarts gives an earlier run's `mark` as `after`, and goes on from there. `Refused` is raised if the
     stream lacks the last message that was read: it is another stream, or both of its disks were rolled back.
+
+    Of the `exclusive` readers under one name, one gets messages and the rest stand by. The one that takes over goes on
+    after what the name has confirmed. `on_heartbeat` is called four times a second while the iteration waits, on
+    another thread. No heartbeat comes while the receiver is away.
 
     A `for` loop may go on after a signal's handler has raised. One that is raised in the caller's own code, as just
     after `next` has returned, finds that message already yielded.
@@ -57,6 +64,10 @@ class Reader:
         # journal/restart-time.md and journal/bugs/s7-allow-behind-at-a-hole.md.
         allow_behind: bool = False,
         name: str = "",
+        # It gains one active consumer among several. It is off because it skips what the name has confirmed; turn it on
+        # for a consumer that has a standby. See journal/control-room.md.
+        exclusive: bool = False,
+        on_heartbeat: Callable[[Heartbeat], object] | None = None,
         tls: Tls | None = None,
     ):
         if from_position is None:
@@ -69,10 +80,16 @@ class Reader:
         self._index = 0
         self._turn = threading.Lock()
         request = ReadRequest(
-            from_position=from_position, after=after, stop_at_end=stop_at_end, allow_behind=allow_behind, reader=name
+            from_position=from_position,
+            after=after,
+            stop_at_end=stop_at_end,
+            allow_behind=allow_behind,
+            reader=name,
+            exclusive=exclusive,
+            heartbeat_ms=_HEARTBEAT_MS if on_heartbeat else 0,
         )
         self._connection = Connection(address, tls, sizes_window=True)
-        self._feed = _Feed(self._connection, request)
+        self._feed = _Feed(self._connection, request, on_heartbeat)
         # Not at exit, where it would pass for the end of the stream.
         weakref.finalize(self, self._feed.close).atexit = False
 
@@ -88,6 +105,11 @@ class Reader:
                     if batch is self._batch:
                         self._batch, self._index = self._feed.after(batch), 0
                 continue
+            if (lease := self._feed.lease) and not lease.is_running():
+                rest, end = batch[index:], len(batch)
+                if batch is self._batch and index == self._index:
+                    self._feed.handed_back, self._index = rest, end
+                continue
             message, position = batch[index], batch[index].position + 1
             # Signals' handlers and other threads run only at calls and loops, so none may come before the `return`.
             if batch is self._batch and index == self._index:
@@ -99,8 +121,15 @@ class Reader:
         """Of the last message yielded, to be kept with its effect."""
         return _mark_of(self._last) or self._after
 
+    @property
+    def fencing_token(self) -> str | None:
+        """Of the last message yielded, if the reader is exclusive. Whatever acts on that is to refuse a token that is
+        lower than any that it has seen."""
+        return lease.token if (lease := self._feed.lease) else None
+
     def confirm(self, name: str, position: int) -> None:
-        """Lets both endpoints prune through `position`, as far as the reader of this name is concerned."""
+        """Lets both endpoints prune through `position`, as far as the reader of this name is concerned. An exclusive
+        reader that is without its lease keeps the confirmation until it has that again."""
         self._connection.refuse_if_inherited()
         # A reader that began before its own `after` has had that message too.
         after = self._after if self._after and self._after.position >= self.position else self.mark
@@ -120,9 +149,14 @@ class Reader:
 class _Feed:
     """Makes the calls on threads of its own, since gRPC can hang for good after an exception from a signal's handler."""
 
-    def __init__(self, connection: Connection, request: ReadRequest):
+    def __init__(
+        self, connection: Connection, request: ReadRequest, on_heartbeat: Callable[[Heartbeat], object] | None
+    ):
+        self.lease: Lease | None = None
+        #: The rest of a batch during which the lease ran out.
+        self.handed_back: Sequence[Message] = ()
         self.is_closed, self._is_end_named, self._warned_at = False, False, -math.inf
-        self._connection, self._request = connection, request
+        self._connection, self._request, self._on_heartbeat = connection, request, on_heartbeat
         # A batch or an exception. The thread sets it only while it is `None`, and the reader only while it is not.
         self._outcome: Sequence[Message] | Exception | None = None
         # Only to wake the other side, so a token too many does no harm. These queues are safe against such exceptions.
@@ -191,13 +225,31 @@ class _Feed:
         """Says whether to go on. A refusal is left to the read to report."""
         try:
             try:
-                self._call_confirm(request)
+                if signed := self._with_token(request):
+                    self._call_confirm(signed)
             except grpc.RpcError as error:
                 raise_unless_transient(error)
                 self._connection.recover()
         except Exception:  # noqa: BLE001 - a closed channel has an exception of its own.
             return False
         return True
+
+    def _with_token(self, request: ConfirmRequest) -> ConfirmRequest | None:
+        """`None` if it needs one, and there is none."""
+        if self._request.exclusive and request.reader == self._request.reader:
+            if not (lease := self.lease):
+                return None
+            request.fencing_token = lease.token
+        return request
+
+    def _renew(self, token: str) -> bool:
+        try:
+            return self._call_confirm(ConfirmRequest(reader=self._request.reader, fencing_token=token))
+        except grpc.RpcError as error:
+            if _is_fenced(error):
+                raise
+            raise_unless_transient(error)
+            return False
 
     def _call_confirm(self, request: ConfirmRequest) -> bool:
         """Says whether a whole answer came."""
@@ -211,9 +263,11 @@ class _Feed:
     def _confirm(self, request: ConfirmRequest) -> None:
         while not self.is_closed:
             try:
-                if self._call_confirm(request):
+                if not self._with_token(request) or self._call_confirm(request):
                     return
             except grpc.RpcError as error:
+                if _is_fenced(error) and request.fencing_token:
+                    return
                 self._handle_failure(error)
             self._connection.recover()
         raise Error("the reader is closed")
@@ -252,10 +306,19 @@ class _Feed:
 
     def _call(self) -> Generator[Sequence[Message], None, int | None]:
         """Returns the position that the receiver names as the end."""
+        if self.lease and not self.lease.is_running():
+            # Or it would stand by for itself.
+            self._set_lease(None)
+        self._request.fencing_token = self.lease.token if self.lease else ""
         responses = self._connection.call(lambda channel: channel.unary_stream(*_READ)(self._request))
         with self._connection.watch(responses):
             self._is_end_named |= _END in dict(responses.initial_metadata() or ())
             for response in responses:
+                if self._on_heartbeat and response.HasField("heartbeat"):
+                    self._on_heartbeat(response.heartbeat)
+                if self._request.exclusive and response.fencing_token:
+                    self._request.from_position = max(self._request.from_position, response.from_position)
+                    self._set_lease(response.fencing_token)
                 if messages := list(response.messages):
                     for due, message in enumerate(messages, self._request.from_position):
                         if message.position != due:
@@ -263,9 +326,32 @@ class _Feed:
                     self._request.from_position = messages[-1].position + 1
                     if (mark := _mark_of(messages[-1])) and mark.position > self._request.after.position:
                         self._request.after.CopyFrom(mark)
-                    yield messages
+                    if not (yield from self._hand_out(messages)):
+                        return None
         end = dict(responses.trailing_metadata() or ()).get(_END, "")
         return int(end) if end.isdigit() else None
+
+    def _hand_out(self, messages: Sequence[Message]) -> Generator[Sequence[Message], None, bool]:
+        """Says whether all were taken. If the lease ends first, the next call asks for the rest again."""
+        while messages:
+            if self._request.exclusive:
+                if not self.lease:
+                    raise Refused("UNIMPLEMENTED", "this receiver has no exclusive readers")
+                if not self.lease.is_held():
+                    self._request.from_position = messages[0].position
+                    return False
+            yield messages
+            messages, self.handed_back = self.handed_back, ()
+        return True
+
+    def _set_lease(self, token: str | None) -> None:
+        if self.lease:
+            self.lease.release()
+        self.lease = Lease(token, lambda: self._renew(token)) if token else None
+
+
+def _is_fenced(error: grpc.RpcError) -> bool:
+    return error.code() == grpc.StatusCode.ABORTED
 
 
 def _mark_of(message: Message | None) -> Mark | None:

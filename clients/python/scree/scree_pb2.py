@@ -24,41 +24,53 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x11scree/scree.proto\x12\x08scree.v1\"i\n\rSubmitRequest\x12\x10\n\x08producer\x18\x01 \x01(\t\x12\x11\n\tfirst_seq\x18\x02 \x01(\x04\x12\x10\n\x08payloads\x18\x03 \x03(\x0c\x12!\n\x05\x61\x66ter\x18\x04 \x01(\x0b\x32\x12.scree.v1.Bookmark\")\n\x08\x42ookmark\x12\x0b\n\x03seq\x18\x01 \x01(\x04\x12\x10\n\x08\x63hecksum\x18\x02 \x01(\x0c\"\xd0\x01\n\x0eSubmitResponse\x12\x18\n\x10\x61\x63\x63\x65pted_through\x18\x01 \x01(\x04\x12\x15\n\rsaved_through\x18\x02 \x01(\x04\x12\"\n\x07refusal\x18\x03 \x01(\x0b\x32\x11.scree.v1.Refusal\x12\x0f\n\x07receipt\x18\x04 \x01(\x0c\x12\x1d\n\x10verified_through\x18\x05 \x01(\x04H\x00\x88\x01\x01\x12$\n\x08\x62ookmark\x18\x06 \x01(\x0b\x32\x12.scree.v1.BookmarkB\x13\n\x11_verified_through\"\xe4\x01\n\x07Refusal\x12(\n\x06reason\x18\x01 \x01(\x0e\x32\x18.scree.v1.Refusal.Reason\x12\x10\n\x08next_seq\x18\x02 \x01(\x04\x12\x0e\n\x06\x64\x65tail\x18\x03 \x01(\t\"\x8c\x01\n\x06Reason\x12\x16\n\x12REASON_UNSPECIFIED\x10\x00\x12\x0f\n\x0bWINDOW_FULL\x10\x01\x12\x13\n\x0fOUT_OF_SEQUENCE\x10\x02\x12\r\n\tTOO_LARGE\x10\x03\x12\x0f\n\x0b\x43\x41TCHING_UP\x10\x04\x12\x12\n\x0eSTORAGE_FAILED\x10\x05\x12\x10\n\x0cUNVERIFIABLE\x10\x06\"~\n\x0bReadRequest\x12\x15\n\rfrom_position\x18\x01 \x01(\x04\x12\x14\n\x0c\x61llow_behind\x18\x02 \x01(\x08\x12\x13\n\x0bstop_at_end\x18\x03 \x01(\x08\x12\x0e\n\x06reader\x18\x04 \x01(\t\x12\x1d\n\x05\x61\x66ter\x18\x05 \x01(\x0b\x32\x0e.scree.v1.Mark\"(\n\x04Mark\x12\x10\n\x08position\x18\x01 \x01(\x04\x12\x0e\n\x06\x64igest\x18\x02 \x01(\x0c\"3\n\x0cReadResponse\x12#\n\x08messages\x18\x01 \x03(\x0b\x32\x11.scree.v1.Message\"[\n\x07Message\x12\x10\n\x08position\x18\x01 \x01(\x04\x12\x10\n\x08producer\x18\x02 \x01(\t\x12\x0b\n\x03seq\x18\x03 \x01(\x04\x12\x0f\n\x07payload\x18\x04 \x01(\x0c\x12\x0e\n\x06\x64igest\x18\x05 \x01(\x0c\"Q\n\x0e\x43onfirmRequest\x12\x0e\n\x06reader\x18\x01 \x01(\t\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\x1d\n\x05\x61\x66ter\x18\x03 \x01(\x0b\x32\x0e.scree.v1.Mark\"\x11\n\x0f\x43onfirmResponse\"$\n\x12ResetReaderRequest\x12\x0e\n\x06reader\x18\x01 \x01(\t\"\x15\n\x13ResetReaderResponse2I\n\x06Sender\x12?\n\x06Submit\x12\x17.scree.v1.SubmitRequest\x1a\x18.scree.v1.SubmitResponse(\x01\x30\x01\x32\xcf\x01\n\x08Receiver\x12\x37\n\x04Read\x12\x15.scree.v1.ReadRequest\x1a\x16.scree.v1.ReadResponse0\x01\x12>\n\x07\x43onfirm\x12\x18.scree.v1.ConfirmRequest\x1a\x19.scree.v1.ConfirmResponse\x12J\n\x0bResetReader\x12\x1c.scree.v1.ResetReaderRequest\x1a\x1d.scree.v1.ResetReaderResponseb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x11scree/scree.proto\x12\x08scree.v1\"\xab\x01\n\rSubmitRequest\x12\x10\n\x08producer\x18\x01 \x01(\t\x12\x11\n\tfirst_seq\x18\x02 \x01(\x04\x12\x10\n\x08payloads\x18\x03 \x03(\x0c\x12!\n\x05\x61\x66ter\x18\x04 \x01(\x0b\x32\x12.scree.v1.Bookmark\x12(\n\nattributes\x18\x05 \x03(\x0b\x32\x14.scree.v1.Attributes\x12\x16\n\x0epositions_from\x18\x06 \x01(\x04\"\xc0\x01\n\nAttributes\x12\x1d\n\x10\x64\x65\x61\x64line_unix_us\x18\x01 \x01(\x04H\x00\x88\x01\x01\x12\x1c\n\x0f\x63reated_unix_us\x18\x02 \x01(\x04H\x01\x88\x01\x01\x12\x10\n\x03key\x18\x03 \x01(\x0cH\x02\x88\x01\x01\x12!\n\x07headers\x18\x04 \x03(\x0b\x32\x10.scree.v1.Header\x12\x0f\n\x07is_null\x18\x05 \x01(\x08\x42\x13\n\x11_deadline_unix_usB\x12\n\x10_created_unix_usB\x06\n\x04_key\"4\n\x06Header\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x12\n\x05value\x18\x02 \x01(\x0cH\x00\x88\x01\x01\x42\x08\n\x06_value\")\n\x08\x42ookmark\x12\x0b\n\x03seq\x18\x01 \x01(\x04\x12\x10\n\x08\x63hecksum\x18\x02 \x01(\x0c\"\xf8\x01\n\x0eSubmitResponse\x12\x18\n\x10\x61\x63\x63\x65pted_through\x18\x01 \x01(\x04\x12\x15\n\rsaved_through\x18\x02 \x01(\x04\x12\"\n\x07refusal\x18\x03 \x01(\x0b\x32\x11.scree.v1.Refusal\x12\x0f\n\x07receipt\x18\x04 \x01(\x0c\x12\x1d\n\x10verified_through\x18\x05 \x01(\x04H\x00\x88\x01\x01\x12$\n\x08\x62ookmark\x18\x06 \x01(\x0b\x32\x12.scree.v1.Bookmark\x12&\n\tpositions\x18\x07 \x03(\x0b\x32\x13.scree.v1.PlacementB\x13\n\x11_verified_through\"]\n\tPlacement\x12\x11\n\tfirst_seq\x18\x01 \x01(\x04\x12\r\n\x05\x63ount\x18\x02 \x01(\x04\x12\x1b\n\x0e\x66irst_position\x18\x03 \x01(\x04H\x00\x88\x01\x01\x42\x11\n\x0f_first_position\"\xe4\x01\n\x07Refusal\x12(\n\x06reason\x18\x01 \x01(\x0e\x32\x18.scree.v1.Refusal.Reason\x12\x10\n\x08next_seq\x18\x02 \x01(\x04\x12\x0e\n\x06\x64\x65tail\x18\x03 \x01(\t\"\x8c\x01\n\x06Reason\x12\x16\n\x12REASON_UNSPECIFIED\x10\x00\x12\x0f\n\x0bWINDOW_FULL\x10\x01\x12\x13\n\x0fOUT_OF_SEQUENCE\x10\x02\x12\r\n\tTOO_LARGE\x10\x03\x12\x0f\n\x0b\x43\x41TCHING_UP\x10\x04\x12\x12\n\x0eSTORAGE_FAILED\x10\x05\x12\x10\n\x0cUNVERIFIABLE\x10\x06\"\xbe\x01\n\x0bReadRequest\x12\x15\n\rfrom_position\x18\x01 \x01(\x04\x12\x14\n\x0c\x61llow_behind\x18\x02 \x01(\x08\x12\x13\n\x0bstop_at_end\x18\x03 \x01(\x08\x12\x0e\n\x06reader\x18\x04 \x01(\t\x12\x1d\n\x05\x61\x66ter\x18\x05 \x01(\x0b\x32\x0e.scree.v1.Mark\x12\x14\n\x0cheartbeat_ms\x18\x06 \x01(\r\x12\x11\n\texclusive\x18\x07 \x01(\x08\x12\x15\n\rfencing_token\x18\x08 \x01(\t\"(\n\x04Mark\x12\x10\n\x08position\x18\x01 \x01(\x04\x12\x0e\n\x06\x64igest\x18\x02 \x01(\x0c\"\x89\x01\n\x0cReadResponse\x12#\n\x08messages\x18\x01 \x03(\x0b\x32\x11.scree.v1.Message\x12&\n\theartbeat\x18\x02 \x01(\x0b\x32\x13.scree.v1.Heartbeat\x12\x15\n\rfencing_token\x18\x03 \x01(\t\x12\x15\n\rfrom_position\x18\x04 \x01(\x04\"p\n\tHeartbeat\x12\x14\n\x0c\x65nd_position\x18\x01 \x01(\x04\x12 \n\x13sender_heard_ms_ago\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\x13\n\x0b\x63\x61tching_up\x18\x03 \x01(\x08\x42\x16\n\x14_sender_heard_ms_ago\"\xb9\x01\n\x07Message\x12\x10\n\x08position\x18\x01 \x01(\x04\x12\x10\n\x08producer\x18\x02 \x01(\t\x12\x0b\n\x03seq\x18\x03 \x01(\x04\x12\x0f\n\x07payload\x18\x04 \x01(\x0c\x12\x0e\n\x06\x64igest\x18\x05 \x01(\x0c\x12\x1d\n\x10\x61\x63\x63\x65pted_unix_us\x18\x06 \x01(\x04H\x00\x88\x01\x01\x12(\n\nattributes\x18\x07 \x01(\x0b\x32\x14.scree.v1.AttributesB\x13\n\x11_accepted_unix_us\"h\n\x0e\x43onfirmRequest\x12\x0e\n\x06reader\x18\x01 \x01(\t\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\x1d\n\x05\x61\x66ter\x18\x03 \x01(\x0b\x32\x0e.scree.v1.Mark\x12\x15\n\rfencing_token\x18\x04 \x01(\t\"\x11\n\x0f\x43onfirmResponse\"$\n\x12ResetReaderRequest\x12\x0e\n\x06reader\x18\x01 \x01(\t\"\x15\n\x13ResetReaderResponse\"\x11\n\x0f\x44\x65scribeRequest\"@\n\x10\x44\x65scribeResponse\x12\x16\n\x0e\x66irst_position\x18\x01 \x01(\x04\x12\x14\n\x0c\x65nd_position\x18\x02 \x01(\x04\x32I\n\x06Sender\x12?\n\x06Submit\x12\x17.scree.v1.SubmitRequest\x1a\x18.scree.v1.SubmitResponse(\x01\x30\x01\x32\x92\x02\n\x08Receiver\x12\x37\n\x04Read\x12\x15.scree.v1.ReadRequest\x1a\x16.scree.v1.ReadResponse0\x01\x12>\n\x07\x43onfirm\x12\x18.scree.v1.ConfirmRequest\x1a\x19.scree.v1.ConfirmResponse\x12J\n\x0bResetReader\x12\x1c.scree.v1.ResetReaderRequest\x1a\x1d.scree.v1.ResetReaderResponse\x12\x41\n\x08\x44\x65scribe\x12\x19.scree.v1.DescribeRequest\x1a\x1a.scree.v1.DescribeResponseb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'scree.scree_pb2', _globals)
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
-  _globals['_SUBMITREQUEST']._serialized_start=31
-  _globals['_SUBMITREQUEST']._serialized_end=136
-  _globals['_BOOKMARK']._serialized_start=138
-  _globals['_BOOKMARK']._serialized_end=179
-  _globals['_SUBMITRESPONSE']._serialized_start=182
-  _globals['_SUBMITRESPONSE']._serialized_end=390
-  _globals['_REFUSAL']._serialized_start=393
-  _globals['_REFUSAL']._serialized_end=621
-  _globals['_REFUSAL_REASON']._serialized_start=481
-  _globals['_REFUSAL_REASON']._serialized_end=621
-  _globals['_READREQUEST']._serialized_start=623
-  _globals['_READREQUEST']._serialized_end=749
-  _globals['_MARK']._serialized_start=751
-  _globals['_MARK']._serialized_end=791
-  _globals['_READRESPONSE']._serialized_start=793
-  _globals['_READRESPONSE']._serialized_end=844
-  _globals['_MESSAGE']._serialized_start=846
-  _globals['_MESSAGE']._serialized_end=937
-  _globals['_CONFIRMREQUEST']._serialized_start=939
-  _globals['_CONFIRMREQUEST']._serialized_end=1020
-  _globals['_CONFIRMRESPONSE']._serialized_start=1022
-  _globals['_CONFIRMRESPONSE']._serialized_end=1039
-  _globals['_RESETREADERREQUEST']._serialized_start=1041
-  _globals['_RESETREADERREQUEST']._serialized_end=1077
-  _globals['_RESETREADERRESPONSE']._serialized_start=1079
-  _globals['_RESETREADERRESPONSE']._serialized_end=1100
-  _globals['_SENDER']._serialized_start=1102
-  _globals['_SENDER']._serialized_end=1175
-  _globals['_RECEIVER']._serialized_start=1178
-  _globals['_RECEIVER']._serialized_end=1385
+  _globals['_SUBMITREQUEST']._serialized_start=32
+  _globals['_SUBMITREQUEST']._serialized_end=203
+  _globals['_ATTRIBUTES']._serialized_start=206
+  _globals['_ATTRIBUTES']._serialized_end=398
+  _globals['_HEADER']._serialized_start=400
+  _globals['_HEADER']._serialized_end=452
+  _globals['_BOOKMARK']._serialized_start=454
+  _globals['_BOOKMARK']._serialized_end=495
+  _globals['_SUBMITRESPONSE']._serialized_start=498
+  _globals['_SUBMITRESPONSE']._serialized_end=746
+  _globals['_PLACEMENT']._serialized_start=748
+  _globals['_PLACEMENT']._serialized_end=841
+  _globals['_REFUSAL']._serialized_start=844
+  _globals['_REFUSAL']._serialized_end=1072
+  _globals['_REFUSAL_REASON']._serialized_start=932
+  _globals['_REFUSAL_REASON']._serialized_end=1072
+  _globals['_READREQUEST']._serialized_start=1075
+  _globals['_READREQUEST']._serialized_end=1265
+  _globals['_MARK']._serialized_start=1267
+  _globals['_MARK']._serialized_end=1307
+  _globals['_READRESPONSE']._serialized_start=1310
+  _globals['_READRESPONSE']._serialized_end=1447
+  _globals['_HEARTBEAT']._serialized_start=1449
+  _globals['_HEARTBEAT']._serialized_end=1561
+  _globals['_MESSAGE']._serialized_start=1564
+  _globals['_MESSAGE']._serialized_end=1749
+  _globals['_CONFIRMREQUEST']._serialized_start=1751
+  _globals['_CONFIRMREQUEST']._serialized_end=1855
+  _globals['_CONFIRMRESPONSE']._serialized_start=1857
+  _globals['_CONFIRMRESPONSE']._serialized_end=1874
+  _globals['_RESETREADERREQUEST']._serialized_start=1876
+  _globals['_RESETREADERREQUEST']._serialized_end=1912
+  _globals['_RESETREADERRESPONSE']._serialized_start=1914
+  _globals['_RESETREADERRESPONSE']._serialized_end=1935
+  _globals['_DESCRIBEREQUEST']._serialized_start=1937
+  _globals['_DESCRIBEREQUEST']._serialized_end=1954
+  _globals['_DESCRIBERESPONSE']._serialized_start=1956
+  _globals['_DESCRIBERESPONSE']._serialized_end=2020
+  _globals['_SENDER']._serialized_start=2022
+  _globals['_SENDER']._serialized_end=2095
+  _globals['_RECEIVER']._serialized_start=2098
+  _globals['_RECEIVER']._serialized_end=2372
 # @@protoc_insertion_point(module_scope)

@@ -7,16 +7,42 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class SubmitRequest(_message.Message):
-    __slots__ = ("producer", "first_seq", "payloads", "after")
+    __slots__ = ("producer", "first_seq", "payloads", "after", "attributes", "positions_from")
     PRODUCER_FIELD_NUMBER: _ClassVar[int]
     FIRST_SEQ_FIELD_NUMBER: _ClassVar[int]
     PAYLOADS_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
+    ATTRIBUTES_FIELD_NUMBER: _ClassVar[int]
+    POSITIONS_FROM_FIELD_NUMBER: _ClassVar[int]
     producer: str
     first_seq: int
     payloads: _containers.RepeatedScalarFieldContainer[bytes]
     after: Bookmark
-    def __init__(self, producer: _Optional[str] = ..., first_seq: _Optional[int] = ..., payloads: _Optional[_Iterable[bytes]] = ..., after: _Optional[_Union[Bookmark, _Mapping]] = ...) -> None: ...
+    attributes: _containers.RepeatedCompositeFieldContainer[Attributes]
+    positions_from: int
+    def __init__(self, producer: _Optional[str] = ..., first_seq: _Optional[int] = ..., payloads: _Optional[_Iterable[bytes]] = ..., after: _Optional[_Union[Bookmark, _Mapping]] = ..., attributes: _Optional[_Iterable[_Union[Attributes, _Mapping]]] = ..., positions_from: _Optional[int] = ...) -> None: ...
+
+class Attributes(_message.Message):
+    __slots__ = ("deadline_unix_us", "created_unix_us", "key", "headers", "is_null")
+    DEADLINE_UNIX_US_FIELD_NUMBER: _ClassVar[int]
+    CREATED_UNIX_US_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    HEADERS_FIELD_NUMBER: _ClassVar[int]
+    IS_NULL_FIELD_NUMBER: _ClassVar[int]
+    deadline_unix_us: int
+    created_unix_us: int
+    key: bytes
+    headers: _containers.RepeatedCompositeFieldContainer[Header]
+    is_null: bool
+    def __init__(self, deadline_unix_us: _Optional[int] = ..., created_unix_us: _Optional[int] = ..., key: _Optional[bytes] = ..., headers: _Optional[_Iterable[_Union[Header, _Mapping]]] = ..., is_null: bool = ...) -> None: ...
+
+class Header(_message.Message):
+    __slots__ = ("name", "value")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    value: bytes
+    def __init__(self, name: _Optional[str] = ..., value: _Optional[bytes] = ...) -> None: ...
 
 class Bookmark(_message.Message):
     __slots__ = ("seq", "checksum")
@@ -27,20 +53,32 @@ class Bookmark(_message.Message):
     def __init__(self, seq: _Optional[int] = ..., checksum: _Optional[bytes] = ...) -> None: ...
 
 class SubmitResponse(_message.Message):
-    __slots__ = ("accepted_through", "saved_through", "refusal", "receipt", "verified_through", "bookmark")
+    __slots__ = ("accepted_through", "saved_through", "refusal", "receipt", "verified_through", "bookmark", "positions")
     ACCEPTED_THROUGH_FIELD_NUMBER: _ClassVar[int]
     SAVED_THROUGH_FIELD_NUMBER: _ClassVar[int]
     REFUSAL_FIELD_NUMBER: _ClassVar[int]
     RECEIPT_FIELD_NUMBER: _ClassVar[int]
     VERIFIED_THROUGH_FIELD_NUMBER: _ClassVar[int]
     BOOKMARK_FIELD_NUMBER: _ClassVar[int]
+    POSITIONS_FIELD_NUMBER: _ClassVar[int]
     accepted_through: int
     saved_through: int
     refusal: Refusal
     receipt: bytes
     verified_through: int
     bookmark: Bookmark
-    def __init__(self, accepted_through: _Optional[int] = ..., saved_through: _Optional[int] = ..., refusal: _Optional[_Union[Refusal, _Mapping]] = ..., receipt: _Optional[bytes] = ..., verified_through: _Optional[int] = ..., bookmark: _Optional[_Union[Bookmark, _Mapping]] = ...) -> None: ...
+    positions: _containers.RepeatedCompositeFieldContainer[Placement]
+    def __init__(self, accepted_through: _Optional[int] = ..., saved_through: _Optional[int] = ..., refusal: _Optional[_Union[Refusal, _Mapping]] = ..., receipt: _Optional[bytes] = ..., verified_through: _Optional[int] = ..., bookmark: _Optional[_Union[Bookmark, _Mapping]] = ..., positions: _Optional[_Iterable[_Union[Placement, _Mapping]]] = ...) -> None: ...
+
+class Placement(_message.Message):
+    __slots__ = ("first_seq", "count", "first_position")
+    FIRST_SEQ_FIELD_NUMBER: _ClassVar[int]
+    COUNT_FIELD_NUMBER: _ClassVar[int]
+    FIRST_POSITION_FIELD_NUMBER: _ClassVar[int]
+    first_seq: int
+    count: int
+    first_position: int
+    def __init__(self, first_seq: _Optional[int] = ..., count: _Optional[int] = ..., first_position: _Optional[int] = ...) -> None: ...
 
 class Refusal(_message.Message):
     __slots__ = ("reason", "next_seq", "detail")
@@ -69,18 +107,24 @@ class Refusal(_message.Message):
     def __init__(self, reason: _Optional[_Union[Refusal.Reason, str]] = ..., next_seq: _Optional[int] = ..., detail: _Optional[str] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
-    __slots__ = ("from_position", "allow_behind", "stop_at_end", "reader", "after")
+    __slots__ = ("from_position", "allow_behind", "stop_at_end", "reader", "after", "heartbeat_ms", "exclusive", "fencing_token")
     FROM_POSITION_FIELD_NUMBER: _ClassVar[int]
     ALLOW_BEHIND_FIELD_NUMBER: _ClassVar[int]
     STOP_AT_END_FIELD_NUMBER: _ClassVar[int]
     READER_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
+    HEARTBEAT_MS_FIELD_NUMBER: _ClassVar[int]
+    EXCLUSIVE_FIELD_NUMBER: _ClassVar[int]
+    FENCING_TOKEN_FIELD_NUMBER: _ClassVar[int]
     from_position: int
     allow_behind: bool
     stop_at_end: bool
     reader: str
     after: Mark
-    def __init__(self, from_position: _Optional[int] = ..., allow_behind: bool = ..., stop_at_end: bool = ..., reader: _Optional[str] = ..., after: _Optional[_Union[Mark, _Mapping]] = ...) -> None: ...
+    heartbeat_ms: int
+    exclusive: bool
+    fencing_token: str
+    def __init__(self, from_position: _Optional[int] = ..., allow_behind: bool = ..., stop_at_end: bool = ..., reader: _Optional[str] = ..., after: _Optional[_Union[Mark, _Mapping]] = ..., heartbeat_ms: _Optional[int] = ..., exclusive: bool = ..., fencing_token: _Optional[str] = ...) -> None: ...
 
 class Mark(_message.Message):
     __slots__ = ("position", "digest")
@@ -91,34 +135,56 @@ class Mark(_message.Message):
     def __init__(self, position: _Optional[int] = ..., digest: _Optional[bytes] = ...) -> None: ...
 
 class ReadResponse(_message.Message):
-    __slots__ = ("messages",)
+    __slots__ = ("messages", "heartbeat", "fencing_token", "from_position")
     MESSAGES_FIELD_NUMBER: _ClassVar[int]
+    HEARTBEAT_FIELD_NUMBER: _ClassVar[int]
+    FENCING_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    FROM_POSITION_FIELD_NUMBER: _ClassVar[int]
     messages: _containers.RepeatedCompositeFieldContainer[Message]
-    def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ...) -> None: ...
+    heartbeat: Heartbeat
+    fencing_token: str
+    from_position: int
+    def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., heartbeat: _Optional[_Union[Heartbeat, _Mapping]] = ..., fencing_token: _Optional[str] = ..., from_position: _Optional[int] = ...) -> None: ...
+
+class Heartbeat(_message.Message):
+    __slots__ = ("end_position", "sender_heard_ms_ago", "catching_up")
+    END_POSITION_FIELD_NUMBER: _ClassVar[int]
+    SENDER_HEARD_MS_AGO_FIELD_NUMBER: _ClassVar[int]
+    CATCHING_UP_FIELD_NUMBER: _ClassVar[int]
+    end_position: int
+    sender_heard_ms_ago: int
+    catching_up: bool
+    def __init__(self, end_position: _Optional[int] = ..., sender_heard_ms_ago: _Optional[int] = ..., catching_up: bool = ...) -> None: ...
 
 class Message(_message.Message):
-    __slots__ = ("position", "producer", "seq", "payload", "digest")
+    __slots__ = ("position", "producer", "seq", "payload", "digest", "accepted_unix_us", "attributes")
     POSITION_FIELD_NUMBER: _ClassVar[int]
     PRODUCER_FIELD_NUMBER: _ClassVar[int]
     SEQ_FIELD_NUMBER: _ClassVar[int]
     PAYLOAD_FIELD_NUMBER: _ClassVar[int]
     DIGEST_FIELD_NUMBER: _ClassVar[int]
+    ACCEPTED_UNIX_US_FIELD_NUMBER: _ClassVar[int]
+    ATTRIBUTES_FIELD_NUMBER: _ClassVar[int]
     position: int
     producer: str
     seq: int
     payload: bytes
     digest: bytes
-    def __init__(self, position: _Optional[int] = ..., producer: _Optional[str] = ..., seq: _Optional[int] = ..., payload: _Optional[bytes] = ..., digest: _Optional[bytes] = ...) -> None: ...
+    accepted_unix_us: int
+    attributes: Attributes
+    def __init__(self, position: _Optional[int] = ..., producer: _Optional[str] = ..., seq: _Optional[int] = ..., payload: _Optional[bytes] = ..., digest: _Optional[bytes] = ..., accepted_unix_us: _Optional[int] = ..., attributes: _Optional[_Union[Attributes, _Mapping]] = ...) -> None: ...
 
 class ConfirmRequest(_message.Message):
-    __slots__ = ("reader", "position", "after")
+    __slots__ = ("reader", "position", "after", "fencing_token")
     READER_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
+    FENCING_TOKEN_FIELD_NUMBER: _ClassVar[int]
     reader: str
     position: int
     after: Mark
-    def __init__(self, reader: _Optional[str] = ..., position: _Optional[int] = ..., after: _Optional[_Union[Mark, _Mapping]] = ...) -> None: ...
+    fencing_token: str
+    def __init__(self, reader: _Optional[str] = ..., position: _Optional[int] = ..., after: _Optional[_Union[Mark, _Mapping]] = ..., fencing_token: _Optional[str] = ...) -> None: ...
 
 class ConfirmResponse(_message.Message):
     __slots__ = ()
@@ -133,3 +199,15 @@ class ResetReaderRequest(_message.Message):
 class ResetReaderResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
+
+class DescribeRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class DescribeResponse(_message.Message):
+    __slots__ = ("first_position", "end_position")
+    FIRST_POSITION_FIELD_NUMBER: _ClassVar[int]
+    END_POSITION_FIELD_NUMBER: _ClassVar[int]
+    first_position: int
+    end_position: int
+    def __init__(self, first_position: _Optional[int] = ..., end_position: _Optional[int] = ...) -> None: ...

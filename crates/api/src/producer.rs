@@ -106,10 +106,15 @@ impl Producer {
 
     /// Waits while too much is unsaved. That it returns says nothing about the message's fate.
     pub async fn send(&self, payload: Bytes) -> Result<(), ProducerError> {
-        self.enqueue((Draft::new(payload), None)).await
+        self.send_draft(Draft::new(payload)).await
     }
 
-    /// Like [`Producer::send`], for a message that has attributes or whose position is wanted.
+    /// The same for a message that may have attributes.
+    pub async fn send_draft(&self, draft: Draft) -> Result<(), ProducerError> {
+        self.enqueue((draft, None)).await
+    }
+
+    /// The same, and the ticket tells when the message is saved, and where.
     pub async fn submit(&self, draft: Draft) -> Result<Ticket, ProducerError> {
         let (ticket, stub) = Ticket::new();
         self.enqueue((draft, Some(stub))).await.map(|()| ticket)

@@ -108,6 +108,11 @@ impl Reader {
         self.lease.as_ref().map(|lease| lease.token.as_str())
     }
 
+    /// Whether no standby can have taken over by now. If not, give up the rest of the batch, and make a new reader.
+    pub fn has_lease(&self) -> bool {
+        self.lease.as_ref().is_some_and(Lease::is_running)
+    }
+
     async fn receive(&mut self) -> Result<Option<Event>, Status> {
         if self.withheld.is_none() {
             let Some(ReadResponse { messages, heartbeat, fencing_token, from_position }) = self.next_response().await?

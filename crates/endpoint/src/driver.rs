@@ -35,6 +35,9 @@ pub trait Role: Driven {
     fn new(leadership: Leadership<Self::End>, settings: &Settings) -> Self;
     fn leadership(&mut self) -> &mut Leadership<Self::End>;
 
+    /// How far each named reader has confirmed. The sender knows only the least, and a follower none.
+    fn confirmations(&self) -> Vec<(Option<String>, u64)>;
+
     /// Only the sender has a window to gauge.
     fn gauge(&mut self) -> Option<&mut Gauge> {
         None

@@ -15,6 +15,8 @@ mod driver;
 mod exclusions;
 mod grpc;
 mod history;
+mod intake_switch;
+mod lag;
 mod leadership;
 mod leases;
 mod liveness;
@@ -51,6 +53,7 @@ use self::data::open_stream;
 pub use self::data::{anchor_path, check_data, lock_anchor, lock_data, lock_folders, lock_used_anchor};
 use self::driver::{Driver, Role};
 use self::exclusions::Exclusions;
+use self::intake_switch::IntakeSwitch;
 use self::leadership::Leadership;
 use self::member::{Joining, Parts};
 use self::papers::Papers;
@@ -116,7 +119,7 @@ fn run(start: Start, network: impl Network, on_ready: impl FnOnce()) -> Result<(
     if start.config.node.end() == NodeId::SENDER {
         serve(start, network, Sender::open, grpc::sender::service, on_ready)
     } else {
-        serve(start, network, Receiver::open, grpc::receiver::service, on_ready)
+        serve(start, network, Receiver::open, |driver, store, _| grpc::receiver::service(driver, store), on_ready)
     }
 }
 
@@ -124,7 +127,7 @@ fn serve<R: Role>(
     Start { config, identity, courier, disk, anchor, joining }: Start,
     network: impl Network,
     open_lone: OpenLone<R::End>,
-    service: fn(Arc<Driver<R>>, Store) -> Routes,
+    service: fn(Arc<Driver<R>>, Store, Arc<IntakeSwitch>) -> Routes,
     on_ready: impl FnOnce(),
 ) -> Result<()> {
     let (endpoint, Identity { charter, key, .. }) = (config.endpoint()?, identity.clone());
@@ -151,7 +154,7 @@ fn serve<R: Role>(
     papers.note_again();
     let role = R::new(Leadership::new(config.node, seated, peers), &endpoint.stream);
     let driver = Driver::start(role, &store, mesh.handle(), mesh.clock())?;
-    let api = service(driver.clone(), store);
+    let api = service(driver.clone(), store.clone(), papers.intake.clone());
 
     let (reloaded, stream, port) = (papers.clone(), driver.clone(), mesh.handle());
     let reloader = reload::start(config, identity, courier, move |config, identity| {
@@ -168,6 +171,7 @@ fn serve<R: Role>(
     let operators =
         service::start(config.admin, ("operators", 1), for_operators, |door| for_admins(door, admin.routes(reloader)))?;
     operators.spawn(watch.clone().run(mesh.handle(), clients.handle().clone()));
+    operators.spawn(watch.clone().follow_readers(store));
     operators.spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
     if let Some(joining) = joining {
         let (driver, exclusions) = (driver.clone(), exclusions.clone());

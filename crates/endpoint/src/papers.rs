@@ -1,4 +1,4 @@
-//! The charter and the TLS policy that an endpoint works under, which a reload replaces.
+//! The charter and the TLS policy that an endpoint works under, which a reload replaces, and the order to drain.
 
 use std::sync::Arc;
 
@@ -13,12 +13,14 @@ use scree_stream::Endpoint;
 use tokio::sync::watch;
 
 use super::driver::{Driver, Role};
+use super::intake_switch::IntakeSwitch;
 use super::{data, member};
 use crate::access::{Access, Policy};
 
 #[derive(Clone)]
 pub struct Papers {
     pub access: Option<Arc<Access>>,
+    pub intake: Arc<IntakeSwitch>,
     charter: watch::Sender<Arc<Verified<Charter>>>,
     disk: Arc<dyn Disk>,
     /// A member has none.
@@ -38,7 +40,8 @@ impl Papers {
             None => data::check_claim(&*disk, &charter)?,
             anchor => data::claim(&*disk, anchor, &charter)?,
         }
-        Ok(Papers { access, charter: watch::Sender::new(charter.into()), disk, anchor })
+        let intake = IntakeSwitch::open(anchor.as_ref().unwrap_or(&disk).clone())?.into();
+        Ok(Papers { access, intake, charter: watch::Sender::new(charter.into()), disk, anchor })
     }
 
     pub fn charter(&self) -> Arc<Verified<Charter>> {

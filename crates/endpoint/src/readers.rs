@@ -65,7 +65,7 @@ impl Service {
         if !is_unshared {
             outcome?;
         }
-        tracing::info!(reader, "an operator has reset a reader");
+        tracing::info!(client = rights.to_string(), reader, "an operator has reset a reader");
         if is_unshared {
             return Err(Cause::Unavailable.with(
                 "the reset is in effect, but the sender has yet to take it; until then, the refusal would come back \

@@ -30,6 +30,11 @@ impl Role for Receiving {
     fn leadership(&mut self) -> &mut Leadership<Receiver> {
         &mut self.leadership
     }
+
+    fn confirmations(&self) -> Vec<(Option<String>, u64)> {
+        let all = self.leadership.seated.leader().into_iter().flat_map(Receiver::confirmations);
+        all.map(|(name, &position)| (Some(name.clone()), position)).collect()
+    }
 }
 
 impl Driven for Receiving {

@@ -40,6 +40,11 @@ impl Role for Sending {
         &mut self.leadership
     }
 
+    fn confirmations(&self) -> Vec<(Option<String>, u64)> {
+        let sender = self.leadership.seated.leader().filter(|sender| !sender.is_catching_up());
+        sender.and_then(|sender| sender.report().confirmed_through).map(|least| (None, least)).into_iter().collect()
+    }
+
     fn gauge(&mut self) -> Option<&mut Gauge> {
         Some(&mut self.gauge)
     }

@@ -20,6 +20,7 @@ use tokio_stream::Stream;
 
 use super::call_error::{CallError, Cause};
 use super::driver::Driver;
+use super::intake_switch::IntakeSwitch;
 use super::sending::Sending;
 use super::service::Allowance;
 use super::switchboard::Mailbox;
@@ -38,6 +39,13 @@ const LOOKUP_DELAY_MAX: Duration = Duration::from_secs(2);
 static LOOKUPS: Semaphore = Semaphore::const_new(2);
 /// Before each try to correct a refusal that had no exact number. Most calls ask again sooner, and then need none.
 const CORRECTION_GAP: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub struct Service {
+    pub driver: Arc<Driver<Sending>>,
+    pub store: Store,
+    pub intake: Arc<IntakeSwitch>,
+}
 
 pub struct Request {
     pub producer: String,
@@ -93,6 +101,7 @@ impl Response {
 pub struct Call {
     driver: Arc<Driver<Sending>>,
     store: Store,
+    intake: Arc<IntakeSwitch>,
     term: Term,
     term_end: Option<BoxFuture<'static, CallError>>,
     /// A request that waits for the group to confirm the lead.
@@ -178,7 +187,7 @@ impl Stream for Call {
 
 impl Call {
     pub fn open(
-        (driver, store): (Arc<Driver<Sending>>, Store),
+        Service { driver, store, intake }: Service,
         (rights, allowance): (Rights, Allowance),
         requests: BoxStream<'static, Result<Request, CallError>>,
     ) -> Result<Call, CallError> {
@@ -189,6 +198,7 @@ impl Call {
             unconfirmed: None,
             driver,
             store,
+            intake,
             rights,
             allowance,
             requests: Some(requests),
@@ -291,7 +301,7 @@ impl Call {
     fn submit(&mut self, first_seq: u64, payloads: &[Submitted]) -> Result<bool, CallError> {
         let producer = self.producer.as_deref().expect("the call has begun");
         self.driver.drive(|sending, now| {
-            let sender = sender_now(sending, &self.term)?;
+            let sender = sender_now(sending, &self.term, &self.intake)?;
             let answer = match &mut self.verifier {
                 Some(verifier) => sender.handle_verified_submit(verifier, first_seq, payloads),
                 None => sender.handle_submit(producer, first_seq, payloads),
@@ -303,7 +313,7 @@ impl Call {
     /// A difference ends the call ahead of the counts that wait in its mailbox.
     fn resend(&mut self, resend: &mut Resend, last_seq: u64) -> Result<Poll<()>, CallError> {
         let refusal = self.driver.drive(|sending, now| {
-            let answer = sender_now(sending, &self.term)?.handle_resend(resend);
+            let answer = sender_now(sending, &self.term, &self.intake)?.handle_resend(resend);
             Ok::<_, CallError>(answer.map(|answer| sending.pass_on(now, answer, &self.mailbox, self.is_behind_refusal)))
         })?;
         match refusal {
@@ -415,10 +425,11 @@ fn read_log(driver: &Driver<Sending>, read: impl FnOnce() -> io::Result<()>) -> 
     outcome.map_err(|error| Cause::Unavailable.with(format!("the log cannot be read: {error}")))
 }
 
-/// The sender of this term, with its clock set.
-fn sender_now<'a>(sending: &'a mut Sending, term: &Term) -> Result<&'a mut Sender, CallError> {
+/// The sender of this term, told the time and whether it is closed.
+fn sender_now<'a>(sending: &'a mut Sending, term: &Term, intake: &IntakeSwitch) -> Result<&'a mut Sender, CallError> {
     let sender = sending.leadership.machine(term.number)?;
     sender.set_clock(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+    sender.set_closed(intake.is_closed());
     Ok(sender)
 }
 

@@ -147,6 +147,15 @@ pub struct Reader {
     delay: Option<Arc<()>>,
 }
 
+impl Store {
+    /// Blocks while it searches a segment. `None` if the log lacks that message, or it has no time.
+    pub fn accepted_unix_us(&self, position: u64) -> Option<u64> {
+        let (record, mut messages) = (Cursor::new(self.log(), position).read().ok()??, Vec::new());
+        unpack(&record.body, position, &mut messages).ok()?;
+        messages.first()?.accepted_unix_us
+    }
+}
+
 impl Reader {
     pub(crate) fn new(store: Store, position: u64, allow_behind: bool) -> Reader {
         let cursor = Cursor::new(store.log(), position);

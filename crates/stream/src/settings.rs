@@ -25,6 +25,8 @@ pub struct Settings {
     /// At the receiver: the readers whose confirmation both ends wait for before they prune.
     /// They are named here and not in the data folder, so that the loss of a disk cannot release what they need.
     pub readers: Vec<String>,
+    /// The status warns once a named reader has left a message unconfirmed for this long.
+    pub reader_lag_seconds: u64,
     // It gains a stream that goes on when a stopped reader would fill the disk, which was not measured. It is off
     // because that reader then loses messages for good. Turn it on only where new messages matter more than those. No
     // journal entry is about it; "Confirming" in journal/losses.md is about the readers.
@@ -41,6 +43,7 @@ impl Default for Settings {
             keep_bytes: None,
             keep_seconds: None,
             readers: Vec::new(),
+            reader_lag_seconds: 30,
             drop_unconfirmed: false,
         }
     }

@@ -9,7 +9,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use scree::Plan;
-use scree_api::Producer;
+use scree_api::{Draft, Producer};
 use scree_base::{NodeId, Topology};
 use scree_net::Tcp;
 use scree_node::Config;
@@ -94,6 +94,35 @@ async fn a_position_that_was_moved_back_gets_past_what_was_set_aside() {
     consume(receiver, &path, 1, Duration::ZERO);
     rusqlite::Connection::open(&path).unwrap().execute("UPDATE applied SET position = 0", ()).unwrap();
     consume(receiver, &path, 1, Duration::ZERO);
+}
+
+#[tokio::test]
+async fn a_standby_goes_on_where_the_active_consumer_has_died_and_neither_applies_what_is_stale() {
+    let dir = tempfile::tempdir().unwrap();
+    let ([sender, receiver, _], path) = (start_endpoints(dir.path()), dir.path().join("grid.db"));
+    let producer = Producer::start(scree_api::connect(&sender.to_string()).await.unwrap(), "plant".into());
+    let start = || consumer(receiver, &path).args(["--name=grid", "--exclusive"]).spawn().unwrap();
+    let mut consumers = vec![start()];
+    for round in 1..=3 {
+        producer.send_draft(Draft::new("north 100").deadline(std::time::UNIX_EPOCH)).await.unwrap();
+        producer.send("north 1".into()).await.unwrap();
+        let mut reports = BufReader::new(consumers[0].stdout.take().unwrap()).lines().map(Result::unwrap);
+        assert!(reports.any(|report| report == format!("applied through {}", 2 * round)));
+        consumers.extend((round < 3).then(start));
+        consumers[0].kill().and_then(|()| consumers.remove(0).wait()).unwrap();
+    }
+    let database = rusqlite::Connection::open(&path).unwrap();
+    let ask = |query| database.query_row(query, (), |row| row.get::<_, u64>(0)).unwrap();
+    assert_eq!(["SELECT value FROM setpoints", "SELECT count(*) FROM stale"].map(ask), [3, 3]);
+
+    database.execute("UPDATE fence SET token = 'higher than any'", ()).unwrap();
+    producer.submit(Draft::new("north 1")).await.unwrap().saved().await.unwrap();
+    let mut fenced =
+        consumer(receiver, &path).args(["--name=grid", "--exclusive"]).stderr(Stdio::piped()).spawn().unwrap();
+    let mut complaints = BufReader::new(fenced.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(complaints.any(|complaint| complaint.contains("higher fencing token")));
+    fenced.kill().and_then(|()| fenced.wait()).unwrap();
+    assert_eq!(ask("SELECT value FROM setpoints"), 3);
 }
 
 fn consumer(receiver: SocketAddr, database: &Path) -> Command {

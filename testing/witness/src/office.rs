@@ -113,6 +113,11 @@ impl Office {
         nodes.iter().try_for_each(|node| self.install(node, &self.charter(node)).and_then(|()| take_up(node)))
     }
 
+    /// Fails unless both endpoints have confirmed within a second.
+    pub fn publish(&self, admin: &str) -> Result<()> {
+        run(program("scree")?.args(["publish", "--wait", "1", "--at", admin]).arg(self.dir.join("membership")))
+    }
+
     pub fn charter(&self, node: &str) -> PathBuf {
         self.dir.join(node).join("charter")
     }

@@ -52,8 +52,12 @@ impl Mesh {
         self.service(node, "api")
     }
 
+    pub fn admin(&self, node: &str) -> String {
+        self.service(node, "admin")
+    }
+
     pub fn status(&self, node: &str) -> Value {
-        system::status(&format!("http://{}", self.service(node, "admin")))
+        system::status(&format!("http://{}", self.admin(node)))
     }
 
     pub fn await_status(&self, node: &str, what: &str, holds: impl Fn(&Value) -> bool) -> Result<()> {

@@ -7,7 +7,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -52,6 +52,48 @@ pub enum Event {
         call: u64,
         end: ReadEnd,
     },
+    /// A producer was told where these saved messages are, or that the sender no longer knows.
+    Placed {
+        producer: Name,
+        first_seq: u64,
+        count: u64,
+        position: Option<u64>,
+    },
+    /// An output message's time of acceptance, on the record's clock.
+    Dated {
+        producer: Name,
+        seq: u64,
+        accepted_at_s: Option<f64>,
+    },
+    Heartbeat {
+        end: u64,
+        sender_heard_ms_ago: Option<u64>,
+    },
+    /// One client asks this, once at a time.
+    DescribeAsked,
+    Described {
+        end: u64,
+    },
+    /// A gateway has one read, and one confirmation under way.
+    LeaseAsked {
+        gateway: u32,
+        from: u64,
+    },
+    Granted {
+        gateway: u32,
+        token: Name,
+        from: u64,
+    },
+    ConfirmAsked {
+        gateway: u32,
+        position: u64,
+    },
+    Confirmed {
+        gateway: u32,
+        token: Name,
+    },
+    /// While true, every sender is known to be dead or frozen.
+    SenderAway(bool),
     /// Retention may drop the stream up to here.
     Released {
         through: u64,
@@ -129,17 +171,24 @@ impl Refusal {
 
 pub struct Recorder {
     start: Instant,
+    start_unix_us: f64,
     entries: Mutex<Vec<Entry>>,
 }
 
 impl Recorder {
     pub fn new() -> Recorder {
-        Recorder { start: Instant::now(), entries: Mutex::default() }
+        let start_unix_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as f64;
+        Recorder { start: Instant::now(), start_unix_us, entries: Mutex::default() }
     }
 
     pub fn note(&self, event: Event) {
         let mut entries = self.entries.lock().unwrap();
         entries.push(Entry { at_s: self.start.elapsed().as_secs_f64(), event });
+    }
+
+    /// Puts a time of this machine's wall clock on the record's.
+    pub fn at_s(&self, unix_us: u64) -> f64 {
+        (unix_us as f64 - self.start_unix_us) / 1e6
     }
 
     /// Whether such an event has been noted.

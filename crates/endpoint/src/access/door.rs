@@ -14,7 +14,7 @@ use axum::extract::{ConnectInfo, Request};
 use axum::http::StatusCode;
 use axum::http::header::HOST;
 use axum::http::uri::Authority;
-use axum::middleware::map_request;
+use axum::middleware::{Next, from_fn};
 use axum::serve::{IncomingStream, Listener};
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
@@ -26,6 +26,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use super::lobby::{Caller, Lobby};
+use super::visitors::Visitors;
 use super::{Access, Holder, Lease, Quota, Right, Rights};
 
 const HANDSHAKES_MAX: usize = 1024;
@@ -57,6 +58,7 @@ pub(crate) struct Door {
 /// 3,000, to the log, the links and a reload.
 #[derive(Clone)]
 pub(crate) struct Guests {
+    door: &'static str,
     useful_rights: &'static [Right<'static>],
     connections: Quota,
     refusals: Quota,
@@ -65,6 +67,7 @@ pub(crate) struct Guests {
 
 pub(crate) struct Client {
     stream: Pin<Box<dyn Duplex>>,
+    from: SocketAddr,
     pub rights: Rights,
     pub holder: Holder,
     /// Set by each read that brings something.
@@ -76,6 +79,12 @@ pub(crate) struct Client {
     seat: Option<Lease>,
     refusal: Option<Lease>,
     refusals: Quota,
+}
+
+#[derive(Clone)]
+struct Visitor {
+    rights: Rights,
+    from: SocketAddr,
 }
 
 trait Duplex: AsyncRead + AsyncWrite + Send {}
@@ -104,12 +113,13 @@ impl Guests {
         let files = files_max();
         let [connections, refusals] =
             [files - OTHER_FILES.min(files / 2), REFUSALS_MAX.min(files / 32)].map(Quota::new);
-        Guests { useful_rights, connections, refusals, tls_unsent_bytes_max }
+        Guests { door: "api", useful_rights, connections, refusals, tls_unsent_bytes_max }
     }
 
     pub fn of_admin() -> Guests {
         Guests {
-            useful_rights: &[Right::Admin],
+            door: "admin",
+            useful_rights: &[Right::Watch],
             connections: Quota::new(ADMIN_CONNECTIONS_MAX.min(files_max() / 16)),
             refusals: Quota::new(0),
             tls_unsent_bytes_max: UNSENT_BYTES_MAX as usize,
@@ -117,16 +127,26 @@ impl Guests {
     }
 }
 
-/// Serves `routes` to the holders of [`Right::Admin`].
+/// Serves `routes` to the holders of [`Right::Watch`]. An order takes [`Right::Admin`], and is logged.
 pub(crate) async fn for_admins(door: Door, routes: Router) -> io::Result<()> {
-    let guard = map_request(async |ConnectInfo(rights): ConnectInfo<Rights>, request: Request| {
+    let guard = from_fn(async |ConnectInfo(Visitor { rights, from }), request: Request, next: Next| {
         if matches!(rights, Rights::All) && !is_meant_for_loopback(&request) {
             return Err((StatusCode::FORBIDDEN, "without TLS, ask for localhost or for an IP address\n".to_owned()));
         }
-        let allowed = rights.require(Right::Admin);
-        allowed.map(|()| request).map_err(|error| (StatusCode::FORBIDDEN, format!("{error}\n")))
+        let is_order = !request.method().is_safe();
+        let allowed = rights.require(if is_order { Right::Admin } else { Right::Watch });
+        allowed.map_err(|error| (StatusCode::FORBIDDEN, format!("{error}\n")))?;
+        if !is_order {
+            return Ok(next.run(request).await);
+        }
+        // Ahead of its effect, since a client that hangs up ends this task.
+        let order = format!("{:.200}", format!("{} {}", request.method(), request.uri()));
+        tracing::info!(client = rights.to_string(), %from, order, "an operator gives an order");
+        let response = next.run(request).await;
+        tracing::info!(%from, order, outcome = %response.status(), "the order is answered");
+        Ok(response)
     });
-    axum::serve(door, routes.layer(guard).into_make_service_with_connect_info::<Rights>()).await
+    axum::serve(door, routes.layer(guard).into_make_service_with_connect_info::<Visitor>()).await
 }
 
 /// Any other name may be a web site's, pointed here so that its scripts can read through the operator's browser.
@@ -151,6 +171,7 @@ async fn keep_door(
     admitted: mpsc::Sender<Client>,
 ) {
     let (mut handshakes, mut quiet_until) = (JoinSet::new(), Instant::now());
+    let mut visitors = Visitors::new(Instant::now());
     let mut lobby = Lobby::new((files_max() / 16).clamp(1, HANDSHAKES_MAX));
     loop {
         tokio::select! {
@@ -164,7 +185,13 @@ async fn keep_door(
                 }
             }
             Some(done) = handshakes.join_next() => match done {
-                Ok((_, Ok(client))) => drop(admitted.send(client).await),
+                Ok((from, Ok(client))) => {
+                    let who = client.rights.to_string();
+                    if visitors.is_news(Instant::now(), &who, from.ip()) {
+                        tracing::info!(client = who, %from, to = guests.door, "a client has connected");
+                    }
+                    drop(admitted.send(client).await);
+                }
                 Ok((from, Err(why))) if quiet_until <= Instant::now() => {
                     quiet_until = Instant::now() + WARNING_GAP;
                     tracing::warn!("refused a client from {from}: {why}");
@@ -190,6 +217,7 @@ impl Client {
         guests: Guests,
         has_greeted: Arc<AtomicBool>,
     ) -> Result<Client> {
+        let from = stream.peer_addr()?;
         stream.set_nodelay(true)?;
         SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
         sockopt::set_socket_keepalive(&stream, true)?;
@@ -207,7 +235,7 @@ impl Client {
         let refusal =
             seat.is_none().then(|| refusals.take(&holder, 1).context("too many connections are already open"));
         let (refusal, is_heard) = (refusal.transpose()?, Arc::default());
-        Ok(Client { stream, rights, holder, is_heard, tls_bytes, turn_bytes: 0, seat, refusal, refusals })
+        Ok(Client { stream, from, rights, holder, is_heard, tls_bytes, turn_bytes: 0, seat, refusal, refusals })
     }
 
     /// Once its pass is withdrawn, not another byte goes either way.
@@ -276,8 +304,8 @@ impl Listener for Door {
     }
 }
 
-impl axum::extract::connect_info::Connected<IncomingStream<'_, Door>> for Rights {
-    fn connect_info(client: IncomingStream<'_, Door>) -> Rights {
-        client.io().rights.clone()
+impl axum::extract::connect_info::Connected<IncomingStream<'_, Door>> for Visitor {
+    fn connect_info(client: IncomingStream<'_, Door>) -> Visitor {
+        Visitor { rights: client.io().rights.clone(), from: client.io().from }
     }
 }

@@ -6,6 +6,7 @@ pub mod mint;
 mod policy;
 mod quota;
 mod rights;
+mod visitors;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};

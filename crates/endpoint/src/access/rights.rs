@@ -15,6 +15,8 @@ pub enum Right<'a> {
     Read,
     /// As this named reader.
     Confirm(&'a str),
+    /// To look at the admin address, and change nothing.
+    Watch,
     Admin,
 }
 
@@ -71,11 +73,22 @@ impl Rights {
     }
 }
 
+/// Who has them, for the log.
+impl fmt::Display for Rights {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Rights::All => f.write_str("anybody, without TLS"),
+            Rights::Of(pass) => write!(f, "{}, serial {}", pass.credential.name, pass.credential.serial),
+        }
+    }
+}
+
 impl Right<'_> {
     /// A `*` at the end stands for any rest.
     fn is_granted_by(self, uri: &str) -> bool {
         let wanted = self.to_string();
         uri == wanted
+            || matches!(self, Right::Watch) && Right::Admin.is_granted_by(uri)
             || uri.strip_suffix('*').is_some_and(|start| start.starts_with("scree:") && wanted.starts_with(start))
     }
 }
@@ -86,6 +99,7 @@ impl fmt::Display for Right<'_> {
             Right::Submit(producer) => write!(f, "scree:submit:{producer}"),
             Right::Read => f.write_str("scree:read"),
             Right::Confirm(reader) => write!(f, "scree:confirm:{reader}"),
+            Right::Watch => f.write_str("scree:watch"),
             Right::Admin => f.write_str("scree:admin"),
         }
     }
@@ -105,6 +119,8 @@ mod tests {
             ("scree:submit:*", Right::Read, false),
             ("scree:read", Right::Confirm("scada"), false),
             ("*", Right::Admin, false),
+            ("scree:watch", Right::Admin, false),
+            ("scree:admin", Right::Watch, true),
         ] {
             assert_eq!(right.is_granted_by(uri), granted, "{uri} and {right}");
         }

@@ -1,6 +1,7 @@
-//! The operator's view of an endpoint, over HTTP. Only `group` and `membership` change anything.
+//! The operator's view of an endpoint, over HTTP. Only `group`, `intake` and `membership` change anything.
 
 mod group;
+mod intake;
 mod membership;
 mod pace;
 mod page;
@@ -28,7 +29,7 @@ use super::papers::Papers;
 use super::watch::{Health, Second, Status, Watch};
 
 const INDEX: &str = "\
-/              the live page, on the sender
+/              the live page
 /status        the state of the stream, and what is wrong with it
 /history       rate, waits and window in each second of the last five minutes
 /metrics       for Prometheus
@@ -45,6 +46,7 @@ const INDEX: &str = "\
 POST /group/handover[/NAME]  passes the lead to another member
 POST /group/excuse/NAME      lets a group that waits for that member go on without it
 POST /group/overrule, /group/allow-plain-clients   what `scree reinstate --at` sends
+POST /intake/close, /intake/open                   what `scree drain` sends to the sender
 ";
 
 pub struct Admin<R> {
@@ -75,9 +77,9 @@ impl<R: Role> Admin<R> {
 
     pub fn routes(self, reloader: scree_node::reload::Handle) -> Router {
         let front = if self.papers.charter().node.end() == NodeId::SENDER {
-            page::routes()
+            page::routes().merge(intake::routes(self.papers.intake.clone()))
         } else {
-            Router::new().route("/", get(INDEX))
+            page::routes()
         };
         let routes = front
             .route("/status", get(Self::status))

@@ -14,24 +14,22 @@ use tonic::{Status, Streaming};
 
 use super::{attributes, caller};
 use crate::driver::Driver;
+use crate::intake_switch::IntakeSwitch;
 use crate::sending::Sending;
 use crate::service::Bypass;
-use crate::submit::{Call, Request, Response, Submitted};
+use crate::submit::{Call, Request, Response, Service, Submitted};
 
 /// In one request. Empty ones take two bytes there, and fifty times that once they are decoded.
 const ATTRIBUTES_MAX: usize = 1 << 16;
 
-pub fn service(driver: Arc<Driver<Sending>>, store: Store) -> Routes {
-    Routes::new(SenderServer::new(Service { driver, store }))
+pub fn service(driver: Arc<Driver<Sending>>, store: Store, intake: Arc<IntakeSwitch>) -> Routes {
+    Routes::new(SenderServer::new(Api(Service { driver, store, intake })))
 }
 
-struct Service {
-    driver: Arc<Driver<Sending>>,
-    store: Store,
-}
+struct Api(Service);
 
 #[tonic::async_trait]
-impl sender_server::Sender for Service {
+impl sender_server::Sender for Api {
     type SubmitStream = BoxStream<'static, Result<SubmitResponse, Status>>;
 
     async fn submit(
@@ -39,7 +37,7 @@ impl sender_server::Sender for Service {
         request: tonic::Request<Streaming<SubmitRequest>>,
     ) -> Result<tonic::Response<Self::SubmitStream>, Status> {
         let requests = Bypass::decode(&request).map(|request| Ok(decode_request(request?)?));
-        let call = Call::open((self.driver.clone(), self.store.clone()), caller(&request), requests.boxed())?;
+        let call = Call::open(self.0.clone(), caller(&request), requests.boxed())?;
         Ok(tonic::Response::new(call.map(|response| Ok(encode_response(response?))).boxed()))
     }
 }

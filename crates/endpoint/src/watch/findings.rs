@@ -64,6 +64,8 @@ pub struct Facts<'a> {
     pub awaited: &'a str,
     /// Without it the guarantee layer is no fallback.
     pub has_fast_router: bool,
+    pub closed_intake: Option<Finding>,
+    pub lagging_readers: Option<Finding>,
 }
 
 /// Each grows by the clock alone, so a thread that hangs cannot leave good news standing.
@@ -103,9 +105,10 @@ impl Facts<'_> {
             self.hung_disk(),
             self.refused_far_end(),
             hold_up,
-            self.refusal(),
+            self.closed_intake.clone().or_else(|| self.refusal()),
             self.loss(),
             self.refused_reader(),
+            self.lagging_readers.clone(),
             self.absent_members(),
             self.refilling_members(),
             self.stranded_members(),
@@ -356,11 +359,11 @@ fn no_leader(own: NodeId, group: &Group) -> Option<Finding> {
 }
 
 /// The words may quote a client, and end up on a terminal.
-fn warning(reason: &str, words: String) -> Finding {
+pub fn warning(reason: &str, words: String) -> Finding {
     Finding { reason: reason.to_owned(), health: Health::Warning, words: printable(&words) }
 }
 
-fn critical(reason: &str, words: String) -> Finding {
+pub fn critical(reason: &str, words: String) -> Finding {
     Finding { health: Health::Critical, ..warning(reason, words) }
 }
 
@@ -385,6 +388,8 @@ mod tests {
             has_anchor_moved: false,
             awaited: "mesh",
             has_fast_router: true,
+            closed_intake: None,
+            lagging_readers: None,
         };
         facts.findings().into_iter().map(|finding| finding.reason).join(" ")
     }

@@ -45,6 +45,11 @@ impl Families {
         if let Some(position) = report.confirmed_through {
             self.one("confirmed_position", "The last position that all named readers have confirmed.", position as f64);
         }
+        let readers = || summary.readers.iter().filter_map(|reader| Some((reader.name.as_deref()?, reader)));
+        let lags = readers().map(|(name, reader)| (name, reader.lag_messages as f64));
+        self.each("reader_lag_messages", "Saved, and not yet confirmed by this reader.", "reader", lags);
+        let ages = readers().map(|(name, reader)| (name, reader.lag_s));
+        self.each("reader_lag_seconds", "How long the first of those has waited.", "reader", ages);
         self.one(
             "refused_readers",
             "Named readers that claimed a message that the stream lacks.",

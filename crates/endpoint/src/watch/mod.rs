@@ -3,6 +3,7 @@
 //! One task surveys the mesh once a second, and every viewer is served from that. So the mesh loop does the same work
 //! for no viewer as for a hundred.
 
+mod clients;
 mod findings;
 mod gauge;
 mod group;
@@ -44,6 +45,7 @@ use self::workers::Workers;
 use super::data::anchor_path;
 use super::driver::{Driver, Role};
 use super::exclusions::Exclusions;
+use super::lag::Arrivals;
 use super::leadership::Lead;
 use super::papers::Papers;
 use super::peers::Profile;
@@ -64,6 +66,7 @@ pub struct Watch<R> {
     probe: Probe,
     has_fast_router: bool,
     readers: BTreeSet<String>,
+    reader_lag_s_max: u64,
     samples: Mutex<Samples>,
 }
 
@@ -77,6 +80,7 @@ struct Samples {
     survey: Option<Arc<Survey>>,
     routing: Option<Routing>,
     history: VecDeque<Second>,
+    arrivals: Arrivals,
     /// The latest of each member of the group.
     profiles: BTreeMap<NodeId, Profile>,
     /// Since the start.
@@ -108,12 +112,14 @@ impl<R: Role> Watch<R> {
             survey: None,
             routing: None,
             history: VecDeque::new(),
+            arrivals: Arrivals::default(),
             profiles: BTreeMap::new(),
             waits: Waits::default(),
         });
         let noted = papers.clone();
         Ok(Arc::new(Watch {
             readers: endpoint.stream.readers.iter().cloned().collect(),
+            reader_lag_s_max: endpoint.stream.reader_lag_seconds,
             node: papers.charter().node,
             papers,
             lead: driver.inspect(|role, _| role.leadership().subscribe()),
@@ -163,6 +169,7 @@ impl<R: Role> Watch<R> {
         let group = self.driver.inspect(|role, _| role.leadership().seated.member().map(|member| member.report()));
         let group = group.map(|report| Group::new(self.node, report, &self.samples().profiles));
         let [commit_s, chore_s, read_s] = self.driver.job_ages().map(|age| age.as_secs_f64());
+        let (readers, intake_closed) = (self.reader_lags(&report), self.papers.intake.is_closed());
         let probe = self.probe.read();
         let [sample_s, probe_s] = [self.samples().taken_at, probe.taken_at].map(|at| at.elapsed().as_secs_f64());
         let (first_expiry, samples) = (self.papers.first_expiry(), self.samples());
@@ -178,6 +185,8 @@ impl<R: Role> Watch<R> {
             has_anchor_moved: probe.has_anchor_moved,
             awaited: samples.awaited,
             has_fast_router: self.has_fast_router,
+            closed_intake: intake_closed.then(clients::closed_intake),
+            lagging_readers: clients::lagging(&readers, self.reader_lag_s_max),
         }
         .findings();
         let summary = Summary {
@@ -187,6 +196,8 @@ impl<R: Role> Watch<R> {
             group,
             last_second: samples.history.back().copied().unwrap_or_default(),
             window,
+            intake_closed,
+            readers,
             routing: samples.routing.clone(),
             disk_free_bytes: probe.free_bytes,
             charter_serial: self.papers.charter().edition.serial,

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::findings::{Finding, Health};
 use super::gauge::Window;
 use super::group::Group;
+use crate::lag::ReaderLag;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Summary {
@@ -20,6 +21,9 @@ pub struct Summary {
     pub last_second: Second,
     /// The sender's.
     pub window: Option<Window>,
+    /// By `scree drain`.
+    pub intake_closed: bool,
+    pub readers: Vec<ReaderLag>,
     /// As of the last second. Absent at a follower, and while the mesh loop does not run.
     pub routing: Option<Routing>,
     pub disk_free_bytes: Option<u64>,

@@ -33,9 +33,8 @@ pub struct Issue {
     /// May submit as this producer. A * at the end stands for any rest
     #[arg(long, value_name = "PRODUCER", value_parser = name_pattern)]
     submit: Vec<String>,
-    // This right and `admin` gain what they say, and are off so that a certificate has only what it was given. Turn
-    // this on for a consumer, and that for an operator or a monitor. Nothing was measured, and they have no journal
-    // entry.
+    // This right, `watch` and `admin` gain what they say, and are off so that a certificate has only what it was
+    // given. Turn them on for a consumer, a monitor and an operator. Nothing was measured. See journal/control-room.md.
     /// May read the stream
     #[arg(long)]
     read: bool,
@@ -43,7 +42,11 @@ pub struct Issue {
     #[arg(long, value_name = "READER", value_parser = name_pattern)]
     confirm: Vec<String>,
     // Off by default, as `read` is and for its reason.
-    /// May use the admin address, and reset a refused reader
+    /// May see status, metrics, the page and evidence, and change nothing
+    #[arg(long)]
+    watch: bool,
+    // Off by default, as `read` is and for its reason.
+    /// May watch, give orders at the admin address, and reset a refused reader
     #[arg(long)]
     admin: bool,
     #[arg(long, default_value_t = VALID_DAYS, value_parser = values::days())]
@@ -73,6 +76,7 @@ impl Issue {
         submit
             .chain(confirm)
             .chain(self.read.then_some(Right::Read))
+            .chain(self.watch.then_some(Right::Watch))
             .chain(self.admin.then_some(Right::Admin))
             .collect()
     }

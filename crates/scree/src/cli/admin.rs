@@ -42,6 +42,8 @@ pub struct Answer {
 pub struct Status {
     #[serde(flatten)]
     pub summary: Summary,
+    pub state: scree_stream::State,
+    pub synced_through: u64,
     pub saved_through: u64,
     pub log_bytes: u64,
 }
@@ -55,7 +57,12 @@ pub struct Admin {
 impl Admins {
     /// Gives at least one status. The first speaks for the end: the leader's, or else one of the latest term.
     pub fn ask(&self) -> Result<Vec<Answer>> {
-        self.gather().with_context(|| format!("No status from {}", self.at.trim()))
+        self.ask_within(STRAGGLER_WAIT_MAX)
+    }
+
+    /// The same, and the other members have as long as the leader.
+    pub fn ask_all(&self) -> Result<Vec<Answer>> {
+        self.ask_within(ANSWER_WAIT_MAX)
     }
 
     /// Gives the first of those. Among several members, a follower that is well cannot stand in for its leader.
@@ -67,7 +74,11 @@ impl Admins {
         }
     }
 
-    fn gather(&self) -> Result<Vec<Answer>> {
+    fn ask_within(&self, straggler_wait: Duration) -> Result<Vec<Answer>> {
+        self.gather(straggler_wait).with_context(|| format!("No status from {}", self.at.trim()))
+    }
+
+    fn gather(&self, straggler_wait: Duration) -> Result<Vec<Answer>> {
         let (sender, outcomes) = mpsc::channel();
         for (index, admin) in self.each()?.into_iter().enumerate() {
             let sender = sender.clone();
@@ -75,7 +86,7 @@ impl Admins {
         }
         drop(sender);
         let (mut answers, mut errors) = (Vec::<Answer>::new(), Vec::new());
-        let patience = |has_leader| if has_leader { STRAGGLER_WAIT_MAX } else { Duration::MAX };
+        let patience = |has_leader| if has_leader { straggler_wait } else { Duration::MAX };
         while let Ok((index, outcome)) = outcomes.recv_timeout(patience(answers.iter().any(Answer::leads))) {
             outcome.map_or_else(|error| errors.push((index, error)), |answer| answers.push(answer));
         }

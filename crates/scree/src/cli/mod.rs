@@ -11,8 +11,10 @@ macro_rules! outln {
 mod access;
 mod admin;
 mod check;
+mod drain;
 mod group;
 mod init;
+mod json_lines;
 mod lines;
 mod member;
 mod node;
@@ -53,6 +55,8 @@ pub enum Command {
     /// Hand over the lead of a group, or end its wait for a member
     #[command(subcommand)]
     Group(group::Group),
+    /// Close the sender to new messages, and wait until all that it has accepted is saved
+    Drain(drain::Drain),
     /// Put a new charter or key in a node's folder, if it fits and is not an old one
     Install(upkeep::Install),
     /// Check a config or a topology, and count its paths
@@ -104,6 +108,7 @@ impl Command {
             Command::Member(member) => member.run(),
             Command::Publish(publish) => publish.run(),
             Command::Group(group) => group.run(),
+            Command::Drain(drain) => drain.run(),
             Command::Install(install) => install.run(),
             Command::Check(check) => check.run(),
             Command::Access(access) => access.run(),

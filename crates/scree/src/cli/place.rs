@@ -1,4 +1,5 @@
-//! A position as the commands take and print it: `1041`, or with the message's digest `1041:9f3c...`.
+//! A position as the commands take and print it: `1041`, or with the message's digest `1041:9f3c...`. An
+//! exclusive reader's has its fencing token as a third part.
 
 use std::fmt;
 use std::str::FromStr;
@@ -9,6 +10,7 @@ use scree_api::v1::Mark;
 pub struct Place {
     pub position: u64,
     pub mark: Option<Mark>,
+    pub token: Option<String>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -20,16 +22,18 @@ impl FromStr for Place {
 
     fn from_str(text: &str) -> Result<Place, BadPlace> {
         let bad = || BadPlace(text.to_owned());
-        let mut parts = text.trim().splitn(2, ':');
+        let mut parts = text.trim().splitn(3, ':');
         let position = parts.next().and_then(|position| position.parse().ok()).ok_or_else(bad)?;
         let digest = parts.next().map(hex::decode).transpose().map_err(|_| bad())?;
-        Ok(Place { position, mark: digest.map(|digest| Mark { position, digest: digest.into() }) })
+        let token = parts.next().map(str::to_owned);
+        Ok(Place { position, mark: digest.map(|digest| Mark { position, digest: digest.into() }), token })
     }
 }
 
 impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}", self.position)?;
-        self.mark.iter().try_for_each(|mark| write!(f, ":{}", hex::encode(&mark.digest)))
+        self.mark.iter().try_for_each(|mark| write!(f, ":{}", hex::encode(&mark.digest)))?;
+        self.token.iter().try_for_each(|token| write!(f, ":{token}"))
     }
 }

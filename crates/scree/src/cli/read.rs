@@ -4,16 +4,18 @@ use std::io::{self, ErrorKind, Write};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
-use scree_api::Reader;
-use scree_api::v1::{Message, ReadRequest};
+use scree_api::v1::{Heartbeat, Message, ReadRequest};
+use scree_api::{Event, HEARTBEAT_MS, Reader};
 use tonic::Status;
 
 use super::place::Place;
 use super::tls::TlsOptions;
-use super::{say, values, whole_lines};
+use super::{json_lines, say, values, whole_lines};
 
 /// A silence this long, before the end, is worth an explanation.
 const HINT_AFTER: Duration = Duration::from_secs(3);
+const HEARTBEAT_WAIT_MAX: Duration = Duration::from_secs(2);
+const JUDGED_AHEAD_BYTES_MAX: usize = 4 << 10;
 
 /// All that the usual ways of splitting text into lines take for the end of one.
 const LINE_BREAKS: [char; 10] = ['\n', '\r', '\x0b', '\x0c', '\x1c', '\x1d', '\x1e', '\u{85}', '\u{2028}', '\u{2029}'];
@@ -43,15 +45,33 @@ pub struct Read {
     // It gains each message's origin, and one line for any payload. It is off so that a pipe gets the payloads as they
     // were sent; turn it on for payloads that may hold line breaks. Nothing was measured. See
     // journal/bugs/w10-one-message-as-two.md.
-    /// Print position, producer, seq and the escaped payload, separated by tabs
+    /// Print position, producer, seq and the escaped payload, separated by tabs. A fifth field marks a stale message
     #[arg(long, short)]
     long: bool,
     // It gains a place to resume from that another history cannot pass for. It is off because the consumer must parse
     // it; turn it on for any that resumes or confirms. Nothing was measured. See
     // journal/bugs/w8-reader-in-another-history.md.
     /// Like `--long`, with each position as POSITION:DIGEST, for `--after` and `scree confirm`
-    #[arg(long)]
+    #[arg(long, group = "marked")]
     marks: bool,
+    // It gains times, keys and headers. It is off because the consumer must parse it; turn it on for one that needs
+    // those. Nothing was measured. journal/control-room.md is about this and the next three.
+    /// Print all that is known of each message, as one line of JSON
+    #[arg(long, group = "marked", conflicts_with = "long")]
+    json: bool,
+    /// Take a message for stale if it was accepted longer ago, as one is whose deadline has passed
+    #[arg(long, value_name = "SECONDS", value_parser = values::seconds)]
+    max_age: Option<Duration>,
+    // It gains word of a dead sender within 2 s. It is off because the ends then exchange four statuses a second while
+    // the stream is idle; turn it on where silence must not pass for calm.
+    /// Say when the sender falls silent. With `--json`, print each heartbeat
+    #[arg(long, requires = "follow")]
+    heartbeats: bool,
+    // It gains one active consumer among several. It is off because it skips what the name has confirmed; turn it on
+    // for a consumer that has a standby.
+    /// Wait until no other reads under this name, and go on after what that has confirmed. Marks end in a fencing token
+    #[arg(long, requires_all = ["reader", "marked"], conflicts_with = "allow_behind")]
+    exclusive: bool,
     /// Read as this named reader, and so not while it is refused. Only `scree confirm` confirms
     #[arg(long = "as", value_name = "READER", value_parser = values::name)]
     reader: Option<String>,
@@ -76,11 +96,22 @@ impl Read {
             allow_behind: self.allow_behind,
             stop_at_end: !self.follow,
             reader: self.reader.clone().unwrap_or_default(),
+            heartbeat_ms: if self.heartbeats { HEARTBEAT_MS } else { 0 },
+            exclusive: self.exclusive,
             ..ReadRequest::default()
         };
         let mut reader = Reader::new(self.tls.connect(&self.at).await?, request);
-        while let Some(messages) = self.next_batch(&mut reader).await.map_err(refused)? {
-            match self.print(&messages) {
+        let mut is_sender_alive = true;
+        while let Some(event) = self.next_event(&mut reader).await.map_err(refused)? {
+            let printed = match event {
+                Event::Messages(messages) => self.print(&messages, reader.fencing_token()),
+                Event::Heartbeat(heartbeat) => self.tell(&heartbeat, &mut is_sender_alive),
+                Event::Lease { from_position, .. } => {
+                    say(&format!("this is the active reader, from position {from_position}"));
+                    continue;
+                }
+            };
+            match printed {
                 // As in `scree read | head`.
                 Err(error) if error.kind() == ErrorKind::BrokenPipe => break,
                 printed => printed?,
@@ -89,22 +120,45 @@ impl Read {
         Ok(())
     }
 
-    async fn next_batch(&self, reader: &mut Reader) -> Result<Option<Vec<Message>>, Status> {
-        if !self.follow && !self.allow_behind {
-            match tokio::time::timeout(HINT_AFTER, reader.next_batch()).await {
-                Ok(batch) => return batch,
-                Err(_) => say("waiting for the receiver, which may be waiting for the sender; see --allow-behind"),
+    async fn next_event(&self, reader: &mut Reader) -> Result<Option<Event>, Status> {
+        let (patience, hint) = match self {
+            Read { heartbeats: true, .. } => (HEARTBEAT_WAIT_MAX, "no heartbeat has come from the receiver"),
+            Read { exclusive: true, .. } if reader.fencing_token().is_none() => (HINT_AFTER, "standing by"),
+            Read { follow: false, allow_behind: false, .. } => {
+                (HINT_AFTER, "waiting for the receiver, which may be waiting for the sender; see --allow-behind")
             }
+            _ => return reader.next_event().await,
+        };
+        match tokio::time::timeout(patience, reader.next_event()).await {
+            Ok(event) => return event,
+            Err(_) => say(hint),
         }
-        reader.next_batch().await
+        reader.next_event().await
     }
 
-    fn print(&self, messages: &[Message]) -> io::Result<()> {
+    fn tell(&self, heartbeat: &Heartbeat, was_alive: &mut bool) -> io::Result<()> {
+        let is_alive = heartbeat.is_sender_alive();
+        if std::mem::replace(was_alive, is_alive) != is_alive {
+            say(if is_alive { "the sender is heard again" } else { "the sender is dead or cut off" });
+        }
+        let line = self.json.then(|| format!("{}\n", json_lines::of_heartbeat(heartbeat)));
+        whole_lines::print(line.unwrap_or_default().as_bytes())
+    }
+
+    fn print(&self, messages: &[Message], token: Option<&str>) -> io::Result<()> {
         let mut output = Vec::new();
         for message @ Message { position, producer, seq, payload, .. } in messages {
-            if self.long || self.marks {
-                let place = Place { position: *position, mark: self.marks.then(|| message.mark()).flatten() };
+            let is_stale = message.is_stale(self.max_age);
+            let place = |mark: Option<_>| Place { position: *position, mark, token: token.map(str::to_owned) };
+            if self.json {
+                write!(output, "{}", json_lines::of_message(message, &place(message.mark()), is_stale))?;
+            } else if self.long || self.marks {
+                let place = place(self.marks.then(|| message.mark()).flatten());
                 write!(output, "{place}\t{}\t{seq}\t{}", producer.escape_debug(), payload.escape_ascii())?;
+                output.write_all(if is_stale { b"\tstale" } else { b"" })?;
+            } else if is_stale {
+                say(&format!("the message at position {position} is stale, and is left out; `--long` prints it"));
+                continue;
             } else if has_line_break(payload) {
                 whole_lines::print(&output)?;
                 let words = "has a line break, and would pass for two messages; `--long` prints it escaped";
@@ -113,6 +167,10 @@ impl Read {
                 output.write_all(payload)?;
             }
             output.write_all(b"\n")?;
+            // A slow consumer holds this up, and the rest are judged only afterwards.
+            if output.len() >= JUDGED_AHEAD_BYTES_MAX && (self.max_age.is_some() || message.attributes.is_some()) {
+                whole_lines::print(&std::mem::take(&mut output))?;
+            }
         }
         whole_lines::print(&output)
     }

@@ -4,12 +4,13 @@ use anyhow::{Context, Result};
 use scree_api::Reader;
 use scree_api::v1::receiver_client::ReceiverClient;
 use scree_api::v1::{ReadRequest, ResetReaderRequest};
+use tonic::Code;
 
 use super::lines::Lines;
 use super::place::Place;
 use super::read::refused;
 use super::tls::TlsOptions;
-use super::values;
+use super::{say, values};
 
 #[derive(clap::Args)]
 pub struct Confirm {
@@ -29,18 +30,23 @@ pub struct Confirm {
 impl Confirm {
     pub async fn run(self) -> Result<()> {
         let channel = self.tls.connect(&self.at).await?;
-        let confirm = async |Place { position, mark }| {
-            let mut client = Reader::new(channel.clone(), ReadRequest { after: mark, ..ReadRequest::default() });
-            client.confirm(&self.reader, position).await.map(|()| client).map_err(refused)
+        let confirm = async |Place { position, mark, token }| {
+            let request = ReadRequest { after: mark, fencing_token: token.unwrap_or_default(), ..Default::default() };
+            let mut client = Reader::new(channel.clone(), request);
+            client.confirm(&self.reader, position).await.map(|()| client)
         };
         if let Some(place) = self.position.clone() {
-            return confirm(place).await.map(drop);
+            return confirm(place).await.map(drop).map_err(refused);
         }
         let mut lines = Lines::of_stdin();
         // It repeats its confirmation while the next line is awaited.
         let mut _last = None;
         while let Some(place) = next_place(&mut lines).await.with_context(|| lines.place())? {
-            _last = Some(confirm(place).await?);
+            match confirm(place).await {
+                // The read is a standby again, or has a new token since a failover. Later lines will have that.
+                Err(status) if status.code() == Code::Aborted => say(&refused(status).to_string()),
+                outcome => _last = Some(outcome.map_err(refused)?),
+            }
         }
         Ok(())
     }

@@ -6,15 +6,18 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use scree_api::{PAYLOAD_BYTES_MAX, Producer, ProducerError, Progress, dated_name};
+use scree_api::{Draft, PAYLOAD_BYTES_MAX, Producer, ProducerError, Progress, Ticket, dated_name};
 use tokio::io::AsyncReadExt;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
 use super::lines::{Line, Lines};
 use super::tls::TlsOptions;
 use super::{say, values};
+
+/// As many as a producer leaves unsaved.
+const TICKETS_MAX: usize = 64 << 10;
 
 #[derive(clap::Args)]
 pub struct Send {
@@ -37,6 +40,20 @@ pub struct Send {
     /// Finish a run that failed. Give it the same input again: what the sender already has is compared, and skipped
     #[arg(long, value_name = "PRODUCER", conflicts_with = "label", value_parser = values::name)]
     resume: Option<String>,
+    /// Give each message a deadline, this long after its line was read. Readers are not to act on it later
+    #[arg(long, value_name = "SECONDS", value_parser = values::seconds)]
+    valid_for: Option<Duration>,
+    /// Give each message this key
+    #[arg(long)]
+    message_key: Option<String>,
+    /// Give each message this header. Repeat it for more
+    #[arg(long, value_name = "NAME=VALUE", value_parser = header)]
+    header: Vec<(String, String)>,
+    // It gains each message's place in the stream. It is off so that the command prints nothing; turn it on to keep a
+    // record. Nothing was measured. See journal/control-room.md.
+    /// Print each message's position once it is saved, or `unknown` for a repeat of one that the sender has pruned
+    #[arg(long)]
+    positions: bool,
     /// Write the receipt for the last message to this file
     #[arg(long)]
     receipt: Option<PathBuf>,
@@ -66,8 +83,11 @@ impl Send {
     async fn run_as(&self, name: &str) -> Result<()> {
         let producer = Producer::start(self.tls.connect(&self.to).await?, name.to_owned());
         let (progress, mut terminations) = (producer.progress(), signal(SignalKind::terminate())?);
+        let (tickets, issued) = mpsc::channel(TICKETS_MAX);
         let outcome = tokio::select! {
-            outcome = self.submit(producer, name) => outcome,
+            (outcome, printed) = async { tokio::join!(self.submit(producer, name, tickets), print_positions(issued)) } => {
+                outcome.and(printed)
+            }
             stall = stall(progress.clone(), Duration::from_secs(self.patience.into())) => Err(stall),
             _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
             _ = terminations.recv() => Err(anyhow!("terminated")),
@@ -97,7 +117,7 @@ impl Send {
     }
 
     /// What precedes a bad line is still saved, so that the count in the error is exact.
-    async fn submit(&self, producer: Producer, name: &str) -> Result<()> {
+    async fn submit(&self, producer: Producer, name: &str, tickets: mpsc::Sender<Ticket>) -> Result<()> {
         // No input is read for a name that the sender refuses.
         let is_answered = producer.progress().wait_for(|progress| progress.skipped.is_some()).await.is_ok();
         if is_answered && self.resume.is_none() {
@@ -106,7 +126,7 @@ impl Send {
         }
         let mut progress = producer.progress();
         let fed = tokio::select! {
-            fed = self.feed(&producer), if is_answered => fed,
+            fed = self.feed(&producer, tickets), if is_answered => fed,
             // The producer has failed, however quiet the input is.
             _ = progress.wait_for(|_| false) => Ok(()),
         };
@@ -114,12 +134,23 @@ impl Send {
         fed
     }
 
-    async fn feed(&self, producer: &Producer) -> Result<()> {
+    async fn feed(&self, producer: &Producer, tickets: mpsc::Sender<Ticket>) -> Result<()> {
         let mut lines = Lines::of_stdin();
         while let Some(message) = self.next_message(&mut lines).await.with_context(|| lines.place())? {
-            producer.send(message.into()).await?;
+            if self.positions {
+                // If printing has failed, that is reported at the end.
+                tickets.send(producer.submit(self.draft(message)).await?).await.ok();
+            } else {
+                producer.send_draft(self.draft(message)).await?;
+            }
         }
         Ok(())
+    }
+
+    fn draft(&self, payload: Vec<u8>) -> Draft {
+        let draft = self.valid_for.into_iter().fold(Draft::new(payload), Draft::valid_for);
+        let draft = self.message_key.iter().cloned().fold(draft, Draft::key);
+        self.header.iter().cloned().fold(draft, |draft, (name, value)| draft.header(name, value))
     }
 
     async fn next_message(&self, lines: &mut Lines) -> Result<Option<Vec<u8>>> {
@@ -130,6 +161,20 @@ impl Send {
         );
         Ok(Some(if self.files { read_file(Path::new(OsStr::from_bytes(&bytes))).await? } else { bytes }))
     }
+}
+
+fn header(text: &str) -> Result<(String, String)> {
+    text.split_once('=').map(|(name, value)| (name.into(), value.into())).context("expected NAME=VALUE")
+}
+
+/// It ends early if the producer fails.
+async fn print_positions(mut tickets: mpsc::Receiver<Ticket>) -> Result<()> {
+    while let Some(ticket) = tickets.recv().await
+        && let Ok(saved) = ticket.saved().await
+    {
+        outln!("{}", saved.position.map_or("unknown".to_owned(), |position| position.to_string()))?;
+    }
+    Ok(())
 }
 
 /// Reads no more than it takes to tell that the file is too long.

@@ -82,6 +82,11 @@ impl admin::Status {
         if let Some((p50, p99)) = second.wait_p50_ms.zip(second.wait_p99_ms) {
             rows.push(("waits", format!("median {p50:.1} ms, 99th percentile {p99:.1} ms, over the last second")));
         }
+        for reader in &self.summary.readers {
+            let (name, count, lag_s) =
+                (reader.name.as_deref().unwrap_or("the slowest"), reader.lag_messages, reader.lag_s);
+            rows.push(("reader", format!("{} is {count} messages and {lag_s:.0} s behind", name.escape_debug())));
+        }
         let free = disk_free_bytes.map_or(String::new(), |bytes| format!(", {:.1} GB free", bytes as f64 / 1e9));
         rows.push(("disk", format!("{:.1} GB of log{free}", self.log_bytes as f64 / 1e9)));
         rows.push(("charter", format!("serial {}; {}", self.summary.charter_serial, self.summary.first_expiry)));

@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PathBufValueParser, TypedValueParser};
@@ -30,6 +31,12 @@ pub fn name(text: &str) -> Result<String> {
     let trimmed = text.trim().trim_start_matches('\u{feff}');
     ensure!(!text.is_empty() && trimmed == text, "the name is empty or has stray white space");
     Ok(text.to_owned())
+}
+
+/// With or without a fraction.
+pub fn seconds(text: &str) -> Result<Duration> {
+    let span = text.trim().parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    span.filter(|span| !span.is_zero()).context("expected a number of seconds above 0, such as 2 or 0.5")
 }
 
 pub fn days() -> impl TypedValueParser<Value = u32> {

@@ -91,6 +91,23 @@ fn a_client_may_do_what_its_certificate_says_and_no_more() {
 }
 
 #[test]
+fn a_monitor_may_only_look_and_the_log_names_who_came_and_who_gave_an_order() {
+    let mut mesh = guarded_mesh();
+    mesh.start_all();
+    let [monitor, operator] = [("monitor", "--watch"), ("operator", "--admin")].map(|it| client(&mesh, it.0, it.1));
+    assert_eq!(admin_answer(&mesh, "monitor").unwrap(), "HTTP/1.0 200");
+    let drain = format!("drain --undo {}", mesh.at(&["sender"]));
+    mesh.fail(&format!("{drain} {monitor}"), "", "CN=monitor lacks scree:admin");
+    mesh.fail(&format!("reset-reader scada {monitor}"), "", "CN=monitor lacks scree:admin");
+    mesh.succeed(&format!("{drain} {operator}"), "");
+    let count = |words| mesh.log("sender").matches(words).count();
+    assert_eq!(
+        ["has connected client=\"CN=monitor, serial", "an order client=\"CN=operator", "an order"].map(count),
+        [1; 3]
+    );
+}
+
+#[test]
 fn only_a_valid_client_certificate_of_the_right_authority_gets_in() {
     let mut mesh = guarded_mesh();
     mesh.start_all();

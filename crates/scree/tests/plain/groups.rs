@@ -23,13 +23,13 @@ use crate::load::Load;
 use crate::mesh::{Mesh, wait_until};
 
 type End = [&'static str; 3];
-const SENDERS: End = ["sender", "sender.1", "sender.2"];
-const RECEIVERS: End = ["receiver", "receiver.1", "receiver.2"];
+pub const SENDERS: End = ["sender", "sender.1", "sender.2"];
+pub const RECEIVERS: End = ["receiver", "receiver.1", "receiver.2"];
 const RELAYS: [&str; 4] = ["r0", "r1", "r2", "r3"];
 
 impl Mesh {
     /// It needs more ports than a lone pair's range has, and so takes a loopback address of its own.
-    fn init_with_members(members: usize) -> Mesh {
+    pub fn init_with_members(members: usize) -> Mesh {
         static MESHES: AtomicU8 = AtomicU8::new(1);
         let (mesh, [.., high, low]) = (Mesh::empty("auto"), std::process::id().to_be_bytes());
         let host = IpAddr::from([127, MESHES.fetch_add(1, Ordering::Relaxed), high, low]);
@@ -47,18 +47,18 @@ impl Mesh {
         mesh
     }
 
-    fn running_groups() -> Mesh {
+    pub fn running_groups() -> Mesh {
         let mut mesh = Mesh::init_with_members(3);
         mesh.start_groups();
         mesh
     }
 
-    fn start_groups(&mut self) {
+    pub fn start_groups(&mut self) {
         RELAYS.into_iter().chain(RECEIVERS).chain(SENDERS).for_each(|node| self.start(node));
     }
 
     /// The option that names their admin addresses.
-    fn at(&self, members: &[&str]) -> String {
+    pub fn at(&self, members: &[&str]) -> String {
         format!("--at {}", members.iter().map(|member| self.config(member).endpoint.unwrap().admin).join(","))
     }
 
@@ -74,14 +74,14 @@ impl Mesh {
 
     /// Waits until a member may fail, and gives the leader first.
     #[track_caller]
-    fn await_whole(&self, mut end: End) -> End {
+    pub fn await_whole(&self, mut end: End) -> End {
         wait_until("all are current", || end.iter().all(|member| self.status(member)["group"]["may_fail"] == 1));
         let leader = self.leader_among(&end);
         end.sort_by_key(|member| *member != leader);
         end
     }
 
-    fn signal(&mut self, node: &str, signal: Signal) {
+    pub fn signal(&mut self, node: &str, signal: Signal) {
         kill_process(Pid::from_child(self.process(node)), signal).unwrap();
     }
 

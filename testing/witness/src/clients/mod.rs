@@ -1,6 +1,7 @@
 //! Producers and readers, written from the .proto file alone. They note what happens and judge nothing.
 
 mod crowd;
+mod gateway;
 mod namesake;
 mod producer;
 mod reader;
@@ -49,6 +50,9 @@ struct Shared {
     /// The highest position that the following reader has got.
     followed_through: AtomicU64,
     receipts: Mutex<Vec<KeptReceipt>>,
+    is_hang_due: AtomicBool,
+    /// Leases that have gone to a standby.
+    takeovers: AtomicU64,
 }
 
 /// A receipt that came with an answer, to be verified after the run.
@@ -76,6 +80,8 @@ impl Clients {
             saved_messages: AtomicU64::default(),
             followed_through: AtomicU64::new(from - 1),
             receipts: Mutex::default(),
+            is_hang_due: AtomicBool::default(),
+            takeovers: AtomicU64::default(),
         });
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         runtime.spawn(reader::follow(shared.clone()));
@@ -91,6 +97,21 @@ impl Clients {
             let producer = Producer::new(self.shared.clone(), messages_per_s / f64::from(producers));
             self.runtime.spawn(producer.run(senders.iter().map(|&sender| sender.to_owned()).collect()));
         }
+    }
+
+    /// Adds exclusive readers that take turns under that name, and a client that keeps asking for the stream's end.
+    pub fn add_gateways(&self, reader: &'static str, count: u32) {
+        for number in 0..count {
+            self.runtime.spawn(gateway::run(self.shared.clone(), reader, number));
+        }
+        self.runtime.spawn(reader::keep_describing(self.shared.clone()));
+    }
+
+    /// Has the active gateway hang, and waits until another has taken over.
+    pub fn hang_gateway(&self) -> Result<()> {
+        let takeovers = self.shared.takeovers.load(SeqCst);
+        self.shared.is_hang_due.store(true, SeqCst);
+        wait_until("a standby takes over", || self.shared.takeovers.load(SeqCst) > takeovers)
     }
 
     /// Has the first message of each of these numbered producers saved, on one call for each.
@@ -244,6 +265,10 @@ fn until_answered(ask: impl Fn() -> Result<()>) -> Result<Code> {
 
 pub fn run_of(producer: &str, first_seq: u64, payloads: &[Vec<u8>]) -> Run {
     Run { producer: producer.into(), first_seq, digests: payloads.iter().map(|payload| digest(payload)).collect() }
+}
+
+fn digest_of(payload: &[u8], attributes: Option<&api::Attributes>) -> u64 {
+    digest(payload) ^ attributes.map_or(0, |it| digest(&prost::Message::encode_to_vec(it)).rotate_left(1))
 }
 
 fn digest(payload: &[u8]) -> u64 {

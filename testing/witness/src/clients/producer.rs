@@ -11,9 +11,9 @@ use tokio_stream::wrappers::ReceiverStream;
 
 use super::api::refusal::Reason;
 use super::api::sender_client::SenderClient;
-use super::api::{SubmitRequest, SubmitResponse};
-use super::{KeptReceipt, RETRY_PAUSE, SILENCE_MAX, Shared, run_of};
-use crate::record::{Event, Name, Refusal};
+use super::api::{Attributes, Header, Placement, SubmitRequest, SubmitResponse};
+use super::{KeptReceipt, RETRY_PAUSE, SILENCE_MAX, Shared, digest_of};
+use crate::record::{Event, Name, Refusal, Run};
 
 const TICK: Duration = Duration::from_millis(5);
 /// With one payload of 64 KiB among them, this many stay well under the 1 MiB of a request.
@@ -31,6 +31,8 @@ pub struct Producer {
     submitted: u64,
     accepted: u64,
     saved: u64,
+    /// It has been told the positions up to here.
+    placed: u64,
     /// Unknown until the sender has said, on this call, where it stands.
     next_seq: Option<u64>,
     quiet_until: Instant,
@@ -39,8 +41,19 @@ pub struct Producer {
 impl Producer {
     pub fn new(shared: Arc<Shared>, messages_per_s: f64) -> Producer {
         let (name, start) = (format!("w{:012x}", rand::random::<u64>() >> 16).into(), Instant::now());
-        let (submitted, accepted, saved) = (0, 0, 0);
-        Producer { shared, name, messages_per_s, start, submitted, accepted, saved, next_seq: None, quiet_until: start }
+        let (submitted, accepted, saved, placed) = (0, 0, 0, 0);
+        Producer {
+            shared,
+            name,
+            messages_per_s,
+            start,
+            submitted,
+            accepted,
+            saved,
+            placed,
+            next_seq: None,
+            quiet_until: start,
+        }
     }
 
     pub async fn run(mut self, senders: Vec<String>) {
@@ -60,7 +73,7 @@ impl Producer {
         let (mut ticks, mut heard) = (interval(TICK), Instant::now());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         self.next_seq = None;
-        while !(self.shared.draining.load(SeqCst) && self.saved >= self.submitted) {
+        while !(self.shared.draining.load(SeqCst) && self.saved.min(self.placed) >= self.submitted) {
             tokio::select! {
                 answer = answers.message() => {
                     self.hear(answer?.context("the call ended")?);
@@ -85,6 +98,10 @@ impl Producer {
         if refusal == Some(Refusal::CatchingUp) {
             return;
         }
+        for &Placement { first_seq, count, first_position: position } in &answer.positions {
+            self.shared.recorder.note(Event::Placed { producer: self.name.clone(), first_seq, count, position });
+            self.placed = self.placed.max(first_seq + count - 1);
+        }
         self.accepted = answer.accepted_through;
         self.next_seq.get_or_insert(self.accepted + 1);
         if answer.saved_through > self.saved {
@@ -103,7 +120,9 @@ impl Producer {
         }
         let Some(next_seq) = self.next_seq else {
             self.quiet_until = Instant::now() + RETRY_PAUSE;
-            return Some(question(&self.name));
+            // Now and then from further back than a restarted sender remembers.
+            let back = if rand::random_ratio(1, 4) { rand::random_range(0..=self.placed.min(20_000)) } else { 0 };
+            return Some(SubmitRequest { positions_from: self.placed + 1 - back, ..question(&self.name) });
         };
         let last = self.due().min(self.accepted + UNACCEPTED_MESSAGES_MAX).min(next_seq + REQUEST_MESSAGES_MAX - 1);
         if last < next_seq {
@@ -129,8 +148,11 @@ pub fn question(producer: &str) -> SubmitRequest {
 
 pub fn note_request(shared: &Shared, producer: &Name, first_seq: u64, last_seq: u64) -> SubmitRequest {
     let payloads: Vec<_> = (first_seq..=last_seq).map(|seq| payload(producer, seq)).collect();
-    shared.recorder.note(Event::Submitted(run_of(producer, first_seq, &payloads)));
-    SubmitRequest { producer: producer.to_string(), first_seq, payloads, ..Default::default() }
+    let attributes: Vec<_> = (first_seq..=last_seq).map(attributes).collect();
+    let digests = payloads.iter().zip(&attributes).map(|(payload, it)| digest_of(payload, it.as_ref())).collect();
+    shared.recorder.note(Event::Submitted(Run { producer: producer.clone(), first_seq, digests }));
+    let attributes = attributes.into_iter().map(Option::unwrap_or_default).collect();
+    SubmitRequest { producer: producer.to_string(), first_seq, payloads, attributes, ..Default::default() }
 }
 
 pub fn note_answer(shared: &Shared, producer: &Name, answer: &SubmitResponse) -> Option<Refusal> {
@@ -144,6 +166,20 @@ pub fn note_answer(shared: &Shared, producer: &Name, answer: &SubmitResponse) ->
     let (accepted, saved, has_receipt) = (answer.accepted_through, answer.saved_through, !answer.receipt.is_empty());
     shared.recorder.note(Event::Answered { producer: producer.clone(), accepted, saved, refusal, has_receipt });
     refusal
+}
+
+/// One message in seven has some, with every mixture of absent and empty parts.
+fn attributes(seq: u64) -> Option<Attributes> {
+    let bytes = |choice: u64| (choice > 0).then(|| seq.to_le_bytes().repeat(choice as usize - 1));
+    seq.is_multiple_of(7).then(|| Attributes {
+        deadline_unix_us: seq.is_multiple_of(2).then_some(seq),
+        created_unix_us: (!seq.is_multiple_of(4)).then_some(seq),
+        key: bytes(seq % 3),
+        headers: (0..seq % 5)
+            .map(|index| Header { name: "h".repeat(index as usize % 2), value: bytes(index) })
+            .collect(),
+        is_null: seq.is_multiple_of(2 * 61) && !seq.is_multiple_of(4001),
+    })
 }
 
 /// Incompressible and the same at each resend. Most are 1,000 bytes; a few have the least and the greatest size.

@@ -8,8 +8,8 @@ use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
 
 use super::api::receiver_client::ReceiverClient;
-use super::api::{ConfirmRequest, Message, ReadRequest};
-use super::{RETRY_PAUSE, SILENCE_MAX, Shared, digest};
+use super::api::{ConfirmRequest, DescribeRequest, Message, ReadRequest};
+use super::{RETRY_PAUSE, SILENCE_MAX, Shared, digest_of};
 use crate::record::{Event, ReadEnd, Run};
 
 /// How far behind the follower a probe begins, so that it rereads what a restart puts most at risk.
@@ -28,6 +28,20 @@ pub async fn follow(shared: Arc<Shared>) {
 pub async fn probe(shared: Arc<Shared>, first: u64) {
     loop {
         read_to_end(&shared, shared.followed_through.load(SeqCst).saturating_sub(PROBE_OVERLAP).max(first)).await;
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+pub async fn keep_describing(shared: Arc<Shared>) {
+    loop {
+        shared.recorder.note(Event::DescribeAsked);
+        let describe = async {
+            let mut client = ReceiverClient::new(shared.connect(&shared.receiver).await?);
+            anyhow::Ok(client.describe(DescribeRequest {}).await?.into_inner().end_position)
+        };
+        if let Ok(Ok(end)) = timeout(SILENCE_MAX, describe).await {
+            shared.recorder.note(Event::Described { end });
+        }
         sleep(RETRY_PAUSE).await;
     }
 }
@@ -103,12 +117,16 @@ fn end_of(status: Status) -> ReadEnd {
     }
 }
 
-fn note_output(shared: &Shared, call: u64, messages: &[Message]) {
+pub fn note_output(shared: &Shared, call: u64, messages: &[Message]) {
     let continues =
         |a: &Message, b: &Message| (a.position + 1, &a.producer, a.seq + 1) == (b.position, &b.producer, b.seq);
     for run in messages.chunk_by(continues) {
-        let (first, digests) = (&run[0], run.iter().map(|message| digest(&message.payload)).collect());
+        let (first, digests) =
+            (&run[0], run.iter().map(|message| digest_of(&message.payload, message.attributes.as_ref())).collect());
         let run = Run { producer: first.producer.as_str().into(), first_seq: first.seq, digests };
+        let (producer, accepted_at_s) =
+            (run.producer.clone(), first.accepted_unix_us.map(|it| shared.recorder.at_s(it)));
         shared.recorder.note(Event::Output { call, position: first.position, run });
+        shared.recorder.note(Event::Dated { producer, seq: first.seq, accepted_at_s });
     }
 }

@@ -51,7 +51,7 @@ pub fn failovers(scene: &mut Scene) -> Result<()> {
 
 /// Both ends grow under load. Then the machines that began the stream go for good, and all of it must still be there.
 pub fn growth(scene: &mut Scene) -> Result<()> {
-    let (mut mesh, clients, _) = grow_both_ends(scene)?;
+    let (mut mesh, clients, _) = grow_both_ends(scene, scene.mesh()?)?;
     mesh.kill_each(&ENDPOINTS)?;
     finish(&clients, 1)
 }
@@ -59,7 +59,7 @@ pub fn growth(scene: &mut Scene) -> Result<()> {
 /// Every member's machine is replaced in turn, by one with another key at other addresses. The old one comes back, is
 /// never told, and is still on the clients' lists.
 pub fn member_replaced(scene: &mut Scene) -> Result<()> {
-    let (mut mesh, clients, office) = grow_both_ends(scene)?;
+    let (mut mesh, clients, office) = grow_both_ends(scene, scene.mesh()?)?;
     for end in ENDPOINTS {
         let (all, mut spare_api) = (members(end), spare_api(&mesh, end));
         for (member, peer) in all.iter().zip(all.iter().cycle().skip(1)) {
@@ -78,8 +78,7 @@ pub fn member_replaced(scene: &mut Scene) -> Result<()> {
     finish(&clients, 1)
 }
 
-fn grow_both_ends(scene: &mut Scene) -> Result<(Mesh, Arc<Clients>, Office)> {
-    let mut mesh = scene.mesh()?;
+pub fn grow_both_ends(scene: &mut Scene, mut mesh: Mesh) -> Result<(Mesh, Arc<Clients>, Office)> {
     let set_up = |end| {
         members(end)
             .into_iter()

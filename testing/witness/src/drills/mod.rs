@@ -4,6 +4,8 @@ mod access;
 mod burdens;
 mod crashes;
 mod damage;
+mod evacuation;
+mod gateways;
 mod groups;
 mod losses;
 mod members;
@@ -34,12 +36,14 @@ pub use refill::refill;
 type Drill = fn(&mut Scene) -> Result<()>;
 
 /// The longest come first, so that the others run beside them.
-const DRILLS: [(&str, Drill); 39] = [
+const DRILLS: [(&str, Drill); 42] = [
     ("shown-not-saved", unsaved::shown_not_saved),
     ("million-names", burdens::million_names),
     ("forgotten-names", names::forgotten_names),
     ("bad-sectors", losses::bad_sectors),
     ("failovers", groups::failovers),
+    ("gateways-in-groups", gateways::in_groups),
+    ("gateways", gateways::at_lone_ends),
     ("siege", siege::siege),
     ("rotation-in-siege", siege::rotation),
     ("lossy-siege", siege::lossy),
@@ -59,6 +63,7 @@ const DRILLS: [(&str, Drill); 39] = [
     ("twins-reinstated", twins::reinstated),
     ("stolen-keys", members::stolen_keys),
     ("site-lost", members::site_lost),
+    ("evacuation", evacuation::there_and_back),
     ("removal", members::removal),
     ("stalled-clients", burdens::stalled_clients),
     ("full-disks", damage::full_disks),

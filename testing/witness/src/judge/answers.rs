@@ -102,7 +102,7 @@ impl<'a> Replay<'a> {
             Event::BothCopiesHarmed => self.known.both_copies_harmed = true,
             Event::StopAllowed(allowed) => self.known.stop_allowed = *allowed,
             Event::Window { messages } => self.known.window = Some(*messages),
-            Event::Corrupted { .. } | Event::Excluded { .. } => {}
+            _ => {}
         }
     }
 

@@ -1,7 +1,9 @@
 //! Holds a record against the promises. It needs nothing but the record.
 
 mod answers;
+mod leases;
 mod output;
+mod particulars;
 #[cfg(test)]
 mod tests;
 
@@ -47,6 +49,22 @@ pub enum Breach {
     StaleRead,
     /// A position that should be readable gave an error.
     Unreadable,
+    /// A producer was told a wrong position, or none for a message that was still kept.
+    Misplaced,
+    /// A time of acceptance is missing, differs between reads, or is not between submission and output.
+    Misdated,
+    /// A heartbeat called a sender alive that had been away for 2 s.
+    FalselyAlive,
+    /// The stream was said to go further than it ever did.
+    FalseEnd,
+    /// A new holder's token is no higher than an earlier one's.
+    TokenFell,
+    /// A lease went to a standby while another's still ran.
+    TwoActive,
+    /// A confirmation was taken under a token that had been superseded.
+    Unfenced,
+    /// A new holder was started beyond both its own position and what had been confirmed.
+    Skipped,
     /// A relay was excluded that had never been corrupted.
     HonestExcluded,
     /// An exclusion has no end, or lasts over a year.
@@ -68,6 +86,8 @@ pub fn judge(record: &[Entry]) -> Verdict {
     let mut verdict = Verdict::default();
     let stream = output::rebuild_stream(record, &mut verdict);
     answers::check(record, &stream, &mut verdict);
+    particulars::check(record, &stream, &mut verdict);
+    leases::check(record, &mut verdict);
     check_exclusions(record, &mut verdict);
     verdict
 }

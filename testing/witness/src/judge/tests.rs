@@ -140,3 +140,54 @@ fn unjust_exclusions_are_caught() {
     assert_eq!(after_clean([excluded("r1", Some(60.0), None)]), [BadEvidence]);
     assert_eq!(after_clean([excluded("r1", Some(60.0), Some("r17"))]), [BadEvidence]);
 }
+
+/// Each comes with its time.
+fn later(more: impl IntoIterator<Item = (f64, Event)>) -> Vec<Breach> {
+    let events = clean().into_iter().map(|event| (1.0, event)).chain(more);
+    judge(&Vec::from_iter(events.map(|(at_s, event)| Entry { at_s, event }))).breaches.into_keys().collect()
+}
+
+#[test]
+fn wrong_positions_and_times_are_caught() {
+    let placed = |first_seq, position| Event::Placed { producer: "a".into(), first_seq, count: 1, position };
+    assert_eq!(after_clean([Event::Released { through: 1 }, placed(1, None), placed(2, Some(2))]), []);
+    for wrong in [placed(1, Some(2)), placed(1, None), placed(2, Some(2))] {
+        assert_eq!(after_clean([wrong]), [Misplaced]);
+    }
+    let dated = |accepted_at_s| (2.0, Event::Dated { producer: "a".into(), seq: 2, accepted_at_s });
+    assert_eq!(later([Some(1.5), Some(1.5)].map(dated)), []);
+    for wrong in [[None; 2], [Some(0.9); 2], [Some(2.1); 2], [Some(1.5), Some(1.6)]] {
+        assert_eq!(later(wrong.map(dated)), [Misdated]);
+    }
+}
+
+#[test]
+fn wrong_ends_and_heartbeats_are_caught() {
+    let described = |end| after_clean([Event::DescribeAsked, Event::Described { end }]);
+    assert_eq!([2, 3, 4].map(described), [vec![StaleRead], vec![], vec![FalseEnd]]);
+    let beat = |(at_s, end, ms)| {
+        later([(2.0, Event::SenderAway(true)), (at_s, Event::Heartbeat { end, sender_heard_ms_ago: Some(ms) })])
+    };
+    assert_eq!(
+        [(3.0, 3, 1200), (4.1, 3, 1200), (4.1, 4, 2200)].map(beat),
+        [vec![], vec![FalselyAlive], vec![FalseEnd]]
+    );
+}
+
+#[test]
+fn wrong_leases_are_caught() {
+    let grant = |at_s, gateway, token: &str, from| {
+        [Event::LeaseAsked { gateway, from: 1 }, Event::Granted { gateway, token: token.into(), from }]
+            .map(|it| (at_s, it))
+    };
+    let confirm = |at_s| {
+        [Event::ConfirmAsked { gateway: 0, position: 2 }, Event::Confirmed { gateway: 0, token: "b".into() }]
+            .map(|it| (at_s, it))
+    };
+    let then = |more: &[[(f64, Event); 2]]| later([&[grant(2.0, 0, "b", 1), confirm(2.0)], more].concat().concat());
+    assert_eq!(then(&[grant(3.6, 1, "c", 3)]), []);
+    assert_eq!([then(&[grant(3.6, 1, "a", 3)]), then(&[grant(3.6, 1, "b", 3)])], [[TokenFell]; 2]);
+    assert_eq!(then(&[grant(3.4, 1, "c", 3)]), [TwoActive]);
+    assert_eq!(then(&[grant(3.6, 1, "c", 4)]), [Skipped]);
+    assert_eq!(then(&[grant(3.6, 1, "c", 3), confirm(3.7)]), [Unfenced]);
+}

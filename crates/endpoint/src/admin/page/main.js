@@ -1,4 +1,4 @@
-// Asks the sender once a second, and draws what it says.
+// Asks the endpoint once a second, and draws what it says.
 
 import { drawChart } from "./chart.js";
 import { drawMesh } from "./mesh.js";
@@ -33,7 +33,7 @@ async function refresh() {
   if (!status || !history) {
     const since = latest ? ` What is shown below is from ${clock(latest.status.last_second.unix_s)}.` : "";
     drawMembers({});
-    return drawVerdict("unknown", [`The sender does not answer.${since}`]);
+    return drawVerdict("unknown", [`The endpoint does not answer.${since}`]);
   }
   if (chosen !== chosenRelay()) return;
   latest = { status, history, survey, layout, dossier, chosen };
@@ -42,6 +42,7 @@ async function refresh() {
     status.health === "ok" ? [allWell(status)] : status.findings.map((finding) => finding.words),
   );
   drawMembers(status);
+  drawReaders(status);
   drawFigures(latest);
 }
 
@@ -77,11 +78,21 @@ function drawMembers({ node, group }) {
   update($("#members"), group ? [...group.members.map(member), margin(group.may_fail)] : []);
 }
 
+function drawReaders({ readers }) {
+  const words = ({ lag_messages: lag, lag_s: lagS }) =>
+    lag ? `${plural(lag, "message")} behind, by ${lagS < 1 ? "under 1 s" : span(1000 * lagS)}` : "has confirmed all";
+  const item = (reader) => html("li", {}, html("b", {}, reader.name ?? "The slowest"), words(reader));
+  $("#readers").hidden = !readers.length;
+  update($("#readers ul"), readers.map(item));
+}
+
 function drawFigures({ status, history, survey, layout, dossier, chosen }) {
   const nowS = status.last_second.unix_s;
   $("#position").textContent = `Saved through position ${count(status.saved_through)}`;
   $("#clock").textContent = clock(nowS);
+  document.body.classList.toggle("receiver", !status.window);
   drawCharts(status, history);
+  if (!status.window) return;
   // A sender that follows, or has been fenced, knows nothing of the mesh.
   const mesh = survey ?? { relays: [], lanes: [] };
   drawMesh(mesh, layout ?? { relays: 0, places: {} }, chosen);
@@ -98,6 +109,7 @@ function drawCharts({ last_second: second, window, producers }, history) {
     least: 10,
     label: new Intl.NumberFormat("en", { notation: "compact" }).format,
   });
+  if (!window) return;
   drawChart($("#waits"), history.map(withStall), {
     ...waitWords(withStall({ ...second, oldest_s: window.oldest_s })),
     lines: { side: "wait_p50_ms", main: "wait_p99_ms", stall: "stall_ms" },

@@ -1,0 +1,41 @@
+//! `scree drain`
+
+use crate::groups::SENDERS;
+use crate::mesh::{Mesh, Process, wait_until};
+
+#[test]
+fn it_succeeds_only_once_all_is_saved_and_outlasts_a_restart() {
+    let mut mesh = Mesh::running();
+    let drain = format!("drain {}", mesh.at(&["sender"]));
+    mesh.succeed("send", "first\n");
+    mesh.kill("receiver");
+    let mut producer = Process::start(&mesh, "send");
+    producer.feed("second\n");
+    wait_until("that is accepted", || mesh.status("sender")["synced_through"] == 2);
+    mesh.fail(&format!("{drain} --wait 0"), "", "may still be unsaved");
+    assert!(mesh.log("sender").contains("order=\"POST /intake/close\""));
+    producer.feed("third\n");
+    mesh.kill("sender");
+    ["sender", "receiver"].into_iter().for_each(|node| mesh.start(node));
+    mesh.fail("send --patience 1", "refused\n", "gave up");
+    assert_eq!(mesh.succeed(&drain, ""), "All that was accepted is saved, through position 2.\n");
+    mesh.await_findings("sender", &["intake_closed"]);
+
+    mesh.succeed(&format!("{drain} --undo"), "");
+    producer.succeed();
+    assert_eq!(mesh.succeed("read", ""), "first\nsecond\nthird\n");
+}
+
+#[test]
+fn every_member_must_be_told_so_that_no_successor_takes_messages() {
+    let mut mesh = Mesh::running_groups();
+    mesh.succeed("send", "first\n");
+    let [leader, others @ ..] = mesh.await_whole(SENDERS);
+    mesh.fail(&format!("drain {}", mesh.at(&[leader])), "", "every member must be told");
+    let drain = format!("drain {}", mesh.at(&SENDERS));
+    mesh.succeed(&drain, "");
+    mesh.kill(leader);
+    wait_until("another leads", || others.iter().any(|member| mesh.get(member, "/readyz").0 == 200));
+    mesh.fail("send --patience 1", "refused\n", "gave up");
+    assert!(mesh.succeed(&format!("{drain} --without {leader}"), "").ends_with("through position 1.\n"));
+}

@@ -1,0 +1,147 @@
+//! What a consumer learns from the commands before it acts: age, liveness, and whether it is the active one.
+
+use std::fs::{self, File};
+
+use itertools::Itertools;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+
+use crate::groups::RECEIVERS;
+use crate::mesh::{Mesh, Process, wait_until};
+
+/// `scree read --follow --json`
+struct Gateway {
+    process: Process,
+    output: tempfile::NamedTempFile,
+}
+
+impl Gateway {
+    fn start(mesh: &Mesh, options: &str) -> Gateway {
+        let (output, mut read) =
+            (tempfile::NamedTempFile::new().unwrap(), mesh.command(&format!("read -f --json {options}")));
+        Gateway { process: Process(read.stdout(File::create(&output).unwrap()).spawn().unwrap()), output }
+    }
+
+    fn lines(&self) -> Vec<Value> {
+        fs::read_to_string(&self.output).unwrap().lines().map_while(|line| serde_json::from_str(line).ok()).collect()
+    }
+
+    #[track_caller]
+    fn await_last(&self, holds: impl Fn(&Value) -> bool) -> Value {
+        let mut last = None;
+        wait_until("it has printed that", || {
+            last = self.lines().pop().filter(&holds);
+            last.is_some()
+        });
+        last.unwrap()
+    }
+
+    /// Sends one, which is to get this position.
+    #[track_caller]
+    fn await_mark(&self, mesh: &Mesh, position: u64) -> String {
+        assert_eq!(mesh.succeed("send --positions", "open\n"), format!("{position}\n"));
+        self.await_last(|line| line["position"] == position)["mark"].as_str().unwrap().to_owned()
+    }
+
+    fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.process.0), signal).unwrap();
+    }
+}
+
+fn token_of(mark: &str) -> &str {
+    mark.rsplit(':').next().unwrap()
+}
+
+fn name_reader(mesh: &Mesh, nodes: &[&str]) {
+    for node in nodes {
+        mesh.configure(node, |config| config.endpoint.as_mut().unwrap().stream.readers = vec!["scada".into()]);
+    }
+}
+
+#[test]
+fn a_stale_command_is_left_out_or_marked() {
+    let mesh = Mesh::running();
+    mesh.succeed("send --valid-for 0.000001", "late\n");
+    mesh.succeed("send --valid-for 3600 --message-key 17 --header by=desk=2 --header by=", "open\n");
+    mesh.fail(&format!("send --message-key {}", "k".repeat(40_000)), "open\n", "the limit is 32768");
+    assert_eq!(["read", "read --max-age 0.000001"].map(|read| mesh.succeed(read, "")), ["open\n", ""]);
+    let long = mesh.succeed("read --long", "");
+    assert_eq!(long.lines().map(|line| line.splitn(4, '\t').last().unwrap()).collect_vec(), ["late\tstale", "open"]);
+    let line: Value = serde_json::from_str(&mesh.succeed("read --json --from 2", "")).unwrap();
+    let fields = json!([line["stale"], line["key"], line["headers"], line["payload"]]);
+    assert_eq!(fields, json!([false, "17", [["by", "desk=2"], ["by", ""]], "open"]));
+}
+
+#[test]
+fn heartbeats_tell_a_dead_sender_from_a_quiet_one() {
+    let mut mesh = Mesh::running();
+    mesh.succeed("send", "open\n");
+    let gateway = Gateway::start(&mesh, "--heartbeats");
+    for (is_alive, signal) in [(true, Signal::STOP), (false, Signal::CONT), (true, Signal::CONT)] {
+        let line = gateway.await_last(|line| line["heartbeat"]["sender_alive"] == is_alive);
+        assert_eq!(line["heartbeat"]["end_position"], 1);
+        mesh.signal("sender", signal);
+    }
+}
+
+#[test]
+fn a_standby_takes_over_and_the_displaced_reader_is_fenced() {
+    let mut mesh = Mesh::init();
+    name_reader(&mesh, &["receiver"]);
+    mesh.start_all();
+    let first = Gateway::start(&mesh, "--as scada --exclusive");
+    let old = first.await_mark(&mesh, 1);
+    mesh.succeed(&format!("confirm --as scada {old}"), "");
+    let second = Gateway::start(&mesh, "--as scada --exclusive");
+    first.signal(Signal::STOP);
+    let new = second.await_mark(&mesh, 2);
+    first.signal(Signal::CONT);
+    mesh.fail(&format!("confirm --as scada {old}"), "", "lease has ended");
+    mesh.fail("confirm --as scada 1", "", "an exclusive reader holds this name");
+    mesh.succeed(&format!("confirm --as scada {}", second.await_mark(&mesh, 3)), "");
+    assert_eq!(second.lines().len(), 2);
+    drop(second);
+    let third = first.await_mark(&mesh, 4);
+    assert_eq!(first.lines().len(), 2);
+
+    mesh.kill("receiver");
+    fs::remove_dir_all(mesh.path("receiver/data")).unwrap();
+    mesh.start("receiver");
+    assert!([old, new, third, first.await_mark(&mesh, 5)].is_sorted_by(|a, b| token_of(a) < token_of(b)));
+}
+
+#[test]
+fn the_token_rises_with_each_failover() {
+    let mut mesh = Mesh::init_with_members(3);
+    name_reader(&mesh, &RECEIVERS);
+    mesh.start_groups();
+    let gateway = Gateway::start(&mesh, "--as scada --exclusive");
+    let mut marks = vec![gateway.await_mark(&mesh, 1)];
+    for position in 2..=3 {
+        let [leader, ..] = mesh.await_whole(RECEIVERS);
+        mesh.kill(leader);
+        marks.push(gateway.await_mark(&mesh, position));
+        mesh.start(leader);
+    }
+    assert!(marks.is_sorted_by(|a, b| token_of(a) < token_of(b)) && gateway.lines().len() == 3, "{marks:?}");
+}
+
+#[test]
+fn both_ends_warn_of_a_reader_that_lags_also_after_a_restart() {
+    let mut mesh = Mesh::init();
+    name_reader(&mesh, &["receiver"]);
+    mesh.configure_stream(|stream| stream.reader_lag_seconds = 2);
+    mesh.start_all();
+    mesh.succeed("send", "a\nb\nc\n");
+    let sent = std::time::Instant::now();
+    mesh.succeed("confirm --as scada 1", "");
+    assert!(mesh.await_findings("receiver", &["reader_lags"]).1.contains("scada has yet to confirm 2 messages"));
+    assert!(mesh.await_findings("sender", &["reader_lags"]).1.contains("readers has yet to confirm 2 messages"));
+    assert!(mesh.get("receiver", "/metrics").1.contains("scree_reader_lag_messages{reader=\"scada\"} 2\n"));
+    mesh.kill("receiver");
+    mesh.start("receiver");
+    let lag_s = || mesh.status("receiver")["readers"][0]["lag_s"].as_f64().unwrap();
+    wait_until("the lag counts from before the restart", || sent.elapsed().as_secs_f64() < lag_s());
+    mesh.succeed("confirm --as scada 3", "");
+    ["receiver", "sender"].into_iter().for_each(|node| drop(mesh.await_findings(node, &[])));
+}
