@@ -24,7 +24,7 @@ headers. Every stored format must open for ever, so they share one. This entry f
 | Batch | everything new is under the digest: the time of acceptance in Unix microseconds, and for each message an optional absolute deadline, key and headers. A message without them pays nothing. A batch can close intake, for a reversal. Old batches have no time |
 | Producer's checksum | unchanged for a message without attributes, so bookmarks stay valid. It covers all attributes but the deadline, and not the time of acceptance, since a resend cannot repeat those |
 | Checkpoint | gains a trailing section of tagged fields, left out while it is empty. The direction of the stream is the first |
-| Leases | a register of their own. A token is the generation or term of the grant, followed by a counter |
+| Leases | nothing, as it [turned out](control-room.md). A token is the generation and the term of the grant, followed by a counter |
 
 ## What building the batch changed
 
@@ -33,7 +33,7 @@ headers. Every stored format must open for ever, so they share one. This entry f
 - **Attributes also have the producer's own time, and tell a null payload, key or header from an empty one.** Kafka's records need both, and its headers may repeat.
 - **With attributes the checksum's key comes from SHA-512.** Under SHA-256 a plain payload could be made to equal any encoding of attributes.
 
-Two parts are fixed and not built, since code that read them without obeying them would be worse than none. The decoders refuse both.
+Two parts are fixed and not built ([an evacuation needs neither](control-room.md#evacuation)), since code that read them without obeying them would be worse than none. The decoders refuse both.
 
 | part | bytes |
 |---|---|
@@ -57,9 +57,9 @@ Nothing is kept for talking to 5d7c667: that upgrade is one short stop.
 
 | message | fields |
 |---|---|
-| `SubmitRequest` | 5: attributes, none or one for each payload |
+| `SubmitRequest` | 5: attributes, none or one for each payload; 6: the seq from which positions are wanted |
 | `SubmitResponse` | 7: the positions of newly saved messages, as runs |
 | `Message` | 6: time of acceptance; 7: attributes |
-| `ReadRequest` | 6: heartbeats wanted; 7: exclusive |
-| `ReadResponse` | 2: heartbeat; 3: fencing token |
+| `ReadRequest` | 6: heartbeats wanted; 7: exclusive; 8: the token that the caller holds |
+| `ReadResponse` | 2: heartbeat; 3: fencing token; 4: where the read begins |
 | `ConfirmRequest` | 4: fencing token |

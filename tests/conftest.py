@@ -113,6 +113,7 @@ class PlainMesh:
         topology = write_topology(folder / "topology.json", [["sender", "r0", "receiver"]])
         run_scree("init", "--topology", topology, "--dir", folder, "--first-port", str(port))
         self.sender_api, self.receiver_api, self.sender_admin = (f"127.0.0.1:{port + step}" for step in range(3))
+        self.receiver_admin = f"127.0.0.1:{port + 3}"
 
     def path(self, node, name):
         return self._folder / node / name
@@ -187,4 +188,16 @@ def guarded(stack, folder):
             config.write(f'key = "{tls.key}"\nclient_ca = "{tls.ca}"\n')
     for node in ["r0", "receiver", "sender"]:
         mesh.start(stack, node)
+    return mesh
+
+
+@pytest.fixture
+def plant(stack, folder):
+    """A running `PlainMesh` whose receiver names the reader scada."""
+    mesh = PlainMesh(folder)
+    config = mesh.path("receiver", "config.toml")
+    config.write_text(config.read_text().replace("readers = []", 'readers = ["scada"]'))
+    for node in ["r0", "receiver", "sender"]:
+        mesh.start(stack, node)
+    eventually(lambda: '"running"' in run_scree("status", "--json", "--at", mesh.sender_admin).stdout)
     return mesh

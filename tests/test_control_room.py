@@ -9,7 +9,7 @@ import time
 
 import pytest
 import scree
-from conftest import PATIENCE_S, ROOT, PlainMesh, eventually, run_scree, start
+from conftest import PATIENCE_S, ROOT, eventually, start
 
 # It stops itself in the midst of a batch.
 GATEWAY = """
@@ -21,17 +21,6 @@ for message in reader:
     if message.position == 1:
         os.kill(os.getpid(), signal.SIGSTOP)
 """
-
-
-@pytest.fixture
-def plant(stack, folder):
-    mesh = PlainMesh(folder)
-    config = mesh.path("receiver", "config.toml")
-    config.write_text(config.read_text().replace("readers = []", 'readers = ["scada"]'))
-    for node in ["r0", "receiver", "sender"]:
-        mesh.start(stack, node)
-    eventually(lambda: '"running"' in run_scree("status", "--json", "--at", mesh.sender_admin).stdout)
-    return mesh
 
 
 def test_attributes_arrive_and_positions_are_told_also_for_repeats(plant):

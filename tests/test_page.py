@@ -5,6 +5,7 @@ import re
 import shutil
 
 import pytest
+import scree
 from conftest import PATIENCE_S, eventually, run_scree
 from playwright.sync_api import expect, sync_playwright
 
@@ -44,6 +45,15 @@ def test_it_follows_the_stream_into_a_stall_and_owns_up_to_a_dead_sender(mesh, p
     expect(page.locator("#health")).to_have_text("No contact")
     mesh.inject("start", nodes=["sender"], disk="kept")
     expect(page.locator("#health")).to_have_text("Healthy")
+
+
+@pytest.mark.parametrize(("end", "name"), [("sender", "The slowest"), ("receiver", "scada")])
+def test_each_end_shows_how_far_the_readers_are_behind(plant, page, end, name):
+    with scree.Producer(plant.sender_api, "plant") as producer:
+        producer.send(b"open")
+    page.goto(f"http://{getattr(plant, f'{end}_admin')}")
+    expect(page.locator("#readers li")).to_contain_text(f"{name}1 message behind")
+    expect(page.locator("#rate path.main")).to_have_attribute("d", re.compile("L"))
 
 
 def test_a_convicted_relay_shows_its_counts_its_offence_and_evidence_that_verifies(mesh, page, folder):

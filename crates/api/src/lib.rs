@@ -2,16 +2,20 @@
 //!
 //! ```no_run
 //! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
-//! use scree_api::{Producer, Reader, connect, dated_name, v1::ReadRequest};
+//! use scree_api::{Draft, Producer, Reader, connect, dated_name, v1::ReadRequest};
 //!
 //! let producer = Producer::start(connect("127.0.0.1:7400").await?, dated_name("plant"));
-//! producer.send("open 17".into()).await?;
+//! let command = Draft::new("open").key("17").valid_for(std::time::Duration::from_secs(2));
+//! let position = producer.submit(command).await?.saved().await?.position;
+//! producer.send("a plain message".into()).await?;
 //! let receipt = producer.finish().await?.receipt;
 //!
 //! let from_start = ReadRequest { from_position: 1, ..Default::default() };
 //! let mut reader = Reader::new(connect("127.0.0.1:7401").await?, from_start);
 //! while let Some(messages) = reader.next_batch().await? {
-//!     messages.iter().for_each(|message| println!("{} {:?}", message.position, message.payload));
+//!     for message in messages.iter().filter(|message| !message.is_expired()) {
+//!         println!("{} {:?}", message.position, message.payload);
+//!     }
 //! }
 //! # Ok(()) }
 //! ```

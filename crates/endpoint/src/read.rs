@@ -11,7 +11,7 @@ use tokio::time::{sleep, sleep_until, timeout};
 
 use super::call_error::{CallError, Cause};
 use super::leadership::stepped_down;
-use super::leases::{Grant, fenced, taken};
+use super::leases::{Caller, Grant, STANDBY_CHECK_GAP, fenced, taken};
 use super::readers::{Call, Service};
 use super::service::Allowance;
 use crate::access::{Right, Rights};
@@ -28,8 +28,6 @@ const BATCH_BYTES_FREE: usize = 3 << 19;
 const REFILL_WAIT_MAX: Duration = Duration::from_secs(10);
 const VERDICT_WAIT_MAX: Duration = Duration::from_secs(5);
 const HEARTBEAT_GAP_MIN: Duration = Duration::from_millis(50);
-/// How often a standby looks whether the lease has run out.
-const STANDBY_CHECK_GAP: Duration = Duration::from_millis(25);
 
 pub struct Request {
     pub from_position: u64,
@@ -178,12 +176,13 @@ async fn take_turn(
 
 /// Also gives how far the name has confirmed.
 async fn await_lease(call: &Call, request: &Request) -> Result<(Grant, u64), CallError> {
-    let (name, held) = (&request.reader, request.token.as_deref());
+    let caller = Caller { from_position: request.from_position, token: request.token.as_deref() };
+    let name = &request.reader;
     loop {
         let granted = call.with_leases(|leases, receiver| {
             receiver.check_running()?;
             let session = receiver.generation().filter(|_| receiver.horizon().is_serving).zip(Some(call.term.number));
-            let grant = session.and_then(|session| leases.acquire(Instant::now(), name, held, session));
+            let grant = session.and_then(|session| leases.acquire(Instant::now(), name, caller, session));
             Ok::<_, ConfirmError>(grant.zip(receiver.confirmations().get(name).copied()))
         })??;
         match granted {

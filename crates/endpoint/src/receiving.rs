@@ -23,8 +23,7 @@ impl Role for Receiving {
     const CLIENT_THREADS: usize = 1;
 
     fn new(leadership: Leadership<Receiver>, _: &Settings) -> Receiving {
-        let leases = Leases::new(std::time::Instant::now());
-        Receiving { leadership, horizon: None, leases, liveness: Liveness::default() }
+        Receiving { leadership, horizon: None, leases: Leases::default(), liveness: Liveness::default() }
     }
 
     fn leadership(&mut self) -> &mut Leadership<Receiver> {
@@ -44,8 +43,7 @@ impl Driven for Receiving {
 
     fn publish(&mut self, _: Instant) {
         if self.leadership.publish() {
-            (self.horizon, self.liveness) = Default::default();
-            self.leases = Leases::new(std::time::Instant::now());
+            (self.horizon, self.leases, self.liveness) = Default::default();
         }
         if let Some((published, receiver)) = self.horizon.as_ref().zip(self.leadership.seated.leader()) {
             let horizon = receiver.horizon();
