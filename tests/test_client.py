@@ -401,7 +401,7 @@ def test_the_package_and_scree_status_get_in_with_the_right_certificates(guarded
 
     operator, plant = issue(folder, "operator", "--admin"), issue(folder, "plant", "--submit", "plant", "--read")
     eventually(lambda: status(operator).returncode == 0)
-    assert status(plant).returncode == 3 and "lacks scree:admin" in status(plant).stdout
+    assert status(plant).returncode == 3 and "lacks scree:watch" in status(plant).stdout
     sender, receiver = guarded.sender_api, guarded.receiver_api
     with scree.Producer(sender, "plant", tls=plant) as producer:
         producer.send(b"open 17")

@@ -68,7 +68,8 @@ def test_the_leaders_metrics_are_well_formed_and_have_all_that_the_alerts_use(gr
         lambda: re.match(".*member_absent.*", fetch(f"http://{groups.admin(leader)}/metrics"), re.DOTALL)
     )[0]
     promtool("check", "metrics", text=metrics)
-    assert set(re.findall(r"scree_\w+", RULES.read_text())) <= set(re.findall(r"^scree_\w+", metrics, re.MULTILINE))
+    used = set(re.findall(r"scree_(?!reader_)\w+", RULES.read_text()))
+    assert used <= set(re.findall(r"^scree_\w+", metrics, re.MULTILINE))
 
 
 def test_the_page_shows_each_member_and_how_many_may_fail(groups, page):  # noqa: F811

@@ -59,9 +59,16 @@ def test_the_metrics_are_well_formed_count_every_message_and_have_all_that_the_a
         promtool("check", "metrics", text=metrics)
         assert "scree_saved_position 1234\n" in metrics
     assert 'scree_finding{reason="no_neighbours"} 2\n' in sender
-    # test_groups.py looks for all of them at a group's leader.
-    of_lone_ends = set(re.findall(r"scree_(?!group_|member_)\w+", RULES.read_text()))
+    # test_groups.py looks for all of them at a group's leader, and the next test for those of named readers.
+    of_lone_ends = set(re.findall(r"scree_(?!group_|member_|reader_)\w+", RULES.read_text()))
     assert of_lone_ends <= set(re.findall(r"^scree_\w+", sender, re.MULTILINE))
+
+
+def test_a_receiver_with_named_readers_has_what_their_alerts_use(plant):
+    metrics = fetch(f"http://{plant.receiver_admin}/metrics")
+    promtool("check", "metrics", text=metrics)
+    [name] = re.findall(r"scree_reader_\w+", RULES.read_text())
+    assert f'{name}{{reader="scada"}} 0\n' in metrics
 
 
 def test_a_narrow_mesh_is_behind_and_a_choked_one_a_trickle(mesh, stack):

@@ -92,6 +92,10 @@ pub enum Event {
         gateway: u32,
         token: Name,
     },
+    /// The sender may prune all but so many of the last messages, and then knows no position for the rest.
+    SenderKeeps {
+        messages: u64,
+    },
     /// While true, every sender is known to be dead or frozen.
     SenderAway(bool),
     /// Retention may drop the stream up to here.

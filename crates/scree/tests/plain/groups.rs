@@ -415,6 +415,7 @@ fn every_member_asks_for_certificates_and_rights() {
     }
     mesh.start_groups();
     let (plant, scada) = (client(&mesh, "plant", "--submit *"), client(&mesh, "scada", "--read"));
+    let monitor = client(&mesh, "monitor", "--watch");
     let operator = client(&mesh, "operator", "--admin");
     for seat in 0..3 {
         for end in [SENDERS, RECEIVERS] {
@@ -422,7 +423,8 @@ fn every_member_asks_for_certificates_and_rights() {
                 mesh.run(&format!("status {} {operator}", mesh.at(&end)), "").status.success()
             });
             let handover = format!("group handover --to {} {}", end[seat], mesh.at(&end));
-            mesh.fail(&format!("{handover} {plant}"), "", "lacks scree:admin");
+            mesh.fail(&format!("{handover} {plant}"), "", "lacks scree:watch");
+            mesh.fail(&format!("{handover} {monitor}"), "", "lacks scree:admin");
             mesh.succeed(&format!("{handover} {operator}"), "");
         }
         mesh.fail(&format!("send {scada}"), "close\n", "lacks scree:submit");

@@ -83,6 +83,8 @@ const DRILLS: [(&str, Drill); 42] = [
 
 /// Small log files, so that a few seconds of load seal and prune many.
 const SEGMENT_BYTES: i64 = 2 << 20;
+/// In the log, on average over any thousands.
+const MESSAGE_BYTES_MAX: i64 = 1500;
 const MESSAGES_PER_S: f64 = 10_000.0;
 const PRODUCERS: u32 = 4;
 
@@ -149,6 +151,12 @@ impl Scene<'_> {
     fn load(&mut self, mesh: &mut Mesh) -> Result<Arc<Clients>> {
         mesh.start_all()?;
         let clients = self.keep(Clients::start(&mesh.api(RECEIVER), 1)?, self.verifier());
+        let settings = &mesh.config(SENDER)?["endpoint"]["stream"];
+        let by_size =
+            settings.get("keep_bytes").and_then(toml::Value::as_integer).map(|bytes| bytes / MESSAGE_BYTES_MAX);
+        if let Some(messages) = settings.get("keep_seconds").map(|_| 0).or(by_size) {
+            clients.note(Event::SenderKeeps { messages: messages.try_into()? });
+        }
         start_load(&clients, mesh);
         clients.await_progress(5000)?;
         Ok(clients)

@@ -20,9 +20,12 @@ pub fn check(record: &[Entry], stream: &Stream, verdict: &mut Verdict) {
 
 fn check_positions(record: &[Entry], stream: &Stream, verdict: &mut Verdict) {
     let (mut placed, mut gone_through) = (HashMap::<&Name, u64>::new(), 0);
+    let (mut shown, mut kept) = (0, u64::MAX);
     for entry in record {
+        shown = last_shown(entry).max(shown);
+        gone_through = gone_through.max(shown.saturating_sub(kept));
         match &entry.event {
-            Event::Released { through } => gone_through = gone_through.max(*through),
+            Event::SenderKeeps { messages } => kept = kept.min(*messages),
             Event::BothCopiesHarmed => gone_through = u64::MAX,
             &Event::Placed { ref producer, first_seq, count, position } => {
                 let is_right = |index| match (position, stream.position_of(producer, first_seq + index)) {
@@ -66,11 +69,6 @@ fn check_times(record: &[Entry], verdict: &mut Verdict) {
 }
 
 fn check_ends_and_heartbeats(record: &[Entry], verdict: &mut Verdict) {
-    let last_shown = |entry: &Entry| match &entry.event {
-        Event::Output { position, run, .. } => position + run.digests.len() as u64 - 1,
-        Event::Placed { position: Some(first), count, .. } => first + count - 1,
-        _ => 0,
-    };
     let final_end = record.iter().map(last_shown).max().unwrap_or(0);
     let (mut shown, mut shown_when_asked, mut away_since_s) = (0, 0, None);
     for entry in record {
@@ -92,5 +90,13 @@ fn check_ends_and_heartbeats(record: &[Entry], verdict: &mut Verdict) {
             }
             _ => {}
         }
+    }
+}
+
+fn last_shown(entry: &Entry) -> u64 {
+    match &entry.event {
+        Event::Output { position, run, .. } => position + run.digests.len() as u64 - 1,
+        Event::Placed { position: Some(first), count, .. } => first + count - 1,
+        _ => 0,
     }
 }

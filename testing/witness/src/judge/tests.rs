@@ -150,7 +150,8 @@ fn later(more: impl IntoIterator<Item = (f64, Event)>) -> Vec<Breach> {
 #[test]
 fn wrong_positions_and_times_are_caught() {
     let placed = |first_seq, position| Event::Placed { producer: "a".into(), first_seq, count: 1, position };
-    assert_eq!(after_clean([Event::Released { through: 1 }, placed(1, None), placed(2, Some(2))]), []);
+    assert_eq!(after_clean([Event::SenderKeeps { messages: 2 }, placed(1, None), placed(2, Some(2))]), []);
+    assert_eq!(after_clean([Event::SenderKeeps { messages: 3 }, placed(1, None)]), [Misplaced]);
     for wrong in [placed(1, Some(2)), placed(1, None), placed(2, Some(2))] {
         assert_eq!(after_clean([wrong]), [Misplaced]);
     }
