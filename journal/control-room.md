@@ -60,6 +60,15 @@ In the drill a move stopped the stream for 6.3 and 6.7 s. Five of those are `scr
 ## The cost
 
 A message without attributes is stored as before. The main job now pays for a reading of the clock for each request, at most 13 bytes of log for each millisecond, one remembered run for each request, and 9 bytes for each message read: 0.9% of a reader's traffic, and 0.03% of the mesh's.
+These are of `calm --seconds 10`, seeds 79001 to 79003, in turn on a quiet machine of 32 threads and without LTO. The audit asks for nothing new. `corvane` was not run.
+
+| | before (67ab14d) | after (ccc03cb) |
+|---|---|---|
+| cores in all | 6.61, 6.43, 6.20 | 6.75, 6.50, 6.36: up by 2.1, 1.1 and 2.6% |
+| median wait, ms | 42.6, 39.3, 39.3 | 40.5, 39.3, 39.7 |
+| 99th percentile, ms | 48.5, 43.9, 45.3 | 46.2, 43.9, 44.8 |
+
+That is under the 3% allowed, but more than the counts explain. Three pairs cannot tell it from noise, and it was not profiled.
 
 With a deadline and a key on every message, positions, heartbeats and a lease, against none of them, at 40,000 messages of 1 KB a second over one relay. These are CPU seconds for 200,000 messages, in turn, of a test build on a crowded machine:
 

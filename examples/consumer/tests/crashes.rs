@@ -105,7 +105,7 @@ async fn a_standby_goes_on_where_the_active_consumer_has_died_and_neither_applie
     let mut consumers = vec![start()];
     for round in 1..=3 {
         producer.send_draft(Draft::new("north 100").deadline(std::time::UNIX_EPOCH)).await.unwrap();
-        producer.send("north 1".into()).await.unwrap();
+        producer.submit(Draft::new("north 1")).await.unwrap().saved().await.unwrap();
         let mut reports = BufReader::new(consumers[0].stdout.take().unwrap()).lines().map(Result::unwrap);
         assert!(reports.any(|report| report == format!("applied through {}", 2 * round)));
         consumers.extend((round < 3).then(start));
