@@ -172,7 +172,7 @@ fn serve<R: Role>(
         service::start(config.admin, ("operators", 1), for_operators, |door| for_admins(door, admin.routes(reloader)))?;
     operators.first().spawn(watch.clone().run(mesh.handle(), clients.handles()));
     operators.first().spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
-    operators.spawn(watch.clone().follow_readers(store));
+    operators.first().spawn(watch.clone().follow_readers(store));
     if let Some(joining) = joining {
         let (driver, exclusions) = (driver.clone(), exclusions.clone());
         joining.join(Parts { node, driver, port: mesh.handle(), exclusions, watch }, operators.first().clone())?;
