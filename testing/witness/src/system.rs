@@ -105,8 +105,9 @@ pub fn members(end: &str) -> [String; 3] {
 /// Waits until the stream is whole at a leader that can spare a member, and gives its name.
 pub fn await_full_group(end: &str, status_of: impl Fn(&str) -> Value) -> Result<String> {
     let leads_all = |member: &String| {
-        let (status, follows) = (status_of(member), |it: &String| status_of(it)["group"]["leader"] == *member);
-        is_whole(&status) && status["group"]["may_fail"] == 1 && members(end).iter().all(follows)
+        // Each must say so itself. A new leader counts one that has only just died, until it has missed its heartbeats.
+        let agrees = |status: Value| status["group"]["leader"] == *member && status["group"]["may_fail"] == 1;
+        is_whole(&status_of(member)) && members(end).iter().map(|it| status_of(it)).all(agrees)
     };
     let mut leader = None;
     wait_until(&format!("all of the {end}'s members are current"), || {

@@ -1,4 +1,4 @@
-//! An exclusive reader with heartbeats. On request it hangs, and afterwards tries to confirm under its old token.
+//! An exclusive reader with heartbeats. On request it hangs until it is displaced, and then confirms under its old token.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -15,7 +15,6 @@ use crate::record::Event;
 
 const LEASE: Duration = Duration::from_millis(1500);
 const RENEWAL_GAP: Duration = Duration::from_millis(100);
-const HANG: Duration = Duration::from_millis(2200);
 
 struct Gateway {
     shared: Arc<Shared>,
@@ -59,15 +58,17 @@ impl Gateway {
                 let from = response.from_position;
                 shared.recorder.note(Event::Granted { gateway, token: response.fencing_token.as_str().into(), from });
                 shared.recorder.note(Event::ReadAsked { call, from });
-                shared.takeovers.fetch_add(self.held.is_none().into(), SeqCst);
+                shared.takeovers.fetch_add((shared.holder.swap(gateway, SeqCst) != gateway).into(), SeqCst);
                 token = Some(response.fencing_token);
             }
             // Before a grant, the judge takes any output for a gap.
             note_output(&shared, call, &response.messages);
             self.position = response.messages.last().map_or(self.position, |last| last.position);
             if let Some(token) = token.as_deref().filter(|_| Instant::now() >= renewal_at) {
-                if shared.is_hang_due.swap(false, SeqCst) {
-                    sleep(HANG).await;
+                if self.held.is_some() && shared.is_hang_due.swap(false, SeqCst) {
+                    while shared.holder.load(SeqCst) == gateway {
+                        sleep(RETRY_PAUSE).await;
+                    }
                 }
                 let (position, sent_at) = (self.position, Instant::now());
                 shared.recorder.note(Event::ConfirmAsked { gateway, position });

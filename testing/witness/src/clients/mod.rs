@@ -6,7 +6,7 @@ mod namesake;
 mod producer;
 mod reader;
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -53,6 +53,8 @@ struct Shared {
     is_hang_due: AtomicBool,
     /// Leases that have gone to a standby.
     takeovers: AtomicU64,
+    /// The gateway that was granted one last.
+    holder: AtomicU32,
 }
 
 /// A receipt that came with an answer, to be verified after the run.
@@ -82,6 +84,7 @@ impl Clients {
             receipts: Mutex::default(),
             is_hang_due: AtomicBool::default(),
             takeovers: AtomicU64::default(),
+            holder: AtomicU32::new(u32::MAX),
         });
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         runtime.spawn(reader::follow(shared.clone()));
@@ -109,8 +112,13 @@ impl Clients {
 
     /// Has the active gateway hang, and waits until another has taken over.
     pub fn hang_gateway(&self) -> Result<()> {
-        let takeovers = self.shared.takeovers.load(SeqCst);
         self.shared.is_hang_due.store(true, SeqCst);
+        let mut takeovers = self.shared.takeovers.load(SeqCst);
+        wait_until("a gateway hangs", || {
+            let (count, is_due) = (self.shared.takeovers.load(SeqCst), self.shared.is_hang_due.load(SeqCst));
+            takeovers = if is_due { count } else { takeovers };
+            !is_due
+        })?;
         wait_until("a standby takes over", || self.shared.takeovers.load(SeqCst) > takeovers)
     }
 
