@@ -16,7 +16,8 @@ class Member:
     """While it leads, each read gets the next message if that is its own, and then silence."""
 
     def __init__(self, stack, position):
-        self.leads, self.is_watched, self._position, self._changed = False, False, position, threading.Condition()
+        self.leads, self.is_watched, self.position, self._changed = False, False, position, threading.Condition()
+        self.watches = []
         self.server = grpc.server(ThreadPoolExecutor(16), handlers=[self])
         self.address = f"127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}"
         self.server.start()
@@ -38,14 +39,15 @@ class Member:
 
     def _watch(self, request, context):
         assert request.endswith(b"scree.v1.Leader")
+        self.watches.append(context)
         while context.is_active():
             yield b"\x08\x01" if (leads := self.leads) else b"\x08\x02"
             self.is_watched = True
             self._await_change(leads, context)
 
     def _read(self, request, context):
-        if self.leads and ReadRequest.FromString(request).from_position == self._position:
-            yield ReadResponse(messages=[STREAM[self._position - 1]]).SerializeToString()
+        if self.leads and ReadRequest.FromString(request).from_position == self.position:
+            yield ReadResponse(messages=[STREAM[self.position - 1]]).SerializeToString()
         self._await_change(True, context)
         context.abort(grpc.StatusCode.UNAVAILABLE, "it does not lead")
 
@@ -95,3 +97,17 @@ def test_a_producer_names_the_members_while_none_leads(members):
     producer = scree.Producer([member.address for member in members], "plant")
     eventually(lambda: f"{members[1].address}: it runs" in (producer.obstacle or ""))
     producer.close()
+
+
+@both_clients
+def test_the_leader_that_serves_a_client_is_not_watched_too(stack, members, client):
+    def watches_are(expected):
+        eventually(lambda: [sum(call.is_active() for call in member.watches) for member in members] == expected)
+
+    client.start(stack, "read", ",".join(member.address for member in members), "--follow")
+    watches_are([1, 1, 1])
+    for position, leader in enumerate([0, 1, 0], 1):
+        members[leader].position = position
+        for index, member in enumerate(members):
+            member.say(index == leader)
+        watches_are([int(index != leader) for index in range(3)])

@@ -5,6 +5,7 @@ import re
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from functools import partial
 from ipaddress import IPv4Address
 from queue import SimpleQueue
 from typing import Any, ClassVar
@@ -78,9 +79,9 @@ class Connection:
             for target in targets
         ]
         self._unclosed.add(self)
-        # A member's claim must not wait behind the data, so a group's are heard on connections of their own.
-        watched = {target: _open(target, credentials, self._wait_s, False) for target in targets}
-        self._leadership = Leadership([(target, watched[target]) for target in targets])
+        open_watched = partial(_open, credentials=credentials, wait_s=self._wait_s, sizes_window=False)
+        watched = {target: open_watched(target) for target in targets}
+        self._leadership = Leadership([(target, watched[target]) for target in targets], open_watched)
         if outage := _find_outage(list(watched.values()) if len(targets) > 1 else [self.channel]):
             self.close()
             raise Unreachable(f"cannot reach {address}: {outage.details()}")
@@ -100,6 +101,7 @@ class Connection:
     def recover(self) -> None:
         """Follows each failed call. The clients' own calls do not wait for a connection, since only one that fails is
         told what is in the way."""
+        self._leadership.set_serving(False)
         time.sleep(RETRY_GAP_S)
         self._leadership.await_leader()
         await_connection(self.channel)
@@ -117,6 +119,7 @@ class Connection:
         try:
             call.initial_metadata()
             answered = time.monotonic()
+            self._leadership.set_serving(call.is_active())
             yield
         except grpc.RpcError as error:
             is_young = time.monotonic() - answered < _YOUNG_WAITS_MAX * self._wait_s

@@ -1,4 +1,8 @@
-"""Follows the leader of a group, by what each member says of itself."""
+"""Follows the leader of a group, by what each member says of itself.
+
+Each is heard on a connection of its own, so that no claim waits behind data. The leader is spared that one while it
+has the client's calls and nobody else claims to lead, since it has room for only so many.
+"""
 
 import threading
 import time
@@ -20,30 +24,33 @@ _LEADER_WAIT_MAX_S = 3
 # A member that has restarted may be handed the lead as soon as it has caught up.
 _REDIAL_GAP_S = 0.1
 _RECONNECT_WAIT_MAX_S = 1
+_UNHEARD = "it does not answer"
 
 
 @dataclass
 class _Claim:
     address: str
-    channel: grpc.Channel
+    #: `None` while the member is spared.
+    channel: grpc.Channel | None
     #: It outlasts a lost connection, so that a leader which wakes from a pause does not pass for the newest.
     leads_since: float | None = None
     #: Why the member cannot be heard.
-    failure: str | None = "it does not answer"
+    failure: str | None = _UNHEARD
+    is_serving: bool = False
 
 
 class Leadership:
     """Owns the channels that it is given. A lone endpoint leads without being asked."""
 
-    def __init__(self, members: list[tuple[str, grpc.Channel]]):
+    def __init__(self, members: list[tuple[str, grpc.Channel]], reopen: Callable[[str], grpc.Channel]):
         #: The index of the member that leads, or that last did.
         self.leader = 0
-        self._claims = [_Claim(*member) for member in members]
+        self._claims, self._reopen = [_Claim(*member) for member in members], reopen
         self._calls: WeakSet[grpc.Call] = WeakSet()
         self._changed, self._is_closed = threading.Condition(), False
         self._is_led = len(members) == 1
         for claim in () if self._is_led else self._claims:
-            threading.Thread(target=self._listen, args=[claim], name="scree leader", daemon=True).start()
+            self._start_listening(claim)
 
     def call(self, start: Callable[[int], AnyCall]) -> AnyCall:
         """The call is cancelled once another member leads. One that is paused, or has lost power, cannot end it."""
@@ -51,6 +58,15 @@ class Leadership:
             call = start(self.leader)
             self._calls.add(call)
             return call
+
+    def set_serving(self, is_serving: bool) -> None:
+        """Whether the leader has taken the latest call, or that has failed."""
+        with self._changed:
+            for index, claim in enumerate(self._claims):
+                claim.is_serving = is_serving and index == self.leader
+                if not claim.is_serving and not claim.channel:
+                    claim.failure = _UNHEARD
+            self._review()
 
     def await_leader(self) -> None:
         with self._changed:
@@ -66,34 +82,51 @@ class Leadership:
             self._is_closed = True
             self._changed.notify_all()
         for claim in self._claims:
-            claim.channel.close()
+            if claim.channel:
+                claim.channel.close()
 
-    def _listen(self, claim: _Claim) -> None:
+    def _start_listening(self, claim: _Claim) -> None:
+        threading.Thread(target=self._listen, args=[claim, claim.channel], name="scree leader", daemon=True).start()
+
+    def _listen(self, claim: _Claim, channel: grpc.Channel) -> None:
+        def note(leads_since: float | None, failure: str | None) -> None:
+            with self._changed:
+                if claim.channel is channel:
+                    claim.leads_since, claim.failure = leads_since, failure
+                    self._review()
+
         with suppress(ValueError):  # The channel has been closed.
             watch: grpc.UnaryStreamMultiCallable[bytes, bytes]
-            watch = claim.channel.unary_stream("/grpc.health.v1.Health/Watch")
-            while not self._is_closed:
+            watch = channel.unary_stream("/grpc.health.v1.Health/Watch")
+            while not self._is_closed and claim.channel is channel:
                 try:
                     for answer in watch(_QUESTION):
-                        self._note(claim, (claim.leads_since or time.monotonic()) if answer == _LEADS else None, None)
-                    self._note(claim, claim.leads_since, "it ended the call")
+                        note((claim.leads_since or time.monotonic()) if answer == _LEADS else None, None)
+                    note(claim.leads_since, "it ended the call")
                 except grpc.RpcError as error:
-                    self._note(claim, claim.leads_since, error.details() or error.code().name)
+                    note(claim.leads_since, error.details() or error.code().name)
                 time.sleep(_REDIAL_GAP_S)
-                await_connection(claim.channel)
+                await_connection(channel)
 
-    def _note(self, claim: _Claim, leads_since: float | None, failure: str | None) -> None:
-        with self._changed:
-            claim.leads_since, claim.failure = leads_since, failure
-            heard = [
-                (it.leads_since, index) for index, it in enumerate(self._claims) if it.leads_since and not it.failure
-            ]
-            self._is_led = bool(heard)
-            if heard and (newest := max(heard)[1]) != self.leader:
-                self.leader = newest
-                for call in list(self._calls):
-                    call.cancel()
-            self._changed.notify_all()
+    def _review(self) -> None:
+        """Follows each change, under the lock."""
+        if self._is_closed or len(self._claims) == 1:
+            return
+        heard = [(it.leads_since, index) for index, it in enumerate(self._claims) if it.leads_since and not it.failure]
+        self._is_led = bool(heard)
+        if heard and (newest := max(heard)[1]) != self.leader:
+            self.leader = newest
+            for call in list(self._calls):
+                call.cancel()
+        for index, claim in enumerate(self._claims):
+            is_spared = claim.is_serving and len(heard) == 1 and index == self.leader
+            if is_spared and (channel := claim.channel):
+                claim.channel = None
+                channel.close()
+            elif not is_spared and not claim.channel:
+                claim.channel = self._reopen(claim.address)
+                self._start_listening(claim)
+        self._changed.notify_all()
 
 
 def health_check(channel: grpc.Channel) -> "grpc.UnaryUnaryMultiCallable[bytes, bytes]":

@@ -76,8 +76,8 @@ async fn connect_to_list(list: &str, tls: Option<&Tls>) -> Result<Channel, Failu
 /// Any member will do for the first connection, since the group may be electing.
 async fn connect_to_group(members: Arc<[Server]>) -> Result<Channel, Failure> {
     select_ok(members.iter().map(|member| member.clone().connect().boxed())).await?;
-    let watched = members.iter().map(|member| {
-        (member.address.host_and_port.clone(), member.endpoint.connect_with_connector_lazy(member.connector()))
+    let watched = members.iter().cloned().map(|member| {
+        (member.address.host_and_port.clone(), move || member.endpoint.connect_with_connector_lazy(member.connector()))
     });
     let leadership = Arc::new(Leadership::watch(watched.collect()));
     Ok(members[0].endpoint.clone().connect_with_connector_lazy(service_fn(move |_| {

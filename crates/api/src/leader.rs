@@ -1,4 +1,7 @@
 //! Follows the leader of a group, by what each member says of itself.
+//!
+//! Each is heard on a connection of its own, so that no claim waits behind data. The leader is spared that one while it
+//! has the client's calls and nobody else claims to lead, since it has room for only so many.
 
 use std::io;
 use std::sync::Arc;
@@ -22,6 +25,7 @@ pub const LEADER_SERVICE: &str = "scree.v1.Leader";
 const LEADER_WAIT_MAX: Duration = Duration::from_secs(3);
 /// A member that has restarted may be handed the lead as soon as it has caught up.
 const REDIAL_GAP: Duration = Duration::from_millis(100);
+const UNHEARD: &str = "it does not answer";
 
 /// The calls to the members end when this is dropped.
 pub struct Leadership {
@@ -35,14 +39,24 @@ struct Claim {
     leads_since: Option<Instant>,
     /// Why the member cannot be heard.
     failure: Option<String>,
+    /// The client's connections to it for calls.
+    uses: usize,
+}
+
+/// Counts one of those while it lasts.
+struct Use<'a> {
+    claims: &'a watch::Sender<Vec<Claim>>,
+    member: usize,
 }
 
 impl Leadership {
-    pub fn watch(members: Vec<(String, Channel)>) -> Leadership {
-        let (addresses, channels): (Vec<_>, Vec<_>) = members.into_iter().unzip();
-        let unheard = |address| Claim { address, leads_since: None, failure: Some("it does not answer".to_owned()) };
+    /// Takes each member's address, and what opens a channel to it.
+    pub fn watch(members: Vec<(String, impl Fn() -> Channel + Send + 'static)>) -> Leadership {
+        let (addresses, openers): (Vec<_>, Vec<_>) = members.into_iter().unzip();
+        let unheard = |address| Claim { address, leads_since: None, failure: Some(UNHEARD.to_owned()), uses: 0 };
         let claims = Arc::new(watch::Sender::new(addresses.into_iter().map(unheard).collect()));
-        let watchers = channels.into_iter().enumerate().map(|(index, channel)| listen(channel, claims.clone(), index));
+        let watchers =
+            openers.into_iter().enumerate().map(|(index, open)| listen_while_needed(open, claims.clone(), index));
         Leadership { _watchers: watchers.collect(), claims }
     }
 
@@ -58,10 +72,35 @@ impl Leadership {
     }
 
     /// Waits until another member leads. One that is paused, or has lost power, cannot end its calls itself.
+    /// Keep it for as long as the connection for those calls.
     pub async fn succession(self: Arc<Self>, member: usize) -> io::Error {
+        let _use = Use::begin(&self.claims, member);
         let _ = self.claims.subscribe().wait_for(|claims| newest(claims).is_some_and(|leader| leader != member)).await;
         io::Error::new(io::ErrorKind::ConnectionAborted, "another member leads")
     }
+}
+
+impl<'a> Use<'a> {
+    fn begin(claims: &'a watch::Sender<Vec<Claim>>, member: usize) -> Use<'a> {
+        claims.send_modify(|claims| claims[member].uses += 1);
+        Use { claims, member }
+    }
+}
+
+impl Drop for Use<'_> {
+    fn drop(&mut self) {
+        self.claims.send_modify(|claims| {
+            if is_spared(claims, self.member) && claims[self.member].uses == 1 {
+                claims[self.member].failure = Some(UNHEARD.to_owned());
+            }
+            claims[self.member].uses -= 1;
+        });
+    }
+}
+
+fn is_spared(claims: &[Claim], member: usize) -> bool {
+    let leads = |&index: &usize| claims[index].leads_since.is_some() && claims[index].failure.is_none();
+    claims[member].uses > 0 && (0..claims.len()).filter(leads).eq([member])
 }
 
 fn newest(claims: &[Claim]) -> Option<usize> {
@@ -69,7 +108,19 @@ fn newest(claims: &[Claim]) -> Option<usize> {
     heard.filter_map(|(index, claim)| Some((claim.leads_since?, index))).max().map(|(_, index)| index)
 }
 
-async fn listen(channel: Channel, claims: Arc<watch::Sender<Vec<Claim>>>, index: usize) {
+async fn listen_while_needed(open: impl Fn() -> Channel, claims: Arc<watch::Sender<Vec<Claim>>>, index: usize) {
+    let mut changes = claims.subscribe();
+    loop {
+        let listening = listen(open(), &claims, index);
+        tokio::select! {
+            () = listening => {}
+            _ = changes.wait_for(|claims| is_spared(claims, index)) => {}
+        }
+        let _ = changes.wait_for(|claims| !is_spared(claims, index)).await;
+    }
+}
+
+async fn listen(channel: Channel, claims: &watch::Sender<Vec<Claim>>, index: usize) {
     let mut health = HealthClient::new(screened(channel));
     loop {
         let call = async {
