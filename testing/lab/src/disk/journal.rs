@@ -34,8 +34,17 @@ impl Journal {
 
     pub fn push(&mut self, note: &impl BorshSerialize) -> io::Result<()> {
         let bytes = encode(note);
-        self.file.write_all_at(&bytes, HEADER_BYTES + self.end)?;
-        self.end += bytes.len() as u64;
+        self.write_draft(0, &bytes)?;
+        self.push_draft(bytes.len())
+    }
+
+    /// A part of the next note, for one that is too long to be worth gathering.
+    pub fn write_draft(&self, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, HEADER_BYTES + self.end + offset as u64)
+    }
+
+    pub fn push_draft(&mut self, bytes: usize) -> io::Result<()> {
+        self.end += bytes as u64;
         self.commit()
     }
 

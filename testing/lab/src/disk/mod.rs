@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use scree_base::encode;
 use scree_log::{Disk, File, Syncing};
 
 use crate::board::{Board, Gauge};
@@ -148,21 +149,22 @@ impl<D: Disk> Disk for VolatileDisk<D> {
 }
 
 impl VolatileFile {
-    /// What a change of this stretch is about to overwrite.
-    fn before(&self, zeros: &Range<u64>, offset: u64, length: u64) -> io::Result<Before> {
+    /// Notes what a change of this stretch is about to overwrite, as a [`Before`].
+    fn note_before(&self, Writes { journal, zeros }: &mut Writes, offset: u64, length: u64) -> io::Result<()> {
         let size = self.real.size()?;
         let is_known = zeros.start <= offset && offset + length <= zeros.end;
         let unknown = if is_known { 0 } else { length.min(size.saturating_sub(offset)) as usize };
-        let (mut bytes, mut buffer) = (Vec::new(), vec![0; unknown.min(SLICE_BYTES)]);
-        for start in (0..unknown).step_by(SLICE_BYTES) {
+        let (mut kept_bytes, mut buffer) = (0, vec![0; unknown.min(SLICE_BYTES)]);
+        for start in (0..unknown).step_by(SLICE_BYTES).rev() {
             let slice = &mut buffer[..SLICE_BYTES.min(unknown - start)];
             self.real.read_at(offset + start as u64, slice)?;
-            if !is_zeros(slice) {
-                bytes.resize(start, 0);
-                bytes.extend_from_slice(slice);
+            if kept_bytes > 0 || !is_zeros(slice) {
+                journal.write_draft(Before::HEAD_BYTES + start, slice)?;
+                kept_bytes = kept_bytes.max(start + slice.len());
             }
         }
-        Ok(Before { size, offset, length, bytes })
+        journal.write_draft(0, &encode(&(size, offset, length, kept_bytes as u32)))?;
+        journal.push_draft(Before::HEAD_BYTES + kept_bytes)
     }
 }
 
@@ -172,8 +174,9 @@ impl File for VolatileFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let Writes { journal, zeros } = &mut *lock(&self.writes);
-        journal.push(&self.before(zeros, offset, bytes.len() as u64)?)?;
+        let writes = &mut *lock(&self.writes);
+        self.note_before(writes, offset, bytes.len() as u64)?;
+        let zeros = &mut writes.zeros;
         // A log fills a segment with zeros from the start, and then overwrites it from the start.
         let end = offset + bytes.len() as u64;
         if offset == zeros.end && is_zeros(bytes) {
@@ -188,9 +191,9 @@ impl File for VolatileFile {
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        let Writes { journal, zeros } = &mut *lock(&self.writes);
-        journal.push(&self.before(zeros, size, self.real.size()?.saturating_sub(size))?)?;
-        zeros.end = zeros.end.min(size);
+        let writes = &mut *lock(&self.writes);
+        self.note_before(writes, size, self.real.size()?.saturating_sub(size))?;
+        writes.zeros.end = writes.zeros.end.min(size);
         self.real.truncate(size)
     }
 

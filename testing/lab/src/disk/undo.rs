@@ -38,6 +38,11 @@ pub struct Undo {
     notes: PathBuf,
 }
 
+impl Before {
+    /// Of its encoding, up to the first of `bytes`.
+    pub const HEAD_BYTES: usize = 3 * size_of::<u64>() + size_of::<u32>();
+}
+
 impl NameChange {
     /// The file that it leaves without a name, if any.
     pub fn unnamed_inode(&self) -> Option<u64> {
