@@ -2,6 +2,7 @@
 
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{PoisonError, RwLock, RwLockReadGuard};
@@ -10,6 +11,9 @@ use rustix::fs::{AtFlags, OFlags, Statx, StatxFlags};
 
 use crate::disk::PAGE_BYTES;
 use crate::{Disk, File, Syncing};
+
+/// Of a longer write, the disk gets each such piece while the next is still being copied.
+const WRITEBACK_BYTES: usize = 512 << 10;
 
 /// A folder that no other process is using.
 pub struct Folder {
@@ -186,7 +190,13 @@ impl File for fs::File {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
+        for (piece, offset) in bytes.chunks(WRITEBACK_BYTES).zip((offset..).step_by(WRITEBACK_BYTES)) {
+            self.write_all_at(piece, offset)?;
+            if piece.len() == WRITEBACK_BYTES {
+                start_writeback(self, offset);
+            }
+        }
+        Ok(())
     }
 
     fn size(&self) -> io::Result<u64> {
@@ -208,6 +218,15 @@ impl File for fs::File {
     fn identity(&self) -> io::Result<u64> {
         Ok(status(self, StatxFlags::INO)?.stx_ino)
     }
+}
+
+/// Only a hint: it waits for nothing, and the next sync still reports whatever fails. It leaves out the piece's last page
+/// unless that is whole, so that no page is written twice.
+#[expect(unsafe_code, reason = "no library offers sync_file_range safely")]
+fn start_writeback(file: &fs::File, offset: u64) {
+    let start = offset - offset % PAGE_BYTES as u64;
+    // SAFETY: the call takes no pointer, and the descriptor is open.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), start as _, WRITEBACK_BYTES as _, libc::SYNC_FILE_RANGE_WRITE) };
 }
 
 /// Asks for no times. Once they have been read, Linux gives the next write new ones, and its sync has the inode to write.

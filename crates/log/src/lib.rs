@@ -5,7 +5,6 @@
 //! An [`Appender`] writes and any number of [`Cursor`]s read. Beside the log, a [`Register`] keeps a small value,
 //! a [`Slate`] one that changes with each commit, an [`Archive`] a list that is never pruned, and a [`Ring`] a second
 //! copy of the newest records.
-#![forbid(unsafe_code)]
 
 mod appender;
 mod archive;
