@@ -228,6 +228,19 @@ impl Peers {
         self.make_room(node);
     }
 
+    /// As `adopt`, for an attempt that needed no handshake. It may have waited out an outage, so its time tells nothing.
+    pub(crate) fn resume(&mut self, now: Instant, socket: Socket) {
+        let Some(&node) = self.attempts.get(&socket) else { return };
+        let handshake_time = self.peer(now, node).handshake_time;
+        self.adopt(now, socket);
+        self.peer(now, node).handshake_time = handshake_time;
+    }
+
+    /// The neighbour has answered over QUIC, so the next dial need not wait.
+    pub(crate) fn note_refusal(&mut self, now: Instant, node: NodeId) {
+        self.peer(now, node).quic_dials.0 = 0;
+    }
+
     /// They are dropped unless the socket is a connection.
     pub(crate) fn handle_frames(&mut self, socket: Socket, frames: Vec<Bytes>) {
         if let Some(&connection) = self.connections.get(&socket) {

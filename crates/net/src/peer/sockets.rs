@@ -86,9 +86,9 @@ pub(crate) struct Peer {
     /// By carrier.
     dials: [RateLimit; 2],
     /// Of our latest dial that got through.
-    handshake_time: Option<Duration>,
+    pub handshake_time: Option<Duration>,
     /// How many there have been since a dial last got through, and when the latest was.
-    quic_dials: (u32, Instant),
+    pub quic_dials: (u32, Instant),
 }
 
 pub(crate) struct Open {

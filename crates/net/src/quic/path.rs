@@ -47,6 +47,11 @@ impl Path {
         Path { window: Window::new(now, memory), mtu, feedback, paced_until: now, backlog, checks, data_share: 1.0 }
     }
 
+    /// For the next connection of the same session.
+    pub fn successor(&self, now: Instant) -> Path {
+        Path::new(now, self.window.memory, self.proven_mtu(true).unwrap_or(self.mtu))
+    }
+
     pub fn handle_arrival(&mut self, arrival: &Arrival) {
         self.feedback.mended = self.feedback.mended.saturating_add(arrival.mended as u8);
         self.feedback.rung = self.feedback.rung.max(Mtu::rung_of(arrival.datagram_bytes));

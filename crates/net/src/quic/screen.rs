@@ -51,6 +51,9 @@ impl Reader<'_> {
             0x01 | 0x1e | 0x1f => Some(()),
             // ACK. Nothing that we send is marked for ECN.
             0x02 => self.acknowledgement(),
+            // RESET_STREAM and STOP_SENDING.
+            0x04 => self.numbers(3),
+            0x05 => self.numbers(2),
             0x06 if self.stage == Stage::Handshake => self.crypto(),
             kind @ 0x08..=0x0f => self.stream(kind),
             // Limits, news of having met one, and RETIRE_CONNECTION_ID.
@@ -118,8 +121,8 @@ mod tests {
     #[test]
     fn what_links_never_use_is_refused() {
         let (path_challenge, new_token, ticket) = (b"\x1a12345678", b"\x07\x01t", b"\x06\x00\x01t");
-        let (stop_sending, ack_frequency, late_ping) = (b"\x05\x03\x00", b"\x40\xaf\x00\x00\x3f\x00", b"\x00\x01");
-        for payload in [&path_challenge[..], new_token, ticket, stop_sending, ack_frequency, late_ping] {
+        let (datagram, ack_frequency, late_ping) = (b"\x31\x01d", b"\x40\xaf\x00\x00\x3f\x00", b"\x00\x01");
+        for payload in [&path_challenge[..], new_token, ticket, datagram, ack_frequency, late_ping] {
             assert!(!is_ordinary(Stage::Data, payload), "{payload:?}");
         }
         assert!(is_ordinary(Stage::Handshake, ticket));

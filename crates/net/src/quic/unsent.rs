@@ -54,6 +54,10 @@ impl Unsent {
         piece
     }
 
+    pub fn clear(&mut self) {
+        (self.pieces, self.gathered) = Default::default();
+    }
+
     pub fn is_empty(&self) -> bool {
         self.pieces.is_empty() && self.gathered.is_empty()
     }

@@ -91,8 +91,12 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
             Output::Keep(connection) => self.peers.keep(now, connection),
             Output::Close(connection) => {
                 tracing::debug!("gave up a connection to {}", connection.peer);
-                if let Some((Carrier::Tcp, socket)) = self.peers.socket(connection) {
-                    self.tcp.reset(socket);
+                match self.peers.socket(connection) {
+                    Some((Carrier::Tcp, socket)) => self.tcp.reset(socket),
+                    Some((Carrier::Quic, id)) if connection.side == Side::Dialled => {
+                        self.quic.park(&mut self.peers, id)
+                    }
+                    _ => {}
                 }
                 self.peers.hang_up(connection);
             }
@@ -116,7 +120,7 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
         self.peers.close_all(|node| !identity.keeps(&self.tcp.identity, node));
         self.fallbacks.retain(|node, _| identity.addresses.get(node) == self.tcp.identity.addresses.get(node));
         self.tcp.reload(identity.clone());
-        self.quic.reload(identity);
+        self.quic.reload(&mut self.peers, identity);
     }
 }
 

@@ -11,8 +11,8 @@ use crate::quic::Totals;
 
 /// QUIC may go unanswered for this long before TCP is dialled too. Where both get through, QUIC stays.
 const PATIENCE: Duration = Duration::from_millis(250);
-/// Likewise for TCP where it comes first. It is longer than most outages, since QUIC would win the race after one.
-const TCP_PATIENCE: Duration = Duration::from_secs(3);
+/// Likewise once QUIC has worked, and for TCP where it comes first. Silence is then likely an outage, and most are shorter.
+const LONG_PATIENCE: Duration = Duration::from_secs(3);
 /// Between dials over QUIC while the link is on TCP. The pause doubles with each.
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(250);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(64);
@@ -89,9 +89,10 @@ impl Fallback {
         let both_from = match self.state {
             State::Dialling(both_from) if is_repeat || !self.prefers_tcp => both_from,
             State::OnQuic(..) if self.prefers_tcp => now + PATIENCE,
-            _ if self.prefers_tcp => now + TCP_PATIENCE,
+            _ if self.prefers_tcp => now + LONG_PATIENCE,
             _ if self.trial.is_some() => now + self.period,
             State::OnTcp(..) => now,
+            State::OnQuic(..) => now + LONG_PATIENCE,
             _ => now + PATIENCE,
         };
         self.state = State::Dialling(both_from);

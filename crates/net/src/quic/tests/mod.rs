@@ -16,7 +16,7 @@ use scree_base::{Authority, SecretKey, Topology};
 use scree_mesh::Input;
 use scree_mesh::limits::REPORT_FRAME_BYTES_MIN;
 
-use super::session::FRAMES_PER_TURN_MAX;
+use super::streams::FRAMES_PER_TURN_MAX;
 use super::*;
 use crate::runtime::system::thread_time;
 use crate::{Batch, Cookie, Preambles};
