@@ -7,10 +7,8 @@ use super::parity::CHECKS_MAX;
 /// The past counts for half once it has so many datagrams or losses.
 const SENT_MAX: f64 = 32_768.0;
 const LOST_MAX: f64 = 64.0;
-/// A new link counts as having sent so many. Or its first loss could pass for a tenth of all.
-const FIRST_SENT: f64 = 128.0;
-/// A new link starts with this history if its node's other links lose packets. It lasts for a few megabytes.
-const SUSPECTED: LossRate = LossRate { sent: 512.0, lost: 0.5 };
+/// The past counts as so many at least. Or one loss could pass for a tenth of all.
+const SENT_MIN: f64 = 128.0;
 /// A second check takes five times the work of the first. It waits for this rate, beyond so many losses that could be chance.
 const DEAR_RATE_MIN: f64 = 0.003;
 const CHANCE_LOSSES: f64 = 12.0;
@@ -28,9 +26,8 @@ pub(super) struct LossRate {
 }
 
 impl LossRate {
-    pub fn new(is_suspected: bool) -> LossRate {
-        if is_suspected { SUSPECTED } else { LossRate { sent: FIRST_SENT, lost: 0.0 } }
-    }
+    /// A new link has parity until some megabytes have shown it clean. Routes move so often that most data is on such links.
+    pub const FIRST: LossRate = LossRate { sent: 512.0, lost: 0.5 };
 
     pub fn get(self) -> f64 {
         self.lost / self.sent
@@ -47,7 +44,7 @@ impl LossRate {
 
     /// Lets the present count for more. Returns whether there was enough of a past for that.
     pub fn fade(&mut self) -> bool {
-        let has_past = self.sent >= 2.0 * FIRST_SENT;
+        let has_past = self.sent >= 2.0 * SENT_MIN;
         if has_past {
             *self = LossRate { sent: self.sent / 2.0, lost: self.lost / 2.0 };
         }
@@ -119,7 +116,7 @@ mod tests {
 
     #[test]
     fn chance_losses_bring_one_check_and_a_clean_spell_ends_it() {
-        let mut rate = LossRate::new(false);
+        let mut rate = LossRate { sent: SENT_MIN, lost: 0.0 };
         let mut checks_after = |sent, lost| {
             rate.add(sent, lost);
             rate.checks(40, 1400, STALL_BYTES)
