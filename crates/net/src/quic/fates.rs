@@ -7,11 +7,10 @@ use std::any::Any;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use quinn_proto::RttEstimator;
 use quinn_proto::congestion::{Controller, ControllerFactory};
+use quinn_proto::{RttEstimator, Side};
 
-/// QUIC's default, which no node changes.
-const ACK_DELAY_MAX: Duration = Duration::from_millis(25);
+use super::acks;
 
 #[derive(Clone, Default)]
 pub(super) struct Recorder(Arc<Mutex<Record>>);
@@ -21,6 +20,8 @@ struct Record {
     fates: Fates,
     numbers: Numbers,
     is_shut: bool,
+    /// The far end's.
+    ack_delay_max: Duration,
 }
 
 /// Since they were last taken.
@@ -47,6 +48,10 @@ pub(super) struct Numbers {
 }
 
 impl Recorder {
+    pub fn new(side: Side) -> Recorder {
+        Recorder(Arc::new(Record { ack_delay_max: acks::delay_max(!side), ..Record::default() }.into()))
+    }
+
     pub fn take(&self) -> Fates {
         std::mem::take(&mut self.lock().fates)
     }
@@ -73,9 +78,9 @@ impl ControllerFactory for Recorder {
 
 impl Controller for Recorder {
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, estimate: &RttEstimator) {
-        let fates = &mut self.lock().fates;
+        let Record { fates, ack_delay_max, .. } = &mut *self.lock();
         // The far end may have put off its acknowledgement. Only QUIC's estimate leaves that time out.
-        let rtt = estimate.get().clamp((now - sent).saturating_sub(ACK_DELAY_MAX), now - sent);
+        let rtt = estimate.get().clamp((now - sent).saturating_sub(*ack_delay_max), now - sent);
         fates.delivery = Some(fates.delivery.map_or((sent, rtt), |(latest, least)| (latest.max(sent), least.min(rtt))));
         fates.delivered_bytes += bytes as usize;
         fates.smoothed_rtt = estimate.get();

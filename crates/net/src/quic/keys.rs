@@ -13,6 +13,7 @@ use quinn_proto::crypto::{
 use quinn_proto::transport_parameters::TransportParameters;
 use quinn_proto::{ConnectError, ConnectionId, Side, TransportError};
 
+use super::acks;
 use super::screen::{Stage, is_ordinary};
 
 /// Under each key of a handshake. An honest end that is not answered repeats itself two dozen times.
@@ -127,8 +128,16 @@ impl<T: ClientConfig> ClientConfig for Screened<Arc<T>> {
         name: &str,
         parameters: &TransportParameters,
     ) -> Result<Box<dyn Session>, ConnectError> {
-        Ok(Box::new(Screened(self.0.clone().start_session(version, name, parameters)?)))
+        Ok(Box::new(Screened(self.0.clone().start_session(version, name, &with_ack_delay(parameters))?)))
     }
+}
+
+/// A dialler's. The library has no setting for `max_ack_delay` (RFC 9000, section 18.2).
+fn with_ack_delay(parameters: &TransportParameters) -> TransportParameters {
+    let [high, low] = (acks::delay_max(Side::Client).as_millis() as u16).to_be_bytes();
+    let mut bytes = vec![0x0b, 2, 0x40 | high, low];
+    parameters.write(&mut bytes);
+    TransportParameters::read(Side::Server, &mut &bytes[..]).expect("they are our own")
 }
 
 impl<T: ServerConfig> ServerConfig for Screened<Arc<T>> {

@@ -5,7 +5,7 @@
 //! Nothing here needs authentication, as QUIC refuses whatever is wrongly put together.
 //!
 //! ```text
-//! | group u16 | packet's bytes u16 | pieces u8 | checks u8 | place u8 | mended u8 | rung u8 | piece or check |
+//! | group u16 | packet's bytes u16 | pieces u8 | checks u8 | place u8 | mended u8 | rung u7, patient u1 | piece or check |
 //! ```
 
 use std::net::SocketAddr;
@@ -45,6 +45,8 @@ pub struct Feedback {
     pub mended: u8,
     /// Of the largest datagram, on [the ladder of sizes](super::mtu).
     pub rung: u8,
+    /// The packet that this comes with [need not be acknowledged soon](super::acks).
+    pub is_patient: bool,
 }
 
 /// What all datagrams of a group say about it.
@@ -238,7 +240,8 @@ impl Label {
 
     fn header(self, place: u8) -> [u8; HEADER_BYTES] {
         let [[a, b], [c, d]] = [self.number, self.bytes].map(u16::to_le_bytes);
-        [a, b, c, d, self.pieces, self.checks, place, self.feedback.mended, self.feedback.rung]
+        let Feedback { mended, rung, is_patient } = self.feedback;
+        [a, b, c, d, self.pieces, self.checks, place, mended, rung << 1 | u8::from(is_patient)]
     }
 }
 
@@ -246,8 +249,8 @@ impl Member<'_> {
     fn parse(datagram: &[u8]) -> Option<Member<'_>> {
         let (&[a, b, c, d, pieces, checks, place, mended, rung], body) = datagram.split_first_chunk()?;
         let [number, bytes] = [[a, b], [c, d]].map(u16::from_le_bytes);
-        let (label, place) =
-            (Label { number, bytes, pieces, checks, feedback: Feedback { mended, rung } }, place.into());
+        let feedback = Feedback { mended, rung: rung >> 1, is_patient: rung & 1 == 1 };
+        let (label, place) = (Label { number, bytes, pieces, checks, feedback }, place.into());
         let fits = (1..=GROUP_BYTES_MAX).contains(&bytes.into())
             && (1..=PIECES_MAX).contains(&label.pieces())
             && usize::from(checks) <= CHECKS_MAX;
@@ -315,8 +318,10 @@ mod tests {
             let mut packet = vec![0; *bytes.choose(&mut rng).unwrap()];
             rng.fill(&mut packet[..]);
             let datagram_bytes_max = *[DATAGRAM_BYTES_MIN, 1452, 8848, 59_952].choose(&mut rng).unwrap();
-            let (checks, feedback) =
-                (*[0, 1, 2, 5, CHECKS_MAX].choose(&mut rng).unwrap(), Feedback { mended: 3, rung: 2 });
+            let (checks, feedback) = (
+                *[0, 1, 2, 5, CHECKS_MAX].choose(&mut rng).unwrap(),
+                Feedback { mended: 3, rung: 2, is_patient: true },
+            );
             let mut sent = datagrams(&packet, Cut { datagram_bytes_max, checks, feedback });
             assert!(sent.iter().all(|datagram| datagram.len() <= datagram_bytes_max));
             sent.shuffle(&mut rng);
