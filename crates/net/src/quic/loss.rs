@@ -27,7 +27,7 @@ pub(super) struct LossRate {
 
 impl LossRate {
     /// A new link has parity until some megabytes have shown it clean. Routes move so often that most data is on such links.
-    pub const FIRST: LossRate = LossRate { sent: 512.0, lost: 0.5 };
+    pub const FIRST: LossRate = LossRate { sent: 400.0, lost: 0.4 };
 
     pub fn get(self) -> f64 {
         self.lost / self.sent

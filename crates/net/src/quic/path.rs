@@ -103,7 +103,7 @@ impl Path {
         let pieces = bytes.div_ceil(piece_bytes_max(datagram_bytes_max));
         let checks = self.window.memory.loss.checks(pieces, bytes / pieces, self.window.stall_bytes() + bytes);
         (self.checks, self.data_share) = (checks, pieces as f64 / (pieces + checks) as f64);
-        self.window.note_sent(if is_in_flight { bytes } else { 0 }, pieces);
+        self.window.note_sent(now, if is_in_flight { bytes } else { 0 }, pieces);
         self.feedback.is_patient = !self.window.is_in_a_hurry();
         let cut = Cut { datagram_bytes_max, checks, feedback: std::mem::take(&mut self.feedback) };
         self.send_burst(now, datagrams, to, protector.protect(packet, cut))?;

@@ -8,24 +8,24 @@ use crate::Simulated;
 
 const MS: Duration = Duration::from_millis(1);
 const FRAME_BYTES: usize = 30_000;
-const WIDE: Line = Line { mbit_s: 1000.0, queue_ms: 50, delay_ms: 5, loss: 0.0, mtu: 1500 };
+pub(super) const WIDE: Line = Line { mbit_s: 1000.0, queue_ms: 50, delay_ms: 5, loss: 0.0, mtu: 1500 };
 
 /// Each way has one.
 #[derive(Clone, Copy, Debug)]
-struct Line {
+pub(super) struct Line {
     mbit_s: f64,
     queue_ms: u32,
-    delay_ms: u32,
-    loss: f64,
+    pub delay_ms: u32,
+    pub loss: f64,
     /// What exceeds it is dropped without a word.
     mtu: usize,
 }
 
 /// Of the way to the far end.
 #[derive(Debug, Default)]
-struct Counts {
-    frame_bytes: usize,
-    wire_bytes: usize,
+pub(super) struct Counts {
+    pub frame_bytes: usize,
+    pub wire_bytes: usize,
     datagrams: usize,
     checks: usize,
     overflows: usize,
@@ -119,10 +119,10 @@ fn settled_share(line: Line) -> (f64, Counts) {
     (counts.frame_bytes as f64 * 8e-6 / 5.0 / line.mbit_s, counts)
 }
 
-struct Rig {
-    pair: Pair,
-    clock: Arc<Clock>,
-    line: Line,
+pub(super) struct Rig {
+    pub pair: Pair,
+    pub clock: Arc<Clock>,
+    pub line: Line,
     /// To the far end, and back: when the line falls idle, and what arrives when.
     ways: [(Instant, Travelling); 2],
     frames_under_way: usize,
@@ -131,10 +131,10 @@ struct Rig {
 
 type Travelling = VecDeque<(Instant, Vec<u8>)>;
 
-struct Clock(Mutex<Instant>, Mutex<StdRng>);
+pub(super) struct Clock(Mutex<Instant>, Mutex<StdRng>);
 
 impl Rig {
-    fn new(line: Line) -> Rig {
+    pub fn new(line: Line) -> Rig {
         let now = Instant::now();
         let clock = Arc::new(Clock(now.into(), StdRng::seed_from_u64(1).into()));
         let (pair, ways) = (Pair::on(&System::simulated(clock.clone())), [(); 2].map(|()| (now, VecDeque::new())));
@@ -146,7 +146,7 @@ impl Rig {
     }
 
     /// Keeps so many frames under way, and dials again if the connection ends.
-    fn run(&mut self, ms: u32, frames: usize) -> Counts {
+    pub fn run(&mut self, ms: u32, frames: usize) -> Counts {
         let (until, mut counts) = (self.clock.now() + ms * MS, Counts::default());
         while self.clock.now() < until {
             if !self.pair.peers[0].is_connected(FAR) {

@@ -2,6 +2,7 @@
 
 mod hostile;
 mod lines;
+mod outages;
 mod packets;
 
 use std::mem;
