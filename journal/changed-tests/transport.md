@@ -28,3 +28,9 @@
 Three expected failures are new: `the_narrowest_lines_...`, `links_with_jitter_and_loss_...` and `links_of_32_kbit_s_..._over_the_real_transports`. The first two failed before as well. **The last is a regression of the default.**
 
 The quick model, under most of the simulator's tests, is now QUIC from the first dial. It has no window, and knows each link's loss at once. Before, clean links had a model of TCP.
+
+## Since sessions are parked
+
+| old | why | successor |
+|---|---|---|
+| `what_links_never_use_is_refused` | [Links now use](../cheap-outages.md) STOP_SENDING | The same name, with a DATAGRAM frame in its place. `quic/tests/outages.rs` has the new rules |
