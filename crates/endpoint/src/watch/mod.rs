@@ -9,14 +9,15 @@ mod group;
 mod health;
 mod metrics;
 mod probe;
+mod spares;
 mod summary;
-mod workers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use crate::access::Handles;
 use anyhow::Result;
 use scree_api::v1::{DESCRIPTORS, receiver_server, sender_server};
 use scree_base::NodeId;
@@ -26,7 +27,6 @@ use scree_node::Config;
 use scree_node::expiry::unix_s;
 use scree_stream::{Report, State};
 use serde::Serialize;
-use tokio::runtime;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{MissedTickBehavior, timeout};
 use tonic::service::Routes;
@@ -38,9 +38,9 @@ pub use self::gauge::Gauge;
 use self::gauge::{Waits, Window};
 pub use self::group::Group;
 use self::probe::Probe;
+use self::spares::DisjointPaths;
 use self::summary::Routing;
 pub use self::summary::{Second, Summary};
-use self::workers::Workers;
 use super::data::anchor_path;
 use super::driver::{Driver, Role};
 use super::exclusions::Exclusions;
@@ -76,6 +76,7 @@ struct Samples {
     report: Report,
     survey: Option<Arc<Survey>>,
     routing: Option<Routing>,
+    paths: Option<DisjointPaths>,
     history: VecDeque<Second>,
     /// The latest of each member of the group.
     profiles: BTreeMap<NodeId, Profile>,
@@ -107,6 +108,7 @@ impl<R: Role> Watch<R> {
             report: Report::default(),
             survey: None,
             routing: None,
+            paths: None,
             history: VecDeque::new(),
             profiles: BTreeMap::new(),
             waits: Waits::default(),
@@ -138,10 +140,13 @@ impl<R: Role> Watch<R> {
         Ok(api.add_service(health).add_service(reflection().build_v1()?).add_service(reflection().build_v1alpha()?))
     }
 
-    pub async fn run(self: Arc<Self>, port: Handle<Port>, clients: runtime::Handle) {
+    pub async fn run(self: Arc<Self>, port: Handle<Port>, clients: Handles) {
+        if self.node.end() == NodeId::SENDER {
+            tokio::spawn(self.clone().count_paths(port.clone()));
+        }
         let mut ticks = tokio::time::interval(SAMPLE_GAP);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut findings, mut workers) = (Vec::new(), Workers::new(clients.metrics()));
+        let mut findings = Vec::new();
         let mut announce = || {
             let Status { summary, .. } = self.status();
             let before = std::mem::replace(&mut findings, summary.findings);
@@ -149,7 +154,7 @@ impl<R: Role> Watch<R> {
         };
         loop {
             ticks.tick().await;
-            let mut round = pin!(self.go_round(&port, &clients, &mut workers));
+            let mut round = pin!(self.go_round(&port, &clients));
             while timeout(SAMPLE_GAP, &mut round).await.is_err() {
                 announce();
             }
@@ -167,12 +172,14 @@ impl<R: Role> Watch<R> {
         let [sample_s, probe_s] = [self.samples().taken_at, probe.taken_at].map(|at| at.elapsed().as_secs_f64());
         let (first_expiry, samples) = (self.papers.first_expiry(), self.samples());
         let delivered_s = samples.delivered_since.map_or(0.0, |since| (samples.taken_at - since).as_secs_f64());
+        let disjoint_paths = samples.paths.filter(|_| samples.survey.is_some());
         let findings = Facts {
             report: &report,
             group: group.as_ref().map(|group| (self.node, group)),
             first_expiry: &first_expiry,
             window: window.as_ref(),
             survey: samples.survey.as_deref(),
+            disjoint_paths,
             ages: Ages { sample_s, commit_s, chore_s, read_s, probe_s, delivered_s },
             probe_failure: probe.failure.as_deref(),
             has_anchor_moved: probe.has_anchor_moved,
@@ -188,6 +195,7 @@ impl<R: Role> Watch<R> {
             last_second: samples.history.back().copied().unwrap_or_default(),
             window,
             routing: samples.routing.clone(),
+            disjoint_paths,
             disk_free_bytes: probe.free_bytes,
             charter_serial: self.papers.charter().edition.serial,
             first_expiry,
@@ -234,13 +242,12 @@ impl<R: Role> Watch<R> {
     }
 
     /// Takes a sample once each thread has answered, so that the sample's age tells of any that hangs.
-    async fn go_round(&self, port: &Handle<Port>, clients: &runtime::Handle, workers: &mut Workers) {
+    async fn go_round(&self, port: &Handle<Port>, Handles(clients): &Handles) {
         self.samples().awaited = "stream";
         self.driver.echo().await;
         self.samples().awaited = "clients";
-        clients.spawn(async {}).await.ok();
-        while workers.is_any_hung(Instant::now()) {
-            tokio::time::sleep(SAMPLE_GAP).await;
+        for thread in clients.iter() {
+            thread.spawn(async {}).await.ok();
         }
         self.samples().awaited = "mesh";
         let (reply, survey) = oneshot::channel();
