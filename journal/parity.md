@@ -22,3 +22,5 @@ An open group kept its pieces in place and its checks apart, so it could take tw
 A link got parity after its first loss, or if it was dialled after its node's first. On `field` the first flood dials most links before anything is lost, and data crosses hundreds of links in a few seconds.
 In seconds 4 to 8 of a simulated run, 31% of the large packets had no check, and at 0.1% loss one of those in 25 is lost. Now it is 17%, all on links that have carried some 10 MB without loss.
 Clean links pay up to 3% for that long. The rule about a node's other links is gone. [The figures](cheap-outages.md#figures) are for this and two other changes together.
+
+A check for every packet was too much: 200 relays in a row at 1 Mbit/s then got 28% of the path in their fifth ten seconds. So until a loss is seen, packets of 2 to 11 pieces get none. That gave 49%.

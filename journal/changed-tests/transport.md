@@ -34,3 +34,4 @@ The quick model, under most of the simulator's tests, is now QUIC from the first
 | old | why | successor |
 |---|---|---|
 | `what_links_never_use_is_refused` | [Links now use](../cheap-outages.md) STOP_SENDING | The same name, with a DATAGRAM frame in its place. `quic/tests/outages.rs` has the new rules |
+| `live_messages_pass_a_refill_on_a_link_that_narrows_over_the_real_transports` | It passes on all eight seeds | The same, no longer expected to fail |

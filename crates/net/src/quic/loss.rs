@@ -12,6 +12,8 @@ const SENT_MIN: f64 = 128.0;
 /// A second check takes five times the work of the first. It waits for this rate, beyond so many losses that could be chance.
 const DEAR_RATE_MIN: f64 = 0.003;
 const CHANCE_LOSSES: f64 = 12.0;
+/// A shorter packet gets no check for a loss that is only assumed, since the link may be narrow.
+const ASSUMED_PIECES_MIN: usize = 12;
 const HEAVY_RATE_MIN: f64 = 0.02;
 /// What any datagram costs beyond its bytes, in headers and in work.
 const DATAGRAM_COST_BYTES: f64 = 100.0;
@@ -33,6 +35,11 @@ impl LossRate {
         self.lost / self.sent
     }
 
+    /// No loss has been seen lately.
+    pub fn is_assumed(self) -> bool {
+        self.lost < 1.0
+    }
+
     pub fn is_heavy(self) -> bool {
         self.get() > HEAVY_RATE_MIN
     }
@@ -52,6 +59,9 @@ impl LossRate {
     }
 
     pub fn checks(self, pieces: usize, piece_bytes: usize, stall_bytes: usize) -> usize {
+        if self.is_assumed() && (2..ASSUMED_PIECES_MIN).contains(&pieces) {
+            return 0;
+        }
         let is_sure = self.lost - CHANCE_LOSSES > DEAR_RATE_MIN * self.sent;
         cheapest_checks(self.get(), pieces, piece_bytes, stall_bytes).min(if is_sure || pieces == 1 {
             CHECKS_MAX

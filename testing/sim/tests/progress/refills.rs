@@ -58,9 +58,7 @@ fn live_messages_pass_a_refill_on_a_link_that_narrows() {
     assert_live_messages_wait_little(refill(20.0, &[(8.0, 40.0), (RESUMED_AT_S, 1.0)]).simulation());
 }
 
-/// Known issue of QUIC. The first seed that misses ends the test.
 #[test]
-#[should_panic(expected = "a live message waited")]
 fn live_messages_pass_a_refill_on_a_link_that_narrows_over_the_real_transports() {
     for seed in 1..=8 {
         let mut case = refill(20.0, &[(8.0, 40.0), (RESUMED_AT_S, 1.0)]);
