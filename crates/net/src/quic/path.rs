@@ -47,6 +47,11 @@ impl Path {
         Path { window: Window::new(now, memory), mtu, feedback, paced_until: now, backlog, checks, data_share: 1.0 }
     }
 
+    /// For the next connection of the same session.
+    pub fn successor(&self, now: Instant) -> Path {
+        Path::new(now, self.window.memory, self.proven_mtu(true).unwrap_or(self.mtu))
+    }
+
     pub fn handle_arrival(&mut self, arrival: &Arrival) {
         self.feedback.mended = self.feedback.mended.saturating_add(arrival.mended as u8);
         self.feedback.rung = self.feedback.rung.max(Mtu::rung_of(arrival.datagram_bytes));
@@ -98,7 +103,8 @@ impl Path {
         let pieces = bytes.div_ceil(piece_bytes_max(datagram_bytes_max));
         let checks = self.window.memory.loss.checks(pieces, bytes / pieces, self.window.stall_bytes() + bytes);
         (self.checks, self.data_share) = (checks, pieces as f64 / (pieces + checks) as f64);
-        self.window.note_sent(if is_in_flight { bytes } else { 0 }, pieces);
+        self.window.note_sent(now, if is_in_flight { bytes } else { 0 }, pieces);
+        self.feedback.is_patient = !self.window.is_in_a_hurry();
         let cut = Cut { datagram_bytes_max, checks, feedback: std::mem::take(&mut self.feedback) };
         self.send_burst(now, datagrams, to, protector.protect(packet, cut))?;
         for probe_bytes in self.mtu.note_sent(if is_in_flight { bytes } else { 0 }) {
