@@ -167,11 +167,6 @@ impl Link {
         queues.iter().flatten().flatten().map(|queue| queue.backlog(now)).sum()
     }
 
-    /// What a volley takes to cross both of them while they are idle.
-    pub fn time_on_lines(&self, bytes: usize) -> Duration {
-        [Way::Out, Way::In].into_iter().filter_map(|way| Some(self.line(way)?.wire_time(bytes))).sum()
-    }
-
     pub fn has_line(&self) -> bool {
         self.line(Way::Out).or(self.line(Way::In)).is_some()
     }
@@ -189,13 +184,8 @@ impl Link {
 
     /// Draws the delay of one write.
     pub fn draw_delay(&mut self) -> Duration {
-        let share = if self.shape.jitter_ms > 0.0 { self.dice.share() } else { 0.0 };
-        self.jittered_delay(share)
-    }
-
-    /// With this share of the most that jitter adds.
-    pub fn jittered_delay(&self, share: f64) -> Duration {
-        self.delay() + Duration::from_nanos((self.shape.jitter_ms * share * 1e6) as u64)
+        let jitter_ms = if self.shape.jitter_ms > 0.0 { self.shape.jitter_ms * self.dice.share() } else { 0.0 };
+        self.delay() + Duration::from_nanos((jitter_ms * 1e6) as u64)
     }
 
     /// Draws the fate of one network packet.
@@ -238,11 +228,6 @@ impl Link {
     /// For datagrams of `stride` bytes that are sent together, laid end to end. Takes out those that are lost, and
     /// returns when the last reaches the reader's line, if any is left.
     pub fn send_volley(&mut self, sent: Duration, bytes: &mut Vec<u8>, stride: usize) -> Option<Duration> {
-        Some(self.queue_volley(sent, bytes, stride)? + self.draw_delay())
-    }
-
-    /// The same, but it returns when the rest has left the queues, and has the link's delay yet before it.
-    pub fn queue_volley(&mut self, sent: Duration, bytes: &mut Vec<u8>, stride: usize) -> Option<Duration> {
         let (mut start, mut leaves) = (0, None);
         while start < bytes.len() {
             let end = bytes.len().min(start + stride.max(1));
@@ -251,7 +236,7 @@ impl Link {
                 None => drop(bytes.drain(start..end)),
             }
         }
-        leaves
+        Some(leaves? + self.draw_delay())
     }
 
     /// Cuts off what the reader's line has no room for. Returns when the rest has crossed it, if anything is left.

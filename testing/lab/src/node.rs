@@ -21,7 +21,7 @@ use crate::kernel::{self, Namespace};
 use crate::puppet::Puppet;
 use crate::route::FaultyRoute;
 use crate::tether::Tether;
-use crate::wire::{Alarm, Alarms, FaultyDatagrams, FaultyWire, Links};
+use crate::wire::{FaultyDatagrams, FaultyWire, Links};
 
 /// Standard input is the doorbell, by which the injector wakes an idle relay.
 #[derive(clap::Args)]
@@ -37,8 +37,6 @@ pub struct Args {
     lines: PathBuf,
     #[arg(long)]
     gang: PathBuf,
-    #[arg(long)]
-    alarms: Option<PathBuf>,
     #[arg(long)]
     namespace: Option<PathBuf>,
     node: NodeId,
@@ -66,11 +64,7 @@ pub fn run(args: &Args) -> Result<()> {
     let links = Some(Links::new(config.node, identity.charter.neighbours.clone(), board.clone(), lines.clone()));
     let route = FaultyRoute { board: board.clone(), links, namespace: None };
     let courier = Courier::beside(&mut tcp, config.listen, route)?;
-    args.alarms.as_deref().map(Alarms::inherit).transpose()?;
-    let alarm = Alarm::of(args.node);
-    alarm.map(|alarm| udp.read_on(alarm)).transpose()?;
-    let datagrams = FaultyDatagrams::new(udp, &identity.charter, board.clone(), lines.clone())
-        .with_alarms(alarm, &identity.addresses);
+    let datagrams = FaultyDatagrams::new(udp, &identity.charter, board.clone(), lines.clone());
     let wire = FaultyWire::new(tcp, &identity.charter, board.clone(), lines);
     serve(args, &config, identity, Dual { wire, datagrams, only }, courier, board)
 }

@@ -64,8 +64,7 @@ fn pose_as(identity: Identity, gang: &Gang, carrier: Carrier) -> Result<()> {
     if kernel::Settings::from_environment()?.is_some() {
         return call(identity, gang, kernel::counted((tcp, udp), board, None, Some(carrier)));
     }
-    let datagrams =
-        FaultyDatagrams::new(udp, charter, board.clone(), lines.clone()).with_alarms(None, &identity.addresses);
+    let datagrams = FaultyDatagrams::new(udp, charter, board.clone(), lines.clone());
     let network = Dual { wire: FaultyWire::new(tcp, charter, board, lines), datagrams, only: Some(carrier) };
     call(identity, gang, network)
 }

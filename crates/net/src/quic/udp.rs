@@ -5,7 +5,6 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
-use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
@@ -112,11 +111,6 @@ impl Udp {
             );
         }
         Ok(Udp { sockets: vec![socket], watch, slots: Vec::new(), warnings: Warnings::new() })
-    }
-
-    /// From now on datagrams end no wait, and are read only when `signal` becomes readable.
-    pub fn read_on(&self, signal: impl AsFd) -> io::Result<()> {
-        self.watch.replace(&self.sockets[0].udp, &signal.as_fd())
     }
 
     /// Returns its place.

@@ -164,8 +164,8 @@ impl Tcp {
         loop {
             let now = Instant::now();
             let busy = self.calls_waiting || deadline.is_some_and(|deadline| deadline <= now);
-            if !busy {
-                self.alarm.set(now, deadline)?;
+            if let Some(deadline) = deadline.filter(|_| !busy) {
+                self.alarm.ring_by(now, deadline)?;
             }
             match self.poll.poll(&mut self.events, busy.then_some(Duration::ZERO)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
@@ -337,12 +337,6 @@ impl Wire for Tcp {
 impl DatagramWatch {
     pub fn add(&self, socket: &impl AsRawFd) -> io::Result<()> {
         self.registry.register(&mut SourceFd(&socket.as_raw_fd()), DATAGRAMS, Interest::READABLE)
-    }
-
-    /// The socket stays registered, for an event that UDP never has.
-    pub fn replace(&self, socket: &impl AsRawFd, signal: &impl AsRawFd) -> io::Result<()> {
-        self.registry.reregister(&mut SourceFd(&socket.as_raw_fd()), DATAGRAMS, Interest::PRIORITY)?;
-        self.add(signal)
     }
 
     /// Whether room to send should end a wait too. If it always did, each send would bring a wake.

@@ -28,6 +28,11 @@ struct Switch {
 }
 
 impl Condition {
+    /// The delay that counts from a write's stamp. From abroad it counts from when the write is read instead.
+    pub fn stamped_delay(&self) -> Duration {
+        if self.peer_abroad { Duration::ZERO } else { Duration::from_secs_f64(self.shape.delay_ms / 1e3) }
+    }
+
     pub fn change(&mut self, (a, b): (NodeId, NodeId), at: Duration, change: LinkChange) {
         if let LinkChange::Shape(shape) = change {
             self.shape = shape;

@@ -18,7 +18,6 @@ use scree_node::Config;
 use super::Client;
 use crate::board::{Board, Gauge};
 use crate::tether::Tether;
-use crate::wire::Alarms;
 
 /// Still the injector's own code if a build has replaced the file meanwhile.
 const PROGRAM: &str = "/proc/self/exe";
@@ -34,7 +33,6 @@ pub struct Process {
     pub board: Arc<Board>,
     /// In the kernel network.
     pub namespace: Option<PathBuf>,
-    pub alarms: Option<Arc<Alarms>>,
     node: NodeId,
     mesh_dir: PathBuf,
     lines: PathBuf,
@@ -52,7 +50,6 @@ impl Process {
         Ok(Process {
             board,
             namespace: None,
-            alarms: None,
             node,
             mesh_dir: mesh_dir.to_owned(),
             lines,
@@ -75,9 +72,6 @@ impl Process {
         command.arg("--board").arg(self.board.path()).arg("--lines").arg(&self.lines).arg(self.node.to_string());
         if let Some(namespace) = &self.namespace {
             command.arg("--namespace").arg(namespace);
-        }
-        if let Some(alarms) = &self.alarms {
-            command.arg("--alarms").arg(alarms.path());
         }
         command.stdin(self.doorbell.try_clone()?).stdout(log.try_clone()?).stderr(log);
         self.starts_before = self.board.get(Gauge::Starts);

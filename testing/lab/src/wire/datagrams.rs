@@ -2,16 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rand::prelude::*;
 use scree_base::{Charter, NodeId, decode, encode};
 use scree_faults::{Lines, Link};
 use scree_net::{Batch, Datagrams, Remote};
 
-use super::Alarm;
 use super::links::Links;
 use crate::board::{Board, Gauge};
 use crate::clock;
@@ -23,8 +20,6 @@ const STAMP_BYTES: usize = size_of::<u64>() + size_of::<NodeId>();
 const DATAGRAM_BYTES_MAX: usize = 1472;
 /// The rest waits in the kernel, which drops what it has no room for.
 const HELD_BYTES_MAX: usize = 8 << 20;
-/// A volley that loses datagrams crosses the lines sooner than its writer reckons, and is read late by a part of this.
-const FORESEEN_LINE_TIME_MAX: Duration = Duration::from_micros(1100);
 
 pub struct FaultyDatagrams<D> {
     real: D,
@@ -39,8 +34,6 @@ pub struct FaultyDatagrams<D> {
     held_bytes: usize,
     /// Kept to spare each send an allocation.
     stamped: Vec<u8>,
-    own_alarm: Option<Alarm<'static>>,
-    alarms: BTreeMap<SocketAddr, (NodeId, Alarm<'static>)>,
 }
 
 /// What the link has left of datagrams that were sent together. They arrive with the last.
@@ -66,18 +59,10 @@ impl<D: Datagrams> FaultyDatagrams<D> {
             reached: BTreeMap::new(),
             held_bytes: 0,
             stamped: Vec::new(),
-            own_alarm: None,
-            alarms: BTreeMap::new(),
         }
     }
 
-    /// Sets the alarms of these neighbours, if the mesh has any. `own` is the one that the real socket waits for.
-    pub fn with_alarms(self, own: Option<Alarm<'static>>, neighbours: &BTreeMap<NodeId, SocketAddr>) -> Self {
-        FaultyDatagrams { own_alarm: own, alarms: Alarm::by_address(neighbours), ..self }
-    }
-
     fn take_input(&mut self) {
-        self.own_alarm.filter(|_| self.real.next_at().is_some()).into_iter().for_each(Alarm::clear);
         self.real.receive(|from, batch| {
             let datagrams: Vec<_> = batch.datagrams().filter_map(<[u8]>::split_first_chunk::<STAMP_BYTES>).collect();
             for together in datagrams.chunk_by(|(a, _), (b, _)| a == b) {
@@ -99,19 +84,12 @@ impl<D: Datagrams> Datagrams for FaultyDatagrams<D> {
         if batch.stride > DATAGRAM_BYTES_MAX && to.address.ip().is_loopback() {
             return Err(rustix::io::Errno::MSGSIZE.into());
         }
-        let sent = clock::now();
-        let stamp = encode(&(clock::to_nanos(sent), self.node));
+        let stamp = encode(&(clock::to_nanos(clock::now()), self.node));
         self.stamped.clear();
         for part in batch.datagrams().flat_map(|datagram| [&stamp[..], datagram]) {
             self.stamped.extend_from_slice(part);
         }
         self.real.send(to, Batch { bytes: &self.stamped, stride: STAMP_BYTES + batch.stride })?;
-        if let Some(&(peer, alarm)) = self.alarms.get(&to.address) {
-            // Both ways of a link have one shape.
-            let link = self.links.incoming(peer);
-            let on_lines = link.time_on_lines(batch.bytes.len()).min(FORESEEN_LINE_TIME_MAX);
-            alarm.set(sent, link.jittered_delay(jitter_share(sent)) + on_lines, self.stamped.len())?;
-        }
         self.board.add(Gauge::BytesOut, batch.bytes.len() as u64);
         self.board.add(Gauge::StampBytesOut, (self.stamped.len() - batch.bytes.len()) as u64);
         Ok(())
@@ -161,8 +139,7 @@ impl Volley {
         let sent = if links.is_abroad(peer) { now } else { Duration::from_nanos(sent_ns).min(now) };
         let mut bytes = Vec::with_capacity(datagrams.len() * first.len());
         datagrams.iter().for_each(|(_, datagram)| bytes.extend_from_slice(datagram));
-        let link = links.incoming(peer);
-        let reaches = link.queue_volley(sent, &mut bytes, first.len())? + link.jittered_delay(jitter_share(sent));
+        let reaches = links.incoming(peer).send_volley(sent, &mut bytes, first.len())?;
         Some((reaches, Volley { peer, from, sent, bytes, stride: first.len(), landed: false }))
     }
 
@@ -172,11 +149,6 @@ impl Volley {
         self.landed = true;
         Some(arrives)
     }
-}
-
-/// Evenly from 0 to 1. It follows from the stamp, so that the writer knows it too.
-fn jitter_share(sent: Duration) -> f64 {
-    SmallRng::seed_from_u64(clock::to_nanos(sent)).random()
 }
 
 #[cfg(test)]

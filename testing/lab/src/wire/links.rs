@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use scree_base::NodeId;
 use scree_faults::{Lines, Link};
@@ -43,6 +44,11 @@ impl Links {
 
     pub fn is_abroad(&mut self, peer: NodeId) -> bool {
         self.current(peer).abroad
+    }
+
+    /// No write to this node is due sooner after it was made.
+    pub fn least_delay(&self) -> Duration {
+        (0..self.neighbours.len()).map(|rank| self.board.link(rank).get().stamped_delay()).min().unwrap_or_default()
     }
 
     fn current(&mut self, peer: NodeId) -> &mut Known {

@@ -6,8 +6,8 @@
 //! so there the real network's delay is an addition. The reader also books each write on the lines of both ends, which
 //! all processes of a host share.
 
-mod alarms;
 mod datagrams;
+mod doze;
 mod links;
 mod socket;
 mod stamp;
@@ -27,8 +27,8 @@ use scree_net::{Cookie, PREAMBLE_BYTES, Ready, SocketId, Wire};
 
 use crate::board::{Board, Gauge};
 use crate::clock;
-pub use alarms::{Alarm, Alarms};
 pub use datagrams::FaultyDatagrams;
+use doze::Doze;
 pub use links::Links;
 use socket::Socket;
 use stamp::STAMP_BYTES;
@@ -47,6 +47,8 @@ pub struct FaultyWire<W> {
     by_real_id: BTreeMap<SocketId, SocketId>,
     /// When each connection that has something under way needs attention. An idle node has no timer.
     alarms: BTreeMap<SocketId, Duration>,
+    /// Not for an endpoint, whose other threads must be able to wake it.
+    doze: Option<Doze>,
     next_id: SocketId,
     real_ready: Vec<Ready>,
     scratch: Box<[u8]>,
@@ -78,6 +80,7 @@ impl<W: Wire> FaultyWire<W> {
             connections: BTreeMap::new(),
             by_real_id: BTreeMap::new(),
             alarms: BTreeMap::new(),
+            doze: charter.node.is_relay().then(Doze::new),
             next_id: SocketId(0),
             real_ready: Vec::new(),
             scratch: vec![0; SCRATCH_BYTES].into(),
@@ -218,7 +221,11 @@ impl<W: Wire> Wire for FaultyWire<W> {
         let alarm = self.alarms.values().min().copied().map(clock::instant);
         let mut events = std::mem::take(&mut self.real_ready);
         let deadline = alarm.into_iter().chain(deadline).min();
+        if let (Some(doze), Some(deadline)) = (&mut self.doze, deadline) {
+            doze.until(deadline, &self.links);
+        }
         self.real.wait(deadline, &mut events)?;
+        self.doze.iter_mut().for_each(Doze::note_look);
         for event in events.drain(..) {
             self.handle_real(event, ready);
         }
