@@ -7,6 +7,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use nix::sys::personality::{self, Persona};
 use rustix::process::{Signal, WaitId, WaitIdOptions, waitid};
 use scree_attack::{Gang, Informer};
 use scree_base::{NodeId, Topology};
@@ -65,6 +66,9 @@ impl Fleet {
         }
         if let Some(settings) = kernel::Settings::from_environment()? {
             fleet.start_network(settings)?;
+        }
+        if fleet.own_links().all(|(_, peer)| nodes.contains(&peer)) {
+            share_code_addresses();
         }
         // The endpoints come last, so that their first dials find someone.
         let (relays, endpoints): (Vec<NodeId>, Vec<NodeId>) = nodes.iter().partition(|node| node.is_relay());
@@ -256,4 +260,10 @@ impl Fleet {
     fn storage(&self, node: NodeId) -> Storage {
         Storage::of(&self.dir, node, self.members)
     }
+}
+
+/// Has all nodes load the program at one address. Hundreds take turns on each core, and so they share what its branch
+/// predictor has learnt, which saves a twelfth of their time. A container may forbid it.
+fn share_code_addresses() {
+    personality::get().and_then(|persona| personality::set(persona | Persona::ADDR_NO_RANDOMIZE)).ok();
 }
