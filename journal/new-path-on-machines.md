@@ -36,3 +36,8 @@ Every run kept 99% of the rate or more, and had every message checked. The path'
 | | a517c4ca | 82 / 99 / 108 | **115 / 235 / 226** | 13.1 / 12.6 / 13.3 | 248 / 256 / 269 |
 
 The target is 150 ms and a third of the old figure. Two runs of six meet it. QUIC was not run again, and nothing was run at an MTU of 1,500.
+
+## With paced shards
+
+**The question, written before the run.** Shards now leave one by one, the pace no longer falls with late wake-ups, and QUIC sessions outlive outages. Does that bring the p99 within 150 ms on these machines,
+and is QUIC now cheap enough there to delete the rule that chooses TCP by the MTU?
