@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError, RwLock, RwLockReadGuard};
@@ -13,6 +14,9 @@ use crate::disk::PAGE_BYTES;
 use crate::listing::{Listing, is_unsealed};
 use crate::lock::lock;
 use crate::{Disk, File, Syncing};
+
+/// Of a longer write, the disk gets each such piece while the next is still being copied.
+const WRITEBACK_BYTES: usize = 512 << 10;
 
 /// A folder that no other process is using.
 pub struct Folder {
@@ -206,7 +210,13 @@ impl File for fs::File {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
+        for (piece, offset) in bytes.chunks(WRITEBACK_BYTES).zip((offset..).step_by(WRITEBACK_BYTES)) {
+            self.write_all_at(piece, offset)?;
+            if piece.len() == WRITEBACK_BYTES {
+                start_writeback(self, offset);
+            }
+        }
+        Ok(())
     }
 
     fn size(&self) -> io::Result<u64> {
@@ -228,6 +238,15 @@ impl File for fs::File {
     fn identity(&self) -> io::Result<u64> {
         Ok(status(self, StatxFlags::INO)?.stx_ino)
     }
+}
+
+/// Only a hint: it waits for nothing, and the next sync still reports whatever fails. It leaves out the piece's last page
+/// unless that is whole, so that no page is written twice.
+#[expect(unsafe_code, reason = "no library offers sync_file_range safely")]
+fn start_writeback(file: &fs::File, offset: u64) {
+    let start = offset - offset % PAGE_BYTES as u64;
+    // SAFETY: the call takes no pointer, and the descriptor is open.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), start as _, WRITEBACK_BYTES as _, libc::SYNC_FILE_RANGE_WRITE) };
 }
 
 /// Asks for no times. Once they have been read, Linux gives the next write new ones, and its sync has the inode to write.

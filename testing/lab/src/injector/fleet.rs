@@ -17,7 +17,6 @@ use super::order::{Boards, Failure, Order};
 use super::process::Process;
 use super::storage::Storage;
 use crate::board::{Condition, Gauge, Memory};
-use crate::wire::Alarms;
 use crate::{Interrupt, kernel};
 
 /// How stale the pid of a node that died by itself can be.
@@ -67,9 +66,8 @@ impl Fleet {
         }
         if let Some(settings) = kernel::Settings::from_environment()? {
             fleet.start_network(settings)?;
-        } else if fleet.own_links().all(|(_, peer)| nodes.contains(&peer)) {
-            let alarms = Alarms::create(nodes.iter().copied())?.map(Arc::new);
-            fleet.processes.values_mut().for_each(|process| process.alarms = alarms.clone());
+        }
+        if fleet.own_links().all(|(_, peer)| nodes.contains(&peer)) {
             share_code_addresses();
         }
         // The endpoints come last, so that their first dials find someone.
