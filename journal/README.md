@@ -63,11 +63,13 @@ What those need to know:
 - [Two gaps in recovery: a late fence, and saved data that was hidden](fencing-and-doubt.md). Two rare faults that had been written down as limits.
 - [Pruned or lost, bad sectors, and readers that claim too much](losses.md). One floor for both ends made a loss look like pruning.
 - [A second copy of the unsaved batches](ring.md). A ring in the anchor, what its syncs cost, and read errors that passed for absence.
+- [Saying *saved* without a fourth sync](saved-on-credit.md). Each stage of the wait on real processes, and which syncs must stay.
 - [Fewer syncs, fewer commits and fewer zeros](commit-path.md). Two milliseconds of twelve, and what limits the endpoints now.
 - [Ten thousand producers](many-producers.md). Connections pay for what they hold, and not for their worst case.
 - [What a restart waits for](restart-time.md). Readers are served before the outage's backlog has arrived.
 - [Old files count only once the hash chain ties them](old-files.md). Two batches of each file are read, and nothing is cut on a guess.
 - [Groups: Raft on disks that go back](groups.md). The core, its checks, and two losses that were closed.
+- [Handovers](handovers.md). Where their time goes, and an heir that takes requests at once.
 - [A failover without a handshake](failover.md). The sender and the receiver on a group's log, and what the trial found there.
 - [A member's folder](member-folders.md). Refills between members, pruning, damage and growth.
 - [Groups in the daemon, and for operators](groups-in-the-daemon.md). Exclusions without consensus, a leader without a line, and the flood that slowed each handover.

@@ -39,6 +39,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures_util::FutureExt;
 use scree_base::{Charter, NodeId, SecretKey, Verified};
 use scree_log::Disk;
 use scree_mesh::{Event, Port};
@@ -168,9 +169,12 @@ fn serve<R: Role>(
         ((access.clone(), Guests::of_api(node.end())), (access.clone(), Guests::of_admin()));
     let clients =
         service::start(config.api, ("clients", R::CLIENT_THREADS), for_clients, |door| service::grpc(door, api))?;
-    let operators =
-        service::start(config.admin, ("operators", 1), for_operators, |door| for_admins(door, admin.routes(reloader)))?;
-    operators.first().spawn(watch.clone().run(mesh.handle(), clients.handles()));
+    let first_contact = || member::await_first_contact(driver.clone());
+    let operators = service::start(config.admin, ("operators", 1), for_operators, |door| {
+        first_contact().then(|()| for_admins(door, admin.routes(reloader)))
+    })?;
+    let watching = watch.clone().run(mesh.handle(), clients.handles());
+    operators.first().spawn(first_contact().then(|()| watching));
     operators.first().spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
     operators.first().spawn(watch.clone().follow_readers(store));
     if let Some(joining) = joining {

@@ -26,7 +26,8 @@ use super::watch::Watch;
 const GOSSIP_GAP: Duration = Duration::from_millis(100);
 /// The heir has half a second to catch up, and then needs two syncs to win.
 const HANDOVER_WAIT_MAX: Duration = Duration::from_secs(2);
-const HANDOVER_CHECK_GAP: Duration = Duration::from_millis(2);
+const FIRST_CONTACT_WAIT_MAX: Duration = Duration::from_millis(500);
+const CHECK_GAP: Duration = Duration::from_millis(2);
 
 /// A member that is yet to talk to its peers.
 pub struct Joining {
@@ -60,6 +61,14 @@ impl Joining {
     }
 }
 
+/// Until its peers have dialled it, a member that has just started would take them for absent, and raise an alarm.
+pub async fn await_first_contact(driver: Arc<Driver<impl Role>>) {
+    let deadline = Instant::now() + FIRST_CONTACT_WAIT_MAX;
+    while order(&driver, |member| member.leader().is_none()).unwrap_or(false) && Instant::now() < deadline {
+        sleep(CHECK_GAP).await;
+    }
+}
+
 /// Returns the new leader, once it has been elected. By default that is the member that is furthest.
 pub async fn hand_over(driver: &Driver<impl Role>, to: Option<NodeId>) -> Result<NodeId> {
     let to = to.map(|name| seat_of(driver, name)).transpose()?;
@@ -76,7 +85,7 @@ pub async fn hand_over(driver: &Driver<impl Role>, to: Option<NodeId>) -> Result
             None if wait.is_some() || Instant::now() >= deadline => {
                 bail!("{} has not taken over; see its status", member_at(end, heir))
             }
-            None => sleep(HANDOVER_CHECK_GAP).await,
+            None => sleep(CHECK_GAP).await,
         }
     }
 }

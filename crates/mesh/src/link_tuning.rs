@@ -38,6 +38,6 @@ pub const ELEVATION_RTTS_MAX: f64 = 3.0;
 /// RTTs that a giver may add to a deadline, to make up for repairs.
 pub const REPAIR_RTTS: f64 = 0.75;
 /// Between heartbeats on a link that is kept up for a group.
-pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(600);
 /// An idle connection is replaced if an answer takes this much longer than the dial did, since TCP is then backing off.
 pub const HEARTBEAT_PATIENCE: Duration = Duration::from_millis(500);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::Member;
 use crate::entry::Point;
-use crate::limits::{SILENCE_TICKS, TICK};
+use crate::limits::TICK;
 use crate::roster::Seat;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,8 +82,7 @@ impl Member {
             committed,
             members: (0..self.peers.len()).map(member).collect(),
             may_fail: self.sound_members().saturating_sub(self.config.roster.majority()),
-            // One that has just started has yet to hear who runs.
-            wait: self.wait().filter(|_| self.tick >= SILENCE_TICKS),
+            wait: self.wait(),
             needs_incarnation: self.leader().is_some()
                 && committed.term == self.replica.term()
                 && committed.granted == 0,

@@ -168,6 +168,8 @@ impl Switch {
         let wanted = self.wanted.get_mut(&connection.peer).filter(|_| connection.side == Side::Dialled);
         let dial_time = wanted.and_then(|it| it.dialled_at.take()).map_or(Duration::MAX, |at| now - at);
         self.open.insert(connection, Open::new(connection, dial_time));
+        // A peer that calls anew may have restarted, and then the connection to it is dead.
+        self.open.entry(Connection::dialled(connection.peer)).and_modify(|open| open.heartbeat_at = Instant::START);
         match connection.side {
             Side::Dialled => self.choose_leader(connection.peer.end()),
             Side::Accepted(_) if self.term != LONE_TERM => self.announce(connection),
