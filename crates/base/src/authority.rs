@@ -133,6 +133,7 @@ impl Authority {
             links: self.topology.nodes().zip(self.neighbours.iter().cloned()).collect(),
             successors: self.successors.clone(),
             groups: BTreeMap::new(),
+            labels: Default::default(),
         }
     }
 

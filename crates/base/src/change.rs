@@ -1,11 +1,12 @@
 //! What one issue of charters has changed, in a form from which every node can work out its own.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Read, Write};
 use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Certificate, Charter, Edition, NodeId, Signed, Topology};
+use crate::{Certificate, Charter, Edition, Labels, NodeId, Signed, Topology};
 
 /// It states values and not differences, so applying it to a charter that already has a part of it does no harm.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -20,6 +21,9 @@ pub struct Change {
     pub successors: Vec<Signed<Certificate>>,
     /// The signed roster of each end that is a group, encoded.
     pub groups: BTreeMap<NodeId, Vec<u8>>,
+    /// Those that are new. Without any, the change ends before them.
+    #[borsh(serialize_with = "write_labels", deserialize_with = "read_labels")]
+    pub labels: Labels,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -38,6 +42,7 @@ impl Change {
         let gains_link = |node| self.links.get(&node).into_iter().flatten().any(|&peer| !had(node, peer));
         self.members
             .retain(|&node, now| !node.is_relay() || gains_link(node) || earlier.members.get(&node) != Some(now));
+        self.labels.0.retain(|node, label| earlier.labels.0.get(node) != Some(label));
         self
     }
 
@@ -46,7 +51,8 @@ impl Change {
         self.members.retain(|node, _| node.is_relay());
         self.members.extend(later.members);
         self.links.extend(later.links);
-        Change { members: self.members, links: self.links, ..later }
+        self.labels.0.extend(later.labels.0);
+        Change { members: self.members, links: self.links, labels: self.labels, ..later }
     }
 
     /// The charter that the office has issued to the holder of `old` along with this change.
@@ -75,5 +81,18 @@ impl Change {
         let stated = self.links.iter().flat_map(|(&node, peers)| peers.iter().map(move |&peer| (node, peer)));
         let links = kept.chain(stated.filter(|(node, peer)| node < peer)).collect();
         Topology { relays: self.relays.max(old.relays), links }
+    }
+}
+
+fn write_labels(labels: &Labels, writer: &mut impl Write) -> io::Result<()> {
+    if labels.is_empty() { Ok(()) } else { labels.serialize(writer) }
+}
+
+fn read_labels(reader: &mut impl Read) -> io::Result<Labels> {
+    let mut first = [0];
+    if reader.read(&mut first)? == 0 {
+        Ok(Labels::default())
+    } else {
+        Labels::deserialize_reader(&mut first.chain(reader))
     }
 }

@@ -7,7 +7,7 @@ use std::{io, thread};
 
 use anyhow::{Context, Result};
 use itertools::Itertools;
-use scree_base::PublicKey;
+use scree_base::{Labels, PublicKey};
 use scree_log::Disk;
 use scree_mesh::{Conviction, Docket, Evidence, Exclusion, Port};
 use scree_net::Handle;
@@ -56,8 +56,13 @@ pub struct Exclusions {
 
 impl Exclusions {
     /// A member of a group shares them with its `peers`.
-    pub fn start(disk: Arc<dyn Disk>, port: Handle<Port>, peers: Option<Arc<Peers>>) -> Result<Exclusions> {
-        let clerk = Clerk::open(disk, port.clone(), peers)
+    pub fn start(
+        disk: Arc<dyn Disk>,
+        port: Handle<Port>,
+        peers: Option<Arc<Peers>>,
+        labels: watch::Receiver<Arc<Labels>>,
+    ) -> Result<Exclusions> {
+        let clerk = Clerk::open(disk, port.clone(), peers, labels)
             .context("cannot load the exclusions; to do without, delete the files exclusions*")?;
         let ((inputs, queue), stored) = (mpsc::sync_channel(CONVICTIONS_QUEUED_MAX), clerk.publish.subscribe());
         thread::Builder::new().name("exclusions".into()).spawn(move || clerk.run(&queue))?;
@@ -130,10 +135,16 @@ struct Clerk {
     publish: watch::Sender<Stored>,
     port: Handle<Port>,
     group: Option<(Arc<Peers>, CaseExchange)>,
+    labels: watch::Receiver<Arc<Labels>>,
 }
 
 impl Clerk {
-    fn open(disk: Arc<dyn Disk>, port: Handle<Port>, peers: Option<Arc<Peers>>) -> io::Result<Clerk> {
+    fn open(
+        disk: Arc<dyn Disk>,
+        port: Handle<Port>,
+        peers: Option<Arc<Peers>>,
+        labels: watch::Receiver<Arc<Labels>>,
+    ) -> io::Result<Clerk> {
         let casebook = Casebook::open(disk, VOLUME_CASES_MAX, unix_s())?;
         let index = Arc::new(casebook.index().clone());
         let (mut group, mut unshared) = (peers.map(|peers| (peers, CaseExchange::new(rand::random()))), Arc::default());
@@ -143,7 +154,7 @@ impl Clerk {
         }
         let (docket, count) = (at_hand(&index).collect(), at_hand(&index).count());
         let publish = watch::Sender::new(Stored { index, count, unshared });
-        Ok(Clerk { docket, unstored: Vec::new(), casebook, publish, port, group })
+        Ok(Clerk { docket, unstored: Vec::new(), casebook, publish, port, group, labels })
     }
 
     fn run(mut self, queue: &mpsc::Receiver<Input>) {
@@ -196,7 +207,8 @@ impl Clerk {
     fn sentence(&mut self, conviction: Conviction) {
         if let Some(exclusion) = self.docket.sentence(&conviction.verdict, unix_s()) {
             let (relay, term_s) = (exclusion.relay, exclusion.remaining_s(unix_s()));
-            tracing::warn!(%relay, term_s, evidence = exclusion.id(), "excluded a relay");
+            let name = self.labels.borrow().0.get(&relay).map(|label| label.name.clone());
+            tracing::warn!(%relay, term_s, evidence = exclusion.id(), name, "excluded a relay");
             enforce(&self.port, &exclusion);
             self.unstored.push((exclusion, conviction.evidence));
         }

@@ -121,11 +121,11 @@ fn serve<R: Role>(
     on_ready: impl FnOnce(),
 ) -> Result<()> {
     let (endpoint, Identity { charter, key, .. }) = (config.endpoint()?, identity.clone());
-    let papers = Papers::new(endpoint, charter.clone(), disk.clone(), anchor.clone())?;
+    let papers = Papers::new(config, charter.clone(), disk.clone(), anchor.clone())?;
     let port = Port::new(charter.clone(), key.clone(), endpoint.mesh.clone(), rand::random());
     let mesh = EventLoop::new(port.with_guarantee_bytes(config.guarantee_bytes), Apart(network), identity.clone());
     let peers = joining.as_ref().map(|joining| joining.peers.clone());
-    let exclusions = Exclusions::start(disk.clone(), mesh.handle(), peers.clone())?;
+    let exclusions = Exclusions::start(disk.clone(), mesh.handle(), peers.clone(), papers.labels.subscribe())?;
     let roster = config.group(&charter)?;
     let anchor = if roster.is_some() { data::lock_former_anchor(config, &disk)? } else { anchor };
     let open = || {

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use scree_base::{Charter, Verified};
+use scree_base::{Charter, Labels, Verified};
 use scree_log::Disk;
 use scree_mesh::Port;
 use scree_net::{Handle, Identity};
 use scree_node::expiry::Expiry;
-use scree_node::{Config, EndpointConfig};
+use scree_node::{Config, labels};
 use scree_stream::Endpoint;
 use tokio::sync::watch;
 
@@ -19,6 +19,7 @@ use crate::access::{Access, Policy};
 #[derive(Clone)]
 pub struct Papers {
     pub access: Option<Arc<Access>>,
+    pub labels: watch::Sender<Arc<Labels>>,
     charter: watch::Sender<Arc<Verified<Charter>>>,
     disk: Arc<dyn Disk>,
     /// A member has none.
@@ -27,22 +28,27 @@ pub struct Papers {
 
 impl Papers {
     pub fn new(
-        config: &EndpointConfig,
+        config: &Config,
         charter: Verified<Charter>,
         disk: Arc<dyn Disk>,
         anchor: Option<Arc<dyn Disk>>,
     ) -> Result<Papers> {
-        let access = Policy::of(config)?.map(Access::new).map(Arc::new);
+        let access = Policy::of(config.endpoint()?)?.map(Access::new).map(Arc::new);
         match anchor.as_deref() {
             // It is noted once the folder has opened, since a lone end that cannot grow yet goes back to its last charter.
             None => data::check_claim(&*disk, &charter)?,
             anchor => data::claim(&*disk, anchor, &charter)?,
         }
-        Ok(Papers { access, charter: watch::Sender::new(charter.into()), disk, anchor })
+        let labels = watch::Sender::new(labels::load(config, &charter).into());
+        Ok(Papers { access, labels, charter: watch::Sender::new(charter.into()), disk, anchor })
     }
 
     pub fn charter(&self) -> Arc<Verified<Charter>> {
         self.charter.borrow().clone()
+    }
+
+    pub fn labels(&self) -> Arc<Labels> {
+        self.labels.borrow().clone()
     }
 
     /// Puts the notes of the charter and the format back, if they have been removed.
@@ -64,6 +70,7 @@ impl Papers {
         driver: &Driver<impl Role>,
         port: &Handle<Port>,
     ) -> Result<()> {
+        let labels = labels::load(config, &identity.charter);
         let (roster, config) = (config.group(&identity.charter).transpose(), config.endpoint()?);
         let own_key = |charter: &Charter| charter.keys(charter.node).copied();
         let is_same_member = roster.is_some() && own_key(&identity.charter) == own_key(&self.charter());
@@ -74,6 +81,7 @@ impl Papers {
         if let Some((access, policy)) = self.access.as_ref().zip(policy) {
             access.reload(policy);
         }
+        self.labels.send_replace(labels.into());
         self.charter.send_replace(identity.charter.clone().into());
         // The stream first, so that it knows the key of whatever the port lets in.
         driver.drive(|role, _| role.machine().reload(&identity.charter, identity.key.clone()));

@@ -20,10 +20,12 @@ pub const CONFIG: Kind = Kind { name: "the config ", mib_max: 16 };
 pub const CERTIFICATE: Kind = Kind { name: "the certificate ", mib_max: 16 };
 /// A receipt or evidence.
 pub const PROOF: Kind = Kind { name: "", mib_max: 16 };
-// These four grow with the mesh. An endpoint's charter has 51 MB at 200,000 relays.
+// These grow with the mesh. An endpoint's charter has 51 MB at 200,000 relays.
 pub const CHARTER: Kind = Kind { name: "the charter ", mib_max: 512 };
 pub const ROSTER: Kind = Kind { name: "the roster ", mib_max: 512 };
 pub const MEMBERSHIP: Kind = Kind { name: "the membership log ", mib_max: 512 };
+pub const INVENTORY: Kind = Kind { name: "the inventory ", mib_max: 512 };
+pub const LABELS: Kind = Kind { name: "", mib_max: 512 };
 pub const TOPOLOGY: Kind = Kind { name: "the topology ", mib_max: 512 };
 
 /// For the error about a signed file that does not parse.

@@ -11,6 +11,8 @@ pub const ROSTER: &str = "roster.json";
 pub const MEMBERSHIP: &str = "membership";
 pub const KEY: &str = "node.key";
 pub const CHARTER: &str = "charter";
+/// In an endpoint's folder, if the operator has named the nodes.
+pub const LABELS: &str = "labels.json";
 pub const DATA: &str = "data";
 
 pub fn config_path(dir: &Path, node: NodeId) -> PathBuf {

@@ -9,6 +9,7 @@ pub mod expiry;
 pub mod folder;
 pub mod input;
 pub mod key_file;
+pub mod labels;
 pub mod layout;
 pub mod margin;
 pub mod membership;

@@ -30,7 +30,14 @@ fn found(relays: u32, rng: &mut impl Rng) -> (TempDir, Vec<Verified<Charter>>) {
     let links = (0..relays).map(NodeId::relay).flat_map(|relay| [(NodeId::SENDER, relay), (relay, NodeId::RECEIVER)]);
     let (topology, dir) = (Topology { relays, links: links.collect() }, tempfile::tempdir().unwrap());
     let members = topology.nodes().map(|node| (node, Member::new(address(rng), key(rng)))).collect();
-    let roster = Roster { serial: 1, expires_unix_s: 0, members, retired_keys: Vec::new(), topology };
+    let roster = Roster {
+        serial: 1,
+        expires_unix_s: 0,
+        members,
+        labels: Default::default(),
+        retired_keys: Vec::new(),
+        topology,
+    };
     key_file::write_secret(&dir.path().join(ROOT_SECRET), &root()).unwrap();
     key_file::write_public(&dir.path().join(ROOT_PUBLIC), &root().public().signing).unwrap();
     Office::found(dir.path(), &roster).unwrap();

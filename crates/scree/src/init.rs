@@ -42,6 +42,7 @@ pub fn enrol(dir: &Path, plan: &Plan, keys: Vec<PublicKeys>) -> Result<Roster> {
         serial: 1,
         expires_unix_s: expiry::in_days(VALID_DAYS).as_secs(),
         members: plan.nodes().zip(keys).map(member).collect(),
+        labels: plan.labels.clone(),
         retired_keys: Vec::new(),
         topology: plan.topology.clone(),
     };

@@ -2,7 +2,9 @@
 #![forbid(unsafe_code)]
 
 mod init;
+mod inventory;
 mod plan;
 
 pub use init::{Secrets, enrol, init, init_share};
+pub use inventory::Inventory;
 pub use plan::Plan;

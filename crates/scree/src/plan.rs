@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, Result, ensure};
-use scree_base::{NodeId, Topology};
+use scree_base::{Labels, NodeId, Topology};
 
 const ENDS: [NodeId; 2] = [NodeId::SENDER, NodeId::RECEIVER];
 // The sender's ports, counted from the first. The receiver's are each one higher.
@@ -19,6 +19,7 @@ const MEMBER_PORTS: usize = 10;
 #[derive(Clone)]
 pub struct Plan {
     pub topology: Topology,
+    pub labels: Labels,
     /// Where each relay and each member of an end listens for its neighbours.
     pub addresses: BTreeMap<NodeId, SocketAddr>,
     /// Of each member of an end.
@@ -78,7 +79,7 @@ impl Plan {
     }
 
     fn without_addresses(topology: Topology) -> Plan {
-        let (addresses, apis, admins, peer_addresses, stream, mesh) = Default::default();
-        Plan { topology, addresses, apis, admins, peer_addresses, stream, mesh }
+        let (labels, addresses, apis, admins, peer_addresses, stream, mesh) = Default::default();
+        Plan { topology, labels, addresses, apis, admins, peer_addresses, stream, mesh }
     }
 }

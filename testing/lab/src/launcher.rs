@@ -164,6 +164,7 @@ impl Retention {
         let Retention { window: window_messages, keep_bytes } = *self;
         Ok(scree::Plan {
             topology: topology.clone(),
+            labels: Default::default(),
             addresses: addresses(Service::Links)?,
             apis: addresses(Service::Api)?,
             admins: addresses(Service::Admin)?,

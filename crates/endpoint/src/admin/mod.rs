@@ -15,7 +15,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use scree_base::NodeId;
+use scree_base::{Labels, NodeId};
 use scree_mesh::{Evidence, Exclusion, Survey};
 use serde::Serialize;
 use tokio::sync::Mutex;
@@ -38,6 +38,7 @@ const INDEX: &str = "\
 /relays        counts and standing of the relays, and the routes in use
 /relays/NAME   one relay, with the reason for its standing
 /layout        where those relays lie between the endpoints
+/labels        the operator's names for the nodes
 /exclusions    every exclusion so far
 /evidence/ID   the file that `scree evidence verify` checks
 /membership    the log that `scree publish` has put here
@@ -59,6 +60,7 @@ pub struct Admin<R> {
 #[derive(Serialize)]
 struct Entry {
     relay: NodeId,
+    name: String,
     /// The term ends early if the relay is given another.
     key: String,
     since: u64,
@@ -89,6 +91,7 @@ impl<R: Role> Admin<R> {
             .route("/relays", get(Self::relays))
             .route("/relays/{name}", get(Self::relay))
             .route("/layout", get(Self::layout))
+            .route("/labels", get(Self::labels))
             .route("/exclusions", get(Self::exclusions))
             .route("/evidence/{id}", get(Self::evidence))
             .merge(group::routes(self.driver.clone()))
@@ -124,12 +127,12 @@ impl<R: Role> Admin<R> {
 
     /// One JSON list, written in parts since it has no bound.
     async fn exclusions(State(admin): State<Arc<Self>>) -> impl IntoResponse {
-        let mut separator = "";
+        let (mut separator, labels) = ("", admin.papers.labels());
         let entries = admin.exclusions.all().map(move |volume| {
             let mut part = Vec::new();
             for exclusion in volume? {
                 part.extend(std::mem::replace(&mut separator, ",").bytes());
-                serde_json::to_writer(&mut part, &Entry::from(&exclusion))?;
+                serde_json::to_writer(&mut part, &Entry::new(&exclusion, &labels))?;
             }
             std::io::Result::Ok(part)
         });
@@ -154,10 +157,11 @@ impl<R: Role> Admin<R> {
     }
 }
 
-impl From<&Exclusion> for Entry {
-    fn from(exclusion: &Exclusion) -> Entry {
+impl Entry {
+    fn new(exclusion: &Exclusion, labels: &Labels) -> Entry {
         Entry {
             relay: exclusion.relay,
+            name: labels.name(exclusion.relay),
             key: exclusion.key.to_string(),
             since: exclusion.since_unix_s,
             until: exclusion.until_unix_s,

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use scree_base::{NodeId, Topology};
+use scree_base::{Label, Labels, NodeId, Topology};
 use scree_mesh::{Exclusion, RelaySurvey, Standing};
 use serde::Serialize;
 
@@ -25,6 +25,7 @@ pub struct Layout {
     relays: usize,
     /// Of the relays in `/relays`, which are not all in a huge mesh.
     places: BTreeMap<NodeId, Option<i32>>,
+    labels: Labels,
 }
 
 #[derive(Serialize)]
@@ -32,6 +33,7 @@ pub struct Dossier {
     /// Absent for a relay outside the part of a huge mesh that is in use.
     #[serde(flatten)]
     survey: Option<RelaySurvey>,
+    label: Option<Label>,
     reason: &'static str,
     exclusions: usize,
     /// The newest first.
@@ -57,25 +59,39 @@ impl<R: Role> Admin<R> {
         let (_, Places(places)) =
             known.get_or_insert_with(|| (charter.edition.serial, tokio::task::block_in_place(find)));
         let place = |&RelaySurvey { relay, .. }: &RelaySurvey| (relay, places.get(relay.index()).copied().flatten());
-        Ok(Json(Layout { relays: places.len() - 2, places: admin.survey()?.relays.iter().map(place).collect() }))
+        let (relays, places) = (places.len() - 2, BTreeMap::from_iter(admin.survey()?.relays.iter().map(place)));
+        Ok(Json(Layout { relays, labels: admin.papers.labels().only(places.keys().copied()), places }))
+    }
+
+    pub(super) async fn labels(State(admin): State<Arc<Self>>) -> Response {
+        Json(&*admin.papers.labels()).into_response()
     }
 
     pub(super) async fn relay(
         State(admin): State<Arc<Self>>,
-        Path(name): Path<NodeId>,
+        Path(name): Path<String>,
     ) -> Result<Json<Dossier>, Failure> {
+        let (labels, unknown) =
+            (admin.papers.labels(), (StatusCode::NOT_FOUND, format!("nothing is known of {name}\n")));
+        let Some(name) = labels.find(&name) else { return Err(unknown) };
         let survey = admin.survey()?.relays.iter().find(|survey| survey.relay == name).cloned();
         let key = admin.papers.charter().keys(name).map(|keys| keys.signing);
         let exclusions: Vec<_> = admin.exclusions.recent().into_iter().filter(|entry| Some(entry.key) == key).collect();
         if survey.is_none() && exclusions.is_empty() {
-            return Err((StatusCode::NOT_FOUND, format!("nothing is known of {name}\n")));
+            return Err(unknown);
         }
         let mut offences = Vec::new();
         for exclusion in exclusions.iter().rev().take(OFFENCES_SHOWN_MAX) {
             offences.push(admin.offence(exclusion).await?);
         }
         let reason = survey.as_ref().map_or("It lies outside the part of the mesh that routes are planned in.", reason);
-        Ok(Json(Dossier { reason, survey, exclusions: exclusions.len(), offences }))
+        Ok(Json(Dossier {
+            label: labels.0.get(&name).cloned(),
+            reason,
+            survey,
+            exclusions: exclusions.len(),
+            offences,
+        }))
     }
 
     /// The words come from the evidence itself, checked once more.
@@ -84,7 +100,7 @@ impl<R: Role> Admin<R> {
             Ok(verdict) => format!("Its key signed {}", verdict.offence),
             Err(error) => format!("The evidence does not hold: {error}."),
         };
-        Ok(Offence { entry: exclusion.into(), words })
+        Ok(Offence { entry: Entry::new(exclusion, &self.papers.labels()), words })
     }
 }
 

@@ -197,6 +197,7 @@ impl<R: Role> Watch<R> {
             last_second: samples.history.back().copied().unwrap_or_default(),
             window,
             routing: samples.routing.clone(),
+            labels: self.papers.labels().only(samples.routing.iter().flat_map(|routing| routing.lanes.concat())),
             disjoint_paths,
             disk_free_bytes: probe.free_bytes,
             charter_serial: self.papers.charter().edition.serial,

@@ -1,6 +1,6 @@
 //! What `/status` adds to the stream's own report.
 
-use scree_base::NodeId;
+use scree_base::{Labels, NodeId};
 use scree_mesh::{Standing, Survey};
 use scree_node::expiry::Expiry;
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,9 @@ pub struct Summary {
     pub window: Option<Window>,
     /// As of the last second. Absent at a follower, and while the mesh loop does not run.
     pub routing: Option<Routing>,
+    /// Of the relays on its lanes.
+    #[serde(default)]
+    pub labels: Labels,
     /// The leading sender's, while the fast router sends.
     pub disjoint_paths: Option<DisjointPaths>,
     pub disk_free_bytes: Option<u64>,

@@ -53,7 +53,9 @@ impl History {
         let is_whole = self.log.serial() > 0 || roster.serial == FOUNDING_SERIAL + 1;
         let base = self.base_serial.filter(|_| is_short && is_whole).map(|serial| self.roster(serial));
         let change = match base.transpose()?.flatten() {
-            Some(base) => statement.since(&base.authority(root.clone())?.statement()),
+            Some(base) => {
+                statement.since(&Change { labels: base.labels.clone(), ..base.authority(root.clone())?.statement() })
+            }
             None => {
                 self.log = ChangeLog::default();
                 statement

@@ -11,7 +11,7 @@ use scree_base::{Change, Charter, NodeId, PublicKey, SecretKey, Signed, Verified
 use super::history::{self, History};
 use super::{CharterFiles, Claim, Roster};
 use crate::layout::{CHARTER, ROOT_PUBLIC, ROOT_SECRET, ROSTER, charter_path, config_path};
-use crate::{Config, charter_file, input, key_file, output, published};
+use crate::{Config, charter_file, input, key_file, labels, output, published};
 
 /// Holds the first serial whose charters the operator has not been told of. It outlasts a command that fails.
 const UNREPORTED: &str = "unreported";
@@ -49,6 +49,7 @@ impl Office {
     pub fn found(dir: &Path, roster: &Roster) -> Result<()> {
         output::write_public(&dir.join(ROSTER), &serde_json::to_vec_pretty(roster)?)?;
         history::keep_roster(dir, roster)?;
+        labels::write(dir, &roster.labels, roster.members.keys().copied())?;
         [ROOT_SECRET, ROOT_PUBLIC, ROSTER].into_iter().try_for_each(|name| output::sync(&dir.join(name)))
     }
 
@@ -98,7 +99,8 @@ impl Office {
             history::keep_roster(&self.dir, &roster?)?;
             self.history.begin_volume();
         }
-        let statement = Change { groups: files.encoded_rosters(), ..authority.statement() };
+        let statement =
+            Change { groups: files.encoded_rosters(), labels: self.roster.labels.clone(), ..authority.statement() };
         self.history.record(&self.roster, statement, &self.root)?;
         let (mut nodes, mut after) = (Vec::new(), BTreeSet::new());
         for &node in self.roster.members.keys() {
@@ -108,6 +110,7 @@ impl Office {
             let serial = serial.with_context(|| format!("cannot write the files of {node}"))?;
             nodes.extend((serial >= unreported_serial).then_some(node));
         }
+        labels::write(&self.dir, &self.roster.labels, self.roster.members.keys().copied())?;
         let (signed, withdrawn) = (after.difference(&before), before.difference(&after));
         Ok(Issued { nodes, signed: signed.cloned().collect(), withdrawn: withdrawn.cloned().collect() })
     }

@@ -8,12 +8,25 @@ use itertools::Itertools;
 use petgraph::algo::{dinics, dominators};
 use petgraph::graph::{DiGraph, EdgeIndex, NodeIndex};
 use petgraph::visit::{Bfs, EdgeRef};
-use scree_base::{NodeId, Topology};
+use scree_base::{Labels, NodeId, Topology};
+
+use super::outages::Outage;
 
 /// More than any flow, so that only relays are ever the bottleneck.
 const LINK_CAPACITY: u32 = u32::MAX / 2;
 /// Five times the largest mesh that was tried. A slip of the finger must not take all memory.
 const RELAYS_MAX: u32 = 1_000_000;
+
+/// Says what must fall to cut the stream. It refuses a topology that is not fit to be signed.
+pub fn strength(topology: &Topology, labels: &Labels) -> Result<String> {
+    let paths = labels.annotate(&Paths::require(topology)?.to_string());
+    let outages = [
+        ("providers", Outage::find(topology, labels, |label| &label.provider)),
+        ("regions", Outage::find(topology, labels, |label| &label.region)),
+    ];
+    let outages = outages.into_iter().filter_map(|(what, outage)| Some(format!("{what} that must fall: {}", outage?)));
+    Ok([paths].into_iter().chain(outages).join("\n"))
+}
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Paths {

@@ -22,6 +22,7 @@ impl Roster {
             "that would bring back the withdrawn keys of {revived}. If nobody else has them, add --restore-keys"
         );
         self.members.extend(earlier.members);
+        self.labels.0.extend(earlier.labels.0);
         (self.topology.links, self.expires_unix_s) = (earlier.topology.links, earlier.expires_unix_s);
         self.forget_retirement_of_keys_in_use();
         Ok(())
@@ -39,6 +40,7 @@ impl Roster {
             self.retired_keys.extend(self.members.insert(node, member).iter().flat_map(Member::keys));
         }
         self.forget_retirement_of_keys_in_use();
+        self.labels.0.extend(change.labels.0.clone());
         (self.topology, self.expires_unix_s) = (change.redraw(&self.topology), change.edition.expires_unix_s);
     }
 

@@ -5,7 +5,7 @@ use std::fmt;
 use std::net::SocketAddr;
 
 use anyhow::{Context, Result, bail, ensure};
-use scree_base::{Authority, Edition, NodeId, PublicKeys, Seat, SecretKey, Topology};
+use scree_base::{Authority, Edition, Labels, NodeId, PublicKeys, Seat, SecretKey, Topology};
 use serde::de::{Error, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -20,6 +20,8 @@ pub struct Roster {
     pub expires_unix_s: u64,
     #[serde(deserialize_with = "Members::read")]
     pub members: BTreeMap<NodeId, Member>,
+    #[serde(default, skip_serializing_if = "Labels::is_empty")]
+    pub labels: Labels,
     /// They are never enrolled again.
     pub retired_keys: Vec<NodeKey>,
     #[serde(deserialize_with = "topology_file::Strict::deserialize")]
@@ -86,10 +88,19 @@ impl Roster {
         self.members.get_mut(&node).with_context(|| format!("the mesh has no {node}"))
     }
 
+    /// By either of its names.
+    pub fn find(&self, name: &str) -> Result<NodeId> {
+        self.labels.find(name.trim()).with_context(|| format!("the mesh has no node {name:?}"))
+    }
+
     /// Checks the whole roster, which may have been edited by hand.
     pub fn authority(&self, root: SecretKey) -> Result<Authority> {
         let first_members = self.members.keys().copied().filter(|node| node.seat() == 0);
         ensure!(first_members.eq(self.topology.nodes()), "the members are not those of the topology");
+        self.labels.check()?;
+        if let Some(node) = self.labels.0.keys().find(|node| !self.members.contains_key(node)) {
+            bail!("there is a label for {node}, which the mesh does not have");
+        }
         self.check_seats()?;
         self.check_keys()?;
         self.check_addresses()?;
@@ -218,7 +229,14 @@ mod tests {
         let members = (1..).zip(["sender", "r0", "receiver", "receiver.1", "receiver.2"].map(name)).map(member);
         let links = vec![(name("sender"), name("r0")), (name("r0"), name("receiver"))];
         let topology = Topology { relays: 1, links };
-        Roster { serial: 1, expires_unix_s: 0, members: members.collect(), retired_keys: Vec::new(), topology }
+        Roster {
+            serial: 1,
+            expires_unix_s: 0,
+            members: members.collect(),
+            labels: Labels::default(),
+            retired_keys: Vec::new(),
+            topology,
+        }
     }
 
     #[test]

@@ -1,10 +1,11 @@
 //! The topology as an operator writes it, by itself or in the roster.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use scree_base::{NodeId, Topology};
-use serde::Deserialize;
+use scree_base::{Labels, NodeId, Topology};
+use serde::{Deserialize, Serialize};
 
 use crate::input;
 
@@ -16,18 +17,38 @@ pub(super) struct Strict {
     links: Vec<(NodeId, NodeId)>,
 }
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields, expecting = "an object with `relays` and `links`")]
-struct Whole {
-    relays: u32,
-    links: Vec<(NodeId, NodeId)>,
-    members: Option<u8>,
+pub struct TopologyFile {
+    pub relays: u32,
+    /// Of each end.
+    #[serde(default = "lone")]
+    pub members: u8,
+    /// The machine of each node, or of none.
+    #[serde(default)]
+    pub hosts: BTreeMap<NodeId, String>,
+    #[serde(default)]
+    pub labels: Labels,
+    pub links: Vec<(NodeId, NodeId)>,
 }
 
-/// Also gives the number of members of each end.
-pub fn read(path: &Path) -> Result<(Topology, u8)> {
-    let Whole { relays, links, members } = input::TOPOLOGY.read_json(path)?;
-    let members = members.unwrap_or(1);
-    ensure!(matches!(members, 1 | 3 | 5), "`members` is {members} in {}, and an end has 1, 3 or 5", path.display());
-    Ok((Topology { relays, links }, members))
+impl TopologyFile {
+    pub fn read(path: &Path) -> Result<TopologyFile> {
+        let file @ TopologyFile { members, .. } = input::TOPOLOGY.read_json(path)?;
+        ensure!(matches!(members, 1 | 3 | 5), "`members` is {members} in {}, and an end has 1, 3 or 5", path.display());
+        file.labels.check()?;
+        Ok(file)
+    }
+
+    pub fn topology(&self) -> Topology {
+        Topology { relays: self.relays, links: self.links.clone() }
+    }
+
+    pub fn strength(&self) -> Result<String> {
+        super::strength(&self.topology(), &self.labels)
+    }
+}
+
+fn lone() -> u8 {
+    1
 }

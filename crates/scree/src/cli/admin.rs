@@ -11,6 +11,7 @@ use scree_base::NodeId;
 use scree_endpoint::Summary;
 use scree_node::process::printable;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use tokio_rustls::rustls::crypto::ring;
 use ureq::tls::{ClientCert, PemItem, PrivateKey, TlsConfig};
 
@@ -18,6 +19,10 @@ use super::tls::TlsOptions;
 
 /// Within the ten seconds that monitoring systems commonly allow a check.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
+/// An endpoint may first ask who still uses a key, and a large mesh's log takes a while to apply.
+const EXCHANGE_WAIT_MAX: Duration = Duration::from_secs(60);
+/// Some answers have a line for each relay.
+const ANSWER_BYTES_MAX: u64 = 512 << 20;
 /// For the other members, once the leader has answered.
 const STRAGGLER_WAIT_MAX: Duration = Duration::from_millis(200);
 /// Of a refusal, which may be a proxy's whole page.
@@ -126,12 +131,13 @@ impl Admin {
     }
 
     /// Gets what is at `path`, or puts `file` there, for a request that may take long.
-    pub fn exchange(&self, path: &str, file: Option<&[u8]>, patience: Duration) -> Result<String> {
-        let (url, patience) = (format!("{}{path}", self.address), Some(patience));
-        self.read(match file {
+    pub fn exchange<T: DeserializeOwned>(&self, path: &str, file: Option<&[u8]>) -> Result<T> {
+        let (url, patience) = (format!("{}{path}", self.address), Some(EXCHANGE_WAIT_MAX));
+        let json = self.read(match file {
             None => self.agent.get(url).config().timeout_global(patience).build().call(),
             Some(file) => self.agent.put(url).config().timeout_global(patience).build().send(file),
-        })
+        });
+        serde_json::from_str(&json?).context("its answer is not an endpoint's")
     }
 
     fn ask(self) -> Result<Answer> {
@@ -149,7 +155,7 @@ impl Admin {
             }
             response => response?,
         };
-        let body = response.body_mut().read_to_string()?;
+        let body = response.body_mut().with_config().limit(ANSWER_BYTES_MAX).lossy_utf8(true).read_to_string()?;
         let quote = || printable(&format!("{:.QUOTED_CHARS_MAX$}", body.split_whitespace().join(" ")));
         ensure!(response.status().is_success(), "{}: {}", response.status(), quote());
         Ok(body)

@@ -6,11 +6,12 @@ use std::net::{SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use scree_base::{Charter, Topology};
+use scree_base::{Charter, Labels, Topology};
 use scree_endpoint::access::Policy;
 use scree_node::expiry::Expiry;
-use scree_node::membership::{Paths, serials, topology_file};
-use scree_node::{Config, EndpointConfig, config, process};
+use scree_node::membership::topology_file::TopologyFile;
+use scree_node::membership::{serials, strength};
+use scree_node::{Config, EndpointConfig, config, labels, process};
 
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
@@ -28,9 +29,9 @@ impl Check {
         match (self.config, self.topology) {
             (Some(config), _) => check_node(&config),
             (None, topology) => {
-                let (topology, members) = topology_file::read(&topology.context("there is nothing to check")?)?;
-                show_members(members.into())?;
-                check_topology(&topology)
+                let file = TopologyFile::read(&topology.context("there is nothing to check")?)?;
+                show_members(file.members.into())?;
+                check_topology(&file.topology(), &file.labels)
             }
         }
     }
@@ -60,7 +61,7 @@ fn check_node(path: &Path) -> Result<()> {
         outln!("{}: {expiry}", if expiry.is_near() { "warning" } else { "note" })?;
     }
     check_addresses(&config, charter)?;
-    charter.topology.as_ref().map_or(Ok(()), check_topology)
+    charter.topology.as_ref().map_or(Ok(()), |topology| check_topology(topology, &labels::load(&config, charter)))
 }
 
 fn check_addresses(config: &Config, charter: &Charter) -> Result<()> {
@@ -92,6 +93,6 @@ fn show_members(members: usize) -> Result<()> {
     if members > 1 { outln!("members: {members}, of which {} may fail", members / 2) } else { Ok(()) }
 }
 
-fn check_topology(topology: &Topology) -> Result<()> {
-    outln!("relays: {}\n{}", topology.relays, Paths::require(topology)?)
+fn check_topology(topology: &Topology, labels: &Labels) -> Result<()> {
+    outln!("relays: {}\n{}", topology.relays, strength(topology, labels)?)
 }

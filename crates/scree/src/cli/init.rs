@@ -1,14 +1,15 @@
 //! `scree init`
 
-use std::net::{IpAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, ToSocketAddrs};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use scree::Plan;
 use scree_base::NodeId;
 use scree_node::key_file;
-use scree_node::membership::{Claim, Paths, Roster, topology_file};
+use scree_node::membership::topology_file::TopologyFile;
+use scree_node::membership::{Claim, Roster};
 use tokio_rustls::rustls::pki_types::ServerName;
 
 use super::values;
@@ -25,8 +26,9 @@ pub struct Init {
     /// Holds NODE.pub for each node, from `scree keygen`. Without it, all keys are made here
     #[arg(long)]
     keys: Option<PathBuf>,
-    /// The host of each member of the sender, then of the receiver, then those that share the relays
-    #[arg(long, value_delimiter = ',', default_value = "127.0.0.1", value_parser = values::host)]
+    /// The host of each member of the sender, then of the receiver, then those that share the relays. By default
+    /// those that `scree plan` has put in the topology, or else 127.0.0.1
+    #[arg(long, value_delimiter = ',', value_parser = values::host)]
     hosts: Vec<ServerName<'static>>,
     /// The sender's API gets this port, the receiver's the next, their admin addresses two more, and the links the
     /// rest. Each further member's ports are 10 higher
@@ -39,9 +41,16 @@ pub struct Init {
 
 impl Init {
     pub fn run(self) -> Result<()> {
-        let (topology, members) = topology_file::read(&self.topology)?;
-        let mut plan = Plan::spread(topology, members, &resolve(&self.hosts)?, self.first_port)?;
-        let paths = Paths::require(&plan.topology)?;
+        let file = TopologyFile::read(&self.topology)?;
+        let hosts = match (self.hosts.is_empty(), file.hosts.is_empty()) {
+            (true, true) => vec![IpAddr::from(Ipv4Addr::LOCALHOST).into()],
+            (true, false) => hosts_in(&file)?,
+            (false, true) => self.hosts,
+            (false, false) => bail!("the topology names the hosts, so leave out --hosts"),
+        };
+        let plan = Plan::spread(file.topology(), file.members, &resolve(&hosts)?, self.first_port)?;
+        let paths = file.strength()?;
+        let mut plan = Plan { labels: file.labels, ..plan };
         plan.stream.window_messages = self.window.unwrap_or(plan.stream.window_messages);
         let roster = match &self.keys {
             Some(keys) => {
@@ -72,10 +81,24 @@ fn show(roster: &Roster) -> Result<()> {
     for (node, member) in &roster.members {
         let peers = &neighbours[node.end().index()];
         let peers = if peers.is_empty() { "nothing".to_owned() } else { peers.iter().join(" ") };
-        outln!("signed: {node} is at {}, has key {} and is linked to {peers}", member.address, member.key.0.signing)?;
+        let claim =
+            format!("{node} is at {}, has key {} and is linked to {peers}", member.address, member.key.0.signing);
+        outln!("signed: {}", roster.labels.annotate(&claim))?;
         member.peer_address.into_iter().try_for_each(|at| outln!("signed: {}", Claim::PeerAddress(*node, at)))?;
     }
     Ok(())
+}
+
+/// In the order of `--hosts`.
+fn hosts_in(file: &TopologyFile) -> Result<Vec<ServerName<'static>>> {
+    let members = [NodeId::SENDER, NodeId::RECEIVER].into_iter().flat_map(|end| end.seats().take(file.members.into()));
+    let host = |node| {
+        let host = file.hosts.get(&node).context("there is none").and_then(|host| values::host(host));
+        host.with_context(|| format!("the host of {node} in the topology"))
+    };
+    let hosts: Vec<_> = members.chain((0..file.relays).map(NodeId::relay)).map(host).try_collect()?;
+    ensure!(hosts.len() == file.hosts.len(), "the topology has a host for a node that the mesh does not have");
+    Ok(hosts)
 }
 
 /// Charters have addresses, so a name is looked up only now.

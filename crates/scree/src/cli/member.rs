@@ -5,12 +5,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
-use scree_base::NodeId;
+use scree_base::{Label, Labels, NodeId};
 use scree_node::expiry::{self, VALID_DAYS};
 use scree_node::folder;
 use scree_node::key_file::read_node_key;
 use scree_node::layout::MEMBERSHIP;
-use scree_node::membership::{Issued, Office, Paths};
+use scree_node::membership::{Issued, Office, strength};
 
 use super::values;
 
@@ -33,28 +33,35 @@ enum Change {
         /// Where it listens
         #[arg(long, value_parser = values::address)]
         address: SocketAddr,
-        #[arg(long, value_delimiter = ',', required = true, value_parser = values::node)]
-        links: Vec<NodeId>,
+        #[arg(long, value_delimiter = ',', required = true)]
+        links: Vec<String>,
+        /// Your own name for it. All these commands take that as well as one like r17
+        #[arg(long)]
+        name: Option<String>,
+        #[arg(long, requires = "name")]
+        region: Option<String>,
+        #[arg(long, requires = "name")]
+        provider: Option<String>,
     },
     /// Take all links away from these relays
     Remove {
         #[arg(required = true)]
-        relays: Vec<NodeId>,
+        relays: Vec<String>,
     },
     /// Link two nodes
-    Link { node: NodeId, peer: NodeId },
+    Link { node: String, peer: String },
     /// Take away one link
-    Unlink { node: NodeId, peer: NodeId },
+    Unlink { node: String, peer: String },
     /// Tell a node's neighbours its new address
     Move {
-        node: NodeId,
+        node: String,
         #[arg(value_parser = values::address)]
         address: SocketAddr,
     },
     /// Replace relays' keys, or give an endpoint a second one
     Rekey {
         #[arg(required_unless_present = "keys", requires = "key")]
-        node: Option<NodeId>,
+        node: Option<String>,
         /// What `scree rekey` printed on the node's machine
         #[arg(long, requires = "node")]
         key: Option<PathBuf>,
@@ -63,10 +70,10 @@ enum Change {
         keys: Option<PathBuf>,
     },
     /// Withdraw an endpoint's old key, once it has changed over to its second
-    Retire { endpoint: NodeId },
+    Retire { endpoint: String },
     /// Give an endpoint's place to a new machine, and withdraw the old one's key at once
     Replace {
-        endpoint: NodeId,
+        endpoint: String,
         /// What `scree keygen` printed on the new machine
         #[arg(long)]
         key: PathBuf,
@@ -120,11 +127,12 @@ impl Member {
 }
 
 fn issue(dir: &Path, mut office: Office, added: Option<NodeId>) -> Result<()> {
-    let paths = Paths::require(&office.roster.topology)?;
+    let paths = strength(&office.roster.topology, &office.roster.labels)?;
     let Issued { nodes, signed, withdrawn } = office.issue()?;
+    let say = |line: String| outln!("{}", office.roster.labels.annotate(&line));
     added.into_iter().try_for_each(|relay| outln!("name: {relay}"))?;
-    signed.iter().try_for_each(|claim| outln!("signed: {claim}"))?;
-    withdrawn.iter().try_for_each(|claim| outln!("withdrawn: {claim}"))?;
+    signed.iter().try_for_each(|claim| say(format!("signed: {claim}")))?;
+    withdrawn.iter().try_for_each(|claim| say(format!("withdrawn: {claim}")))?;
     let all = nodes.len() == office.roster.members.len();
     let nodes = if all { "all nodes".to_owned() } else { nodes.iter().join(" ") };
     outln!(
@@ -132,7 +140,7 @@ fn issue(dir: &Path, mut office: Office, added: Option<NodeId>) -> Result<()> {
         office.roster.serial,
         dir.join(MEMBERSHIP).display()
     )?;
-    outln!("new charters to install: {nodes}")?;
+    say(format!("new charters to install: {nodes}"))?;
     office.finish()
 }
 
@@ -141,23 +149,30 @@ impl Change {
     fn apply(self, office: &mut Office) -> Result<Option<NodeId>> {
         let roster = &mut office.roster;
         match self {
-            Change::Add { key, address, links } => {
+            Change::Add { key, address, links, name, region, provider } => {
+                let peers: Vec<_> = links.iter().map(|peer| roster.find(peer)).try_collect()?;
                 let relay = roster.add(address, read_node_key(&key)?);
-                links.into_iter().for_each(|peer| roster.link(relay, peer));
+                peers.into_iter().for_each(|peer| roster.link(relay, peer));
+                let (region, provider) = (region.unwrap_or_default(), provider.unwrap_or_default());
+                roster.labels.0.extend(name.map(|name| (relay, Label { name, region, provider })));
                 return Ok(Some(relay));
             }
-            Change::Remove { relays } => relays.into_iter().try_for_each(|relay| roster.remove(relay))?,
-            Change::Link { node, peer } => roster.link(node, peer),
-            Change::Unlink { node, peer } => ensure!(roster.unlink(node, peer), "{node} has no link to {peer}"),
-            Change::Move { node, address } => roster.member(node)?.address = address,
+            Change::Remove { relays } => relays.iter().try_for_each(|relay| roster.remove(roster.find(relay)?))?,
+            Change::Link { node, peer } => roster.link(roster.find(&node)?, roster.find(&peer)?),
+            Change::Unlink { node, peer } => {
+                ensure!(roster.unlink(roster.find(&node)?, roster.find(&peer)?), "{node} has no link to {peer}")
+            }
+            Change::Move { node, address } => roster.member(roster.find(&node)?)?.address = address,
             Change::Rekey { node, key, keys } => {
-                for (node, key) in keys.map_or_else(|| Ok(Vec::from_iter(node.zip(key))), |keys| list_keys(&keys))? {
+                let one = Vec::from_iter(node.map(|node| roster.find(&node)).transpose()?.zip(key));
+                for (node, key) in keys.map_or(Ok(one), |keys| list_keys(&keys, &roster.labels))? {
                     roster.rekey(node, read_node_key(&key)?)?;
                 }
             }
-            Change::Retire { endpoint } => roster.retire(endpoint)?,
+            Change::Retire { endpoint } => roster.retire(roster.find(&endpoint)?)?,
             Change::Grow(grow) => grow.apply(roster)?,
             Change::Replace { endpoint, key, address, peer_address } => {
+                let endpoint = roster.find(&endpoint)?;
                 ensure!(!endpoint.is_relay(), "a relay is replaced by `rekey` and `move`");
                 // The old machine may have died in the midst of a rotation.
                 if roster.member(endpoint)?.next_key.is_some() {
@@ -167,7 +182,7 @@ impl Change {
                 roster.retire(endpoint)?;
                 let member = roster.member(endpoint)?;
                 member.peer_address = peer_address.or(member.peer_address);
-                return address.map_or(Ok(None), |address| Change::Move { node: endpoint, address }.apply(office));
+                member.address = address.unwrap_or(member.address);
             }
             Change::Renew { days } => roster.expires_unix_s = expiry::in_days(days).as_secs(),
             Change::Undo { to, restore_keys } => office.undo(to, restore_keys)?,
@@ -178,11 +193,11 @@ impl Change {
 }
 
 /// Any other file may be a key that would be left out, but for those that systems hide in folders.
-fn list_keys(keys: &Path) -> Result<Vec<(NodeId, PathBuf)>> {
+fn list_keys(keys: &Path, labels: &Labels) -> Result<Vec<(NodeId, PathBuf)>> {
     let names: Vec<_> = folder::list(keys)?.into_iter().filter(|name| !name.starts_with('.')).sorted().collect();
     ensure!(!names.is_empty(), "there are no keys in {}", keys.display());
     let identify = |name: String| {
-        let (node, path) = (name.strip_suffix(".pub").and_then(|node| node.parse().ok()), keys.join(&name));
+        let (node, path) = (name.strip_suffix(".pub").and_then(|node| labels.find(node)), keys.join(&name));
         Ok((node.with_context(|| format!("{} is not named after a node, like r17.pub", path.display()))?, path))
     };
     names.into_iter().map(identify).collect()

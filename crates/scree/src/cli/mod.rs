@@ -17,6 +17,7 @@ mod lines;
 mod member;
 mod node;
 mod place;
+mod plan;
 mod publish;
 mod read;
 mod readers;
@@ -40,6 +41,8 @@ use scree_base::NodeId;
 #[derive(Parser)]
 #[command(name = "scree", version)]
 pub enum Command {
+    /// Propose links for a list of machines, and say what must fall to cut the stream
+    Plan(plan::Plan),
     /// Create the keys, charters and configs of a new mesh
     Init(init::Init),
     /// Make a node's secret key, and print the public half
@@ -98,6 +101,7 @@ impl Command {
     pub fn run(self) -> Result<ExitCode> {
         match self {
             Command::Status(status) => return Ok(status.run()),
+            Command::Plan(plan) => plan.run(),
             Command::Init(init) => init.run(),
             Command::Keygen(keygen) => keygen.run(),
             Command::Rekey(rekey) => rekey.run(),

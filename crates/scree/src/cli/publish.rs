@@ -5,13 +5,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
+use scree_base::Labels;
 use scree_node::input;
 use scree_node::publisher::Progress;
 
-use super::admin::{Admins, Answer};
+use super::admin::{Admin, Admins, Answer};
 
-/// An endpoint may first ask who still uses a key, and a large mesh's log takes a while to apply.
-const ANSWER_WAIT_MAX: Duration = Duration::from_secs(60);
 const LOOK_GAP: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
@@ -37,7 +36,7 @@ impl Publish {
         let file = input::MEMBERSHIP.read(&self.file)?;
         let Answer { admin, status, .. } = self.admins.ask()?.remove(0);
         let (node, path) = (status.summary.node, if self.force { "/membership?force" } else { "/membership" });
-        let answer = parse(admin.exchange(path, Some(&file), ANSWER_WAIT_MAX));
+        let answer = admin.exchange(path, Some(&file));
         let mut progress = answer.with_context(|| format!("the {node} has not taken {}", self.file.display()))?;
         let (start, mut shown) = (Instant::now(), None);
         loop {
@@ -47,22 +46,19 @@ impl Publish {
                 outln!("{seconds:4.1} s: {count} of {nodes} nodes have confirmed serial {serial}")?;
             }
             if lagging.is_empty() && lacking_next_key.is_empty() || start.elapsed().as_secs() >= self.wait {
-                return judge(&progress);
+                return judge(&progress, &admin);
             }
             std::thread::sleep(LOOK_GAP);
-            let answer = parse(admin.exchange("/membership/progress", None, ANSWER_WAIT_MAX));
+            let answer = admin.exchange("/membership/progress", None);
             progress = answer.with_context(|| format!("the {node} has taken the file, but has stopped answering"))?;
         }
     }
 }
 
-fn parse(answer: Result<String>) -> Result<Progress> {
-    serde_json::from_str(&answer?).context("its answer is not an endpoint's")
-}
-
-fn judge(Progress { lagging, lacking_next_key, replaced, .. }: &Progress) -> Result<()> {
+fn judge(Progress { lagging, lacking_next_key, replaced, .. }: &Progress, admin: &Admin) -> Result<()> {
     if !lagging.is_empty() {
-        outln!("not confirmed: {}", lagging.iter().join(" "))?;
+        let labels: Labels = admin.exchange("/labels", None).unwrap_or_default();
+        outln!("not confirmed: {}", labels.annotate(&lagging.iter().join(" ")))?;
     }
     let ends = lagging.iter().filter(|node| !node.is_relay() && !replaced.contains(node)).join(" and ");
     ensure!(ends.is_empty(), "the {ends} may still believe in withdrawn keys: publish there too, and see its log");

@@ -54,7 +54,7 @@ impl admin::Status {
             None => "OK: The stream is healthy.".to_owned(),
         });
         let rows = [self.group_rows(), self.stream_rows(), self.mesh_rows()].concat();
-        let rows = rows.into_iter().map(|(label, text)| format!("{label:<8} {text}"));
+        let rows = rows.into_iter().map(|(label, text)| format!("{label:<8} {}", self.summary.labels.annotate(&text)));
         findings.chain(all_well).chain([String::new()]).chain(rows).join("\n")
     }
 

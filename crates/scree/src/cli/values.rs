@@ -5,7 +5,6 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PathBufValueParser, TypedValueParser};
-use scree_base::{BadName, NodeId};
 use tokio_rustls::rustls::pki_types::ServerName;
 
 /// Unlike the resolver, it takes neither `010.0.0.1` for octal nor `10.0.12` for `10.0.0.12`.
@@ -18,11 +17,6 @@ pub fn host(text: &str) -> Result<ServerName<'static>> {
 
 pub fn address(text: &str) -> Result<SocketAddr> {
     text.trim().parse().ok().context(scree_node::address::EXPECTED)
-}
-
-/// One of a list, which may have blanks after its commas.
-pub fn node(text: &str) -> Result<NodeId, BadName> {
-    text.trim().parse()
 }
 
 /// A producer's or a reader's. With a stray blank it would be another name, under which all is sent again.

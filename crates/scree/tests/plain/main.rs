@@ -9,6 +9,7 @@ mod frames;
 mod greed;
 mod groups;
 mod hosts;
+mod inventory;
 mod lines;
 mod links;
 mod load;

@@ -10,7 +10,7 @@ const ANSWER_WAIT_MS = 4000;
 const HEALTH = { ok: "Healthy", warning: "Warning", critical: "Critical", unknown: "No contact" };
 
 const $ = (selector) => document.querySelector(selector);
-const chosenRelay = () => location.hash.slice(1);
+const chosenRelay = () => new URLSearchParams(`relay=${location.hash.slice(1)}`).get("relay");
 let latest = null;
 
 $("#find").addEventListener("submit", (event) => {
@@ -18,7 +18,7 @@ $("#find").addEventListener("submit", (event) => {
   location.hash = event.target.relay.value
     .trim()
     .toLowerCase()
-    .replace(/^(?=\d)/, "r");
+    .replace(/^(?=\d+$)/, "r");
   event.target.reset();
 });
 addEventListener("hashchange", refresh);
@@ -84,10 +84,10 @@ function drawFigures({ status, history, survey, layout, dossier, chosen }) {
   drawCharts(status, history);
   // A sender that follows, or has been fenced, knows nothing of the mesh.
   const mesh = survey ?? { relays: [], lanes: [] };
-  drawMesh(mesh, layout ?? { relays: 0, places: {} }, chosen, status.disjoint_paths);
+  drawMesh(mesh, layout ?? { relays: 0, places: {}, labels: {} }, chosen, status.disjoint_paths);
   if (!survey) $("#routes").textContent = status.group ? "Only the leader uses the mesh" : "This sender is not in the mesh";
   if (chosen) drawRelay(chosen, dossier, nowS);
-  else drawSuspects(mesh);
+  else drawSuspects(mesh, layout?.labels ?? {});
 }
 
 function drawCharts({ last_second: second, window, producers }, history) {

@@ -3,7 +3,7 @@
 // Links are left out, but for those in use: a mesh of 600 relays has ten thousand. A relay keeps its spot for as long
 // as the same relays are shown, so that the eye can follow it.
 
-import { CELL, STANDINGS, count, fill, html, plural, span, svg, symbol, update } from "./show.js";
+import { CELL, STANDINGS, count, fill, html, nameOf, plural, span, svg, symbol, update } from "./show.js";
 
 const PITCH_MAX = 40;
 const PITCH_MIN = 4;
@@ -22,8 +22,8 @@ let drawn = { key: null, spots: new Map() };
 
 export function drawMesh(survey, layout, chosen, paths) {
   const [width, height] = [map.clientWidth, map.clientHeight];
-  const key = JSON.stringify([width, height, layout.places]);
-  if (key !== drawn.key) drawn = { key, ...arrange(layout.places, width, height) };
+  const key = JSON.stringify([width, height, layout]);
+  if (key !== drawn.key) drawn = { key, labels: layout.labels, ...arrange(layout, width, height) };
 
   const carrying = new Set(survey.lanes.flat());
   const shown = ({ relay, standing }) => (carrying.has(relay) && standing !== "on_parole" ? "carrying" : standing);
@@ -41,7 +41,7 @@ export function drawMesh(survey, layout, chosen, paths) {
     `${part}${plural(layout.relays, "relay")} · ${spares}${survey.lanes.length ? routes : "no route, searching"}`;
 }
 
-function arrange(places, width, height) {
+function arrange({ places, labels }, width, height) {
   const byPlace = Map.groupBy(Object.keys(places), (name) => places[name] ?? Infinity);
   const blocks = [...byPlace].sort(([one], [other]) => one - other).map(([, names]) => names);
   const room = width - 2 * ENDPOINT_ROOM;
@@ -55,7 +55,7 @@ function arrange(places, width, height) {
     const top = (height - pitch * Math.ceil(names.length / columns)) / 2;
     names.forEach((name, i) => {
       const [x, y] = [left + pitch * ((i % columns) + 0.5), top + pitch * (Math.floor(i / columns) + 0.5)];
-      spots.set(name, { x, y, link: makeLink(name, x, y, pitch) });
+      spots.set(name, { x, y, link: makeLink(name, nameOf(name, labels), x, y, pitch) });
     });
     left += pitch * columns + gap;
   }
@@ -73,11 +73,11 @@ function largestFit(blocks, width, height) {
   }
 }
 
-function makeLink(name, x, y, pitch) {
+function makeLink(name, title, x, y, pitch) {
   const cell = svg("rect", { x: -CELL / 2, y: -CELL / 2, width: CELL, height: CELL, rx: CELL / 2 });
   const transform = `translate(${x} ${y}) scale(${pitch / CELL})`;
   // The search box serves the keyboard, which would otherwise have hundreds of stops here.
-  return svg("a", { href: `#${name}`, transform, tabindex: -1 }, svg("title", {}, name), cell, svg("path"));
+  return svg("a", { href: `#${name}`, transform, tabindex: -1 }, svg("title", {}, title), cell, svg("path"));
 }
 
 function restyle({ relay, strikes }, standing, isChosen) {
@@ -103,7 +103,7 @@ function drawLanes(lanes, width, height) {
   const best = (lanes[0] ?? []).filter((name) => drawn.spots.has(name));
   nameLayer.replaceChildren(
     ...endpoints,
-    ...best.map((name) => label(name, drawn.spots.get(name), drawn.pitch / 3 + 5)),
+    ...best.map((name) => label(nameOf(name, drawn.labels), drawn.spots.get(name), drawn.pitch / 3 + 5)),
   );
 }
 

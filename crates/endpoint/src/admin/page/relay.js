@@ -1,6 +1,6 @@
 // The side panel: one relay in full, or else the relays most worth a look.
 
-import { STANDINGS, count, date, html, plural, span, symbol, update } from "./show.js";
+import { STANDINGS, count, date, html, nameOf, plural, span, symbol, update } from "./show.js";
 
 const SUSPECTS_MAX = 12;
 const COUNTS = {
@@ -15,12 +15,12 @@ const badge = (standing) => html("span", {}, symbol(standing), STANDINGS[standin
 const closer = () => html("a", { href: "#" }, "Close");
 const hint = (text) => html("p", { class: "quiet" }, text);
 
-export function drawSuspects(survey) {
+export function drawSuspects(survey, labels) {
   const isConvicted = ({ standing }) => standing === "excluded" || standing === "on_parole";
   const suspects = survey.relays.filter((relay) => isConvicted(relay) || relay.standing === "avoided");
   suspects.sort((one, other) => isConvicted(other) - isConvicted(one) || other.strikes - one.strikes);
   const rows = suspects.slice(0, SUSPECTS_MAX).map(({ relay, standing, lost, strikes }) => {
-    return row("td", html("a", { href: `#${relay}` }, relay), badge(standing), count(lost), strikes.toFixed(1));
+    return row("td", html("a", { href: `#${relay}` }, nameOf(relay, labels)), badge(standing), count(lost), strikes.toFixed(1));
   });
   const table = html("table", {}, row("th", "Relay", "Standing", "Lost", "Strikes"), ...rows);
   const rest = suspects.length > rows.length ? `And ${count(suspects.length - rows.length)} more. ` : "";
@@ -30,9 +30,11 @@ export function drawSuspects(survey) {
 
 export function drawRelay(name, dossier, nowS) {
   if (!dossier) return update(panel, [html("h3", {}, name, closer()), hint("The sender knows nothing of this relay.")]);
+  const { label } = dossier;
   const earlier = dossier.exclusions - dossier.offences.length;
   update(panel, [
-    html("h3", {}, name, dossier.standing ? badge(dossier.standing) : "", closer()),
+    html("h3", {}, label?.name ?? name, dossier.standing ? badge(dossier.standing) : "", closer()),
+    ...(label ? [hint([dossier.relay, label.region, label.provider].filter(Boolean).join(" · "))] : []),
     html("p", {}, dossier.reason),
     html("table", {}, ...(dossier.standing ? counts(dossier) : [])),
     ...dossier.offences.map((offence) => describe(offence, nowS)),

@@ -6,6 +6,8 @@ export const percent = (share) => `${+(100 * share).toFixed(share < 0.1 ? 1 : 0)
 export const clock = (unixS) => `${new Date(1000 * unixS).toISOString().slice(11, 19)} UTC`;
 export const date = (unixS) => `${new Date(1000 * unixS).toISOString().slice(0, 10)} ${clock(unixS)}`;
 
+export const nameOf = (relay, labels) => labels[relay]?.name ?? relay;
+
 export function span(ms) {
   if (ms < 1000) return `${+ms.toFixed(ms < 10 ? 1 : 0)} ms`;
   if (ms < 120_000) return `${+(ms / 1000).toFixed(ms < 10_000 ? 1 : 0)} s`;

@@ -1,0 +1,59 @@
+//! `scree plan`
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
+use scree::Inventory;
+use scree_node::membership::topology_file::TopologyFile;
+use scree_node::output;
+
+use super::values;
+
+#[derive(clap::Args)]
+pub struct Plan {
+    /// CSV with the columns name, role (sender, receiver or relay), address, region and provider
+    inventory: PathBuf,
+    /// The regions that paths cross, from the sender on, such as west,north+south,east. A + joins those that lie side
+    /// by side. Without it, both ends are linked to the same relays
+    #[arg(long, value_delimiter = ',')]
+    route: Vec<String>,
+    /// How many links each relay gets to the next region, besides one to its own provider
+    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u8).range(1..=64))]
+    links: u8,
+    /// Gets topology.json for `scree init`, and hosts.ini for Ansible. Without it, nothing is written
+    #[arg(long, value_parser = values::new_folder())]
+    dir: Option<PathBuf>,
+}
+
+impl Plan {
+    pub fn run(self) -> Result<()> {
+        let route = self.route.iter().map(|stage| stage.split('+').map(|it| it.trim().to_owned()).collect());
+        let file = Inventory::read(&self.inventory)?.propose(&route.collect_vec(), self.links.into())?;
+        let (hosts, strength) = (ansible_inventory(&file)?, file.strength()?);
+        outln!("relays: {}\nlinks: {}\n{strength}", file.relays, file.links.len())?;
+        let Some(dir) = self.dir else { return Ok(()) };
+        let files = [(dir.join("topology.json"), serde_json::to_string_pretty(&file)?), (dir.join("hosts.ini"), hosts)];
+        for (path, _) in &files {
+            ensure!(!path.try_exists()?, "{} exists, and may be that of a running mesh", path.display());
+        }
+        output::create_folder(&dir)?;
+        for (path, text) in files {
+            output::write_public(&path, (text + "\n").as_bytes())?;
+            outln!("written: {}", path.display())?;
+        }
+        Ok(())
+    }
+}
+
+/// Names and addresses have been checked, so neither can pass for Ansible's syntax. Free text is left out.
+fn ansible_inventory(file: &TopologyFile) -> Result<String> {
+    let mut lines = Vec::new();
+    for (&node, host) in file.hosts.iter().sorted_by_key(|(node, _)| node.end()) {
+        let (name, role) = (file.labels.name(node), if node.is_relay() { "relay".into() } else { node.to_string() });
+        let host = values::host(host).with_context(|| format!("{name} has the address {host:?}"))?;
+        lines.extend((node.index() <= 2).then(|| format!("\n[scree_{role}s]")));
+        lines.push(format!("{name} ansible_host={} scree_node={node}", host.to_str()));
+    }
+    Ok(format!("[scree:children]\nscree_senders\nscree_receivers\nscree_relays\n{}", lines.join("\n")))
+}
