@@ -61,8 +61,11 @@ def test_a_convicted_relay_shows_its_counts_its_offence_and_evidence_that_verifi
     download.value.save_as(folder / "evidence")
     assert run_scree("evidence", "verify", "--root-key", mesh.root_key, folder / "evidence").stdout.split()[0] == relay
 
+    mesh.inject("heal", relays=["r0", "r2"])
     page.get_by_label("Find a relay").fill("r1")
     page.keyboard.press("Enter")
     expect(page.locator("#relay h3")).to_contain_text("r1")
+    run_scree("fleet", "--wait", "1", "--at", mesh.sender_admin)
+    expect(page.locator("#relay tr", has_text="Links up, by its own word")).to_contain_text(" of ")
     page.goto(f"{mesh.sender_admin}/#r99")
     expect(page.locator("#relay")).to_contain_text("knows nothing")

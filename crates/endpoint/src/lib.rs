@@ -150,7 +150,7 @@ fn serve<R: Role>(
     let reloader = reload::start(config, identity, courier, move |config, identity| {
         reloaded.reload(config, identity, &stream, &port)
     })?;
-    let watch = Watch::new(papers.clone(), driver.clone(), exclusions.clone(), config)?;
+    let watch = Watch::new(papers.clone(), driver.clone(), exclusions.clone(), reloader.clone(), config)?;
     let (node, config, access) = (config.node, config.endpoint()?, papers.access.clone());
     let api = watch.add_grpc_services(api)?;
     let admin = Admin::new(watch.clone(), driver.clone(), exclusions.clone(), papers);

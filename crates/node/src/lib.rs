@@ -2,6 +2,7 @@
 #![forbid(unsafe_code)]
 
 pub mod address;
+pub mod census;
 pub mod charter_file;
 pub mod config;
 pub mod courier;
@@ -20,6 +21,7 @@ pub mod process;
 pub mod published;
 pub mod publisher;
 pub mod reload;
+mod roll_call;
 
 pub use config::{Config, EndpointConfig, TlsConfig};
 pub use layout::{config_path, data_path, key_path, root_key_path};

@@ -1,24 +1,20 @@
 //! What an endpoint does for `scree publish`: it checks a log, gives it to the mesh, and finds out who has it.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
 use itertools::Itertools;
-use scree_base::{ChangeLog, Charter, NodeId, PublicKey};
+use scree_base::{ChangeLog, Charter, NodeId};
 use scree_mesh::fleet::tuning::ROLL_NAMES_MAX;
 use serde::{Deserialize, Serialize};
 
-use crate::reload::{Handle, Reloader};
+use crate::reload::Handle;
+use crate::roll_call::{self, Name, ROLL_TIME, end_members, names, names_of};
 
 /// For the holders of keys that are about to be withdrawn to say that they still use them.
 const OBJECTION_TIME: Duration = Duration::from_secs(5);
-/// Before a roll call that is not complete gives way to one for further names.
-const ROLL_TIME: Duration = Duration::from_secs(10);
 const LOOK_GAP: Duration = Duration::from_millis(100);
-
-/// A node and one of its signing keys.
-type Name = (NodeId, [u8; 32]);
 
 /// Each method blocks.
 pub struct Publisher {
@@ -135,10 +131,8 @@ impl Publisher {
     }
 
     fn call_roll(&mut self, names: Vec<Name>) -> Result<()> {
-        let round = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let names = names.into_iter().map(|(node, key)| (node, PublicKey(key))).collect();
         self.called_at = Some(Instant::now());
-        self.reloader.call(move |Reloader { gossip, key, .. }| gossip.call_roll(key, round, names))
+        roll_call::make(&self.reloader, names, false)
     }
 
     /// Notes the replies so far, and returns whether those are all. Another endpoint's roll call counts as well.
@@ -157,19 +151,4 @@ impl Publisher {
 fn check_succession(log: &ChangeLog, next: &ChangeLog) -> Result<()> {
     let advice = "If the office has come from a backup, see `scree member restate --help`";
     log.check_succession(next).map_err(|refusal| anyhow!("{refusal}. {advice}"))
-}
-
-fn end_members(charter: &Charter) -> impl Iterator<Item = NodeId> {
-    [NodeId::SENDER, NodeId::RECEIVER].into_iter().flat_map(|end| charter.members(end))
-}
-
-/// Of the ends' members, and then of all relays that have links.
-fn names(charter: &Charter) -> Vec<Name> {
-    let links = charter.topology.iter().flat_map(|topology| &topology.links);
-    let relays: BTreeSet<_> = links.flat_map(|&(a, b)| [a, b]).filter(|node| node.is_relay()).collect();
-    end_members(charter).chain(relays).flat_map(|node| names_of(charter, node)).collect()
-}
-
-fn names_of(charter: &Charter, node: NodeId) -> impl Iterator<Item = Name> {
-    charter.accepted_keys(node).map(move |keys| (node, keys.signing.0))
 }

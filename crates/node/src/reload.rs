@@ -99,6 +99,7 @@ impl Reloader {
             let now = clock.now();
             courier.receive(now, &mut self.gossip);
             self.follow_log();
+            self.gossip.handle_timeout(now);
             called.try_iter().for_each(|call| call(&mut self));
             if process::take_hangup() {
                 warn_at = now;
@@ -115,7 +116,6 @@ impl Reloader {
                 self.is_stored = self.is_stored && published::is_stored(&self.started_with, &self.charter);
                 self.settle();
             }
-            self.gossip.handle_timeout(now);
             courier.transmit(now, &mut self.gossip, &self.addresses);
             courier.wait(self.gossip.poll_timeout().map_or(retry_at, |at| at.min(retry_at)) - clock.now());
         }

@@ -40,7 +40,13 @@ static STOCK: LazyLock<Stock> = LazyLock::new(|| {
         log.sign(&change, &root);
         messages.extend(log.blocks_after(earlier.position()).cloned().map(Message::Block));
         let names = [NEIGHBOURS[1], RELAY].map(|node| (node, key(node).public().signing)).into();
-        let call = RollCall { origin: NodeId::SENDER, log_digest: log.digest(), round: 1, names };
+        let call = RollCall {
+            origin: NodeId::SENDER,
+            log_digest: log.digest(),
+            round: 1,
+            names,
+            tests_links: serial % 2 == 1,
+        };
         let signature = *key(NEIGHBOURS[1]).sign(Heartbeat { roll_digest: call.digest(), report: vec![7] }).signature();
         messages.push(Message::RollCall(key(NodeId::SENDER).sign(call.clone())));
         messages.push(Message::Reply(call.id(), Reply { index: 0, report: vec![7], signature }));
@@ -72,12 +78,36 @@ pub fn file_seeds() -> Vec<Vec<u8>> {
 /// A `call` picks one of those that are open.
 #[derive(Arbitrary)]
 enum Step<'a> {
-    Accept { source: u8 },
-    Close { call: u8 },
-    Wait { ms: u16 },
-    Raw { call: u8, bytes: &'a [u8] },
-    Replay { call: u8, message: u8, flipped_bit: Option<u16> },
-    Claim { call: u8, log: (u8, u8, u8), has_roll: bool, replies: &'a [u8], hears_more: bool },
+    Accept {
+        source: u8,
+    },
+    Close {
+        call: u8,
+    },
+    Wait {
+        ms: u16,
+    },
+    Raw {
+        call: u8,
+        bytes: &'a [u8],
+    },
+    Replay {
+        call: u8,
+        message: u8,
+        flipped_bit: Option<u16>,
+    },
+    Claim {
+        call: u8,
+        log: (u8, u8, u8),
+        has_roll: bool,
+        replies: &'a [u8],
+        hears_more: bool,
+    },
+    /// A neighbour signs anything about itself.
+    Boast {
+        call: u8,
+        report: &'a [u8],
+    },
 }
 
 struct Bench {
@@ -144,6 +174,12 @@ impl Bench {
                 }
                 gossip.handle_bytes(*now, pick(call)?, &bytes);
             }
+            Step::Boast { call, report } => {
+                let (id, roll_digest) = gossip.roll().map(|roll| (roll.id(), roll.call.digest()))?;
+                let signature = *key(NEIGHBOURS[1]).sign(Heartbeat { roll_digest, report: report.into() }).signature();
+                let reply = Message::Reply(id, Reply { index: 0, report: report.into(), signature });
+                gossip.handle_bytes(*now, pick(call)?, &reply.encode());
+            }
             Step::Claim { call, log: (volume, serial, blocks), has_roll, replies, hears_more } => {
                 let log = Position { volume: volume.into(), serial: serial.into(), blocks: blocks.into() };
                 let roll = gossip.roll().filter(|_| has_roll).map(|roll| roll.id()).unwrap_or_default();
@@ -169,6 +205,8 @@ impl Bench {
         }
         if let Some(roll) = self.gossip.roll() {
             assert!(STOCK.messages.contains(&Message::RollCall(roll.call.signed().clone())));
+            let own = roll.reports().find_map(|(node, report)| report.filter(|_| node == RELAY));
+            assert!(own.is_none_or(|own| own.links_up <= own.links && own.serial >= self.gossip.log().serial()));
         }
         self.gossip.handle_timeout(self.now);
         while let Some(action) = self.gossip.poll_action() {

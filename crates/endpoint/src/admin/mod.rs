@@ -38,6 +38,7 @@ const INDEX: &str = "\
 /relays        counts and standing of the relays, and the routes in use
 /relays/NAME   one relay, with the reason for its standing
 /layout        where those relays lie between the endpoints
+/fleet         what each node has last said of itself. PUT calls them all now
 /labels        the operator's names for the nodes
 /exclusions    every exclusion so far
 /evidence/ID   the file that `scree evidence verify` checks
@@ -91,6 +92,7 @@ impl<R: Role> Admin<R> {
             .route("/relays", get(Self::relays))
             .route("/relays/{name}", get(Self::relay))
             .route("/layout", get(Self::layout))
+            .route("/fleet", get(Self::fleet).put(Self::call_fleet))
             .route("/labels", get(Self::labels))
             .route("/exclusions", get(Self::exclusions))
             .route("/evidence/{id}", get(Self::evidence))

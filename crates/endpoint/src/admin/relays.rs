@@ -9,6 +9,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use scree_base::{Label, Labels, NodeId, Topology};
 use scree_mesh::{Exclusion, RelaySurvey, Standing};
+use scree_node::census::{Contact, Row};
 use serde::Serialize;
 
 use super::{Admin, Entry, Failure};
@@ -34,6 +35,8 @@ pub struct Dossier {
     #[serde(flatten)]
     survey: Option<RelaySurvey>,
     label: Option<Label>,
+    #[serde(flatten)]
+    contact: Contact,
     reason: &'static str,
     exclusions: usize,
     /// The newest first.
@@ -63,6 +66,19 @@ impl<R: Role> Admin<R> {
         Ok(Json(Layout { relays, labels: admin.papers.labels().only(places.keys().copied()), places }))
     }
 
+    pub(super) async fn fleet(State(admin): State<Arc<Self>>) -> Json<Vec<Row>> {
+        Json(admin.watch.fleet().await)
+    }
+
+    pub(super) async fn call_fleet(State(admin): State<Arc<Self>>) -> Result<Json<u64>, Failure> {
+        admin
+            .watch
+            .call_fleet()
+            .await
+            .map(Json)
+            .map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}\n")))
+    }
+
     pub(super) async fn labels(State(admin): State<Arc<Self>>) -> Response {
         Json(&*admin.papers.labels()).into_response()
     }
@@ -86,6 +102,7 @@ impl<R: Role> Admin<R> {
         }
         let reason = survey.as_ref().map_or("It lies outside the part of the mesh that routes are planned in.", reason);
         Ok(Json(Dossier {
+            contact: admin.watch.contact(name).await,
             label: labels.0.get(&name).cloned(),
             reason,
             survey,

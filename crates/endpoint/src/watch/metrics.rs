@@ -64,6 +64,8 @@ impl Families {
             "Written before this start, and gone since both folders went back. They may have been saved and read.",
             report.rolled_back.positions() as f64,
         );
+        let nodes = [("answering", summary.fleet.answering as f64), ("silent", summary.fleet.silent as f64)];
+        self.each("nodes", "By their last roll call. A corrupt relay can answer too.", "state", nodes);
         self.one("charter_serial", "Of the charter in force.", summary.charter_serial as f64);
         self.one(
             "expiry_timestamp_seconds",

@@ -4,6 +4,7 @@
 //! for no viewer as for a hundred.
 
 mod findings;
+mod fleet;
 mod gauge;
 mod group;
 mod health;
@@ -23,8 +24,9 @@ use scree_api::v1::{DESCRIPTORS, receiver_server, sender_server};
 use scree_base::NodeId;
 use scree_mesh::{Port, Survey};
 use scree_net::Handle;
-use scree_node::Config;
+use scree_node::census::{Census, Turnout};
 use scree_node::expiry::unix_s;
+use scree_node::{Config, reload};
 use scree_stream::{Report, State};
 use serde::Serialize;
 use tokio::runtime;
@@ -66,6 +68,7 @@ pub struct Watch<R> {
     probe: Probe,
     has_fast_router: bool,
     readers: BTreeSet<String>,
+    census: tokio::sync::Mutex<Census>,
     samples: Mutex<Samples>,
 }
 
@@ -78,6 +81,7 @@ struct Samples {
     report: Report,
     survey: Option<Arc<Survey>>,
     routing: Option<Routing>,
+    fleet: Turnout,
     paths: Option<DisjointPaths>,
     history: VecDeque<Second>,
     /// The latest of each member of the group.
@@ -99,6 +103,7 @@ impl<R: Role> Watch<R> {
         papers: Papers,
         driver: Arc<Driver<R>>,
         exclusions: Exclusions,
+        reloader: reload::Handle,
         config: &Config,
     ) -> Result<Arc<Watch<R>>> {
         let (endpoint, anchor) = (config.endpoint()?, anchor_path(config)?);
@@ -110,6 +115,7 @@ impl<R: Role> Watch<R> {
             report: Report::default(),
             survey: None,
             routing: None,
+            fleet: Turnout::default(),
             paths: None,
             history: VecDeque::new(),
             profiles: BTreeMap::new(),
@@ -125,6 +131,7 @@ impl<R: Role> Watch<R> {
             exclusions,
             probe: Probe::start(endpoint.data.clone(), anchor, move || noted.note_again())?,
             has_fast_router: endpoint.mesh.fast_router,
+            census: Census::new(reloader).into(),
             samples,
         }))
     }
@@ -143,6 +150,7 @@ impl<R: Role> Watch<R> {
     }
 
     pub async fn run(self: Arc<Self>, port: Handle<Port>, clients: runtime::Handle) {
+        tokio::spawn(self.clone().take_census());
         if self.node.end() == NodeId::SENDER {
             tokio::spawn(self.clone().count_paths(port.clone()));
         }
@@ -199,6 +207,7 @@ impl<R: Role> Watch<R> {
             routing: samples.routing.clone(),
             labels: self.papers.labels().only(samples.routing.iter().flat_map(|routing| routing.lanes.concat())),
             disjoint_paths,
+            fleet: samples.fleet,
             disk_free_bytes: probe.free_bytes,
             charter_serial: self.papers.charter().edition.serial,
             first_expiry,

@@ -2,6 +2,7 @@
 
 use scree_base::{Labels, NodeId};
 use scree_mesh::{Standing, Survey};
+use scree_node::census::Turnout;
 use scree_node::expiry::Expiry;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,8 @@ pub struct Summary {
     pub labels: Labels,
     /// The leading sender's, while the fast router sends.
     pub disjoint_paths: Option<DisjointPaths>,
+    #[serde(default)]
+    pub fleet: Turnout,
     pub disk_free_bytes: Option<u64>,
     pub charter_serial: u64,
     /// Of the charter, the endpoint's TLS certificates and those of the clients that are connected.

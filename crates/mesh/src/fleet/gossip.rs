@@ -9,10 +9,10 @@ use super::callers::Callers;
 use super::message::Reader;
 use super::neighbour::{Debt, Neighbour};
 use super::tuning::{
-    ALL_REPEAT_BYTES_PER_S, BATCH_BYTES, CALL_TIME_MAX, DIAL_BURST, DIAL_GAP, DIALS_MAX, GREETINGS, PATIENCE,
-    REPEAT_BYTES_PER_S, ROLL_NAMES_MAX, ROTA_GAP, TRIES,
+    ALL_REPEAT_BYTES_PER_S, ANSWER_TIME, BATCH_BYTES, CALL_GAP, CALL_TIME_MAX, DIAL_BURST, DIAL_GAP, DIALS_MAX,
+    GREETINGS, LINK_TEST_TIME_MAX, PATIENCE, REPEAT_BYTES_PER_S, ROLL_NAMES_MAX, ROTA_GAP, TRIES,
 };
-use super::{Message, Roll, RollCall, Summary};
+use super::{Message, Report, Roll, RollCall, Summary};
 
 /// Feed it with `handle_*`, and [`Gossip::reload`] it whenever its log has a further whole change. Then call
 /// [`Gossip::poll_action`] until that is dry, and sleep until [`Gossip::poll_timeout`] or the next input.
@@ -21,6 +21,10 @@ pub struct Gossip {
     root: PublicKey,
     log: ChangeLog,
     roll: Option<Roll>,
+    /// While it tries its links for that.
+    reply_at: Option<Instant>,
+    /// Of the latest input.
+    now: Instant,
     /// Of the charter in force.
     serial: u64,
     keys: Vec<SecretKey>,
@@ -66,6 +70,8 @@ impl Gossip {
             root: *charter.signer(),
             log,
             roll: None,
+            reply_at: None,
+            now,
             serial: 0,
             keys: Vec::new(),
             endpoint_keys: Vec::new(),
@@ -112,10 +118,10 @@ impl Gossip {
     }
 
     /// For an endpoint. The time of day makes a good `round`, since earlier roll calls may not have reached it.
-    pub fn call_roll(&mut self, key: &SecretKey, round: u64, names: Vec<(NodeId, PublicKey)>) {
+    pub fn call_roll(&mut self, key: &SecretKey, round: u64, names: Vec<(NodeId, PublicKey)>, tests_links: bool) {
         assert!(names.len() <= ROLL_NAMES_MAX);
         let round = round.max(self.roll.as_ref().map_or(1, |roll| roll.call.round.saturating_add(1)));
-        let call = key.sign(RollCall { origin: self.node, log_digest: self.log.digest(), round, names });
+        let call = key.sign(RollCall { origin: self.node, log_digest: self.log.digest(), round, names, tests_links });
         self.take(Message::RollCall(call)).ok();
     }
 
@@ -127,6 +133,7 @@ impl Gossip {
     }
 
     pub fn handle_bytes(&mut self, now: Instant, call: Call, bytes: &[u8]) {
+        self.now = now;
         let reader = match call {
             Call::Dialled(peer) => self.dials.get_mut(&peer).map(|dial| &mut dial.reader),
             Call::Accepted(number) => self.callers.open.get_mut(&number).map(|caller| &mut caller.reader),
@@ -155,6 +162,10 @@ impl Gossip {
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
+        self.now = now;
+        if self.reply_at.take_if(|at| *at <= now).is_some() {
+            self.answer_roll();
+        }
         let overdue: Vec<_> = self.deadlines().filter(|&(at, _)| at <= now).collect();
         overdue.into_iter().for_each(|(_, call)| self.close(now, call));
         if self.rota_due_at().is_some_and(|at| at <= now) {
@@ -174,7 +185,8 @@ impl Gossip {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.deadlines().map(|(at, _)| at).chain(self.rota_due_at()).chain(self.next_dial().map(|(at, _)| at)).min()
+        let timers = [self.reply_at, self.rota_due_at(), self.next_dial().map(|(at, _)| at)];
+        self.deadlines().map(|(at, _)| at).chain(timers.into_iter().flatten()).min()
     }
 
     fn adopt(&mut self, charter: &Charter, keys: Vec<SecretKey>) {
@@ -240,6 +252,8 @@ impl Gossip {
                 let keys = self.endpoint_keys.iter().filter(|(node, _)| *node == call.origin).map(|&(_, key)| key);
                 *roll = Some(Roll::new(signed.verify_any(&Vec::from_iter(keys))?));
                 self.neighbours.values_mut().for_each(|it| (it.roll_debt, it.vain_calls) = (Debt::default(), 0));
+                let test_time = CALL_GAP + DIAL_GAP * self.neighbours.len() as u32 + ANSWER_TIME;
+                self.reply_at = call.tests_links.then(|| self.now + test_time.min(LINK_TEST_TIME_MAX));
                 self.answer_roll();
                 true
             }
@@ -253,8 +267,16 @@ impl Gossip {
     }
 
     fn answer_roll(&mut self) {
-        if let Some(roll) = self.roll.as_mut().filter(|_| self.serial >= self.log.serial())
-            && self.keys.iter().filter(|key| roll.answer(key)).count() > 0
+        let version =
+            [env!("CARGO_PKG_VERSION_MAJOR"), env!("CARGO_PKG_VERSION_MINOR"), env!("CARGO_PKG_VERSION_PATCH")];
+        let report = Report {
+            version: version.map(|number| number.parse().expect("cargo has checked it")),
+            serial: self.serial,
+            links: self.neighbours.len() as u32,
+            links_up: self.neighbours.values().filter(|neighbour| neighbour.is_up(self.now)).count() as u32,
+        };
+        if let Some(roll) = self.roll.as_mut().filter(|_| self.serial >= self.log.serial() && self.reply_at.is_none())
+            && self.keys.iter().filter(|key| roll.answer(key, &report)).count() > 0
         {
             self.tell_all();
         }

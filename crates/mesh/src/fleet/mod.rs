@@ -13,4 +13,4 @@ pub mod tuning;
 
 pub use gossip::{Action, Call, Gossip};
 pub use message::{MAGIC, Message, Summary};
-pub use roll::{Heartbeat, Reply, Roll, RollCall, RollId};
+pub use roll::{Heartbeat, Reply, Report, Roll, RollCall, RollId};

@@ -2,7 +2,7 @@
 
 use scree_base::{Instant, Position, PublicKeys};
 
-use super::tuning::{CALL_GAP, DOUBLINGS_MAX, FREE_COPIES};
+use super::tuning::{ANSWER_TIME, CALL_GAP, DOUBLINGS_MAX, FREE_COPIES};
 
 #[derive(Debug, Default)]
 pub(super) struct Neighbour {
@@ -12,6 +12,8 @@ pub(super) struct Neighbour {
     pub vain_calls: u32,
     /// When its last call ended.
     pub called_at: Option<Instant>,
+    /// When the first call since its last answer began.
+    pub awaited_since: Option<Instant>,
     /// By its last answer.
     pub log: Option<Position>,
     pub log_debt: Debt,
@@ -25,6 +27,10 @@ impl Neighbour {
         if std::mem::replace(&mut self.keys, keys) != keys {
             self.log_debt = Debt::default();
         }
+    }
+
+    pub fn is_up(&self, now: Instant) -> bool {
+        self.log.is_some() && self.awaited_since.is_none_or(|since| now - since < ANSWER_TIME)
     }
 
     pub fn due_at(&self) -> Option<Instant> {

@@ -16,6 +16,8 @@ pub struct RollCall {
     pub round: u64,
     /// With their keys, since a relay knows only its neighbours'. An endpoint that has two is named twice.
     pub names: Vec<(NodeId, PublicKey)>,
+    /// Nodes are to try their links before they reply.
+    pub tests_links: bool,
 }
 
 impl Signable for RollCall {
@@ -26,12 +28,23 @@ impl Signable for RollCall {
 #[derive(Clone, Debug, BorshSerialize)]
 pub struct Heartbeat {
     pub roll_digest: [u8; 32],
-    /// Empty. A later version can say more here, and this one passes it on.
+    /// A [`Report`]. A later version can say more after it, and this one passes that on.
     pub report: Vec<u8>,
 }
 
 impl Signable for Heartbeat {
     const TAG: &'static str = "scree 1 heartbeat";
+}
+
+/// What a node says of itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize, serde::Deserialize)]
+pub struct Report {
+    pub version: [u16; 3],
+    /// Of its charter.
+    pub serial: u64,
+    /// Its neighbours, and those that have answered its last call.
+    pub links: u32,
+    pub links_up: u32,
 }
 
 /// A [`Heartbeat`] as it travels.
@@ -87,6 +100,12 @@ impl Roll {
         self.replies.iter().flatten().map(|reply| self.call.names[usize::from(reply.index)])
     }
 
+    /// For each name, what it has replied.
+    pub fn reports(&self) -> impl Iterator<Item = (NodeId, Option<Report>)> {
+        let read = |reply: &Option<Reply>| Report::deserialize(&mut &reply.as_ref()?.report[..]).ok();
+        self.call.names.iter().map(|&(node, _)| node).zip(self.replies.iter().map(read))
+    }
+
     /// Of all its messages.
     pub(super) fn bytes(&self) -> usize {
         self.bytes
@@ -119,11 +138,11 @@ impl Roll {
     }
 
     /// Returns whether the key is named, and had not replied.
-    pub(super) fn answer(&mut self, key: &SecretKey) -> bool {
+    pub(super) fn answer(&mut self, key: &SecretKey, report: &Report) -> bool {
         let index = self.call.names.iter().position(|&(_, named)| named == key.public().signing);
         let Some(index) = index.filter(|&index| self.replies[index].is_none()) else { return false };
-        let signature = *key.sign(Heartbeat { roll_digest: self.digest, report: Vec::new() }).signature();
-        self.insert(Reply { index: index as u16, report: Vec::new(), signature });
+        let signature = *key.sign(Heartbeat { roll_digest: self.digest, report: encode(report) }).signature();
+        self.insert(Reply { index: index as u16, report: encode(report), signature });
         true
     }
 

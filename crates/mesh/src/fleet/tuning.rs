@@ -38,3 +38,8 @@ pub const FREE_COPIES: usize = 3;
 /// Beyond that it gets so many bytes a second of each, and all neighbours together no more than the second figure.
 pub const REPEAT_BYTES_PER_S: f64 = 1024.0;
 pub const ALL_REPEAT_BYTES_PER_S: f64 = 16.0 * REPEAT_BYTES_PER_S;
+
+/// A neighbour that leaves a call unanswered for so long counts as down.
+pub const ANSWER_TIME: Duration = Duration::from_millis(1500);
+/// A node that tries its links for a roll call replies after this at the latest.
+pub const LINK_TEST_TIME_MAX: Duration = Duration::from_secs(4);

@@ -151,3 +151,20 @@ fn no_relays_key_can_forge_or_roll_back_anything() {
         assert_eq!(world.nodes[R0.index()].roll().unwrap().id(), id);
     }
 }
+
+#[test]
+fn each_honest_relay_of_a_siege_reports_just_the_links_that_answer() {
+    let mut world = siege();
+    world.corrupt.values_mut().for_each(|lie| *lie = Lie::Silence);
+    world.flaps = false;
+    world.call_roll(true);
+    world.run_until(30, all_are_present);
+    let neighbours = world.topology.neighbours();
+    for (node, report) in world.nodes[0].roll().unwrap().reports().filter_map(|(node, it)| Some((node, it?))) {
+        let (all, is_honest) = (&neighbours[node.index()], |peer: &&NodeId| !world.corrupt.contains_key(peer));
+        assert_eq!(
+            [report.links, report.links_up],
+            [all.len(), all.iter().filter(is_honest).count()].map(|it| it as u32)
+        );
+    }
+}

@@ -101,9 +101,14 @@ impl World {
         self.statement = statement;
         self.nodes[0].publish(self.log.clone());
         self.apply(NodeId::SENDER);
+        self.call_roll(false);
+    }
+
+    pub fn call_roll(&mut self, tests_links: bool) {
         let names = self.topology.nodes().map(|node| (node, self.key(node).public().signing)).collect();
         let key = self.key(NodeId::SENDER);
-        self.nodes[0].call_roll(&key, 1, names);
+        self.nodes[0].handle_timeout(self.now);
+        self.nodes[0].call_roll(&key, 1, names, tests_links);
     }
 
     pub fn restart_on_empty_disk(&mut self, node: NodeId) {

@@ -11,6 +11,7 @@ macro_rules! outln {
 mod access;
 mod admin;
 mod check;
+mod fleet;
 mod group;
 mod init;
 mod lines;
@@ -81,6 +82,8 @@ pub enum Command {
     ResetReader(readers::ResetReader),
     /// Say whether the stream is healthy, and if not, why
     Status(status::Status),
+    /// Call all nodes, and list each one's last contact, version, serial and links
+    Fleet(fleet::Fleet),
     /// Work with the receiver's signed receipts
     #[command(subcommand)]
     Receipt(Proof),
@@ -107,6 +110,7 @@ impl Command {
             Command::Rekey(rekey) => rekey.run(),
             Command::Member(member) => member.run(),
             Command::Publish(publish) => publish.run(),
+            Command::Fleet(fleet) => fleet.run(),
             Command::Group(group) => group.run(),
             Command::Install(install) => install.run(),
             Command::Check(check) => check.run(),

@@ -103,6 +103,9 @@ impl admin::Status {
             let more = if paths.count == paths.count_max { " or more" } else { "" };
             format!("{}{more} with no relay in common lately worked", paths.count)
         });
-        [("relays", relays), ("paths", paths)].into_iter().chain(lanes).chain(none).collect()
+        let (answering, silent) = (self.summary.fleet.answering, self.summary.fleet.silent);
+        let fleet =
+            (answering + silent > 0).then(|| ("fleet", format!("{answering} nodes answer, {silent} are silent")));
+        [("relays", relays), ("paths", paths)].into_iter().chain(fleet).chain(lanes).chain(none).collect()
     }
 }

@@ -5,6 +5,7 @@ mod anchor;
 mod bad_input;
 mod clients;
 mod crowds;
+mod fleet;
 mod frames;
 mod greed;
 mod groups;

@@ -85,6 +85,7 @@ function drawFigures({ status, history, survey, layout, dossier, chosen }) {
   // A sender that follows, or has been fenced, knows nothing of the mesh.
   const mesh = survey ?? { relays: [], lanes: [] };
   drawMesh(mesh, layout ?? { relays: 0, places: {}, labels: {} }, chosen, status.disjoint_paths);
+  if (status.fleet.silent) $("#routes").append(` · ${count(status.fleet.silent)} silent`);
   if (!survey) $("#routes").textContent = status.group ? "Only the leader uses the mesh" : "This sender is not in the mesh";
   if (chosen) drawRelay(chosen, dossier, nowS);
   else drawSuspects(mesh, layout?.labels ?? {});

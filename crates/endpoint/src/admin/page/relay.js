@@ -36,7 +36,7 @@ export function drawRelay(name, dossier, nowS) {
     html("h3", {}, label?.name ?? name, dossier.standing ? badge(dossier.standing) : "", closer()),
     ...(label ? [hint([dossier.relay, label.region, label.provider].filter(Boolean).join(" · "))] : []),
     html("p", {}, dossier.reason),
-    html("table", {}, ...(dossier.standing ? counts(dossier) : [])),
+    html("table", {}, ...(dossier.standing ? counts(dossier) : []), ...contact(dossier, nowS)),
     ...dossier.offences.map((offence) => describe(offence, nowS)),
     ...(earlier ? [hint(`And ${plural(earlier, "earlier exclusion")}.`)] : []),
   ]);
@@ -45,6 +45,14 @@ export function drawRelay(name, dossier, nowS) {
 function counts(dossier) {
   const rows = Object.entries(COUNTS).map(([field, label]) => row("td", label, count(dossier[field])));
   return [...rows, row("td", "Strikes, which fade", dossier.strikes.toFixed(1))];
+}
+
+function contact({ last_contact_unix_ms: heardMs, silent, own_word: word }, nowS) {
+  const age = heardMs ? `${span(1000 * Math.max(1, Math.round(nowS - heardMs / 1000)))} ago` : "none yet";
+  const last = row("td", "Last roll call answered", silent ? `${age}, silent` : age);
+  if (!word) return [last];
+  const words = { Version: word.version.join("."), Serial: word.serial, "Links up": `${word.links_up} of ${word.links}` };
+  return [last, ...Object.entries(words).map(([what, value]) => row("td", `${what}, by its own word`, value))];
 }
 
 function describe({ relay, since, until, evidence, words }, nowS) {

@@ -1,0 +1,121 @@
+//! What each node has last said of itself. The leading sender calls the roll now and then, and every endpoint listens.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use itertools::Itertools;
+use scree_base::{Charter, Label, Labels, NodeId};
+use scree_mesh::fleet::tuning::ROLL_NAMES_MAX;
+use scree_mesh::fleet::{Report, RollId};
+use serde::{Deserialize, Serialize};
+
+use crate::reload::Handle;
+use crate::roll_call::{self, Name, ROLL_TIME, unix_ms};
+
+/// Between routine roll calls. Every relay checks every reply, so the gap grows with the names.
+const GAP_MIN: Duration = Duration::from_secs(30);
+const GAP_PER_NAME: Duration = Duration::from_millis(500);
+
+/// Its methods block.
+pub struct Census {
+    reloader: Handle,
+    contacts: BTreeMap<NodeId, Contact>,
+    uncalled: Vec<Name>,
+    /// An operator waits for those.
+    is_urgent: bool,
+    /// The latest roll call of any endpoint, and when it came: by this process's clock, and in Unix milliseconds.
+    latest: (RollId, Instant, u64),
+}
+
+/// Whoever has a node's key can say this in its name, so nothing but displays may depend on it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Contact {
+    /// When the last roll call that it has answered was made, so holding back a reply cannot freshen it.
+    pub last_contact_unix_ms: Option<u64>,
+    /// It has missed a later one.
+    pub silent: bool,
+    pub own_word: Option<Report>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Row {
+    pub node: NodeId,
+    pub label: Option<Label>,
+    #[serde(flatten)]
+    pub contact: Contact,
+}
+
+/// Of the nodes that have been called.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Turnout {
+    pub answering: usize,
+    pub silent: usize,
+}
+
+impl Census {
+    pub fn new(reloader: Handle) -> Census {
+        let latest = (RollId::default(), Instant::now(), 0);
+        Census { reloader, contacts: BTreeMap::new(), uncalled: Vec::new(), is_urgent: false, latest }
+    }
+
+    /// Call it about once a second.
+    pub fn tick(&mut self, charter: &Charter, calls_by_routine: bool) -> Result<Turnout> {
+        self.gather()?;
+        let gap = GAP_MIN.max(GAP_PER_NAME * charter.certificates.len().min(ROLL_NAMES_MAX) as u32);
+        let age = self.latest.1.elapsed();
+        if self.is_urgent && age > ROLL_TIME || calls_by_routine && age > gap {
+            self.call_next(charter)?;
+        }
+        let silent = self.contacts.values().filter(|contact| contact.silent).count();
+        Ok(Turnout { answering: self.contacts.len() - silent, silent })
+    }
+
+    /// Calls all nodes now. Returns the time, in Unix milliseconds.
+    pub fn call_all(&mut self, charter: &Charter) -> Result<u64> {
+        let now = unix_ms();
+        self.gather()?;
+        (self.uncalled, self.is_urgent) = (Vec::new(), true);
+        self.call_next(charter).map(|()| now)
+    }
+
+    pub fn contact(&self, node: NodeId) -> Contact {
+        self.contacts.get(&node).copied().unwrap_or_default()
+    }
+
+    pub fn rows(&self, charter: &Charter, labels: &Labels) -> Vec<Row> {
+        let nodes = roll_call::names(charter).into_iter().map(|(node, _)| node).dedup();
+        nodes.map(|node| Row { node, label: labels.0.get(&node).cloned(), contact: self.contact(node) }).collect()
+    }
+
+    fn call_next(&mut self, charter: &Charter) -> Result<()> {
+        if self.uncalled.is_empty() {
+            self.uncalled = roll_call::names(charter);
+            let kept = self.uncalled.iter().filter_map(|&(node, _)| Some((node, *self.contacts.get(&node)?)));
+            self.contacts = kept.collect();
+        }
+        let names = self.uncalled.drain(..self.uncalled.len().min(ROLL_NAMES_MAX)).collect();
+        self.is_urgent &= !self.uncalled.is_empty();
+        self.latest.1 = Instant::now();
+        roll_call::make(&self.reloader, names, true)
+    }
+
+    fn gather(&mut self) -> Result<()> {
+        let roll = self.reloader.call(|node| {
+            node.gossip.roll().map(|roll| (roll.id(), roll.call.round, roll.reports().into_group_map()))
+        })?;
+        let Some((id, round, reports)) = roll else { return Ok(()) };
+        if id != self.latest.0 {
+            self.latest = (id, Instant::now(), round.min(unix_ms()));
+        }
+        let last_contact_unix_ms = Some(self.latest.2);
+        for (node, reports) in BTreeMap::from_iter(reports) {
+            match reports.into_iter().flatten().next() {
+                None if self.latest.1.elapsed() < ROLL_TIME => {}
+                None => self.contacts.entry(node).or_default().silent = true,
+                own_word => _ = self.contacts.insert(node, Contact { last_contact_unix_ms, silent: false, own_word }),
+            }
+        }
+        Ok(())
+    }
+}
