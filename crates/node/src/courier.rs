@@ -15,6 +15,8 @@ use scree_mesh::fleet::tuning::CALLERS_MAX;
 use scree_mesh::fleet::{Action, Call, Gossip, MAGIC};
 use scree_net::Tcp;
 
+use crate::call_limit::CallLimit;
+
 const WAKER: Token = Token(0);
 const EVENTS_PER_WAIT_MAX: usize = 64;
 /// What one socket may bring before the others have had their turn.
@@ -48,6 +50,7 @@ pub struct Courier {
     listen: SocketAddr,
     /// With the bytes that the listener has read.
     arrivals: mpsc::Receiver<(std::net::TcpStream, Vec<u8>)>,
+    limit: CallLimit,
     sockets: BTreeMap<Call, Socket>,
     calls: BTreeMap<Token, Call>,
     /// Those that may have bytes to read, or room to write.
@@ -71,7 +74,20 @@ impl Courier {
         tcp.divert(MAGIC, move |stream, bytes| _ = arrived.try_send((stream, bytes)).map(|()| bell.wake()));
         let (sockets, calls, ready, silent_dials) = Default::default();
         let (events, route, next_token) = (Events::with_capacity(EVENTS_PER_WAIT_MAX), Box::new(route), WAKER);
-        Ok(Courier { poll, events, waker, route, listen, arrivals, sockets, calls, ready, next_token, silent_dials })
+        Ok(Courier {
+            poll,
+            events,
+            waker,
+            route,
+            listen,
+            arrivals,
+            limit: CallLimit::new(),
+            sockets,
+            calls,
+            ready,
+            next_token,
+            silent_dials,
+        })
     }
 
     pub(crate) fn waker(&self) -> Arc<Waker> {
@@ -88,9 +104,10 @@ impl Courier {
         self.ready.extend(self.events.iter().filter_map(|event| self.calls.get(&event.token())));
     }
 
-    pub(crate) fn receive(&mut self, now: Instant, gossip: &mut Gossip) {
+    pub(crate) fn receive(&mut self, now: Instant, gossip: &mut Gossip, addresses: &BTreeMap<NodeId, SocketAddr>) {
         for (stream, bytes) in Vec::from_iter(self.arrivals.try_iter().take(CALLERS_MAX)) {
-            let Some(source) = stream.peer_addr().ok().filter(|_| self.route.takes_calls()) else { continue };
+            let is_taken = |at: &SocketAddr| self.route.takes_calls() && self.limit.allow(now, at.ip(), addresses);
+            let Some(source) = stream.peer_addr().ok().filter(is_taken) else { continue };
             let call = gossip.handle_accepted(now, source.ip());
             let opened = self.open(call, stream);
             self.check(now, gossip, call, opened);

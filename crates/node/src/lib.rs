@@ -2,6 +2,7 @@
 #![forbid(unsafe_code)]
 
 pub mod address;
+mod call_limit;
 pub mod census;
 pub mod charter_file;
 pub mod config;

@@ -97,7 +97,7 @@ impl Reloader {
         let (clock, mut warn_at, mut retry_at) = (Clock::start(), Instant::START, Instant::START);
         loop {
             let now = clock.now();
-            courier.receive(now, &mut self.gossip);
+            courier.receive(now, &mut self.gossip, &self.addresses);
             self.follow_log();
             self.gossip.handle_timeout(now);
             called.try_iter().for_each(|call| call(&mut self));
