@@ -39,6 +39,8 @@ pub struct Progress {
     /// Members of an end whose places this change gives to other machines, which may not be running yet. None of an
     /// end that has to hear of a withdrawal at the other.
     pub replaced: Vec<NodeId>,
+    /// The log withdraws the key of this very endpoint, so nobody heeds its roll calls.
+    pub is_shut_out: bool,
 }
 
 impl Publisher {
@@ -99,6 +101,7 @@ impl Publisher {
             lagging: nodes.into_iter().filter(|&node| !is_present(node)).collect(),
             lacking_next_key: lacking.map(|(node, _)| node).collect(),
             replaced: self.replaced.clone(),
+            is_shut_out: self.reloader.call(|node| !node.charter.accepts(node.charter.node, &node.key.public()))?,
         })
     }
 

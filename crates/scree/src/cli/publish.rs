@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
-use scree_base::Labels;
+use scree_base::{Labels, NodeId};
 use scree_node::input;
 use scree_node::publisher::Progress;
 
@@ -34,10 +34,21 @@ pub struct Publish {
 impl Publish {
     pub fn run(self) -> Result<()> {
         let file = input::MEMBERSHIP.read(&self.file)?;
-        let Answer { admin, status, .. } = self.admins.ask()?.remove(0);
-        let (node, path) = (status.summary.node, if self.force { "/membership?force" } else { "/membership" });
-        let answer = admin.exchange(path, Some(&file));
-        let mut progress = answer.with_context(|| format!("the {node} has not taken {}", self.file.display()))?;
+        let (path, mut replaced) = (if self.force { "/membership?force" } else { "/membership" }, Vec::new());
+        for Answer { admin, status, .. } in self.admins.ask()? {
+            let (node, answer) = (status.summary.node, admin.exchange::<Progress>(path, Some(&file)));
+            let progress = answer.with_context(|| format!("the {node} has not taken {}", self.file.display()))?;
+            // The next member may have had the change from the mesh by now, and then does not know who is new.
+            replaced.extend(&progress.replaced);
+            if !progress.is_shut_out {
+                return self.follow(node, &admin, progress, replaced);
+            }
+            outln!("the {node} has taken the change and passes it on, and has lost its own key by it")?;
+        }
+        bail!("only an endpoint that keeps its key can ask who has the change: publish it at one of those too")
+    }
+
+    fn follow(&self, node: NodeId, admin: &Admin, mut progress: Progress, replaced: Vec<NodeId>) -> Result<()> {
         let (start, mut shown) = (Instant::now(), None);
         loop {
             let Progress { serial, nodes, lagging, lacking_next_key, .. } = &progress;
@@ -46,7 +57,7 @@ impl Publish {
                 outln!("{seconds:4.1} s: {count} of {nodes} nodes have confirmed serial {serial}")?;
             }
             if lagging.is_empty() && lacking_next_key.is_empty() || start.elapsed().as_secs() >= self.wait {
-                return judge(&progress, &admin);
+                return judge(&Progress { replaced, ..progress }, admin);
             }
             std::thread::sleep(LOOK_GAP);
             let answer = admin.exchange("/membership/progress", None);

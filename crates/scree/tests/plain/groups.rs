@@ -241,13 +241,28 @@ fn a_member_is_replaced_under_load_and_its_successor_serves_the_whole_stream() {
 }
 
 #[test]
-fn a_published_replacement_reaches_followers_too_and_does_not_wait_for_the_successor() {
+fn a_change_that_replaces_the_leader_at_which_it_is_published_is_confirmed_through_another_member() {
+    let mesh = groups_with_an_office();
+    let [leader, ..] = mesh.await_whole(SENDERS);
+    mesh.succeed(&format!("member --dir office replace {leader} --key {}", mesh.make_key("new")), "");
+    let said = mesh.succeed(&format!("publish office/membership --force --wait 15 {}", mesh.at(&SENDERS)), "");
+    assert!(said.contains("9 of 10 nodes") && said.ends_with(&format!("not confirmed: {leader}\n")), "{said}");
+    mesh.fail(&format!("publish office/membership {}", mesh.at(&[leader])), "", "an endpoint that keeps its key");
+}
+
+fn groups_with_an_office() -> Mesh {
     let mut mesh = Mesh::init_with_members(3);
     fs::create_dir(mesh.path("office")).unwrap();
     for name in ["root.key", "roster.json", "history"].into_iter().chain(SENDERS).chain(RECEIVERS) {
         mesh.copy_folder(&mesh.path(name), &mesh.path("office"));
     }
     RELAYS.into_iter().chain(SENDERS).chain(RECEIVERS).for_each(|node| mesh.start(node));
+    mesh
+}
+
+#[test]
+fn a_published_replacement_reaches_followers_too_and_does_not_wait_for_the_successor() {
+    let mut mesh = groups_with_an_office();
     let load = Load::start(&mesh, "");
     let [lost, emptied, _] = mesh.await_whole(RECEIVERS);
     mesh.kill(lost);
