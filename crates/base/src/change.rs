@@ -1,7 +1,7 @@
 //! What one issue of charters has changed, in a form from which every node can work out its own.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, Read, Write};
+use std::io::{self, BufRead, Write};
 use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{Certificate, Charter, Edition, Labels, NodeId, Signed, Topology};
 
 /// It states values and not differences, so applying it to a charter that already has a part of it does no harm.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct Change {
     pub edition: Edition,
     pub relays: u32,
@@ -22,7 +22,7 @@ pub struct Change {
     /// The signed roster of each end that is a group, encoded.
     pub groups: BTreeMap<NodeId, Vec<u8>>,
     /// Those that are new. Without any, the change ends before them.
-    #[borsh(serialize_with = "write_labels", deserialize_with = "read_labels")]
+    #[borsh(serialize_with = "write_labels")]
     pub labels: Labels,
 }
 
@@ -35,6 +35,19 @@ pub struct Enrolment {
 }
 
 impl Change {
+    /// Leaves out what it says of the nodes that are not `wanted`. What follows the known fields is for later versions.
+    pub(crate) fn read(reader: &mut impl BufRead, wanted: &impl Fn(NodeId) -> bool) -> io::Result<Change> {
+        Ok(Change {
+            edition: Edition::deserialize_reader(reader)?,
+            relays: u32::deserialize_reader(reader)?,
+            members: read_map(reader, wanted)?,
+            links: read_map(reader, wanted)?,
+            successors: Vec::deserialize_reader(reader)?,
+            groups: read_map(reader, wanted)?,
+            labels: if reader.fill_buf()?.is_empty() { Labels::default() } else { Labels(read_map(reader, wanted)?) },
+        })
+    }
+
     /// Leaves out what `earlier` has said. Both must state the whole mesh.
     pub fn since(mut self, earlier: &Change) -> Change {
         self.links.retain(|node, links| earlier.links.get(node) != Some(links));
@@ -88,11 +101,10 @@ fn write_labels(labels: &Labels, writer: &mut impl Write) -> io::Result<()> {
     if labels.is_empty() { Ok(()) } else { labels.serialize(writer) }
 }
 
-fn read_labels(reader: &mut impl Read) -> io::Result<Labels> {
-    let mut first = [0];
-    if reader.read(&mut first)? == 0 {
-        Ok(Labels::default())
-    } else {
-        Labels::deserialize_reader(&mut first.chain(reader))
-    }
+fn read_map<T: BorshDeserialize>(
+    reader: &mut impl BufRead,
+    wanted: impl Fn(NodeId) -> bool,
+) -> io::Result<BTreeMap<NodeId, T>> {
+    let entries = (0..u32::deserialize_reader(reader)?).map(|_| <(NodeId, T)>::deserialize_reader(reader));
+    entries.filter(|entry| entry.as_ref().map_or(true, |&(node, _)| wanted(node))).collect()
 }

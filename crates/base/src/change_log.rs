@@ -1,12 +1,19 @@
 //! The membership log: [`Change`]s, cut into blocks that the root signs. Anybody can carry it.
 
+use std::collections::{BTreeSet, VecDeque};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BadSignature, Change, Charter, PublicKey, SecretKey, Signable, Signed, Verified, encode};
+use crate::{
+    BadSignature, Change, Charter, NodeId, PublicKey, SecretKey, Shelf, Shelved, Signable, Signed, Verified, decode,
+    encode,
+};
 
 const FILE_MAGIC: &[u8] = b"scree membership 1\n";
+/// So much of a log stays in memory even if it has a shelf.
+const HELD_BYTES_MAX: usize = 1 << 20;
 
 /// Small, so that a node holds little of a stranger's before it can check a signature.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,11 +44,20 @@ pub struct Position {
 }
 
 /// It only goes forward: by its next block, or by the first of a volume that is newer than all that it has.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default)]
 pub struct ChangeLog {
-    blocks: Vec<Arc<Signed<Block>>>,
-    digest: [u8; 32],
+    blocks: Vec<Entry>,
     bytes: usize,
+    shelf: Option<Arc<dyn Shelf>>,
+}
+
+/// A signed block that has been checked.
+#[derive(Clone, Debug)]
+struct Entry {
+    position: Position,
+    ends_change: bool,
+    digest: [u8; 32],
+    encoded: Arc<dyn Shelved>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -57,21 +73,41 @@ pub enum BadLog {
 }
 
 impl ChangeLog {
+    /// An empty log whose blocks go to the shelf once it is long.
+    pub fn on_shelf(shelf: Arc<dyn Shelf>) -> ChangeLog {
+        ChangeLog { shelf: Some(shelf), ..ChangeLog::default() }
+    }
+
     pub fn from_file(file: &[u8], root: &PublicKey) -> Result<ChangeLog, BadLog> {
-        let (mut log, mut rest) = (ChangeLog::default(), file.strip_prefix(FILE_MAGIC).ok_or(BadLog::Malformed)?);
-        while !rest.is_empty() {
-            let block = Signed::<Block>::deserialize(&mut rest).map_err(|_| BadLog::Malformed)?;
-            let is_in_place = block.unverified().position.blocks as usize == log.blocks.len() + 1;
-            if !is_in_place || !log.accept(block, root).map_err(|_| BadLog::Forged)? {
+        ChangeLog::default().read_file(file, root)
+    }
+
+    /// Fills an empty log.
+    pub fn read_file(mut self, mut file: impl BufRead, root: &PublicKey) -> Result<ChangeLog, BadLog> {
+        if !<[u8; FILE_MAGIC.len()]>::deserialize_reader(&mut file).is_ok_and(|magic| magic == FILE_MAGIC) {
+            return Err(BadLog::Malformed);
+        }
+        while !file.fill_buf().is_ok_and(<[u8]>::is_empty) {
+            let block = Signed::<Block>::deserialize_reader(&mut file).map_err(|_| BadLog::Malformed)?;
+            let is_in_place = block.unverified().position.blocks as usize == self.blocks.len() + 1;
+            if !is_in_place || !self.accept(block, root).map_err(|_| BadLog::Forged)? {
                 return Err(BadLog::Malformed);
             }
         }
-        if log.whole_blocks().len() == log.blocks.len() { Ok(log) } else { Err(BadLog::Malformed) }
+        if self.whole_blocks().len() == self.blocks.len() { Ok(self) } else { Err(BadLog::Malformed) }
+    }
+
+    /// For a log that has no shelf.
+    pub fn to_file(&self) -> Vec<u8> {
+        let mut file = Vec::new();
+        self.write_file(&mut file).expect("it is all in memory");
+        file
     }
 
     /// Leaves out a change that has not come whole.
-    pub fn to_file(&self) -> Vec<u8> {
-        FILE_MAGIC.iter().copied().chain(self.whole_blocks().iter().flat_map(|block| encode(&**block))).collect()
+    pub fn write_file(&self, file: &mut dyn Write) -> io::Result<()> {
+        file.write_all(FILE_MAGIC)?;
+        self.whole_blocks().iter().try_for_each(|entry| file.write_all(&encode(&entry.block()?)))
     }
 
     pub fn sign(&mut self, change: &Change, root: &SecretKey) {
@@ -80,7 +116,7 @@ impl ChangeLog {
         let mut pieces = bytes.chunks(Block::BYTES_MAX).peekable();
         while let Some(piece) = pieces.next() {
             let position = Position { volume, serial, blocks: self.position().blocks + 1 };
-            let (previous_digest, ends_change) = (self.digest, pieces.peek().is_none());
+            let (previous_digest, ends_change) = (self.digest(), pieces.peek().is_none());
             self.push(root.sign(Block { position, previous_digest, ends_change, bytes: piece.to_vec() }));
         }
     }
@@ -90,12 +126,12 @@ impl ChangeLog {
         let block = signed.unverified();
         let begins_volume = block.position.blocks == 1;
         let is_newer = block.position.volume > self.position().serial;
-        if !(if begins_volume { is_newer } else { block.previous_digest == self.digest }) {
+        if !(if begins_volume { is_newer } else { block.previous_digest == self.digest() }) {
             return Ok(false);
         }
         signed.clone().verify(root)?;
         if begins_volume {
-            *self = ChangeLog::default();
+            (self.blocks, self.bytes) = (Vec::new(), 0);
         }
         self.push(signed);
         Ok(true)
@@ -104,9 +140,9 @@ impl ChangeLog {
     /// Whether a node that has this log would take all of `next`.
     pub fn check_succession(&self, next: &ChangeLog) -> Result<(), BadLog> {
         let (own, serial) = (self.position(), self.serial());
-        if next.position().volume > own.serial || next.blocks.starts_with(&self.blocks) {
+        if next.position().volume > own.serial || next.starts_with(self) {
             Ok(())
-        } else if next.serial() < own.volume || self.blocks.starts_with(&next.blocks) {
+        } else if next.serial() < own.volume || self.starts_with(next) {
             Err(BadLog::Old(serial))
         } else {
             Err(BadLog::Forked(serial))
@@ -114,56 +150,108 @@ impl ChangeLog {
     }
 
     /// Those that a log at `position` would take.
-    pub fn blocks_after(&self, position: Position) -> impl Iterator<Item = &Signed<Block>> {
+    pub fn blocks_after(&self, position: Position) -> impl Iterator<Item = Signed<Block>> {
         let first = match self.position().volume {
             volume if volume == position.volume => position.blocks as usize,
             volume if volume > position.serial => 0,
             _ => self.blocks.len(),
         };
-        self.blocks.iter().skip(first).map(|block| &**block)
+        self.blocks.iter().skip(first).map_while(|entry| entry.block().ok())
     }
 
     pub fn position(&self) -> Position {
-        self.blocks.last().map(|block| block.unverified().position).unwrap_or_default()
+        self.blocks.last().map(|entry| entry.position).unwrap_or_default()
     }
 
     /// Of its last whole change, or 0.
     pub fn serial(&self) -> u64 {
-        self.whole_blocks().last().map_or(0, |block| block.unverified().position.serial)
+        self.whole_blocks().last().map_or(0, |entry| entry.position.serial)
     }
 
     /// It covers all blocks.
     pub fn digest(&self) -> [u8; 32] {
-        self.digest
+        self.blocks.last().map(|entry| entry.digest).unwrap_or_default()
     }
 
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
-    /// What follows the known fields of a change is for later versions.
     pub fn changes(&self) -> impl Iterator<Item = Change> {
-        self.whole_blocks().split_inclusive(|block| block.unverified().ends_change).map_while(|blocks| {
-            let pieces: Vec<_> = blocks.iter().map(|block| &block.unverified().bytes[..]).collect();
-            Change::deserialize(&mut &pieces.concat()[..]).ok()
-        })
+        self.changes_after(0, |_| true).map_while(Result::ok)
     }
 
-    /// Brings a charter up to date. This log must have been checked against the charter's own root key.
+    /// Brings a charter up to date, unless the shelf fails. This log must have been checked against the charter's own
+    /// root key.
     pub fn amend(&self, charter: Verified<Charter>) -> Verified<Charter> {
-        match self.changes().filter(|change| change.edition.serial > charter.edition.serial).reduce(Change::then) {
+        let sum = |wanted: &dyn Fn(NodeId) -> bool| {
+            self.changes_after(charter.edition.serial, wanted).reduce(|sum, next| Ok(sum?.then(next?)))?.ok()
+        };
+        // A relay first finds out who its neighbours are, so as to hold nothing of the rest of the mesh.
+        let of_relay = |own| {
+            let links = sum(&|node| node == own)?.links.remove(&own);
+            let links = BTreeSet::from_iter(links.as_deref().unwrap_or(charter.links()));
+            sum(&|node| node == own || !node.is_relay() || links.contains(&node))
+        };
+        match if charter.node.is_relay() { of_relay(charter.node) } else { sum(&|_| true) } {
             Some(change) => charter.derive(|old| change.apply(old)),
             None => charter,
         }
     }
 
-    fn whole_blocks(&self) -> &[Arc<Signed<Block>>] {
-        &self.blocks[..self.blocks.iter().rposition(|block| block.unverified().ends_change).map_or(0, |last| last + 1)]
+    fn changes_after(&self, serial: u64, wanted: impl Fn(NodeId) -> bool) -> impl Iterator<Item = io::Result<Change>> {
+        let changes = self.whole_blocks().split_inclusive(|entry| entry.ends_change);
+        changes
+            .filter(move |entries| entries[0].position.serial > serial)
+            .map(move |entries| Change::read(&mut BufReader::new(Pieces { entries, piece: VecDeque::new() }), &wanted))
+    }
+
+    fn starts_with(&self, other: &ChangeLog) -> bool {
+        let last = other.blocks.len().checked_sub(1);
+        last.is_none_or(|last| self.blocks.get(last).is_some_and(|entry| entry.digest == other.digest()))
+    }
+
+    fn whole_blocks(&self) -> &[Entry] {
+        &self.blocks[..self.blocks.iter().rposition(|entry| entry.ends_change).map_or(0, |last| last + 1)]
     }
 
     fn push(&mut self, block: Signed<Block>) {
-        let bytes = encode(&block);
-        (self.digest, self.bytes) = (blake3::hash(&bytes).into(), self.bytes + bytes.len());
-        self.blocks.push(block.into());
+        let (bytes, &Block { position, ends_change, .. }) = (encode(&block), block.unverified());
+        self.bytes += bytes.len();
+        let shelved = self.shelf.as_ref().filter(|_| self.bytes > HELD_BYTES_MAX).and_then(|shelf| shelf.put(&bytes));
+        let digest = blake3::hash(&bytes).into();
+        self.blocks.push(Entry { position, ends_change, digest, encoded: shelved.unwrap_or_else(|| Arc::new(bytes)) });
+    }
+}
+
+impl PartialEq for ChangeLog {
+    fn eq(&self, other: &ChangeLog) -> bool {
+        self.digest() == other.digest()
+    }
+}
+
+impl Entry {
+    fn block(&self) -> io::Result<Signed<Block>> {
+        let bytes = self.encoded.read().filter(|bytes| blake3::hash(bytes) == self.digest);
+        bytes
+            .and_then(|bytes| decode(&bytes).ok())
+            .ok_or_else(|| io::Error::other("the disk has lost one of its blocks"))
+    }
+}
+
+/// The bytes of one change, a block at a time.
+struct Pieces<'a> {
+    entries: &'a [Entry],
+    piece: VecDeque<u8>,
+}
+
+impl Read for Pieces<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while self.piece.is_empty()
+            && let Some(entry) = self.entries.split_off_first()
+        {
+            self.piece.extend(&entry.block()?.unverified().bytes);
+        }
+        self.piece.read(buffer)
     }
 }

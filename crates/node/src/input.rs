@@ -1,7 +1,7 @@
 //! Reads the files that people hand to Scree. A file may be a link or a pipe, and text may come from any editor.
 
 use std::fs::File;
-use std::io::Read;
+use std::io::{BufRead, BufReader, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -47,6 +47,16 @@ impl Kind {
             Ok(bytes)
         };
         read().with_context(|| self.failure(path))
+    }
+
+    /// For a file that is not to be held in memory. What is beyond the largest size is left out.
+    pub fn open(self, path: &Path) -> Result<impl BufRead + use<>> {
+        let open = || {
+            let mut file = BufReader::new(File::open(path)?.take(self.bytes_max()));
+            ensure!(!file.fill_buf()?.is_empty(), "it is empty");
+            Ok(file)
+        };
+        open().with_context(|| self.failure(path))
     }
 
     /// UTF-8, or what a byte order mark names. The mark is no part of the text.

@@ -7,6 +7,7 @@ pub mod census;
 pub mod charter_file;
 pub mod config;
 pub mod courier;
+mod disk_shelf;
 pub mod expiry;
 pub mod folder;
 pub mod input;

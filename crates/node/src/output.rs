@@ -13,8 +13,12 @@ pub fn create_folder(path: &Path) -> Result<()> {
 }
 
 pub fn write_public(path: &Path, bytes: &[u8]) -> Result<()> {
+    write_public_with(path, |file| file.write_all(bytes))
+}
+
+fn write_public_with(path: &Path, write: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> Result<()> {
     let file = File::options().write(true).create(true).truncate(true).mode(0o644).open(path);
-    file.and_then(|mut file| file.write_all(bytes)).with_context(|| format!("cannot write {}", path.display()))
+    file.and_then(|mut file| write(&mut file)).with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Never overwrites a key, and leaves no part of one.
@@ -40,8 +44,12 @@ pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
 
 /// Makes or replaces a public file in one step, also across a crash.
 pub fn put(path: &Path, bytes: &[u8]) -> Result<()> {
+    put_with(path, |file| file.write_all(bytes))
+}
+
+pub fn put_with(path: &Path, write: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> Result<()> {
     let draft = Draft { path: path.with_added_extension("new"), target: path.into() };
-    write_public(&draft.path, bytes)?;
+    write_public_with(&draft.path, write)?;
     sync(&draft.path)?;
     draft.commit()
 }

@@ -1,10 +1,13 @@
 //! A node's copies of the membership log.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use scree_base::{ChangeLog, Charter, PublicKey, Verified, decode};
 
+use crate::disk_shelf::DiskShelf;
 use crate::membership::serials;
 use crate::{Config, charter_file, input, output};
 
@@ -12,21 +15,35 @@ use crate::{Config, charter_file, input, output};
 const FOLDER: &str = "published";
 
 pub fn read(path: &Path, root: &PublicKey) -> Result<ChangeLog> {
-    let file = input::MEMBERSHIP.read(path)?;
-    ChangeLog::from_file(&file, root).with_context(|| format!("cannot use {} ({})", path.display(), input::BINARY))
+    ChangeLog::from_file(&input::MEMBERSHIP.read(path)?, root).with_context(|| refusal(path))
 }
 
 /// An empty log if there is no such file.
 pub(crate) fn read_if_there(path: &Path, root: &PublicKey) -> Result<ChangeLog> {
+    fill_if_there(ChangeLog::default(), path, root)
+}
+
+fn fill_if_there(empty: ChangeLog, path: &Path, root: &PublicKey) -> Result<ChangeLog> {
     let is_there = path.try_exists().with_context(|| format!("cannot look for {}", path.display()))?;
-    if is_there { read(path, root) } else { Ok(ChangeLog::default()) }
+    if is_there {
+        empty.read_file(input::MEMBERSHIP.open(path)?, root).with_context(|| refusal(path))
+    } else {
+        Ok(empty)
+    }
+}
+
+fn refusal(path: &Path) -> String {
+    format!("cannot use {} ({})", path.display(), input::BINARY)
 }
 
 /// The newest copy. A relay can do without, but an endpoint would believe in keys that have been withdrawn.
 pub fn load(config: &Config, charter: &Verified<Charter>) -> Result<ChangeLog> {
-    let (mut newest, mut failure) = (ChangeLog::default(), None);
+    // An endpoint holds the whole mesh anyway.
+    let shelf = config.node.is_relay().then(|| DiskShelf::new(serials::relay_folder(config)));
+    let empty = shelf.map(|shelf| ChangeLog::on_shelf(Arc::new(shelf))).unwrap_or_default();
+    let (mut newest, mut failure) = (empty.clone(), None);
     for path in paths(config, charter) {
-        match read_if_there(&path, charter.signer()) {
+        match fill_if_there(empty.clone(), &path, charter.signer()) {
             Ok(log) => newest = std::cmp::max_by_key(newest, log, ChangeLog::serial),
             Err(error) => failure = Some(error),
         }
@@ -71,15 +88,17 @@ pub(crate) fn read_group(config: &Config, root: &PublicKey) -> Result<Verified<s
 
 /// Writes the copies that differ, and gives the outcome for each.
 pub(crate) fn store(config: &Config, charter: &Verified<Charter>, log: &ChangeLog) -> Vec<Result<()>> {
-    let file = log.to_file();
     let store = |path: &PathBuf| {
-        if std::fs::read(path).is_ok_and(|stored| stored == file) {
+        let (mut own, mut stored) = (blake3::Hasher::new(), blake3::Hasher::new());
+        log.write_file(&mut own)?;
+        if File::open(path).and_then(|file| stored.update_reader(file)).is_ok_and(|it| it.finalize() == own.finalize())
+        {
             return Ok(());
         }
         if path.with_file_name("").ends_with(FOLDER) {
             output::create_folder(&path.with_file_name(""))?;
         }
-        output::put(path, &file)
+        output::put_with(path, |file| log.write_file(file))
     };
     paths(config, charter).iter().map(store).collect()
 }
@@ -105,4 +124,40 @@ fn paths(config: &Config, charter: &Verified<Charter>) -> Vec<PathBuf> {
 
 fn name(charter: &Verified<Charter>) -> String {
     format!("membership-{}-{}", charter.signer(), charter.node)
+}
+
+#[cfg(test)]
+mod tests {
+    use scree_base::{Authority, Edition, NodeId, Position, SecretKey, Topology};
+
+    use super::*;
+
+    #[test]
+    fn a_relay_takes_stores_loads_applies_and_serves_a_log_of_14_mb_in_4() {
+        let (root, relay) = (SecretKey::from_seed([9; 32]), NodeId::relay(0));
+        let authority = |serial, peer| {
+            let topology = Topology { relays: 2, links: vec![(NodeId::SENDER, relay), (relay, peer)] };
+            let authority = Authority::new(root.clone(), topology, |_| root.public()).unwrap();
+            let addresses = (1..=4).map(|port| ([192, 0, 2, 1], port).into()).collect();
+            authority.with_addresses(addresses).with_edition(Edition { serial, expires_unix_s: 0 })
+        };
+        let (mut change, mut whole) = (authority(2, NodeId::relay(1)).statement(), ChangeLog::default());
+        let stranger = change.members[&relay].clone();
+        change.members.extend((2..100_000).map(|number| (NodeId::relay(number), stranger.clone())));
+        whole.sign(&change, &root);
+        let charter = authority(1, NodeId::RECEIVER).charter(relay).verify(&root.public().signing).unwrap();
+        let (dir, listen) = (tempfile::tempdir().unwrap(), stranger.address);
+        let config = Config { path: dir.path().join("config.toml"), ..Config::new(relay, listen, None) };
+
+        let heap = allocation_counter::measure(|| {
+            let mut log = load(&config, &charter).unwrap();
+            assert!(whole.blocks_after(Position::default()).all(|it| log.accept(it, charter.signer()) == Ok(true)));
+            store(&config, &charter, &{ log }).into_iter().for_each(Result::unwrap);
+            let log = load(&config, &charter).unwrap();
+            assert_eq!(*log.amend(charter.clone()), *authority(2, NodeId::relay(1)).charter(relay).unverified());
+            assert!(log.blocks_after(Position::default()).eq(whole.blocks_after(Position::default())));
+        });
+        println!("{} of {} bytes", heap.bytes_max, whole.bytes());
+        assert!(heap.bytes_max < 4_000_000 && whole.bytes() > 14_000_000);
+    }
 }

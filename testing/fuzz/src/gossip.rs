@@ -38,7 +38,7 @@ static STOCK: LazyLock<Stock> = LazyLock::new(|| {
         let (mut log, change) =
             if serial == 4 { (logs[0].clone(), change) } else { (earlier.clone(), change.since(&whole)) };
         log.sign(&change, &root);
-        messages.extend(log.blocks_after(earlier.position()).cloned().map(Message::Block));
+        messages.extend(log.blocks_after(earlier.position()).map(Message::Block));
         let names = [NEIGHBOURS[1], RELAY].map(|node| (node, key(node).public().signing)).into();
         let call = RollCall {
             origin: NodeId::SENDER,
@@ -130,7 +130,7 @@ pub fn calls(input: &[u8]) {
         bench.settle();
     }
     let newest = &STOCK.logs[STOCK.logs.len() - 1];
-    let blocks = newest.blocks_after(bench.position).flat_map(|block| Message::Block(block.clone()).encode());
+    let blocks = newest.blocks_after(bench.position).flat_map(|block| Message::Block(block).encode());
     bench.bring(&Vec::from_iter(blocks));
     assert_eq!(bench.gossip.log(), newest);
     bench.now += PATIENCE;
@@ -200,7 +200,7 @@ impl Bench {
         if self.position != earlier {
             assert!((self.position.serial, self.position.blocks) > (earlier.serial, earlier.blocks));
             let is_genuine = |block| STOCK.messages.contains(&Message::Block(block));
-            assert!(log.blocks_after(Position::default()).cloned().all(is_genuine));
+            assert!(log.blocks_after(Position::default()).all(is_genuine));
             self.gossip.reload(&log.amend(STOCK.charter.clone()), vec![key(RELAY)]);
         }
         if let Some(roll) = self.gossip.roll() {

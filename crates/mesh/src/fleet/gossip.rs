@@ -365,5 +365,5 @@ impl Gossip {
 /// What the `other` node would take: blocks, or with the same log what it lacks of the roll call.
 fn news(log: &ChangeLog, roll: &Option<Roll>, other: &Summary) -> impl Iterator<Item = Message> {
     let roll = roll.as_ref().filter(|_| other.log == log.position());
-    log.blocks_after(other.log).cloned().map(Message::Block).chain(roll.into_iter().flat_map(|it| it.news_for(other)))
+    log.blocks_after(other.log).map(Message::Block).chain(roll.into_iter().flat_map(|it| it.news_for(other)))
 }

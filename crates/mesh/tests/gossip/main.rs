@@ -128,7 +128,7 @@ fn no_relays_key_can_forge_or_roll_back_anything() {
     let mut world = World::new(row(2, 2));
     let stolen = world.key(NodeId::SENDER);
     world.rekey([NodeId::SENDER]);
-    let first = world.log.blocks_after(Position::default()).next().unwrap().clone();
+    let first = world.log.blocks_after(Position::default()).next().unwrap();
     world.corrupt.insert(NodeId::RECEIVER, Lie::Silence);
     world.rekey([R0]);
     world.run_until(30, all_are_present);
