@@ -5,9 +5,9 @@ mod world;
 use itertools::Itertools;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use scree_base::{NodeId, Position, Topology};
+use scree_base::{NodeId, Position, Topology, encode};
 use scree_mesh::fleet::tuning::{CALLERS_MAX, FREE_COPIES, REPEAT_BYTES_PER_S};
-use scree_mesh::fleet::{Action, Heartbeat, Message, Reply, RollCall, Summary};
+use scree_mesh::fleet::{Action, Heartbeat, Message, Reply, Report, RollCall, Summary};
 use world::{Lie, World};
 
 const LIES: [Lie; 3] = [Lie::Silence, Lie::HasNothing, Lie::Trickle];
@@ -167,4 +167,21 @@ fn each_honest_relay_of_a_siege_reports_just_the_links_that_answer() {
             [all.len(), all.iter().filter(is_honest).count()].map(|it| it as u32)
         );
     }
+}
+
+#[test]
+fn the_messages_and_reports_of_a_later_version_are_skipped_or_passed_on() {
+    let mut world = World::new(row(2, 2));
+    world.corrupt.insert(NodeId::RECEIVER, Lie::Silence);
+    world.call_roll(false);
+    world.run_until(30, all_are_present);
+    let (relay, known) = (NodeId::relay(1), Report { version: [9, 0, 0], serial: 1, links: 1, links_up: 1 });
+    let (roll, report) = (world.nodes[relay.index()].roll().unwrap(), encode(&(known, "a later field")));
+    let heartbeat = Heartbeat { roll_digest: roll.call.digest(), report: report.clone() };
+    let signature = *world.key(NodeId::RECEIVER).sign(heartbeat).signature();
+    let longer = encode(&(Message::Reply(roll.id(), Reply { index: 1, report, signature }), "another"));
+    let call = world.intrude(relay, &[]);
+    world.nodes[relay.index()].handle_bytes(world.now, call, &encode(&(vec![200u8; 50], longer)));
+    world.run(3);
+    assert!(world.nodes[0].roll().unwrap().reports().contains(&(NodeId::RECEIVER, Some(known))));
 }
