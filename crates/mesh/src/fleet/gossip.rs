@@ -308,6 +308,7 @@ impl Gossip {
         let neighbour = self.neighbours.get_mut(&peer).expect("only neighbours are due");
         let guess = neighbour.log.filter(|&log| neighbour.vain_calls > 0 && log != self.log.position());
         (neighbour.tries, neighbour.vain_calls) = (neighbour.tries - 1, neighbour.vain_calls.saturating_add(1));
+        neighbour.awaited_since.get_or_insert(now);
         self.paced_until = self.paced_until.max(now) + DIAL_GAP;
         let dial = Dial { reader: Reader::default(), began_at: now, deadline: now + PATIENCE, answer: None };
         self.dials.insert(peer, dial);
@@ -322,7 +323,7 @@ impl Gossip {
             return false;
         };
         has.replies = has.replies.iter().copied().take(ROLL_NAMES_MAX / 8).collect();
-        (neighbour.log, dial.deadline) = (Some(has.log), now + PATIENCE);
+        (neighbour.log, neighbour.awaited_since, dial.deadline) = (Some(has.log), None, now + PATIENCE);
         if news(&self.log, &self.roll, &has).next().is_none() {
             (neighbour.tries, neighbour.vain_calls) = (0, 0);
             return false;

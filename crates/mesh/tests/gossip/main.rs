@@ -170,6 +170,18 @@ fn each_honest_relay_of_a_siege_reports_just_the_links_that_answer() {
 }
 
 #[test]
+fn a_link_counts_as_down_from_the_first_roll_call_of_its_outage_to_the_last() {
+    let mut world = World::new(row(2, 2));
+    for (lie, links_up) in [(None, 2), (Some(Lie::Silence), 1), (None, 2)] {
+        world.corrupt = lie.into_iter().map(|lie| (NodeId::relay(1), lie)).collect();
+        world.call_roll(true);
+        world.run(60);
+        let report = world.nodes[0].roll().unwrap().reports().find_map(|(node, report)| report.filter(|_| node == R0));
+        assert_eq!(report.unwrap().links_up, links_up);
+    }
+}
+
+#[test]
 fn the_messages_and_reports_of_a_later_version_are_skipped_or_passed_on() {
     let mut world = World::new(row(2, 2));
     world.corrupt.insert(NodeId::RECEIVER, Lie::Silence);

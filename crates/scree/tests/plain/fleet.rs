@@ -22,7 +22,7 @@ fn a_dead_relay_is_named_and_its_neighbours_and_the_count_of_paths_show_it() {
     wait_until("it is missed", || {
         let table = mesh.succeed(&format!("fleet --wait 6 {at}"), "");
         let has = |node, words| table.lines().any(|line| line.starts_with(node) && line.contains(words));
-        has("r2", "s ago, SILENT") && has("r3", "1 of 2") && has("r1", "2 of 2") && has("sender", "1 of 2")
+        has("r2", "s ago, SILENT") && has("r3", "3 of 4") && has("receiver", "2 of 2") && has("sender", "1 of 2")
     });
     let (code, words) = mesh.await_findings("sender", &["few_paths"]);
     assert!(code == 1 && words.contains("One more relay may cut it"), "{words}");
