@@ -6,6 +6,7 @@ scree_keys: "{{ inventory_dir }}/keys"
 scree_next_keys: "{{ inventory_dir }}/next-keys"
 # With the nodes' folders that the office has written. The root key need not be there.
 scree_mesh: "{{ inventory_dir }}/mesh"
-
-# For `scree status` on an endpoint that has TLS: --ca, --cert and --key, with files on that machine.
-scree_status_options: []
+# If it has sender.crt or receiver.crt, with the key and ca.crt, that end gets TLS and serves other machines.
+scree_pki: "{{ inventory_dir }}/pki"
+# With .crt and .key, for asking such an end's status during an upgrade.
+scree_operator: "{{ scree_pki }}/operator"

@@ -3,6 +3,12 @@
   with_fileglob: "{{ scree_source }}/*"
   when: item | basename not in ['config.toml', 'node.key']
 
+- name: Copy the files for TLS
+  ansible.builtin.copy: {src: "{{ scree_pki }}/{{ item }}", dest: "{{ scree_folder }}/", owner: scree, mode: "600"}
+  loop: [ca.crt, "{{ scree_instance }}.crt", "{{ scree_instance }}.key"]
+  diff: false
+  when: scree_has_tls
+
 - name: Make the endpoint's folders
   ansible.builtin.command:
     argv: [install, -d, -o, scree, -g, scree, -m, "700", "{{ scree_data }}", "{{ scree_data }}.anchor"]
@@ -15,11 +21,7 @@
 
 # It marks the node as enrolled, and so is not put in place unless all else is right.
 - name: Copy the config
-  ansible.builtin.copy:
-    content: "{{ lookup('file', scree_source ~ '/config.toml', rstrip=false) | replace('data = \"data\"', 'data = ' ~ scree_data | to_json) }}"
-    dest: "{{ scree_folder }}/config.new"
-    owner: scree
-    mode: "644"
+  ansible.builtin.template: {src: config.toml.j2, dest: "{{ scree_folder }}/config.new", owner: scree, mode: "644"}
 
 - name: Check that the node can start
   ansible.builtin.command: runuser -u scree -- scree check --config {{ scree_folder }}/config.new

@@ -1,22 +1,28 @@
-- name: Read the node's address
-  ansible.builtin.command:
-    argv: [grep, -oP, "^\\s*{{ 'listen' if scree_is_relay else 'admin' }}\\s*=\\s*.\\K[][:xdigit:].:[]+", "{{ scree_config }}"]
-  register: scree_address
-  changed_when: false
+- name: Read the node's config
+  ansible.builtin.slurp: {src: "{{ scree_config }}"}
+  register: scree_slurped
 
 - name: Wait until the relay listens
-  ansible.builtin.wait_for:
-    host: "{{ scree_address.stdout.rpartition(':')[0].strip('[]') }}"
-    port: "{{ scree_address.stdout.rpartition(':')[2] }}"
-    timeout: 60
+  vars:
+    address: "{{ scree_slurped.content | b64decode | regex_findall(scree_address_pattern % 'listen') | first | list }}"
+  ansible.builtin.wait_for: {host: "{{ address[0].strip('[]') }}", port: "{{ address[1] }}", timeout: 60}
   when: scree_is_relay
 
-- name: Wait until the status is good
-  ansible.builtin.command:
-    argv: "{{ ['scree', 'status', '--at', scree_address.stdout] + scree_status_options }}"
+- name: Wait until the endpoint's status is good
+  vars:
+    address: "{{ scree_slurped.content | b64decode | regex_findall(scree_address_pattern % 'admin') | first | join(':') }}"
+    has_tls: "{{ scree_slurped.content | b64decode is search('(?m)^ *.endpoint.tls') }}"
+  # The operator's certificate stays where Ansible runs.
+  delegate_to: "{{ 'localhost' if has_tls else inventory_hostname }}"
+  become: false
+  ansible.builtin.uri:
+    url: "{{ 'https' if has_tls else 'http' }}://{{ address }}/status"
+    ca_path: "{{ scree_pki ~ '/ca.crt' if has_tls else omit }}"
+    client_cert: "{{ scree_operator ~ '.crt' if has_tls else omit }}"
+    client_key: "{{ scree_operator ~ '.key' if has_tls else omit }}"
+    use_proxy: false
   register: scree_status
-  until: scree_status.rc == 0
+  until: scree_status.json.health | default('') == 'ok'
   retries: 60
   delay: 2
-  changed_when: false
   when: not scree_is_relay
