@@ -19,7 +19,7 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 | 3. Real networks | [A code across paths](code-across-paths.md), over links that [start on QUIC](quic-first.md). [No target is met](measuring-groups-and-the-code.md) yet. `--stretch`, most aimed attacks and `score` have not been run on this code |
 | 4. The roofline | [Shared signatures](shared-signatures.md), [the commit path](commit-path.md) and [10,000 producers](many-producers.md). No target is met, and `corvane` takes more cores than before |
 | 6. Ordinary networks, hosts and files | Built: [addresses](addresses.md), [clients](clients-and-proxies.md), [input](operators-input.md). Its scripts pass on the new links. Fairness to TCP is shown only at 10 Mbit/s |
-| 7. The fleet | The membership log is built. Left: the fleet view and margin, the inventory, and packaging |
+| 7. The fleet | Built: [the membership log](membership-log.md), [the view of the fleet](fleet-view.md), [the inventory and packages](deploying.md) |
 | 8. Control rooms | Batches have a time and room for attributes. The API has neither |
 | 11. Layout and manual | The files are moved. Left: sessions apart from gRPC, one token bucket and one meter, the field's words for identifiers, and the manual |
 | 5, 9, 10 | Not begun |
@@ -36,8 +36,7 @@ What those need to know:
 - The receiver's longest status fills all 544 bytes.
 - The sender's gRPC takes 1.4 cores, and four rounds of syncs are still in series. The router has 153 constants, where it had 143.
 - A client of a group holds two connections to the leader. TLS handshakes run on the clients' threads, so 10,000 would take some 20 s to return after a failover.
-- A monitor's certificate may also hand over, excuse and overrule. Calls that bring membership have no limit on their rate, and each node keeps that whole log in memory.
-- `publish --force` at the very leader that it replaces reports a failure, although the change gets out.
+- A monitor's certificate may also hand over, excuse and overrule.
 - The simulator's default is still the imitation of the transports, without CPU. Set `SCREE_SIM_LINKS` and `SCREE_SIM_MACHINES`. It misses the collapse of `ceiling`, and `stages.rs` counts the syncs of 5d7c667.
 - `Turns::renew` has a condition for a backlog that only shrinks. Step 5's arbiter should replace it.
 - Old formats are read in `store/migration.rs`, but also in the decoders, `reach/format3.rs` and the endpoint's `upgrade.rs`.
@@ -114,6 +113,8 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Where evidence is kept](exclusion-archive.md). Three designs for a list that the adversary makes grow.
 - [Changing keys and members under a running stream](changing-keys.md). Both keys count for a while, and no date stops a node.
 - [Members in the mesh](members-in-the-mesh.md). One switch below all layers, terms that may go back, and what warms a follower.
+- [Seeing the fleet](fleet-view.md). A count of whole paths that probes have crossed, and reports by roll call.
+- [From an inventory to a running mesh](deploying.md). Names, proposed links, packages, and a unit that could not start.
 - [The mesh carries its own membership](membership-log.md). A signed log over plain calls, new volumes for forks, and a roll call.
 - [A second review, as the holder of 400 keys](security-review.md). What three readers found, and what held.
 

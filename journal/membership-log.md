@@ -61,6 +61,16 @@ Simulated, by `crates/mesh/tests/gossip`, with each link down for 2 s in every 4
 **The ladder.** Each new key or link used to drop the guarantee layer's state. With one change a second elsewhere, a lone path among scapegoats then got 12% of its capacity, and under 1% among withholders. With the links keeping their numbers, and the strikes kept, it gets 69% from both.
 Clearing just the re-keyed relay's strikes was not tried: a batch of new keys would hand the gang all of them back.
 
+**Again with reports in the replies** (seed 70461, the sender, 16 cores of a machine with a load average of 300): the longest wait was 610 ms, and all 2,200,000 messages were right. The three changes took 2.1, 0.5 and 1.0 s at the median, and 9.2, 8.3 and 10.1 s to the last relay.
+
+## Two bounds that came later
+
+**The rate of calls.** An allowance for each address alone would let an attacker starve an honest neighbour behind the same address. So calls beyond it share 1,000 a second, under a third of the flood above.
+Such a neighbour still loses its calls in proportion to the flood. The mesh's thread accepts a call before the limit sees it. Neither was measured with real processes.
+
+**A relay's memory.** Blocks beyond the first MiB lie in nameless files, and are checked by their hash when read. A change is decoded twice: once for the relay's links, and once for just those nodes.
+Taking, storing, loading, applying and serving a log of 14.8 MB then peaks at 2.6 MB of heap. Mapping the stored file was the other option, but it needs unsafe code, and a change that is not yet whole has no file.
+
 ## Wrong guesses
 
 - **A healed relay inherited its thief's debt.** One that had pleaded for copies while corrupt got the log at 1 KiB/s, and took over 30 s. Nothing tells it from one that still lies, except a new key, which now clears the debt. Without one it is still slow.

@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -82,3 +83,23 @@ def test_a_unit_runs_nothing_that_a_minimal_system_lacks(template):
     programs = re.findall(r"^Exec\w+=(\S+)", (UNITS / f"{template}@.service").read_text(), re.MULTILINE)
     # `install` is in coreutils.
     assert set(programs) <= {"/usr/local/bin/scree", "/bin/sh", "+/usr/bin/install"}
+
+
+def test_the_package_has_the_program_where_its_units_look_and_playbooks_that_take_a_plan(folder):
+    package = subprocess.check_output([ROOT / "deploy/debian/build", PROGRAMS / "scree", folder], text=True).strip()
+    subprocess.run(["dpkg-deb", "--extract", package, folder], check=True)
+    version = subprocess.check_output(["dpkg-deb", "--field", package, "Version"], text=True)
+    for template in set(INSTANCES.values()):
+        unit = (folder / f"lib/systemd/system/{template}@.service").read_text()
+        program = re.search(r"^ExecStart=/(\S+)", unit, re.MULTILINE)[1]
+        assert subprocess.check_output([folder / program, "--version"], text=True) == f"scree {version}"
+
+    rows = [f"my-{role},{role},192.0.2.1,," for role in ["sender", "relay", "receiver"]]
+    (folder / "all.csv").write_text("\n".join(["name,role,address,region,provider", *rows]))
+    run_scree("plan", folder / "all.csv", "--dir", folder)
+    environment = {**os.environ, "LC_ALL": "C.UTF-8", "ANSIBLE_HOME": str(folder)}
+    for playbook, order in [("deploy", "sender receiver relay"), ("rekey", "relay"), ("upgrade", "relay receiver sender")]:
+        command = [sys.executable, "-m", "ansible", "playbook", "--list-hosts", "-i", folder / "hosts.ini"]
+        command.append(folder / f"usr/share/scree/ansible/{playbook}.yml")
+        said = subprocess.run(command, env=environment, input="", capture_output=True, text=True, check=True).stdout
+        assert re.findall(r"my-(\w+)", said) == order.split()

@@ -13,9 +13,11 @@ use serde::{Deserialize, Serialize};
 use crate::reload::Handle;
 use crate::roll_call::{self, Name, ROLL_TIME, unix_ms};
 
-/// Between routine roll calls. Every relay checks every reply, so the gap grows with the names.
-const GAP_MIN: Duration = Duration::from_secs(30);
+/// Between routine roll calls. Every relay checks every reply, and calls every neighbour.
+/// So the gap grows with both, and they take about 0.05% of its core.
+const GAP: Duration = Duration::from_secs(30);
 const GAP_PER_NAME: Duration = Duration::from_millis(500);
+const GAP_PER_LINK: Duration = Duration::from_secs(1);
 
 /// Its methods block.
 pub struct Census {
@@ -62,9 +64,10 @@ impl Census {
     /// Call it about once a second.
     pub fn tick(&mut self, charter: &Charter, calls_by_routine: bool) -> Result<Turnout> {
         self.gather()?;
-        let gap = GAP_MIN.max(GAP_PER_NAME * charter.certificates.len().min(ROLL_NAMES_MAX) as u32);
+        let gap = GAP + GAP_PER_NAME * charter.certificates.len().min(ROLL_NAMES_MAX) as u32;
         let age = self.latest.1.elapsed();
-        if self.is_urgent && age > ROLL_TIME || calls_by_routine && age > gap {
+        let is_due = || age > gap && age > gap + GAP_PER_LINK * most_links(charter);
+        if self.is_urgent && age > ROLL_TIME || calls_by_routine && is_due() {
             self.call_next(charter)?;
         }
         let silent = self.contacts.values().filter(|contact| contact.silent).count();
@@ -118,4 +121,12 @@ impl Census {
         }
         Ok(())
     }
+}
+
+/// Of any relay.
+fn most_links(charter: &Charter) -> u32 {
+    let Some(topology) = &charter.topology else { return 0 };
+    let mut counts = vec![0; topology.node_count()];
+    topology.links.iter().flat_map(|&(a, b)| [a, b]).filter(|it| it.is_relay()).for_each(|it| counts[it.index()] += 1);
+    counts.into_iter().max().unwrap_or(0)
 }
