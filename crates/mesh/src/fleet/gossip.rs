@@ -252,6 +252,9 @@ impl Gossip {
                 let keys = self.endpoint_keys.iter().filter(|(node, _)| *node == call.origin).map(|&(_, key)| key);
                 *roll = Some(Roll::new(signed.verify_any(&Vec::from_iter(keys))?));
                 self.neighbours.values_mut().for_each(|it| (it.roll_debt, it.vain_calls) = (Debt::default(), 0));
+                // A dial that hangs from an earlier outage would keep its link from being tried.
+                let hanging = self.dials.extract_if(.., |_, dial| call.tests_links && dial.answer.is_none());
+                self.actions.extend(hanging.map(|(peer, _)| Action::Close(Call::Dialled(peer))));
                 let test_time = CALL_GAP + DIAL_GAP * self.neighbours.len() as u32 + ANSWER_TIME;
                 self.reply_at = call.tests_links.then(|| self.now + test_time.min(LINK_TEST_TIME_MAX));
                 self.answer_roll();
