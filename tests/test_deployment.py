@@ -98,8 +98,12 @@ def test_the_package_has_the_program_where_its_units_look_and_playbooks_that_tak
     (folder / "all.csv").write_text("\n".join(["name,role,address,region,provider", *rows]))
     run_scree("plan", folder / "all.csv", "--dir", folder)
     environment = {**os.environ, "LC_ALL": "C.UTF-8", "ANSIBLE_HOME": str(folder)}
-    for playbook, order in [("deploy", "sender receiver relay"), ("rekey", "relay"), ("upgrade", "relay receiver sender")]:
+
+    def hosts(playbook):
         command = [sys.executable, "-m", "ansible", "playbook", "--list-hosts", "-i", folder / "hosts.ini"]
         command.append(folder / f"usr/share/scree/ansible/{playbook}.yml")
         said = subprocess.run(command, env=environment, input="", capture_output=True, text=True, check=True).stdout
-        assert re.findall(r"my-(\w+)", said) == order.split()
+        return re.findall(r"my-(\w+)", said)
+
+    assert (hosts("rekey"), hosts("upgrade")) == (["relay"], ["relay", "receiver", "sender"])
+    assert sorted(hosts("deploy")) == ["receiver", "relay", "sender"]

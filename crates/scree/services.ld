@@ -10,9 +10,10 @@ SECTIONS {
     *(.text.*scree_api* .text.*scree_stream* .text.*scree_log* .text.*scree*endpoint* .text.*scree_mesh*4port*)
     *(.text.*scree_mesh*6router* .text.*scree_mesh*6ladder* .text.*petgraph* .text.*future*)
     *(.text.*scree_node*10membership* .text.*scree_node*8pem_file* .text.*scree_node*6output* .text.*toml..ser* .text.*toml3ser*)
+    *(.text.*scree_node*census* .text.*scree_node*6margin* .text.*scree*inventory* .text.*scree*label* .text.*csv*)
     *(.text.*scree_lab*3run* .text.*scree_lab*injector* .text.*scree_lab*hosts*)
     *libtokio*(.text.*) *libtonic*(.text.*) *libhyper*(.text.*) *libaxum*(.text.*) *libh2-*(.text.*) *libhttp*(.text.*)
-    *libureq*(.text.*) *librcgen*(.text.*) *libx509*(.text.*) *libclap_complete*(.text.*)
+    *libcsv*(.text.*) *libureq*(.text.*) *librcgen*(.text.*) *libx509*(.text.*) *libclap_complete*(.text.*)
     *libscree_api*(.text.*) *libscree_endpoint*(.text.*) *libscree_stream*(.text.*) *libscree_log*(.text.*)
   }
 } INSERT AFTER .text;
