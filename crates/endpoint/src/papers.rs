@@ -1,4 +1,4 @@
-//! The charter and the TLS policy that an endpoint works under, which a reload replaces.
+//! The charter and the TLS policy that an endpoint works under, which a reload replaces, and the order to drain.
 
 use std::sync::Arc;
 
@@ -13,6 +13,7 @@ use scree_stream::Endpoint;
 use tokio::sync::watch;
 
 use super::driver::{Driver, Role};
+use super::intake_switch::IntakeSwitch;
 use super::{data, member};
 use crate::access::{Access, Policy};
 
@@ -20,6 +21,7 @@ use crate::access::{Access, Policy};
 pub struct Papers {
     pub access: Option<Arc<Access>>,
     pub labels: watch::Sender<Arc<Labels>>,
+    pub intake: Arc<IntakeSwitch>,
     charter: watch::Sender<Arc<Verified<Charter>>>,
     disk: Arc<dyn Disk>,
     /// A member has none.
@@ -40,7 +42,8 @@ impl Papers {
             anchor => data::claim(&*disk, anchor, &charter)?,
         }
         let labels = watch::Sender::new(labels::load(config, &charter).into());
-        Ok(Papers { access, labels, charter: watch::Sender::new(charter.into()), disk, anchor })
+        let intake = IntakeSwitch::open(anchor.as_ref().unwrap_or(&disk).clone())?.into();
+        Ok(Papers { access, intake, labels, charter: watch::Sender::new(charter.into()), disk, anchor })
     }
 
     pub fn charter(&self) -> Arc<Verified<Charter>> {

@@ -7,13 +7,13 @@ use super::parity::CHECKS_MAX;
 /// The past counts for half once it has so many datagrams or losses.
 const SENT_MAX: f64 = 32_768.0;
 const LOST_MAX: f64 = 64.0;
-/// A new link counts as having sent so many. Or its first loss could pass for a tenth of all.
-const FIRST_SENT: f64 = 128.0;
-/// A new link starts with this history if its node's other links lose packets. It lasts for a few megabytes.
-const SUSPECTED: LossRate = LossRate { sent: 512.0, lost: 0.5 };
+/// The past counts as so many at least. Or one loss could pass for a tenth of all.
+const SENT_MIN: f64 = 128.0;
 /// A second check takes five times the work of the first. It waits for this rate, beyond so many losses that could be chance.
 const DEAR_RATE_MIN: f64 = 0.003;
 const CHANCE_LOSSES: f64 = 12.0;
+/// A shorter packet gets no check for a loss that is only assumed, since the link may be narrow.
+const ASSUMED_PIECES_MIN: usize = 12;
 const HEAVY_RATE_MIN: f64 = 0.02;
 /// What any datagram costs beyond its bytes, in headers and in work.
 const DATAGRAM_COST_BYTES: f64 = 100.0;
@@ -28,12 +28,16 @@ pub(super) struct LossRate {
 }
 
 impl LossRate {
-    pub fn new(is_suspected: bool) -> LossRate {
-        if is_suspected { SUSPECTED } else { LossRate { sent: FIRST_SENT, lost: 0.0 } }
-    }
+    /// A new link has parity until some megabytes have shown it clean. Routes move so often that most data is on such links.
+    pub const FIRST: LossRate = LossRate { sent: 400.0, lost: 0.4 };
 
     pub fn get(self) -> f64 {
         self.lost / self.sent
+    }
+
+    /// No loss has been seen lately.
+    pub fn is_assumed(self) -> bool {
+        self.lost < 1.0
     }
 
     pub fn is_heavy(self) -> bool {
@@ -47,7 +51,7 @@ impl LossRate {
 
     /// Lets the present count for more. Returns whether there was enough of a past for that.
     pub fn fade(&mut self) -> bool {
-        let has_past = self.sent >= 2.0 * FIRST_SENT;
+        let has_past = self.sent >= 2.0 * SENT_MIN;
         if has_past {
             *self = LossRate { sent: self.sent / 2.0, lost: self.lost / 2.0 };
         }
@@ -55,6 +59,9 @@ impl LossRate {
     }
 
     pub fn checks(self, pieces: usize, piece_bytes: usize, stall_bytes: usize) -> usize {
+        if self.is_assumed() && (2..ASSUMED_PIECES_MIN).contains(&pieces) {
+            return 0;
+        }
         let is_sure = self.lost - CHANCE_LOSSES > DEAR_RATE_MIN * self.sent;
         cheapest_checks(self.get(), pieces, piece_bytes, stall_bytes).min(if is_sure || pieces == 1 {
             CHECKS_MAX
@@ -119,7 +126,7 @@ mod tests {
 
     #[test]
     fn chance_losses_bring_one_check_and_a_clean_spell_ends_it() {
-        let mut rate = LossRate::new(false);
+        let mut rate = LossRate { sent: SENT_MIN, lost: 0.0 };
         let mut checks_after = |sent, lost| {
             rate.add(sent, lost);
             rate.checks(40, 1400, STALL_BYTES)

@@ -11,9 +11,11 @@ macro_rules! outln {
 mod access;
 mod admin;
 mod check;
+mod drain;
 mod fleet;
 mod group;
 mod init;
+mod json_lines;
 mod lines;
 mod member;
 mod node;
@@ -57,6 +59,8 @@ pub enum Command {
     /// Hand over the lead of a group, or end its wait for a member
     #[command(subcommand)]
     Group(group::Group),
+    /// Close the sender to new messages, and wait until all that it has accepted is saved
+    Drain(drain::Drain),
     /// Put a new charter or key in a node's folder, if it fits and is not an old one
     Install(upkeep::Install),
     /// Check a config or a topology, and count its paths
@@ -112,6 +116,7 @@ impl Command {
             Command::Publish(publish) => publish.run(),
             Command::Fleet(fleet) => fleet.run(),
             Command::Group(group) => group.run(),
+            Command::Drain(drain) => drain.run(),
             Command::Install(install) => install.run(),
             Command::Check(check) => check.run(),
             Command::Access(access) => access.run(),
