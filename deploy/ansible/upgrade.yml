@@ -11,8 +11,15 @@
     - name: Upgrade the node
       ansible.builtin.import_role: {name: scree, tasks_from: upgrade}
 
-- name: Upgrade the endpoints
-  hosts: scree_receivers:scree_senders
+- name: Upgrade the receiver
+  hosts: scree_receivers
+  become: true
+  gather_facts: false
+  serial: 1
+  tasks: *upgrade
+
+- name: Upgrade the sender
+  hosts: scree_senders
   become: true
   gather_facts: false
   serial: 1
