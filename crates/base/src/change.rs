@@ -1,14 +1,15 @@
 //! What one issue of charters has changed, in a form from which every node can work out its own.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, BufRead, Write};
 use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Certificate, Charter, Edition, NodeId, Signed, Topology};
+use crate::{Certificate, Charter, Edition, Labels, NodeId, Signed, Topology};
 
 /// It states values and not differences, so applying it to a charter that already has a part of it does no harm.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct Change {
     pub edition: Edition,
     pub relays: u32,
@@ -20,6 +21,9 @@ pub struct Change {
     pub successors: Vec<Signed<Certificate>>,
     /// The signed roster of each end that is a group, encoded.
     pub groups: BTreeMap<NodeId, Vec<u8>>,
+    /// Those that are new. Without any, the change ends before them.
+    #[borsh(serialize_with = "write_labels")]
+    pub labels: Labels,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -31,6 +35,19 @@ pub struct Enrolment {
 }
 
 impl Change {
+    /// Leaves out what it says of the nodes that are not `wanted`. What follows the known fields is for later versions.
+    pub(crate) fn read(reader: &mut impl BufRead, wanted: &impl Fn(NodeId) -> bool) -> io::Result<Change> {
+        Ok(Change {
+            edition: Edition::deserialize_reader(reader)?,
+            relays: u32::deserialize_reader(reader)?,
+            members: read_map(reader, wanted)?,
+            links: read_map(reader, wanted)?,
+            successors: Vec::deserialize_reader(reader)?,
+            groups: read_map(reader, wanted)?,
+            labels: if reader.fill_buf()?.is_empty() { Labels::default() } else { Labels(read_map(reader, wanted)?) },
+        })
+    }
+
     /// Leaves out what `earlier` has said. Both must state the whole mesh.
     pub fn since(mut self, earlier: &Change) -> Change {
         self.links.retain(|node, links| earlier.links.get(node) != Some(links));
@@ -38,6 +55,7 @@ impl Change {
         let gains_link = |node| self.links.get(&node).into_iter().flatten().any(|&peer| !had(node, peer));
         self.members
             .retain(|&node, now| !node.is_relay() || gains_link(node) || earlier.members.get(&node) != Some(now));
+        self.labels.0.retain(|node, label| earlier.labels.0.get(node) != Some(label));
         self
     }
 
@@ -46,7 +64,8 @@ impl Change {
         self.members.retain(|node, _| node.is_relay());
         self.members.extend(later.members);
         self.links.extend(later.links);
-        Change { members: self.members, links: self.links, ..later }
+        self.labels.0.extend(later.labels.0);
+        Change { members: self.members, links: self.links, labels: self.labels, ..later }
     }
 
     /// The charter that the office has issued to the holder of `old` along with this change.
@@ -76,4 +95,16 @@ impl Change {
         let links = kept.chain(stated.filter(|(node, peer)| node < peer)).collect();
         Topology { relays: self.relays.max(old.relays), links }
     }
+}
+
+fn write_labels(labels: &Labels, writer: &mut impl Write) -> io::Result<()> {
+    if labels.is_empty() { Ok(()) } else { labels.serialize(writer) }
+}
+
+fn read_map<T: BorshDeserialize>(
+    reader: &mut impl BufRead,
+    wanted: impl Fn(NodeId) -> bool,
+) -> io::Result<BTreeMap<NodeId, T>> {
+    let entries = (0..u32::deserialize_reader(reader)?).map(|_| <(NodeId, T)>::deserialize_reader(reader));
+    entries.filter(|entry| entry.as_ref().map_or(true, |&(node, _)| wanted(node))).collect()
 }
