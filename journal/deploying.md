@@ -16,6 +16,7 @@ These were made by reasoning, and only the chosen ones were built.
 ## What running it showed
 
 `tests/rehearse` boots ten containers with systemd 252, and reaches them by SSH. It deploys two groups of three and five relays, with TLS. Under 1,000 messages a second it re-keys all relays, adds one, upgrades all twelve nodes, and kills each member.
+From a build of 0.1.0 to one of 0.4.0 with the same protocols, all 92,900 messages were right. The image has run a relay under `buildah run`, and never under Docker.
 
 **The endpoint's unit could not start.** It made its `published` folder with a privileged `ExecStartPre`, which still sees the unit's read-only mounts. `systemd-analyze verify` had passed it. Now systemd makes the folder.
 

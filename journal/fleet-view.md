@@ -38,7 +38,7 @@ The price is that the routine view is minutes old, so `scree fleet` makes a call
 | idle mesh, on loopback | one roll call, median relay | between calls | in all |
 |---|---|---|---|
 | `calm`: 600 relays with 32 links | 91 ms | 0.05% of a core | 0.07% (computed) |
-| 58 relays, all linked | 63 ms | 0.04% | 0.25% with a call every 30 s; 0.09% with the gap as it is (computed) |
+| 58 relays, all linked | 63 ms | 0.04% | 0.25% with a call every 30 s; 0.09% with the gap as it is, and about 0.13% for the busiest |
 
 **Wrong guess:** that checking replies is the cost, so the gap grew only with the names. A neighbour costs about 1 ms, and a name 0.1. The gap now grows with the links too.
 

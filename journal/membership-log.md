@@ -66,7 +66,8 @@ Clearing just the re-keyed relay's strikes was not tried: a batch of new keys wo
 ## Two bounds that came later
 
 **The rate of calls.** An allowance for each address alone would let an attacker starve an honest neighbour behind the same address. So calls beyond it share 1,000 a second, under a third of the flood above.
-Such a neighbour still loses its calls in proportion to the flood. The mesh's thread accepts a call before the limit sees it. Neither was measured with real processes.
+Such a neighbour loses its calls in proportion to the flood, which is the limit's price. Under 3,300 stalled calls a second, a change was confirmed in 1.0 s if they came from another address, and in 2.5 s if from the neighbours' own (one run each).
+The mesh's thread still accepts a call before the limit sees it. The CPU that the limit saves was not measured.
 
 **A relay's memory.** Blocks beyond the first MiB lie in nameless files, and are checked by their hash when read. A change is decoded twice: once for the relay's links, and once for just those nodes.
 Taking, storing, loading, applying and serving a log of 14.8 MB then peaks at 2.6 MB of heap. Mapping the stored file was the other option, but it needs unsafe code, and a change that is not yet whole has no file.
