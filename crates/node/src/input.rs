@@ -1,7 +1,7 @@
 //! Reads the files that people hand to Scree. A file may be a link or a pipe, and text may come from any editor.
 
 use std::fs::File;
-use std::io::Read;
+use std::io::{BufRead, BufReader, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -20,10 +20,12 @@ pub const CONFIG: Kind = Kind { name: "the config ", mib_max: 16 };
 pub const CERTIFICATE: Kind = Kind { name: "the certificate ", mib_max: 16 };
 /// A receipt or evidence.
 pub const PROOF: Kind = Kind { name: "", mib_max: 16 };
-// These four grow with the mesh. An endpoint's charter has 51 MB at 200,000 relays.
+// These grow with the mesh. An endpoint's charter has 51 MB at 200,000 relays.
 pub const CHARTER: Kind = Kind { name: "the charter ", mib_max: 512 };
 pub const ROSTER: Kind = Kind { name: "the roster ", mib_max: 512 };
 pub const MEMBERSHIP: Kind = Kind { name: "the membership log ", mib_max: 512 };
+pub const INVENTORY: Kind = Kind { name: "the inventory ", mib_max: 512 };
+pub const LABELS: Kind = Kind { name: "", mib_max: 512 };
 pub const TOPOLOGY: Kind = Kind { name: "the topology ", mib_max: 512 };
 
 /// For the error about a signed file that does not parse.
@@ -45,6 +47,16 @@ impl Kind {
             Ok(bytes)
         };
         read().with_context(|| self.failure(path))
+    }
+
+    /// For a file that is not to be held in memory. What is beyond the largest size is left out.
+    pub fn open(self, path: &Path) -> Result<impl BufRead + use<>> {
+        let open = || {
+            let mut file = BufReader::new(File::open(path)?.take(self.bytes_max()));
+            ensure!(!file.fill_buf()?.is_empty(), "it is empty");
+            Ok(file)
+        };
+        open().with_context(|| self.failure(path))
     }
 
     /// UTF-8, or what a byte order mark names. The mark is no part of the text.
