@@ -7,3 +7,5 @@
 | `a_full_receiver_is_cured_by_pruning_although_its_session_has_ended` | The hundred messages that find the disk full have 100 bytes each, and no longer drawn sizes | Fewer commits changed the draws. The hundred then had 65 KB, on a disk with room for 35 in all, which no pruning can cure |
 | those that call `unvouched` or `Log::open_doubting` | They pass a listing | A start now makes only one |
 | the planted bugs `done-when-proposed` and `stale-end` | The same bugs, in lines that have changed | |
+| the trial with groups, at seed 720,642 | A recovery is complete only once no seat shows a stop | The checker read a deposed leader's report of a stop that had been rightful, and called it a new one. A stop that stays still fails the run, as a stall |
+| the same, at seed 721,886 | A sender's group may demand bookmarks if its roster has changed and the receiver's site is lost | **This is looser.** It is the stated cost of [W17](../bugs/w17-forgotten-demand.md). Comparing keys and not serials would pass the old check, but would miss a replacement that was reverted |

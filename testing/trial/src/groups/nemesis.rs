@@ -29,6 +29,7 @@ pub struct Nemesis {
     /// The other is a lone end, or was. If that has restarted, it does not vouch for a lost site.
     may_need_word: bool,
     has_overruled: bool,
+    may_doubt_roster: bool,
     bulk_producers: Vec<&'static str>,
 }
 
@@ -71,7 +72,14 @@ impl Nemesis {
     /// At first only one seat of each end has the stream.
     pub fn new(seats: [usize; 2], bulk_producers: Vec<&'static str>) -> Nemesis {
         let ends = seats.map(|seats| Record { old: (1..seats).collect(), ..Record::default() });
-        Nemesis { ends, impaired: None, may_need_word: false, has_overruled: false, bulk_producers }
+        Nemesis {
+            ends,
+            impaired: None,
+            may_need_word: false,
+            has_overruled: false,
+            may_doubt_roster: false,
+            bulk_producers,
+        }
     }
 
     /// Draws one fault. If it cannot happen just now, nothing does.
@@ -106,7 +114,11 @@ impl Nemesis {
         for end in [NodeId::SENDER, NodeId::RECEIVER] {
             at!(self, world, end, attend())?.into_iter().for_each(|event| world.tally.note(event));
         }
-        let may_have_twin = world.senders.hosts.len() > world.senders.seats;
+        // Here any replacement gives both ends new rosters, and only the receiver can tell the sender that its own is harmless.
+        self.may_doubt_roster |=
+            self.impaired == Some(NodeId::RECEIVER) && world.receivers.hosts.len() > world.receivers.seats;
+        let may_have_twin =
+            world.senders.hosts.len() > world.senders.seats || self.may_doubt_roster && world.senders.seats > 1;
         for (index, report) in world.reports().enumerate() {
             let Some(report) = report else { continue };
             require!(
@@ -128,9 +140,11 @@ impl Nemesis {
             let is_taken = at!(self, world, end, order(Seated::overrule));
             world.tally.add("overrules", is_taken.into());
         }
+        // A leader that was paused may still show a stop that its successor has been told to overrule.
+        let has_recovered = || world.is_healthy() && world.reports().flatten().all(|report| report.stop.is_none());
         if world.is_healthy() && world.receivers.report().is_some_and(|report| report.refuses_plain_clients) {
             at!(self, world, NodeId::RECEIVER, allow_plain_clients());
-        } else if self.impaired.take_if(|end| self.ends[end.index()].old.is_empty() && world.is_healthy()).is_some() {
+        } else if self.impaired.take_if(|end| self.ends[end.index()].old.is_empty() && has_recovered()).is_some() {
             self.may_need_word = false;
             world.tally.note("recoveries completed");
         }
