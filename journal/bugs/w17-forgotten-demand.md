@@ -18,4 +18,4 @@ No stored field and no byte of the receiver's status is new: one flag has become
 **Cost.** A group demands bookmarks needlessly if its roster changes, it has a cold election and the receiver forgets, all with no session between them.
 At first that went for a lone sender that grew meanwhile too, which the trial called a false alarm in 3 of 120 seeds. Growth now notes its roster.
 
-The tests are in `testing/trial/tests/groups/successors.rs`.
+The tests are in `testing/trial/tests/groups/successors.rs`. The four that expect a demand fail under the old rule.

@@ -80,18 +80,15 @@ fn only_the_very_next_leader_inherits_the_counts_of_one_that_hands_over() {
     let mut world = running([3, 3]);
     let first = leader::<Sender>(&mut world);
     accept_unsaved(&mut world);
-    world.senders.with_member(world.now, first, |member| member.hand_over(None).unwrap());
+    world.senders.with_member(world.now, first, |member| member.hand_over(Some((first + 1) % 3)).unwrap());
     world.run_for(MOMENT).unwrap();
     assert_ne!(leader::<Sender>(&mut world), first);
     let Answer { accepted_through, refusal, .. } = guests_counts(&mut world);
     assert_eq!((accepted_through, refusal), (1, None));
 
     // The others cannot know what the heir calls saved.
-    let heir = leader::<Sender>(&mut world);
-    world.senders.isolate(&[heir]);
-    world.forward.weather.is_blocked = false;
-    world.run_until("a third leader", |world| world.senders.leader().is_some_and(|it| it != heir)).unwrap();
-    world.back.weather.is_blocked = true;
+    fail_over::<Sender>(&mut world);
+    assert_eq!(leader::<Sender>(&mut world), (first + 2) % 3);
     world.run_for(MOMENT).unwrap();
     assert_eq!(guests_counts(&mut world).refusal.unwrap().reason, Reason::CatchingUp);
     recover(&mut world);
