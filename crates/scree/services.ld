@@ -11,6 +11,8 @@ SECTIONS {
     *(.text.*scree_mesh*6router* .text.*scree_mesh*6ladder* .text.*petgraph* .text.*future*)
     *(.text.*scree_node*10membership* .text.*scree_node*8pem_file* .text.*scree_node*6output* .text.*toml..ser* .text.*toml3ser*)
     *(.text.*scree_lab*3run* .text.*scree_lab*injector* .text.*scree_lab*hosts*)
+    *(.text.*kafka* .text.*ruzstd* .text.*lz4_flex* .text.*4snap* .text.*flate2* .text.*crc_fast*)
+    *lib*kafka*(.text.*)
     *libtokio*(.text.*) *libtonic*(.text.*) *libhyper*(.text.*) *libaxum*(.text.*) *libh2-*(.text.*) *libhttp*(.text.*)
     *libureq*(.text.*) *librcgen*(.text.*) *libx509*(.text.*) *libclap_complete*(.text.*)
     *libscree_api*(.text.*) *libscree_endpoint*(.text.*) *libscree_stream*(.text.*) *libscree_log*(.text.*)
@@ -22,6 +24,7 @@ SECTIONS {
     *libtokio*(.rodata.*) *libtonic*(.rodata.*) *libhyper*(.rodata.*) *libaxum*(.rodata.*) *libh2-*(.rodata.*)
     *libhttp*(.rodata.*) *libureq*(.rodata.*) *librcgen*(.rodata.*) *libx509*(.rodata.*) *libclap_complete*(.rodata.*)
     *libscree_api*(.rodata.*) *libscree_endpoint*(.rodata.*) *libscree_stream*(.rodata.*) *libscree_log*(.rodata.*)
+    *lib*kafka*(.rodata.*) *(.rodata.*crc_fast*)
     *(.rodata.*encoding_rs*4data*)
   }
 } INSERT AFTER .eh_frame;

@@ -44,17 +44,21 @@ impl Draft {
 
     /// As the sender counts them against [`ATTRIBUTES_BYTES_MAX`](crate::ATTRIBUTES_BYTES_MAX).
     pub fn attributes_bytes(&self) -> usize {
-        let Some(Attributes { deadline_unix_us, created_unix_us, key, headers, .. }) = self.attributes.as_deref()
-        else {
-            return 0;
-        };
-        let times = deadline_unix_us.iter().chain(created_unix_us).count();
-        let of_value = |value: &Option<Bytes>| value.as_ref().map_or(1, |value| 5 + value.len());
-        7 + 8 * times + of_value(key) + headers.iter().map(|it| 4 + it.name.len() + of_value(&it.value)).sum::<usize>()
+        self.attributes.as_deref().map_or(0, Attributes::bytes)
     }
 
     pub(crate) fn bytes(&self) -> usize {
         self.payload.len() + self.attributes_bytes()
+    }
+}
+
+impl Attributes {
+    /// See [`Draft::attributes_bytes`].
+    pub fn bytes(&self) -> usize {
+        let Attributes { deadline_unix_us, created_unix_us, key, headers, .. } = self;
+        let times = deadline_unix_us.iter().chain(created_unix_us).count();
+        let of_value = |value: &Option<Bytes>| value.as_ref().map_or(1, |value| 5 + value.len());
+        7 + 8 * times + of_value(key) + headers.iter().map(|it| 4 + it.name.len() + of_value(&it.value)).sum::<usize>()
     }
 }
 

@@ -35,6 +35,11 @@ pub trait Role: Driven {
     fn new(leadership: Leadership<Self::End>, settings: &Settings) -> Self;
     fn leadership(&mut self) -> &mut Leadership<Self::End>;
 
+    /// Only a receiver that leads has one.
+    fn horizon(&self) -> Option<scree_stream::Horizon> {
+        None
+    }
+
     /// Only the sender has a window to gauge.
     fn gauge(&mut self) -> Option<&mut Gauge> {
         None

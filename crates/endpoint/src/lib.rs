@@ -15,6 +15,7 @@ mod driver;
 mod exclusions;
 mod grpc;
 mod history;
+mod kafka;
 mod leadership;
 mod leases;
 mod liveness;
@@ -147,11 +148,13 @@ fn serve<R: Role>(
     };
     let unreadable = || format!("cannot open the log in {}", endpoint.data.display());
     let (seated, store) = open_stream(&*disk, open).with_context(unreadable)?;
-    drop(anchor);
+    let lasting_disk = anchor.filter(|_| roster.is_none()).unwrap_or(disk);
     papers.note_again();
-    let role = R::new(Leadership::new(config.node, seated, peers), &endpoint.stream);
+    let role = R::new(Leadership::new(config.node, seated, peers.clone()), &endpoint.stream);
     let driver = Driver::start(role, &store, mesh.handle(), mesh.clock())?;
     let api = service(driver.clone(), store);
+    let front_end = kafka::open(config, driver.clone(), peers, lasting_disk)?;
+    let coordinator = front_end.as_ref().and_then(|it| it.coordinator().cloned());
 
     let (reloaded, stream, port) = (papers.clone(), driver.clone(), mesh.handle());
     let reloader = reload::start(config, identity, courier, move |config, identity| {
@@ -163,15 +166,26 @@ fn serve<R: Role>(
     let admin = Admin::new(watch.clone(), driver.clone(), exclusions.clone(), papers);
     let (for_clients, for_operators) =
         ((access.clone(), Guests::of_api(node.end())), (access.clone(), Guests::of_admin()));
-    let clients =
-        service::start(config.api, ("clients", R::CLIENT_THREADS), for_clients, |door| service::grpc(door, api))?;
-    let operators =
-        service::start(config.admin, ("operators", 1), for_operators, |door| for_admins(door, admin.routes(reloader)))?;
+    let mut entrance = None;
+    let clients = service::start(config.api, ("clients", R::CLIENT_THREADS), for_clients.clone(), |door| {
+        entrance = Some(door.admitted.clone());
+        service::grpc(door, api)
+    })?;
+    let kafka = config.kafka.as_ref().zip(front_end.zip(entrance)).map(|(it, (front_end, api))| {
+        service::start(it.listen, ("Kafka clients", kafka::THREADS), for_clients, |door| {
+            kafka::serve(door, front_end, api)
+        })
+    });
+    let (_kafka, admin) = (kafka.transpose()?, admin.routes(reloader, coordinator.clone()));
+    let operators = service::start(config.admin, ("operators", 1), for_operators, |door| for_admins(door, admin))?;
     operators.spawn(watch.clone().run(mesh.handle(), clients.handle().clone()));
     operators.spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
     if let Some(joining) = joining {
         let (driver, exclusions) = (driver.clone(), exclusions.clone());
-        joining.join(Parts { node, driver, port: mesh.handle(), exclusions, watch }, operators.handle().clone())?;
+        joining.join(
+            Parts { node, driver, port: mesh.handle(), exclusions, watch, coordinator },
+            operators.handle().clone(),
+        )?;
     }
     let scheme = if access.is_some() { "https" } else { "http" };
     tracing::info!(api = %config.api, admin = %format_args!("{scheme}://{}", config.admin), "serving");

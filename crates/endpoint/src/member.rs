@@ -42,6 +42,7 @@ pub struct Parts<R> {
     pub port: Handle<Port>,
     pub exclusions: Exclusions,
     pub watch: Arc<Watch<R>>,
+    pub coordinator: Option<Arc<scree_kafka::Coordinator>>,
 }
 
 impl Joining {
@@ -115,6 +116,7 @@ impl<R: Role> Parts<R> {
                 }),
                 Ok(Gossip::Cases(update)) => self.exclusions.handle_update(from, update),
                 Ok(Gossip::Profile(member, profile)) => self.watch.note_profile(member, profile),
+                Ok(Gossip::Kafka(message)) => self.coordinator.iter().for_each(|it| it.handle_gossip(&message)),
                 Err(error) => tracing::debug!(%error, %from, "dropped a member's gossip"),
             },
         }

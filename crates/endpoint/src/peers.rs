@@ -26,6 +26,8 @@ pub enum Gossip {
     Routes(Vec<u8>),
     Cases(Update),
     Profile(NodeId, Profile),
+    /// Between the front ends, about the consumer groups.
+    Kafka(Bytes),
 }
 
 /// What a member says of itself.

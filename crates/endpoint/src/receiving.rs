@@ -30,6 +30,10 @@ impl Role for Receiving {
     fn leadership(&mut self) -> &mut Leadership<Receiver> {
         &mut self.leadership
     }
+
+    fn horizon(&self) -> Option<Horizon> {
+        self.leadership.seated.leader().map(Receiver::horizon)
+    }
 }
 
 impl Driven for Receiving {

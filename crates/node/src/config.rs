@@ -11,7 +11,7 @@ use scree_base::{ChangeLog, Charter, NodeId, SecretKey, Verified};
 use scree_net::Identity;
 use serde::{Deserialize, Serialize};
 
-use crate::{address, charter_file, input, key_file, layout, next_key, published};
+use crate::{KafkaConfig, address, charter_file, input, key_file, layout, next_key, published};
 
 /// A smaller number is meant in another unit. A larger one fills the disk, since segments are written in advance.
 const SEGMENT_BYTES: RangeInclusive<u64> = 1 << 10..=4 << 30;
@@ -54,8 +54,11 @@ pub struct EndpointConfig {
     // certificates, so both addresses must then be on loopback. Turn it on for clients on other machines, or if local
     // users are not trusted. For 400,000 messages the sender took 2.8 to 2.9 s of CPU with it, and 2.6 to 2.8 without.
     // See journal/changing-keys.md.
-    /// For both addresses.
+    /// For both addresses, and for Kafka's.
     pub tls: Option<TlsConfig>,
+    // It gains Kafka's clients. It is off because it opens another port; turn it on at each end that has such clients.
+    // See journal/kafka.md.
+    pub kafka: Option<KafkaConfig>,
     #[serde(default)]
     pub stream: scree_stream::Settings,
     #[serde(default)]
@@ -185,6 +188,7 @@ impl Config {
                 ("group_listen", new.group_listen != old.group_listen),
                 ("data", new.data != old.data),
                 ("anchor", new.anchor != old.anchor),
+                ("[endpoint.kafka]", new.kafka != old.kafka),
                 ("[endpoint.stream]", new.stream != old.stream),
                 ("[endpoint.mesh]", new.mesh != old.mesh),
             ]);
@@ -203,7 +207,8 @@ impl Config {
     fn check_addresses(&self) -> Result<()> {
         let services = self.endpoint.iter().flat_map(|endpoint| [("api", endpoint.api), ("admin", endpoint.admin)]);
         let group = self.endpoint.iter().filter_map(|endpoint| Some(("group_listen", endpoint.group_listen?)));
-        let own = [("listen", self.listen)].into_iter().chain(services).chain(group);
+        let kafka = self.endpoint.iter().filter_map(|it| Some(("[endpoint.kafka]", it.kafka.as_ref()?.listen)));
+        let own = [("listen", self.listen)].into_iter().chain(services).chain(group).chain(kafka);
         for (name, address) in own.clone() {
             ensure!(address.port() != 0, "`{name}` has port 0, so nobody would know where to call");
             ensure!(!address.ip().is_multicast(), "`{name}` is a multicast address, which nobody can call");
@@ -219,7 +224,8 @@ impl Config {
 impl EndpointConfig {
     /// Without TLS, whoever reaches an address may do anything.
     pub fn check_exposure(&self) -> Result<()> {
-        match [self.api, self.admin].into_iter().find(|address| !address.ip().to_canonical().is_loopback()) {
+        let mut addresses = [self.api, self.admin].into_iter().chain(self.kafka.as_ref().map(|kafka| kafka.listen));
+        match addresses.find(|address| !address.ip().to_canonical().is_loopback()) {
             Some(open) if self.tls.is_none() => bail!("{open} is not a loopback address, so it needs [endpoint.tls]"),
             _ => Ok(()),
         }
@@ -235,7 +241,7 @@ impl EndpointConfig {
         if let Some(name) = stream.readers.iter().find(|name| name.is_empty() || name.trim() != *name) {
             bail!("the name {name:?} in `readers` is empty or has stray white space");
         }
-        Ok(())
+        self.kafka.iter().try_for_each(KafkaConfig::check).context("in [endpoint.kafka]")
     }
 
     fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {

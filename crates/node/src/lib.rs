@@ -8,6 +8,7 @@ pub mod courier;
 pub mod expiry;
 pub mod folder;
 pub mod input;
+mod kafka_config;
 pub mod key_file;
 pub mod layout;
 pub mod margin;
@@ -21,4 +22,5 @@ pub mod publisher;
 pub mod reload;
 
 pub use config::{Config, EndpointConfig, TlsConfig};
+pub use kafka_config::KafkaConfig;
 pub use layout::{config_path, data_path, key_path, root_key_path};

@@ -135,6 +135,7 @@ impl Founding<'_> {
             data: DATA.into(),
             anchor: None,
             tls: None,
+            kafka: None,
             stream: plan.stream.clone(),
             mesh: plan.mesh.clone(),
         });

@@ -71,6 +71,11 @@ impl Horizon {
         self.stop.map_or(Ok(()), |stop| Err(ReadError::Stopped(stop)))
     }
 
+    /// Whether there was nothing to catch up with, so that no reader can have had a message from an earlier process.
+    pub fn began_empty(&self) -> bool {
+        self.caught_up && self.target == 0
+    }
+
     /// From here on nothing is pruned.
     pub fn first_kept(&self) -> u64 {
         self.floor + 1

@@ -18,6 +18,7 @@ use scree_faults::{ENDS, Load, Members, write_topology};
 use scree_mesh::Settings;
 use serde::{Deserialize, Serialize};
 
+use crate::kafka::{self, Brokers};
 use crate::kernel;
 use crate::tether::Tether;
 
@@ -42,6 +43,8 @@ pub struct Addresses {
     pub receiver_admins: Vec<String>,
     pub injector: String,
     pub root_key: PathBuf,
+    #[serde(flatten)]
+    pub kafka: Option<Brokers>,
 }
 
 /// How much of the stream the endpoints hold.
@@ -82,6 +85,7 @@ impl Mesh {
         dir: &Path,
         retention: &Retention,
         mesh: Settings,
+        has_kafka: bool,
     ) -> Result<Mesh> {
         // The launcher and the injector hold a few files for each node.
         scree_node::process::raise_file_limit()?;
@@ -94,6 +98,7 @@ impl Mesh {
         let plan = scree::Plan { mesh, ..plan };
         scree::init(&dir, &plan)?;
         write_topology(&dir, topology, members)?;
+        let kafka = has_kafka.then(|| kafka::configure(&dir, members, || ports.reserve())).transpose()?;
 
         let mut family = Family::start(program, &dir)?;
         let apis = |end| Vec::from_iter(members.of(end).map(|member| plan.apis[&member]));
@@ -110,6 +115,7 @@ impl Mesh {
             receiver_admins,
             injector: format!("http://{}", family.injector_address()?),
             root_key: scree_node::root_key_path(&dir),
+            kafka,
         };
         addresses.publish(&dir)?;
         Ok(Mesh { addresses, family, _ports: ports })

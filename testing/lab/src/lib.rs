@@ -13,6 +13,7 @@ pub mod draw;
 pub mod hosts;
 pub mod injector;
 mod interrupt;
+mod kafka;
 mod kernel;
 mod launcher;
 pub mod node;

@@ -45,6 +45,9 @@ enum Command {
         dir: PathBuf,
         #[command(flatten)]
         retention: Retention,
+        /// Also serves Kafka's clients, at both ends.
+        #[arg(long)]
+        kafka: bool,
     },
     #[command(hide = true)]
     Injector(injector::Args),
@@ -85,16 +88,18 @@ fn execute(command: Command) -> Result<bool> {
         Command::Conduct { args, hosts } => args.play(|play| play.across(&hosts)),
         Command::Host(args) => share::serve(&args).map(|()| true),
         Command::Draw(args) => draw::write(&args).map(|()| true),
-        Command::Up { topology, dir, retention } => up(&program, &topology, &dir, &retention).map(|()| true),
+        Command::Up { topology, dir, retention, kafka } => {
+            up(&program, &topology, &dir, &retention, kafka).map(|()| true)
+        }
         Command::Injector(args) => injector::serve(&args).map(|()| true),
         Command::Node(args) => node::run(&args).map(|()| true),
     }
 }
 
-fn up(program: &Path, topology: &Path, dir: &Path, retention: &Retention) -> Result<()> {
+fn up(program: &Path, topology: &Path, dir: &Path, retention: &Retention, has_kafka: bool) -> Result<()> {
     let interrupt = Interrupt::catch()?;
     let (topology, members) = read_topology(topology)?;
-    let mut mesh = Mesh::start(program, &topology, members, dir, retention, Default::default())?;
+    let mut mesh = Mesh::start(program, &topology, members, dir, retention, Default::default(), has_kafka)?;
     eprintln!("The mesh is up: see {}. Ctrl-C ends it.", dir.join(Addresses::FILE).display());
     while interrupt.sleep(WATCH_GAP).is_ok() {
         mesh.check()?;

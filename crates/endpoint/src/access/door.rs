@@ -20,7 +20,7 @@ use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use scree_base::NodeId;
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -51,6 +51,8 @@ pub(crate) const WARNING_GAP: Duration = Duration::from_secs(1);
 pub(crate) struct Door {
     address: SocketAddr,
     clients: mpsc::Receiver<Client>,
+    /// For clients that another door has let in.
+    pub admitted: mpsc::Sender<Client>,
 }
 
 /// Whom a door is for, and how many. Both doors together leave a quarter of the process's file descriptors, or
@@ -85,8 +87,8 @@ impl Door {
     /// Without `access` it lets everybody in, in the clear.
     pub fn open(listener: TcpListener, access: Option<Arc<Access>>, guests: Guests) -> io::Result<Door> {
         let (address, (admitted, clients)) = (listener.local_addr()?, mpsc::channel(1));
-        tokio::spawn(keep_door(listener, access, guests, admitted));
-        Ok(Door { address, clients })
+        tokio::spawn(keep_door(listener, access, guests, admitted.clone()));
+        Ok(Door { address, clients, admitted })
     }
 
     pub async fn next(&mut self) -> Client {
@@ -176,6 +178,13 @@ async fn keep_door(
 }
 
 impl Client {
+    /// It needs no seat, since it has no socket.
+    pub fn in_memory(pipe: DuplexStream, rights: Rights, holder: Holder) -> Client {
+        let (stream, refusals, (is_heard, refusal)) = (Box::pin(pipe), Quota::new(0), Default::default());
+        let seat = Some(refusals.empty_lease(&holder));
+        Client { stream, rights, holder, is_heard, tls_bytes: 0, turn_bytes: 0, seat, refusal, refusals }
+    }
+
     pub fn has_seat(&self) -> bool {
         self.seat.is_some()
     }

@@ -47,11 +47,11 @@ async fn reinstate<R: Role>(
 }
 
 /// Any web site can have the operator's browser post here, with its certificate.
-async fn refuse_browsers(request: Request) -> Result<Request, Failure> {
+pub async fn refuse_browsers(request: Request) -> Result<Request, Failure> {
     let is_from_page = request.headers().contains_key(ORIGIN);
     (!is_from_page).then_some(request).ok_or((StatusCode::FORBIDDEN, "a web page may give no orders\n".to_owned()))
 }
 
-fn conflict(error: anyhow::Error) -> Failure {
+pub fn conflict(error: anyhow::Error) -> Failure {
     (StatusCode::CONFLICT, format!("{error:#}\n"))
 }

@@ -1,7 +1,8 @@
-//! The operator's view of an endpoint, over HTTP. Only `group` and `membership` change anything.
+//! The operator's view of an endpoint, over HTTP. Only `group`, `membership` and `offsets` change anything.
 
 mod group;
 mod membership;
+mod offsets;
 mod pace;
 mod page;
 mod relays;
@@ -16,6 +17,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use scree_base::NodeId;
+use scree_kafka::Coordinator;
 use scree_mesh::{Evidence, Exclusion, Survey};
 use serde::Serialize;
 use tokio::sync::Mutex;
@@ -41,6 +43,7 @@ const INDEX: &str = "\
 /exclusions    every exclusion so far
 /evidence/ID   the file that `scree evidence verify` checks
 /membership    the log that `scree publish` has put here
+/offsets       of Kafka's consumer groups, on the receiver
 
 POST /group/handover[/NAME]  passes the lead to another member
 POST /group/excuse/NAME      lets a group that waits for that member go on without it
@@ -73,7 +76,7 @@ impl<R: Role> Admin<R> {
         Admin { watch, driver, exclusions, papers, places: Mutex::default() }
     }
 
-    pub fn routes(self, reloader: scree_node::reload::Handle) -> Router {
+    pub fn routes(self, reloader: scree_node::reload::Handle, coordinator: Option<Arc<Coordinator>>) -> Router {
         let front = if self.papers.charter().node.end() == NodeId::SENDER {
             page::routes()
         } else {
@@ -94,7 +97,7 @@ impl<R: Role> Admin<R> {
             .merge(group::routes(self.driver.clone()))
             .fallback((StatusCode::NOT_FOUND, INDEX))
             .with_state(Arc::new(self));
-        pace::limit(routes.merge(membership::routes(reloader)))
+        pace::limit(routes.merge(membership::routes(reloader)).merge(offsets::routes(coordinator)))
     }
 
     async fn status(State(admin): State<Arc<Self>>) -> Json<Status> {

@@ -16,6 +16,7 @@ mod init;
 mod lines;
 mod member;
 mod node;
+mod offsets;
 mod place;
 mod publish;
 mod read;
@@ -76,6 +77,8 @@ pub enum Command {
     Confirm(readers::Confirm),
     /// End the refusal of a named reader that claimed a message that the stream lacks
     ResetReader(readers::ResetReader),
+    /// List or set the offsets of Kafka's consumer groups, at the receiver
+    Offsets(offsets::Offsets),
     /// Say whether the stream is healthy, and if not, why
     Status(status::Status),
     /// Work with the receiver's signed receipts
@@ -115,6 +118,7 @@ impl Command {
             Command::Read(read) => run_client(read.run()),
             Command::Confirm(confirm) => run_client(confirm.run()),
             Command::ResetReader(reset) => run_client(reset.run()),
+            Command::Offsets(offsets) => offsets.run(),
             Command::Receipt(Proof::Verify(verify)) => verify.receipt(),
             Command::Evidence(Proof::Verify(verify)) => verify.evidence(),
             Command::Completions { shell } => print_completions(shell),

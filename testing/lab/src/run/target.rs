@@ -40,8 +40,15 @@ impl Play<'_> {
         let retention = Retention { window: self.workload.load.window(), keep_bytes: self.keep_bytes };
         let settings = Settings { line_kbit_s: self.workload.line_kbit_s(), ..Settings::default() };
         let began = Instant::now();
-        let mesh =
-            Mesh::start(program, &self.workload.topology, self.workload.members, dir.path(), &retention, settings)?;
+        let mesh = Mesh::start(
+            program,
+            &self.workload.topology,
+            self.workload.members,
+            dir.path(),
+            &retention,
+            settings,
+            false,
+        )?;
         let addresses = &mesh.addresses;
         eprintln!("Watch it live at {}", addresses.sender_admins.join(" or "));
         self.against(&Target {

@@ -68,6 +68,7 @@ impl Rig {
             dir.path(),
             &Retention { window: 100_000, keep_bytes: None },
             Default::default(),
+            false,
         )
         .unwrap();
         let runtime = runtime::Builder::new_current_thread().enable_all().build().unwrap();

@@ -1,0 +1,109 @@
+//! Runs the Kafka front end behind a door of its own, and lets it in at the API with each client's rights.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use scree_base::NodeId;
+use scree_kafka::{Caller, Extent, FrontEnd, Host, MEMORY_BYTES_MAX, Room, Seat, Settings};
+use scree_log::Disk;
+use scree_node::Config;
+use tokio::io::DuplexStream;
+use tokio::sync::mpsc;
+
+use super::access::{Client, Door, Holder, Quota, Right, Rights};
+use super::driver::{Driver, Role};
+use super::peers::{Gossip, Peers};
+
+/// So that one client's large batch, while it is decompressed, does not hold up all the others.
+pub const THREADS: usize = 2;
+
+struct Endpoint<R> {
+    driver: Arc<Driver<R>>,
+    peers: Option<Arc<Peers>>,
+}
+
+struct Visitor {
+    rights: Rights,
+    holder: Holder,
+    memory: Quota,
+    api: mpsc::Sender<Client>,
+}
+
+/// `None` unless the config asks for it. `disk` is a lone end's anchor, or a member's data folder.
+pub fn open(
+    config: &Config,
+    driver: Arc<Driver<impl Role>>,
+    peers: Option<Arc<Peers>>,
+    disk: Arc<dyn Disk>,
+) -> Result<Option<Arc<FrontEnd>>> {
+    let (endpoint, host) = (config.endpoint()?, Arc::new(Endpoint { driver, peers }));
+    let Some(kafka) = &endpoint.kafka else { return Ok(None) };
+    kafka.check_members(host.seat().members)?;
+    let settings = Settings {
+        topic: kafka.topic.clone(),
+        brokers: kafka.hosts_and_ports()?,
+        allow_non_idempotent: kafka.allow_non_idempotent,
+        readers: endpoint.stream.readers.iter().cloned().collect(),
+    };
+    Ok(Some(Arc::new(match config.node.end() {
+        NodeId::SENDER => FrontEnd::at_sender(settings, host),
+        _ => FrontEnd::at_receiver(settings, host, disk).context("cannot read the consumer groups' offsets")?,
+    })))
+}
+
+pub async fn serve(mut door: Door, front_end: Arc<FrontEnd>, api: mpsc::Sender<Client>) {
+    if let Some(coordinator) = front_end.coordinator() {
+        tokio::spawn(coordinator.clone().run());
+    }
+    let memory = Quota::new(MEMORY_BYTES_MAX);
+    loop {
+        let client = door.next().await;
+        let (rights, holder, memory, api) = (client.rights.clone(), client.holder.clone(), memory.clone(), api.clone());
+        if client.has_seat() {
+            tokio::spawn(front_end.clone().serve(client, Arc::new(Visitor { rights, holder, memory, api })));
+        }
+    }
+}
+
+impl<R: Role> Host for Endpoint<R> {
+    fn seat(&self) -> Seat {
+        self.driver.inspect(|role, _| {
+            role.leadership().seated.member().map_or(Seat::LONE, |member| {
+                let report = member.report();
+                Seat { own: member.seat(), members: report.members.len(), term: report.term, leader: report.leader }
+            })
+        })
+    }
+
+    fn extent(&self) -> Option<Extent> {
+        let horizon = self.driver.inspect(|role, _| role.horizon())?;
+        let end = horizon.caught_up.then_some(horizon.through);
+        Some(Extent { start: horizon.first_kept() - 1, end, began_empty: horizon.began_empty() })
+    }
+
+    fn gossip(&self, message: Bytes) {
+        if let Some(peers) = &self.peers {
+            peers.gossip_to_all(&Gossip::Kafka(message));
+        }
+    }
+}
+
+impl Caller for Visitor {
+    fn connect_api(&self, pipe: DuplexStream) {
+        let (client, api) = (Client::in_memory(pipe, self.rights.clone(), self.holder.clone()), self.api.clone());
+        tokio::spawn(async move { api.send(client).await.ok() });
+    }
+
+    fn may_read(&self) -> bool {
+        self.rights.require(Right::Read).is_ok()
+    }
+
+    fn may_confirm(&self, name: &str) -> bool {
+        self.rights.require(Right::Confirm(name)).is_ok()
+    }
+
+    fn reserve(&self, bytes: usize) -> Option<Room> {
+        Some(Box::new(self.memory.take(&self.holder, bytes)?))
+    }
+}

@@ -1,0 +1,177 @@
+//! One client's connection. Records are passed on as they come, and all else is done in the order of the answers.
+
+use std::future::ready;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::{BufMut, Bytes};
+use hyper_util::rt::TokioIo;
+use kafka_protocol::ResponseError;
+use scree_api::FRAME_BYTES;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, duplex, split};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
+use tonic::transport::{Channel, Endpoint};
+use tower::service_fn;
+
+use crate::cursor::Cursor;
+use crate::limits::{
+    CONNECTION_BYTES, PIPE_BYTES, READ_AHEAD_BYTES, REQUEST_WAIT_MAX, REQUESTS_UNANSWERED_MAX, RETRY_GAP,
+    ROOM_WAIT_MAX, TRANSFER_TIME_MAX,
+};
+use crate::produce::Produced;
+use crate::request::{self, Call, Reply, Request};
+use crate::{Caller, FrontEnd, Refusal, Room, metadata, produce};
+
+pub struct Connection {
+    pub front_end: Arc<FrontEnd>,
+    pub caller: Arc<dyn Caller>,
+    pub api: Channel,
+}
+
+enum Unanswered {
+    Produced(Produced),
+    Other(Box<Call>),
+}
+
+impl FrontEnd {
+    /// Ends when the client leaves, or sends what cannot be answered.
+    pub async fn serve(self: Arc<Self>, socket: impl AsyncRead + AsyncWrite, caller: Arc<dyn Caller>) {
+        let connection = Connection { front_end: self, api: dial(caller.clone()), caller };
+        if let Err(error) = connection.run(socket).await
+            && !error.is::<io::Error>()
+        {
+            Refusal::new(ResponseError::InvalidRequest, format!("{error:#}")).logged();
+        }
+    }
+}
+
+impl Connection {
+    async fn run(&self, socket: impl AsyncRead + AsyncWrite) -> Result<()> {
+        let _room = self.caller.reserve(CONNECTION_BYTES).context("there is no memory for another connection")?;
+        let ((reader, writer), (queue, unanswered)) = (split(socket), mpsc::channel(REQUESTS_UNANSWERED_MAX));
+        tokio::select! {
+            ended = self.take_requests(BufReader::new(reader), queue) => ended,
+            ended = self.give_answers(writer, unanswered) => ended,
+        }
+    }
+
+    async fn take_requests(
+        &self,
+        mut socket: impl AsyncRead + Unpin,
+        queue: mpsc::Sender<(Reply, Unanswered, Arc<Room>)>,
+    ) -> Result<()> {
+        let mut pipeline = None;
+        loop {
+            let place = queue.reserve().await?;
+            let (frame, room) = self.read_frame(&mut socket).await?;
+            let Request { reply, client_id, call } = Request::decode(frame)?;
+            let unanswered = match call {
+                Call::Produce(it) => Unanswered::Produced(self.produce(it, &client_id, &room, &mut pipeline)),
+                call => Unanswered::Other(call.into()),
+            };
+            place.send((reply, unanswered, room));
+        }
+    }
+
+    async fn read_frame(&self, socket: &mut (impl AsyncRead + Unpin)) -> Result<(Bytes, Arc<Room>)> {
+        let (length, key) = (socket.read_u32().await? as usize, socket.read_i16().await?);
+        let bytes = request::memory_bytes(length, key)?;
+        let room = retry_for(ROOM_WAIT_MAX, || self.caller.reserve(bytes)).await;
+        let room = room.context("there is no memory for another request")?;
+        let mut frame = Vec::with_capacity(length);
+        frame.put_i16(key);
+        let mut rest = socket.take((length - frame.len()) as u64);
+        timeout(TRANSFER_TIME_MAX, rest.read_to_end(&mut frame)).await.context("a request has stopped halfway")??;
+        if frame.len() < length {
+            return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
+        }
+        Ok((frame.into(), Arc::new(room)))
+    }
+
+    async fn give_answers(
+        &self,
+        mut socket: impl AsyncWrite + Unpin,
+        mut unanswered: mpsc::Receiver<(Reply, Unanswered, Arc<Room>)>,
+    ) -> Result<()> {
+        let mut cursor = None;
+        while let Some((reply, request, _room)) = unanswered.recv().await {
+            let frame = match request {
+                Unanswered::Produced(produced) => match produced.response().await? {
+                    Some(response) => reply.frame(&response)?,
+                    None => continue,
+                },
+                Unanswered::Other(call) => self.answer(reply, *call, &mut cursor).await?,
+            };
+            let write = async {
+                socket.write_all(&frame).await?;
+                socket.flush().await
+            };
+            timeout(TRANSFER_TIME_MAX, write).await.context("the client takes no answers")??;
+        }
+        Ok(())
+    }
+
+    async fn answer(&self, reply: Reply, call: Call, cursor: &mut Option<Cursor>) -> Result<Bytes> {
+        match call {
+            Call::ApiVersions { is_too_new } => reply.frame(&metadata::api_versions(is_too_new)),
+            Call::Metadata(request) => reply.frame(&self.front_end.metadata(request, reply.version).await),
+            Call::FindCoordinator(request) => reply.frame(&self.front_end.find_coordinator(&request).await),
+            Call::InitProducerId(request) => reply.frame(&produce::init_producer_id(&request)),
+            Call::Fetch(request) => reply.frame(&self.fetch(request, cursor).await),
+            Call::ListOffsets(request) => reply.frame(&self.list_offsets(request).await),
+            Call::JoinGroup(request) => reply.frame(&self.join_group(request).await),
+            Call::SyncGroup(request) => reply.frame(&self.sync_group(request).await),
+            Call::Heartbeat(request) => reply.frame(&self.heartbeat(request).await),
+            Call::LeaveGroup(request) => reply.frame(&self.leave_group(request).await),
+            Call::OffsetCommit(request) => reply.frame(&self.offset_commit(request).await),
+            Call::OffsetFetch(request) => reply.frame(&self.offset_fetch(request).await),
+            Call::Produce(_) => unreachable!("it was passed on when it came"),
+        }
+    }
+
+    /// Whether this client may read that partition here.
+    pub fn check_readable(&self, topic: &str, partition: i32) -> Result<(), Refusal> {
+        self.front_end.check_partition(topic, partition)?;
+        let reason = match self.front_end.coordinator {
+            None => "this is the sender; consume at the receiver",
+            Some(_) if !self.caller.may_read() => "the certificate lacks scree:read",
+            Some(_) => return Ok(()),
+        };
+        Err(Refusal::new(ResponseError::TopicAuthorizationFailed, reason))
+    }
+}
+
+/// For a request that may wait so long.
+pub fn deadline(wait_ms: i32) -> Instant {
+    Instant::now() + millis(wait_ms).min(REQUEST_WAIT_MAX)
+}
+
+pub fn millis(span_ms: i32) -> Duration {
+    Duration::from_millis(span_ms.try_into().unwrap_or(0))
+}
+
+pub async fn retry_for<T>(patience: Duration, mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
+    let deadline = Instant::now() + patience;
+    loop {
+        match attempt() {
+            None if Instant::now() < deadline => {}
+            outcome => return outcome,
+        }
+        sleep(RETRY_GAP).await;
+    }
+}
+
+fn dial(caller: Arc<dyn Caller>) -> Channel {
+    let endpoint = Endpoint::from_static("http://localhost")
+        .initial_stream_window_size(READ_AHEAD_BYTES)
+        .initial_connection_window_size(2 * READ_AHEAD_BYTES)
+        .max_frame_size(FRAME_BYTES);
+    endpoint.connect_with_connector_lazy(service_fn(move |_| {
+        let (near, far) = duplex(PIPE_BYTES);
+        caller.connect_api(far);
+        ready(io::Result::Ok(TokioIo::new(near)))
+    }))
+}

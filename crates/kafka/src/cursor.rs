@@ -1,0 +1,99 @@
+//! A consumer's place in the stream. It lasts from one Fetch to the next, and reads a little ahead.
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError;
+use scree_api::v1::ReadRequest;
+use scree_api::{Event, HEARTBEAT_MS, Reader};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
+use tonic::transport::Channel;
+use tonic::{Code, Status};
+
+use crate::{Refusal, Room, records};
+
+pub struct Cursor {
+    /// Of the next record to be given.
+    pub offset: u64,
+    /// Known once the receiver has caught up, and the sender has answered it since this cursor was opened.
+    end: Option<u64>,
+    items: mpsc::Receiver<Result<Item, Status>>,
+    /// What did not fit the last answer.
+    held: Option<Result<Item, Status>>,
+    _reading: JoinSet<()>,
+    _room: Room,
+}
+
+enum Item {
+    Batch { bytes: Bytes, count: u64 },
+    End(Option<u64>),
+}
+
+impl Cursor {
+    pub fn open(api: Channel, offset: u64, room: Room) -> Cursor {
+        let request = ReadRequest { from_position: offset + 1, heartbeat_ms: HEARTBEAT_MS, ..ReadRequest::default() };
+        let ((sender, items), mut reading) = (mpsc::channel(2), JoinSet::new());
+        reading.spawn(read(Reader::new(api, request), sender));
+        Cursor { offset, end: None, items, held: None, _reading: reading, _room: room }
+    }
+
+    /// Waits for `bytes_min` of record batches until the deadline. Only the first batch may go beyond `bytes_max`.
+    pub async fn take(&mut self, bytes_min: usize, bytes_max: usize, deadline: Instant) -> Result<Bytes, Refusal> {
+        let (mut batches, mut total) = (Vec::new(), 0);
+        while let Some(item) = self.next((total < bytes_min).then_some(deadline)).await {
+            match item {
+                Ok(Item::End(end)) => self.end = end,
+                Ok(Item::Batch { bytes, count }) if total == 0 || total + bytes.len() <= bytes_max => {
+                    (total, self.offset) = (total + bytes.len(), self.offset + count);
+                    batches.push(bytes);
+                }
+                Err(status) if total == 0 => return Err(unreadable(&status)),
+                item => {
+                    self.held = Some(item);
+                    break;
+                }
+            }
+        }
+        Ok(if let [only] = &batches[..] { only.clone() } else { batches.concat().into() })
+    }
+
+    pub fn end(&self) -> Option<u64> {
+        self.end.map(|end| end.max(self.offset))
+    }
+
+    async fn next(&mut self, deadline: Option<Instant>) -> Option<Result<Item, Status>> {
+        match self.held.take().or_else(|| self.items.try_recv().ok()) {
+            None => timeout_at(deadline?, self.items.recv()).await.ok()?,
+            ready => ready,
+        }
+    }
+}
+
+/// The reader waits while the receiver catches up, and at a hole.
+async fn read(mut reader: Reader, items: mpsc::Sender<Result<Item, Status>>) {
+    loop {
+        let item = match reader.next_event().await {
+            Ok(Some(Event::Messages(messages))) if !messages.is_empty() => {
+                Ok(Item::Batch { bytes: records::encode(&messages), count: messages.len() as u64 })
+            }
+            Ok(Some(Event::Heartbeat(it))) => {
+                Ok(Item::End((!it.catching_up && it.sender_heard_ms_ago.is_some()).then_some(it.end_position)))
+            }
+            Ok(_) => continue,
+            Err(status) => Err(status),
+        };
+        let is_last = item.is_err();
+        if items.send(item).await.is_err() || is_last {
+            return;
+        }
+    }
+}
+
+/// At OFFSET_OUT_OF_RANGE a consumer may jump to an end. The API says that only of what is pruned or surely not there.
+/// Of the other errors that a Fetch can have, this is the one that every client reports and does not just retry.
+pub fn unreadable(status: &Status) -> Refusal {
+    match status.code() {
+        Code::OutOfRange => Refusal::new(ResponseError::OffsetOutOfRange, status.message()),
+        _ => Refusal::new(ResponseError::TopicAuthorizationFailed, status.message()),
+    }
+}

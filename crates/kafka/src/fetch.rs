@@ -1,0 +1,71 @@
+//! Fetch. Every request is a full one, since no fetch session is ever granted.
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::fetch_request::FetchPartition;
+use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
+use kafka_protocol::messages::{FetchRequest, FetchResponse};
+
+use crate::Refusal;
+use crate::connection::{Connection, deadline};
+use crate::cursor::Cursor;
+use crate::limits::{CURSOR_BYTES, FETCH_BYTES_MAX};
+
+impl Connection {
+    pub async fn fetch(&self, request: FetchRequest, cursor: &mut Option<Cursor>) -> FetchResponse {
+        let (mut response, mut is_first) = (FetchResponse::default(), true);
+        for topic in &request.topics {
+            let mut answers = FetchableTopicResponse::default().with_topic(topic.topic.clone());
+            for partition in &topic.partitions {
+                let answer = match self.check_readable(&topic.topic, partition.partition) {
+                    Ok(()) if std::mem::take(&mut is_first) => self.read(&request, partition, cursor).await,
+                    Ok(()) => Err(Refusal::new(ResponseError::InvalidRequest, "the request names the partition twice")),
+                    Err(refusal) => Err(refusal),
+                };
+                let refused = |refusal: Refusal| {
+                    PartitionData::default().with_high_watermark(-1).with_error_code(refusal.logged().code())
+                };
+                answers.partitions.push(answer.unwrap_or_else(refused).with_partition_index(partition.partition));
+            }
+            response.responses.push(answers);
+        }
+        response
+    }
+
+    async fn read(
+        &self,
+        request: &FetchRequest,
+        partition: &FetchPartition,
+        kept: &mut Option<Cursor>,
+    ) -> Result<PartitionData, Refusal> {
+        let offset = u64::try_from(partition.fetch_offset).map_err(|_| ResponseError::OffsetOutOfRange)?;
+        let mut cursor = match kept.take().filter(|cursor| cursor.offset == offset) {
+            Some(cursor) => cursor,
+            None => {
+                let room = self.caller.reserve(CURSOR_BYTES).ok_or(ResponseError::KafkaStorageError)?;
+                Cursor::open(self.api.clone(), offset, room)
+            }
+        };
+        let bytes = |wanted: i32| usize::try_from(wanted).unwrap_or(0).clamp(1, FETCH_BYTES_MAX);
+        let bytes_max = bytes(request.max_bytes.min(partition.partition_max_bytes));
+        let records = cursor.take(bytes(request.min_bytes), bytes_max, deadline(request.max_wait_ms)).await;
+        let records = records.map_err(|refusal| self.spare_groups(offset, refusal))?;
+        // Clients take a high watermark at their own offset for the end of the stream, so none is given on a guess.
+        let extent = self.front_end.host.extent();
+        let end = cursor.end().zip(extent.and_then(|it| it.end)).map_or(-1, |(heard, held)| heard.max(held) as i64);
+        *kept = Some(cursor);
+        Ok(PartitionData::default()
+            .with_high_watermark(end)
+            .with_last_stable_offset(end)
+            .with_log_start_offset(extent.map_or(-1, |extent| extent.start as i64))
+            .with_records(Some(records)))
+    }
+
+    /// A Fetch names no group. If it may come from one, it gets no error at which that would start again from an end.
+    fn spare_groups(&self, offset: u64, refusal: Refusal) -> Refusal {
+        let coordinator = self.front_end.coordinator().filter(|_| refusal.error == ResponseError::OffsetOutOfRange);
+        match coordinator.and_then(|coordinator| coordinator.find_stranded(offset)) {
+            Some(reason) => Refusal::new(ResponseError::TopicAuthorizationFailed, reason),
+            None => refusal,
+        }
+    }
+}

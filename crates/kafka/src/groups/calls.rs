@@ -1,0 +1,197 @@
+//! The six calls that go to a group's coordinator.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::offset_commit_request::OffsetCommitRequestPartition;
+use kafka_protocol::messages::offset_commit_response::{OffsetCommitResponsePartition, OffsetCommitResponseTopic};
+use kafka_protocol::messages::offset_fetch_response::{OffsetFetchResponsePartition, OffsetFetchResponseTopic};
+use kafka_protocol::messages::{
+    HeartbeatRequest, HeartbeatResponse, JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest, LeaveGroupResponse,
+    OffsetCommitRequest, OffsetCommitResponse, OffsetFetchRequest, OffsetFetchResponse, SyncGroupRequest,
+    SyncGroupResponse, TopicName,
+};
+use scree_api::v1::ConfirmRequest;
+use scree_api::v1::receiver_client::ReceiverClient;
+use tokio::time::timeout;
+
+use super::coordinator::{Coordinator, State};
+use super::membership::Claim;
+use super::table::Commit;
+use crate::Refusal;
+use crate::connection::Connection;
+use crate::limits::{METADATA_BYTES_MAX, NAME_BYTES_MAX, REQUEST_BYTES_MAX, TABLE_BYTES_MAX};
+use crate::metadata::no_groups_here;
+use crate::refusal::error_code;
+
+/// A confirmation that fails is made again with the next heartbeat.
+const CONFIRM_WAIT_MAX: Duration = Duration::from_millis(500);
+
+impl Connection {
+    pub async fn join_group(&self, request: JoinGroupRequest) -> JoinGroupResponse {
+        let refused = JoinGroupResponse::default().with_member_id(request.member_id.clone());
+        self.join(request).await.unwrap_or_else(|refusal| refused.with_error_code(refusal.logged().code()))
+    }
+
+    pub async fn sync_group(&self, request: SyncGroupRequest) -> SyncGroupResponse {
+        let assignment = self.sync(&request).await;
+        let response = SyncGroupResponse::default().with_error_code(error_code(&assignment));
+        response.with_assignment(assignment.unwrap_or_default())
+    }
+
+    pub async fn heartbeat(&self, request: HeartbeatRequest) -> HeartbeatResponse {
+        let (name, instance) = (request.group_id.as_str(), request.group_instance_id.as_deref());
+        let claim = Claim { id: &request.member_id, instance, generation: request.generation_id };
+        let beat = |state: &mut State| Ok(state.with_group(name, |it, now| it.handle_heartbeat(now, claim))?);
+        let outcome = async { self.coordinator(name)?.visit(beat).await }.await;
+        self.confirm(name).await;
+        HeartbeatResponse::default().with_error_code(error_code(&outcome))
+    }
+
+    pub async fn leave_group(&self, request: LeaveGroupRequest) -> LeaveGroupResponse {
+        let (name, id) = (request.group_id.as_str(), &request.member_id);
+        let leave = |state: &mut State| Ok(state.with_group(name, |it, now| it.handle_leave(now, id))?);
+        let outcome = async { self.coordinator(name)?.change(leave).await }.await;
+        LeaveGroupResponse::default().with_error_code(error_code(&outcome))
+    }
+
+    pub async fn offset_commit(&self, request: OffsetCommitRequest) -> OffsetCommitResponse {
+        let (name, instance) = (request.group_id.as_str(), request.group_instance_id.as_deref());
+        let claim = Claim { id: &request.member_id, instance, generation: request.generation_id_or_member_epoch };
+        let mut response = OffsetCommitResponse::default();
+        for topic in &request.topics {
+            let mut answers = OffsetCommitResponseTopic::default().with_name(topic.name.clone());
+            for partition in &topic.partitions {
+                let outcome = self.commit(name, claim, &topic.name, partition).await;
+                let answer = OffsetCommitResponsePartition::default().with_partition_index(partition.partition_index);
+                answers.partitions.push(answer.with_error_code(error_code(&outcome)));
+            }
+            response.topics.push(answers);
+        }
+        self.confirm(name).await;
+        response
+    }
+
+    pub async fn offset_fetch(&self, request: OffsetFetchRequest) -> OffsetFetchResponse {
+        let name = request.group_id.as_str();
+        let look_up = |state: &mut State| check_offset(state, name).map(|()| state.table.commits.get(name).cloned());
+        let outcome = async { self.coordinator(name)?.change(look_up).await }.await;
+        let (error_code, mut commit) = (error_code(&outcome), outcome.ok().flatten());
+        let asked = match request.topics {
+            Some(topics) => topics.into_iter().map(|topic| (topic.name, topic.partition_indexes)).collect(),
+            None => Vec::from_iter(commit.iter().map(|_| (self.front_end.topic_name(), vec![0]))),
+        };
+        let mut answer = |topic: &str, index| {
+            let answer = OffsetFetchResponsePartition::default().with_partition_index(index);
+            match commit.as_mut().filter(|_| self.front_end.check_name(topic, index).is_ok()) {
+                // The text goes once, however often the request names the partition.
+                Some(Commit { offset, metadata }) => {
+                    answer.with_committed_offset(*offset as i64).with_metadata(Some(std::mem::take(metadata).into()))
+                }
+                None => answer.with_committed_offset(-1).with_error_code(error_code),
+            }
+        };
+        let topics = asked.into_iter().map(|(topic, indices): (TopicName, Vec<i32>)| {
+            let partitions = indices.into_iter().map(|index| answer(&topic, index)).collect();
+            OffsetFetchResponseTopic::default().with_partitions(partitions).with_name(topic)
+        });
+        OffsetFetchResponse::default().with_topics(topics.collect()).with_error_code(error_code)
+    }
+
+    async fn join(&self, request: JoinGroupRequest) -> Result<JoinGroupResponse, Refusal> {
+        let name = request.group_id.clone();
+        let coordinator = self.coordinator(&name)?;
+        // A member holds on to its request, and to the one that brought its assignment.
+        let room = self.caller.reserve(2 * REQUEST_BYTES_MAX).ok_or(ResponseError::CoordinatorNotAvailable)?;
+        let join = |state: &mut State| {
+            check_offset(state, &name)?;
+            check_room(state, &name, request.member_id.is_empty())?;
+            Ok(state.with_group(&name, |group, now| group.handle_join(now, request, room))?)
+        };
+        let (joined, _) = coordinator.visit(join).await?;
+        Ok(joined.await.map_err(|_| ResponseError::RebalanceInProgress)?)
+    }
+
+    async fn sync(&self, request: &SyncGroupRequest) -> Result<Bytes, Refusal> {
+        let (name, coordinator) = (&request.group_id, self.coordinator(&request.group_id)?);
+        let sync = |state: &mut State| Ok(state.with_group(name, |group, now| group.handle_sync(now, request))?);
+        let (assignment, term) = coordinator.visit(sync).await?;
+        let assignment = assignment.await.map_err(|_| ResponseError::RebalanceInProgress)?;
+        // Or the next coordinator could still take the partition for an earlier generation's.
+        coordinator.change(|state| state.check_term(term).map(|()| assignment)).await
+    }
+
+    async fn commit(
+        &self,
+        name: &str,
+        claim: Claim<'_>,
+        topic: &str,
+        partition: &OffsetCommitRequestPartition,
+    ) -> Result<(), Refusal> {
+        self.front_end.check_name(topic, partition.partition_index)?;
+        let offset = u64::try_from(partition.committed_offset).map_err(|_| ResponseError::OffsetOutOfRange)?;
+        let metadata = partition.committed_metadata.as_deref().unwrap_or_default().to_owned();
+        if metadata.len() > METADATA_BYTES_MAX {
+            return Err(ResponseError::OffsetMetadataTooLarge.into());
+        }
+        let commit = |state: &mut State| {
+            let before = state.table.commits.get(name);
+            // A member that pruning has not overtaken may commit, even if it has overtaken the last commit.
+            if before.is_none() || claim.generation < 0 {
+                check_offset(state, name)?;
+            }
+            check_room(state, name, before.is_none_or(|before| before.metadata.len() < metadata.len()))?;
+            state.with_group(name, |group, now| group.check_commit(now, claim))?;
+            if let Some(end) = state.extent.and_then(|extent| extent.end).filter(|&end| offset > end) {
+                let reason = format!("the group {name:?} commits offset {offset}, and the stream ends at {end}");
+                return Err(Refusal::new(ResponseError::OffsetOutOfRange, reason));
+            }
+            state.table.commits.insert(name.to_owned(), Commit { offset, metadata });
+            Ok(())
+        };
+        self.coordinator(name)?.change(commit).await
+    }
+
+    /// Lets the stream be pruned as far as a named reader's group has committed. The receiver may forget that.
+    async fn confirm(&self, name: &str) -> Option<()> {
+        let coordinator = self.front_end.settings.readers.get(name).and_then(|name| self.coordinator(name).ok())?;
+        let look_up = |state: &mut State| Ok(state.table.commits.get(name).map(|commit| commit.offset));
+        // The offset of the next record is the position of the last.
+        let position = coordinator.visit(look_up).await.ok()?.0?;
+        let request = ConfirmRequest { reader: name.to_owned(), position, ..ConfirmRequest::default() };
+        timeout(CONFIRM_WAIT_MAX, ReceiverClient::new(self.api.clone()).confirm(request)).await.ok()?.ok().map(drop)
+    }
+
+    fn coordinator(&self, group: &str) -> Result<&Coordinator, Refusal> {
+        let coordinator = self.front_end.coordinator().ok_or_else(no_groups_here)?;
+        if !(1..=NAME_BYTES_MAX).contains(&group.len()) {
+            return Err(ResponseError::InvalidGroupId.into());
+        }
+        if !self.caller.may_confirm(group) {
+            let reason = format!("the certificate lacks scree:confirm:{group}");
+            return Err(Refusal::new(ResponseError::GroupAuthorizationFailed, reason));
+        }
+        Ok(coordinator)
+    }
+}
+
+/// Refuses a group whose consumers would start again from an end. A receiver that is catching up cannot tell yet.
+fn check_offset(state: &State, name: &str) -> Result<(), Refusal> {
+    match state.table.find_fault(name, state.extent) {
+        None => Ok(()),
+        Some(_) if state.extent.is_none_or(|extent| extent.end.is_none()) => {
+            Err(ResponseError::CoordinatorLoadInProgress.into())
+        }
+        Some(fault) => Err(Refusal::new(ResponseError::GroupAuthorizationFailed, fault)),
+    }
+}
+
+fn check_room(state: &State, name: &str, grows: bool) -> Result<(), Refusal> {
+    let is_known = state.table.commits.contains_key(name) || state.table.rosters.contains_key(name);
+    if grows && state.table_bytes() > if is_known { TABLE_BYTES_MAX } else { TABLE_BYTES_MAX / 2 } {
+        let reason = "there are too many consumer groups; see `scree offsets --forget`";
+        return Err(Refusal::new(ResponseError::GroupMaxSizeReached, reason));
+    }
+    Ok(())
+}

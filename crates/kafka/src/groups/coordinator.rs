@@ -1,0 +1,274 @@
+//! Joins the groups' members and offsets to the disk, and to the other members of this end.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use kafka_protocol::ResponseError;
+use scree_log::{Disk, Register};
+use tokio::sync::{Notify, watch};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use super::membership::Group;
+use super::replica::{Replica, Versioned};
+use super::table::{Commit, Table};
+use crate::connection::retry_for;
+use crate::limits::NAME_BYTES_MAX;
+use crate::{Extent, Host, Refusal};
+
+const FILE: &str = "kafka-groups";
+/// Between two looks at the members' sessions, and between two statuses while nothing changes.
+const TICK: Duration = Duration::from_millis(100);
+const STORAGE_RETRY_GAP: Duration = Duration::from_secs(1);
+/// For a new leader to hear from the others, or for a change to be synced. Then the client looks for the coordinator.
+const WAIT_MAX: Duration = Duration::from_secs(3);
+
+pub struct Coordinator {
+    host: Arc<dyn Host>,
+    register: Mutex<Register>,
+    state: Mutex<State>,
+    has_work: Notify,
+    /// Whenever a change may have come to count.
+    progress: watch::Sender<()>,
+}
+
+/// What an operator can do.
+pub enum Order {
+    /// It holds whatever the group has committed. Its members have to join again.
+    Set {
+        group: String,
+        offset: u64,
+    },
+    Forget {
+        group: String,
+    },
+    /// Declares that every group which has consumed before is listed.
+    AllowNewGroups,
+    /// Gives up all offsets, and with them the wait for members that may have newer ones.
+    StartOver,
+}
+
+pub(super) struct State {
+    replica: Replica,
+    /// The term in which this member serves. What follows is of that term.
+    term: Option<u64>,
+    pub table: Table,
+    groups: BTreeMap<String, Group>,
+    pub extent: Option<Extent>,
+}
+
+/// The first byte of the file, which leaves room for other formats.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Stored {
+    First(Versioned),
+}
+
+impl Coordinator {
+    pub(crate) fn open(host: Arc<dyn Host>, disk: Arc<dyn Disk>) -> io::Result<Coordinator> {
+        let (register, stored) = match Register::open(disk.clone(), FILE) {
+            Err(error) if error.kind() == ErrorKind::InvalidData => {
+                tracing::error!("{error}; consumer groups are refused, unless another member has their offsets");
+                Register::discard(&*disk, FILE).and_then(|()| Register::open(disk, FILE))?
+            }
+            opened => opened?,
+        };
+        let stored = stored.map(|bytes| borsh::from_slice(&bytes).map(|Stored::First(it)| it)).transpose()?;
+        let replica = Replica::new(host.seat(), rand::random(), stored.unwrap_or_default());
+        decode(replica.value())?;
+        let (term, table, groups, extent, has_work, progress) = Default::default();
+        let state = Mutex::new(State { replica, term, table, groups, extent });
+        Ok(Coordinator { host, register: Mutex::new(register), state, has_work, progress })
+    }
+
+    /// Never ends.
+    pub async fn run(self: Arc<Self>) {
+        loop {
+            let unsynced = self.lock().expire(Instant::now()).replica.unsynced();
+            if let Some(value) = unsynced
+                && let Err(error) = self.clone().store(value).await
+            {
+                tracing::error!("cannot store the consumer groups' offsets: {error}");
+                sleep(STORAGE_RETRY_GAP).await;
+            }
+            let status = self.lock().replica.status(Instant::now());
+            self.host.gossip(encode(&status));
+            self.progress.send_replace(());
+            timeout(TICK, self.has_work.notified()).await.ok();
+        }
+    }
+
+    pub fn handle_gossip(&self, message: &[u8]) {
+        let Ok(status) = borsh::from_slice(message) else { return };
+        let mut state = self.lock();
+        state.replica.handle_status(Instant::now(), status);
+        state.replica.unsynced().inspect(|_| self.has_work.notify_one());
+        self.progress.send_replace(());
+    }
+
+    /// A line for each group, for an operator.
+    pub fn report(&self) -> Result<String> {
+        let state = self.lock();
+        let table = decode(state.replica.value())?;
+        let line = |(name, Commit { offset, .. }): (&String, &Commit)| {
+            let members = table.rosters.get(name).map_or(0, |roster| roster.members.len());
+            let fault = table.find_fault(name, state.extent).map_or("", |_| ", REFUSED: pruned or beyond the end");
+            format!("{name:?}: offset {offset}, members {members}{fault}\n")
+        };
+        let others = match (state.term, table.is_complete) {
+            (None, _) => "This may be old, and no group is served: this member does not lead, or waits for others.",
+            (_, true) => "Any other group starts as a new one.",
+            (_, false) => "Any other group is REFUSED, since it may have had an offset that is not known here.",
+        };
+        Ok(table.commits.iter().map(line).collect::<String>() + others + "\n")
+    }
+
+    /// Returns once it is synced.
+    pub async fn obey(&self, order: Order) -> Result<()> {
+        if matches!(order, Order::StartOver) {
+            let mut state = self.lock();
+            state.replica.overrule();
+            state.replica.serving_term().context("this member does not lead")?;
+            state.replica.propose(encode(&Table::default()));
+            state.term = None;
+        }
+        let unserved = |_| anyhow!("this member does not lead, waits for others, or cannot write");
+        self.change(|state| Ok(state.obey(order))).await.map_err(unserved)?
+    }
+
+    /// Why a group that has members, and may be the one to fetch from `offset`, cannot go on.
+    pub(crate) fn find_stranded(&self, offset: u64) -> Option<String> {
+        let State { table, extent, .. } = &*self.lock();
+        let is_behind = |name: &&String| table.commits.get(*name).is_some_and(|commit| commit.offset <= offset);
+        table.rosters.keys().filter(is_behind).find_map(|name| table.find_fault(name, *extent))
+    }
+
+    /// Waits until this member serves. Also gives the term.
+    pub(super) async fn visit<T>(
+        &self,
+        visit: impl FnOnce(&mut State) -> Result<T, Refusal>,
+    ) -> Result<(T, u64), Refusal> {
+        retry_for(WAIT_MAX, || (self.lock().term.is_some() || !self.host.seat().leads()).then_some(())).await;
+        let mut state = self.lock();
+        let term = state.term.ok_or(ResponseError::NotCoordinator)?;
+        Ok((visit(&mut state)?, term))
+    }
+
+    /// Returns once a majority has synced the table as it then was. So a deposed leader cannot even read it this way.
+    pub(super) async fn change<T>(&self, change: impl FnOnce(&mut State) -> Result<T, Refusal>) -> Result<T, Refusal> {
+        let mut progress = self.progress.subscribe();
+        let propose = |state: &mut State| Ok((change(state)?, state.replica.propose(encode(&state.table))));
+        let ((outcome, version), term) = self.visit(propose).await?;
+        self.has_work.notify_one();
+        let deadline = Instant::now() + WAIT_MAX;
+        loop {
+            match &*self.lock() {
+                state if state.term != Some(term) || Instant::now() >= deadline => {
+                    return Err(ResponseError::NotCoordinator.into());
+                }
+                state if state.replica.is_committed(version) => return Ok(outcome),
+                _ => {}
+            }
+            progress.changed().await.expect("the coordinator has the other half");
+        }
+    }
+
+    async fn store(self: Arc<Self>, value: Versioned) -> io::Result<()> {
+        let store = move || {
+            let bytes = encode(&Stored::First(value.clone()));
+            self.register.lock().expect("nothing panics under this lock").store(&bytes)?;
+            self.lock().replica.handle_synced(value);
+            Ok(())
+        };
+        spawn_blocking(store).await?
+    }
+
+    /// Brings the state up to date with the endpoint's.
+    fn lock(&self) -> MutexGuard<'_, State> {
+        let mut state = self.state.lock().expect("nothing panics under this lock");
+        state.replica.handle_seat(self.host.seat());
+        state.extent = self.host.extent();
+        state.follow_replica();
+        state
+    }
+}
+
+impl State {
+    /// Lets `feed` at a group, and notes what has become of its members.
+    pub fn with_group<T>(&mut self, name: &str, feed: impl FnOnce(&mut Group, Instant) -> T) -> T {
+        let mut group = self.groups.remove(name).unwrap_or_default();
+        let (outcome, roster) = (feed(&mut group, Instant::now()), group.roster());
+        let before = match roster.clone() {
+            Some(roster) => {
+                self.groups.insert(name.to_owned(), group);
+                self.table.rosters.insert(name.to_owned(), roster)
+            }
+            None => self.table.rosters.remove(name),
+        };
+        if before != roster {
+            self.replica.propose(encode(&self.table));
+        }
+        outcome
+    }
+
+    pub fn check_term(&self, term: u64) -> Result<(), Refusal> {
+        (self.term == Some(term)).then_some(()).ok_or(ResponseError::NotCoordinator.into())
+    }
+
+    pub fn table_bytes(&self) -> usize {
+        self.replica.value().len()
+    }
+
+    fn follow_replica(&mut self) {
+        let term = self.replica.serving_term();
+        if self.term != term {
+            // A table that a later version has written is not served.
+            let table = term.and_then(|_| decode(self.replica.value()).ok());
+            (self.term, self.table) = (term.filter(|_| table.is_some()), table.unwrap_or_default());
+            let rosters = self.table.rosters.clone().into_iter();
+            self.groups = rosters.map(|(name, roster)| (name, Group::restore(Instant::now(), roster))).collect();
+        }
+        if self.term.is_some() && !self.table.is_complete && self.extent.is_some_and(|extent| extent.began_empty) {
+            self.table.is_complete = true;
+            self.replica.propose(encode(&self.table));
+        }
+    }
+
+    fn expire(&mut self, now: Instant) -> &State {
+        let shrunk = self.groups.iter_mut().filter_map(|(name, it)| it.handle_timeout(now).then(|| name.clone()));
+        Vec::from_iter(shrunk).iter().for_each(|name| self.with_group(name, |_, _| ()));
+        self
+    }
+
+    fn obey(&mut self, order: Order) -> Result<()> {
+        match order {
+            Order::Set { group, offset } => {
+                ensure!((1..=NAME_BYTES_MAX).contains(&group.len()), "a group's name has 1 to {NAME_BYTES_MAX} bytes");
+                let (extent, end) = self.extent.and_then(|it| Some((it, it.end?))).context("it is catching up")?;
+                ensure!(!extent.lacks(offset), "a group can go on from offset {} to {end}", extent.start);
+                self.with_group(&group, |members, _| *members = Group::default());
+                tracing::warn!(group, offset, "an operator has set a consumer group's offset");
+                self.table.commits.insert(group, Commit { offset, metadata: String::new() });
+            }
+            Order::Forget { group } => {
+                ensure!(!self.groups.contains_key(&group), "that group has members");
+                self.table.commits.remove(&group).context("no such group is known")?;
+            }
+            Order::AllowNewGroups => self.table.is_complete = true,
+            Order::StartOver => tracing::warn!("an operator has given up the consumer groups' offsets"),
+        }
+        Ok(())
+    }
+}
+
+fn encode(value: &impl BorshSerialize) -> Bytes {
+    borsh::to_vec(value).expect("a vector takes all").into()
+}
+
+fn decode(value: &[u8]) -> io::Result<Table> {
+    if value.is_empty() { Ok(Table::default()) } else { borsh::from_slice(value) }
+}

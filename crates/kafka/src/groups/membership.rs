@@ -1,0 +1,269 @@
+//! One consumer group's members, by Kafka's classic protocol: all join, the first assigns, and all sync. It does no IO.
+
+use std::ops::RangeInclusive;
+use std::time::Instant;
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::join_group_request::JoinGroupRequestProtocol;
+use kafka_protocol::messages::join_group_response::JoinGroupResponseMember;
+use kafka_protocol::messages::{JoinGroupRequest, JoinGroupResponse, SyncGroupRequest};
+use kafka_protocol::protocol::StrBytes;
+use tokio::sync::oneshot;
+
+use super::table::{Profile, Roster};
+use crate::Room;
+use crate::connection::millis;
+use crate::limits::{MEMBERS_MAX, NAME_BYTES_MAX, PROTOCOLS_MAX};
+
+/// The longest is Kafka's.
+const SESSION_TIMEOUTS_MS: RangeInclusive<i32> = 1000..=30 * 60 * 1000;
+
+#[derive(Default)]
+pub struct Group {
+    generation: i32,
+    phase: Phase,
+    /// The first leads.
+    members: Vec<Member>,
+}
+
+/// A rebalance goes on without the members that miss a phase's deadline.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Phase {
+    #[default]
+    Stable,
+    Joining(Instant),
+    Syncing(Instant),
+}
+
+struct Member {
+    profile: Profile,
+    heard_at: Instant,
+    /// Empty until it has joined at this coordinator.
+    protocols: Vec<JoinGroupRequestProtocol>,
+    assignment: Option<Bytes>,
+    joining: Option<oneshot::Sender<JoinGroupResponse>>,
+    syncing: Option<oneshot::Sender<Bytes>>,
+    room: Option<Room>,
+}
+
+/// Who a request says that it comes from.
+#[derive(Clone, Copy)]
+pub struct Claim<'a> {
+    pub id: &'a str,
+    pub instance: Option<&'a str>,
+    pub generation: i32,
+}
+
+impl Group {
+    pub fn restore(now: Instant, Roster { generation, is_stable, members }: Roster) -> Group {
+        let members = members.into_iter().map(|profile| Member::new(now, profile)).collect();
+        let mut group = Group { generation, phase: Phase::Stable, members };
+        if !is_stable {
+            group.rebalance(now);
+        }
+        group
+    }
+
+    /// `None` if it has no members.
+    pub fn roster(&self) -> Option<Roster> {
+        let members = Vec::from_iter(self.members.iter().map(|member| member.profile.clone()));
+        let is_stable = self.phase == Phase::Stable;
+        (!members.is_empty()).then_some(Roster { generation: self.generation, is_stable, members })
+    }
+
+    /// The answer comes once all have joined. If it is dropped, the member is to join again.
+    pub fn handle_join(
+        &mut self,
+        now: Instant,
+        request: JoinGroupRequest,
+        room: Room,
+    ) -> Result<oneshot::Receiver<JoinGroupResponse>, ResponseError> {
+        let (profile, is_new) = (Profile::of(&request)?, request.member_id.is_empty());
+        let index = match &profile.instance {
+            _ if !is_new => self.find(&profile.id, profile.instance.as_deref())?,
+            Some(instance) => self.find_instance(instance).unwrap_or(self.members.len()),
+            None => self.members.len(),
+        };
+        if index >= MEMBERS_MAX {
+            return Err(ResponseError::GroupMaxSizeReached);
+        }
+        let others = self.members.iter().enumerate().filter(|(other, _)| *other != index).map(|(_, member)| member);
+        common_protocol(&request.protocols, others).ok_or(ResponseError::InconsistentGroupProtocol)?;
+        let ((answer, answered), mut member) = (oneshot::channel(), Member::new(now, profile));
+        (member.protocols, member.joining, member.room) = (request.protocols, Some(answer), Some(room));
+        match self.members.get_mut(index) {
+            Some(former) => *former = member,
+            None => self.members.push(member),
+        }
+        self.rebalance(now);
+        Ok(answered)
+    }
+
+    /// The assignment comes once the leader has made it. If it is dropped, the member is to join again.
+    pub fn handle_sync(
+        &mut self,
+        now: Instant,
+        request: &SyncGroupRequest,
+    ) -> Result<oneshot::Receiver<Bytes>, ResponseError> {
+        let (id, instance) = (&request.member_id, request.group_instance_id.as_deref());
+        let index = self.check(now, Claim { id, instance, generation: request.generation_id })?;
+        match self.phase {
+            Phase::Syncing(_) if index == 0 => self.assign(request),
+            Phase::Syncing(_) => {}
+            Phase::Stable if self.members[index].assignment.is_some() => {}
+            _ => return Err(ResponseError::RebalanceInProgress),
+        }
+        let (answer, answered) = oneshot::channel();
+        self.members[index].syncing = Some(answer);
+        for member in &mut self.members {
+            if let Some(assignment) = &member.assignment
+                && let Some(answer) = member.syncing.take()
+            {
+                member.heard_at = now;
+                answer.send(assignment.clone()).ok();
+            }
+        }
+        Ok(answered)
+    }
+
+    pub fn handle_heartbeat(&mut self, now: Instant, claim: Claim) -> Result<(), ResponseError> {
+        self.check(now, claim)?;
+        if matches!(self.phase, Phase::Joining(_)) { Err(ResponseError::RebalanceInProgress) } else { Ok(()) }
+    }
+
+    pub fn handle_leave(&mut self, now: Instant, id: &str) -> Result<(), ResponseError> {
+        self.members.remove(self.find(id, None)?);
+        self.rebalance(now);
+        Ok(())
+    }
+
+    /// A member may commit until the partition can be another's. An outsider may while there are no members.
+    pub fn check_commit(&mut self, now: Instant, claim: Claim) -> Result<(), ResponseError> {
+        if claim.generation < 0 && self.members.is_empty() {
+            return Ok(());
+        }
+        self.check(now, claim)?;
+        if matches!(self.phase, Phase::Syncing(_)) { Err(ResponseError::RebalanceInProgress) } else { Ok(()) }
+    }
+
+    /// Says whether any member has been removed.
+    pub fn handle_timeout(&mut self, now: Instant) -> bool {
+        let is_overdue = matches!(self.phase, Phase::Joining(deadline) | Phase::Syncing(deadline) if now >= deadline);
+        let count = self.members.len();
+        self.members.retain_mut(|member| {
+            if member.is_waiting() {
+                member.heard_at = now;
+            }
+            member.is_waiting() || (!is_overdue && now < member.heard_at + millis(member.profile.session_timeout_ms))
+        });
+        let has_shrunk = self.members.len() < count;
+        if has_shrunk {
+            self.rebalance(now);
+        }
+        has_shrunk
+    }
+
+    /// Begins one, unless it has begun, and goes on to its second phase if all have joined.
+    fn rebalance(&mut self, now: Instant) {
+        let deadline = now + millis(self.members.iter().map(|it| it.profile.rebalance_timeout_ms).fold(0, i32::max));
+        if !matches!(self.phase, Phase::Joining(_)) {
+            self.phase = Phase::Joining(deadline);
+            self.members.iter_mut().for_each(|member| (member.assignment, member.syncing) = (None, None));
+        }
+        let Some(leader) = self.members.first().filter(|_| self.members.iter().all(Member::is_waiting)) else { return };
+        let protocol = common_protocol(&leader.protocols, self.members.iter()).expect("each join has checked that");
+        self.generation = self.generation.checked_add(1).unwrap_or(1);
+        self.phase = Phase::Syncing(deadline);
+        let mut for_leader = Vec::from_iter(self.members.iter().map(|member| member.describe(&protocol)));
+        let joined = JoinGroupResponse::default()
+            .with_generation_id(self.generation)
+            .with_leader(leader.profile.id.clone().into())
+            .with_protocol_name(Some(protocol));
+        for Member { profile, joining, heard_at, .. } in &mut self.members {
+            let own = joined.clone().with_member_id(profile.id.clone().into());
+            joining.take().and_then(|answer| answer.send(own.with_members(std::mem::take(&mut for_leader))).ok());
+            *heard_at = now;
+        }
+    }
+
+    fn assign(&mut self, request: &SyncGroupRequest) {
+        self.phase = Phase::Stable;
+        for member in &mut self.members {
+            let given = request.assignments.iter().find(|it| *it.member_id == member.profile.id);
+            member.assignment = Some(given.map(|it| it.assignment.clone()).unwrap_or_default());
+        }
+    }
+
+    fn check(&mut self, now: Instant, claim: Claim) -> Result<usize, ResponseError> {
+        let index = self.find(claim.id, claim.instance)?;
+        if claim.generation != self.generation {
+            return Err(ResponseError::IllegalGeneration);
+        }
+        self.members[index].heard_at = now;
+        Ok(index)
+    }
+
+    fn find(&self, id: &str, instance: Option<&str>) -> Result<usize, ResponseError> {
+        let is_replaced = instance.is_some_and(|instance| self.find_instance(instance).is_some());
+        let error = if is_replaced { ResponseError::FencedInstanceId } else { ResponseError::UnknownMemberId };
+        self.members.iter().position(|member| member.profile.id == id).ok_or(error)
+    }
+
+    fn find_instance(&self, instance: &str) -> Option<usize> {
+        self.members.iter().position(|member| member.profile.instance.as_deref() == Some(instance))
+    }
+}
+
+impl Member {
+    fn new(now: Instant, profile: Profile) -> Member {
+        let (protocols, assignment, joining, syncing, room) = Default::default();
+        Member { profile, heard_at: now, protocols, assignment, joining, syncing, room }
+    }
+
+    /// It sends no heartbeats meanwhile.
+    fn is_waiting(&self) -> bool {
+        self.joining.as_ref().is_some_and(|it| !it.is_closed())
+            || self.syncing.as_ref().is_some_and(|it| !it.is_closed())
+    }
+
+    fn metadata(&self, protocol: &str) -> Option<&Bytes> {
+        self.protocols.iter().find(|it| *it.name == *protocol).map(|it| &it.metadata)
+    }
+
+    fn describe(&self, protocol: &str) -> JoinGroupResponseMember {
+        JoinGroupResponseMember::default()
+            .with_member_id(self.profile.id.clone().into())
+            .with_group_instance_id(self.profile.instance.clone().map(StrBytes::from))
+            .with_metadata(self.metadata(protocol).cloned().unwrap_or_default())
+    }
+}
+
+impl Profile {
+    fn of(request: &JoinGroupRequest) -> Result<Profile, ResponseError> {
+        let &JoinGroupRequest { session_timeout_ms, rebalance_timeout_ms, .. } = request;
+        let instance = request.group_instance_id.as_deref().map(str::to_owned);
+        if !SESSION_TIMEOUTS_MS.contains(&session_timeout_ms) {
+            return Err(ResponseError::InvalidSessionTimeout);
+        }
+        if instance.as_ref().is_some_and(|it| it.len() > NAME_BYTES_MAX) || request.protocols.len() > PROTOCOLS_MAX {
+            return Err(ResponseError::InvalidRequest);
+        }
+        let id = match request.member_id.as_str() {
+            "" => format!("{:032x}", rand::random::<u128>()),
+            id => id.to_owned(),
+        };
+        // Version 0 has only the one timeout.
+        let rebalance_timeout_ms = rebalance_timeout_ms.max(session_timeout_ms);
+        Ok(Profile { id, instance, session_timeout_ms, rebalance_timeout_ms })
+    }
+}
+
+/// The first of these that no member is known to lack.
+fn common_protocol<'a>(
+    offered: &[JoinGroupRequestProtocol],
+    members: impl Iterator<Item = &'a Member> + Clone,
+) -> Option<StrBytes> {
+    let is_common = |name: &&StrBytes| members.clone().all(|it| it.protocols.is_empty() || it.metadata(name).is_some());
+    offered.iter().map(|protocol| &protocol.name).find(is_common).cloned()
+}

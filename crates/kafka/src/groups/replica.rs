@@ -1,0 +1,150 @@
+//! One value that the leader replaces, and that counts once a majority of the members has synced it. It does no IO.
+//!
+//! The end's own election says who leads in which term. A member's disk may be old or empty after any start, so it is
+//! *current* only once a serving leader has brought it up to date. A new leader takes the highest version among a
+//! majority that is current, or else among all members. Each of those has by then told it of the new term, and so
+//! counts for the old leader no longer.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::Seat;
+
+/// A member that has not been heard for so long is sent no values.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
+
+/// After any `handle_*` or [`Replica::propose`], store what is [`Replica::unsynced`], and send all other members the
+/// [`Replica::status`]. Send that again now and then, since it may be lost.
+pub struct Replica {
+    seat: Seat,
+    /// Tells this process from earlier ones in the same seat.
+    life: u64,
+    latest: Versioned,
+    synced: Versioned,
+    is_current: bool,
+    is_serving: bool,
+    peers: BTreeMap<usize, (Instant, Status)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Version {
+    term: u64,
+    count: u64,
+}
+
+/// The value is empty until one is proposed.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Versioned {
+    version: Version,
+    value: Bytes,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Status {
+    seat: u8,
+    life: u64,
+    term: u64,
+    synced: Version,
+    /// Only while some member is known to lack it.
+    value: Option<Bytes>,
+    is_current: bool,
+    /// A serving leader's: the lives that are current once they have synced as much as it has.
+    vouched_lives: Vec<u64>,
+}
+
+impl Replica {
+    pub fn new(seat: Seat, life: u64, stored: Versioned) -> Replica {
+        let (latest, peers) = (stored.clone(), BTreeMap::new());
+        Replica { seat, life, latest, synced: stored, is_current: false, is_serving: false, peers }
+    }
+
+    pub fn handle_seat(&mut self, seat: Seat) {
+        self.is_serving &= seat.leads() && seat.term == self.seat.term;
+        self.seat = seat;
+        self.advance();
+    }
+
+    pub fn handle_status(&mut self, now: Instant, mut status: Status) {
+        if let Some(value) = status.value.take().filter(|_| !self.is_serving && status.synced > self.latest.version) {
+            self.latest = Versioned { version: status.synced, value };
+        }
+        self.peers.insert(status.seat.into(), (now, status));
+        self.advance();
+    }
+
+    pub fn handle_synced(&mut self, stored: Versioned) {
+        self.synced = stored;
+        self.advance();
+    }
+
+    /// The term, while this member has every value that ever counted, and may propose.
+    pub fn serving_term(&self) -> Option<u64> {
+        self.is_serving.then_some(self.seat.term)
+    }
+
+    /// For an operator who gives up on the members that a leader waits for.
+    pub fn overrule(&mut self) {
+        self.is_serving = self.seat.leads();
+        self.advance();
+    }
+
+    /// It may not count yet.
+    pub fn value(&self) -> &Bytes {
+        &self.latest.value
+    }
+
+    pub fn propose(&mut self, value: Bytes) -> Version {
+        assert!(self.is_serving, "only a serving leader proposes");
+        let Version { term, count } = self.latest.version;
+        self.latest = Versioned { version: Version { term: term.max(self.seat.term), count: count + 1 }, value };
+        self.latest.version
+    }
+
+    /// Whether a proposal of the present term counts.
+    pub fn is_committed(&self, version: Version) -> bool {
+        let has_it = |synced: &Version| (version..=self.latest.version).contains(synced);
+        let versions = self.in_term().map(|peer| peer.synced).chain([self.synced.version]);
+        self.is_serving && self.is_majority(versions.filter(has_it).count())
+    }
+
+    pub fn unsynced(&self) -> Option<Versioned> {
+        (self.latest.version > self.synced.version).then(|| self.latest.clone())
+    }
+
+    pub fn status(&self, now: Instant) -> Status {
+        let Versioned { version, value } = &self.synced;
+        let is_lacked = self.peers.values().any(|(at, peer)| peer.synced < *version && now < *at + SILENCE_MAX);
+        Status {
+            seat: self.seat.own as u8,
+            life: self.life,
+            term: self.seat.term,
+            synced: *version,
+            value: is_lacked.then(|| value.clone()),
+            is_current: self.is_current,
+            vouched_lives: self.in_term().filter(|_| self.is_serving).map(|peer| peer.life).collect(),
+        }
+    }
+
+    fn advance(&mut self) {
+        let current = self.in_term().filter(|peer| peer.is_current).count() + usize::from(self.is_current);
+        let has_heard_enough = self.is_majority(current) || self.in_term().count() + 1 == self.seat.members;
+        let is_had = |peer: &Status| peer.synced <= self.synced.version;
+        let may_serve = self.seat.leads() && has_heard_enough && self.in_term().all(is_had);
+        let is_vouched = self.in_term().any(|peer| is_had(peer) && peer.vouched_lives.contains(&self.life));
+        self.is_serving |= may_serve;
+        self.is_current |= self.is_serving || is_vouched;
+    }
+
+    /// What the other members have last said, if that was in this term.
+    fn in_term(&self) -> impl Iterator<Item = &Status> {
+        let statuses = self.peers.range(..self.seat.members).map(|(_, (_, status))| status);
+        statuses.filter(|status| status.term == self.seat.term && usize::from(status.seat) != self.seat.own)
+    }
+
+    fn is_majority(&self, count: usize) -> bool {
+        2 * count > self.seat.members
+    }
+}

@@ -1,0 +1,54 @@
+//! What is stored of the consumer groups. These types are a format: see `docs/stream.md`.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Extent;
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Table {
+    /// A group that is not listed has never committed. Otherwise its offset may have been lost with a disk.
+    pub is_complete: bool,
+    pub commits: BTreeMap<String, Commit>,
+    /// Of the groups that have members, so that those carry on after a restart without a rebalance.
+    pub rosters: BTreeMap<String, Roster>,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Commit {
+    /// Of the next record to be consumed.
+    pub offset: u64,
+    pub metadata: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Roster {
+    pub generation: i32,
+    /// No rebalance is under way.
+    pub is_stable: bool,
+    pub members: Vec<Profile>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Profile {
+    pub id: String,
+    /// Its `group.instance.id`.
+    pub instance: Option<String>,
+    pub session_timeout_ms: i32,
+    pub rebalance_timeout_ms: i32,
+}
+
+impl Table {
+    /// Why a consumer of this group would start again from an end of the stream, if it would.
+    pub fn find_fault(&self, group: &str, extent: Option<Extent>) -> Option<String> {
+        let fault = match self.commits.get(group) {
+            None if !self.is_complete => "may have had an offset that this receiver does not know".to_owned(),
+            Some(&Commit { offset, .. }) if extent.is_some_and(|extent| extent.lacks(offset)) => {
+                format!("is at offset {offset}, which is pruned or beyond the end")
+            }
+            _ => return None,
+        };
+        Some(format!("the group {group:?} {fault}; see `scree offsets --help`"))
+    }
+}

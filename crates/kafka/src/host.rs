@@ -1,0 +1,67 @@
+//! What the front end needs of the endpoint that it runs in, besides the API.
+
+use bytes::Bytes;
+use tokio::io::DuplexStream;
+
+/// No call blocks.
+pub trait Host: Send + Sync {
+    fn seat(&self) -> Seat;
+
+    /// What a leading receiver knows without asking the sender, which may be away.
+    fn extent(&self) -> Option<Extent>;
+
+    /// For [`Coordinator::handle_gossip`](crate::Coordinator::handle_gossip) at the other members. It may be lost.
+    fn gossip(&self, message: Bytes);
+}
+
+/// The client behind one connection.
+pub trait Caller: Send + Sync {
+    /// Has the gRPC API serve this pipe, with the client's rights.
+    fn connect_api(&self, pipe: DuplexStream);
+
+    fn may_read(&self) -> bool;
+
+    fn may_confirm(&self, name: &str) -> bool;
+
+    /// Takes that much of [`MEMORY_BYTES_MAX`](crate::MEMORY_BYTES_MAX), unless the client has had its share.
+    fn reserve(&self, bytes: usize) -> Option<Room>;
+}
+
+/// Memory that is given back when this is dropped.
+pub type Room = Box<dyn Send + Sync>;
+
+/// This process's place in its end, as far as it knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seat {
+    pub own: usize,
+    pub members: usize,
+    /// No two members lead in the same one.
+    pub term: u64,
+    pub leader: Option<usize>,
+}
+
+/// In offsets.
+#[derive(Clone, Copy, Debug)]
+pub struct Extent {
+    /// The first that is kept.
+    pub start: u64,
+    /// The one after the last record, once the receiver has caught up.
+    pub end: Option<u64>,
+    /// The stream was still empty when this receiver caught up, so nobody has read it elsewhere.
+    pub began_empty: bool,
+}
+
+impl Seat {
+    pub const LONE: Seat = Seat { own: 0, members: 1, term: 0, leader: Some(0) };
+
+    pub fn leads(self) -> bool {
+        self.leader == Some(self.own)
+    }
+}
+
+impl Extent {
+    /// Whether it is certain that no consumer can go on from there.
+    pub(crate) fn lacks(self, offset: u64) -> bool {
+        offset < self.start || self.end.is_some_and(|end| offset > end)
+    }
+}

@@ -1,0 +1,98 @@
+//! The calls by which a client finds out what is served, and by whom. Each member of an end is a broker.
+
+use std::time::Duration;
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::api_versions_response::ApiVersion;
+use kafka_protocol::messages::metadata_response::{
+    MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
+};
+use kafka_protocol::messages::{
+    ApiVersionsResponse, BrokerId, FindCoordinatorRequest, FindCoordinatorResponse, MetadataRequest, MetadataResponse,
+    TopicName,
+};
+
+use crate::connection::retry_for;
+use crate::records::no_transactions;
+use crate::request::VERSIONS;
+use crate::{FrontEnd, Refusal};
+
+/// An election is over sooner, and a client that hears of no leader backs off for longer.
+const ELECTION_WAIT_MAX: Duration = Duration::from_millis(500);
+/// The other kinds of coordinator are for transactions and share groups.
+const OF_CONSUMER_GROUP: i8 = 0;
+
+pub fn api_versions(is_too_new: bool) -> ApiVersionsResponse {
+    let served = VERSIONS.map(|(key, versions)| {
+        let (oldest, newest) = versions.into_inner();
+        ApiVersion::default().with_api_key(key as i16).with_min_version(oldest).with_max_version(newest)
+    });
+    let error_code = if is_too_new { ResponseError::UnsupportedVersion.code() } else { 0 };
+    ApiVersionsResponse::default().with_api_keys(served.into()).with_error_code(error_code)
+}
+
+impl FrontEnd {
+    pub(crate) async fn metadata(&self, request: MetadataRequest, version: i16) -> MetadataResponse {
+        let leader = self.leader().await.map(|broker| broker.node_id);
+        let replicas = Vec::from_iter(self.brokers().map(|broker| broker.node_id));
+        let partition = MetadataResponsePartition::default()
+            .with_error_code(if leader.is_some() { 0 } else { ResponseError::LeaderNotAvailable.code() })
+            .with_leader_id(leader.unwrap_or(BrokerId(-1)))
+            .with_replica_nodes(replicas.clone())
+            .with_isr_nodes(replicas);
+        let names = match request.topics.filter(|topics| version > 0 || !topics.is_empty()) {
+            Some(topics) => topics.into_iter().filter_map(|topic| topic.name).collect(),
+            None => vec![self.topic_name()],
+        };
+        let describe = |name: TopicName| {
+            let topic = MetadataResponseTopic::default();
+            match self.check_name(&name, 0) {
+                Ok(()) => topic.with_name(Some(name)).with_partitions(vec![partition.clone()]),
+                Err(error) => topic.with_name(Some(name)).with_error_code(error.code()),
+            }
+        };
+        MetadataResponse::default()
+            .with_brokers(self.brokers().collect())
+            .with_cluster_id(Some(if self.coordinator.is_some() { "scree-receiver" } else { "scree-sender" }.into()))
+            // kafkajs fails unless this is one of the brokers.
+            .with_controller_id(leader.unwrap_or(BrokerId(0)))
+            .with_topics(names.into_iter().map(describe).collect())
+    }
+
+    pub(crate) async fn find_coordinator(&self, request: &FindCoordinatorRequest) -> FindCoordinatorResponse {
+        let leader = match request.key_type {
+            OF_CONSUMER_GROUP if self.coordinator.is_none() => Err(no_groups_here()),
+            OF_CONSUMER_GROUP => self.leader().await.ok_or(ResponseError::CoordinatorNotAvailable.into()),
+            _ => Err(no_transactions()),
+        };
+        let response = FindCoordinatorResponse::default();
+        match leader {
+            Ok(broker) => response.with_node_id(broker.node_id).with_host(broker.host).with_port(broker.port),
+            Err(refusal) => response
+                .with_node_id(BrokerId(-1))
+                .with_port(-1)
+                .with_error_code(refusal.logged().code())
+                .with_error_message(Some(refusal.reason.into())),
+        }
+    }
+
+    pub(crate) fn topic_name(&self) -> TopicName {
+        TopicName(self.settings.topic.clone().into())
+    }
+
+    async fn leader(&self) -> Option<MetadataResponseBroker> {
+        let seat = retry_for(ELECTION_WAIT_MAX, || self.host.seat().leader).await?;
+        self.brokers().nth(seat)
+    }
+
+    fn brokers(&self) -> impl Iterator<Item = MetadataResponseBroker> {
+        (0..).zip(&self.settings.brokers).map(|(seat, (host, port))| {
+            let broker = MetadataResponseBroker::default().with_node_id(BrokerId(seat));
+            broker.with_host(host.clone().into()).with_port((*port).into())
+        })
+    }
+}
+
+pub fn no_groups_here() -> Refusal {
+    Refusal::new(ResponseError::GroupAuthorizationFailed, "this is the sender; consume at the receiver")
+}

@@ -1,0 +1,124 @@
+//! InitProducerId and Produce. A producer's id becomes a dated name, so the stream itself tells a retry from news.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, LazyLock};
+use std::time::SystemTime;
+
+use anyhow::{Result, bail};
+use bytes::Bytes;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
+use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse, ProduceResponse, ProducerId, TopicName};
+use kafka_protocol::protocol::StrBytes;
+
+use crate::connection::{Connection, deadline};
+use crate::pipeline::{Pipeline, Receipt};
+use crate::records::{Batch, Origin, no_transactions};
+use crate::request::ProduceRequest;
+use crate::{Refusal, Room};
+
+/// An id is the Unix second, and then so many bits of a counter.
+const COUNTER_BITS: u32 = 31;
+/// With the id, that stays within the 255 bytes of a producer's name.
+const CLIENT_ID_BYTES_KEPT: usize = 200;
+
+/// A Produce whose records are on their way.
+pub struct Produced {
+    wants_answer: bool,
+    topics: Vec<(StrBytes, Vec<Partition>)>,
+}
+
+struct Partition {
+    index: i32,
+    receipt: Result<Receipt, Refusal>,
+}
+
+/// Nothing is stored for an id, so no lost disk and no other member can give it out again.
+pub fn init_producer_id(request: &InitProducerIdRequest) -> InitProducerIdResponse {
+    static COUNTER: LazyLock<AtomicU32> = LazyLock::new(|| AtomicU32::new(rand::random()));
+    let response = InitProducerIdResponse::default();
+    if request.transactional_id.is_some() {
+        return response.with_error_code(no_transactions().logged().code());
+    }
+    let unix_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs() as u32);
+    let count = COUNTER.fetch_add(1, Ordering::Relaxed) % (1 << COUNTER_BITS);
+    response.with_producer_id(ProducerId(i64::from(unix_s) << COUNTER_BITS | i64::from(count)))
+}
+
+impl Connection {
+    pub fn produce(
+        &self,
+        request: ProduceRequest,
+        client_id: &str,
+        frame_room: &Arc<Room>,
+        pipeline: &mut Option<Pipeline>,
+    ) -> Produced {
+        let label = &client_id[..client_id.floor_char_boundary(CLIENT_ID_BYTES_KEPT)];
+        let (deadline, mut is_first) = (deadline(request.timeout_ms), true);
+        let mut submit = |topic: &str, index, records| {
+            self.front_end.check_partition(topic, index)?;
+            if !std::mem::take(&mut is_first) {
+                return Err(Refusal::new(ResponseError::InvalidRequest, "the request names the partition twice"));
+            }
+            let batch = if request.is_transactional { Err(no_transactions()) } else { self.admit(records) }?;
+            // A copy goes to the API.
+            let room = self.caller.reserve(2 * batch.memory_bytes);
+            let room = room.ok_or_else(|| Refusal::new(ResponseError::NotEnoughReplicas, "memory is short"))?;
+            let name = batch.origin.map(|origin| producer_name(label, origin.producer_id));
+            pipeline.take_if(|pipeline| !pipeline.is_followed_by(name.as_deref(), &batch));
+            let start = || Pipeline::start(self, name.unwrap_or_else(|| scree_api::dated_name(label)));
+            Ok(pipeline.get_or_insert_with(start).push(batch, deadline, Box::new((room, frame_room.clone()))))
+        };
+        let topics = request.topics.into_iter().map(|(topic, batches)| {
+            let partition = |(index, records)| Partition { index, receipt: submit(&topic, index, records) };
+            let partitions = batches.into_iter().map(partition).collect();
+            (topic, partitions)
+        });
+        Produced { wants_answer: request.wants_answer, topics: topics.collect() }
+    }
+
+    fn admit(&self, records: Bytes) -> Result<Batch, Refusal> {
+        if self.front_end.coordinator.is_some() {
+            let reason = "this is the receiver; produce at the sender";
+            return Err(Refusal::new(ResponseError::TopicAuthorizationFailed, reason));
+        }
+        let batch = Batch::decode(records)?;
+        match batch.origin {
+            None if !self.front_end.settings.allow_non_idempotent => Err(Refusal::new(
+                ResponseError::PolicyViolation,
+                "this producer's retries could duplicate records; set enable.idempotence=true and acks=all",
+            )),
+            // It has given up on some records, and numbers the rest anew. The stream may have those already.
+            Some(Origin { epoch, .. }) if epoch != 0 => Err(Refusal::new(
+                ResponseError::ProducerFenced,
+                "an earlier record of this producer has failed, and going on could duplicate others; start a new one",
+            )),
+            _ => Ok(batch),
+        }
+    }
+}
+
+impl Produced {
+    /// A client that wants no answer is told of a failure by the end of its connection.
+    pub async fn response(self) -> Result<Option<ProduceResponse>> {
+        let mut response = ProduceResponse::default();
+        for (name, partitions) in self.topics {
+            let mut topic = TopicProduceResponse::default().with_name(TopicName(name));
+            for Partition { index, receipt } in partitions {
+                let partition = PartitionProduceResponse::default().with_index(index).with_base_offset(-1);
+                topic.partition_responses.push(match async { receipt?.offset().await }.await {
+                    Ok(Some(offset)) => partition.with_base_offset(offset as i64),
+                    Ok(None) => partition,
+                    Err(refusal) if !self.wants_answer => bail!(refusal.reason),
+                    Err(it) => partition.with_error_code(it.logged().code()).with_error_message(Some(it.reason.into())),
+                });
+            }
+            response.responses.push(topic);
+        }
+        Ok(self.wants_answer.then_some(response))
+    }
+}
+
+fn producer_name(label: &str, id: u64) -> String {
+    format!("{label}-{:08x}@{:010}", id % (1 << COUNTER_BITS), id >> COUNTER_BITS)
+}

@@ -1,0 +1,237 @@
+//! Kafka's record batches, of format 2. The protocol library's own code would merge headers of the same name.
+
+use std::fmt::Display;
+
+use bytes::{Buf, BufMut, Bytes, TryGetError};
+use crc_fast::crc32_iscsi;
+use kafka_protocol::ResponseError;
+use prost::Message as _;
+use prost::encoding::{decode_varint, encode_varint};
+use scree_api::v1::{Attributes, Header, Message, SubmitRequest};
+use scree_api::{ATTRIBUTES_BYTES_MAX, PAYLOAD_BYTES_MAX};
+
+use crate::Refusal;
+use crate::compression::decompress;
+use crate::limits::{BATCH_BYTES_MAX, BATCH_HEADERS_MAX, BATCH_RECORDS_MAX};
+
+const FORMAT: i8 = 2;
+const CODEC_BITS: i16 = 0x07;
+/// Of a transaction's batches and its markers.
+const TRANSACTION_BITS: i16 = 0x30;
+/// The length, and the checksum, each count all that follows them.
+const LENGTH_END: usize = 12;
+const CHECKSUM_END: usize = 21;
+
+/// Added to each record that is fetched, after the producer's own. Their values are decimal text.
+const ACCEPTED_HEADER: &str = "scree-accepted-unix-us";
+const DEADLINE_HEADER: &str = "scree-deadline-unix-us";
+
+/// What a producer sends, within all of the API's limits.
+#[derive(Debug)]
+pub struct Batch {
+    /// Absent unless the producer is idempotent.
+    pub origin: Option<Origin>,
+    /// At least one.
+    pub payloads: Vec<Bytes>,
+    pub attributes: Vec<Attributes>,
+    /// What it takes beyond the request that it came in.
+    pub memory_bytes: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Origin {
+    pub producer_id: u64,
+    pub epoch: i16,
+    /// Of the first record. It counts from 0, and wraps at 2^31.
+    pub sequence: u32,
+}
+
+impl Batch {
+    pub fn decode(mut bytes: Bytes) -> Result<Batch, Refusal> {
+        let (_offset, length, _leader_epoch) = (bytes.try_get_i64()?, bytes.try_get_u32()?, bytes.try_get_i32()?);
+        if length as usize != 4 + bytes.len() || bytes.try_get_i8()? != FORMAT {
+            return Err(malformed("a partition takes one batch, of format 2"));
+        }
+        if bytes.try_get_u32()? != crc32_iscsi(&bytes) {
+            return Err(Refusal::new(ResponseError::CorruptMessage, "the batch's checksum is wrong"));
+        }
+        let (flags, _last_delta) = (bytes.try_get_i16()?, bytes.try_get_i32()?);
+        let (base_unix_ms, _latest_unix_ms) = (bytes.try_get_i64()?, bytes.try_get_i64()?);
+        let (producer_id, epoch, sequence) = (bytes.try_get_i64()?, bytes.try_get_i16()?, bytes.try_get_i32()?);
+        let origin = match u64::try_from(producer_id) {
+            Ok(producer_id) => Some(Origin { producer_id, epoch, sequence: sequence.try_into().map_err(malformed)? }),
+            Err(_) => None,
+        };
+        let count = match bytes.try_get_u32()? as usize {
+            _ if flags & TRANSACTION_BITS != 0 => return Err(no_transactions()),
+            0 => return Err(malformed("it is empty")),
+            count @ ..=BATCH_RECORDS_MAX => count,
+            _ => return Err(too_large()),
+        };
+        let records = decompress(flags & CODEC_BITS, bytes)?;
+        let memory_bytes = if flags & CODEC_BITS == 0 { 0 } else { records.len() };
+        let batch = Batch { origin, payloads: Vec::new(), attributes: Vec::new(), memory_bytes };
+        batch.fill(records, count, base_unix_ms)
+    }
+
+    fn fill(mut self, mut records: Bytes, count: usize, base_unix_ms: i64) -> Result<Batch, Refusal> {
+        let (mut request, mut headers_left) = (SubmitRequest::default(), BATCH_HEADERS_MAX);
+        for index in 0..count {
+            let record = take_field(&mut records)?.ok_or_else(|| malformed("a record has no length"))?;
+            let (payload, attributes) = decode_record(record, index, base_unix_ms, &mut headers_left)?;
+            check_size(&payload, &attributes, count)?;
+            let of_header = |header: &Header| size_of_val(header) + header.name.len();
+            self.memory_bytes += size_of::<(Bytes, Attributes)>();
+            self.memory_bytes += attributes.headers.iter().map(of_header).sum::<usize>();
+            request.payloads.push(payload);
+            request.attributes.push(attributes);
+        }
+        match request.encoded_len() {
+            _ if !records.is_empty() => Err(malformed("it goes on after its last record")),
+            ..=BATCH_BYTES_MAX => Ok(Batch { payloads: request.payloads, attributes: request.attributes, ..self }),
+            _ => Err(too_large()),
+        }
+    }
+}
+
+/// An uncompressed batch of messages at consecutive positions. There must be at least one.
+pub fn encode(messages: &[Message]) -> Bytes {
+    let (base_unix_ms, count) = (unix_ms(&messages[0]), messages.len() as i32);
+    let mut batch = Vec::with_capacity(64 + messages.iter().map(|it| it.encoded_len() + 32).sum::<usize>());
+    batch.put_u64(messages[0].position - 1);
+    batch.put_u32(0);
+    batch.put_i32(-1); // No leader epoch.
+    batch.put_i8(FORMAT);
+    batch.put_u32(0);
+    batch.put_i16(0); // No flags.
+    batch.put_i32(count - 1);
+    batch.put_i64(base_unix_ms);
+    batch.put_i64(messages.iter().map(unix_ms).fold(-1, i64::max));
+    batch.put_bytes(0xff, 8 + 2 + 4); // No producer, epoch or sequence.
+    batch.put_i32(count);
+    let mut record = Vec::new();
+    for (index, message) in (0..).zip(messages) {
+        record.clear();
+        encode_record(message, index, base_unix_ms, &mut record);
+        put_field(&mut batch, Some(&record));
+    }
+    let (length, checksum) = ((batch.len() - LENGTH_END) as u32, crc32_iscsi(&batch[CHECKSUM_END..]));
+    batch[LENGTH_END - 4..LENGTH_END].copy_from_slice(&length.to_be_bytes());
+    batch[CHECKSUM_END - 4..CHECKSUM_END].copy_from_slice(&checksum.to_be_bytes());
+    batch.into()
+}
+
+fn decode_record(
+    mut record: Bytes,
+    index: usize,
+    base_unix_ms: i64,
+    headers_left: &mut usize,
+) -> Result<(Bytes, Attributes), Refusal> {
+    let (_flags, unix_ms) = (record.try_get_i8()?, base_unix_ms.saturating_add(take_number(&mut record)?));
+    let created_unix_us = u64::try_from(unix_ms).ok().map(|unix_ms| unix_ms.checked_mul(1000));
+    let created_unix_us = created_unix_us.map(|it| it.ok_or(ResponseError::InvalidTimestamp)).transpose()?;
+    if take_number(&mut record)? != index as i64 {
+        return Err(malformed("its records are not numbered in order"));
+    }
+    let (key, value) = (take_field(&mut record)?, take_field(&mut record)?);
+    let header_count = usize::try_from(take_number(&mut record)?).map_err(malformed)?;
+    *headers_left = headers_left.checked_sub(header_count).ok_or_else(too_large)?;
+    let mut headers = Vec::with_capacity(header_count.min(record.len()));
+    for _ in 0..header_count {
+        let name = take_field(&mut record)?.ok_or_else(|| malformed("a header has no name"))?;
+        headers
+            .push(Header { name: str::from_utf8(&name).map_err(malformed)?.into(), value: take_field(&mut record)? });
+    }
+    if !record.is_empty() {
+        return Err(malformed("a record goes on after its headers"));
+    }
+    let attributes = Attributes { created_unix_us, key, headers, is_null: value.is_none(), deadline_unix_us: None };
+    Ok((value.unwrap_or_default(), attributes))
+}
+
+fn check_size(payload: &[u8], attributes: &Attributes, records: usize) -> Result<(), Refusal> {
+    // At the first error, Java splits a batch of several and tries again, which would not help.
+    let error = if records == 1 { ResponseError::MessageTooLarge } else { ResponseError::RecordListTooLarge };
+    if payload.len() > PAYLOAD_BYTES_MAX {
+        Err(Refusal::new(error, format!("a value has {} bytes, and the limit is {PAYLOAD_BYTES_MAX}", payload.len())))
+    } else if attributes.bytes() > ATTRIBUTES_BYTES_MAX {
+        Err(Refusal::new(error, format!("a record's key and headers may take {ATTRIBUTES_BYTES_MAX} bytes")))
+    } else {
+        Ok(())
+    }
+}
+
+fn encode_record(message: &Message, index: i64, base_unix_ms: i64, record: &mut Vec<u8>) {
+    let none = Attributes::default();
+    let Attributes { key, headers, is_null, deadline_unix_us, .. } = message.attributes.as_ref().unwrap_or(&none);
+    let times = [(ACCEPTED_HEADER, message.accepted_unix_us), (DEADLINE_HEADER, *deadline_unix_us)];
+    let times = times.into_iter().filter_map(|(name, unix_us)| Some((name, unix_us?)));
+    record.put_i8(0);
+    put_number(record, unix_ms(message) - base_unix_ms);
+    put_number(record, index);
+    put_field(record, key.as_deref());
+    put_field(record, (!is_null).then_some(&message.payload));
+    put_number(record, (headers.len() + times.clone().count()) as i64);
+    for Header { name, value } in headers {
+        put_field(record, Some(name.as_bytes()));
+        put_field(record, value.as_deref());
+    }
+    for (name, unix_us) in times {
+        put_field(record, Some(name.as_bytes()));
+        put_field(record, Some(unix_us.to_string().as_bytes()));
+    }
+}
+
+/// The producer's time, or else the sender's.
+fn unix_ms(message: &Message) -> i64 {
+    let unix_us = message.attributes.as_ref().and_then(|it| it.created_unix_us).or(message.accepted_unix_us);
+    unix_us.map_or(-1, |unix_us| (unix_us / 1000) as i64)
+}
+
+/// A zigzag varint, as in Protocol Buffers.
+fn take_number(bytes: &mut Bytes) -> Result<i64, Refusal> {
+    decode_varint(bytes).map(|zigzag| (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64)).map_err(malformed)
+}
+
+fn put_number(bytes: &mut Vec<u8>, number: i64) {
+    encode_varint(((number << 1) ^ (number >> 63)) as u64, bytes);
+}
+
+fn take_field(bytes: &mut Bytes) -> Result<Option<Bytes>, Refusal> {
+    let length = take_number(bytes)?;
+    take_nullable(bytes, length)
+}
+
+fn put_field(bytes: &mut Vec<u8>, field: Option<&[u8]>) {
+    put_number(bytes, field.map_or(-1, |field| field.len() as i64));
+    bytes.put_slice(field.unwrap_or_default());
+}
+
+pub(crate) fn take_nullable(bytes: &mut Bytes, length: i64) -> Result<Option<Bytes>, Refusal> {
+    (length != -1).then(|| take(bytes, length)).transpose()
+}
+
+pub(crate) fn take(bytes: &mut Bytes, length: impl TryInto<usize>) -> Result<Bytes, Refusal> {
+    let length = length.try_into().ok().filter(|&length| length <= bytes.len());
+    Ok(bytes.split_to(length.ok_or_else(|| malformed("a length goes beyond its end"))?))
+}
+
+pub(crate) fn malformed(why: impl Display) -> Refusal {
+    Refusal::new(ResponseError::InvalidRecord, format!("the batch is malformed: {why}"))
+}
+
+pub(crate) fn too_large() -> Refusal {
+    let limits = format!("{BATCH_BYTES_MAX} bytes uncompressed, {BATCH_RECORDS_MAX} records and {BATCH_HEADERS_MAX}");
+    Refusal::new(ResponseError::MessageTooLarge, format!("a batch may have {limits} headers; lower batch.size"))
+}
+
+pub(crate) fn no_transactions() -> Refusal {
+    let reason = "there are no transactions here; leave out transactional.id, and set enable.idempotence=true";
+    Refusal::new(ResponseError::TransactionalIdAuthorizationFailed, reason)
+}
+
+impl From<TryGetError> for Refusal {
+    fn from(_: TryGetError) -> Refusal {
+        malformed("it is cut short")
+    }
+}

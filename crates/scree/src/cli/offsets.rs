@@ -1,0 +1,48 @@
+//! `scree offsets`
+
+use std::time::Duration;
+
+use anyhow::Result;
+use scree_node::process::printable;
+
+use super::admin::Admins;
+
+/// The receiver gives up sooner.
+const ANSWER_WAIT_MAX: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+#[command(mut_arg("at", |at| at.default_value("127.0.0.1:7403")))]
+pub struct Offsets {
+    /// Have this group go on from the offset in --to. That also ends its refusal
+    #[arg(long, value_name = "GROUP", requires = "to", group = "order")]
+    set: Option<String>,
+    /// Of the next record to be consumed, which is the position of the last one processed
+    #[arg(long, value_name = "OFFSET", requires = "set")]
+    to: Option<u64>,
+    /// Remove a group that has no members
+    #[arg(long, value_name = "GROUP", group = "order")]
+    forget: Option<String>,
+    /// Let groups that are not listed start as new ones. First set each that has consumed before
+    #[arg(long, group = "order")]
+    allow_new_groups: bool,
+    /// Drop all offsets, so that a leader need not wait for a member that is gone. Every group is then refused
+    #[arg(long, group = "order")]
+    start_over: bool,
+    #[command(flatten)]
+    admins: Admins,
+}
+
+impl Offsets {
+    pub fn run(self) -> Result<()> {
+        let (path, body) = match (self.set.zip(self.to), self.forget) {
+            (Some((group, offset)), _) => (format!("/set/{offset}"), Some(group)),
+            (_, Some(group)) => ("/forget".to_owned(), Some(group)),
+            _ if self.allow_new_groups => ("/allow-new-groups".to_owned(), Some(String::new())),
+            _ if self.start_over => ("/start-over".to_owned(), Some(String::new())),
+            _ => (String::new(), None),
+        };
+        let (admin, body) = (self.admins.ask_for_end()?.admin, body.as_deref().map(str::as_bytes));
+        let report = admin.exchange(&format!("/offsets{path}"), body, ANSWER_WAIT_MAX)?;
+        report.lines().try_for_each(|line| outln!("{}", printable(line)))
+    }
+}
