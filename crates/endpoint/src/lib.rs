@@ -176,8 +176,9 @@ fn serve<R: Role>(
             kafka::serve(door, front_end, api)
         })
     });
-    let (_kafka, admin) = (kafka.transpose()?, admin.routes(reloader, coordinator.clone()));
-    let operators = service::start(config.admin, ("operators", 1), for_operators, |door| for_admins(door, admin))?;
+    let _kafka_clients = kafka.transpose()?;
+    let serve_admin = |door| for_admins(door, admin.routes(reloader, coordinator.clone()));
+    let operators = service::start(config.admin, ("operators", 1), for_operators, serve_admin)?;
     operators.spawn(watch.clone().run(mesh.handle(), clients.handle().clone()));
     operators.spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
     if let Some(joining) = joining {

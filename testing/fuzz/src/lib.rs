@@ -18,7 +18,7 @@ mod script;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use decoders::{account, anchor, archive, files, link, log, stream};
+use decoders::{account, anchor, archive, files, kafka, link, log, stream};
 use relay::spreading;
 
 pub struct Target {
@@ -33,7 +33,7 @@ pub struct Target {
 /// Borsh reserves up to 1 MiB on the word of a length field. No decoder may take much more than that.
 const DECODER_HEAP_BYTES_MAX: usize = (1 << 20) + (256 << 10);
 
-pub const TARGETS: [Target; 26] = [
+pub const TARGETS: [Target; 27] = [
     Target::decoder("frame", link::frame, link::frame_seeds),
     Target::decoder("connection", link::connection, link::connection_seeds),
     Target::decoder("record", account::record, account::record_seeds),
@@ -48,6 +48,7 @@ pub const TARGETS: [Target; 26] = [
     Target::decoder("membership", gossip::file, gossip::file_seeds),
     Target::decoder("gossip", gossip::calls, gossip::call_seeds),
     Target::decoder("raft", raft::message, raft::message_seeds),
+    Target { name: "kafka", run: kafka::request_or_batch, seeds: kafka::seeds, heap_bytes_max: kafka::HEAP_BYTES_MAX },
     Target { name: "member", run: raft::member, seeds: Vec::new, heap_bytes_max: raft::HEAP_BYTES_MAX },
     Target { name: "log", run: log::folder, seeds: log::folder_seeds, heap_bytes_max: log::HEAP_BYTES_MAX },
     Target { name: "anchor", run: anchor::files, seeds: Vec::new, heap_bytes_max: log::HEAP_BYTES_MAX },

@@ -272,3 +272,21 @@ fn encode(value: &impl BorshSerialize) -> Bytes {
 fn decode(value: &[u8]) -> io::Result<Table> {
     if value.is_empty() { Ok(Table::default()) } else { borsh::from_slice(value) }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_format_is_read_as_it_was_written() {
+        let file = b"\0\x02\0\0\0\0\0\0\0\x09\0\0\0\0\0\0\0\x37\0\0\0\x01\
+            \x01\0\0\0\x01\0\0\0g\x07\0\0\0\0\0\0\0\x01\0\0\0t\
+            \x01\0\0\0\x01\0\0\0g\x03\0\0\0\x01\x01\0\0\0\x01\0\0\0m\0\x05\0\0\0\x06\0\0\0";
+        let Stored::First(stored) = borsh::from_slice(file).unwrap();
+        let Table { is_complete, commits, rosters } =
+            decode(Replica::new(crate::Seat::LONE, 0, stored).value()).unwrap();
+        let (commit, roster, member) = (&commits["g"], &rosters["g"], &rosters["g"].members[0]);
+        assert_eq!((is_complete, commit.offset, &*commit.metadata), (true, 7, "t"));
+        assert_eq!((roster.generation, roster.is_stable, &*member.id, member.session_timeout_ms), (3, true, "m", 5));
+    }
+}

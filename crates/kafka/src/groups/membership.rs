@@ -267,3 +267,74 @@ fn common_protocol<'a>(
     let is_common = |name: &&StrBytes| members.clone().all(|it| it.protocols.is_empty() || it.metadata(name).is_some());
     offered.iter().map(|protocol| &protocol.name).find(is_common).cloned()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    const SESSION: Duration = Duration::from_secs(10);
+
+    fn join(group: &mut Group, now: Instant, id: &str, instance: &'static str) -> oneshot::Receiver<JoinGroupResponse> {
+        let request = JoinGroupRequest::default()
+            .with_member_id(id.to_owned().into())
+            .with_group_instance_id(Some(instance.into()))
+            .with_session_timeout_ms(SESSION.as_millis() as i32)
+            .with_protocols(vec![JoinGroupRequestProtocol::default()]);
+        group.handle_join(now, request, Box::new(())).unwrap()
+    }
+
+    fn sync(group: &mut Group, now: Instant, joined: &JoinGroupResponse) {
+        let request = SyncGroupRequest::default().with_member_id(joined.member_id.clone());
+        group.handle_sync(now, &request.with_generation_id(joined.generation_id)).unwrap().try_recv().unwrap();
+    }
+
+    fn claim(joined: &JoinGroupResponse) -> Claim<'_> {
+        Claim { id: &joined.member_id, instance: None, generation: joined.generation_id }
+    }
+
+    fn with_one_member(now: Instant) -> (Group, JoinGroupResponse) {
+        let mut group = Group::default();
+        let joined = join(&mut group, now, "", "a").try_recv().unwrap();
+        sync(&mut group, now, &joined);
+        (group, joined)
+    }
+
+    #[test]
+    fn a_member_may_commit_until_a_rebalance_goes_on_without_it() {
+        let start = Instant::now();
+        let (mut group, first) = with_one_member(start);
+        let mut second = join(&mut group, start, "", "b");
+        let (early, late) = (start + SESSION / 2, start + SESSION);
+        assert_eq!(group.handle_heartbeat(early, claim(&first)), Err(ResponseError::RebalanceInProgress));
+        assert_eq!((group.handle_timeout(early), group.check_commit(early, claim(&first))), (false, Ok(())));
+        assert!(second.try_recv().is_err() && group.handle_timeout(late));
+        let second = second.try_recv().unwrap();
+        assert_eq!((&second.leader, second.members.len()), (&second.member_id, 1));
+        sync(&mut group, late, &second);
+        assert_eq!(group.check_commit(late, claim(&first)), Err(ResponseError::UnknownMemberId));
+        let outdated = Claim { generation: first.generation_id, ..claim(&second) };
+        assert_eq!(group.check_commit(late, outdated), Err(ResponseError::IllegalGeneration));
+    }
+
+    #[test]
+    fn a_member_outlasts_its_coordinator_by_one_session() {
+        let start = Instant::now();
+        let (group, member) = with_one_member(start);
+        let later = start + 9 * SESSION;
+        let mut group = Group::restore(later, group.roster().unwrap());
+        assert_eq!(group.handle_heartbeat(later, claim(&member)), Ok(()));
+        assert!(!group.handle_timeout(later + SESSION / 2) && group.handle_timeout(later + SESSION));
+        assert_eq!(group.roster(), None);
+    }
+
+    #[test]
+    fn an_instance_that_starts_again_takes_its_place_at_once() {
+        let now = Instant::now();
+        let (mut group, former) = with_one_member(now);
+        assert_eq!(join(&mut group, now, "", "a").try_recv().unwrap().members.len(), 1);
+        let former = Claim { instance: Some("a"), ..claim(&former) };
+        assert_eq!(group.handle_heartbeat(now, former), Err(ResponseError::FencedInstanceId));
+    }
+}

@@ -148,3 +148,71 @@ impl Replica {
         2 * count > self.seat.members
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// Each proposal adds to the value, so a leader has lost nothing if its value begins with each that has counted.
+    struct World {
+        rng: StdRng,
+        replicas: Vec<Replica>,
+        /// By sender and addressee. A later status replaces one that is still under way.
+        under_way: BTreeMap<(usize, usize), Status>,
+        elected: (u64, usize),
+        proposals: Vec<(usize, u64, Version, Bytes)>,
+        counted: Bytes,
+    }
+
+    impl World {
+        fn step(&mut self, now: Instant) {
+            let members = self.replicas.len();
+            let [own, other] = [(); 2].map(|()| self.rng.random_range(0..members));
+            let recovering = (0..members).filter(|&it| it == own || !self.replicas[it].is_current).count();
+            let seat = Seat { own, members, term: self.elected.0, leader: Some(self.elected.1) };
+            let replica = &mut self.replicas[own];
+            match self.rng.random_range(0..200) {
+                0 => self.elected = (seat.term + 1, own),
+                1 if 2 * recovering < members => {
+                    *replica = Replica::new(Seat { leader: None, ..seat }, self.rng.random(), Versioned::default());
+                    if seat.leads() {
+                        self.elected = (seat.term + 1, other);
+                    }
+                }
+                2..20 => replica.handle_seat(seat),
+                20..40 if replica.is_serving => {
+                    let value = Bytes::from([replica.value(), &self.rng.random::<[u8; 4]>()[..]].concat());
+                    self.proposals.push((own, replica.seat.term, replica.propose(value.clone()), value));
+                }
+                40..70 => replica.unsynced().into_iter().for_each(|value| replica.handle_synced(value)),
+                70..130 if other != own => drop(self.under_way.insert((own, other), replica.status(now))),
+                _ => self.under_way.remove(&(other, own)).into_iter().for_each(|it| replica.handle_status(now, it)),
+            }
+            let counts = |(own, term, version, _): &mut (usize, u64, Version, Bytes)| {
+                self.replicas[*own].serving_term() == Some(*term) && self.replicas[*own].is_committed(*version)
+            };
+            for (.., value) in self.proposals.extract_if(.., counts) {
+                assert!(value.starts_with(&self.counted) || self.counted.starts_with(&value));
+                self.counted = value.max(self.counted.clone());
+            }
+        }
+    }
+
+    #[test]
+    fn what_has_counted_outlasts_elections_and_a_minoritys_disks() {
+        let (now, mut counted) = (Instant::now(), 0);
+        for seed in 0..200 {
+            let members = 3 + 2 * (seed as usize % 2);
+            let replica = |own| Replica::new(Seat { own, members, term: 0, leader: None }, own as u64, <_>::default());
+            let (rng, replicas) = (StdRng::seed_from_u64(seed), (0..members).map(replica).collect());
+            let (under_way, proposals) = Default::default();
+            let mut world = World { rng, replicas, under_way, elected: (1, 0), proposals, counted: Bytes::new() };
+            (0..10_000).for_each(|_| world.step(now));
+            counted += world.counted.len() / 4;
+        }
+        assert!(counted > 5000, "only {counted} proposals have counted");
+    }
+}

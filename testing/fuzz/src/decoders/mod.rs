@@ -4,6 +4,7 @@ pub mod account;
 pub mod anchor;
 pub mod archive;
 pub mod files;
+pub mod kafka;
 pub mod link;
 pub mod log;
 pub mod stream;

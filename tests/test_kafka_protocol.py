@@ -1,0 +1,172 @@
+"""What the Kafka front end answers in cases that stock clients reach only by chance."""
+
+import re
+import shutil
+import time
+from pathlib import Path
+
+import cramjam
+from confluent_kafka import KafkaError
+from conftest import PATIENCE_S, eventually, run_scree
+from kafka_site import ADMIN, Site, batch, number, sized
+from test_kafka_clients import await_leader
+
+EARLIEST, LATEST = -2, -1
+PRUNING = {"segment_bytes": 16 << 10, "keep_bytes": 16 << 10}
+REFUSED = (KafkaError.GROUP_AUTHORIZATION_FAILED, -1)
+PASSING = [KafkaError.NOT_COORDINATOR, KafkaError.COORDINATOR_LOAD_IN_PROGRESS, KafkaError.LEADER_NOT_AVAILABLE]
+
+
+def fill(site, count, size=1, node="sender"):
+    sender = site.bare(node)
+    assert sender.produce(batch(sender.new_id(), 0, [bytes(size)] * count))[0] == 0
+
+
+def settled(call, *arguments):
+    """The first answer that does not say to ask again."""
+    return eventually(lambda: (answer := call(*arguments))[0] not in PASSING and answer)
+
+
+def test_a_retry_gets_its_true_offset_and_nothing_else_passes_for_one(stack, folder):
+    site = Site(stack, folder)
+    sender = site.bare("sender")
+    own, other = sender.new_id(), sender.new_id()
+    batches = [batch(own, 0, [b"a", b"b"]), batch(other, 0, [b"x"]), batch(own, 2, [b"c"]), batch(own, 3, [b"d"])]
+    assert [sender.produce(it) for it in batches] == [(0, 0), (0, 2), (0, 3), (0, 4)]
+    site.kill("sender")
+    shutil.rmtree(folder / "sender/data")
+    site.start("sender")
+    sender = site.bare("sender")
+    assert sender.new_id() not in [own, other]
+    assert [sender.produce(it) for it in reversed(batches)] == [(0, 4), (0, 3), (0, 2), (0, 0)]
+    for impostor in [
+        batch(own, 0, [b"a", b"other"]),
+        batch(own, 2, [b"other"]),
+        batch(own, 3, [b"other", b"new"]),
+        batch(own, 0, [b"d"], epoch=1),
+    ]:
+        assert sender.produce(impostor)[0] == KafkaError.PRODUCER_FENCED
+    assert sender.produce(batch(own, 5, [b"after a gap"]))[0] == KafkaError.NOT_ENOUGH_REPLICAS
+    assert "enable.idempotence=true" in sender.produce(batch(-1, -1, [b"plain"]))[1]
+    assert sender.produce(batch(own, 4, [b"e"])) == (0, 5)
+
+
+def test_a_batch_beyond_the_window_fails_alone_and_those_before_it_are_saved(stack, folder):
+    sender = Site(stack, folder, stream={"window_messages": 10}).bare("sender")
+    own = sender.new_id()
+    for sequence, count in [(0, 8), (8, 8), (16, 11), (27, 1)]:
+        sender.offer(batch(own, sequence, [b"x"] * count))
+    assert [sender.receipt(), sender.receipt()] == [(0, 0), (0, 8)]
+    assert [sender.receipt()[0], sender.receipt()[0]] == [KafkaError.MSG_SIZE_TOO_LARGE, KafkaError.NOT_ENOUGH_REPLICAS]
+    assert sender.produce(batch(own, 16, [b"x"])) == (0, 16)
+
+
+def test_no_compression_and_no_count_makes_the_sender_swell(stack, folder):
+    site = Site(stack, folder)
+    fill(site, 1)
+    sender, status = site.bare("sender"), Path(f"/proc/{site.processes['sender'].pid}/status")
+
+    def peak_mib():
+        return int(re.search(r"VmHWM:\s*(\d+)", status.read_text())[1]) >> 10
+
+    before, own, zeros = peak_mib(), sender.new_id(), bytes(200 << 20)
+    block = sized(bytes(cramjam.snappy.compress_raw(bytes(1 << 20))))
+    headers = b"\0\0\0\1\1" + number(1_500_000) + b"\0\1" * 1_500_000
+    for codec, count, bomb in [
+        (1, 1, cramjam.gzip.compress(zeros)),
+        (2, 1, b"\xff\xff\xff\xff\x0f"),
+        (2, 1, b"\x82SNAPPY\0" + bytes(8) + block * 10),
+        (3, 1, cramjam.lz4.compress(zeros)),
+        (4, 1, cramjam.zstd.compress(zeros)),
+        (4, 1, cramjam.zstd.compress(number(len(headers)) + headers)),
+        (0, 2**31 - 1, b""),
+    ]:
+        assert sender.produce(batch(own, 0, (count, bomb), codec=codec))[0] == KafkaError.MSG_SIZE_TOO_LARGE
+    assert peak_mib() - before < 64
+    assert sender.produce(batch(own, 0, [bytes(64 << 10)], codec=3, compress=cramjam.lz4.compress)) == (0, 1)
+
+
+def test_a_receiver_that_is_catching_up_tells_of_no_end_and_no_range(stack, folder):
+    site = Site(stack, folder)
+    fill(site, 10)
+    assert site.bare("receiver").commit("scada", 7) == 0
+    for node in ["r0", "receiver"]:
+        site.kill(node)
+    shutil.rmtree(folder / "receiver/data")
+    site.start("receiver")
+    receiver = site.bare("receiver")
+    assert [receiver.fetch(0, wait_ms=100), receiver.fetch(7, wait_ms=2000)] == [(0, -1, b"")] * 2
+    assert receiver.committed("scada") == (0, 7)
+    site.start("r0")
+    assert receiver.fetch(7)[2].startswith((7).to_bytes(8))
+    assert receiver.fetch(11)[0] == KafkaError.OFFSET_OUT_OF_RANGE
+    assert receiver.commit("scada", 11) == KafkaError.OFFSET_OUT_OF_RANGE
+    assert [receiver.committed("scada"), receiver.committed("new")] == [(0, 7), (0, -1)]
+
+
+def test_groups_are_refused_on_a_new_machine_until_an_operator_sets_them(stack, folder):
+    site = Site(stack, folder)
+    fill(site, 10)
+    assert site.bare("receiver").commit("scada", 7) == 0
+    site.kill("receiver")
+    for name in ["data", "config.anchor"]:
+        shutil.rmtree(folder / "receiver" / name)
+    run_scree("reinstate", "--overrule", "--config", folder / "receiver/config.toml").check_returncode()
+    site.start("receiver")
+    receiver = site.bare("receiver")
+    assert [settled(receiver.committed, "scada"), receiver.committed("new")] == [REFUSED] * 2
+    with site.consumer("scada") as consumer:
+        assert consumer.poll(PATIENCE_S).error().code() == REFUSED[0]
+    assert receiver.commit("scada", 0) == REFUSED[0]
+    beyond = run_scree("offsets", "--at", site.address("receiver", ADMIN), "--set", "scada", "--to", "11")
+    assert "from offset 0 to 10" in beyond.stderr
+    assert "Any other group is REFUSED" in site.offsets("--set", "scada", "--to", "6")
+    assert [receiver.committed("scada"), receiver.committed("new")] == [(0, 6), REFUSED]
+    site.offsets("--allow-new-groups")
+    assert [receiver.committed("scada"), receiver.committed("new")] == [(0, 6), (0, -1)]
+
+
+def test_a_commit_outlasts_its_leader_and_that_leaders_disk(stack, folder):
+    site = Site(stack, folder, members=3)
+    fill(site, 10, node=await_leader(site, "sender"))
+    for offset in [3, 7]:
+        leader = await_leader(site, "receiver")
+        receiver = site.bare(leader)
+        assert settled(receiver.committed, "scada") == (0, -1 if offset == 3 else 3)
+        assert receiver.commit("scada", offset) == 0
+        victims = [leader] if offset == 3 else site.members["receiver"]
+        for node in victims:
+            site.kill(node)
+        shutil.rmtree(folder / leader / "data")
+        for node in victims:
+            site.start(node)
+    assert settled(site.bare(await_leader(site, "receiver")).committed, "scada") == (0, 7)
+
+
+def test_a_named_group_holds_back_pruning_and_one_that_is_overtaken_is_refused(stack, folder):
+    site = Site(stack, folder, stream=PRUNING | {"readers": ["scada"]})
+    for _ in range(30):
+        fill(site, 10, size=1000)
+    receiver = site.bare("receiver")
+    assert [receiver.commit("slow", 5), receiver.commit("scada", 150)] == [0, 0]
+    first = eventually(lambda: fill(site, 10, size=1000) or receiver.offset_at(EARLIEST)[1])
+    assert 5 < first <= 150
+    assert receiver.fetch(150)[2].startswith((150).to_bytes(8))
+    assert receiver.fetch(5)[0] == KafkaError.OFFSET_OUT_OF_RANGE
+    assert [receiver.committed("slow"), receiver.committed("scada")] == [REFUSED, (0, 150)]
+    assert '"slow": offset 5, members 0, REFUSED' in site.offsets()
+    assert '"slow"' not in site.offsets("--forget", "slow")
+
+
+def test_a_record_says_when_it_was_accepted_and_is_found_by_that(stack, folder):
+    site, times = Site(stack, folder), []
+    for _ in range(3):
+        times.append(time.time_ns() // 10**6)
+        time.sleep(0.005)
+        fill(site, 5)
+        time.sleep(0.005)
+    times.append(time.time_ns() // 10**6)
+    receiver = site.bare("receiver")
+    assert [settled(receiver.offset_at, it)[1] for it in [*times, EARLIEST, LATEST]] == [0, 5, 10, -1, 0, 15]
+    accepted_us = int(re.search(rb"scree-accepted-unix-us.(\d{16})", receiver.fetch(5)[2])[1])
+    assert times[1] <= accepted_us // 1000 < times[2]
