@@ -1,22 +1,29 @@
 //! Runs the Kafka front end behind a door of its own, and lets it in at the API with each client's rights.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use scree_base::NodeId;
-use scree_kafka::{Caller, Extent, FrontEnd, Host, MEMORY_BYTES_MAX, Room, Seat, Settings};
+use scree_kafka::{Caller, Coordinator, Extent, FrontEnd, Host, MEMORY_BYTES_MAX, Room, Seat, Settings};
 use scree_log::Disk;
 use scree_node::Config;
 use tokio::io::DuplexStream;
 use tokio::sync::mpsc;
 
-use super::access::{Client, Door, Holder, Quota, Right, Rights};
+use super::access::{Access, Client, Door, Guests, Holder, Quota, Right, Rights, Threads};
 use super::driver::{Driver, Role};
 use super::peers::{Gossip, Peers};
+use super::service;
 
 /// So that one client's large batch, while it is decompressed, does not hold up all the others.
-pub const THREADS: usize = 2;
+const THREADS: usize = 2;
+
+pub struct Kafka {
+    listen: SocketAddr,
+    front_end: Arc<FrontEnd>,
+}
 
 struct Endpoint<R> {
     driver: Arc<Driver<R>>,
@@ -30,29 +37,40 @@ struct Visitor {
     api: mpsc::Sender<Client>,
 }
 
-/// `None` unless the config asks for it. `disk` is a lone end's anchor, or a member's data folder.
-pub fn open(
-    config: &Config,
-    driver: Arc<Driver<impl Role>>,
-    peers: Option<Arc<Peers>>,
-    disk: Arc<dyn Disk>,
-) -> Result<Option<Arc<FrontEnd>>> {
-    let (endpoint, host) = (config.endpoint()?, Arc::new(Endpoint { driver, peers }));
-    let Some(kafka) = &endpoint.kafka else { return Ok(None) };
-    kafka.check_members(host.seat().members)?;
-    let settings = Settings {
-        topic: kafka.topic.clone(),
-        brokers: kafka.hosts_and_ports()?,
-        allow_non_idempotent: kafka.allow_non_idempotent,
-        readers: endpoint.stream.readers.iter().cloned().collect(),
-    };
-    Ok(Some(Arc::new(match config.node.end() {
-        NodeId::SENDER => FrontEnd::at_sender(settings, host),
-        _ => FrontEnd::at_receiver(settings, host, disk).context("cannot read the consumer groups' offsets")?,
-    })))
+impl Kafka {
+    /// `None` unless the config asks for it. `disk` is a lone end's anchor, or a member's data folder.
+    pub fn open(
+        config: &Config,
+        driver: Arc<Driver<impl Role>>,
+        peers: Option<Arc<Peers>>,
+        disk: Arc<dyn Disk>,
+    ) -> Result<Option<Kafka>> {
+        let (endpoint, host) = (config.endpoint()?, Arc::new(Endpoint { driver, peers }));
+        let Some(kafka) = &endpoint.kafka else { return Ok(None) };
+        kafka.check_members(host.seat().members)?;
+        let settings = Settings {
+            topic: kafka.topic.clone(),
+            brokers: kafka.hosts_and_ports()?,
+            allow_non_idempotent: kafka.allow_non_idempotent,
+            readers: endpoint.stream.readers.iter().cloned().collect(),
+        };
+        let front_end = Arc::new(match config.node.end() {
+            NodeId::SENDER => FrontEnd::at_sender(settings, host),
+            _ => FrontEnd::at_receiver(settings, host, disk).context("cannot read the consumer groups' offsets")?,
+        });
+        Ok(Some(Kafka { listen: kafka.listen, front_end }))
+    }
+
+    pub fn coordinator(&self) -> Option<Arc<Coordinator>> {
+        self.front_end.coordinator().cloned()
+    }
+
+    pub fn start(self, door: (Option<Arc<Access>>, Guests), api: mpsc::Sender<Client>) -> Result<Threads> {
+        service::start(self.listen, ("Kafka clients", THREADS), door, |door| serve(door, self.front_end, api))
+    }
 }
 
-pub async fn serve(mut door: Door, front_end: Arc<FrontEnd>, api: mpsc::Sender<Client>) {
+async fn serve(mut door: Door, front_end: Arc<FrontEnd>, api: mpsc::Sender<Client>) {
     if let Some(coordinator) = front_end.coordinator() {
         tokio::spawn(coordinator.clone().run());
     }
@@ -61,7 +79,10 @@ pub async fn serve(mut door: Door, front_end: Arc<FrontEnd>, api: mpsc::Sender<C
         let client = door.next().await;
         let (rights, holder, memory, api) = (client.rights.clone(), client.holder.clone(), memory.clone(), api.clone());
         if client.has_seat() {
-            tokio::spawn(front_end.clone().serve(client, Arc::new(Visitor { rights, holder, memory, api })));
+            client
+                .thread
+                .clone()
+                .spawn(front_end.clone().serve(client, Arc::new(Visitor { rights, holder, memory, api })));
         }
     }
 }

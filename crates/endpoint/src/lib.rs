@@ -52,6 +52,7 @@ use self::data::open_stream;
 pub use self::data::{anchor_path, check_data, lock_anchor, lock_data, lock_folders, lock_used_anchor};
 use self::driver::{Driver, Role};
 use self::exclusions::Exclusions;
+use self::kafka::Kafka;
 use self::leadership::Leadership;
 use self::member::{Joining, Parts};
 use self::papers::Papers;
@@ -153,8 +154,8 @@ fn serve<R: Role>(
     let role = R::new(Leadership::new(config.node, seated, peers.clone()), &endpoint.stream);
     let driver = Driver::start(role, &store, mesh.handle(), mesh.clock())?;
     let api = service(driver.clone(), store);
-    let front_end = kafka::open(config, driver.clone(), peers, lasting_disk)?;
-    let coordinator = front_end.as_ref().and_then(|it| it.coordinator().cloned());
+    let kafka = Kafka::open(config, driver.clone(), peers, lasting_disk)?;
+    let coordinator = kafka.as_ref().and_then(Kafka::coordinator);
 
     let (reloaded, stream, port) = (papers.clone(), driver.clone(), mesh.handle());
     let reloader = reload::start(config, identity, courier, move |config, identity| {
@@ -166,27 +167,19 @@ fn serve<R: Role>(
     let admin = Admin::new(watch.clone(), driver.clone(), exclusions.clone(), papers);
     let (for_clients, for_operators) =
         ((access.clone(), Guests::of_api(node.end())), (access.clone(), Guests::of_admin()));
-    let mut entrance = None;
-    let clients = service::start(config.api, ("clients", R::CLIENT_THREADS), for_clients.clone(), |door| {
+    let (mut entrance, for_kafka) = (None, for_clients.clone());
+    let clients = service::start(config.api, ("clients", R::CLIENT_THREADS), for_clients, |door| {
         entrance = Some(door.admitted.clone());
         service::grpc(door, api)
     })?;
-    let kafka = config.kafka.as_ref().zip(front_end.zip(entrance)).map(|(it, (front_end, api))| {
-        service::start(it.listen, ("Kafka clients", kafka::THREADS), for_clients, |door| {
-            kafka::serve(door, front_end, api)
-        })
-    });
-    let _kafka_clients = kafka.transpose()?;
+    let _kafka_clients = kafka.zip(entrance).map(|(kafka, api)| kafka.start(for_kafka, api)).transpose()?;
     let serve_admin = |door| for_admins(door, admin.routes(reloader, coordinator.clone()));
     let operators = service::start(config.admin, ("operators", 1), for_operators, serve_admin)?;
-    operators.spawn(watch.clone().run(mesh.handle(), clients.handle().clone()));
-    operators.spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
+    operators.first().spawn(watch.clone().run(mesh.handle(), clients.handles()));
+    operators.first().spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
     if let Some(joining) = joining {
-        let (driver, exclusions) = (driver.clone(), exclusions.clone());
-        joining.join(
-            Parts { node, driver, port: mesh.handle(), exclusions, watch, coordinator },
-            operators.handle().clone(),
-        )?;
+        let (driver, exclusions, port) = (driver.clone(), exclusions.clone(), mesh.handle());
+        joining.join(Parts { node, driver, port, exclusions, watch, coordinator }, operators.first().clone())?;
     }
     let scheme = if access.is_some() { "https" } else { "http" };
     tracing::info!(api = %config.api, admin = %format_args!("{scheme}://{}", config.admin), "serving");
