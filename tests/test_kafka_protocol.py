@@ -6,6 +6,7 @@ import time
 from pathlib import Path
 
 import cramjam
+import pytest
 from confluent_kafka import KafkaError
 from conftest import PATIENCE_S, eventually, run_scree
 from kafka_site import ADMIN, Site, batch, number, sized
@@ -96,7 +97,7 @@ def test_a_receiver_that_is_catching_up_tells_of_no_end_and_no_range(stack, fold
     site.start("receiver")
     receiver = site.bare("receiver")
     assert [receiver.fetch(0, wait_ms=100), receiver.fetch(7, wait_ms=2000)] == [(0, -1, b"")] * 2
-    assert receiver.committed("scada") == (0, 7)
+    assert receiver.committed("scada")[0] in PASSING
     site.start("r0")
     assert receiver.fetch(7)[2].startswith((7).to_bytes(8))
     assert receiver.fetch(11)[0] == KafkaError.OFFSET_OUT_OF_RANGE
@@ -124,6 +125,31 @@ def test_groups_are_refused_on_a_new_machine_until_an_operator_sets_them(stack, 
     assert [receiver.committed("scada"), receiver.committed("new")] == [(0, 6), REFUSED]
     site.offsets("--allow-new-groups")
     assert [receiver.committed("scada"), receiver.committed("new")] == [(0, 6), (0, -1)]
+
+
+@pytest.mark.parametrize("members", [1, 3])
+def test_groups_are_refused_once_the_whole_site_is_put_back(stack, folder, members):
+    site = Site(stack, folder, members)
+
+    def copy_site(source, target):
+        for node in site.members["receiver"]:
+            site.kill(node)
+        for node in site.members["receiver"]:
+            shutil.rmtree(target / node, ignore_errors=True)
+            shutil.copytree(source / node, target / node)
+            site.start(node)
+        return site.bare(await_leader(site, "receiver"))
+
+    fill(site, 10, node=await_leader(site, "sender"))
+    assert site.bare(await_leader(site, "receiver")).commit("early", 3) == 0
+    receiver = copy_site(folder, folder / "backup")
+    fill(site, 10, node=await_leader(site, "sender"))
+    assert settled(receiver.committed, "early") == (0, 3)
+    assert [receiver.commit("early", 20), receiver.commit("late", 20)] == [0, 0]
+    receiver = copy_site(folder / "backup", folder)
+    assert [settled(receiver.committed, group) for group in ["early", "late"]] == [REFUSED] * 2
+    site.offsets("--set", "late", "--to", "20")
+    assert receiver.committed("late") == (0, 20)
 
 
 def test_a_commit_outlasts_its_leader_and_that_leaders_disk(stack, folder):

@@ -99,8 +99,9 @@ impl<R: Role> Host for Endpoint<R> {
 
     fn extent(&self) -> Option<Extent> {
         let horizon = self.driver.inspect(|role, _| role.horizon())?;
+        let (is_serving, has_gone_back) = (horizon.is_serving, horizon.has_gone_back);
         let end = horizon.caught_up.then_some(horizon.through);
-        Some(Extent { start: horizon.first_kept() - 1, end, began_empty: horizon.began_empty() })
+        Some(Extent { start: horizon.first_kept() - 1, end, began_empty: horizon.began_empty(), is_serving, has_gone_back })
     }
 
     fn gossip(&self, message: Bytes) {

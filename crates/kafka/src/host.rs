@@ -49,6 +49,10 @@ pub struct Extent {
     pub end: Option<u64>,
     /// The stream was still empty when this receiver caught up, so nobody has read it elsewhere.
     pub began_empty: bool,
+    /// The receiver has met the sender, and has all that was saved.
+    pub is_serving: bool,
+    /// It has then learnt that the disks with the groups' offsets are new, or old.
+    pub has_gone_back: bool,
 }
 
 impl Seat {

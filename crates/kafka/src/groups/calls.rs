@@ -178,13 +178,9 @@ impl Connection {
 
 /// Refuses a group whose consumers would start again from an end. A receiver that is catching up cannot tell yet.
 fn check_offset(state: &State, name: &str) -> Result<(), Refusal> {
-    match state.table.find_fault(name, state.extent) {
-        None => Ok(()),
-        Some(_) if state.extent.is_none_or(|extent| extent.end.is_none()) => {
-            Err(ResponseError::CoordinatorLoadInProgress.into())
-        }
-        Some(fault) => Err(Refusal::new(ResponseError::GroupAuthorizationFailed, fault)),
-    }
+    let extent = state.extent.filter(|extent| extent.is_serving).ok_or(ResponseError::CoordinatorLoadInProgress)?;
+    let fault = state.table.find_fault(name, Some(extent));
+    fault.map_or(Ok(()), |fault| Err(Refusal::new(ResponseError::GroupAuthorizationFailed, fault)))
 }
 
 fn check_room(state: &State, name: &str, grows: bool) -> Result<(), Refusal> {

@@ -60,6 +60,8 @@ pub(super) struct State {
     pub table: Table,
     groups: BTreeMap<String, Group>,
     pub extent: Option<Extent>,
+    /// The last term in which the table was found to be old.
+    outdated_in: Option<u64>,
 }
 
 /// The first byte of the file, which leaves room for other formats.
@@ -81,7 +83,7 @@ impl Coordinator {
         let replica = Replica::new(host.seat(), rand::random(), stored.unwrap_or_default());
         decode(replica.value())?;
         let (term, table, groups, extent, has_work, progress) = Default::default();
-        let state = Mutex::new(State { replica, term, table, groups, extent });
+        let state = Mutex::new(State { replica, term, table, groups, extent, outdated_in: None });
         Ok(Coordinator { host, register: Mutex::new(register), state, has_work, progress })
     }
 
@@ -133,8 +135,7 @@ impl Coordinator {
             let mut state = self.lock();
             state.replica.overrule();
             state.replica.serving_term().context("this member does not lead")?;
-            state.replica.propose(encode(&Table::default()));
-            state.term = None;
+            state.start_over();
         }
         let unserved = |_| anyhow!("this member does not lead, waits for others, or cannot write");
         self.change(|state| Ok(state.obey(order))).await.map_err(unserved)?
@@ -232,10 +233,23 @@ impl State {
             let rosters = self.table.rosters.clone().into_iter();
             self.groups = rosters.map(|(name, roster)| (name, Group::restore(Instant::now(), roster))).collect();
         }
+        if self.term.is_some() && self.outdated_in != self.term && self.extent.is_some_and(|it| it.has_gone_back) {
+            tracing::error!("this receiver's disks are new or old, so consumer groups are refused; see `scree offsets`");
+            self.outdated_in = self.term;
+            self.start_over();
+        }
         if self.term.is_some() && !self.table.is_complete && self.extent.is_some_and(|extent| extent.began_empty) {
             self.table.is_complete = true;
             self.replica.propose(encode(&self.table));
         }
+    }
+
+    fn start_over(&mut self) {
+        for (group, Commit { offset, .. }) in decode(self.replica.value()).unwrap_or_default().commits {
+            tracing::warn!(group, offset, "dropped an offset that may be old");
+        }
+        (self.table, self.groups) = Default::default();
+        self.replica.propose(encode(&self.table));
     }
 
     fn expire(&mut self, now: Instant) -> &State {

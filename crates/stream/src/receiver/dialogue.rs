@@ -105,6 +105,8 @@ impl Receiver {
     fn anchor(&mut self) {
         let Some(Dialogue { claim, holder, extent: Some(extent), .. }) = self.dialogue else { return };
         if self.anchoring.state.generation != claim.generation() {
+            let known = self.anchoring.state.output.max(self.written);
+            self.has_gone_back |= extent.has_far_forgotten && known.position < extent.output.position;
             self.anchoring.anchor(claim.generation(), holder, extent.output, extent.reused);
             self.anchoring.state.confirm();
             (self.written, self.is_foreign) = (Tip::default(), false);
