@@ -40,6 +40,11 @@ pub trait Role: Driven {
         None
     }
 
+    /// The term in which a receiver has found its disks to be new or old. It is given once.
+    fn take_setback(&mut self) -> Option<u64> {
+        None
+    }
+
     /// Only the sender has a window to gauge.
     fn gauge(&mut self) -> Option<&mut Gauge> {
         None

@@ -99,9 +99,17 @@ impl<R: Role> Host for Endpoint<R> {
 
     fn extent(&self) -> Option<Extent> {
         let horizon = self.driver.inspect(|role, _| role.horizon())?;
-        let (is_serving, has_gone_back) = (horizon.is_serving, horizon.has_gone_back);
         let end = horizon.caught_up.then_some(horizon.through);
-        Some(Extent { start: horizon.first_kept() - 1, end, began_empty: horizon.began_empty(), is_serving, has_gone_back })
+        Some(Extent {
+            start: horizon.first_kept() - 1,
+            end,
+            began_empty: horizon.began_empty(),
+            is_serving: horizon.is_serving,
+        })
+    }
+
+    fn take_setback(&self) -> Option<u64> {
+        self.driver.inspect(|role, _| role.take_setback())
     }
 
     fn gossip(&self, message: Bytes) {

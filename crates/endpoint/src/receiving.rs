@@ -9,13 +9,14 @@ use super::leadership::Leadership;
 use super::leases::Leases;
 use super::liveness::Liveness;
 
-/// All but the leadership begins anew with each term.
+/// All but the leadership and the setback begins anew with each term.
 pub struct Receiving {
     pub leadership: Leadership<Receiver>,
     /// Once the term has had a reader.
     pub horizon: Option<watch::Sender<Horizon>>,
     pub leases: Leases,
     pub liveness: Liveness,
+    setback: Option<u64>,
 }
 
 impl Role for Receiving {
@@ -24,11 +25,15 @@ impl Role for Receiving {
 
     fn new(leadership: Leadership<Receiver>, _: &Settings) -> Receiving {
         let leases = Leases::new(std::time::Instant::now());
-        Receiving { leadership, horizon: None, leases, liveness: Liveness::default() }
+        Receiving { leadership, horizon: None, setback: None, leases, liveness: Liveness::default() }
     }
 
     fn leadership(&mut self) -> &mut Leadership<Receiver> {
         &mut self.leadership
+    }
+
+    fn take_setback(&mut self) -> Option<u64> {
+        self.setback.take()
     }
 
     fn horizon(&self) -> Option<Horizon> {
@@ -42,6 +47,9 @@ impl Driven for Receiving {
     }
 
     fn publish(&mut self, _: Instant) {
+        if self.leadership.seated.leader_mut().is_some_and(Receiver::take_setback) {
+            self.setback = self.leadership.seated.term();
+        }
         if self.leadership.publish() {
             (self.horizon, self.liveness) = Default::default();
             self.leases = Leases::new(std::time::Instant::now());

@@ -10,6 +10,10 @@ pub trait Host: Send + Sync {
     /// What a leading receiver knows without asking the sender, which may be away.
     fn extent(&self) -> Option<Extent>;
 
+    /// The term in which the sender has shown that the disks with the groups' offsets are new, or old. It is given
+    /// once, and before the receiver serves.
+    fn take_setback(&self) -> Option<u64>;
+
     /// For [`Coordinator::handle_gossip`](crate::Coordinator::handle_gossip) at the other members. It may be lost.
     fn gossip(&self, message: Bytes);
 }
@@ -51,8 +55,6 @@ pub struct Extent {
     pub began_empty: bool,
     /// The receiver has met the sender, and has all that was saved.
     pub is_serving: bool,
-    /// It has then learnt that the disks with the groups' offsets are new, or old.
-    pub has_gone_back: bool,
 }
 
 impl Seat {

@@ -79,6 +79,10 @@ impl Host for Mock {
         None
     }
 
+    fn take_setback(&self) -> Option<u64> {
+        None
+    }
+
     fn gossip(&self, _: Bytes) {}
 }
 

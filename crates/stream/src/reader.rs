@@ -23,8 +23,6 @@ pub struct Horizon {
     /// It also has all that any reader can have seen before. Only then, and [`Horizon::since`] a question, does
     /// it say where the stream ends.
     pub caught_up: bool,
-    /// The sender has shown that the anchor, or the whole group, was new or put back. So is whatever is kept with it.
-    pub has_gone_back: bool,
     /// Positions that were synced, and that damage among them has cut off from the log's end.
     pub cut_off: Option<Span>,
     /// The named readers that are refused.

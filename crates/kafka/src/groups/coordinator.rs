@@ -60,8 +60,6 @@ pub(super) struct State {
     pub table: Table,
     groups: BTreeMap<String, Group>,
     pub extent: Option<Extent>,
-    /// The last term in which the table was found to be old.
-    outdated_in: Option<u64>,
 }
 
 /// The first byte of the file, which leaves room for other formats.
@@ -83,7 +81,7 @@ impl Coordinator {
         let replica = Replica::new(host.seat(), rand::random(), stored.unwrap_or_default());
         decode(replica.value())?;
         let (term, table, groups, extent, has_work, progress) = Default::default();
-        let state = Mutex::new(State { replica, term, table, groups, extent, outdated_in: None });
+        let state = Mutex::new(State { replica, term, table, groups, extent });
         Ok(Coordinator { host, register: Mutex::new(register), state, has_work, progress })
     }
 
@@ -134,8 +132,8 @@ impl Coordinator {
         if matches!(order, Order::StartOver) {
             let mut state = self.lock();
             state.replica.overrule();
-            state.replica.serving_term().context("this member does not lead")?;
-            state.start_over();
+            let term = state.replica.serving_term().context("this member does not lead, or is catching up")?;
+            state.start_over(term);
         }
         let unserved = |_| anyhow!("this member does not lead, waits for others, or cannot write");
         self.change(|state| Ok(state.obey(order))).await.map_err(unserved)?
@@ -191,8 +189,15 @@ impl Coordinator {
     /// Brings the state up to date with the endpoint's.
     fn lock(&self) -> MutexGuard<'_, State> {
         let mut state = self.state.lock().expect("nothing panics under this lock");
-        state.replica.handle_seat(self.host.seat());
-        state.extent = self.host.extent();
+        let (mut seat, extent) = (self.host.seat(), self.host.extent());
+        if let Some(term) = self.host.take_setback() {
+            tracing::warn!("the disks here are new or old, so consumer groups may be refused; see `scree offsets`");
+            state.start_over(term);
+        }
+        // A group that has yet to meet the sender may have gone back, and then none of its members is current.
+        seat.leader.take_if(|_| seat.members > 1 && extent.is_none_or(|extent| !extent.is_serving));
+        state.replica.handle_seat(seat);
+        state.extent = extent;
         state.follow_replica();
         state
     }
@@ -233,23 +238,18 @@ impl State {
             let rosters = self.table.rosters.clone().into_iter();
             self.groups = rosters.map(|(name, roster)| (name, Group::restore(Instant::now(), roster))).collect();
         }
-        if self.term.is_some() && self.outdated_in != self.term && self.extent.is_some_and(|it| it.has_gone_back) {
-            tracing::error!("this receiver's disks are new or old, so consumer groups are refused; see `scree offsets`");
-            self.outdated_in = self.term;
-            self.start_over();
-        }
         if self.term.is_some() && !self.table.is_complete && self.extent.is_some_and(|extent| extent.began_empty) {
             self.table.is_complete = true;
             self.replica.propose(encode(&self.table));
         }
     }
 
-    fn start_over(&mut self) {
+    fn start_over(&mut self, term: u64) {
         for (group, Commit { offset, .. }) in decode(self.replica.value()).unwrap_or_default().commits {
             tracing::warn!(group, offset, "dropped an offset that may be old");
         }
         (self.table, self.groups) = Default::default();
-        self.replica.propose(encode(&self.table));
+        self.replica.discard(term);
     }
 
     fn expire(&mut self, now: Instant) -> &State {

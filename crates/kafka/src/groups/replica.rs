@@ -24,6 +24,8 @@ pub struct Replica {
     life: u64,
     latest: Versioned,
     synced: Versioned,
+    /// Until this is synced, the member's word does not count.
+    least: Version,
     is_current: bool,
     is_serving: bool,
     peers: BTreeMap<usize, (Instant, Status)>,
@@ -58,7 +60,16 @@ pub struct Status {
 impl Replica {
     pub fn new(seat: Seat, life: u64, stored: Versioned) -> Replica {
         let (latest, peers) = (stored.clone(), BTreeMap::new());
-        Replica { seat, life, latest, synced: stored, is_current: false, is_serving: false, peers }
+        Replica {
+            seat,
+            life,
+            latest,
+            synced: stored,
+            least: Version::default(),
+            is_current: false,
+            is_serving: false,
+            peers,
+        }
     }
 
     pub fn handle_seat(&mut self, seat: Seat) {
@@ -98,9 +109,12 @@ impl Replica {
 
     pub fn propose(&mut self, value: Bytes) -> Version {
         assert!(self.is_serving, "only a serving leader proposes");
-        let Version { term, count } = self.latest.version;
-        self.latest = Versioned { version: Version { term: term.max(self.seat.term), count: count + 1 }, value };
-        self.latest.version
+        self.replace(self.seat.term, value)
+    }
+
+    /// Empties the value, since it may be old at every member. This one has led in `term`.
+    pub fn discard(&mut self, term: u64) {
+        self.least = self.replace(term, Bytes::new());
     }
 
     /// Whether a proposal of the present term counts.
@@ -120,12 +134,18 @@ impl Replica {
         Status {
             seat: self.seat.own as u8,
             life: self.life,
-            term: self.seat.term,
+            term: if *version < self.least { 0 } else { self.seat.term },
             synced: *version,
             value: is_lacked.then(|| value.clone()),
             is_current: self.is_current,
             vouched_lives: self.in_term().filter(|_| self.is_serving).map(|peer| peer.life).collect(),
         }
+    }
+
+    fn replace(&mut self, term: u64, value: Bytes) -> Version {
+        let version = Version { term: term.max(self.latest.version.term), count: self.latest.version.count + 1 };
+        self.latest = Versioned { version, value };
+        version
     }
 
     fn advance(&mut self) {

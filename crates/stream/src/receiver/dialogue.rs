@@ -105,8 +105,8 @@ impl Receiver {
     fn anchor(&mut self) {
         let Some(Dialogue { claim, holder, extent: Some(extent), .. }) = self.dialogue else { return };
         if self.anchoring.state.generation != claim.generation() {
-            let known = self.anchoring.state.output.max(self.written);
-            self.has_gone_back |= extent.has_far_forgotten && known.position < extent.output.position;
+            let is_short = self.anchoring.state.output.max(self.written).position < extent.output.position;
+            self.has_gone_back |= extent.has_far_forgotten && is_short;
             self.anchoring.anchor(claim.generation(), holder, extent.output, extent.reused);
             self.anchoring.state.confirm();
             (self.written, self.is_foreign) = (Tip::default(), false);
@@ -178,6 +178,7 @@ impl Receiver {
                         Some(position) => self.keeper.note_fork(position),
                         None => self.ledger.queue_adoption(checkpoint)?,
                     }
+                    self.has_gone_back |= self.tenure.is_some();
                 }
             }
             Kind::Refill(refill) => self.keeper.handle_refill(refill, item.body),
