@@ -13,6 +13,8 @@ use super::watch::Gauge;
 pub struct Sending {
     pub leadership: Leadership<Sender>,
     pub switchboard: Switchboard,
+    /// As of the last request. Refusals then say nothing of the window.
+    pub is_closed: bool,
     gauge: Gauge,
     has_logged_loss: bool,
 }
@@ -21,7 +23,8 @@ impl Sending {
     /// Gives the refusal, if the answer is one.
     pub fn pass_on(&mut self, now: Instant, answer: Option<Answer>, to: &Mailbox, is_behind: bool) -> Option<Refusal> {
         let answer = answer?;
-        let refusal = answer.refusal.clone().inspect(|refusal| self.gauge.handle_refusal(now, refusal, is_behind));
+        let refusal = answer.refusal.clone();
+        refusal.iter().filter(|_| !self.is_closed).for_each(|it| self.gauge.handle_refusal(now, it, is_behind));
         to.put(answer);
         refusal
     }
@@ -33,11 +36,22 @@ impl Role for Sending {
     const CLIENT_THREADS: usize = 2;
 
     fn new(leadership: Leadership<Sender>, settings: &Settings) -> Sending {
-        Sending { leadership, switchboard: Switchboard::default(), gauge: Gauge::new(settings), has_logged_loss: false }
+        Sending {
+            leadership,
+            switchboard: Switchboard::default(),
+            is_closed: false,
+            gauge: Gauge::new(settings),
+            has_logged_loss: false,
+        }
     }
 
     fn leadership(&mut self) -> &mut Leadership<Sender> {
         &mut self.leadership
+    }
+
+    fn confirmations(&self) -> Vec<(Option<String>, u64)> {
+        let sender = self.leadership.seated.leader().filter(|sender| !sender.is_catching_up());
+        sender.and_then(|sender| sender.report().confirmed_through).map(|least| (None, least)).into_iter().collect()
     }
 
     fn gauge(&mut self) -> Option<&mut Gauge> {
