@@ -31,6 +31,7 @@ struct Endpoint<R> {
 }
 
 struct Visitor {
+    from: SocketAddr,
     rights: Rights,
     holder: Holder,
     memory: Quota,
@@ -77,12 +78,10 @@ async fn serve(mut door: Door, front_end: Arc<FrontEnd>, api: mpsc::Sender<Clien
     let memory = Quota::new(MEMORY_BYTES_MAX);
     loop {
         let client = door.next().await;
-        let (rights, holder, memory, api) = (client.rights.clone(), client.holder.clone(), memory.clone(), api.clone());
+        let (from, rights, holder) = (client.from, client.rights.clone(), client.holder.clone());
+        let visitor = Arc::new(Visitor { from, rights, holder, memory: memory.clone(), api: api.clone() });
         if client.has_seat() {
-            client
-                .thread
-                .clone()
-                .spawn(front_end.clone().serve(client, Arc::new(Visitor { rights, holder, memory, api })));
+            client.thread.clone().spawn(front_end.clone().serve(client, visitor));
         }
     }
 }
@@ -121,7 +120,8 @@ impl<R: Role> Host for Endpoint<R> {
 
 impl Caller for Visitor {
     fn connect_api(&self, pipe: DuplexStream) {
-        let (client, api) = (Client::in_memory(pipe, self.rights.clone(), self.holder.clone()), self.api.clone());
+        let (client, api) =
+            (Client::in_memory(pipe, self.from, self.rights.clone(), self.holder.clone()), self.api.clone());
         tokio::spawn(async move { api.send(client).await.ok() });
     }
 

@@ -70,7 +70,7 @@ pub(crate) struct Guests {
 
 pub(crate) struct Client {
     stream: Pin<Box<dyn Duplex>>,
-    from: SocketAddr,
+    pub from: SocketAddr,
     pub rights: Rights,
     pub holder: Holder,
     /// The one that hears its socket, and is to serve it.
@@ -215,10 +215,10 @@ async fn keep_door(
 
 impl Client {
     /// It needs no seat, since it has no socket. It is served on the caller's thread.
-    pub fn in_memory(pipe: DuplexStream, rights: Rights, holder: Holder) -> Client {
+    pub fn in_memory(pipe: DuplexStream, from: SocketAddr, rights: Rights, holder: Holder) -> Client {
         let (stream, refusals, (is_heard, refusal)) = (Box::pin(pipe), Quota::new(0), Default::default());
         let (seat, thread) = (Some(refusals.empty_lease(&holder)), Handle::current());
-        Client { stream, rights, holder, thread, is_heard, tls_bytes: 0, turn_bytes: 0, seat, refusal, refusals }
+        Client { stream, rights, holder, from, thread, is_heard, tls_bytes: 0, turn_bytes: 0, seat, refusal, refusals }
     }
 
     pub fn has_seat(&self) -> bool {
