@@ -2,14 +2,18 @@
 #![forbid(unsafe_code)]
 
 pub mod address;
+mod call_limit;
+pub mod census;
 pub mod charter_file;
 pub mod config;
 pub mod courier;
+mod disk_shelf;
 pub mod expiry;
 pub mod folder;
 pub mod input;
 mod kafka_config;
 pub mod key_file;
+pub mod labels;
 pub mod layout;
 pub mod margin;
 pub mod membership;
@@ -20,6 +24,7 @@ pub mod process;
 pub mod published;
 pub mod publisher;
 pub mod reload;
+mod roll_call;
 
 pub use config::{Config, EndpointConfig, TlsConfig};
 pub use kafka_config::KafkaConfig;

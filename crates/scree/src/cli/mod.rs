@@ -12,6 +12,7 @@ mod access;
 mod admin;
 mod check;
 mod drain;
+mod fleet;
 mod group;
 mod init;
 mod json_lines;
@@ -20,6 +21,7 @@ mod member;
 mod node;
 mod offsets;
 mod place;
+mod plan;
 mod publish;
 mod read;
 mod readers;
@@ -43,6 +45,8 @@ use scree_base::NodeId;
 #[derive(Parser)]
 #[command(name = "scree", version)]
 pub enum Command {
+    /// Propose links for a list of machines, and say what must fall to cut the stream
+    Plan(plan::Plan),
     /// Create the keys, charters and configs of a new mesh
     Init(init::Init),
     /// Make a node's secret key, and print the public half
@@ -85,6 +89,8 @@ pub enum Command {
     Offsets(offsets::Offsets),
     /// Say whether the stream is healthy, and if not, why
     Status(status::Status),
+    /// Call all nodes, and list each one's last contact, version, serial and links
+    Fleet(fleet::Fleet),
     /// Work with the receiver's signed receipts
     #[command(subcommand)]
     Receipt(Proof),
@@ -105,11 +111,13 @@ impl Command {
     pub fn run(self) -> Result<ExitCode> {
         match self {
             Command::Status(status) => return Ok(status.run()),
+            Command::Plan(plan) => plan.run(),
             Command::Init(init) => init.run(),
             Command::Keygen(keygen) => keygen.run(),
             Command::Rekey(rekey) => rekey.run(),
             Command::Member(member) => member.run(),
             Command::Publish(publish) => publish.run(),
+            Command::Fleet(fleet) => fleet.run(),
             Command::Group(group) => group.run(),
             Command::Drain(drain) => drain.run(),
             Command::Install(install) => install.run(),
