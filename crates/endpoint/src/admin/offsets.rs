@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use axum::Router;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::middleware::map_request;
 use axum::routing::{get, put};
+use axum::{Json, Router};
 use scree_kafka::{Coordinator, Order};
 
 use super::Failure;
@@ -25,10 +25,10 @@ pub fn routes(groups: Groups) -> Router {
         .with_state(groups)
 }
 
-async fn obey(State(groups): State<Groups>, order: Option<Order>) -> Result<String, Failure> {
+async fn obey(State(groups): State<Groups>, order: Option<Order>) -> Result<Json<Vec<String>>, Failure> {
     let groups = groups.ok_or((StatusCode::NOT_FOUND, "this is no receiver with [endpoint.kafka]\n".to_owned()))?;
     if let Some(order) = order {
         groups.obey(order).await.map_err(conflict)?;
     }
-    groups.report().map_err(conflict)
+    groups.report().map(Json).map_err(conflict)
 }

@@ -111,20 +111,20 @@ impl Coordinator {
     }
 
     /// A line for each group, for an operator.
-    pub fn report(&self) -> Result<String> {
+    pub fn report(&self) -> Result<Vec<String>> {
         let state = self.lock();
         let table = decode(state.replica.value())?;
         let line = |(name, Commit { offset, .. }): (&String, &Commit)| {
             let members = table.rosters.get(name).map_or(0, |roster| roster.members.len());
             let fault = table.find_fault(name, state.extent).map_or("", |_| ", REFUSED: pruned or beyond the end");
-            format!("{name:?}: offset {offset}, members {members}{fault}\n")
+            format!("{name:?}: offset {offset}, members {members}{fault}")
         };
         let others = match (state.term, table.is_complete) {
             (None, _) => "This may be old, and no group is served: this member does not lead, or waits for others.",
             (_, true) => "Any other group starts as a new one.",
             (_, false) => "Any other group is REFUSED, since it may have had an offset that is not known here.",
         };
-        Ok(table.commits.iter().map(line).collect::<String>() + others + "\n")
+        Ok(table.commits.iter().map(line).chain([others.to_owned()]).collect())
     }
 
     /// Returns once it is synced.

@@ -1,14 +1,9 @@
 //! `scree offsets`
 
-use std::time::Duration;
-
 use anyhow::Result;
 use scree_node::process::printable;
 
 use super::admin::Admins;
-
-/// The receiver gives up sooner.
-const ANSWER_WAIT_MAX: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 #[command(mut_arg("at", |at| at.default_value("127.0.0.1:7403")))]
@@ -42,7 +37,7 @@ impl Offsets {
             _ => (String::new(), None),
         };
         let (admin, body) = (self.admins.ask_for_end()?.admin, body.as_deref().map(str::as_bytes));
-        let report = admin.exchange(&format!("/offsets{path}"), body, ANSWER_WAIT_MAX)?;
-        report.lines().try_for_each(|line| outln!("{}", printable(line)))
+        let lines: Vec<String> = admin.exchange(&format!("/offsets{path}"), body)?;
+        lines.iter().try_for_each(|line| outln!("{}", printable(line)))
     }
 }
