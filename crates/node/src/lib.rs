@@ -11,6 +11,7 @@ mod disk_shelf;
 pub mod expiry;
 pub mod folder;
 pub mod input;
+mod kafka_config;
 pub mod key_file;
 pub mod labels;
 pub mod layout;
@@ -26,4 +27,5 @@ pub mod reload;
 mod roll_call;
 
 pub use config::{Config, EndpointConfig, TlsConfig};
+pub use kafka_config::KafkaConfig;
 pub use layout::{config_path, data_path, key_path, root_key_path};

@@ -1,0 +1,139 @@
+//! Runs the Kafka front end behind a door of its own, and lets it in at the API with each client's rights.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use scree_base::NodeId;
+use scree_kafka::{Caller, Coordinator, Extent, FrontEnd, Host, MEMORY_BYTES_MAX, Room, Seat, Settings};
+use scree_log::Disk;
+use scree_node::Config;
+use tokio::io::DuplexStream;
+use tokio::sync::mpsc;
+
+use super::access::{Access, Client, Door, Guests, Holder, Quota, Right, Rights, Threads};
+use super::driver::{Driver, Role};
+use super::peers::{Gossip, Peers};
+use super::service;
+
+/// So that one client's large batch, while it is decompressed, does not hold up all the others.
+const THREADS: usize = 2;
+
+pub struct Kafka {
+    listen: SocketAddr,
+    front_end: Arc<FrontEnd>,
+}
+
+struct Endpoint<R> {
+    driver: Arc<Driver<R>>,
+    peers: Option<Arc<Peers>>,
+}
+
+struct Visitor {
+    from: SocketAddr,
+    rights: Rights,
+    holder: Holder,
+    memory: Quota,
+    api: mpsc::Sender<Client>,
+}
+
+impl Kafka {
+    /// `None` unless the config asks for it. `disk` is a lone end's anchor, or a member's data folder.
+    pub fn open(
+        config: &Config,
+        driver: Arc<Driver<impl Role>>,
+        peers: Option<Arc<Peers>>,
+        disk: Arc<dyn Disk>,
+    ) -> Result<Option<Kafka>> {
+        let (endpoint, host) = (config.endpoint()?, Arc::new(Endpoint { driver, peers }));
+        let Some(kafka) = &endpoint.kafka else { return Ok(None) };
+        kafka.check_members(host.seat().members)?;
+        let settings = Settings {
+            topic: kafka.topic.clone(),
+            brokers: kafka.hosts_and_ports()?,
+            allow_non_idempotent: kafka.allow_non_idempotent,
+            readers: endpoint.stream.readers.iter().cloned().collect(),
+        };
+        let front_end = Arc::new(match config.node.end() {
+            NodeId::SENDER => FrontEnd::at_sender(settings, host),
+            _ => FrontEnd::at_receiver(settings, host, disk).context("cannot read the consumer groups' offsets")?,
+        });
+        Ok(Some(Kafka { listen: kafka.listen, front_end }))
+    }
+
+    pub fn coordinator(&self) -> Option<Arc<Coordinator>> {
+        self.front_end.coordinator().cloned()
+    }
+
+    pub fn start(self, door: (Option<Arc<Access>>, Guests), api: mpsc::Sender<Client>) -> Result<Threads> {
+        service::start(self.listen, ("Kafka clients", THREADS), door, |door| serve(door, self.front_end, api))
+    }
+}
+
+async fn serve(mut door: Door, front_end: Arc<FrontEnd>, api: mpsc::Sender<Client>) {
+    if let Some(coordinator) = front_end.coordinator() {
+        tokio::spawn(coordinator.clone().run());
+    }
+    let memory = Quota::new(MEMORY_BYTES_MAX);
+    loop {
+        let client = door.next().await;
+        let (from, rights, holder) = (client.from, client.rights.clone(), client.holder.clone());
+        let visitor = Arc::new(Visitor { from, rights, holder, memory: memory.clone(), api: api.clone() });
+        if client.has_seat() {
+            client.thread.clone().spawn(front_end.clone().serve(client, visitor));
+        }
+    }
+}
+
+impl<R: Role> Host for Endpoint<R> {
+    fn seat(&self) -> Seat {
+        self.driver.inspect(|role, _| {
+            role.leadership().seated.member().map_or(Seat::LONE, |member| {
+                let report = member.report();
+                Seat { own: member.seat(), members: report.members.len(), term: report.term, leader: report.leader }
+            })
+        })
+    }
+
+    fn extent(&self) -> Option<Extent> {
+        let horizon = self.driver.inspect(|role, _| role.horizon())?;
+        let end = horizon.caught_up.then_some(horizon.through);
+        Some(Extent {
+            start: horizon.first_kept() - 1,
+            end,
+            began_empty: horizon.began_empty(),
+            is_serving: horizon.is_serving,
+        })
+    }
+
+    fn take_setback(&self) -> Option<u64> {
+        self.driver.inspect(|role, _| role.take_setback())
+    }
+
+    fn gossip(&self, message: Bytes) {
+        if let Some(peers) = &self.peers {
+            peers.gossip_to_all(&Gossip::Kafka(message));
+        }
+    }
+}
+
+impl Caller for Visitor {
+    fn connect_api(&self, pipe: DuplexStream) {
+        let (client, api) =
+            (Client::in_memory(pipe, self.from, self.rights.clone(), self.holder.clone()), self.api.clone());
+        tokio::spawn(async move { api.send(client).await.ok() });
+    }
+
+    fn may_read(&self) -> bool {
+        self.rights.require(Right::Read).is_ok()
+    }
+
+    fn may_confirm(&self, name: &str) -> bool {
+        self.rights.require(Right::Confirm(name)).is_ok()
+    }
+
+    fn reserve(&self, bytes: usize) -> Option<Room> {
+        Some(Box::new(self.memory.take(&self.holder, bytes)?))
+    }
+}
