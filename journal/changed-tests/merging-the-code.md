@@ -22,3 +22,4 @@ The third was chosen for failing the fewest, so some of what it passes may be lu
 | `a_call_from_a_later_version…` | it names versions 5 and 4 |
 | `test_a_unit_runs_nothing_that_a_minimal_system_lacks` | it allows `install`, which is in coreutils |
 | `test_the_stock_haproxy_config…` | it waits for the proxy to have an endpoint before the first client connects |
+| `an_answer_costs_no_more_in_a_crowd` | it compares the medians of its 20 rounds, and not the quickest. On a crowded virtual machine the thread's clock once gave a round a thirteenth of its usual time. The limit is as it was |

@@ -341,7 +341,7 @@ mod tests {
     use super::*;
     use crate::runtime::system::thread_time;
 
-    /// The least time that the thread takes to queue 3,000 short answers for one of so many strangers.
+    /// The median time that the thread takes to queue 3,000 short answers for one of so many strangers.
     fn time_of_answers(strangers: usize) -> Duration {
         let (key, node) = (SecretKey::from_seed([1; 32]), NodeId::relay(0));
         let topology = Topology { relays: 1, links: vec![(NodeId::SENDER, node)] };
@@ -359,7 +359,7 @@ mod tests {
             (0..3000).for_each(|_| links.send(&mut peers, now, SocketId(0), Transmit::default()));
             thread_time() - before
         };
-        (0..20).map(round).min().unwrap()
+        *Vec::from_iter((0..20).map(round)).select_nth_unstable(10).1
     }
 
     /// Nobody is charged for this time, and any neighbour can ask for answers.
