@@ -125,6 +125,9 @@ impl<W: Wire> FaultyWire<W> {
     }
 
     fn ring_alarms(&mut self, ready: &mut Vec<Ready>) {
+        if self.alarms.is_empty() {
+            return;
+        }
         let (now, mut alarms) = (clock::now(), std::mem::take(&mut self.alarms));
         alarms.retain(|&id, alarm| *alarm > now || self.advance(id, now, ready).map(|next| *alarm = next).is_some());
         self.alarms = alarms;
