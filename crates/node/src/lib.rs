@@ -2,13 +2,17 @@
 #![forbid(unsafe_code)]
 
 pub mod address;
+mod call_limit;
+pub mod census;
 pub mod charter_file;
 pub mod config;
 pub mod courier;
+mod disk_shelf;
 pub mod expiry;
 pub mod folder;
 pub mod input;
 pub mod key_file;
+pub mod labels;
 pub mod layout;
 pub mod margin;
 pub mod membership;
@@ -19,6 +23,7 @@ pub mod process;
 pub mod published;
 pub mod publisher;
 pub mod reload;
+mod roll_call;
 
 pub use config::{Config, EndpointConfig, TlsConfig};
 pub use layout::{config_path, data_path, key_path, root_key_path};

@@ -5,9 +5,9 @@ mod world;
 use itertools::Itertools;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use scree_base::{NodeId, Position, Topology};
+use scree_base::{NodeId, Position, Topology, encode};
 use scree_mesh::fleet::tuning::{CALLERS_MAX, FREE_COPIES, REPEAT_BYTES_PER_S};
-use scree_mesh::fleet::{Action, Heartbeat, Message, Reply, RollCall, Summary};
+use scree_mesh::fleet::{Action, Heartbeat, Message, Reply, Report, RollCall, Summary};
 use world::{Lie, World};
 
 const LIES: [Lie; 3] = [Lie::Silence, Lie::HasNothing, Lie::Trickle];
@@ -128,7 +128,7 @@ fn no_relays_key_can_forge_or_roll_back_anything() {
     let mut world = World::new(row(2, 2));
     let stolen = world.key(NodeId::SENDER);
     world.rekey([NodeId::SENDER]);
-    let first = world.log.blocks_after(Position::default()).next().unwrap().clone();
+    let first = world.log.blocks_after(Position::default()).next().unwrap();
     world.corrupt.insert(NodeId::RECEIVER, Lie::Silence);
     world.rekey([R0]);
     world.run_until(30, all_are_present);
@@ -150,4 +150,50 @@ fn no_relays_key_can_forge_or_roll_back_anything() {
         assert!(all_have_log(&mut world) && all_are_present(&mut world));
         assert_eq!(world.nodes[R0.index()].roll().unwrap().id(), id);
     }
+}
+
+#[test]
+fn each_honest_relay_of_a_siege_reports_just_the_links_that_answer() {
+    let mut world = siege();
+    world.corrupt.values_mut().for_each(|lie| *lie = Lie::Silence);
+    world.flaps = false;
+    world.call_roll(true);
+    world.run_until(30, all_are_present);
+    let neighbours = world.topology.neighbours();
+    for (node, report) in world.nodes[0].roll().unwrap().reports().filter_map(|(node, it)| Some((node, it?))) {
+        let (all, is_honest) = (&neighbours[node.index()], |peer: &&NodeId| !world.corrupt.contains_key(peer));
+        assert_eq!(
+            [report.links, report.links_up],
+            [all.len(), all.iter().filter(is_honest).count()].map(|it| it as u32)
+        );
+    }
+}
+
+#[test]
+fn a_link_counts_as_down_from_the_first_roll_call_of_its_outage_to_the_last() {
+    let mut world = World::new(row(2, 2));
+    for (lie, links_up) in [(None, 2), (Some(Lie::Silence), 1), (None, 2)] {
+        world.corrupt = lie.into_iter().map(|lie| (NodeId::relay(1), lie)).collect();
+        world.call_roll(true);
+        world.run(60);
+        let report = world.nodes[0].roll().unwrap().reports().find_map(|(node, report)| report.filter(|_| node == R0));
+        assert_eq!(report.unwrap().links_up, links_up);
+    }
+}
+
+#[test]
+fn the_messages_and_reports_of_a_later_version_are_skipped_or_passed_on() {
+    let mut world = World::new(row(2, 2));
+    world.corrupt.insert(NodeId::RECEIVER, Lie::Silence);
+    world.call_roll(false);
+    world.run_until(30, all_are_present);
+    let (relay, known) = (NodeId::relay(1), Report { version: [9, 0, 0], serial: 1, links: 1, links_up: 1 });
+    let (roll, report) = (world.nodes[relay.index()].roll().unwrap(), encode(&(known, "a later field")));
+    let heartbeat = Heartbeat { roll_digest: roll.call.digest(), report: report.clone() };
+    let signature = *world.key(NodeId::RECEIVER).sign(heartbeat).signature();
+    let longer = encode(&(Message::Reply(roll.id(), Reply { index: 1, report, signature }), "another"));
+    let call = world.intrude(relay, &[]);
+    world.nodes[relay.index()].handle_bytes(world.now, call, &encode(&(vec![200u8; 50], longer)));
+    world.run(3);
+    assert!(world.nodes[0].roll().unwrap().reports().contains(&(NodeId::RECEIVER, Some(known))));
 }
