@@ -221,10 +221,6 @@ impl Call {
         })
     }
 
-    pub fn taken_through(&self) -> u64 {
-        self.taken_through
-    }
-
     /// A deposed leader's counts are old, so a request that asks for the counts waits for the group.
     fn admit(&mut self, request: Request) -> Result<(), CallError> {
         let is_first = self.producer.is_none();

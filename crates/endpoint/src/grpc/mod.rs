@@ -1,7 +1,6 @@
 //! The gRPC API. It only translates for the clients' sessions, which hold all of the logic.
 
 mod attributes;
-mod coalescing;
 pub mod receiver;
 pub mod sender;
 

@@ -12,7 +12,6 @@ use scree_stream::{Bookmark, Placement, Reason, Refusal, Store};
 use tonic::service::Routes;
 use tonic::{Status, Streaming};
 
-use super::coalescing::Coalesced;
 use super::{attributes, caller};
 use crate::driver::Driver;
 use crate::intake_switch::IntakeSwitch;
@@ -39,7 +38,7 @@ impl sender_server::Sender for Api {
     ) -> Result<tonic::Response<Self::SubmitStream>, Status> {
         let requests = Bypass::decode(&request).map(|request| Ok(decode_request(request?)?));
         let call = Call::open(self.0.clone(), caller(&request), requests.boxed())?;
-        Ok(tonic::Response::new(Coalesced::new(call).map(|response| Ok(encode_response(response?))).boxed()))
+        Ok(tonic::Response::new(call.map(|response| Ok(encode_response(response?))).boxed()))
     }
 }
 

@@ -30,7 +30,6 @@ pub fn prepare() -> Result<()> {
     log::write_in_background()?;
     log_to_stderr();
     raise_file_limit()?;
-    keep_freed_memory();
     for signal in [SIGTERM, SIGINT] {
         signal_hook::flag::register_conditional_shutdown(signal, 0, ENDS_AT_ONCE.clone())?;
     }
@@ -71,13 +70,6 @@ pub fn before_termination(patience: Duration, farewell: impl FnOnce() + Send + '
 pub fn raise_file_limit() -> Result<()> {
     let files = getrlimit(Resource::Nofile);
     Ok(setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?)
-}
-
-/// By default glibc hands all but 128 KiB of free heap back to the kernel, so each packet would fault its pages in
-/// again. Once it has freed a larger block, it keeps twice that much (see M_MMAP_THRESHOLD in mallopt(3)).
-/// Much more would take a besieged relay past 16 MiB.
-fn keep_freed_memory() {
-    drop(std::hint::black_box(Vec::<u8>::with_capacity(256 << 10)));
 }
 
 /// Ends as by a kill, and runs the same command in the same process. Returns only if that fails.
