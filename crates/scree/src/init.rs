@@ -136,6 +136,7 @@ impl Founding<'_> {
             data: DATA.into(),
             anchor: None,
             tls: None,
+            kafka: None,
             stream: plan.stream.clone(),
             mesh: plan.mesh.clone(),
         });
