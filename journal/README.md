@@ -109,6 +109,8 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 
 ## Evidence and keys
 
+- [Relays pay for waking up](cold-relays.md). The profile of a real mesh, and eleven cures of which most failed.
+- [What limits each figure](roofline.md). Cores by thread, the hardware's limits, and the speed of the commands and clients.
 - [One signature check for each hand-over](shared-signatures.md). Custody for several packets, checked late; a Merkle root for packets; the hop's roofline.
 - [A review of shards and shared signatures](reviewing-shards.md). Nine attempts by the holder of the relays' keys, and why each fails.
 - [Records with no allowance](evidence.md). Held packets would be a place to hide losses. Its pause for a record is overtaken by [corridors](corridors.md).

@@ -2,6 +2,8 @@
 
 **Summary.** A connection now pays for its least, and for more only while it holds more. 10,000 producers with a connection each fit, also under one certificate. The next is told why it does not.
 
+**Since then.** A client of a group has one connection to the leader, and handshakes have [threads of their own](cold-relays.md#ten-thousand-clients-of-a-group).
+
 ## The problem
 
 Each connection was charged 264 KiB with its call: a whole window, the longest frames and the longest headers. So 2,900 filled the 768 MiB while the process held 151, and the next was closed without a word.
