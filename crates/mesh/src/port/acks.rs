@@ -1,11 +1,13 @@
 //! When to acknowledge.
 //!
 //! The stream's receipt rides on acknowledgements, and follows a packet's arrival by one disk sync. So an
-//! acknowledgement waits briefly for the status to change, and one message does the work of two.
+//! acknowledgement waits briefly for the status to change, and one message does the work of two. The packet that
+//! completes a block has come by the slowest path, so a new status also goes back by the quickest.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use itertools::Itertools;
 use scree_base::{Instant, Life, NodeId};
 
 use crate::limits::ACKS_PER_PACKET_MAX;
@@ -13,8 +15,9 @@ use crate::wire::{PacketId, Proof};
 
 /// Covers the far end's syncs on a fast disk.
 const STATUS_WAIT: Duration = Duration::from_millis(2);
-/// A status that changes with no acknowledgement waiting goes back over this many recent ways.
-const RECENT_WAYS_MAX: usize = 2;
+/// A new status goes back over so many of the quickest ways, of so many recent ones.
+const STATUS_WAYS: usize = 2;
+const RECENT_WAYS_MAX: usize = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct WayBack {
@@ -25,6 +28,8 @@ pub struct WayBack {
     pub serial: u64,
     pub giver: NodeId,
     pub arrived_at: Instant,
+    /// Of the packet's planned path, as its origin has signed it. A flood has none.
+    pub rtt: Option<Duration>,
 }
 
 #[derive(Debug, Default)]
@@ -43,14 +48,20 @@ impl Acks {
         self.owed.push_back(way);
         self.recent.retain(|(recent, _)| recent.giver != way.giver);
         self.recent.push_front((way, 1));
-        self.recent.truncate(RECENT_WAYS_MAX);
+        // A way on which packets have stopped coming may be down.
+        let is_live = |it: &WayBack| way.arrived_at - it.arrived_at < it.rtt.unwrap_or_default() / 5;
+        let live = self.recent.iter().take_while(|(recent, _)| is_live(recent)).count();
+        self.recent.truncate(live.clamp(STATUS_WAYS, RECENT_WAYS_MAX));
     }
 
     pub fn handle_status_change(&mut self) {
         self.hold_until = None;
-        if self.owed.is_empty() {
-            for (way, acks) in self.recent.iter_mut().filter(|(_, acks)| *acks < ACKS_PER_PACKET_MAX) {
-                self.owed.push_back(*way);
+        let usable = self.recent.iter_mut().filter(|(_, acks)| *acks < ACKS_PER_PACKET_MAX);
+        let ways = if self.owed.is_empty() { 2 } else { crate::k!(WAYS, 2.0) as usize };
+        let key = |way: &WayBack| way.rtt.filter(|_| crate::k!(WAYS, 2.0) > 0.0).unwrap_or(Duration::MAX);
+        for (way, acks) in usable.sorted_by_key(|(way, _)| key(way)).take(ways) {
+            if self.owed.iter().all(|owed| owed.packet != way.packet) {
+                self.owed.push_front(*way);
                 *acks += 1;
             }
         }

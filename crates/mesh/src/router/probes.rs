@@ -57,9 +57,9 @@ impl Probes {
         let worth = |edge: Edge| {
             let excluded = if map.is_excluded(edge) { EXCLUDED_PRICE * map.rtt } else { 0.0 };
             let own =
-                map.delays.time(edge) + map.risk_price(map.reputation.taker_risk(edge)) + excluded + overlap(edge);
+                map.delays.hope(edge) + map.risk_price(map.reputation.taker_risk(edge)) + excluded + overlap(edge);
             let through = from.distance[graph.tail(edge)] + own + to.distance[graph.head[edge]];
-            let distance = (through - to.distance[ORIGIN]).max(0.0) / map.rtt + PROBE_REACH;
+            let distance = (through - to.distance[ORIGIN]).max(0.0) / map.rtt + crate::k!(PROBE_REACH, PROBE_REACH);
             let age = map.now - self.tried_at[edge].max(map.reputation.heard_at(edge)) - map.rtt;
             let has_served = map.reputation.has_served_since(edge, map.now - SHORT_MEMORY);
             let is_door = graph.tail(edge) == ORIGIN || graph.head[edge] == GOAL;

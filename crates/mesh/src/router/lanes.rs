@@ -1,0 +1,84 @@
+//! The paths that data is taking. A *lane* is kept until it fails or a clearly better one is known: each move costs
+//! dials and a search, and leads onto links that may have gone down since their last news.
+
+use super::graph::Edge;
+use super::map::Map;
+use super::planner::{Planner, Route, price};
+use super::tuning::*;
+
+#[derive(Debug, Default)]
+pub struct Lanes {
+    /// The cheapest first, as of the last review.
+    lanes: Vec<Lane>,
+    compared_at: f64,
+}
+
+#[derive(Debug)]
+struct Lane {
+    route: Route,
+    /// When it was last found to be the best.
+    price: f64,
+    /// When its detours were laid, and the bytes that they were given.
+    laid: (f64, f64),
+}
+
+impl Lanes {
+    /// Drops those that have failed or are filling up, and replaces those that have become too dear.
+    pub fn review(&mut self, map: &Map, planner: &mut Planner) {
+        let is_usable = |&edge: &Edge| map.reputation.is_up(edge) && map.has_spare(edge);
+        self.lanes.retain(|lane| lane.route.path.iter().all(is_usable) && crate::k!(LANES, 1.0) > 0.0);
+        let is_due = map.now > self.compared_at + crate::k!(CMP, 2.0) * map.rtt;
+        self.compared_at = if is_due { map.now } else { self.compared_at };
+        for index in (0..self.lanes.len()).rev() {
+            let (others, margin) = (self.others(index), crate::k!(MOVE, MOVE_PRICE) * map.rtt);
+            let price = path_price(map, &others, &self.lanes[index].route.path);
+            if is_due || price > self.lanes[index].price + margin {
+                self.lanes[index].price = price;
+                let rival = Lane::plan(map, planner, &others).filter(|rival| rival.price + margin < price);
+                rival.into_iter().for_each(|rival| self.lanes[index] = rival);
+            }
+        }
+        self.lanes.sort_by_cached_key(|lane| path_price(map, &[], &lane.route.path).to_bits());
+    }
+
+    /// The lane with this index is planned if it is the first that is missing.
+    pub fn path(&mut self, map: &Map, planner: &mut Planner, index: usize) -> Option<Vec<Edge>> {
+        if index == self.lanes.len() {
+            self.lanes.extend(Lane::plan(map, planner, &self.others(index)));
+        }
+        Some(self.lanes.get(index)?.route.path.clone())
+    }
+
+    pub fn truncate(&mut self, count: usize) {
+        self.lanes.truncate(count);
+    }
+
+    /// With detours of about so many bytes. Those are kept too, since relays dial and ping each new spare exit.
+    pub fn route(&mut self, map: &Map, planner: &Planner, index: usize, detour_bytes: f64) -> Route {
+        let Lane { route, laid: (laid_at, bytes), .. } = &self.lanes[index];
+        let is_broken = route.exits.iter().any(|&(edge, _)| map.reputation.has_failed_since(edge, *laid_at));
+        let is_old = map.now > laid_at + crate::k!(LAID, UPTIME_PRIOR);
+        if is_broken || is_old || !(0.5..2.0).contains(&(bytes / detour_bytes)) {
+            self.lanes[index].route = planner.route(map, &route.path, &self.others(index), detour_bytes);
+            self.lanes[index].laid = (map.now, detour_bytes);
+        }
+        self.lanes[index].route.clone()
+    }
+
+    /// The edges of all lanes but this one.
+    fn others(&self, index: usize) -> Vec<Edge> {
+        let others = self.lanes.iter().enumerate().filter(|&(other, _)| other != index);
+        others.flat_map(|(_, lane)| lane.route.path.iter().copied()).collect()
+    }
+}
+
+impl Lane {
+    fn plan(map: &Map, planner: &mut Planner, others: &[Edge]) -> Option<Lane> {
+        let path = planner.path(map, others, false)?;
+        Some(Lane { price: path_price(map, others, &path), route: Route::fixed(path), laid: (0.0, 0.0) })
+    }
+}
+
+fn path_price(map: &Map, others: &[Edge], path: &[Edge]) -> f64 {
+    path.iter().map(|&edge| price(map, others, edge)).sum()
+}
