@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::outbox::Pieces;
+
 /// Of the 64 serials that an acknowledgement covers, so many come before its own. They are about a round trip's.
 const EARLIER: u64 = 48;
 /// A packet that is overtaken by more than so many has long been sent again.
@@ -14,13 +16,13 @@ const REMEMBERED_MAX: usize = 4096;
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Arrivals {
     packets: u64,
-    /// With these, all of their block was there.
+    /// With these, all pieces that they name are there.
     blocks: u64,
 }
 
-/// The far end's: by serial, whether the packet's block was whole.
+/// The far end's: by serial, the pieces that the packet names and does not hold.
 #[derive(Debug, Default)]
-pub struct ArrivalLog(BTreeMap<u64, bool>);
+pub struct ArrivalLog(BTreeMap<u64, Pieces>);
 
 impl Arrivals {
     /// For the acknowledgement of `serial`: each that has arrived, and whether its block has.
@@ -31,19 +33,19 @@ impl Arrivals {
 }
 
 impl ArrivalLog {
-    pub fn insert(&mut self, serial: u64, is_whole: bool) {
+    pub fn insert(&mut self, serial: u64, named: Pieces) {
         if self.0.len() == REMEMBERED_MAX {
             self.0.pop_first();
         }
-        self.0.insert(serial, is_whole);
+        self.0.insert(serial, named);
     }
 
-    pub fn around(&self, serial: u64) -> Arrivals {
+    pub fn around(&self, serial: u64, has: impl Fn(&Pieces) -> bool) -> Arrivals {
         let first = serial.saturating_sub(EARLIER);
         let covered = self.0.range(first..first.saturating_add(u64::BITS.into()));
-        covered.fold(Arrivals::default(), |Arrivals { packets, blocks }, (serial, &is_whole)| Arrivals {
+        covered.fold(Arrivals::default(), |Arrivals { packets, blocks }, (serial, named)| Arrivals {
             packets: packets | 1 << (serial - first),
-            blocks: blocks | u64::from(is_whole) << (serial - first),
+            blocks: blocks | u64::from(has(named)) << (serial - first),
         })
     }
 }

@@ -1,61 +1,86 @@
-//! Keeps the shards of blocks that are not whole yet, and rebuilds the missing ones.
+//! Keeps the shards of blocks that may not be whole yet, and rebuilds the missing ones.
 //!
-//! Shards are sealed like all data, so a relay can only withhold or repeat them. A block is named by its place in the
-//! stream and its code, which together fix every byte of every shard.
+//! Shards are sealed like all data, so a relay can only withhold or repeat them. A piece's place in the stream fixes its
+//! bytes, and a block's pieces and code fix those of its parity.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::erasure::{Code, Shard};
-use crate::limits::{PACKET_WEIGHT_BYTES_MIN, SHARD_BYTES_MAX};
+use crate::erasure::{Code, Shard, width};
+use crate::limits::{BLOCK_BYTES_MAX, PACKET_WEIGHT_BYTES_MIN, SHARD_BYTES_MAX};
+use crate::outbox::length;
 
 #[derive(Debug, Default)]
 pub struct Shards {
-    blocks: BTreeMap<Name, BTreeMap<u8, Bytes>>,
+    /// Only parity says which of these form a block.
+    data: BTreeMap<Place, Bytes>,
+    parity: BTreeMap<Name, BTreeMap<u8, Bytes>>,
     weight_bytes: usize,
 }
 
-/// The end and the start of each piece, the last first. So blocks are in the order of their ends.
-type Name = (Vec<[u64; 2]>, Code);
+/// The end and the start of a piece.
+type Place = [u64; 2];
+/// The last piece first, so blocks are in the order of their ends.
+type Name = (Vec<Place>, Code);
 
 impl Shards {
-    /// If the block has enough shards with this one, returns its missing data shards.
-    pub fn insert(&mut self, block: &[Range<u64>], Shard { code, index }: Shard, data: Bytes) -> Vec<(u8, Bytes)> {
-        let shards = self.blocks.entry(name(block, code)).or_default();
-        shards.entry(index).or_insert_with(|| {
-            self.weight_bytes += weight(&data);
-            data
-        });
-        let rebuilt = (shards.len() >= code.needed.into()).then(|| code.decode(shards)).flatten();
-        while self.weight_bytes > SHARD_BYTES_MAX
-            && let Some((_, oldest)) = self.blocks.pop_first()
-        {
-            self.release(oldest);
+    /// Returns the missing pieces of each block that has enough shards with this one.
+    pub fn insert(&mut self, pieces: &[Range<u64>], shard: Shard, bytes: Bytes) -> Vec<(Range<u64>, Bytes)> {
+        let places: Vec<_> = pieces.iter().rev().map(|piece| [piece.end, piece.start]).collect();
+        let count = if shard.is_parity() { shard.code.needed.into() } else { 1 };
+        if places.len() != count || bytes.len() != shard.bytes(pieces) {
+            return Vec::new();
         }
-        rebuilt.into_iter().flatten().collect()
+        self.weight_bytes += weight(&bytes);
+        let (repeat, names) = if shard.is_parity() {
+            let name = (places, shard.code);
+            (self.parity.entry(name.clone()).or_default().insert(shard.index, bytes), vec![name])
+        } else {
+            let names = self.parity.keys().filter(|(block, _)| block.contains(&places[0]));
+            (self.data.insert(places[0], bytes), names.cloned().collect())
+        };
+        self.release(repeat);
+        let rebuilt = names.iter().filter_map(|name| self.rebuild(name)).flatten().collect();
+        while self.weight_bytes > SHARD_BYTES_MAX {
+            let (data, parity) = (self.data.pop_first(), self.parity.pop_first());
+            self.release(data.map(|(_, bytes)| bytes));
+            self.release(parity.into_iter().flat_map(|(_, shards)| shards.into_values()));
+        }
+        rebuilt
     }
 
-    pub fn remove(&mut self, block: &[Range<u64>], code: Code) {
-        self.blocks.remove(&name(block, code)).into_iter().for_each(|shards| self.release(shards));
-    }
-
-    /// All before this offset has arrived.
+    /// All before this offset has arrived. The latest of it may still help to rebuild what follows.
     pub fn remove_through(&mut self, through: u64) {
-        let is_past = |(pieces, _): &Name| pieces.first().is_none_or(|&[end, _]| end <= through);
-        while let Some(shards) = self.blocks.first_entry().filter(|it| is_past(it.key())).map(|it| it.remove()) {
-            self.release(shards);
+        while let Some(parity) = self.parity.first_entry().filter(|it| it.key().0.iter().all(|it| it[0] <= through)) {
+            let parity = parity.remove();
+            self.release(parity.into_values());
+        }
+        while let Some(data) = self.data.first_entry().filter(|it| it.key()[1] + BLOCK_BYTES_MAX as u64 <= through) {
+            let data = data.remove();
+            self.release([data]);
         }
     }
 
-    fn release(&mut self, shards: BTreeMap<u8, Bytes>) {
-        self.weight_bytes -= shards.values().map(weight).sum::<usize>();
+    fn rebuild(&mut self, name @ (places, code): &Name) -> Option<Vec<(Range<u64>, Bytes)>> {
+        let data = (0..code.needed).zip(places.iter().rev()).filter_map(|(index, place)| Some((index, self.data.get(place)?)));
+        if data.clone().count() + self.parity[name].len() < places.len() {
+            return None;
+        }
+        let block: Vec<_> = places.iter().rev().map(|&[end, start]| start..end).collect();
+        let fill = |bytes: &Bytes| Bytes::from([&bytes[..], &vec![0; width(&block) - bytes.len()]].concat());
+        let mut shards: BTreeMap<_, _> = data.map(|(index, bytes)| (index, fill(bytes))).collect();
+        let parity = self.parity.remove(name)?;
+        shards.extend(parity.clone());
+        self.release(parity.into_values());
+        let cut = |piece: &Range<u64>, bytes: Bytes| (piece.clone(), bytes.slice(..length(piece)));
+        Some(code.decode(&shards)?.map(|(index, bytes)| cut(&block[usize::from(index)], bytes)).collect())
     }
-}
 
-fn name(block: &[Range<u64>], code: Code) -> Name {
-    (block.iter().rev().map(|piece| [piece.end, piece.start]).collect(), code)
+    fn release(&mut self, shards: impl IntoIterator<Item = Bytes>) {
+        self.weight_bytes -= shards.into_iter().map(|shard| weight(&shard)).sum::<usize>();
+    }
 }
 
 /// A shard keeps the head of its packet in memory too.

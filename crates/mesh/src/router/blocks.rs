@@ -1,20 +1,31 @@
 //! The blocks that are under way, and which of their data has to be sent again.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
-use crate::erasure::Code;
 use crate::outbox::Pieces;
 
-/// By the serial of the first shard. The others follow it.
 #[derive(Debug, Default)]
-pub struct Blocks(BTreeMap<u64, Block>);
+pub struct Blocks {
+    /// By the serial of the first shard.
+    blocks: BTreeMap<u64, Block>,
+    /// That serial, by each shard's.
+    firsts: BTreeMap<u64, u64>,
+}
+
+#[derive(Debug, Default)]
+struct Block {
+    shards: Vec<Shard>,
+    needed: usize,
+    /// No more shards will be added.
+    is_sealed: bool,
+}
 
 #[derive(Debug)]
-struct Block {
-    /// Of each data shard, until it is given back.
-    parts: Vec<Pieces>,
-    shards: Vec<State>,
+struct Shard {
+    serial: u64,
+    state: State,
+    /// Its data, until that is given back.
+    part: Pieces,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,62 +36,92 @@ enum State {
 }
 
 impl Blocks {
-    pub fn insert(&mut self, serial: u64, pieces: &[Range<u64>], code: Code) {
-        let parts = (0..code.needed).map(|index| code.part(pieces, index)).collect();
-        self.0.insert(serial, Block { parts, shards: vec![State::Awaited; code.shards.into()] });
+    /// Adds a shard to the block that begins with the serial `first`. Parity and further copies have no part.
+    pub fn add(&mut self, first: u64, serial: u64, part: Option<Pieces>) {
+        let block = self.blocks.entry(first).or_default();
+        block.needed += usize::from(part.is_some());
+        block.shards.push(Shard { serial, state: State::Awaited, part: part.unwrap_or_default() });
+        self.firsts.insert(serial, first);
+    }
+
+    /// The block has all its shards. Returns what [`Blocks::close`] has held back till now.
+    pub fn seal(&mut self, first: u64) -> Pieces {
+        self.blocks.entry(first).or_default().is_sealed = true;
+        self.give_back(first)
     }
 
     pub fn is_awaited(&self, serial: u64) -> bool {
-        self.find(serial).is_some_and(|(first, block)| block.shards[(serial - first) as usize] == State::Awaited)
+        self.find(serial).is_some_and(|block| block.awaited().any(|awaited| awaited == serial))
     }
 
-    /// How many more shards this one's block needs, and the serials of those that are awaited.
+    /// How many more shards this one's block needs, and the serials of those that are awaited. Nothing until it is sealed.
     pub fn lack(&self, serial: u64) -> (usize, Vec<u64>) {
-        let Some((first, block)) = self.find(serial) else { return (0, Vec::new()) };
-        let awaited = (first..).zip(&block.shards).filter(|&(_, &state)| state == State::Awaited);
-        (block.parts.len().saturating_sub(block.count(State::Arrived)), awaited.map(|(serial, _)| serial).collect())
+        let Some(block) = self.find(serial).filter(|block| block.is_sealed) else { return (0, Vec::new()) };
+        (block.needed.saturating_sub(block.count(State::Arrived)), block.awaited().collect())
     }
 
     /// The shard is awaited no longer. Returns what is to be sent again unless it has been acknowledged: the missed data
     /// once too few shards are left to rebuild it, and at the end all, since the far end may have lost what arrived.
     pub fn close(&mut self, serial: u64, has_arrived: bool) -> Pieces {
-        let Some((&first, block)) = self.0.range_mut(..=serial).next_back() else { return Vec::new() };
-        let Some(state) = block.shards.get_mut((serial - first) as usize) else { return Vec::new() };
-        *state = if has_arrived || *state == State::Arrived { State::Arrived } else { State::Missed };
+        let Some(&first) = self.firsts.get(&serial) else { return Vec::new() };
+        let shards = self.blocks.get_mut(&first).into_iter().flat_map(|block| &mut block.shards);
+        for shard in shards.filter(|it| it.serial == serial && it.state != State::Arrived) {
+            shard.state = if has_arrived { State::Arrived } else { State::Missed };
+        }
+        self.give_back(first)
+    }
+
+    fn give_back(&mut self, first: u64) -> Pieces {
+        let Some(block) = self.blocks.get_mut(&first).filter(|block| block.is_sealed) else { return Vec::new() };
         let is_over = block.count(State::Awaited) == 0;
-        let is_short = block.shards.len() - block.count(State::Missed) < block.parts.len();
-        let lost =
-            block.parts.iter_mut().zip(&block.shards).filter(|&(_, &it)| is_over || is_short && it == State::Missed);
-        let lost = lost.flat_map(|(part, _)| std::mem::take(part)).collect();
+        let is_short = block.shards.len() - block.count(State::Missed) < block.needed;
+        let lost = block.shards.iter_mut().filter(|it| is_over || is_short && it.state == State::Missed);
+        let lost = lost.flat_map(|shard| std::mem::take(&mut shard.part)).collect();
         if is_over {
-            self.0.remove(&first);
+            block.shards.iter().for_each(|shard| _ = self.firsts.remove(&shard.serial));
+            self.blocks.remove(&first);
         }
         lost
     }
 
-    fn find(&self, serial: u64) -> Option<(u64, &Block)> {
-        let (&first, block) = self.0.range(..=serial).next_back()?;
-        (serial - first < block.shards.len() as u64).then_some((first, block))
+    fn find(&self, serial: u64) -> Option<&Block> {
+        self.blocks.get(self.firsts.get(&serial)?)
     }
 }
 
 impl Block {
     fn count(&self, state: State) -> usize {
-        self.shards.iter().filter(|&&it| it == state).count()
+        self.shards.iter().filter(|it| it.state == state).count()
+    }
+
+    fn awaited(&self) -> impl Iterator<Item = u64> {
+        self.shards.iter().filter(|it| it.state == State::Awaited).map(|it| it.serial)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::erasure::Code;
     use crate::outbox::total;
 
-    /// The bytes that are given back as these shards of a block of 200 arrive or are missed.
+    /// A block of 200 bytes that is not sealed yet. Other packets have left between its shards.
+    fn block(Code { needed, shards }: Code) -> Blocks {
+        let (mut blocks, width) = (Blocks::default(), 200 / u64::from(needed));
+        for index in 0..shards.into() {
+            let part = Vec::from_iter(Some(index * width..(index + 1) * width));
+            blocks.add(10, 10 + 2 * index, (index < needed.into()).then_some(part));
+        }
+        blocks
+    }
+
+    /// The bytes that are given back as these shards arrive or are missed.
     fn resent(code: Code, fates: &[(u64, bool)]) -> Vec<usize> {
-        let mut blocks = Blocks::default();
-        blocks.insert(10, &[0..50, 60..210], code);
-        let resent = fates.iter().map(|&(index, has_arrived)| total(&blocks.close(10 + index, has_arrived))).collect();
-        assert!(blocks.0.is_empty());
+        let mut blocks = block(code);
+        assert_eq!(blocks.seal(10), []);
+        let close = |&(index, has_arrived): &(u64, bool)| total(&blocks.close(10 + 2 * index, has_arrived));
+        let resent = fates.iter().map(close).collect();
+        assert!(blocks.blocks.is_empty() && blocks.firsts.is_empty());
         resent
     }
 
@@ -95,5 +136,13 @@ mod tests {
     fn a_block_whose_shards_the_far_end_has_not_kept_is_given_back_in_the_end() {
         let fates = [(0, false), (2, true), (1, true)];
         assert_eq!(resent(Code { needed: 2, shards: 3 }, &fates), [0, 0, 200]);
+    }
+
+    #[test]
+    fn data_that_is_missed_early_waits_for_the_parity_and_is_given_back_if_none_comes() {
+        for (shards, resent) in [(3, 0), (2, 100)] {
+            let mut blocks = block(Code { needed: 2, shards });
+            assert_eq!([blocks.close(10, false), blocks.seal(10)].map(|it| total(&it)), [0, resent]);
+        }
     }
 }

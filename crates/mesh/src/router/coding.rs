@@ -3,10 +3,13 @@
 
 use super::tuning::*;
 use crate::erasure::Code;
+use crate::limits::SHARDS_MAX;
 
 /// What is to be sent.
 pub struct Demand {
     pub bytes: f64,
+    /// What is submitted for each shard that the block has.
+    pub inflow: f64,
     /// The most of them that one shard may hold.
     pub shard_bytes_max: f64,
     /// How many bytes may be sent for each.
@@ -45,7 +48,11 @@ impl Demand {
     fn fits(&self, code: Code) -> bool {
         let needed = f64::from(code.needed);
         f64::from(code.shards) <= self.room.min(REDUNDANCY_MAX) * needed
-            && (code.needed == 1 || self.bytes >= needed * PACKET_MIN / 2.0)
+            && (code.needed == 1 || self.bytes > 0.0 && self.block_bytes(code) >= needed * PACKET_MIN / 2.0)
+    }
+
+    fn block_bytes(&self, code: Code) -> f64 {
+        self.bytes.max(self.inflow * f64::from(code.shards))
     }
 
     fn price(&self, code: Code, paths: &[Prospect]) -> f64 {
@@ -55,11 +62,11 @@ impl Demand {
         let miss = chance_of_fewer(needed, paths.iter().map(|it| it.miss)) + crowded.fold(0.0, f64::max);
         let slowest = paths[..needed].iter().map(|it| it.time).fold(0.0, f64::max);
         let (shard_bytes, header) =
-            ((self.bytes / needed as f64).min(self.shard_bytes_max), HEADER_BYTES + DETOUR_BYTES);
+            ((self.block_bytes(code) / needed as f64).min(self.shard_bytes_max), HEADER_BYTES + DETOUR_BYTES);
         let redundancy = shards * (shard_bytes + header) / (needed as f64 * shard_bytes + header);
         self.miss_price * miss / (self.shard_price * shards.max(1.5))
             + slowest
-            + COPY_PRICE * redundancy
+            + crate::k!(COPY_PRICE, COPY_PRICE) * redundancy
             + self.shard_price * shards
     }
 }
@@ -82,7 +89,7 @@ mod tests {
     use super::*;
 
     const FULL: Demand =
-        Demand { bytes: 160e3, shard_bytes_max: 128e3, room: 4.0, miss_price: MISS_PRICE, shard_price: 0.025 };
+        Demand { bytes: 160e3, inflow: 0.0, shard_bytes_max: 128e3, room: 4.0, miss_price: MISS_PRICE, shard_price: 0.025 };
 
     fn code(demand: Demand, miss: f64) -> (u8, u8) {
         let Code { needed, shards } = demand.code(&[Prospect { miss, time: 1.0, crowd: 1 }], SHARDS_MAX - 1);

@@ -49,6 +49,21 @@ impl Lanes {
         Some(self.lanes.get(index)?.route.path.clone())
     }
 
+    /// Replaces those that have gone down since the review, up to so many. `None` if no lane is left.
+    pub fn mend(&mut self, map: &Map, planner: &mut Planner, count: usize) -> Option<()> {
+        let count = count.min(self.lanes.len()).max(1);
+        self.lanes.retain(|lane| lane.route.path.iter().all(|&edge| map.reputation.is_up(edge)));
+        while self.lanes.len() < count && self.path(map, planner, self.lanes.len()).is_some() {}
+        self.lanes.first().map(drop)
+    }
+
+    /// Of the first so many, one that has least in common with `used`: the cheapest, or the dearest for an early shard.
+    pub fn choose(&self, count: usize, used: &[Edge], is_early: bool) -> usize {
+        let shared = |index: usize| used.iter().filter(|edge| self.lanes[index].route.path.contains(edge)).count();
+        let rank = |index| if is_early { count - index } else { index };
+        (0..count.min(self.lanes.len())).min_by_key(|&index| (shared(index) / self.lanes[index].route.path.len(), rank(index))).unwrap_or(0)
+    }
+
     pub fn truncate(&mut self, count: usize) {
         self.lanes.truncate(count);
     }

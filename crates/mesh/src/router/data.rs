@@ -1,0 +1,206 @@
+//! Cuts the stream into blocks, and deals their shards out to the lanes.
+//!
+//! Each data shard leaves as soon as it is due, and the parity follows the last. So data waits only for its own shard,
+//! and the line sees no bursts. Parity leaves last and is waited for longest, so it gets the quickest lanes.
+
+use super::Router;
+use super::budget::PACKET_MAX;
+use super::coding::{Demand, Prospect};
+use super::flights::Purpose;
+use super::graph::{Edge, GOAL};
+use super::tuning::*;
+use crate::erasure::{Code, Shard};
+use crate::limits::SHARDS_MAX;
+use crate::outbox::{Outbox, Pieces, length};
+
+/// A block whose parity has not left yet.
+pub struct OpenBlock {
+    first_serial: u64,
+    code: Code,
+    is_resend: bool,
+    /// What a data shard is to hold, roughly.
+    shard_bytes: f64,
+    /// One for each data shard so far.
+    pieces: Pieces,
+    /// The edges that its shards have taken.
+    used: Vec<Edge>,
+    /// When the parity leaves, even if data is lacking.
+    due_at: f64,
+}
+
+impl Router {
+    /// Sends the oldest waiting data, unless the cheapest path is full.
+    pub(super) fn send_data(&mut self, outbox: &mut Outbox) {
+        let now = self.map.now;
+        // What came at once is cut evenly, and leaves at once.
+        let mut is_cutting = false;
+        while self.is_open() {
+            let lost = outbox.lost_bytes() as f64;
+            let (is_resend, waiting) = (lost > 0.0, outbox.unsent_bytes(4 * self.budget.window() as usize) as f64);
+            let is_idle = waiting == 0.0 && !self.has_news;
+            let due_at = self.sent_at + if is_idle { self.budget.idle_pause() } else { self.budget.pause(waiting) };
+            if !(is_resend || is_cutting && waiting > 0.0 || now >= due_at) {
+                self.wake_at = self.wake_at.min(due_at);
+                break;
+            }
+            match &self.open_block {
+                // Its parity will carry the news.
+                Some(_) if waiting == 0.0 => break,
+                Some(block) if block.is_resend != is_resend => self.send_parity(outbox),
+                _ => {}
+            }
+            self.open_block = self.open_block.take().or_else(|| self.open(outbox, lost, waiting));
+            if self.send_piece(outbox, if is_resend { lost } else { waiting }).is_none() {
+                self.budget.data_bytes.0 = -self.budget.pace() * self.budget.shard_gap() / 2.0;
+                self.seal_block(outbox);
+            }
+            if !is_resend {
+                (self.sent_at, is_cutting) = (now, self.code.needed > 1);
+            }
+        }
+        match &self.open_block {
+            Some(block) if now < block.due_at => self.wake_at = self.wake_at.min(block.due_at),
+            _ => self.send_parity(outbox),
+        }
+    }
+
+    /// The open block gets no more shards.
+    pub(super) fn seal_block(&mut self, outbox: &mut Outbox) {
+        let lost = self.open_block.take().map(|block| self.blocks.seal(block.first_serial));
+        lost.into_iter().flatten().for_each(|piece| outbox.handle_loss(piece));
+    }
+
+    fn open(&mut self, outbox: &Outbox, lost: f64, waiting: f64) -> Option<OpenBlock> {
+        self.lanes.review(&self.map, &mut self.planner);
+        let path = self.lanes.path(&self.map, &mut self.planner, 0);
+        self.is_cut_off = path.is_none();
+        let path = path.filter(|path| path.iter().all(|&edge| self.map.delays.fill(edge) < 1.0))?;
+        let (is_resend, first) = (lost > 0.0, outbox.next_unsent(waiting as usize).unwrap_or_default());
+        let urgency = if is_resend { RESEND_URGENCY } else { 1.0 };
+        // All that has arrived waits for the oldest data, however long the backlog is.
+        let is_oldest = is_resend && first.start == outbox.through();
+        let demand = Demand {
+            bytes: if is_resend { lost.min(length(&first) as f64) } else { waiting },
+            inflow: if is_resend { 0.0 } else { self.budget.offer * self.budget.interval() },
+            shard_bytes_max: self.budget.packet_bytes(),
+            room: self.budget.room(if is_oldest { 0.0 } else { waiting }, urgency),
+            miss_price: urgency * crate::k!(MISS_PRICE, MISS_PRICE),
+            shard_price: self.budget.interval() / self.map.rtt,
+        };
+        let (code, paths) = self.spread(path, &demand);
+        self.code = code;
+        self.paths = paths.iter().map(|path| self.map.graph.relays(path)).collect();
+        self.traffic.resends += u64::from(is_resend);
+        let (bytes, time) = if is_resend {
+            (lost, 0.0)
+        } else {
+            self.budget.handle_block(code, paths.iter().map(Vec::len).sum());
+            (waiting.max(self.budget.offer * self.budget.spacing()), self.budget.spacing() - crate::k!(DUE, 0.5) * self.budget.shard_gap())
+        };
+        let shard_bytes = (bytes / f64::from(code.needed)).min(self.budget.packet_bytes());
+        let (first_serial, due_at) = (self.next_serial, self.map.now + time);
+        Some(OpenBlock { first_serial, code, is_resend, shard_bytes, pieces: Vec::new(), used: Vec::new(), due_at })
+    }
+
+    /// The open block's next data shard, or all its copies, of so many bytes that are due. `None` if there is no path.
+    fn send_piece(&mut self, outbox: &mut Outbox, due: f64) -> Option<()> {
+        let block = self.open_block.as_mut()?;
+        self.lanes.mend(&self.map, &mut self.planner, block.code.shards.into())?;
+        let shard = Shard { code: block.code, index: block.pieces.len() as u8 };
+        if shard.code.needed == 1 {
+            let pieces = outbox.take_unsent(due.min(block.shard_bytes) as usize, 0);
+            self.deal(pieces, shard, shard.code.shards);
+            self.seal_block(outbox);
+        } else {
+            let count = (due / block.shard_bytes).round().max((due / PACKET_MAX).ceil());
+            let piece = outbox.next_unsent((due / count).ceil() as usize)?;
+            outbox.handle_sent(piece.clone());
+            block.pieces.push(piece.clone());
+            self.deal(vec![piece], shard, 1);
+            if shard.index + 1 == shard.code.needed {
+                self.send_parity(outbox);
+            }
+        }
+        Some(())
+    }
+
+    /// It covers the pieces that the outbox still has. A block that has fallen short gets less.
+    fn send_parity(&mut self, outbox: &mut Outbox) {
+        if let Some(OpenBlock { pieces, code: Code { needed, shards }, .. }) = &self.open_block
+            && let pieces = Pieces::from_iter(pieces.iter().filter(|it| it.start >= outbox.floor()).cloned())
+            && let count @ 1.. = pieces.len() as u8
+            && self.lanes.mend(&self.map, &mut self.planner, (*shards).into()).is_some()
+        {
+            let spare = (shards - needed).min(((shards - needed) * (count + 1)).div_ceil(*needed));
+            self.deal(pieces, Shard { code: Code { needed: count, shards: count + spare }, index: count }, spare);
+        }
+        self.seal_block(outbox);
+    }
+
+    /// Sends so many shards of the open block, each on a lane that has had none of it.
+    fn deal(&mut self, pieces: Pieces, first: Shard, count: u8) {
+        let Some(block) = &mut self.open_block else { return };
+        let (detour_bytes, mut routes) = (DETOUR_BYTES + DETOUR_SHARE * first.bytes(&pieces) as f64, Vec::new());
+        for (index, serial) in (first.index..first.index + count).zip(self.next_serial..) {
+            let is_data = index < first.code.needed;
+            let is_early = is_data && first.code.needed > 1 && crate::k!(ORDER, 1.0) > 0.0;
+            let lane = self.lanes.choose(block.code.shards.into(), &block.used, is_early);
+            let route = self.lanes.route(&self.map, &self.planner, lane, detour_bytes);
+            block.used.extend(&route.path);
+            routes.push(route);
+            self.blocks.add(block.first_serial, serial, is_data.then(|| pieces.clone()));
+        }
+        let bytes = self.send_shards(Purpose::Data, &routes, pieces, first);
+        self.budget.handle_data(bytes, count, routes.iter().map(|route| route.path.len()).sum());
+        self.has_news = false;
+    }
+
+    /// Adds paths that keep apart and have room to spare, for as long as the best code wants more.
+    fn spread(&mut self, first: Vec<Edge>, demand: &Demand) -> (Code, Vec<Vec<Edge>>) {
+        let (mut prospects, mut paths) = (vec![self.prospect(&first, &[])], vec![first]);
+        self.is_cramped = false;
+        while usize::from(demand.code(&prospects, SHARDS_MAX - paths.len()).shards) > paths.len() {
+            let used = paths.concat();
+            let path = self.lanes.path(&self.map, &mut self.planner, paths.len());
+            let Some(path) = path.filter(|path| path.iter().any(|edge| !used.contains(edge))) else {
+                self.is_cramped = true;
+                break;
+            };
+            prospects.push(self.prospect(&path, &used));
+            paths.push(path);
+        }
+        self.lanes.truncate(paths.len());
+        let code = demand.code(&prospects, 0);
+        self.is_cramped |= prospects.iter().any(|it| it.crowd > 1);
+        paths.truncate(code.shards.into());
+        for path in &paths {
+            self.risk += (self.path_risk(path) - self.risk) / LOSS_MEMORY;
+        }
+        (code, paths)
+    }
+
+    /// For a shard whose block has others on the edges in `used`.
+    fn prospect(&self, path: &[Edge], used: &[Edge]) -> Prospect {
+        let head = &self.map.graph.head;
+        let relays = path.iter().map(|&edge| head[edge]).filter(|&vertex| vertex != GOAL);
+        let others = relays.map(|relay| used.iter().filter(|&&edge| head[edge] == relay).count()).max();
+        let time = self.map.delays.path_time(path) / self.map.rtt;
+        let miss = self.chance_of_loss(path) * if used.is_empty() { 1.0 } else { MISS_CORRELATION };
+        Prospect { miss, time, crowd: 1 + others.unwrap_or(0) }
+    }
+
+    /// The share of all shards that are missed, scaled by how risky the path looks. In a stall no path is to be trusted.
+    pub(super) fn chance_of_loss(&self, path: &[Edge]) -> f64 {
+        let stall = (self.silence() / self.map.rtt - STALLED_RTTS) / SEARCH_AFTER_RTTS;
+        (self.budget.miss * (self.path_risk(path) / self.risk).max(0.5)).max(stall).min(MISS_MAX)
+    }
+
+    fn path_risk(&self, path: &[Edge]) -> f64 {
+        path.iter().map(|&edge| self.map.reputation.risk(edge) + 2.0 * CHANCE_MIN).sum()
+    }
+}
+
+/// The first copy does, and the first parity.
+pub fn takes_best_lane(Shard { code, index }: Shard) -> bool {
+    index == if code.needed > 1 { code.needed } else { 0 }
+}
