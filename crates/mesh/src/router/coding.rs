@@ -65,8 +65,8 @@ impl Demand {
             ((self.block_bytes(code) / needed as f64).min(self.shard_bytes_max), HEADER_BYTES + DETOUR_BYTES);
         let redundancy = shards * (shard_bytes + header) / (needed as f64 * shard_bytes + header);
         self.miss_price * miss / (self.shard_price * shards.max(1.5))
-            + slowest
-            + crate::k!(COPY_PRICE, COPY_PRICE) * redundancy
+            + slowest / 2.0
+            + crate::k!(COPY_PRICE, COPY_PRICE) * redundancy * redundancy / 4.0
             + self.shard_price * shards
     }
 }

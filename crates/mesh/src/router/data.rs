@@ -185,7 +185,7 @@ impl Router {
         let relays = path.iter().map(|&edge| head[edge]).filter(|&vertex| vertex != GOAL);
         let others = relays.map(|relay| used.iter().filter(|&&edge| head[edge] == relay).count()).max();
         let time = self.map.delays.path_time(path) / self.map.rtt;
-        let miss = self.chance_of_loss(path) * if used.is_empty() { 1.0 } else { MISS_CORRELATION };
+        let miss = self.chance_of_loss(path) * if used.is_empty() { 1.0 } else { crate::k!(CORR, 1.2) };
         Prospect { miss, time, crowd: 1 + others.unwrap_or(0) }
     }
 

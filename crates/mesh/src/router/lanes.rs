@@ -1,6 +1,8 @@
 //! The paths that data is taking. A *lane* is kept until it fails or a clearly better one is known: each move costs
 //! dials and a search, and leads onto links that may have gone down since their last news.
 
+use itertools::Itertools;
+
 use super::graph::Edge;
 use super::map::Map;
 use super::planner::{Planner, Route, price};
@@ -10,30 +12,37 @@ use super::tuning::*;
 pub struct Lanes {
     /// The cheapest first, as of the last review.
     lanes: Vec<Lane>,
-    compared_at: f64,
+    /// When a link of one was last filling up.
+    crowded_at: f64,
 }
 
 #[derive(Debug)]
 struct Lane {
     route: Route,
-    /// When it was last found to be the best.
+    /// When it was last found to be the best, and its price then.
+    compared_at: f64,
     price: f64,
     /// When its detours were laid, and the bytes that they were given.
     laid: (f64, f64),
 }
 
 impl Lanes {
-    /// Drops those that have failed or are filling up, and replaces those that have become too dear.
+    /// Drops those that have failed, and replaces those that have become too dear.
     pub fn review(&mut self, map: &Map, planner: &mut Planner) {
-        let is_usable = |&edge: &Edge| map.reputation.is_up(edge) && map.has_spare(edge);
-        self.lanes.retain(|lane| lane.route.path.iter().all(is_usable) && crate::k!(LANES, 1.0) > 0.0);
-        let is_due = map.now > self.compared_at + crate::k!(CMP, 2.0) * map.rtt;
-        self.compared_at = if is_due { map.now } else { self.compared_at };
+        // While links fill up, each packet changes the prices, and so none is kept.
+        if self.lanes.iter().flat_map(|lane| &lane.route.path).any(|&edge| !map.has_spare(edge)) {
+            self.crowded_at = map.now;
+        }
+        let since = map.now - crate::k!(CMP, RECENT_RTTS) * map.rtt;
+        let is_kept = self.crowded_at < map.now - crate::k!(CROWD, 1.0) * map.rtt && crate::k!(LANES, 1.0) > 0.0;
+        self.lanes.retain(|lane| is_kept && lane.route.path.iter().all(|&edge| map.reputation.is_up(edge) && map.has_spare(edge)));
+        let oldest = self.lanes.iter().position_min_by_key(|lane| lane.compared_at.to_bits());
         for index in (0..self.lanes.len()).rev() {
             let (others, margin) = (self.others(index), crate::k!(MOVE, MOVE_PRICE) * map.rtt);
-            let price = path_price(map, &others, &self.lanes[index].route.path);
-            if is_due || price > self.lanes[index].price + margin {
-                self.lanes[index].price = price;
+            let lane = &mut self.lanes[index];
+            let price = path_price(map, &others, &lane.route.path);
+            if Some(index) == oldest && lane.compared_at < since || price > lane.price + margin {
+                (lane.compared_at, lane.price) = (map.now, price);
                 let rival = Lane::plan(map, planner, &others).filter(|rival| rival.price + margin < price);
                 rival.into_iter().for_each(|rival| self.lanes[index] = rival);
             }
@@ -90,7 +99,7 @@ impl Lanes {
 impl Lane {
     fn plan(map: &Map, planner: &mut Planner, others: &[Edge]) -> Option<Lane> {
         let path = planner.path(map, others, false)?;
-        Some(Lane { price: path_price(map, others, &path), route: Route::fixed(path), laid: (0.0, 0.0) })
+        Some(Lane { compared_at: map.now, price: path_price(map, others, &path), route: Route::fixed(path), laid: (0.0, 0.0) })
     }
 }
 

@@ -16,19 +16,33 @@ pub struct Probes {
     /// The edges to try, the best last.
     targets: Vec<Edge>,
     surveyed_at: f64,
+    /// By edge, as far as the next survey has come.
+    quotes: Vec<Quote>,
+}
+
+#[derive(Debug)]
+struct Quote {
+    /// If the link is up, and on the way to another.
+    best_price: f64,
+    price: f64,
+    /// What its news would be worth on the best path.
+    worth: f64,
 }
 
 impl Probes {
     pub fn renumber(&mut self, earlier: &Renumbering) {
         earlier.take_edges(&mut self.tried_at);
-        (self.targets, self.surveyed_at) = Default::default();
+        (self.targets, self.surveyed_at, self.quotes) = Default::default();
     }
 
-    /// The cheapest path over the next target. The shards of the latest data all had to pass the `shared` relays.
-    pub fn path(&mut self, map: &Map, shared: &[NodeId]) -> Option<Vec<Edge>> {
+    /// The cheapest path over the next target. The latest data took `lanes`, which all had to pass the `shared` relays.
+    pub fn path(&mut self, map: &Map, lanes: &[Vec<NodeId>], shared: &[NodeId]) -> Option<Vec<Edge>> {
         let age = map.now - self.surveyed_at;
-        if age > 8.0 * SURVEY_INTERVAL && (age > RECENT_RTTS * map.rtt || self.targets.len() < PROBE_TARGETS * 3 / 4) {
-            self.survey(map, shared);
+        if age > 8.0 * SURVEY_INTERVAL && (age > RECENT_RTTS * map.rtt || self.targets.len() < PROBE_TARGETS * 7 / 8) {
+            self.quote(map, lanes, shared);
+            if self.quotes.len() == map.graph.head.len() {
+                self.survey(map);
+            }
         }
         let (graph, [from, to]) = (&map.graph, &self.trees);
         while let Some(edge) = self.targets.pop() {
@@ -45,31 +59,43 @@ impl Probes {
         None
     }
 
-    /// News is worth more the older the last is, and the nearer a path over the link would come to the best.
-    /// Where the shards all share a relay, the best would be a way round it.
-    fn survey(&mut self, map: &Map, shared: &[NodeId]) {
-        let graph = &map.graph;
-        let overlap = |edge: Edge| f64::from(shared.contains(&graph.names[graph.head[edge]])) * OVERLAP_PRICE * map.rtt;
-        let prices =
-            (0..graph.head.len()).map(|edge| map.price(edge) + map.crowding(edge) + overlap(edge)).collect_vec();
-        self.trees = [ORIGIN, GOAL].map(|root| graph.tree(root, None, |edge| prices[edge]));
-        let [from, to] = &self.trees;
-        let worth = |edge: Edge| {
-            let excluded = if map.is_excluded(edge) { EXCLUDED_PRICE * map.rtt } else { 0.0 };
-            let own =
-                map.delays.hope(edge) + map.risk_price(map.reputation.taker_risk(edge)) + excluded + overlap(edge);
-            let through = from.distance[graph.tail(edge)] + own + to.distance[graph.head[edge]];
-            let distance = (through - to.distance[ORIGIN]).max(0.0) / map.rtt + crate::k!(PROBE_REACH, PROBE_REACH);
+    /// Prices the next edges. Data waits meanwhile, so they are few unless the targets have run out.
+    ///
+    /// Old news counts for little here, or probes would only ever go where they have just been. They keep off the lanes,
+    /// since it is beside those that the next one is needed.
+    fn quote(&mut self, map: &Map, lanes: &[Vec<NodeId>], shared: &[NodeId]) {
+        let (graph, mut overlaps) = (&map.graph, vec![0.0; map.graph.names.len()]);
+        for (relay, vertex) in lanes.iter().flatten().filter_map(|relay| Some((relay, graph.vertex(*relay)?))) {
+            overlaps[vertex] = map.rtt * if shared.contains(relay) { OVERLAP_PRICE } else { MOVE_PRICE };
+        }
+        let quote = |edge: Edge| {
+            let best_price = map.price_if_up(edge) + overlaps[graph.head[edge]];
+            let outage = map.risk_price(crate::k!(TW, PROBE_CAUTION) * map.reputation.outage_risk(edge));
             let age = map.now - self.tried_at[edge].max(map.reputation.heard_at(edge)) - map.rtt;
             let has_served = map.reputation.has_served_since(edge, map.now - SHORT_MEMORY);
             let is_door = graph.tail(edge) == ORIGIN || graph.head[edge] == GOAL;
             let is_missed = !shared.is_empty() && (has_served || is_door) && !map.reputation.is_up(edge);
             let weight = if is_missed { MISSED_WEIGHT } else { 1.0 };
-            weight * age.clamp(0.0, SHORT_MEMORY) / distance.powi(3) / (1.0 + map.delays.flying_bytes(edge))
+            let worth = weight * age.clamp(0.0, SHORT_MEMORY) / (1.0 + map.delays.flying_bytes(edge));
+            Quote { best_price, price: best_price + outage + map.crowding(edge), worth }
+        };
+        let count = if self.targets.is_empty() { usize::MAX } else { SURVEY_EDGES };
+        self.quotes.extend((self.quotes.len()..graph.head.len()).take(count).map(quote));
+    }
+
+    /// News is worth more the older the last is, and the nearer a path over the link would come to the best.
+    fn survey(&mut self, map: &Map) {
+        let (graph, quotes) = (&map.graph, &self.quotes);
+        self.trees = [ORIGIN, GOAL].map(|root| graph.tree(root, None, |edge| quotes[edge].price));
+        let [from, to] = &self.trees;
+        let worth = |edge: Edge| {
+            let through = from.distance[graph.tail(edge)] + quotes[edge].best_price + to.distance[graph.head[edge]];
+            quotes[edge].worth / ((through - to.distance[ORIGIN]).max(0.0) / map.rtt + crate::k!(PROBE_REACH, PROBE_REACH)).powi(3)
         };
         let forward = (0..graph.head.len()).filter(|&edge| graph.head[edge] != ORIGIN && graph.tail(edge) != GOAL);
         let ranked = forward.map(|edge| (worth(edge).to_bits(), edge)).filter(|&(worth, _)| worth > 0);
         self.targets = ranked.k_largest(PROBE_TARGETS).map(|(_, edge)| edge).rev().collect();
         self.surveyed_at = map.now;
+        self.quotes.clear();
     }
 }
