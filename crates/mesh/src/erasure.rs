@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use scree_base::reed_solomon::{append_check, rebuild};
 
 use crate::outbox::{length, total};
 
@@ -31,23 +32,19 @@ impl Code {
         (self.needed > 1).then_some(Shard { code: self, index })
     }
 
-    /// The parity of a block whose data shards have been filled up to one [`width`], and laid end to end.
-    pub fn encode(self, block: &[u8]) -> Vec<Vec<u8>> {
-        let (needed, spare) = self.counts();
-        reed_solomon_simd::encode(needed, spare, block.chunks(block.len() / needed)).expect("the shards are alike")
+    /// Appends this parity shard of a block whose data shards have been filled up to one [`width`], and laid end to end.
+    pub fn encode(self, block: &[u8], index: u8, to: &mut Vec<u8>) {
+        append_check(block.chunks(block.len() / usize::from(self.needed)), (index - self.needed).into(), to);
     }
 
-    /// The data shards that are not among these, by index. `None` if they are too few, or not of this code.
+    /// The data shards that are not among these, by index. `None` if they are too few. They must have one length.
     pub fn decode(self, shards: &BTreeMap<u8, Bytes>) -> Option<impl Iterator<Item = (u8, Bytes)> + use<>> {
-        let (needed, spare) = self.counts();
-        let data = shards.range(..self.needed).map(|(&index, shard)| (index.into(), shard));
-        let parity = shards.range(self.needed..).map(|(&index, shard)| (usize::from(index) - needed, shard));
-        let rebuilt = reed_solomon_simd::decode(needed, spare, data, parity).ok()?;
-        Some(rebuilt.into_iter().map(|(index, shard)| (index as u8, shard.into())))
-    }
-
-    fn counts(self) -> (usize, usize) {
-        (self.needed.into(), self.shards.saturating_sub(self.needed).into())
+        let missing = Vec::from_iter((0..self.needed).filter(|index| !shards.contains_key(index)).map(usize::from));
+        let data = Vec::from_iter(shards.range(..self.needed).map(|(&index, shard)| (index.into(), &shard[..])));
+        let parity = shards.range(self.needed..).map(|(&index, shard)| ((index - self.needed).into(), &shard[..]));
+        let width = shards.values().nth(usize::from(self.needed).checked_sub(1)?)?.len();
+        let mut rebuilt = Bytes::from(rebuild(&missing, &data, &Vec::from_iter(parity)));
+        Some(missing.into_iter().map(move |index| (index as u8, rebuilt.split_to(width))))
     }
 }
 
@@ -64,9 +61,9 @@ impl Shard {
     }
 }
 
-/// Of a block's parity. Shorter pieces count as filled up with zeros, and the library needs an even length.
+/// Of a block's parity. Shorter pieces count as filled up with zeros.
 pub fn width(block: &[Range<u64>]) -> usize {
-    block.iter().map(length).max().unwrap_or(0).next_multiple_of(2)
+    block.iter().map(length).max().unwrap_or(0)
 }
 
 #[cfg(test)]
@@ -77,10 +74,12 @@ mod tests {
 
     #[test]
     fn any_needed_shards_rebuild_the_block_and_fewer_do_not() {
-        for (needed, shards, bytes) in [(2, 3, 4), (2, 4, 1004), (3, 7, 4002), (7, 8, 70)] {
+        for (needed, shards, bytes) in [(2, 3, 2), (2, 4, 1002), (3, 7, 4002), (7, 8, 70)] {
             let (code, block) = (Code { needed, shards }, (0..bytes).map(|byte| (byte % 251) as u8).collect_vec());
             let data = block.chunks(bytes / usize::from(needed)).map(Vec::from);
-            let all = (0..).zip(data.chain(code.encode(&block)).map(Bytes::from)).collect_vec();
+            let mut parity = vec![Vec::new(); (shards - needed).into()];
+            (needed..).zip(&mut parity).for_each(|(index, shard)| code.encode(&block, index, shard));
+            let all = (0..).zip(data.chain(parity).map(Bytes::from)).collect_vec();
             for some in all.into_iter().combinations(needed.into()) {
                 assert!(code.decode(&some[1..].iter().cloned().collect()).is_none());
                 let mut some = BTreeMap::from_iter(some);

@@ -12,8 +12,6 @@ use super::tuning::*;
 pub struct Lanes {
     /// The cheapest first, as of the last review.
     lanes: Vec<Lane>,
-    /// When a link of one was last filling up.
-    crowded_at: f64,
 }
 
 #[derive(Debug)]
@@ -27,15 +25,10 @@ struct Lane {
 }
 
 impl Lanes {
-    /// Drops those that have failed, and replaces those that have become too dear.
+    /// Drops those that have failed or are filling up, and replaces those that have become too dear.
     pub fn review(&mut self, map: &Map, planner: &mut Planner) {
-        // While links fill up, each packet changes the prices, and so none is kept.
-        if self.lanes.iter().flat_map(|lane| &lane.route.path).any(|&edge| !map.has_spare(edge)) {
-            self.crowded_at = map.now;
-        }
         let since = map.now - crate::k!(CMP, RECENT_RTTS) * map.rtt;
-        let is_kept = self.crowded_at < map.now - crate::k!(CROWD, 1.0) * map.rtt && crate::k!(LANES, 1.0) > 0.0;
-        self.lanes.retain(|lane| is_kept && lane.route.path.iter().all(|&edge| map.reputation.is_up(edge) && map.has_spare(edge)));
+        self.lanes.retain(|lane| lane.route.path.iter().all(|&edge| map.reputation.is_up(edge) && map.has_spare(edge)));
         let oldest = self.lanes.iter().position_min_by_key(|lane| lane.compared_at.to_bits());
         for index in (0..self.lanes.len()).rev() {
             let (others, margin) = (self.others(index), crate::k!(MOVE, MOVE_PRICE) * map.rtt);

@@ -66,7 +66,9 @@ impl Probes {
     fn quote(&mut self, map: &Map, lanes: &[Vec<NodeId>], shared: &[NodeId]) {
         let (graph, mut overlaps) = (&map.graph, vec![0.0; map.graph.names.len()]);
         for (relay, vertex) in lanes.iter().flatten().filter_map(|relay| Some((relay, graph.vertex(*relay)?))) {
-            overlaps[vertex] = map.rtt * if shared.contains(relay) { OVERLAP_PRICE } else { MOVE_PRICE };
+            let is_door = graph.exits[vertex].iter().any(|&edge| graph.head[edge] <= GOAL);
+            let first = if is_door { crate::k!(DOV, 0.13) } else { MOVE_PRICE };
+            overlaps[vertex] = map.rtt * if shared.contains(relay) || overlaps[vertex] > 0.0 { OVERLAP_PRICE } else { first };
         }
         let quote = |edge: Edge| {
             let best_price = map.price_if_up(edge) + overlaps[graph.head[edge]];
@@ -75,7 +77,7 @@ impl Probes {
             let has_served = map.reputation.has_served_since(edge, map.now - SHORT_MEMORY);
             let is_door = graph.tail(edge) == ORIGIN || graph.head[edge] == GOAL;
             let is_missed = !shared.is_empty() && (has_served || is_door) && !map.reputation.is_up(edge);
-            let weight = if is_missed { MISSED_WEIGHT } else { 1.0 };
+            let weight = if is_missed { MISSED_WEIGHT } else if is_door { crate::k!(DW, 8.0) } else { 1.0 };
             let worth = weight * age.clamp(0.0, SHORT_MEMORY) / (1.0 + map.delays.flying_bytes(edge));
             Quote { best_price, price: best_price + outage + map.crowding(edge), worth }
         };
