@@ -20,6 +20,7 @@ mod machine;
 pub mod mode;
 mod outbox;
 pub mod port;
+mod rate;
 pub mod relay;
 pub mod router;
 pub mod scheduled;

@@ -50,6 +50,8 @@ pub struct Progress {
     pub spread_bytes: u64,
     /// The one for which the far end has claimed the mesh.
     pub far_layer: Layer,
+    /// It has just said that it was paused or down.
+    pub has_far_end_returned: bool,
 }
 
 /// The fast router has the turn while the stream keeps up. While it is behind, the layers go round, and the first two are
@@ -239,6 +241,10 @@ impl Turns {
         match self.turn.layer {
             _ if self.turn.joint_debt >= Some(ROUTER_CREDIT + LADDER_CREDIT) => self.begin(Layer::Spreading),
             Layer::Fast => self.judge_router(step),
+            _ if progress.has_far_end_returned && self.was_needless() => {
+                self.begin(Layer::Fast);
+                self.turn.skips_ladder = true;
+            }
             Layer::Guarantee => self.judge_ladder(step),
             Layer::Spreading => self.judge_spreading(progress),
         }
@@ -266,6 +272,11 @@ impl Turns {
             self.begin(far_layer);
             self.turn.is_following = far_layer != Layer::Fast;
         }
+    }
+
+    /// Whether this turn has carried nothing, and the router did best before.
+    fn was_needless(&self) -> bool {
+        self.is_leading() && self.turn.rate.get().max(self.bar(Layer::Fast)) < RATE_SHARE_OWED * self.turn.record_rate
     }
 
     fn judge_router(&mut self, step: Step) {

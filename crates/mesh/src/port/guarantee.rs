@@ -12,7 +12,7 @@ use super::presence::Stamp;
 use super::seal::{Readers, Status, Ticket};
 use super::{Port, TICK};
 use crate::Connection;
-use crate::mode::{Layer, Need, Progress, Rivalry, RoundTrip, Turns};
+use crate::mode::{Absence, Layer, Need, Progress, Rivalry, RoundTrip, Turns};
 use crate::outbox::Outbox;
 use crate::scheduled::tuning::{HINT_BYTES, LINE_RATE, MBIT_S, MEMORY_MIN};
 use crate::scheduled::{Backlog, Beacons, ClockName, Ladder, Plan};
@@ -23,6 +23,7 @@ pub struct Guarantee {
     turns: Turns,
     beacons: Beacons,
     rivalry: Rivalry,
+    pub absence: Absence,
     /// Of the status, when another life was last outbid.
     bid_version: u64,
     /// Only from a first turn until the stream has recovered.
@@ -107,7 +108,7 @@ impl Port {
             self.guarantee.round_trip.handle_wait(TICK);
         }
         let is_active = self.is_active();
-        let Guarantee { turns, ladder, active_since, informed_as_of, round_trip, .. } = &mut self.guarantee;
+        let Guarantee { turns, ladder, active_since, informed_as_of, round_trip, absence, .. } = &mut self.guarantee;
         *active_since = if is_active { *active_since } else { now };
         round_trip.set_spreading(self.spreading.source.rtt_min());
         let progress = Progress {
@@ -121,6 +122,7 @@ impl Port {
             recent_round_trip: round_trip.recent(now).unwrap_or_default(),
             spread_bytes: self.spreading.source.spread_bytes(),
             spreading_rtt: self.spreading.source.rtt_min(),
+            has_far_end_returned: absence.poll_far_return(self.slide.forwarder.newest_beacon(self.far_end)),
             far_layer: match self.slide.forwarder.claim_of(now, self.far_end) {
                 Some(Mode::Spreading { .. }) => Layer::Spreading,
                 Some(_) => Layer::Guarantee,
@@ -165,9 +167,11 @@ impl Port {
         if rival.is_some() || self.is_round_lost() {
             self.restart_round();
         }
+        let is_claimed = || self.slide.forwarder.claim_of(now, self.far_end).is_some();
         let mode = match layer {
             Layer::Guarantee if is_exclusive || !self.settings.fast_router => Mode::Exclusive,
             Layer::Spreading => Mode::Spreading { round: self.spreading.source.round(), is_exclusive },
+            _ if self.guarantee.absence.poll_notice(now, self.far_end, is_claimed) => Mode::Returned,
             _ => Mode::Open,
         };
         let order = (layer != Layer::Fast, mode);

@@ -97,7 +97,8 @@ impl Beacons {
     ) -> Option<Beacon> {
         let is_outbid = known.is_some_and(|known| known.life != life);
         let has_changed = is_working != std::mem::replace(&mut self.was_working, is_working)
-            || self.latest.is_some_and(|(latest, _)| latest.mode != mode);
+            || mode == Mode::Returned
+            || self.latest.is_some_and(|(it, _)| it.mode != mode && (it.mode, mode) != (Mode::Returned, Mode::Open));
         if !is_outbid && !has_changed && self.poll_timeout().is_none_or(|due| now < due) {
             return None;
         }

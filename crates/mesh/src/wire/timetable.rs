@@ -75,6 +75,8 @@ pub enum Mode {
     Exclusive,
     /// It spreads this round, in a turn of its own or in the far end's.
     Spreading { round: u64, is_exclusive: bool },
+    /// As `Open`. The origin was paused or down, and runs again.
+    Returned,
 }
 
 impl Beacon {
