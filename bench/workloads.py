@@ -15,10 +15,14 @@ class Workload:
     load: dict
 
     @classmethod
-    def reference(cls, name, seed, seconds, folder):
+    def reference(cls, name, seed, seconds, folder, options=()):
         """Has ../shared/workload write one to the folder, and reads it from there."""
-        command = [SHARED / "workload", name, f"--seed={seed}", f"--seconds={seconds}", f"--out={folder}"]
+        command = [SHARED / "workload", name, f"--seed={seed}", f"--seconds={seconds}", f"--out={folder}", *options]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        return cls.read(folder)
+
+    @classmethod
+    def read(cls, folder: pathlib.Path) -> "Workload":
         topology, load = (json.loads((folder / file).read_text()) for file in ["topology.json", "load.json"])
         return cls(topology, [json.loads(line) for line in (folder / "faults.jsonl").read_text().splitlines()], load)
 

@@ -12,6 +12,11 @@ impl Meter {
         *self = Meter { sum: self.get(now, memory) + amount, at: now };
     }
 
+    /// As of the last addition.
+    pub fn latest(&self) -> f64 {
+        self.sum
+    }
+
     pub fn get(&self, now: f64, memory: f64) -> f64 {
         self.sum * ((self.at - now) / memory).exp()
     }

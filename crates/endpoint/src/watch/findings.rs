@@ -304,9 +304,9 @@ impl Facts<'_> {
 
     /// A mesh that is cut has its own finding.
     fn fallback(&self) -> Option<Finding> {
-        let words = "The fast router has not kept up, so the guarantee layer carries the stream. Waits are longer.";
-        let is_carrying = |survey: &Survey| survey.layer != Layer::Fast && survey.silence_s <= SILENCE_S;
-        (self.has_fast_router && self.survey.is_some_and(is_carrying)).then(|| warning("fallback", words.to_owned()))
+        let Survey { layer, silence_s, .. } = *self.survey.filter(|_| self.has_fast_router)?;
+        let words = || format!("The fast router has not kept up, so {layer} carries the stream. Waits are longer.");
+        (layer != Layer::Fast && silence_s <= SILENCE_S).then(|| warning("fallback", words()))
     }
 
     fn one_copy(&self) -> Option<Finding> {

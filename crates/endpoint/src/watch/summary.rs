@@ -1,6 +1,7 @@
 //! What `/status` adds to the stream's own report.
 
 use scree_base::NodeId;
+use scree_mesh::mode::Layer;
 use scree_mesh::{Standing, Survey};
 use scree_node::expiry::Expiry;
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,8 @@ pub struct Second {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Routing {
+    /// The one that is sending.
+    pub layer: Layer,
     pub rtt_ms: f32,
     pub copies: usize,
     /// The relays that carry the stream, lane by lane.
@@ -56,6 +59,7 @@ impl From<&Survey> for Routing {
     fn from(survey: &Survey) -> Routing {
         let count = |standing| survey.relays.iter().filter(|relay| relay.standing == standing).count();
         Routing {
+            layer: survey.layer,
             rtt_ms: survey.rtt_ms,
             copies: survey.copies,
             lanes: survey.lanes.clone(),

@@ -12,7 +12,7 @@ use super::presence::Stamp;
 use super::seal::{Readers, Status, Ticket};
 use super::{Port, TICK};
 use crate::Connection;
-use crate::mode::{Absence, Layer, Need, Progress, Rivalry, RoundTrip, Turns};
+use crate::mode::{Absence, Arbiter, Layer, Need, Progress, Rivalry, RoundTrip};
 use crate::outbox::Outbox;
 use crate::scheduled::tuning::{HINT_BYTES, LINE_RATE, MBIT_S, MEMORY_MIN};
 use crate::scheduled::{Backlog, Beacons, ClockName, Ladder, Plan};
@@ -20,14 +20,14 @@ use crate::wire::{Answer, Course, Delivery, Mac, Mode, PacketId, VerifiedPacket}
 
 #[derive(Debug, Default)]
 pub struct Guarantee {
-    turns: Turns,
+    pub arbiter: Arbiter,
     beacons: Beacons,
     rivalry: Rivalry,
     pub absence: Absence,
     /// Of the status, when another life was last outbid.
     bid_version: u64,
     /// Only from a first turn until the stream has recovered.
-    ladder: Option<Ladder>,
+    pub ladder: Option<Ladder>,
     /// The one that sends.
     layer: Layer,
     /// Since when the stream has needed a ladder, and when the present one was built.
@@ -54,7 +54,12 @@ struct Admitted<'a>(&'a mut Outbox, Option<Ticket>);
 
 impl Guarantee {
     pub fn in_term(now: Instant, term: u64) -> Guarantee {
-        Guarantee { turns: Turns::new(now), beacons: Beacons::in_term(term), active_since: now, ..Guarantee::default() }
+        Guarantee {
+            arbiter: Arbiter::new(now),
+            beacons: Beacons::in_term(term),
+            active_since: now,
+            ..Guarantee::default()
+        }
     }
 
     pub fn layer(&self) -> Layer {
@@ -86,13 +91,7 @@ impl Guarantee {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let ladder = self.ladder.as_ref().filter(|_| self.layer == Layer::Guarantee);
-        ladder
-            .and_then(Ladder::poll_timeout)
-            .into_iter()
-            .chain(self.beacons.poll_timeout())
-            .min()
-            .filter(|_| !self.is_yielding())
+        self.beacons.poll_timeout().filter(|_| !self.is_yielding())
     }
 }
 
@@ -108,7 +107,7 @@ impl Port {
             self.guarantee.round_trip.handle_wait(TICK);
         }
         let is_active = self.is_active();
-        let Guarantee { turns, ladder, active_since, informed_as_of, round_trip, absence, .. } = &mut self.guarantee;
+        let Guarantee { arbiter, ladder, active_since, informed_as_of, round_trip, absence, .. } = &mut self.guarantee;
         *active_since = if is_active { *active_since } else { now };
         round_trip.set_spreading(self.spreading.source.rtt_min());
         let progress = Progress {
@@ -129,25 +128,26 @@ impl Port {
                 None => Layer::Fast,
             },
         };
-        turns.observe(now, progress);
+        arbiter.observe(now, progress);
         if ladder.as_mut().is_some_and(Ladder::poll_cut_off) || self.is_turn_vain(now) {
-            self.guarantee.turns.handle_cut_off();
+            self.guarantee.arbiter.handle_cut_off();
             self.router.handle_stranded();
         }
-        self.router.limit_window(self.guarantee.turns.window_bytes());
-        let layer = if is_active { self.permitted(self.guarantee.turns.layer()) } else { Layer::Fast };
-        let has_recovered = |since| self.guarantee.turns.has_recovered(now, since);
+        self.router.limit_window(self.guarantee.arbiter.window_bytes());
+        let layer = if is_active { self.permitted(self.guarantee.arbiter.layer()) } else { Layer::Fast };
+        let has_recovered = |since| self.guarantee.arbiter.has_recovered(now, since);
         if layer == Layer::Fast && self.guarantee.needed_since.is_some_and(has_recovered) {
             (self.guarantee.ladder, self.guarantee.needed_since) = (None, None);
             self.spreading.source.forget();
         }
         if layer != self.guarantee.layer {
             self.change_layer(now, layer);
+            self.router.expect_usual_rate(progress.has_far_end_returned);
         }
     }
 
     pub(super) fn send_beacon(&mut self, now: Instant) {
-        let (origin, layer, is_exclusive) = (self.slide.charter.node, self.layer(), self.guarantee.turns.is_leading());
+        let origin = self.slide.charter.node;
         let (key, life) = (self.slide.key.public().signing, self.slide.ledger.life());
         let (charter, clock) = (&self.slide.charter, ClockName::new(&self.slide.charter, origin, &key));
         let known = self.slide.forwarder.newest_beacon_under(charter, clock).map(|known| **known);
@@ -168,16 +168,23 @@ impl Port {
             self.restart_round();
         }
         let is_claimed = || self.slide.forwarder.claim_of(now, self.far_end).is_some();
-        let mode = match layer {
-            Layer::Guarantee if is_exclusive || !self.settings.fast_router => Mode::Exclusive,
-            Layer::Spreading => Mode::Spreading { round: self.spreading.source.round(), is_exclusive },
-            _ if self.guarantee.absence.poll_notice(now, self.far_end, is_claimed) => Mode::Returned,
-            _ => Mode::Open,
-        };
-        let order = (layer != Layer::Fast, mode);
+        let mode = self.sending_layer().mode(self);
+        let is_notice = mode == Mode::Open && self.guarantee.absence.poll_notice(now, self.far_end, is_claimed);
+        let order = (self.layer() != Layer::Fast, if is_notice { Mode::Returned } else { mode });
         if let Some(beacon) = self.guarantee.beacons.poll(now, (origin, life), known.as_ref(), order) {
             let beacon = self.slide.key.sign(beacon);
             self.slide.handle_beacon(now, None, beacon).expect("the charter accepts the node's own key");
+        }
+    }
+
+    /// It `takes_over` if another layer has been sending.
+    pub(super) fn wake_ladder(&mut self, now: Instant, takes_over: bool) {
+        if self.guarantee.ladder.is_none() {
+            self.build_ladder(now);
+        }
+        if let Some(ladder) = self.guarantee.ladder.as_mut().filter(|_| takes_over) {
+            ladder.take_over(now);
+            self.router.paths().iter().take(1).for_each(|relays| ladder.hint(relays));
         }
     }
 
@@ -291,14 +298,12 @@ impl Port {
 
     /// Whether the ladder is about to take the mesh, though no answer could come back within its timetables.
     fn is_turn_vain(&mut self, now: Instant) -> bool {
-        let Guarantee { turns, layer, round_trip, .. } = &self.guarantee;
-        if turns.layer() != Layer::Guarantee || !turns.is_leading() || *layer == Layer::Guarantee {
+        let Guarantee { arbiter, layer, round_trip, .. } = &self.guarantee;
+        if arbiter.layer() != Layer::Guarantee || !arbiter.is_leading() || *layer == Layer::Guarantee {
             return false;
         }
         let Some(round_trip) = round_trip.least() else { return round_trip.is_awaited() };
-        if self.guarantee.ladder.is_none() {
-            self.build_ladder(now);
-        }
+        self.wake_ladder(now, false);
         self.guarantee.ladder.as_mut().is_some_and(|ladder| !ladder.admits(now, round_trip))
     }
 
@@ -307,20 +312,7 @@ impl Port {
         self.guarantee.round_trip.handle_abandoned();
         self.abandon_ladder_flights();
         self.abandon_flights();
-        match layer {
-            Layer::Fast => self.guarantee.paths().into_iter().rev().for_each(|relays| self.router.hint(&relays)),
-            Layer::Guarantee => {
-                if self.guarantee.ladder.is_none() {
-                    self.build_ladder(now);
-                }
-                let takes_over = self.settings.fast_router || earlier == Layer::Spreading;
-                if let Some(ladder) = self.guarantee.ladder.as_mut().filter(|_| takes_over) {
-                    ladder.take_over(now);
-                    self.router.paths().iter().take(1).for_each(|relays| ladder.hint(relays));
-                }
-            }
-            Layer::Spreading => self.spreading.source.begin_turn(self.guarantee.turns.spreading_outlook()),
-        }
+        self.sending_layer().begin(self, now, earlier);
     }
 
     fn build_ladder(&mut self, now: Instant) {

@@ -99,6 +99,6 @@ impl admin::Status {
         );
         let lanes = routing.lanes.iter().map(|lane| ("lane", format!("sender {} receiver", lane.iter().join(" "))));
         let none = routing.lanes.is_empty().then(|| ("lane", "none; searching".to_owned()));
-        [("relays", relays)].into_iter().chain(lanes).chain(none).collect()
+        [("layer", routing.layer.to_string()), ("relays", relays)].into_iter().chain(lanes).chain(none).collect()
     }
 }

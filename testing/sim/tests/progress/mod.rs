@@ -4,6 +4,7 @@
 mod gangs;
 mod lines;
 mod links;
+mod recovery;
 mod refills;
 mod turns;
 

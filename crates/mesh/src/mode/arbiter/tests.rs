@@ -4,8 +4,8 @@ use super::*;
 
 /// Each turn's layer and length in seconds, but for the last. `play` moves the progress on by a tenth of a second, in which
 /// 100 KB are offered.
-fn turns_by(seconds: u64, mut play: impl FnMut(&mut Turns, Instant, &mut Progress)) -> Vec<(Layer, u64)> {
-    let (mut turns, mut progress, mut past, mut began) = (Turns::default(), Progress::default(), Vec::new(), 0);
+fn turns_by(seconds: u64, mut play: impl FnMut(&mut Arbiter, Instant, &mut Progress)) -> Vec<(Layer, u64)> {
+    let (mut turns, mut progress, mut past, mut began) = (Arbiter::default(), Progress::default(), Vec::new(), 0);
     for tenth in 1..10 * seconds {
         let (layer, now) = (turns.layer(), Instant::START + Duration::from_millis(100 * tenth));
         let delivered_bytes = progress.delivered_bytes;

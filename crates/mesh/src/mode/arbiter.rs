@@ -1,0 +1,165 @@
+//! Which layer sends. Only one does at a time: on a narrow path, two would each take the other for an attack.
+
+use std::time::Duration;
+
+use scree_base::Instant;
+
+use super::history::History;
+use super::policy::{Handover, LadderPolicy, Policy, Review, RouterPolicy, SpreadingPolicy};
+use super::progress::{Monitor, Step};
+use super::turn::Turn;
+use super::{Layer, Progress};
+use crate::scheduled::tuning::{BEHIND, LADDER_CREDIT, RATE_SHARE_OWED, ROUTER_CREDIT, TRICKLE_RATE};
+
+/// The fast router has the turn while the stream keeps up. While it is behind, the layers go round, and the first two are
+/// held to the rate of the third, which no gang can lower.
+#[derive(Debug)]
+pub struct Arbiter {
+    monitor: Monitor,
+    turn: Turn,
+    history: History,
+    policies: Policies,
+}
+
+#[derive(Debug, Default)]
+struct Policies {
+    router: RouterPolicy,
+    ladder: LadderPolicy,
+    spreading: SpreadingPolicy,
+}
+
+impl Default for Arbiter {
+    fn default() -> Arbiter {
+        Arbiter::new(Instant::START)
+    }
+}
+
+impl Arbiter {
+    pub fn new(now: Instant) -> Arbiter {
+        let (turn, history, policies) = Default::default();
+        let mut arbiter = Arbiter { monitor: Monitor::new(now), turn, history, policies };
+        arbiter.hand_over(Handover::To(Layer::Fast));
+        arbiter
+    }
+
+    pub fn layer(&self) -> Layer {
+        self.turn.layer
+    }
+
+    /// Whether the turn is this end's own, and not the far end's.
+    pub fn is_leading(&self) -> bool {
+        !self.turn.is_following
+    }
+
+    /// The rate and the length that a turn of spreading is expected to have.
+    pub fn spreading_outlook(&self) -> (f64, Duration) {
+        (self.history.lessons.spreading_rate.unwrap_or(0.0), self.policies.spreading.expected_length())
+    }
+
+    /// What the router may have under way, once spreading has measured the mesh. It would take a backlog for a sign of
+    /// a wide path, and leave a narrow one full for longer than its turn lasts.
+    pub fn window_bytes(&self) -> Option<f64> {
+        let (rate, rtt) = self.history.lessons.spreading_rate.zip(self.monitor.latest.spreading_rtt)?;
+        Some(2.0 * rate.max(TRICKLE_RATE) * rtt.max(BEHIND).as_secs_f64() + self.turn.delivered_bytes as f64)
+    }
+
+    /// See [`History::has_recovered`].
+    pub fn has_recovered(&self, now: Instant, since: Instant) -> bool {
+        self.history.has_recovered(now, since)
+    }
+
+    /// Call it many times a second.
+    pub fn observe(&mut self, now: Instant, progress: Progress) {
+        let step = self.monitor.step(now, progress, self.history.lessons.spreading_rate.is_none());
+        self.turn.count(step);
+        self.history.count(step, &self.turn);
+        if let Some(handover) = self.judge(step, &progress) {
+            self.hand_over(handover);
+        } else if self.layer() == Layer::Fast && self.turn.time_caught_up > 2 * BEHIND {
+            self.relax(step);
+        }
+        self.follow(progress.far_layer);
+    }
+
+    /// The ladder has found no honest path.
+    pub fn handle_cut_off(&mut self) {
+        if self.layer() == Layer::Guarantee && self.is_leading() {
+            let handover = self.policies.ladder.end(&self.turn, &mut self.history);
+            self.hand_over(handover);
+        }
+    }
+
+    fn judge(&mut self, step: Step, progress: &Progress) -> Option<Handover> {
+        if self.turn.joint_debt >= Some(ROUTER_CREDIT + LADDER_CREDIT) {
+            return Some(Handover::To(Layer::Spreading));
+        }
+        if progress.has_far_end_returned && self.was_needless() {
+            return Some(Handover::StandIn { credit: ROUTER_CREDIT, debt: Duration::ZERO });
+        }
+        let Arbiter { turn, history, policies, .. } = self;
+        policies.of(turn.layer).judge(Review { step, progress, turn, history })
+    }
+
+    /// Whether the router has lost the turn although it did far better than the others have since.
+    fn was_needless(&self) -> bool {
+        let others_rate = self.turn.rate.get().max(RouterPolicy.bar(&self.history));
+        self.layer() != Layer::Fast && self.is_leading() && others_rate < RATE_SHARE_OWED * self.turn.record_rate
+    }
+
+    /// The router keeps up.
+    fn relax(&mut self, step: Step) {
+        self.history.demand.add(step, step.offered_bytes);
+        (self.turn.skips_ladder, self.turn.was_renewed, self.turn.credit) = (false, false, ROUTER_CREDIT);
+        if self.history.are_lessons_stale(step.now) {
+            (self.history.lessons, self.policies) = Default::default();
+            self.turn.bar = RouterPolicy.bar(&self.history);
+        }
+    }
+
+    /// Both directions share the mesh, so the later layer has it. A ladder that follows is still judged, or corrupt relays
+    /// could starve one direction by serving the other.
+    fn follow(&mut self, far_layer: Layer) {
+        if far_layer > self.turn.layer || self.turn.is_following && far_layer != self.turn.layer {
+            match self.turn.layer {
+                _ if !self.turn.time_caught_up.is_zero() => {}
+                Layer::Fast => {}
+                Layer::Guarantee => self.history.lessons.ladder_rate = self.turn.rate.get(),
+                Layer::Spreading => self.history.lessons.spreading_rate = Some(self.turn.rate.get()),
+            }
+            self.turn.joint_debt.get_or_insert(self.turn.debt);
+            self.hand_over(Handover::To(far_layer));
+            self.turn.is_following = far_layer != Layer::Fast;
+        }
+    }
+
+    fn hand_over(&mut self, handover: Handover) {
+        let Arbiter { monitor, turn, history, policies } = self;
+        if turn.layer == Layer::Spreading {
+            history.lessons.unspread = Duration::ZERO;
+        }
+        let next = match handover {
+            Handover::To(layer) => Turn { layer, credit: policies.of(layer).credit(history), ..Turn::default() },
+            Handover::StandIn { credit, debt } => Turn { skips_ladder: true, credit, debt, ..Turn::default() },
+        };
+        *turn = Turn {
+            bar: policies.of(next.layer).bar(history),
+            joint_debt: turn.joint_debt.filter(|_| turn.layer.max(next.layer) < Layer::Spreading),
+            backlog_bytes: monitor.latest.backlog_bytes(),
+            record_rate: history.record_rate(),
+            ..next
+        };
+    }
+}
+
+impl Policies {
+    fn of(&mut self, layer: Layer) -> &mut dyn Policy {
+        match layer {
+            Layer::Fast => &mut self.router,
+            Layer::Guarantee => &mut self.ladder,
+            Layer::Spreading => &mut self.spreading,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,105 @@
+//! Whether the stream keeps up, and how far it has moved.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use scree_base::Instant;
+
+use super::Layer;
+use crate::scheduled::tuning::{BEHIND, SILENT};
+
+/// How finely the age of the oldest data is known.
+pub const MARK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// All that the turns go by. Only the far end's acknowledgements and beacons move it on.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Progress {
+    /// The data up to here has been handed to the port.
+    pub end: u64,
+    /// All data up to here has arrived, or was given up.
+    pub through: u64,
+    /// What has arrived of an item that is not yet whole.
+    pub partial_bytes: u64,
+    /// In all, in any order. No byte counts twice unless the far end has lost it.
+    pub delivered_bytes: u64,
+    /// The age of the latest news of the far end, or the time since any has been expected.
+    pub silence: Duration,
+    /// The shortest in spreading's latest turn.
+    pub spreading_rtt: Option<Duration>,
+    /// The quickest there is, and whether the first answer of all may still be on its way. See [`super::RoundTrip`].
+    pub round_trip: Duration,
+    pub is_awaited: bool,
+    /// The quickest of the last few seconds, or zero.
+    pub recent_round_trip: Duration,
+    /// The data in the chunks that the far end has confirmed.
+    pub spread_bytes: u64,
+    /// The one for which the far end has claimed the mesh.
+    pub far_layer: Layer,
+    /// It has just said that it was paused or down.
+    pub has_far_end_returned: bool,
+}
+
+/// What has happened since the last look.
+#[derive(Clone, Copy, Debug)]
+pub struct Step {
+    pub now: Instant,
+    pub length: Duration,
+    pub offered_bytes: u64,
+    pub delivered_bytes: u64,
+    pub spread_bytes: u64,
+    /// How far the oldest data has moved on. Until spreading has set a bar only whole items count, since a trickle
+    /// within a large one outputs nothing.
+    pub advance_bytes: u64,
+    pub is_behind: bool,
+    /// The far end was silent, and is no longer.
+    pub is_back: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct Monitor {
+    pub latest: Progress,
+    looked_at: Instant,
+    /// When the data up to each offset had been handed in, oldest first.
+    marks: VecDeque<(Instant, u64)>,
+}
+
+impl Progress {
+    pub fn backlog_bytes(&self) -> u64 {
+        self.end - self.through
+    }
+}
+
+impl Monitor {
+    pub fn new(now: Instant) -> Monitor {
+        Monitor { looked_at: now, ..Monitor::default() }
+    }
+
+    pub fn step(&mut self, now: Instant, progress: Progress, only_whole_items: bool) -> Step {
+        let earlier = std::mem::replace(&mut self.latest, progress);
+        let through = |it: Progress| it.through - if only_whole_items { it.partial_bytes } else { 0 };
+        // A pause of this node is nobody's fault.
+        let length = MARK_INTERVAL.min(now - std::mem::replace(&mut self.looked_at, now));
+        Step {
+            now,
+            length,
+            offered_bytes: progress.end - earlier.end,
+            delivered_bytes: progress.delivered_bytes - earlier.delivered_bytes,
+            spread_bytes: progress.spread_bytes - earlier.spread_bytes,
+            advance_bytes: through(progress).saturating_sub(through(earlier)),
+            is_behind: self.is_behind(now, progress),
+            is_back: earlier.silence > SILENT && progress.silence < BEHIND,
+        }
+    }
+
+    /// It goes by the oldest data, since corrupt relays can serve all the rest.
+    fn is_behind(&mut self, now: Instant, progress: Progress) -> bool {
+        if self.marks.back().is_none_or(|&(at, _)| now - at >= MARK_INTERVAL) {
+            self.marks.push_back((now, progress.end));
+        }
+        while self.marks.get(1).is_some_and(|&(at, _)| now - at >= BEHIND) {
+            self.marks.pop_front();
+        }
+        let (marked_at, end) = self.marks[0];
+        progress.silence > BEHIND || now - marked_at >= BEHIND && progress.through < end
+    }
+}

@@ -1,0 +1,118 @@
+//! A backlog is worked off as fast as the mesh allows, also where nodes wait for their cores.
+
+use rand::Rng;
+use rayon::prelude::*;
+use scree_base::NodeId;
+use scree_faults::{Attack, Disk, Fault, Links, Unsynced};
+use scree_sim::{Ports, Simulation};
+
+use super::Case;
+
+const SEEDS: [u64; 3] = [1, 2, 3];
+
+/// The messages that are saved from one time to the other.
+fn saved(simulation: &mut Simulation<Ports>, from_s: usize, until_s: usize) -> u64 {
+    simulation.run_until(until_s as f64);
+    (from_s..until_s).map(|second| simulation.score().second(second).saved).sum()
+}
+
+/// Each node is woken some 20 ms late. 25 MB are waiting after the pause, and 5 more come each second.
+#[test]
+fn a_backlog_is_worked_off_on_cores_that_other_work_crowds() {
+    let cases = SEEDS.map(|seed| [(seed, 1, 3), (seed, 2, 1), (seed, 3, 4)]).concat();
+    cases.into_par_iter().for_each(|(seed, depth, width)| {
+        let mut case = Case::new(40.0, 18.0).offer(1.0).pause_receiver(3.0, 8.0);
+        case.layers(depth, width);
+        (case.options.seed, case.options.links) = (seed, scree_sim::Links::Auto);
+        (case.options.machines, case.options.other_cores) = ("host2".parse().ok(), 4.0);
+        let mut simulation = case.simulation::<Ports>();
+        simulation.run_until(18.0);
+        let unsaved = simulation.score().unsaved();
+        assert!(unsaved < 5000, "{unsaved} are unsaved over {depth} by {width} relays on seed {seed}");
+    });
+}
+
+/// From the second second on, each stands still for up to half a second and then runs for 4 ms.
+#[test]
+fn a_stream_keeps_up_although_its_nodes_hardly_ever_run() {
+    SEEDS.map(|seed| [(seed, false), (seed, true)]).concat().into_par_iter().for_each(|(seed, ends_too)| {
+        let mut case = Case::new(2.0, 40.0).offer(1.0);
+        let ends = [NodeId::SENDER, NodeId::RECEIVER].into_iter().filter(|_| ends_too);
+        for node in case.layers(1, 2).concat().into_iter().chain(ends) {
+            let mut at = 2.0;
+            while at < 40.0 {
+                let until = at + case.rng.random_range(0.001..0.5);
+                case = case.at(at, Fault::Pause { nodes: vec![node] }).at(until, Fault::Resume { nodes: vec![node] });
+                at = until + 0.004;
+            }
+        }
+        case.options.seed = seed;
+        let mut simulation = case.simulation::<Ports>();
+        simulation.run_until(40.0);
+        let unsaved = simulation.score().unsaved();
+        assert!(unsaved < 1000, "{unsaved} of 10,000 are unsaved on seed {seed}; the ends stop too: {ends_too}");
+    });
+}
+
+/// What counts as a wait for a core lengthens every deadline.
+#[test]
+fn a_gang_that_feigns_waits_for_cores_does_not_lengthen_the_round_trip() {
+    let gangs = [Attack::Delay { ms: 300, one_in: 1 }, Attack::Delay { ms: 300, one_in: 10 }, Attack::Hoard];
+    gangs.into_par_iter().for_each(|gang| {
+        let mut simulation = Case::new(100.0, 20.0).offer(0.2).needle(3, 3, &[gang], &[]).simulation::<Ports>();
+        for second in 5..20 {
+            simulation.run_until(second.into());
+            let rtt_ms = simulation.survey().expect("it runs").rtt_ms;
+            assert!(rtt_ms < 2.0 * 24.0, "{gang:?} has made it {rtt_ms} ms at {second} s");
+        }
+    });
+}
+
+/// The links are so wide that a relay's buffer overflows before a queue can show.
+#[test]
+fn a_backlog_does_not_swamp_the_honest_relays() {
+    SEEDS.into_par_iter().for_each(|seed| {
+        let mut case = Case::new(40_000.0, 8.0).offer(0.008).siege(3, 12, &[Attack::Scapegoat]);
+        case.options.seed = seed;
+        let mut simulation = case.pause_receiver(1.0, 5.0).simulation::<Ports>();
+        let [before, after] = [5.0, 8.0].map(|at| {
+            simulation.run_until(at);
+            simulation.survey().expect("it runs").traffic
+        });
+        let lost = (after.data_lost - before.data_lost) as f64 / (after.data - before.data) as f64;
+        let unsaved = simulation.score().unsaved();
+        assert!(lost < 0.3 && unsaved < 40_000, "{lost:.2} of the data is lost on seed {seed}, and {unsaved} wait");
+    });
+}
+
+/// A round trip's worth is as much as a relay can hold for a link.
+#[test]
+fn a_long_wide_path_is_filled_without_overflowing_a_relay() {
+    let case = Case::new(250.0, 12.0).unshaped_chain(12);
+    let mut simulation = case.shape(0.0, Links::Pairs(vec![(NodeId::relay(5), NodeId::relay(6))]), 5.0).simulation();
+    simulation.run_until(4.0);
+    let before = simulation.survey().expect("it runs").traffic;
+    let share = saved(&mut simulation, 4, 12) as f64 * 1024.0 * 8e-6 / 8.0 / 250.0;
+    let after = simulation.survey().expect("it runs").traffic;
+    let lost = (after.data_lost - before.data_lost) as f64 / (after.data - before.data) as f64;
+    assert!(share > 0.85 && lost < 0.05, "{share:.2} of the path is saved, and {lost:.2} of the data is lost");
+}
+
+/// It comes back in the ladder's turn or in spreading's. In the next second, more is saved than is offered.
+#[test]
+fn the_stream_goes_on_within_a_second_of_the_receivers_return() {
+    let cases = SEEDS.map(|seed| [(seed, 20, true), (seed, 35, true), (seed, 20, false)]).concat();
+    cases.into_par_iter().for_each(|(seed, back_s, is_pause)| {
+        let (mut case, nodes) = (Case::new(100.0, 40.0).offer(0.04), || vec![NodeId::RECEIVER]);
+        case.options.seed = seed;
+        let case = match (case.siege(5, 12, &[Attack::Scapegoat]), back_s as f64) {
+            (case, at) if is_pause => case.pause_receiver(5.0, at),
+            (case, at) => case
+                .at(5.0, Fault::Kill { nodes: nodes(), unsynced: Unsynced::Lost })
+                .at(at, Fault::Start { nodes: nodes(), disk: Disk::Kept }),
+        };
+        // One that has started anew first has to hear a beacon.
+        let saved = saved(&mut case.simulation(), back_s, back_s + if is_pause { 1 } else { 3 });
+        assert!(saved > 500, "only {saved} are saved after {back_s} s on seed {seed}; it was a pause: {is_pause}");
+    });
+}
