@@ -51,6 +51,11 @@ impl Floods {
         (self.answered_at, self.answered_as_of) = (now, self.answered_as_of.max(sent_at));
     }
 
+    /// Each costs the mesh about as much as a flood, so they take half of what was saved up.
+    pub fn handle_beacons(&mut self, now: f64) {
+        self.paid_at = self.paid_at.max(now - SHORT_MEMORY / 2.0);
+    }
+
     pub fn poll(&mut self, map: &Map, need: Need, rng: &mut impl Rng) -> Option<Flood> {
         // Every neighbour is sent it, and reports.
         let line_interval =
