@@ -1,6 +1,7 @@
 //! What `/status` adds to the stream's own report.
 
 use scree_base::NodeId;
+use scree_mesh::mode::Layer;
 use scree_mesh::{Standing, Survey};
 use scree_node::expiry::Expiry;
 use serde::{Deserialize, Serialize};
@@ -8,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::findings::{Finding, Health};
 use super::gauge::Window;
 use super::group::Group;
+use super::spares::DisjointPaths;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Summary {
@@ -22,6 +24,8 @@ pub struct Summary {
     pub window: Option<Window>,
     /// As of the last second. Absent at a follower, and while the mesh loop does not run.
     pub routing: Option<Routing>,
+    /// The leading sender's, while the fast router sends.
+    pub disjoint_paths: Option<DisjointPaths>,
     pub disk_free_bytes: Option<u64>,
     pub charter_serial: u64,
     /// Of the charter, the endpoint's TLS certificates and those of the clients that are connected.
@@ -42,6 +46,8 @@ pub struct Second {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Routing {
+    /// The one that is sending.
+    pub layer: Layer,
     pub rtt_ms: f32,
     pub copies: usize,
     /// The relays that carry the stream, lane by lane.
@@ -56,6 +62,7 @@ impl From<&Survey> for Routing {
     fn from(survey: &Survey) -> Routing {
         let count = |standing| survey.relays.iter().filter(|relay| relay.standing == standing).count();
         Routing {
+            layer: survey.layer,
             rtt_ms: survey.rtt_ms,
             copies: survey.copies,
             lanes: survey.lanes.clone(),

@@ -55,7 +55,10 @@ impl Router {
                 self.seal_block(outbox);
             }
             if !is_resend {
-                (self.sent_at, is_cutting) = (now, self.code.needed > 1);
+                // Batches come about one gap apart. One that is late must not make the next wait.
+                let gap = self.budget.shard_gap();
+                self.sent_at = (self.sent_at + gap).clamp(now - gap.min(RTT_FLOOR), now);
+                is_cutting = true;
             }
         }
         match &self.open_block {
@@ -107,13 +110,14 @@ impl Router {
         let block = self.open_block.as_mut()?;
         self.lanes.mend(&self.map, &mut self.planner, block.code.shards.into())?;
         let shard = Shard { code: block.code, index: block.pieces.len() as u8 };
+        let count = (due / block.shard_bytes).round().max((due / PACKET_MAX).ceil());
+        let bytes = (due / count).ceil() as usize;
         if shard.code.needed == 1 {
-            let pieces = outbox.take_unsent(due.min(block.shard_bytes) as usize, 0);
+            let pieces = outbox.take_unsent(bytes, 0);
             self.deal(pieces, shard, shard.code.shards);
             self.seal_block(outbox);
         } else {
-            let count = (due / block.shard_bytes).round().max((due / PACKET_MAX).ceil());
-            let piece = outbox.next_unsent((due / count).ceil() as usize)?;
+            let piece = outbox.next_unsent(bytes)?;
             outbox.handle_sent(piece.clone());
             block.pieces.push(piece.clone());
             self.deal(vec![piece], shard, 1);

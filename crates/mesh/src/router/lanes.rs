@@ -31,7 +31,7 @@ impl Lanes {
         self.lanes.retain(|lane| lane.route.path.iter().all(|&edge| map.reputation.is_up(edge) && map.has_spare(edge)));
         let oldest = self.lanes.iter().position_min_by_key(|lane| lane.compared_at.to_bits());
         for index in (0..self.lanes.len()).rev() {
-            let (others, margin) = (self.others(index), crate::k!(MOVE, MOVE_PRICE) * map.rtt);
+            let (others, margin) = (if index == 0 && crate::k!(FIRST, 1.0) > 0.0 { Vec::new() } else { self.others(index) }, crate::k!(MOVE, MOVE_PRICE) * map.rtt);
             let lane = &mut self.lanes[index];
             let price = path_price(map, &others, &lane.route.path);
             if Some(index) == oldest && lane.compared_at < since || price > lane.price + margin {
