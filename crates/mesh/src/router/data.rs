@@ -86,7 +86,7 @@ impl Router {
             bytes: if is_resend { lost.min(length(&first) as f64) } else { waiting },
             inflow: if is_resend { 0.0 } else { self.budget.offer * self.budget.interval() },
             shard_bytes_max: self.budget.packet_bytes(),
-            room: self.budget.room(if is_oldest { 0.0 } else { waiting }, urgency).min(urgency * crate::k!(HEAD, 1.0) * self.line.headroom.room(self.map.now, self.budget.offer)),
+            room: self.budget.room(if is_oldest { 0.0 } else { waiting }, urgency).min((urgency - 1.0) * crate::k!(URG, 0.55) + self.line.headroom.room(self.map.now, self.budget.offer)),
             miss_price: urgency * crate::k!(MISS_PRICE, MISS_PRICE),
             shard_price: self.budget.interval() / self.map.rtt,
         };

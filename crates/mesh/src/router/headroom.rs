@@ -33,11 +33,15 @@ impl Headroom {
 
     /// How many bytes may be sent for each that is offered. Waits for a core look like a queue, so some room is always left.
     pub fn room(&self, now: f64, offer: f64) -> f64 {
-        ((self.rate(now, offer) - self.debt_bytes / (4.0 * LINE_QUEUE)) / offer.max(1.0)).max(REDUNDANCY_MIN)
+        ((self.rate(now, offer) - self.debt_bytes / (4.0 * LINE_QUEUE)) / offer.max(1.0)).max(crate::k!(REDUNDANCY_MIN, REDUNDANCY_MIN))
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.debt_bytes > self.rate * LINE_QUEUE
     }
 
     fn rate(&self, now: f64, offer: f64) -> f64 {
-        let untried = if now - self.queued_at > SHORT_MEMORY { REDUNDANCY_MIN.powi(2) } else { REDUNDANCY_MIN };
+        let untried = if now - self.queued_at > SHORT_MEMORY { crate::k!(REDUNDANCY_MIN, REDUNDANCY_MIN).powi(2) } else { crate::k!(REDUNDANCY_MIN, REDUNDANCY_MIN) };
         self.rate.max(untried * offer).max(REDUNDANCY_MAX * RATE_MIN)
     }
 }
