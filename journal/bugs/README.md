@@ -44,8 +44,6 @@ No test plays a dropper in the full `corvane` siege. Paths that [carry nothing](
 
 - A real link of 8 Mbit/s and 100 ms that lost 1% got 27% from 40 to 80 s, which may have been its warm-up.
 
-**Seen, and without a test:** on a crowded machine the stream can stay behind for 15 to over 40 s after an outage, and a refill can trickle for minutes. 5d7c667 does the latter too.
-
 **Seen with twins:** after a takeover, a restart of the receiver can leave the mesh at a trickle for a minute, so that two `twins` drills run out of time. It trickled at 5d7c667 too.
 Of two running copies of one receiver, anchor included, a restarted sender can dismiss the current one and then stop beside the other. That has no test.
 
@@ -193,6 +191,7 @@ A bug is fixed unless it is [listed above](#open).
 - [G3: the fast router stayed slow, and choked narrow links](g3-slow-router.md)
 - [G4: a link that narrowed while the stream was spread stopped it for up to a minute](g4-clogged-feed.md)
 - [G4: two relays with many links on the honest path left spreading 1 to 5% of it (open against neighbours that race)](g4-hubs.md)
+- [G3: on crowded cores a backlog or a refill trickled for minutes](../trickle.md)
 - [G4: one lent chunk held spreading back on a slow path](g4-lent-floor.md)
 - [G4: a gang with the keys of healed relays held the only honest path at next to nothing](g4-stolen-keys.md)
 - [G4: a trickle put off the use of a new path for up to half an hour](g4-stretched-turns.md)
