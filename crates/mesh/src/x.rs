@@ -19,8 +19,9 @@ pub fn log(now: scree_base::Instant, line: impl FnOnce() -> String) {
 #[macro_export]
 macro_rules! k {
     ($name:ident, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<Option<f64>> =
-            std::sync::LazyLock::new(|| std::env::var(concat!("X_", stringify!($name))).ok().map(|it| it.parse().unwrap()));
+        static VALUE: std::sync::LazyLock<Option<f64>> = std::sync::LazyLock::new(|| {
+            std::env::var(concat!("X_", stringify!($name))).ok().map(|it| it.parse().unwrap())
+        });
         VALUE.unwrap_or($default)
     }};
 }

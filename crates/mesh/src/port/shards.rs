@@ -64,7 +64,8 @@ impl Shards {
     }
 
     fn rebuild(&mut self, name @ (places, code): &Name) -> Option<Vec<(Range<u64>, Bytes)>> {
-        let data = (0..code.needed).zip(places.iter().rev()).filter_map(|(index, place)| Some((index, self.data.get(place)?)));
+        let data =
+            (0..code.needed).zip(places.iter().rev()).filter_map(|(index, place)| Some((index, self.data.get(place)?)));
         if data.clone().count() + self.parity[name].len() < places.len() {
             return None;
         }

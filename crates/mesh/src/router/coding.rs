@@ -88,8 +88,14 @@ pub fn chance_of_fewer(needed: usize, misses: impl Iterator<Item = f64>) -> f64 
 mod tests {
     use super::*;
 
-    const FULL: Demand =
-        Demand { bytes: 160e3, inflow: 0.0, shard_bytes_max: 128e3, room: 4.0, miss_price: MISS_PRICE, shard_price: 0.025 };
+    const FULL: Demand = Demand {
+        bytes: 160e3,
+        inflow: 0.0,
+        shard_bytes_max: 128e3,
+        room: 4.0,
+        miss_price: MISS_PRICE,
+        shard_price: 0.025,
+    };
 
     fn code(demand: Demand, miss: f64) -> (u8, u8) {
         let Code { needed, shards } = demand.code(&[Prospect { miss, time: 1.0, crowd: 1 }], SHARDS_MAX - 1);

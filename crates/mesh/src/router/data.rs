@@ -86,7 +86,10 @@ impl Router {
             bytes: if is_resend { lost.min(length(&first) as f64) } else { waiting },
             inflow: if is_resend { 0.0 } else { self.budget.offer * self.budget.interval() },
             shard_bytes_max: self.budget.packet_bytes(),
-            room: self.budget.room(if is_oldest { 0.0 } else { waiting }, urgency).min((urgency - 1.0) * crate::k!(URG, 0.55) + self.line.headroom.room(self.map.now, self.budget.offer)),
+            room: self
+                .budget
+                .room(if is_oldest { 0.0 } else { waiting }, urgency)
+                .min((urgency - 1.0) * crate::k!(URG, 0.55) + self.line.headroom.room(self.map.now, self.budget.offer)),
             miss_price: urgency * crate::k!(MISS_PRICE, MISS_PRICE),
             shard_price: self.budget.interval() / self.map.rtt,
         };
@@ -98,7 +101,10 @@ impl Router {
             (lost, 0.0)
         } else {
             self.budget.handle_block(code, paths.iter().map(Vec::len).sum());
-            (waiting.max(self.budget.offer * self.budget.spacing()), self.budget.spacing() - crate::k!(DUE, 0.5) * self.budget.shard_gap())
+            (
+                waiting.max(self.budget.offer * self.budget.spacing()),
+                self.budget.spacing() - crate::k!(DUE, 0.5) * self.budget.shard_gap(),
+            )
         };
         let shard_bytes = (bytes / f64::from(code.needed)).min(self.budget.packet_bytes());
         let (first_serial, due_at) = (self.next_serial, self.map.now + time);

@@ -9,7 +9,8 @@ use super::tuning::*;
 pub struct Headroom {
     /// Of data and parity together.
     rate: f64,
-    /// When there last was a queue.
+    /// Of the last round, and when one last outlasted a round.
+    queue: f64,
     queued_at: f64,
     /// What has left beyond that rate.
     debt_bytes: f64,
@@ -18,6 +19,7 @@ pub struct Headroom {
 impl Headroom {
     /// A round has ended in which data met this queue at the endpoints, as a share of a full line's.
     pub fn handle_round(&mut self, now: f64, passed: f64, queue: f64) {
+        let queue = std::mem::replace(&mut self.queue, queue).min(queue);
         if queue > crate::k!(HQ, PARITY_QUEUE) {
             (self.rate, self.queued_at) = (self.rate.min(passed * (1.0 - crate::k!(HCUT, 0.15) * queue.min(1.0))), now);
         } else if passed > self.rate / LINE_GAIN.powi(crate::k!(HUSE, 4.0) as i32) {
@@ -33,7 +35,8 @@ impl Headroom {
 
     /// How many bytes may be sent for each that is offered. Waits for a core look like a queue, so some room is always left.
     pub fn room(&self, now: f64, offer: f64) -> f64 {
-        ((self.rate(now, offer) - self.debt_bytes / (4.0 * LINE_QUEUE)) / offer.max(1.0)).max(crate::k!(REDUNDANCY_MIN, REDUNDANCY_MIN))
+        ((self.rate(now, offer) - self.debt_bytes / (4.0 * LINE_QUEUE)) / offer.max(1.0))
+            .max(crate::k!(REDUNDANCY_MIN, REDUNDANCY_MIN))
     }
 
     pub fn is_spent(&self) -> bool {
@@ -41,7 +44,11 @@ impl Headroom {
     }
 
     fn rate(&self, now: f64, offer: f64) -> f64 {
-        let untried = if now - self.queued_at > SHORT_MEMORY { crate::k!(REDUNDANCY_MIN, REDUNDANCY_MIN).powi(2) } else { crate::k!(REDUNDANCY_MIN, REDUNDANCY_MIN) };
+        let untried = if now - self.queued_at > SHORT_MEMORY {
+            crate::k!(REDUNDANCY_MIN, REDUNDANCY_MIN).powi(2)
+        } else {
+            crate::k!(REDUNDANCY_MIN, REDUNDANCY_MIN)
+        };
         self.rate.max(untried * offer).max(REDUNDANCY_MAX * RATE_MIN)
     }
 }

@@ -30,8 +30,11 @@ impl Lanes {
         let since = map.now - crate::k!(CMP, RECENT_RTTS) * map.rtt;
         self.lanes.retain(|lane| lane.route.path.iter().all(|&edge| map.reputation.is_up(edge) && map.has_spare(edge)));
         let oldest = self.lanes.iter().position_min_by_key(|lane| lane.compared_at.to_bits());
-        for index in (0..self.lanes.len()).rev() {
-            let (others, margin) = (if index == 0 && crate::k!(FIRST, 1.0) > 0.0 { Vec::new() } else { self.others(index) }, crate::k!(MOVE, MOVE_PRICE) * map.rtt);
+        for index in 0..self.lanes.len() {
+            let (others, margin) = (
+                if index == 0 && crate::k!(FIRST, 1.0) > 0.0 { Vec::new() } else { self.others(index) },
+                crate::k!(MOVE, MOVE_PRICE) * map.rtt,
+            );
             let lane = &mut self.lanes[index];
             let price = path_price(map, &others, &lane.route.path);
             if Some(index) == oldest && lane.compared_at < since || price > lane.price + margin {
@@ -41,6 +44,7 @@ impl Lanes {
             }
         }
         self.lanes.sort_by_cached_key(|lane| path_price(map, &[], &lane.route.path).to_bits());
+        self.lanes.dedup_by(|one, other| one.route.path == other.route.path);
     }
 
     /// The lane with this index is planned if it is the first that is missing.
@@ -63,7 +67,9 @@ impl Lanes {
     pub fn choose(&self, count: usize, used: &[Edge], is_early: bool) -> usize {
         let shared = |index: usize| used.iter().filter(|edge| self.lanes[index].route.path.contains(edge)).count();
         let rank = |index| if is_early { count - index } else { index };
-        (0..count.min(self.lanes.len())).min_by_key(|&index| (shared(index) / self.lanes[index].route.path.len(), rank(index))).unwrap_or(0)
+        (0..count.min(self.lanes.len()))
+            .min_by_key(|&index| (shared(index) / self.lanes[index].route.path.len(), rank(index)))
+            .unwrap_or(0)
     }
 
     pub fn truncate(&mut self, count: usize) {
@@ -92,7 +98,12 @@ impl Lanes {
 impl Lane {
     fn plan(map: &Map, planner: &mut Planner, others: &[Edge]) -> Option<Lane> {
         let path = planner.path(map, others, false)?;
-        Some(Lane { compared_at: map.now, price: path_price(map, others, &path), route: Route::fixed(path), laid: (0.0, 0.0) })
+        Some(Lane {
+            compared_at: map.now,
+            price: path_price(map, others, &path),
+            route: Route::fixed(path),
+            laid: (0.0, 0.0),
+        })
     }
 }
 

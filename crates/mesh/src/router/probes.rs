@@ -68,7 +68,8 @@ impl Probes {
         for (relay, vertex) in lanes.iter().flatten().filter_map(|relay| Some((relay, graph.vertex(*relay)?))) {
             let is_door = graph.exits[vertex].iter().any(|&edge| graph.head[edge] <= GOAL);
             let first = if is_door { crate::k!(DOV, 0.13) } else { MOVE_PRICE };
-            overlaps[vertex] = map.rtt * if shared.contains(relay) || overlaps[vertex] > 0.0 { OVERLAP_PRICE } else { first };
+            overlaps[vertex] =
+                map.rtt * if shared.contains(relay) || overlaps[vertex] > 0.0 { OVERLAP_PRICE } else { first };
         }
         let quote = |edge: Edge| {
             let best_price = map.price_if_up(edge) + overlaps[graph.head[edge]];
@@ -77,7 +78,13 @@ impl Probes {
             let has_served = map.reputation.has_served_since(edge, map.now - SHORT_MEMORY);
             let is_door = graph.tail(edge) == ORIGIN || graph.head[edge] == GOAL;
             let is_missed = !shared.is_empty() && (has_served || is_door) && !map.reputation.is_up(edge);
-            let weight = if is_missed { MISSED_WEIGHT } else if is_door { crate::k!(DW, 8.0) } else { 1.0 };
+            let weight = if is_missed {
+                MISSED_WEIGHT
+            } else if is_door {
+                crate::k!(DW, 8.0)
+            } else {
+                1.0
+            };
             let worth = weight * age.clamp(0.0, SHORT_MEMORY) / (1.0 + map.delays.flying_bytes(edge));
             Quote { best_price, price: best_price + outage + map.crowding(edge), worth }
         };
@@ -92,7 +99,8 @@ impl Probes {
         let [from, to] = &self.trees;
         let worth = |edge: Edge| {
             let through = from.distance[graph.tail(edge)] + quotes[edge].best_price + to.distance[graph.head[edge]];
-            quotes[edge].worth / ((through - to.distance[ORIGIN]).max(0.0) / map.rtt + crate::k!(PROBE_REACH, PROBE_REACH)).powi(3)
+            quotes[edge].worth
+                / ((through - to.distance[ORIGIN]).max(0.0) / map.rtt + crate::k!(PROBE_REACH, PROBE_REACH)).powi(3)
         };
         let forward = (0..graph.head.len()).filter(|&edge| graph.head[edge] != ORIGIN && graph.tail(edge) != GOAL);
         let ranked = forward.map(|edge| (worth(edge).to_bits(), edge)).filter(|&(worth, _)| worth > 0);
