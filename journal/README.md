@@ -126,6 +126,8 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [TCP or QUIC under packet loss](tcp-or-quic.md). Four contenders under real loss.
 - [Lossy links with no setting](lossy-links.md). A link moves to QUIC with parity by itself. Overtaken by the next.
 - [QUIC first, and TCP where it is better](quic-first.md). The best of each, a window for narrow and lossy lines, and what links cost.
+- [Cheap outages, and acknowledgements that wait](cheap-outages.md). Sessions that outlive connections, and a third fewer turns.
+- [Parity without tables](parity.md). A bound on its memory, and why new links have it.
 - [Addresses and small MTUs](addresses.md). Which address a packet leaves from, and how TCP gets past a black hole.
 - [What a loss weighs](weight-of-a-loss.md). That move fired where TCP was coping.
 
@@ -174,6 +176,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Thirty minutes under attack](soak.md). What grows with the age of a stream.
 - [Checking the promises](checking-the-promises.md). What each independent check found, and trickles on crowded cores.
 - [Earlier checks](earlier-checks.md). Runs of the first router, on one machine and on seven.
+- [What a control room needs](control-room.md). Positions on request, heartbeats that cannot be replayed, leases that store nothing, and moving the sender.
 - [When a session opens](admission.md). Three rules in place of standbys, and what the model found in them.
 - [Backlogs on narrow paths](backlogs-on-narrow-paths.md). A status in every packet, and a trickle that kept its turn.
 - [Tests that were changed](changed-tests.md). Each change to a fault test, and whether it is as strict. [Those since 5d7c667](changed-tests/review.md) had a review of their own, as had [those since c790ce3](changed-tests/second-review.md).

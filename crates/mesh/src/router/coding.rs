@@ -66,7 +66,7 @@ impl Demand {
         let redundancy = shards * (shard_bytes + header) / (needed as f64 * shard_bytes + header);
         self.miss_price * miss / (self.shard_price * shards.max(1.5))
             + slowest / 2.0
-            + crate::k!(COPY_PRICE, COPY_PRICE) * redundancy * redundancy / 4.0
+            + crate::k!(COPY_PRICE, 0.4) * redundancy
             + self.shard_price * shards
     }
 }

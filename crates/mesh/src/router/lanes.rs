@@ -12,6 +12,8 @@ use super::tuning::*;
 pub struct Lanes {
     /// The cheapest first, as of the last review.
     lanes: Vec<Lane>,
+    /// A path that would be better than one of them, if it is up. It is to be probed.
+    pub candidate: Option<Vec<Edge>>,
 }
 
 #[derive(Debug)]
@@ -27,7 +29,7 @@ struct Lane {
 impl Lanes {
     /// Drops those that have failed or are filling up, and replaces those that have become too dear.
     pub fn review(&mut self, map: &Map, planner: &mut Planner) {
-        let since = map.now - crate::k!(CMP, RECENT_RTTS) * map.rtt;
+        let since = map.now - crate::k!(CMP, 2.0) * map.rtt;
         self.lanes.retain(|lane| lane.route.path.iter().all(|&edge| map.reputation.is_up(edge) && map.has_spare(edge)));
         let oldest = self.lanes.iter().position_min_by_key(|lane| lane.compared_at.to_bits());
         for index in 0..self.lanes.len() {
@@ -37,10 +39,14 @@ impl Lanes {
             );
             let lane = &mut self.lanes[index];
             let price = path_price(map, &others, &lane.route.path);
-            if Some(index) == oldest && lane.compared_at < since || price > lane.price + margin {
+            let is_due = Some(index) == oldest && lane.compared_at < since;
+            if is_due || price > lane.price + margin {
                 (lane.compared_at, lane.price) = (map.now, price);
-                let rival = Lane::plan(map, planner, &others).filter(|rival| rival.price + margin < price);
-                rival.into_iter().for_each(|rival| self.lanes[index] = rival);
+                if let Some(rival) = Lane::plan(map, planner, &others).filter(|rival| rival.price + margin < price) {
+                    *lane = rival;
+                } else if is_due && crate::k!(BOLD, 1.0) > 0.0 {
+                    self.candidate = planner.path(map, &others, true).filter(|path| *path != lane.route.path);
+                }
             }
         }
         self.lanes.sort_by_cached_key(|lane| path_price(map, &[], &lane.route.path).to_bits());

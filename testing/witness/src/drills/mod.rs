@@ -4,6 +4,8 @@ mod access;
 mod burdens;
 mod crashes;
 mod damage;
+mod evacuation;
+mod gateways;
 mod groups;
 mod losses;
 mod members;
@@ -34,12 +36,14 @@ pub use refill::refill;
 type Drill = fn(&mut Scene) -> Result<()>;
 
 /// The longest come first, so that the others run beside them.
-const DRILLS: [(&str, Drill); 39] = [
+const DRILLS: [(&str, Drill); 42] = [
     ("shown-not-saved", unsaved::shown_not_saved),
     ("million-names", burdens::million_names),
     ("forgotten-names", names::forgotten_names),
     ("bad-sectors", losses::bad_sectors),
     ("failovers", groups::failovers),
+    ("gateways-in-groups", gateways::in_groups),
+    ("gateways", gateways::at_lone_ends),
     ("siege", siege::siege),
     ("rotation-in-siege", siege::rotation),
     ("lossy-siege", siege::lossy),
@@ -59,6 +63,7 @@ const DRILLS: [(&str, Drill); 39] = [
     ("twins-reinstated", twins::reinstated),
     ("stolen-keys", members::stolen_keys),
     ("site-lost", members::site_lost),
+    ("evacuation", evacuation::there_and_back),
     ("removal", members::removal),
     ("stalled-clients", burdens::stalled_clients),
     ("full-disks", damage::full_disks),
@@ -78,6 +83,8 @@ const DRILLS: [(&str, Drill); 39] = [
 
 /// Small log files, so that a few seconds of load seal and prune many.
 const SEGMENT_BYTES: i64 = 2 << 20;
+/// In the log, on average over any thousands.
+const MESSAGE_BYTES_MAX: i64 = 1500;
 const MESSAGES_PER_S: f64 = 10_000.0;
 const PRODUCERS: u32 = 4;
 
@@ -144,6 +151,12 @@ impl Scene<'_> {
     fn load(&mut self, mesh: &mut Mesh) -> Result<Arc<Clients>> {
         mesh.start_all()?;
         let clients = self.keep(Clients::start(&mesh.api(RECEIVER), 1)?, self.verifier());
+        let settings = &mesh.config(SENDER)?["endpoint"]["stream"];
+        let by_size =
+            settings.get("keep_bytes").and_then(toml::Value::as_integer).map(|bytes| bytes / MESSAGE_BYTES_MAX);
+        if let Some(messages) = settings.get("keep_seconds").map(|_| 0).or(by_size) {
+            clients.note(Event::SenderKeeps { messages: messages.try_into()? });
+        }
         start_load(&clients, mesh);
         clients.await_progress(5000)?;
         Ok(clients)
