@@ -64,7 +64,7 @@ impl Demand {
         let (shard_bytes, header) =
             ((self.block_bytes(code) / needed as f64).min(self.shard_bytes_max), HEADER_BYTES + DETOUR_BYTES);
         let redundancy = shards * (shard_bytes + header) / (needed as f64 * shard_bytes + header);
-        self.miss_price * miss / (self.shard_price * shards.max(1.5))
+        self.miss_price * miss / (1.0 - miss).max(CHANCE_MIN) / (self.shard_price * shards.max(1.5))
             + slowest / 2.0
             + crate::k!(COPY_PRICE, 0.4) * redundancy
             + self.shard_price * shards

@@ -203,7 +203,7 @@ impl Router {
     /// The share of all shards that are missed, scaled by how risky the path looks. In a stall no path is to be trusted.
     pub(super) fn chance_of_loss(&self, path: &[Edge]) -> f64 {
         let stall = (self.silence() / self.map.rtt - STALLED_RTTS) / SEARCH_AFTER_RTTS;
-        (self.budget.miss * (self.path_risk(path) / self.risk).max(0.5)).max(stall).min(MISS_MAX)
+        (self.budget.miss * self.path_risk(path) / self.risk).max(self.budget.miss.min(crate::k!(FLOOR, LOSS_BEARABLE)) / 2.0).max(stall).min(MISS_MAX)
     }
 
     fn path_risk(&self, path: &[Edge]) -> f64 {

@@ -61,7 +61,7 @@ impl Probes {
 
     /// Prices the next edges. Data waits meanwhile, so they are few unless the targets have run out.
     ///
-    /// Old news counts for little here, or probes would only ever go where they have just been. They keep off the lanes,
+    /// Unless paths are scarce, old news counts for little here, or probes would only ever go where they have just been. They keep off the lanes,
     /// since it is beside those that the next one is needed.
     fn quote(&mut self, map: &Map, lanes: &[Vec<NodeId>], shared: &[NodeId]) {
         let (graph, mut overlaps) = (&map.graph, vec![0.0; map.graph.names.len()]);
@@ -71,9 +71,10 @@ impl Probes {
             overlaps[vertex] =
                 map.rtt * if shared.contains(relay) || overlaps[vertex] > 0.0 { OVERLAP_PRICE } else { first };
         }
+        let caution = if map.is_at_ease { PROBE_CAUTION } else { 1.0 };
         let quote = |edge: Edge| {
             let best_price = map.price_if_up(edge) + overlaps[graph.head[edge]];
-            let outage = map.risk_price(crate::k!(TW, PROBE_CAUTION) * map.reputation.outage_risk(edge));
+            let outage = map.risk_price(caution * map.reputation.outage_risk(edge));
             let age = map.now - self.tried_at[edge].max(map.reputation.heard_at(edge)) - map.rtt;
             let has_served = map.reputation.has_served_since(edge, map.now - SHORT_MEMORY);
             let is_door = graph.tail(edge) == ORIGIN || graph.head[edge] == GOAL;
