@@ -63,7 +63,16 @@ impl Router {
         }
     }
 
-    /// For a router that has sent nothing yet. A summary of a great `age` is ignored, since its rate could swamp a mesh
+    /// Goes back to what was known before it. The relays that carried the stream best have since been blamed most.
+    pub(super) fn forget_stall(&mut self, now: Instant) {
+        if let Some(summary) = self.before_stall.take() {
+            let relays = GOAL + 1..self.map.graph.names.len();
+            relays.for_each(|vertex| self.map.reputation.set_beliefs(vertex, Relay::default().beliefs()));
+            self.import(now, &summary, Duration::ZERO);
+        }
+    }
+
+    /// For a router that has nothing under way. A summary of a great `age` is ignored, since its rate could swamp a mesh
     /// that has changed.
     pub fn import(&mut self, now: Instant, summary: &Summary, age: Duration) {
         let Some(pace) = summary.pace.filter(|_| ms(age.into()) <= SHORT_MEMORY) else { return };

@@ -136,9 +136,8 @@ fn live_messages_do_not_slow_a_refill_on_a_long_path() {
     assert!(refilled_mb > 32.0, "only {refilled_mb} MB came in eight round trips");
 }
 
-/// Known issue. Without live messages all 60 MB come in that time.
+/// Without live messages all 60 MB come in that time.
 #[test]
-#[should_panic(expected = "the refill crawls")]
 fn live_messages_do_not_slow_a_refill_on_a_path_that_has_become_long() {
     let case = Case::new(400.0, 170.0).chain(2, 0.2).shape(LOSS_AT_S, Links::All, 3200.0 / 6.0);
     let mut case = case.restart(LOSS_AT_S, NodeId::RECEIVER, Disk::Empty);
