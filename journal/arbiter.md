@@ -1,7 +1,7 @@
 # One interface for the layers
 
 **In short.** The turns were one file of 520 lines, in which every rule could reach every field. Now an arbiter carries out what one policy for each layer decides, and the port drives the layers through one trait.
-The rules are the same but for one, and the 27 tests of the old file pass unchanged. The router keeps its own trials.
+The rules are the same but for one, and the 30 tests of the old file pass unchanged. The router keeps its own trials.
 
 ## Fewer rules, or the same rules apart?
 

@@ -46,6 +46,13 @@ At first that window bound always. In the simulator it then held back parity amo
 A link's own window had the same fault on a long, wide path: one packet without a queue could raise it from 7 to 20 MB. Beyond a relay's buffer it now grows by a quarter in a round trip, and allows 1 MiB of queue.
 The search also rests while the full stream gets through, since its dials took most of the cores on `ceiling`.
 
+## Bytes that counted twice
+
+Hoarders deliver after the deadline. Such data counted as lost, which raises the rate up to fourfold, and also as delivered. So 4 MB were sent at a link of 1 MB/s. Now only timely deliveries are scaled up.
+And the search slowed down once a quarter of the offered rate was acknowledged, even if that was all copies. It now goes by new bytes.
+
+`so_it_does_among_hoarders` saved 0.5 Mbit/s, 2.4 with the first change, and passes its 4 with both. The eleven other seeds had 5.1 to 27 with the first. The refill on a path that has become long has passed since the changes above.
+
 ## An end that was away
 
 After 10 s of silence the sender turns to the ladder, and after 26 to spreading. In a siege those need many seconds to find the receiver again, and spreading then keeps its turn for 10 more.
@@ -58,4 +65,5 @@ After 10 s of silence the sender turns to the ladder, and after 26 to spreading.
 | Let the far end speak whenever it first hears a beacon | It would under every attack too, and cost the ladder its first turn |
 | **Let it speak only when its own clock shows a pause, or after its start** | Built. Relays cannot forge that |
 
+Among scapegoats the router then still needed seconds, since the relays that had carried the stream had taken the blame for the pause. It now keeps the summary that a group's next leader would get as a stall begins, and goes back to that.
 Going on at the usual rate, and not from one packet, did not help at first with real processes: seven floods in three seconds took all 16 cores, and so kept up the stall that called for them. The pause had been saved up as their budget.

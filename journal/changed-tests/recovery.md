@@ -1,0 +1,6 @@
+# Tests changed with the work on recovery
+
+| test | change |
+|---|---|
+| `so_it_does_among_hoarders`, `live_messages_do_not_slow_a_refill_on_a_path_that_has_become_long` | no longer expected to fail. Seeds and limits are as they were |
+| all of `mode/turns/tests.rs` | moved to `mode/arbiter/tests.rs`. Only the type's name has changed |
