@@ -3,6 +3,7 @@
 //! One task surveys the mesh once a second, and every viewer is served from that. So the mesh loop does the same work
 //! for no viewer as for a hundred.
 
+mod clients;
 mod findings;
 mod gauge;
 mod group;
@@ -11,13 +12,13 @@ mod metrics;
 mod probe;
 mod spares;
 mod summary;
-mod workers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use crate::access::Handles;
 use anyhow::Result;
 use scree_api::v1::{DESCRIPTORS, receiver_server, sender_server};
 use scree_base::NodeId;
@@ -27,7 +28,6 @@ use scree_node::Config;
 use scree_node::expiry::unix_s;
 use scree_stream::{Report, State};
 use serde::Serialize;
-use tokio::runtime;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{MissedTickBehavior, timeout};
 use tonic::service::Routes;
@@ -42,10 +42,10 @@ use self::probe::Probe;
 use self::spares::DisjointPaths;
 use self::summary::Routing;
 pub use self::summary::{Second, Summary};
-use self::workers::Workers;
 use super::data::anchor_path;
 use super::driver::{Driver, Role};
 use super::exclusions::Exclusions;
+use super::lag::Arrivals;
 use super::leadership::Lead;
 use super::papers::Papers;
 use super::peers::Profile;
@@ -66,6 +66,7 @@ pub struct Watch<R> {
     probe: Probe,
     has_fast_router: bool,
     readers: BTreeSet<String>,
+    reader_lag_s_max: u64,
     samples: Mutex<Samples>,
 }
 
@@ -80,6 +81,7 @@ struct Samples {
     routing: Option<Routing>,
     paths: Option<DisjointPaths>,
     history: VecDeque<Second>,
+    arrivals: Arrivals,
     /// The latest of each member of the group.
     profiles: BTreeMap<NodeId, Profile>,
     /// Since the start.
@@ -112,12 +114,14 @@ impl<R: Role> Watch<R> {
             routing: None,
             paths: None,
             history: VecDeque::new(),
+            arrivals: Arrivals::default(),
             profiles: BTreeMap::new(),
             waits: Waits::default(),
         });
         let noted = papers.clone();
         Ok(Arc::new(Watch {
             readers: endpoint.stream.readers.iter().cloned().collect(),
+            reader_lag_s_max: endpoint.stream.reader_lag_seconds,
             node: papers.charter().node,
             papers,
             lead: driver.inspect(|role, _| role.leadership().subscribe()),
@@ -142,13 +146,13 @@ impl<R: Role> Watch<R> {
         Ok(api.add_service(health).add_service(reflection().build_v1()?).add_service(reflection().build_v1alpha()?))
     }
 
-    pub async fn run(self: Arc<Self>, port: Handle<Port>, clients: runtime::Handle) {
+    pub async fn run(self: Arc<Self>, port: Handle<Port>, clients: Handles) {
         if self.node.end() == NodeId::SENDER {
             tokio::spawn(self.clone().count_paths(port.clone()));
         }
         let mut ticks = tokio::time::interval(SAMPLE_GAP);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut findings, mut workers) = (Vec::new(), Workers::new(clients.metrics()));
+        let mut findings = Vec::new();
         let mut announce = || {
             let Status { summary, .. } = self.status();
             let before = std::mem::replace(&mut findings, summary.findings);
@@ -156,7 +160,7 @@ impl<R: Role> Watch<R> {
         };
         loop {
             ticks.tick().await;
-            let mut round = pin!(self.go_round(&port, &clients, &mut workers));
+            let mut round = pin!(self.go_round(&port, &clients));
             while timeout(SAMPLE_GAP, &mut round).await.is_err() {
                 announce();
             }
@@ -170,6 +174,7 @@ impl<R: Role> Watch<R> {
         let group = self.driver.inspect(|role, _| role.leadership().seated.member().map(|member| member.report()));
         let group = group.map(|report| Group::new(self.node, report, &self.samples().profiles));
         let [commit_s, chore_s, read_s] = self.driver.job_ages().map(|age| age.as_secs_f64());
+        let (readers, intake_closed) = (self.reader_lags(&report), self.papers.intake.is_closed());
         let probe = self.probe.read();
         let [sample_s, probe_s] = [self.samples().taken_at, probe.taken_at].map(|at| at.elapsed().as_secs_f64());
         let (first_expiry, samples) = (self.papers.first_expiry(), self.samples());
@@ -187,6 +192,8 @@ impl<R: Role> Watch<R> {
             has_anchor_moved: probe.has_anchor_moved,
             awaited: samples.awaited,
             has_fast_router: self.has_fast_router,
+            closed_intake: intake_closed.then(clients::closed_intake),
+            lagging_readers: clients::lagging(&readers, self.reader_lag_s_max),
         }
         .findings();
         let summary = Summary {
@@ -196,6 +203,8 @@ impl<R: Role> Watch<R> {
             group,
             last_second: samples.history.back().copied().unwrap_or_default(),
             window,
+            intake_closed,
+            readers,
             routing: samples.routing.clone(),
             disjoint_paths,
             disk_free_bytes: probe.free_bytes,
@@ -244,13 +253,12 @@ impl<R: Role> Watch<R> {
     }
 
     /// Takes a sample once each thread has answered, so that the sample's age tells of any that hangs.
-    async fn go_round(&self, port: &Handle<Port>, clients: &runtime::Handle, workers: &mut Workers) {
+    async fn go_round(&self, port: &Handle<Port>, Handles(clients): &Handles) {
         self.samples().awaited = "stream";
         self.driver.echo().await;
         self.samples().awaited = "clients";
-        clients.spawn(async {}).await.ok();
-        while workers.is_any_hung(Instant::now()) {
-            tokio::time::sleep(SAMPLE_GAP).await;
+        for thread in clients.iter() {
+            thread.spawn(async {}).await.ok();
         }
         self.samples().awaited = "mesh";
         let (reply, survey) = oneshot::channel();

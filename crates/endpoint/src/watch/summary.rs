@@ -10,6 +10,7 @@ use super::findings::{Finding, Health};
 use super::gauge::Window;
 use super::group::Group;
 use super::spares::DisjointPaths;
+use crate::lag::ReaderLag;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Summary {
@@ -22,6 +23,9 @@ pub struct Summary {
     pub last_second: Second,
     /// The sender's.
     pub window: Option<Window>,
+    /// By `scree drain`.
+    pub intake_closed: bool,
+    pub readers: Vec<ReaderLag>,
     /// As of the last second. Absent at a follower, and while the mesh loop does not run.
     pub routing: Option<Routing>,
     /// The leading sender's, while the fast router sends.
