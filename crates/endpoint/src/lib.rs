@@ -131,11 +131,11 @@ fn serve<R: Role>(
     on_ready: impl FnOnce(),
 ) -> Result<()> {
     let (endpoint, Identity { charter, key, .. }) = (config.endpoint()?, identity.clone());
-    let papers = Papers::new(endpoint, charter.clone(), disk.clone(), anchor.clone())?;
+    let papers = Papers::new(config, charter.clone(), disk.clone(), anchor.clone())?;
     let port = Port::new(charter.clone(), key.clone(), endpoint.mesh.clone(), rand::random());
     let mesh = EventLoop::new(port.with_guarantee_bytes(config.guarantee_bytes), Apart(network), identity.clone());
     let peers = joining.as_ref().map(|joining| joining.peers.clone());
-    let exclusions = Exclusions::start(disk.clone(), mesh.handle(), peers.clone())?;
+    let exclusions = Exclusions::start(disk.clone(), mesh.handle(), peers.clone(), papers.labels.subscribe())?;
     let roster = config.group(&charter)?;
     let anchor = if roster.is_some() { data::lock_former_anchor(config, &disk)? } else { anchor };
     let open = || {
@@ -160,7 +160,7 @@ fn serve<R: Role>(
     let reloader = reload::start(config, identity, courier, move |config, identity| {
         reloaded.reload(config, identity, &stream, &port)
     })?;
-    let watch = Watch::new(papers.clone(), driver.clone(), exclusions.clone(), config)?;
+    let watch = Watch::new(papers.clone(), driver.clone(), exclusions.clone(), reloader.clone(), config)?;
     let (node, config, access) = (config.node, config.endpoint()?, papers.access.clone());
     let api = watch.add_grpc_services(api)?;
     let admin = Admin::new(watch.clone(), driver.clone(), exclusions.clone(), papers);
