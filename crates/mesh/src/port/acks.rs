@@ -57,9 +57,7 @@ impl Acks {
     pub fn handle_status_change(&mut self) {
         self.hold_until = None;
         let usable = self.recent.iter_mut().filter(|(_, acks)| *acks < ACKS_PER_PACKET_MAX);
-        let ways = if self.owed.is_empty() { 2 } else { crate::k!(WAYS, 2.0) as usize };
-        let key = |way: &WayBack| way.rtt.filter(|_| crate::k!(WAYS, 2.0) > 0.0).unwrap_or(Duration::MAX);
-        for (way, acks) in usable.sorted_by_key(|(way, _)| key(way)).take(ways) {
+        for (way, acks) in usable.sorted_by_key(|(way, _)| way.rtt.unwrap_or(Duration::MAX)).take(STATUS_WAYS) {
             if self.owed.iter().all(|owed| owed.packet != way.packet) {
                 self.owed.push_front(*way);
                 *acks += 1;

@@ -36,10 +36,6 @@ impl Demand {
         let all: Vec<_> = paths.iter().chain(paths.last().into_iter().cycle().take(more)).copied().collect();
         let codes =
             (1..=all.len() as u8).flat_map(|shards| (1..shards.max(2)).map(move |needed| Code { needed, shards }));
-        let forced = Code { needed: crate::k!(K, 0.0) as u8, shards: crate::k!(N, 0.0) as u8 };
-        if forced.needed > 0 && all.len() >= forced.shards.into() && self.fits(forced) {
-            return forced;
-        }
         let fitting = codes.filter(|&code| code == Code::PLAIN || self.fits(code));
         let priced = fitting.map(|code| (self.price(code, &all[..code.shards.into()]), code));
         priced.min_by(|a, b| a.0.total_cmp(&b.0)).map_or(Code::PLAIN, |(_, code)| code)
@@ -66,7 +62,7 @@ impl Demand {
         let redundancy = shards * (shard_bytes + header) / (needed as f64 * shard_bytes + header);
         self.miss_price * miss / (1.0 - miss).max(CHANCE_MIN) / (self.shard_price * shards.max(1.5))
             + slowest / 2.0
-            + crate::k!(COPY_PRICE, 0.4) * redundancy
+            + COPY_PRICE * redundancy
             + self.shard_price * shards
     }
 }

@@ -89,8 +89,8 @@ impl Router {
             room: self
                 .budget
                 .room(if is_oldest { 0.0 } else { waiting }, urgency)
-                .min((urgency - 1.0) * crate::k!(URG, 0.55) + self.line.headroom.room(self.map.now, self.budget.offer)),
-            miss_price: urgency * crate::k!(MISS_PRICE, MISS_PRICE),
+                .min(f64::from(is_resend) * RESEND_ROOM + self.line.headroom.room(self.map.now, self.budget.offer)),
+            miss_price: urgency * MISS_PRICE,
             shard_price: self.budget.interval() / self.map.rtt,
         };
         let (code, paths) = self.spread(path, &demand);
@@ -103,7 +103,7 @@ impl Router {
             self.budget.handle_block(code, paths.iter().map(Vec::len).sum());
             (
                 waiting.max(self.budget.offer * self.budget.spacing()),
-                self.budget.spacing() - crate::k!(DUE, 0.5) * self.budget.shard_gap(),
+                self.budget.spacing() - 0.5 * self.budget.shard_gap(),
             )
         };
         let shard_bytes = (bytes / f64::from(code.needed)).min(self.budget.packet_bytes());
@@ -116,7 +116,7 @@ impl Router {
         let block = self.open_block.as_mut()?;
         self.lanes.mend(&self.map, &mut self.planner, block.code.shards.into())?;
         let shard = Shard { code: block.code, index: block.pieces.len() as u8 };
-        let count = (due / block.shard_bytes).round().max((due / PACKET_MAX).ceil());
+        let count = (due / block.shard_bytes).round().max((due / PACKET_MAX).ceil()).max(1.0);
         let bytes = (due / count).ceil() as usize;
         if shard.code.needed == 1 {
             let pieces = outbox.take_unsent(bytes, 0);
@@ -153,7 +153,7 @@ impl Router {
         let (detour_bytes, mut routes) = (DETOUR_BYTES + DETOUR_SHARE * first.bytes(&pieces) as f64, Vec::new());
         for (index, serial) in (first.index..first.index + count).zip(self.next_serial..) {
             let is_data = index < first.code.needed;
-            let is_early = is_data && first.code.needed > 1 && crate::k!(ORDER, 1.0) > 0.0;
+            let is_early = is_data && first.code.needed > 1;
             let lane = self.lanes.choose(block.code.shards.into(), &block.used, is_early);
             let route = self.lanes.route(&self.map, &self.planner, lane, detour_bytes);
             block.used.extend(&route.path);
@@ -196,7 +196,7 @@ impl Router {
         let relays = path.iter().map(|&edge| head[edge]).filter(|&vertex| vertex != GOAL);
         let others = relays.map(|relay| used.iter().filter(|&&edge| head[edge] == relay).count()).max();
         let time = self.map.delays.path_time(path) / self.map.rtt;
-        let miss = self.chance_of_loss(path) * if used.is_empty() { 1.0 } else { crate::k!(CORR, 1.2) };
+        let miss = self.chance_of_loss(path) * if used.is_empty() { 1.0 } else { MISS_CORRELATION };
         Prospect { miss, time, crowd: 1 + others.unwrap_or(0) }
     }
 
@@ -204,7 +204,7 @@ impl Router {
     pub(super) fn chance_of_loss(&self, path: &[Edge]) -> f64 {
         let stall = (self.silence() / self.map.rtt - STALLED_RTTS) / SEARCH_AFTER_RTTS;
         (self.budget.miss * self.path_risk(path) / self.risk)
-            .max(self.budget.miss.min(crate::k!(FLOOR, LOSS_BEARABLE)) / 2.0)
+            .max(self.budget.miss.min(LOSS_BEARABLE) / 2.0)
             .max(stall)
             .min(MISS_MAX)
     }

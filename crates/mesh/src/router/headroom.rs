@@ -20,10 +20,10 @@ impl Headroom {
     /// A round has ended in which data met this queue at the endpoints, as a share of a full line's.
     pub fn handle_round(&mut self, now: f64, passed: f64, queue: f64) {
         let queue = std::mem::replace(&mut self.queue, queue).min(queue);
-        if queue > crate::k!(HQ, PARITY_QUEUE) {
-            (self.rate, self.queued_at) = (self.rate.min(passed * (1.0 - crate::k!(HCUT, 0.15) * queue.min(1.0))), now);
-        } else if passed > self.rate / LINE_GAIN.powi(crate::k!(HUSE, 4.0) as i32) {
-            self.rate = (self.rate * crate::k!(HG, 1.02)).max(passed);
+        if queue > PARITY_QUEUE {
+            (self.rate, self.queued_at) = (self.rate.min(passed * (1.0 - PARITY_CUT * queue.min(1.0))), now);
+        } else if passed > self.rate * (1.0 - PARITY_CUT) {
+            self.rate = (self.rate * PARITY_GAIN).max(passed);
         }
     }
 
@@ -35,8 +35,7 @@ impl Headroom {
 
     /// How many bytes may be sent for each that is offered. Waits for a core look like a queue, so some room is always left.
     pub fn room(&self, now: f64, offer: f64) -> f64 {
-        ((self.rate(now, offer) - self.debt_bytes / (4.0 * LINE_QUEUE)) / offer.max(1.0))
-            .max(crate::k!(REDUNDANCY_MIN, REDUNDANCY_MIN))
+        ((self.rate(now, offer) - self.debt_bytes / (4.0 * LINE_QUEUE)) / offer.max(1.0)).max(REDUNDANCY_MIN)
     }
 
     pub fn is_spent(&self) -> bool {
@@ -44,11 +43,7 @@ impl Headroom {
     }
 
     fn rate(&self, now: f64, offer: f64) -> f64 {
-        let untried = if now - self.queued_at > SHORT_MEMORY {
-            crate::k!(REDUNDANCY_MIN, REDUNDANCY_MIN).powi(2)
-        } else {
-            crate::k!(REDUNDANCY_MIN, REDUNDANCY_MIN)
-        };
+        let untried = if now - self.queued_at > SHORT_MEMORY { REDUNDANCY_MIN.powi(2) } else { REDUNDANCY_MIN };
         self.rate.max(untried * offer).max(REDUNDANCY_MAX * RATE_MIN)
     }
 }

@@ -29,14 +29,12 @@ struct Lane {
 impl Lanes {
     /// Drops those that have failed or are filling up, and replaces those that have become too dear.
     pub fn review(&mut self, map: &Map, planner: &mut Planner) {
-        let since = map.now - crate::k!(CMP, 2.0) * map.rtt;
+        let since = map.now - (2.0 * map.rtt).max(8.0 * SURVEY_INTERVAL);
         self.lanes.retain(|lane| lane.route.path.iter().all(|&edge| map.reputation.is_up(edge) && map.has_spare(edge)));
         let oldest = self.lanes.iter().position_min_by_key(|lane| lane.compared_at.to_bits());
         for index in 0..self.lanes.len() {
-            let (others, margin) = (
-                if index == 0 && crate::k!(FIRST, 1.0) > 0.0 { Vec::new() } else { self.others(index) },
-                crate::k!(MOVE, MOVE_PRICE) * map.rtt,
-            );
+            // Receipts come back on the first, so the others make way for it.
+            let (others, margin) = (if index == 0 { Vec::new() } else { self.others(index) }, MOVE_PRICE * map.rtt);
             let lane = &mut self.lanes[index];
             let price = path_price(map, &others, &lane.route.path);
             let is_due = Some(index) == oldest && lane.compared_at < since;
@@ -44,7 +42,7 @@ impl Lanes {
                 (lane.compared_at, lane.price) = (map.now, price);
                 if let Some(rival) = Lane::plan(map, planner, &others).filter(|rival| rival.price + margin < price) {
                     *lane = rival;
-                } else if is_due && crate::k!(BOLD, 1.0) > 0.0 {
+                } else if is_due {
                     self.candidate = planner.path(map, &others, true).filter(|path| *path != lane.route.path);
                 }
             }
@@ -69,7 +67,8 @@ impl Lanes {
         self.lanes.first().map(drop)
     }
 
-    /// Of the first so many, one that has least in common with `used`: the cheapest, or the dearest for an early shard.
+    /// Of the first so many, one that has had fewest of the shards that took the edges in `used`: the cheapest,
+    /// or the dearest for an early shard.
     pub fn choose(&self, count: usize, used: &[Edge], is_early: bool) -> usize {
         let shared = |index: usize| used.iter().filter(|edge| self.lanes[index].route.path.contains(edge)).count();
         let rank = |index| if is_early { count - index } else { index };
@@ -86,7 +85,7 @@ impl Lanes {
     pub fn route(&mut self, map: &Map, planner: &Planner, index: usize, detour_bytes: f64) -> Route {
         let Lane { route, laid: (laid_at, bytes), .. } = &self.lanes[index];
         let is_broken = route.exits.iter().any(|&(edge, _)| map.reputation.has_failed_since(edge, *laid_at));
-        let is_old = map.now > laid_at + crate::k!(LAID, UPTIME_PRIOR);
+        let is_old = map.now > laid_at + UPTIME_PRIOR;
         if is_broken || is_old || !(0.5..2.0).contains(&(bytes / detour_bytes)) {
             self.lanes[index].route = planner.route(map, &route.path, &self.others(index), detour_bytes);
             self.lanes[index].laid = (map.now, detour_bytes);

@@ -38,7 +38,8 @@ impl Probes {
     /// The cheapest path over the next target. The latest data took `lanes`, which all had to pass the `shared` relays.
     pub fn path(&mut self, map: &Map, lanes: &[Vec<NodeId>], shared: &[NodeId]) -> Option<Vec<Edge>> {
         let age = map.now - self.surveyed_at;
-        if age > 8.0 * SURVEY_INTERVAL && (age > RECENT_RTTS * map.rtt || self.targets.len() < PROBE_TARGETS * 7 / 8) {
+        let is_old = age > RECENT_RTTS * map.rtt.max(8.0 * SURVEY_INTERVAL);
+        if age > 8.0 * SURVEY_INTERVAL && (is_old || self.targets.len() < PROBE_TARGETS * 7 / 8) {
             self.quote(map, lanes, shared);
             if self.quotes.len() == map.graph.head.len() {
                 self.survey(map);
@@ -61,15 +62,13 @@ impl Probes {
 
     /// Prices the next edges. Data waits meanwhile, so they are few unless the targets have run out.
     ///
-    /// Unless paths are scarce, old news counts for little here, or probes would only ever go where they have just been. They keep off the lanes,
-    /// since it is beside those that the next one is needed.
+    /// While the stream is at ease old news counts for little here, or probes would only go where they have just been.
+    /// They keep off the lanes, since it is beside those that the next one is needed.
     fn quote(&mut self, map: &Map, lanes: &[Vec<NodeId>], shared: &[NodeId]) {
         let (graph, mut overlaps) = (&map.graph, vec![0.0; map.graph.names.len()]);
         for (relay, vertex) in lanes.iter().flatten().filter_map(|relay| Some((relay, graph.vertex(*relay)?))) {
-            let is_door = graph.exits[vertex].iter().any(|&edge| graph.head[edge] <= GOAL);
-            let first = if is_door { crate::k!(DOV, 0.13) } else { MOVE_PRICE };
             overlaps[vertex] =
-                map.rtt * if shared.contains(relay) || overlaps[vertex] > 0.0 { OVERLAP_PRICE } else { first };
+                map.rtt * if shared.contains(relay) || overlaps[vertex] > 0.0 { OVERLAP_PRICE } else { MOVE_PRICE };
         }
         let caution = if map.is_at_ease { PROBE_CAUTION } else { 1.0 };
         let quote = |edge: Edge| {
@@ -79,13 +78,7 @@ impl Probes {
             let has_served = map.reputation.has_served_since(edge, map.now - SHORT_MEMORY);
             let is_door = graph.tail(edge) == ORIGIN || graph.head[edge] == GOAL;
             let is_missed = !shared.is_empty() && (has_served || is_door) && !map.reputation.is_up(edge);
-            let weight = if is_missed {
-                MISSED_WEIGHT
-            } else if is_door {
-                crate::k!(DW, 8.0)
-            } else {
-                1.0
-            };
+            let weight = if is_missed { MISSED_WEIGHT } else { 1.0 };
             let worth = weight * age.clamp(0.0, SHORT_MEMORY) / (1.0 + map.delays.flying_bytes(edge));
             Quote { best_price, price: best_price + outage + map.crowding(edge), worth }
         };
@@ -100,8 +93,7 @@ impl Probes {
         let [from, to] = &self.trees;
         let worth = |edge: Edge| {
             let through = from.distance[graph.tail(edge)] + quotes[edge].best_price + to.distance[graph.head[edge]];
-            quotes[edge].worth
-                / ((through - to.distance[ORIGIN]).max(0.0) / map.rtt + crate::k!(PROBE_REACH, PROBE_REACH)).powi(3)
+            quotes[edge].worth / ((through - to.distance[ORIGIN]).max(0.0) / map.rtt + PROBE_REACH).powi(3)
         };
         let forward = (0..graph.head.len()).filter(|&edge| graph.head[edge] != ORIGIN && graph.tail(edge) != GOAL);
         let ranked = forward.map(|edge| (worth(edge).to_bits(), edge)).filter(|&(worth, _)| worth > 0);
