@@ -78,6 +78,7 @@ What those need to know:
 - [A layer that keeps promise 4](guarantee.md). Fixed rates, signed timetables, and turns with the fast router.
 - [Corridors](corridors.md). The fast router that replaced the first, and what sliding is worth.
 - [A code across paths](code-across-paths.md). Shards in place of copies, a price on the stake, and less work for a light load.
+- [Where the wait goes](paced-shards.md). Shards that leave one by one, kept lanes, fewer probes, and parity that makes no queue.
 - [The trickle on crowded cores](trickle.md). Four limits that wound themselves down, overload taken for theft, and an end that says it is back.
 - [One interface for the layers](arbiter.md). The arbiter, and why the router keeps its own trials.
 - [Telling a full line from busy cores](line-gauge.md). Gauges that collapsed, and one that cuts from the peak.
