@@ -141,11 +141,10 @@ fn changes_of_membership_elsewhere_do_not_cost_the_layer_its_path() {
     cases.into_par_iter().for_each(|(gang, seed)| assert_path_outlasts_changes(gang, seed));
 }
 
-/// Known issue. On about one seed in eight the layer loses the path that it had, and needs a minute to find one again.
+/// Classes that are too fast fail on the narrow link, which must not hide it from the search of those that fit.
 #[test]
-#[should_panic(expected = "only a share of")]
 fn nor_do_they_among_scapegoats_on_any_seed() {
-    (1..=24).for_each(|seed| assert_path_outlasts_changes(Attack::Scapegoat, seed));
+    (1..=24).into_par_iter().for_each(|seed| assert_path_outlasts_changes(Attack::Scapegoat, seed));
 }
 
 /// Each second a corrupt relay gets a new key, and a link between two of them goes or comes back.

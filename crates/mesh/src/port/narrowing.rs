@@ -33,9 +33,9 @@ impl Narrowing {
             return false;
         }
         let bytes = delivered_bytes - std::mem::replace(&mut self.delivered_bytes, delivered_bytes);
-        let is_slow =
-            bytes > 0 && outbox.bulk_ahead_bytes() > BULK_RECALLED_BYTES_MIN.max(bytes * BULK_AHEAD_LOOKS_MAX);
-        (self.looked_at, self.slow_looks) = (now, if is_slow { self.slow_looks + 1 } else { 0 });
+        let is_slow = outbox.bulk_ahead_bytes() > BULK_RECALLED_BYTES_MIN.max(bytes * BULK_AHEAD_LOOKS_MAX);
+        // A link that has just narrowed delivers nothing while its connection is replaced, which shows nothing either way.
+        (self.looked_at, self.slow_looks) = (now, if is_slow { self.slow_looks + u32::from(bytes > 0) } else { 0 });
         self.slow_looks >= BULK_SLOW_LOOKS
     }
 }

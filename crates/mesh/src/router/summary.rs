@@ -63,6 +63,12 @@ impl Router {
         }
     }
 
+    pub(super) fn note_stall(&mut self) {
+        if self.before_stall.is_none() {
+            self.before_stall = Some(self.export());
+        }
+    }
+
     /// Goes back to what was known before it. The relays that carried the stream best have since been blamed most.
     pub(super) fn forget_stall(&mut self, now: Instant) {
         if let Some(summary) = self.before_stall.take() {

@@ -208,6 +208,9 @@ impl Ladder {
         acknowledge(backlog, std::mem::take(&mut flight.pieces));
         let flight = self.land(backlog, packet);
         self.is_cut_off = false;
+        if flight.flow.is_veteran() {
+            self.search.handle_carried(&flight.flow.path);
+        }
         self.unearned_bonus =
             UNEARNED_BONUS_MAX.min(self.unearned_bonus + UNEARNED_GAIN * usize::from(flight.is_unearned));
         self.carried_at = if flight.flow.is_veteran() { Some(now) } else { self.carried_at };
@@ -280,7 +283,10 @@ impl Ladder {
         classes[0].false_alarms = classes[0].false_alarms.saturating_sub(flight.sending_time);
         classes[0].handle_failed(path);
         self.hint.iter_mut().for_each(|hint| hint.handle_failed(path));
-        self.search.handle_failure(now, link, flight.sent_at);
+        // A path that has carried a load may only be too narrow for this class.
+        if flight.flow.proven_bytes < Some(DATA_BYTES_MAX) && !flight.flow.is_veteran() {
+            self.search.handle_failure(now, link, flight.sent_at);
+        }
         if classes[0].strikes.is_settling(link, count, flight.sent_at) {
             return;
         }

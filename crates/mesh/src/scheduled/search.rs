@@ -54,6 +54,11 @@ impl Search {
         path.iter().for_each(|hop| self.links[hop.link].trials -= 1);
     }
 
+    /// The path has delivered a run of full packets.
+    pub fn handle_carried(&mut self, path: &[Hop]) {
+        path.iter().for_each(|hop| self.links[hop.link].failures = 0);
+    }
+
     pub fn handle_failure(&mut self, now: Instant, link: Link, sent_at: Instant) {
         let record = &mut self.links[link];
         if sent_at >= record.failed_at && record.trials < TRIALS_CROWDED {

@@ -98,6 +98,18 @@ fn a_long_wide_path_is_filled_without_overflowing_a_relay() {
     assert!(share > 0.85 && lost < 0.05, "{share:.2} of the path is saved, and {lost:.2} of the data is lost");
 }
 
+#[test]
+fn the_stream_goes_on_at_its_usual_rate_after_a_pause_of_the_sender() {
+    SEEDS.into_par_iter().for_each(|seed| {
+        let (mut case, nodes) = (Case::new(1000.0, 16.0).offer(0.08), || vec![NodeId::SENDER]);
+        case.options.seed = seed;
+        let case = case.siege(5, 12, &[Attack::Scapegoat]);
+        let case = case.at(5.0, Fault::Pause { nodes: nodes() }).at(15.0, Fault::Resume { nodes: nodes() });
+        let saved = saved(&mut case.simulation(), 15, 16);
+        assert!(saved > 10_000, "only {saved} are saved on seed {seed}");
+    });
+}
+
 /// It comes back in the ladder's turn or in spreading's. In the next second, more is saved than is offered.
 #[test]
 fn the_stream_goes_on_within_a_second_of_the_receivers_return() {
