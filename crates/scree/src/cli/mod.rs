@@ -12,6 +12,7 @@ mod access;
 mod admin;
 mod check;
 mod drain;
+mod fleet;
 mod group;
 mod init;
 mod json_lines;
@@ -19,6 +20,7 @@ mod lines;
 mod member;
 mod node;
 mod place;
+mod plan;
 mod publish;
 mod read;
 mod readers;
@@ -42,6 +44,8 @@ use scree_base::NodeId;
 #[derive(Parser)]
 #[command(name = "scree", version)]
 pub enum Command {
+    /// Propose links for a list of machines, and say what must fall to cut the stream
+    Plan(plan::Plan),
     /// Create the keys, charters and configs of a new mesh
     Init(init::Init),
     /// Make a node's secret key, and print the public half
@@ -82,6 +86,8 @@ pub enum Command {
     ResetReader(readers::ResetReader),
     /// Say whether the stream is healthy, and if not, why
     Status(status::Status),
+    /// Call all nodes, and list each one's last contact, version, serial and links
+    Fleet(fleet::Fleet),
     /// Work with the receiver's signed receipts
     #[command(subcommand)]
     Receipt(Proof),
@@ -102,11 +108,13 @@ impl Command {
     pub fn run(self) -> Result<ExitCode> {
         match self {
             Command::Status(status) => return Ok(status.run()),
+            Command::Plan(plan) => plan.run(),
             Command::Init(init) => init.run(),
             Command::Keygen(keygen) => keygen.run(),
             Command::Rekey(rekey) => rekey.run(),
             Command::Member(member) => member.run(),
             Command::Publish(publish) => publish.run(),
+            Command::Fleet(fleet) => fleet.run(),
             Command::Group(group) => group.run(),
             Command::Drain(drain) => drain.run(),
             Command::Install(install) => install.run(),

@@ -54,7 +54,7 @@ impl admin::Status {
             None => "OK: The stream is healthy.".to_owned(),
         });
         let rows = [self.group_rows(), self.stream_rows(), self.mesh_rows()].concat();
-        let rows = rows.into_iter().map(|(label, text)| format!("{label:<8} {text}"));
+        let rows = rows.into_iter().map(|(label, text)| format!("{label:<8} {}", self.summary.labels.annotate(&text)));
         findings.chain(all_well).chain([String::new()]).chain(rows).join("\n")
     }
 
@@ -108,10 +108,10 @@ impl admin::Status {
             let more = if paths.count == paths.count_max { " or more" } else { "" };
             format!("{}{more} with no relay in common lately worked", paths.count)
         });
-        [("layer", routing.layer.to_string()), ("relays", relays), ("paths", paths)]
-            .into_iter()
-            .chain(lanes)
-            .chain(none)
-            .collect()
+        let (answering, silent) = (self.summary.fleet.answering, self.summary.fleet.silent);
+        let fleet =
+            (answering + silent > 0).then(|| ("fleet", format!("{answering} nodes answer, {silent} are silent")));
+        let rows = [("layer", routing.layer.to_string()), ("relays", relays), ("paths", paths)];
+        rows.into_iter().chain(fleet).chain(lanes).chain(none).collect()
     }
 }
