@@ -20,7 +20,6 @@ mod machine;
 pub mod mode;
 mod outbox;
 pub mod port;
-mod rate;
 pub mod relay;
 pub mod router;
 pub mod scheduled;

@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use scree_base::Instant;
+use scree_base::{Instant, Meter};
 
 use super::Layer;
 use super::progress::Step;
 use super::turn::{Mean, Turn};
-use crate::rate::Meter;
 use crate::scheduled::tuning::{
     AMPLE_RATE, BEHIND, RECORD_MEMORY, RECOVERY, ROUTER_CREDIT, TRICKLE_RATE, TURN_FIRST, TURN_MAX,
 };

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use scree_base::Meter;
+
 use super::Layer;
 use super::progress::{MARK_INTERVAL, Step};
-use crate::rate::Meter;
 use crate::scheduled::tuning::{BEHIND, RATE_MEMORY};
 
 #[derive(Debug, Default)]

@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
-use scree_base::{Charter, Instant, NodeId, PublicKey, Signed};
+use scree_base::{Charter, Instant, NodeId, PublicKey, RateLimit, Signed};
 
 use crate::account::{Conviction, Custody, Evidence, Offence, Proof, Record, Statement};
 use crate::limits::RECORD_LINKS_MAX;
-use crate::slide::RateCap;
 
 /// The budget for records: one request in this time, whatever the churn.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
@@ -24,8 +23,8 @@ pub struct Auditor {
     /// Unverified. A signature is checked only when two statements clash.
     latest: HashMap<NodeId, Signed<Custody>>,
     /// By reporter, so that a few liars use up nobody else's.
-    checks: BTreeMap<NodeId, RateCap>,
-    all_checks: RateCap,
+    checks: BTreeMap<NodeId, RateLimit<Instant>>,
+    all_checks: RateLimit<Instant>,
     cases: BTreeMap<NodeId, Case>,
     requested_at: Instant,
 }
@@ -46,7 +45,7 @@ impl Auditor {
             root,
             latest: HashMap::new(),
             checks: BTreeMap::new(),
-            all_checks: RateCap::new(ALL_CHECKS_PER_S_MAX),
+            all_checks: RateLimit::per_second(ALL_CHECKS_PER_S_MAX),
             cases: BTreeMap::new(),
             requested_at: Instant::START,
         }
@@ -78,7 +77,7 @@ impl Auditor {
         let taker = custody.unverified().taker;
         let earlier = self.latest.insert(taker, custody.clone())?;
         let proof = clash(Statement::Custody(earlier), Statement::Custody(custody.clone()))?;
-        let checks = self.checks.entry(reporter).or_insert_with(|| RateCap::new(CHECKS_PER_S_MAX));
+        let checks = self.checks.entry(reporter).or_insert_with(|| RateLimit::per_second(CHECKS_PER_S_MAX));
         (checks.allow(now, 1) && self.all_checks.allow(now, 1)).then(|| self.convict(charter, taker, proof))?
     }
 

@@ -2,6 +2,7 @@
 //! own trials, so a gang that has spoilt the reputations has not spoilt this.
 
 use rand::Rng;
+use scree_base::Meter;
 
 use super::graph::{Edge, GOAL, ORIGIN, Renumbering, Tree};
 use super::map::Map;
@@ -31,9 +32,8 @@ struct Record {
     score: f64,
     weight: f64,
     blamed_at: f64,
-    /// What it had lately delivered at this time, in whole packets or through a queue.
-    carried_bytes: f64,
-    carried_at: f64,
+    /// What it has lately delivered, in whole packets or through a queue.
+    carried_bytes: Meter,
     /// Under way.
     trials: f64,
 }
@@ -112,9 +112,7 @@ impl Search {
 
     pub fn handle_carried(&mut self, now: f64, path: &[Edge], bytes: f64) {
         for edge in path {
-            let record = &mut self.records[edge & !1];
-            record.carried_bytes = record.carried_bytes * ((record.carried_at - now) / LONG_MEMORY).exp() + bytes;
-            record.carried_at = now;
+            self.records[edge & !1].carried_bytes.add(now, LONG_MEMORY, bytes);
         }
     }
 
@@ -177,8 +175,8 @@ impl Search {
     /// Forgives a heavy link that has lately carried a load: the sooner, the more it carried.
     /// It may only have been down or swamped, and would else wait until every link of the gang has failed as often.
     fn pardon(&mut self, now: f64) {
-        let is_missed = |it: &&mut Record| it.score > self.level && now - it.carried_at < LONG_MEMORY;
-        let claim = |it: &&mut Record| (it.carried_bytes.sqrt() * (now - it.blamed_at)).to_bits();
+        let is_missed = |it: &&mut Record| it.score > self.level && it.carried_bytes.age(now) < LONG_MEMORY;
+        let claim = |it: &&mut Record| (it.carried_bytes.latest().sqrt() * (now - it.blamed_at)).to_bits();
         if let Some(record) = self.records.iter_mut().filter(is_missed).max_by_key(claim) {
             (record.score, record.weight) = (self.level - 1.0, 1.0 / STEEPNESS);
         }

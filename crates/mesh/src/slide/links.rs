@@ -3,9 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use scree_base::{Instant, NodeId};
+use scree_base::{Instant, NodeId, RateLimit};
 
-use super::RateCap;
 use super::link::{Leeway, Link, Reply, Subject};
 use crate::limits::{
     ANSWERS_PER_S_MAX, CHATTER_PER_S_MAX, CONTROL_BYTES_PER_S_MAX, DOUBTFUL_BEACONS_PER_S_MAX, FLOODS_PER_S_MAX,
@@ -30,11 +29,11 @@ pub struct Links {
 /// Each connection has its own, so that a caller with a stolen key cannot spend the true neighbour's.
 #[derive(Debug)]
 pub struct Allowance {
-    pub floods: RateCap,
-    pub beacons: RateCap,
-    pub answers: RateCap,
-    pub chatter: RateCap,
-    control: RateCap,
+    pub floods: RateLimit<Instant>,
+    pub beacons: RateLimit<Instant>,
+    pub answers: RateLimit<Instant>,
+    pub chatter: RateLimit<Instant>,
+    control: RateLimit<Instant>,
     keep_again_at: Instant,
 }
 
@@ -192,11 +191,11 @@ impl Links {
 impl Allowance {
     fn new() -> Allowance {
         Allowance {
-            floods: RateCap::new(FLOODS_PER_S_MAX),
-            beacons: RateCap::new(DOUBTFUL_BEACONS_PER_S_MAX),
-            answers: RateCap::new(ANSWERS_PER_S_MAX),
-            chatter: RateCap::new(CHATTER_PER_S_MAX),
-            control: RateCap::new(CONTROL_BYTES_PER_S_MAX),
+            floods: RateLimit::per_second(FLOODS_PER_S_MAX),
+            beacons: RateLimit::per_second(DOUBTFUL_BEACONS_PER_S_MAX),
+            answers: RateLimit::per_second(ANSWERS_PER_S_MAX),
+            chatter: RateLimit::per_second(CHATTER_PER_S_MAX),
+            control: RateLimit::per_second(CONTROL_BYTES_PER_S_MAX),
             keep_again_at: Instant::START,
         }
     }

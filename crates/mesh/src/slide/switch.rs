@@ -11,9 +11,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use scree_base::{Charter, Instant, NodeId};
+use scree_base::{Charter, Instant, NodeId, RateLimit};
 
-use super::RateCap;
 use crate::limits::{ANSWERS_PER_S_MAX, KEEP_TIME, LINK_ROUND_TRIP_MAX, WARM_LINKS_MAX};
 use crate::link_tuning::{HEARTBEAT_INTERVAL, HEARTBEAT_PATIENCE, REDIAL_INTERVAL};
 use crate::wire::Frame;
@@ -52,7 +51,7 @@ struct Open {
     answer_by: Option<Instant>,
     patience: Duration,
     /// For the frames that end here.
-    allowance: RateCap,
+    allowance: RateLimit<Instant>,
 }
 
 /// A member or relay to which a connection is kept up.
@@ -298,7 +297,7 @@ impl Open {
             heartbeat_at: Instant::START,
             answer_by: None,
             patience: HEARTBEAT_PATIENCE + dial_time.min(LINK_ROUND_TRIP_MAX),
-            allowance: RateCap::new(ANSWERS_PER_S_MAX),
+            allowance: RateLimit::per_second(ANSWERS_PER_S_MAX),
         }
     }
 }

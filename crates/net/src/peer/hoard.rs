@@ -7,19 +7,18 @@
 
 use std::time::Instant;
 
-use scree_base::NodeId;
+use scree_base::{Meter, NodeId};
 use scree_mesh::limits::{BUFFER_BYTES_MAX, BUFFER_STRETCH_MAX, CONNECTION_BYTES_MAX};
 
 use crate::peer::peers::{CONNECTIONS_MAX, RELAY_CONNECTIONS_MAX};
-use crate::peer::rate::Fading;
 
 const RELAY_STRANGERS_BYTES_MAX: usize = 6 << 20;
 const ENDPOINT_STRANGERS_BYTES_MAX: usize = 64 << 20;
 /// Kept connections may hold this many times what the machine has unconfirmed on one. Most of it is the machine's own.
 const RELAY_SENDING_WINDOWS: usize = 2;
 const ENDPOINT_WINDOWS: usize = 8;
-/// Several round trips of a long link.
-const TURNOVER_HALF_LIFE_MS: u64 = 250;
+/// A half-life of several round trips of a long link.
+const TURNOVER_MEMORY_S: f64 = 0.25 / std::f64::consts::LN_2;
 /// Or a few answers behind a gap, which bring no turnover, would be staler than any hoard with a trickle.
 const TURNOVER_BYTES_MIN: f64 = 4096.0;
 /// The shares of all connections together come to this part of a bound, so that they leave the stream the rest.
@@ -49,7 +48,7 @@ pub(crate) enum Way {
 
 /// The bytes that have lately passed through one connection, one way. What comes in counts once the machine takes it.
 #[derive(Default)]
-pub(crate) struct Turnover(Fading<TURNOVER_HALF_LIFE_MS>);
+pub(crate) struct Turnover(Meter<Instant>);
 
 /// The greatest makes way. Those that keep to an equal share of what strangers may hold come last.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -86,13 +85,16 @@ impl Bounds {
 
 impl Turnover {
     pub fn add(&mut self, now: Instant, bytes: usize) {
-        self.0.add(now, bytes as f64);
+        self.0.add(now, TURNOVER_MEMORY_S, bytes as f64);
     }
 
     pub fn staleness(&self, now: Instant, node: NodeId, held_bytes: usize) -> Staleness {
         let connections_max = if node.is_relay() { RELAY_CONNECTIONS_MAX } else { CONNECTIONS_MAX };
         let is_over_share = held_bytes > strangers_bytes_max(node) / SHARES_ONE_IN / connections_max;
-        Staleness { is_over_share, age: (held_bytes as f64 / (TURNOVER_BYTES_MIN + self.0.get(now))).to_bits() }
+        Staleness {
+            is_over_share,
+            age: (held_bytes as f64 / (TURNOVER_BYTES_MIN + self.0.get(now, TURNOVER_MEMORY_S))).to_bits(),
+        }
     }
 }
 

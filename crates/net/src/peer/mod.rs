@@ -7,7 +7,7 @@ pub mod hoard;
 pub mod identity;
 pub mod peers;
 pub mod preamble;
-pub mod rate;
 pub mod sockets;
 pub mod tls;
 pub mod turns;
+pub mod warnings;

@@ -6,11 +6,11 @@
 
 use std::time::{Duration, Instant};
 
+use scree_base::RateLimit;
 use scree_mesh::Side;
 use scree_mesh::limits::DIAL_PRECEDENCE;
 
 use crate::peer::cookie::Voucher;
-use crate::peer::rate::RateLimit;
 use crate::{Cookie, SocketId};
 
 /// Of each [`Class`]. At ten dials a second, enough for the two round trips of a handshake over a 300 ms link.
@@ -82,9 +82,9 @@ pub(crate) struct Peer {
     /// Whether or not it was let in.
     last_call: Option<(Cookie, Instant)>,
     /// By carrier, and by whether the calls are vouched for.
-    calls: [[RateLimit; 2]; 2],
+    calls: [[RateLimit<Instant>; 2]; 2],
     /// By carrier.
-    dials: [RateLimit; 2],
+    dials: [RateLimit<Instant>; 2],
     /// Of our latest dial that got through.
     pub handshake_time: Option<Duration>,
     /// How many there have been since a dial last got through, and when the latest was.
@@ -111,7 +111,7 @@ pub(crate) struct Attempt {
 
 impl Peer {
     pub fn new(now: Instant) -> Peer {
-        const LIMIT: RateLimit = RateLimit::new(HANDSHAKE_GAP, HANDSHAKE_BURST);
+        const LIMIT: RateLimit<Instant> = RateLimit::new(HANDSHAKE_GAP, HANDSHAKE_BURST);
         Peer {
             rank: now,
             kept_until: now,
@@ -148,7 +148,7 @@ impl Peer {
         let present = self.connection(Side::Dialled).map(|open| open.socket.0);
         // A call over QUIC and its answer take 1.3 KB each. Ten a second would keep a narrow link too full for any.
         let is_due = !progressing && (carrier == Carrier::Tcp || self.has_backed_off(now));
-        present < Some(carrier) && is_due && self.dials[carrier as usize].allows(now)
+        present < Some(carrier) && is_due && self.dials[carrier as usize].allow(now, 1)
     }
 
     pub fn is_quick(&self) -> bool {
@@ -169,7 +169,7 @@ impl Peer {
         self.calls().filter(move |&(_, other)| other != cookie).map(|(socket, _)| socket)
     }
 
-    pub fn allowance(&mut self, carrier: Carrier, is_vouched: bool) -> &mut RateLimit {
+    pub fn allowance(&mut self, carrier: Carrier, is_vouched: bool) -> &mut RateLimit<Instant> {
         &mut self.calls[carrier as usize][usize::from(is_vouched)]
     }
 

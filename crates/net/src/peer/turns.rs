@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use scree_base::Meter;
 
-use crate::peer::rate::Fading;
 use crate::{SocketId, System};
 
 const UNPAID_TIME_PER_TURN: Duration = Duration::from_millis(1);
@@ -26,13 +26,13 @@ const TIME_PER_VISIT: Duration = Duration::from_micros(10);
 const STRANGER_OWES_ONE_IN: u32 = 64;
 /// Or a debt could be shed by calling anew.
 const FIRST_DEBT: Duration = Duration::from_millis(5);
-/// About as long as it takes to hear all of an endpoint's connections at their dearest.
-const DEBT_HALF_LIFE_MS: u64 = 1000;
+/// A half-life about as long as it takes to hear all of an endpoint's connections at their dearest.
+const DEBT_MEMORY_S: f64 = 1.0 / std::f64::consts::LN_2;
 
 pub(crate) struct Turns {
     system: System,
     /// In seconds, of each open socket.
-    debts: BTreeMap<SocketId, Fading<DEBT_HALF_LIFE_MS>>,
+    debts: BTreeMap<SocketId, Meter<Instant>>,
     /// Unpaid time that was taken since a socket's last visit, and is charged at its next.
     arrears: BTreeMap<SocketId, Duration>,
     waiting: BTreeSet<SocketId>,
@@ -53,7 +53,7 @@ impl Turns {
     }
 
     pub fn add(&mut self, now: Instant, socket: SocketId) {
-        self.debts.entry(socket).or_default().add(now, FIRST_DEBT.as_secs_f64());
+        self.debts.entry(socket).or_default().add(now, DEBT_MEMORY_S, FIRST_DEBT.as_secs_f64());
     }
 
     pub fn remove(&mut self, socket: SocketId) {
@@ -76,7 +76,7 @@ impl Turns {
     pub fn waiting(&self, now: Instant) -> Vec<SocketId> {
         let mut waiting = Vec::from_iter(self.waiting.iter().copied());
         // The bits of a float that is not negative sort as the float does.
-        waiting.sort_by_cached_key(|socket| std::cmp::Reverse(self.debts[socket].get(now).to_bits()));
+        waiting.sort_by_cached_key(|socket| std::cmp::Reverse(self.debts[socket].get(now, DEBT_MEMORY_S).to_bits()));
         waiting
     }
 
@@ -128,7 +128,7 @@ impl Turns {
         };
         self.unpaid_time_left = self.unpaid_time_left.saturating_sub(of_turn);
         if let Some(debt) = self.debts.get_mut(&socket) {
-            debt.add(self.began, time.as_secs_f64() - paid.as_secs_f64());
+            debt.add(self.began, DEBT_MEMORY_S, time.as_secs_f64() - paid.as_secs_f64());
         }
     }
 }

@@ -15,7 +15,7 @@ use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
 use super::mtu::DATAGRAM_BYTES_MIN;
 use crate::Tcp;
 use crate::peer::address::{can_call_from, canonical};
-use crate::peer::rate::Warnings;
+use crate::peer::warnings::Warnings;
 use crate::tcp::socket::DatagramWatch;
 
 /// As far as TCP's own buffers grow. The system's `rmem_max` and `wmem_max` may allow less.

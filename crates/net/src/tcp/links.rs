@@ -15,10 +15,10 @@ use crate::frame::{FrameError, OUTBOX_BYTES_MAX};
 use crate::peer::cookie::Voucher;
 use crate::peer::hoard::{SHARES_ONE_IN, Staleness, Turnover, Way, strangers_bytes_max};
 use crate::peer::peers::RELAY_CONNECTIONS_MAX;
-use crate::peer::rate::Warnings;
 use crate::peer::sockets::{Purpose, Socket};
 use crate::peer::tls::Tls;
 use crate::peer::turns::Turns;
+use crate::peer::warnings::Warnings;
 use crate::tcp::connection::{Broken, Connection};
 use crate::{Cookie, Identity, Peers, Ready, SocketId, System, Wire};
 

@@ -20,7 +20,7 @@ use scree_base::NodeId;
 
 use crate::peer::address::{can_call_from, canonical};
 use crate::peer::preamble::{PREAMBLE_BYTES, Preambles};
-use crate::peer::rate::Warnings;
+use crate::peer::warnings::Warnings;
 use crate::runtime::alarm::Alarm;
 use crate::tcp::black_hole::BlackHoles;
 use crate::tcp::info::{is_hampered, progress, unsent_bytes};
