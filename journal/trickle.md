@@ -1,11 +1,11 @@
 # The trickle on crowded cores
 
 **In short.** Every limit of the fast router follows the rate that it acknowledges, with a gain of 2 or 2.5. Where nodes were woken late, four of them lost more than that gain, and the rate wound itself down to its floor.
-A fifth fault worked the other way: a backlog overflowed the relays, and the losses were answered with more. All five are mended. Figures are one run each, on a machine that others kept busy.
+Another fault worked the other way: a backlog overflowed the relays, and the losses were answered with more. All are mended. Figures are one run each, on a machine that others kept busy.
 
 ## How it was found
 
-It had been seen for three releases, always in large runs. I printed, twice a second, which gate was closed whenever the router woke. Twelve relays on two cores beside twelve busy loops then showed it in seconds:
+It had been seen since 5d7c667, but only in large runs. I printed, twice a second, which gate was closed whenever the router woke. Twelve relays on two cores beside twelve busy loops then showed it in seconds:
 2 MB/s of 5, in packets of 5 KB, with no loss and **no gate closed.** But the router woke only 100 times a second, and sent two packets each time. The simulator shows the same with `--machines host2 --other-cores 8`, at 0.1 MB/s.
 
 My first guess had been the gauge, and the second a turn given to a slower layer. `--jitter-us 3000` does not show it, since the gain covers waits of 3 ms.
@@ -30,6 +30,11 @@ The first three were not measured apart.
 
 **Why a gang cannot use it.** Three of the rules read only the endpoint's own clock. The silence between answers is also bounded by the mean delay of each block's *first* answer, so the gang has to hold up all paths in use, which their prices end.
 A full link does not pass for a stall, since it spaces packets evenly: the measure is the silences' variance over their mean.
+
+**That was not enough.** Scapegoats that took nine tenths of the data on narrow links made silences too. Packets grew from 5 to 47 KB, swamped the honest links, and left 27% of the path.
+So silences now count for less as more is lost, and for nothing at three quarters. That seed then had 39%, and two others 53%.
+
+**One more way to wind down** showed after a pause of the sender. Any burst of 2 MB started the router over from one packet, also while it was working off the last. Now only the first does.
 
 ## Overload lowered the rate
 
@@ -66,4 +71,15 @@ After 10 s of silence the sender turns to the ladder, and after 26 to spreading.
 | **Let it speak only when its own clock shows a pause, or after its start** | Built. Relays cannot forge that |
 
 Among scapegoats the router then still needed seconds, since the relays that had carried the stream had taken the blame for the pause. It now keeps the summary that a group's next leader would get as a stall begins, and goes back to that.
+It does the same after a pause of its own.
 Going on at the usual rate, and not from one packet, did not help at first with real processes: seven floods in three seconds took all 16 cores, and so kept up the stall that called for them. The pause had been saved up as their budget.
+
+## A refill on a link that narrows
+
+Live messages waited up to 5.6 s there, where their test allows 5. Bulk is recalled after three slow looks, and a look that found nothing delivered, as while the connection is replaced, began the count anew. It no longer does, and eight seeds wait 3.5 to 4.6 s.
+
+## What is left
+
+- After the receiver's return, two beacons and a flood cross all 19,000 links. Where 600 relays share 16 cores, that takes most of two seconds.
+- On `field`, a backlog keeps 10 to 15 MB under way where 7 would fill the line, and a quarter of the packets are sent again. The simulator, with ample cores, drains at three quarters of the line.
+- A mesh that was cut is not an end that was away. If it heals in spreading's turn, that still lasts 10 s.

@@ -19,7 +19,6 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [G9](../quic-first.md#the-best-quic) | links of 32 kbit/s have gaps of up to 45 s over QUIC | `links_of_32_kbit_s_are_used_over_the_real_transports` | it came with starting on QUIC; slower dials mended most of it |
 | [G3](../truthful-simulator.md#what-it-found) | the search's handshakes stop 600 relays on two cores for 5 s or more | `sinkholes_hold_the_stream_up_only_briefly...` | not tried |
 | [G9](g9-jitter.md) | 200 ms of jitter can hold a path under a third for minutes | `a_path_with_much_jitter_is_soon_used` | not tried |
-| [lost path](../code-across-paths.md#what-the-tests-found) | among scapegoats the guarantee alone can lose its path for a minute | `nor_do_they_among_scapegoats_on_any_seed` | not tried |
 | [G7](g7-choosing-dropper.md) | a dropper that picks idle links, or pleads a detour | `a_dropper_that_picks_packets...`, `a_dropper_that_pleads_a_detour...` | one try named honest relays |
 | [S1](s1-reader-that-seldom-confirms.md) | with small segments, a failed commit outgrows the room that a full receiver can lend it | `so_it_does_for_one_of_many_segments` | not tried |
 | [N17](n17-old-sender-fences-the-only-copy.md) | a stray sender with a copy of the current anchor, or another stream's folder, shows its stop at the receiver for 5 s | `nor_does_that_of_one_with_a_copy_of_the_anchor` | mended for every other stray |
@@ -190,6 +189,7 @@ A bug is fixed unless it is [listed above](#open).
 - [G4: a link that narrowed while the stream was spread stopped it for up to a minute](g4-clogged-feed.md)
 - [G4: two relays with many links on the honest path left spreading 1 to 5% of it (open against neighbours that race)](g4-hubs.md)
 - [G3: on crowded cores a backlog or a refill trickled for minutes, and hoarders or a longer path slowed the router](../trickle.md)
+- [G3: among scapegoats the guarantee lost its path for a minute](g3-lost-path.md)
 - [G4: one lent chunk held spreading back on a slow path](g4-lent-floor.md)
 - [G4: a gang with the keys of healed relays held the only honest path at next to nothing](g4-stolen-keys.md)
 - [G4: a trickle put off the use of a new path for up to half an hour](g4-stretched-turns.md)
