@@ -111,11 +111,7 @@ impl admin::Status {
         let (answering, silent) = (self.summary.fleet.answering, self.summary.fleet.silent);
         let fleet =
             (answering + silent > 0).then(|| ("fleet", format!("{answering} nodes answer, {silent} are silent")));
-        [("layer", routing.layer.to_string()), ("relays", relays), ("paths", paths)]
-            .into_iter()
-            .chain(fleet)
-            .chain(lanes)
-            .chain(none)
-            .collect()
+        let rows = [("layer", routing.layer.to_string()), ("relays", relays), ("paths", paths)];
+        rows.into_iter().chain(fleet).chain(lanes).chain(none).collect()
     }
 }
