@@ -42,7 +42,6 @@ No test plays a dropper in the full `corvane` siege. Paths that [carry nothing](
 - A real link of 8 Mbit/s and 100 ms that lost 1% got 27% from 40 to 80 s, which may have been its warm-up.
 
 **Seen with twins:** after a takeover, a restart of the receiver can leave the mesh at a trickle for a minute, so that two `twins` drills run out of time. It trickled at 5d7c667 too.
-Of two running copies of one receiver, anchor included, a restarted sender can dismiss the current one and then stop beside the other. That has no test.
 
 ## What the fixes cost
 
