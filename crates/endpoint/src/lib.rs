@@ -16,6 +16,7 @@ mod exclusions;
 mod grpc;
 mod history;
 mod intake_switch;
+mod kafka;
 mod lag;
 mod leadership;
 mod leases;
@@ -39,6 +40,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures_util::FutureExt;
 use scree_base::{Charter, NodeId, SecretKey, Verified};
 use scree_log::Disk;
 use scree_mesh::{Event, Port};
@@ -54,6 +56,7 @@ pub use self::data::{anchor_path, check_data, lock_anchor, lock_data, lock_folde
 use self::driver::{Driver, Role};
 use self::exclusions::Exclusions;
 use self::intake_switch::IntakeSwitch;
+use self::kafka::Kafka;
 use self::leadership::Leadership;
 use self::member::{Joining, Parts};
 use self::papers::Papers;
@@ -150,11 +153,13 @@ fn serve<R: Role>(
     };
     let unreadable = || format!("cannot open the log in {}", endpoint.data.display());
     let (seated, store) = open_stream(&*disk, open).with_context(unreadable)?;
-    drop(anchor);
+    let lasting_disk = anchor.filter(|_| roster.is_none()).unwrap_or(disk);
     papers.note_again();
-    let role = R::new(Leadership::new(config.node, seated, peers), &endpoint.stream);
+    let role = R::new(Leadership::new(config.node, seated, peers.clone()), &endpoint.stream);
     let driver = Driver::start(role, &store, mesh.handle(), mesh.clock())?;
     let api = service(driver.clone(), store.clone(), papers.intake.clone());
+    let kafka = Kafka::open(config, driver.clone(), peers, lasting_disk)?;
+    let coordinator = kafka.as_ref().and_then(Kafka::coordinator);
 
     let (reloaded, stream, port) = (papers.clone(), driver.clone(), mesh.handle());
     let reloader = reload::start(config, identity, courier, move |config, identity| {
@@ -166,16 +171,24 @@ fn serve<R: Role>(
     let admin = Admin::new(watch.clone(), driver.clone(), exclusions.clone(), papers);
     let (for_clients, for_operators) =
         ((access.clone(), Guests::of_api(node.end())), (access.clone(), Guests::of_admin()));
-    let clients =
-        service::start(config.api, ("clients", R::CLIENT_THREADS), for_clients, |door| service::grpc(door, api))?;
-    let operators =
-        service::start(config.admin, ("operators", 1), for_operators, |door| for_admins(door, admin.routes(reloader)))?;
-    operators.first().spawn(watch.clone().run(mesh.handle(), clients.handles()));
+    let (mut entrance, for_kafka) = (None, for_clients.clone());
+    let clients = service::start(config.api, ("clients", R::CLIENT_THREADS), for_clients, |door| {
+        entrance = Some(door.admitted.clone());
+        service::grpc(door, api)
+    })?;
+    let _kafka_clients = kafka.zip(entrance).map(|(kafka, api)| kafka.start(for_kafka, api)).transpose()?;
+    let first_contact = || member::await_first_contact(driver.clone());
+    let operators = service::start(config.admin, ("operators", 1), for_operators, |door| {
+        let routes = admin.routes(reloader, coordinator.clone());
+        first_contact().then(|()| for_admins(door, routes))
+    })?;
+    let watching = watch.clone().run(mesh.handle(), clients.handles());
+    operators.first().spawn(first_contact().then(|()| watching));
     operators.first().spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
     operators.first().spawn(watch.clone().follow_readers(store));
     if let Some(joining) = joining {
-        let (driver, exclusions) = (driver.clone(), exclusions.clone());
-        joining.join(Parts { node, driver, port: mesh.handle(), exclusions, watch }, operators.first().clone())?;
+        let (driver, exclusions, port) = (driver.clone(), exclusions.clone(), mesh.handle());
+        joining.join(Parts { node, driver, port, exclusions, watch, coordinator }, operators.first().clone())?;
     }
     let scheme = if access.is_some() { "https" } else { "http" };
     tracing::info!(api = %config.api, admin = %format_args!("{scheme}://{}", config.admin), "serving");

@@ -26,7 +26,8 @@ use super::watch::Watch;
 const GOSSIP_GAP: Duration = Duration::from_millis(100);
 /// The heir has half a second to catch up, and then needs two syncs to win.
 const HANDOVER_WAIT_MAX: Duration = Duration::from_secs(2);
-const HANDOVER_CHECK_GAP: Duration = Duration::from_millis(2);
+const FIRST_CONTACT_WAIT_MAX: Duration = Duration::from_millis(500);
+const CHECK_GAP: Duration = Duration::from_millis(2);
 
 /// A member that is yet to talk to its peers.
 pub struct Joining {
@@ -42,6 +43,7 @@ pub struct Parts<R> {
     pub port: Handle<Port>,
     pub exclusions: Exclusions,
     pub watch: Arc<Watch<R>>,
+    pub coordinator: Option<Arc<scree_kafka::Coordinator>>,
 }
 
 impl Joining {
@@ -57,6 +59,14 @@ impl Joining {
             Err(error) if error.downcast_ref() == Some(&Refusal::NotLeader) => {}
             Err(error) => tracing::warn!("stopping without a handover: {error}"),
         })
+    }
+}
+
+/// Until its peers have dialled it, a member that has just started would take them for absent, and raise an alarm.
+pub async fn await_first_contact(driver: Arc<Driver<impl Role>>) {
+    let deadline = Instant::now() + FIRST_CONTACT_WAIT_MAX;
+    while order(&driver, |member| member.leader().is_none()).unwrap_or(false) && Instant::now() < deadline {
+        sleep(CHECK_GAP).await;
     }
 }
 
@@ -76,7 +86,7 @@ pub async fn hand_over(driver: &Driver<impl Role>, to: Option<NodeId>) -> Result
             None if wait.is_some() || Instant::now() >= deadline => {
                 bail!("{} has not taken over; see its status", member_at(end, heir))
             }
-            None => sleep(HANDOVER_CHECK_GAP).await,
+            None => sleep(CHECK_GAP).await,
         }
     }
 }
@@ -115,6 +125,7 @@ impl<R: Role> Parts<R> {
                 }),
                 Ok(Gossip::Cases(update)) => self.exclusions.handle_update(from, update),
                 Ok(Gossip::Profile(member, profile)) => self.watch.note_profile(member, profile),
+                Ok(Gossip::Kafka(message)) => self.coordinator.iter().for_each(|it| it.handle_gossip(&message)),
                 Err(error) => tracing::debug!(%error, %from, "dropped a member's gossip"),
             },
         }

@@ -70,6 +70,11 @@ impl Segment {
         self.shown().contains(position) && self.damaged.around(position).is_none()
     }
 
+    /// All that a sealed name says.
+    pub fn name_parts(&self) -> (SegmentId, u64, u64) {
+        (self.id, self.last, self.bytes)
+    }
+
     pub fn sealed_name(&self) -> String {
         let SegmentId { first, salt, version } = self.id;
         if self.is_aside {

@@ -20,7 +20,7 @@ use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use scree_base::NodeId;
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -53,6 +53,8 @@ pub(crate) const WARNING_GAP: Duration = Duration::from_secs(1);
 pub(crate) struct Door {
     address: SocketAddr,
     clients: mpsc::Receiver<Client>,
+    /// For clients that another door has let in.
+    pub admitted: mpsc::Sender<Client>,
 }
 
 /// Whom a door is for, and how many. Both doors together leave a quarter of the process's file descriptors, or
@@ -68,7 +70,7 @@ pub(crate) struct Guests {
 
 pub(crate) struct Client {
     stream: Pin<Box<dyn Duplex>>,
-    from: SocketAddr,
+    pub from: SocketAddr,
     pub rights: Rights,
     pub holder: Holder,
     /// The one that hears its socket, and is to serve it.
@@ -102,8 +104,8 @@ impl Door {
         threads: Handles,
     ) -> io::Result<Door> {
         let (address, (admitted, clients)) = (listener.local_addr()?, mpsc::channel(1));
-        tokio::spawn(keep_door(listener, access, guests, threads, admitted));
-        Ok(Door { address, clients })
+        tokio::spawn(keep_door(listener, access, guests, threads, admitted.clone()));
+        Ok(Door { address, clients, admitted })
     }
 
     pub async fn next(&mut self) -> Client {
@@ -212,6 +214,13 @@ async fn keep_door(
 }
 
 impl Client {
+    /// It needs no seat, since it has no socket. It is served on the caller's thread.
+    pub fn in_memory(pipe: DuplexStream, from: SocketAddr, rights: Rights, holder: Holder) -> Client {
+        let (stream, refusals, (is_heard, refusal)) = (Box::pin(pipe), Quota::new(0), Default::default());
+        let (seat, thread) = (Some(refusals.empty_lease(&holder)), Handle::current());
+        Client { stream, rights, holder, from, thread, is_heard, tls_bytes: 0, turn_bytes: 0, seat, refusal, refusals }
+    }
+
     pub fn has_seat(&self) -> bool {
         self.seat.is_some()
     }

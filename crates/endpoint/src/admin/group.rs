@@ -52,6 +52,6 @@ pub async fn refuse_browsers(request: Request) -> Result<Request, Failure> {
     (!is_from_page).then_some(request).ok_or((StatusCode::FORBIDDEN, "a web page may give no orders\n".to_owned()))
 }
 
-fn conflict(error: anyhow::Error) -> Failure {
+pub fn conflict(error: anyhow::Error) -> Failure {
     (StatusCode::CONFLICT, format!("{error:#}\n"))
 }
