@@ -1,7 +1,8 @@
 # Where the wait goes
 
 **In short.** The tail on `field` was not loss. Bursts of large shards filled the sender's line, relays took that for stalls, and the router answered with wider codes and larger bursts.
-Now each data shard leaves when it is due, parity gives way before there is a queue, receipts take the quickest way back, and half as many probes find better paths. @SUMMARY@
+Now each data shard leaves when it is due, parity gives way before there is a queue, receipts take the quickest way back, and half as many probes find better paths.
+With real processes the p99 fell from 108-124 ms to 86-117. **The target of 63 is missed, and the router has grown instead of shrinking.**
 
 Times are in ms. *Model* is the simulator without transports or CPU, on `field` for 18 s, of which the second half counts. Two runs of nearly the same code differ by about 1 at the median and 3 at the p99,
 and one resend more can add 30. Commit 7455c08e has the switches, as variables that begin with `X_`, and `X_LOG`, which records each packet's way.
@@ -49,8 +50,40 @@ Sending one by one gains little by itself. But a wider code then costs no wait, 
 - **That parity can follow the median queue of one round.** On the simulator's rented machines, stalls then held it at its floor: a p99 of 164, for 113 with the lower quartile of two rounds and the mend below.
 - **That a lane which ignores the others cannot become one of them.** It did, the block then found no second path, and left without parity. `nursery` had 355 for 138.
 - **That a lost block costs the same however likely it is.** Where most shards are lost, that made 7-of-8 the cheapest code. The price now follows the odds.
+- **That resends could take the lanes as they are.** In a mesh that has been calm, lateness cost too little to move one, so a resend went into the same hole. `besieged` began with a gap of 0.28 s, for 0.10 once lateness had its own price.
 
 These did nothing, and are not kept: pongs as news of the origin's links; more probes for the endpoints' links; taking unknown links to be short; no second probe over a link that is in doubt; a price of bytes that grows with their square.
 Twice the probes gain about 1 at the median.
 
-@FIGURES@
+## Figures
+
+Real, in turn on a virtual machine of 32 threads, without link-time optimisation: `bench/audit --seed 71101 'field --seconds 25'`, and the next two seeds. aabf13f0 also has other work on links, relays and endpoints.
+**The host took up to two cores from the first two seeds,** so only the third is quiet.
+
+| | round trip | median | p99 | p99.9 | crossings | cores |
+|---|---|---|---|---|---|---|
+| `field`, 67ab14d0 | 36 / 37 / 37 | 77 / 92 / 79 | 108 / 118 / 124 | 124 / 128 / 143 | 13.7 / 13.8 / 14.5 | 15.2 / 16.9 / 15.4 |
+| `field`, aabf13f0 | | 68 / 76 / 68 | 94 / 117 / 86 | 144 / 187 / 98 | 13.1 / 12.8 / 12.9 | 13.8 / 14.8 / 13.0 |
+| `corvane`, first seed | 30 | 58 | 85 | 93 | 12.6 | 12.0 |
+| `field --line 600`, second | 37 | 76 | 224 | 309 | 10.1 | 13.3 |
+| `field --peace`, third | 37 | 53 | 63 | 69 | 7.5 | 7.0 |
+
+The p99 in the model, on one seed each. Real processes add 20 to 40 on plain `field`, and added 150 on the narrow line.
+
+| aabf13f0 | |
+|---|---|
+| `--line 600`; `--stretch 2.2 --loss 0.002` | 76; 135 |
+| `blackout` | 526 |
+| `bait`, `nursery`, `turncoat` | 141, 140, 137 |
+| `dawdle`, `choke`, `garble`, `withhold`, `scapegoat`, `groom` | 75, 67, 64, 61, 60, 54 |
+| **earlier builds** | |
+| `drip`, `volley`, `leak`, `warp`, `jam`, `smear` | 154, 142, 127, 77, 71, 67 |
+| `--stretch 0.2` | 13 |
+
+## What is left
+
+- **`corvane` has not gained.** Data takes the dearest lanes, and without a line small shards win nothing back. A build half-way had a simulated median of 48 for 47. Its real figure above has no control.
+- **Smaller shards** are the largest lever left, at about 4 for half as many hand-overs again (computed). They cost CPU, and a rule that follows large packets' delay [has failed before](code-across-paths.md#wrong-guesses).
+- **Half of the stalls are on links that a lane has only just taken.** Relays ping their spare exits, and could say in their reports which are up.
+- **Drawn meshes** are about as they were. Moving paths miss most.
+- **Size.** `strain`, `leisure` and the gauge's own rate for parity may be needless beside the headroom. That was not tested.
