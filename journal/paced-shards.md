@@ -2,7 +2,7 @@
 
 **In short.** The tail on `field` was not loss. Bursts of large shards filled the sender's line, relays took that for stalls, and the router answered with wider codes and larger bursts.
 Now each data shard leaves when it is due, parity gives way before there is a queue, receipts take the quickest way back, and half as many probes find better paths.
-With real processes the p99 fell from 108-124 ms to 86-117. **The target of 63 is missed, and the router has grown instead of shrinking.**
+With real processes the p99 fell from 108-124 ms to 86-117. **The target of 63 is missed, and the router has 166 constants for 153.**
 
 Times are in ms. *Model* is the simulator without transports or CPU, on `field` for 18 s, of which the second half counts. Two runs of nearly the same code differ by about 1 at the median and 3 at the p99,
 and one resend more can add 30. Commit 7455c08e has the switches, as variables that begin with `X_`, and `X_LOG`, which records each packet's way.
@@ -75,15 +75,20 @@ The p99 in the model, on one seed each. Real processes add 20 to 40 on plain `fi
 | `--line 600`; `--stretch 2.2 --loss 0.002` | 76; 135 |
 | `blackout` | 526 |
 | `bait`, `nursery`, `turncoat` | 141, 140, 137 |
-| `dawdle`, `choke`, `garble`, `withhold`, `scapegoat`, `groom` | 75, 67, 64, 61, 60, 54 |
+| `dawdle`, `choke`, `garble`, `withhold`, `scapegoat`, `groom`, `sluggard`, `squat` | 75, 67, 64, 61, 60, 54, 50, 45 |
 | **earlier builds** | |
 | `drip`, `volley`, `leak`, `warp`, `jam`, `smear` | 154, 142, 127, 77, 71, 67 |
 | `--stretch 0.2` | 13 |
+
+## Two tests that aabf13f0 fails
+
+- `a_dropper_that_loses_its_share_in_runs_is_named_in_a_siege` names it for 45 s, and wants more. My guess is that kept lanes give it fewer packets, so its first run comes later.
+- `among_scapegoats_on_every_seed` expects some seed to wait too long. Seeds 1 to 27 no longer do, but on seed 28 the first delivery takes 0.403 s, where 0.4 is allowed. Earlier builds had 0.41 to 0.54 on other seeds, so the start among scapegoats is a weak point.
 
 ## What is left
 
 - **`corvane` has not gained.** Data takes the dearest lanes, and without a line small shards win nothing back. A build half-way had a simulated median of 48 for 47. Its real figure above has no control.
 - **Smaller shards** are the largest lever left, at about 4 for half as many hand-overs again (computed). They cost CPU, and a rule that follows large packets' delay [has failed before](code-across-paths.md#wrong-guesses).
 - **Half of the stalls are on links that a lane has only just taken.** Relays ping their spare exits, and could say in their reports which are up.
-- **Drawn meshes** are about as they were. Moving paths miss most.
+- **Drawn meshes** are as they were: 8be647ac met 21 targets of 32 on seeds 1 to 8, and 67ab14d0 met 20. Moving paths miss most.
 - **Size.** `strain`, `leisure` and the gauge's own rate for parity may be needless beside the headroom. That was not tested.
