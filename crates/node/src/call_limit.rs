@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 
-use scree_base::{Instant, NodeId};
-use scree_mesh::slide::RateCap;
+use scree_base::{Instant, NodeId, RateLimit};
 
 /// For each neighbour at an address. That is twice what an honest one needs.
 const NEIGHBOUR_CALLS_PER_S: f64 = 4.0;
@@ -14,18 +13,18 @@ const FURTHER_CALLS_PER_S: f64 = 1000.0;
 
 pub struct CallLimit {
     /// By address and the number of neighbours there.
-    own: BTreeMap<(IpAddr, usize), RateCap>,
-    further: RateCap,
+    own: BTreeMap<(IpAddr, usize), RateLimit<Instant>>,
+    further: RateLimit<Instant>,
 }
 
 impl CallLimit {
     pub fn new() -> CallLimit {
-        CallLimit { own: BTreeMap::new(), further: RateCap::new(FURTHER_CALLS_PER_S) }
+        CallLimit { own: BTreeMap::new(), further: RateLimit::per_second(FURTHER_CALLS_PER_S) }
     }
 
     pub fn allow(&mut self, now: Instant, source: IpAddr, neighbours: &BTreeMap<NodeId, SocketAddr>) -> bool {
         let count = neighbours.values().filter(|at| at.ip().to_canonical() == source.to_canonical()).count();
-        let new = || RateCap::new(NEIGHBOUR_CALLS_PER_S * count as f64);
+        let new = || RateLimit::per_second(NEIGHBOUR_CALLS_PER_S * count as f64);
         count > 0 && self.own.entry((source, count)).or_insert_with(new).allow(now, 1) || self.further.allow(now, 1)
     }
 }
