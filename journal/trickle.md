@@ -82,4 +82,5 @@ Live messages waited up to 5.6 s there, where their test allows 5. Bulk is recal
 
 - After the receiver's return, two beacons and a flood cross all 19,000 links. Where 600 relays share 16 cores, that takes most of two seconds.
 - On `field`, a backlog keeps 10 to 15 MB under way where 7 would fill the line, and a quarter of the packets are sent again. The simulator, with ample cores, drains at three quarters of the line.
+- After a pause of a minute the receiver came back in a turn of the router's own, which heeds no notice. It took 8 s to get going.
 - A mesh that was cut is not an end that was away. If it heals in spreading's turn, that still lasts 10 s.
