@@ -125,7 +125,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Lossy links with no setting](lossy-links.md). A link moves to QUIC with parity by itself. Overtaken by the next.
 - [QUIC first, and TCP where it is better](quic-first.md). The best of each, a window for narrow and lossy lines, and what links cost.
 - [Cheap outages, and acknowledgements that wait](cheap-outages.md). Sessions that outlive connections, and a third fewer turns.
-- [Parity without tables](parity.md). A bound on its memory, and why new links have it.
+- [Parity in little memory](parity.md). A bound on its memory, and why new links have it.
 - [Addresses and small MTUs](addresses.md). Which address a packet leaves from, and how TCP gets past a black hole.
 - [What a loss weighs](weight-of-a-loss.md). That move fired where TCP was coping.
 

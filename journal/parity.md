@@ -1,4 +1,4 @@
-# Parity without tables, from a link's start
+# Parity in little memory, from a link's start
 
 **In short.** A neighbour could make a relay hold 13 MiB for parity. Now it is 1.9 MB, and one loss is mended in 2 µs for 257. Every new link has parity until it has proved clean.
 
@@ -6,14 +6,18 @@
 
 reed-solomon-simd works over 16 bits and is built for thousands of pieces. Its tables take 8 MiB, and any group with two checks builds them. Times are for 41 pieces of 1.4 KB, with warm caches.
 
-| | tables | encode, µs | decode, µs |
+| with 1 / 3 / 8 / 21 checks and as many losses | set-up for each size of group, µs | encode, µs | decode, µs |
 |---|---|---|---|
-| reed-solomon-simd ([measured earlier](quic-first.md#the-best-quic)) | 8 MiB | 10 | 257 |
-| its engine without them | 0.5 MiB | 91 | 805 |
-| **a Cauchy code over 8 bits,** with 1 / 3 / 8 / 21 checks and as many losses | 511 bytes | 2 / 19 / 61 / 173 | 2 / 21 / 65 / 213 |
+| reed-solomon-simd ([measured earlier](quic-first.md#the-best-quic), for one number of checks) | | 10 | 257 |
+| its engine without the tables, likewise | | 91 | 805 |
+| reed-solomon-erasure 6. Its SIMD is compiled for Haswell with no check at run time, so it was left off | 300-340 | 26 / 72 / 215 / 562 | 57 / 120 / 297 / 750 |
+| fec-rs 0.1, its only release | 150-195 | 2 / 5 / 10 / 32 | 18 / 25 / 46 / 105 |
+| rustfs-erasure-codec 9, the kept fork of reed-solomon-erasure | 120-140 | 2 / 5 / 14 / 39 | 8 / 13 / 27 / 89 |
+| a Cauchy matrix, with our own arithmetic by doubling and adding (b8d4a717) | none | 2 / 22 / 71 / 209 | 3 / 26 / 82 / 258 |
+| **that matrix, with rustfs-erasure-codec's arithmetic** | none | 2 / 7 / 16 / 42 | 2 / 8 / 20 / 65 |
 
-The last is 70 lines of our own. It multiplies only by doubling and adding, which the compiler vectorises with no unsafe code. It encodes more slowly than the library from three checks on, but there a third of the groups
-or more need decoding too. Libraries over 8 bits were not measured.
+A neighbour chooses among 2,000 sizes of group. So a library's codec would be set up for each packet, or cached in megabytes again. A Cauchy matrix needs no set-up, and its first check is the plain sum.
+I first wrote the arithmetic too, having guessed that no library over 8 bits was both kept and quick.
 
 An open group kept its pieces in place and its checks apart, so it could take twice its packet. It now keeps whatever comes first, as many as it has pieces. With 27 open groups for 32, that fits the sum in `hoard.rs`.
 

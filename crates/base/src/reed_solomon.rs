@@ -1,23 +1,12 @@
 //! A systematic Reed-Solomon code over GF(256): any of the pieces and checks, as many as there are pieces, give the rest.
 //!
-//! Its matrix is Cauchy's, scaled so that the first check is the plain sum, and the checks of a lone piece are copies. It
-//! needs no tables that a relay's memory or caches would feel. `journal/parity.md` compares it with the libraries.
+//! Its matrix is Cauchy's, scaled so that the first check is the plain sum, and the checks of a lone piece are copies. The
+//! arithmetic is the library's. Its own codec is set up anew for each size of group, which is too dear: see `journal/parity.md`.
+
+use rustfs_erasure_codec::galois_8::{div, mul, mul_slice_xor};
 
 /// Pieces and checks together.
 pub const PLACES_MAX: usize = 256;
-/// x^8 is x^4 + x^3 + x^2 + 1.
-const OVERFLOW: u8 = 0x1d;
-const ORDER: usize = 255;
-/// The powers of two, and their inverse.
-static LOGARITHMS: ([u8; ORDER], [u8; ORDER + 1]) = {
-    let (mut powers, mut exponents, mut exponent) = ([1; ORDER], [0; ORDER + 1], 1);
-    while exponent < ORDER {
-        powers[exponent] = double(powers[exponent - 1]);
-        exponents[powers[exponent] as usize] = exponent as u8;
-        exponent += 1;
-    }
-    (powers, exponents)
-};
 
 /// A piece or a check, with its number among its kind. All of a group have one length.
 pub type Numbered<'a> = (usize, &'a [u8]);
@@ -50,45 +39,23 @@ pub fn rebuild(missing: &[usize], others: &[Numbered], checks: &[Numbered]) -> V
 /// By Gauss and Jordan. No pivot of a Cauchy matrix is zero.
 fn solve(rows: &mut [Vec<u8>]) {
     for column in 0..rows.len() {
-        let pivot = Vec::from_iter(rows[column].iter().map(|&entry| ratio([entry, 1], [rows[column][column], 1])));
-        for row in rows.iter_mut() {
-            let times = row[column];
-            row.iter_mut().zip(&pivot).for_each(|(entry, &by)| *entry ^= ratio([times, by], [1, 1]));
-        }
+        let pivot = Vec::from_iter(rows[column].iter().map(|&entry| div(entry, rows[column][column])));
+        rows.iter_mut().for_each(|row| mul_slice_xor(row[column], &pivot, row));
         rows[column] = pivot;
     }
 }
 
-/// Of each piece times its factor. By Horner's rule that is only doubling and adding, which compile to vector instructions.
+/// Of each piece times its factor.
 fn append_sum(terms: &[(u8, &[u8])], to: &mut Vec<u8>) {
     let start = to.len();
     to.resize(start + terms[0].1.len(), 0);
-    let bits = u8::BITS - terms.iter().fold(0, |all, &(factor, _)| all | factor).leading_zeros();
-    for bit in (0..bits).rev() {
-        for (_, piece) in terms.iter().filter(|&&(factor, _)| factor >> bit & 1 == 1) {
-            to[start..].iter_mut().zip(*piece).for_each(|(sum, byte)| *sum ^= byte);
-        }
-        if bit > 0 {
-            to[start..].iter_mut().for_each(|sum| *sum = double(*sum));
-        }
-    }
+    terms.iter().for_each(|&(factor, piece)| mul_slice_xor(factor, piece, &mut to[start..][..piece.len()]));
 }
 
 fn factor(check: usize, piece: usize) -> u8 {
     assert!(check + piece + 2 <= PLACES_MAX, "the group is too large");
     let (x, y) = (check as u8, !(piece as u8));
-    ratio([y, !x], [x ^ y, u8::MAX])
-}
-
-/// Of two products. The second is not zero.
-fn ratio(above: [u8; 2], below: [u8; 2]) -> u8 {
-    let (powers, exponents) = &LOGARITHMS;
-    let exponent = |pair: [u8; 2]| pair.iter().map(|&it| usize::from(exponents[usize::from(it)])).sum::<usize>();
-    if above.contains(&0) { 0 } else { powers[(exponent(above) + 2 * ORDER - exponent(below)) % ORDER] }
-}
-
-const fn double(byte: u8) -> u8 {
-    byte << 1 ^ (byte as i8 >> 7) as u8 & OVERFLOW
+    div(mul(y, !x), mul(x ^ y, u8::MAX))
 }
 
 #[cfg(test)]
