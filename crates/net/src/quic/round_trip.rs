@@ -53,6 +53,11 @@ impl RoundTrip {
         self.least[0].min(self.least[1])
     }
 
+    /// Of this round and of the one before.
+    pub fn longest_waits(&self) -> [Duration; 2] {
+        self.peaks.map(|peak| peak.saturating_sub(self.base))
+    }
+
     /// A wait that comes while the window is in use need not have lasted, since it is likely of the window's making.
     pub fn end_round(&mut self, is_window_in_use: bool, is_lossy: bool) -> Queue {
         let peak = self.peaks[0].max(self.peaks[1]);

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
+use super::cubic::{Cubic, SEGMENT_BYTES};
 use super::*;
 use crate::Simulated;
 
@@ -47,6 +48,33 @@ fn a_line_with_a_short_queue_is_filled_and_not_overrun() {
         let line = Line { mbit_s, queue_ms, ..WIDE };
         let (share, counts) = settled_share(line);
         assert!(share > 0.7 && counts.overflows * 4 < counts.datagrams, "{line:?}: {share:.2}, {counts:?}");
+    }
+}
+
+#[test]
+fn a_line_is_shared_fairly_with_tcp() {
+    for (mbit_s, delay_ms, queue_ms) in [
+        (10.0, 5, 50),
+        (10.0, 20, 50),
+        (100.0, 5, 20),
+        (100.0, 20, 40),
+        (100.0, 5, 100),
+        (100.0, 20, 10),
+        (400.0, 5, 20),
+        (1000.0, 20, 40),
+    ] {
+        let mut rig = Rig::new(Line { mbit_s, delay_ms, queue_ms, ..WIDE });
+        rig.rival = Some(Cubic::new());
+        rig.run(10_000, 0);
+        rig.rival.as_mut().unwrap().delivered_bytes = 0;
+        let s = [10_000; 6].map(|ms| {
+            let (a, b) = (
+                rig.run(ms, 50 + mbit_s as usize / 3).frame_bytes,
+                mem::take(&mut rig.rival.as_mut().unwrap().delivered_bytes),
+            );
+            a * 100 / (a + b)
+        });
+        println!("{:?}: {s:?}", rig.line);
     }
 }
 
@@ -126,6 +154,8 @@ pub(super) struct Rig {
     /// To the far end, and back: when the line falls idle, and what arrives when.
     ways: [(Instant, Travelling); 2],
     frames_under_way: usize,
+    /// It shares the way to the far end.
+    rival: Option<Cubic>,
     rng: StdRng,
 }
 
@@ -138,7 +168,7 @@ impl Rig {
         let now = Instant::now();
         let clock = Arc::new(Clock(now.into(), StdRng::seed_from_u64(1).into()));
         let (pair, ways) = (Pair::on(&System::simulated(clock.clone())), [(); 2].map(|()| (now, VecDeque::new())));
-        let mut rig = Rig { pair, clock, line, ways, frames_under_way: 0, rng: StdRng::seed_from_u64(1) };
+        let mut rig = Rig { pair, clock, line, ways, frames_under_way: 0, rival: None, rng: StdRng::seed_from_u64(1) };
         while !rig.pair.peers[0].is_connected(FAR) {
             rig.run(1, 0);
         }
@@ -157,11 +187,18 @@ impl Rig {
                 self.pair.send(vec![0; FRAME_BYTES].into());
                 self.frames_under_way += 1;
             }
+            let is_rival_first = self.rival.is_some() && self.rng.random();
+            is_rival_first.then(|| self.launch_rival());
             self.launch(0, &mut counts);
+            self.launch_rival();
             self.launch(1, &mut Counts::default());
             let arrivals = self.ways.iter().map(|(_, way)| way.front().map(|&(at, _)| at));
             let next = arrivals
-                .chain([self.pair.near.next_at(), self.pair.far.next_at()])
+                .chain([
+                    self.pair.near.next_at(),
+                    self.pair.far.next_at(),
+                    self.rival.as_ref().and_then(Cubic::next_at),
+                ])
                 .flatten()
                 .fold(until.min(self.clock.now() + 10 * MS), Ord::min);
             let now = next.max(self.clock.now());
@@ -187,6 +224,21 @@ impl Rig {
             *idle_at = now.max(*idle_at) + Duration::from_secs_f64((datagram.len() + 48) as f64 * 8e-6 / line.mbit_s);
             travelling.extend((!self.rng.random_bool(line.loss)).then_some((*idle_at + line.delay_ms * MS, datagram)));
         }
+    }
+
+    fn launch_rival(&mut self) {
+        let (Some(rival), (idle_at, _), line, now) = (&mut self.rival, &mut self.ways[0], self.line, self.clock.now())
+        else {
+            return;
+        };
+        rival.advance(now, || {
+            let has_room = *idle_at <= now + line.queue_ms * MS;
+            if has_room {
+                *idle_at =
+                    now.max(*idle_at) + Duration::from_secs_f64((SEGMENT_BYTES + 52) as f64 * 8e-6 / line.mbit_s);
+            }
+            (*idle_at + 2 * line.delay_ms * MS, has_room)
+        });
     }
 
     fn land(&mut self, now: Instant, counts: &mut Counts) {

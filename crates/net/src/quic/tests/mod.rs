@@ -1,5 +1,6 @@
 //! Two ends over a network in memory, which an adversary controls.
 
+mod cubic;
 mod hostile;
 mod lines;
 mod outages;
