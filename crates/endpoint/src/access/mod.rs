@@ -7,6 +7,7 @@ mod policy;
 mod quota;
 mod rights;
 mod threads;
+mod visitors;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
