@@ -19,6 +19,8 @@ const BURSTS_PER_WINDOW: usize = 8;
 const BURST_BYTES_MAX: usize = 192 << 10;
 /// Of a packet and its piece of the stream, with an acknowledgement.
 pub(super) const QUIC_HEADERS_BYTES: usize = 64;
+/// Headers are a third of such a packet, or more.
+const SHORT_BYTES: usize = 200;
 /// A connection that has delivered this much has done so in its largest datagrams.
 const PROOF_BYTES: usize = 128 << 10;
 /// They count as delivered, and not as sent.
@@ -33,6 +35,8 @@ pub(super) struct Path {
     feedback: Feedback,
     /// At the window's pace, all that was sent would have left by then.
     paced_until: Instant,
+    /// A short packet is followed by no other until then.
+    gathers_until: Instant,
     /// The end of a group that was more than a burst, with its stride. QUIC resends in packets of any size.
     backlog: Option<(Remote, Vec<u8>, usize)>,
     /// Of the latest packet.
@@ -44,7 +48,16 @@ pub(super) struct Path {
 impl Path {
     pub fn new(now: Instant, memory: Memory, mtu: Mtu) -> Path {
         let (feedback, backlog, checks) = Default::default();
-        Path { window: Window::new(now, memory), mtu, feedback, paced_until: now, backlog, checks, data_share: 1.0 }
+        Path {
+            window: Window::new(now, memory),
+            mtu,
+            feedback,
+            paced_until: now,
+            gathers_until: now,
+            backlog,
+            checks,
+            data_share: 1.0,
+        }
     }
 
     /// For the next connection of the same session.
@@ -86,8 +99,8 @@ impl Path {
 
     /// Nothing may be sent before then, if that is still to come.
     pub fn paused_until(&self, now: Instant) -> Option<Instant> {
-        let ahead = self.paced_until.checked_duration_since(now)?;
-        Some(now + ahead.checked_sub(self.time_of(self.burst_bytes()))?).filter(|&until| until > now)
+        let ahead = (self.paced_until - now).saturating_sub(self.time_of(self.burst_bytes()));
+        Some(self.gathers_until.max(now + ahead)).filter(|&until| until > now)
     }
 
     /// Returns the bytes of its pieces and checks. Call it only while nothing is paused, and after `send_backlog`.
@@ -104,6 +117,9 @@ impl Path {
         let checks = self.window.memory.loss.checks(pieces, bytes / pieces, self.window.stall_bytes() + bytes);
         (self.checks, self.data_share) = (checks, pieces as f64 / (pieces + checks) as f64);
         self.window.note_sent(now, if is_in_flight { bytes } else { 0 }, pieces);
+        if bytes < SHORT_BYTES {
+            self.gathers_until = now + self.window.gathering_time();
+        }
         self.feedback.is_patient = !self.window.is_in_a_hurry();
         let cut = Cut { datagram_bytes_max, checks, feedback: std::mem::take(&mut self.feedback) };
         self.send_burst(now, datagrams, to, protector.protect(packet, cut))?;

@@ -11,7 +11,6 @@ use super::held::Unacknowledged;
 /// QUIC finds each piece that it sends by walking all before it. Beyond this many, it is given only long ones.
 pub(super) const SHORT_PIECES_MAX: usize = 1024;
 const LONG_PIECE_BYTES: usize = 64 << 10;
-const SHORT_BYTES: usize = 256;
 /// A queue that has had more gives its room back once it is empty.
 const USUAL_PIECES_MAX: usize = 8;
 
@@ -57,11 +56,6 @@ impl Unsent {
 
     pub fn clear(&mut self) {
         (self.pieces, self.gathered) = Default::default();
-    }
-
-    /// Whether it has only what would not be worth a datagram's headers.
-    pub fn is_short(&self) -> bool {
-        self.pieces.is_empty() && (1..SHORT_BYTES).contains(&self.gathered.len())
     }
 
     pub fn is_empty(&self) -> bool {

@@ -32,8 +32,9 @@ impl Cubic {
             match self.cut {
                 Some((at, _)) if sent <= at => {}
                 _ if !has_arrived => {
-                    (self.cut, self.window, self.reno) =
-                        (Some((now, self.window)), 0.7 * self.window, 0.7 * self.window);
+                    let is_yielding = self.cut.is_some_and(|(_, before)| self.window < before);
+                    self.cut = Some((now, self.window * if is_yielding { 0.85 } else { 1.0 }));
+                    [self.window, self.reno] = [0.7 * self.window; 2];
                 }
                 None => self.window += 1.0,
                 Some((at, full)) => {

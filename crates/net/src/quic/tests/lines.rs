@@ -51,36 +51,31 @@ fn a_line_with_a_short_queue_is_filled_and_not_overrun() {
     }
 }
 
+/// The flow comes second, to a line that is full.
 #[test]
-fn a_line_is_shared_fairly_with_tcp() {
-    for (mbit_s, delay_ms, queue_ms) in [
-        (10.0, 5, 50),
-        (10.0, 20, 50),
-        (100.0, 5, 20),
-        (100.0, 20, 40),
-        (100.0, 5, 100),
-        (100.0, 20, 10),
-        (400.0, 5, 20),
-        (1000.0, 20, 40),
-    ] {
+fn a_line_is_shared_with_tcp() {
+    for (mbit_s, delay_ms, queue_ms) in [(10.0, 20, 50), (100.0, 5, 20), (100.0, 20, 40), (100.0, 5, 100)] {
         let mut rig = Rig::new(Line { mbit_s, delay_ms, queue_ms, ..WIDE });
+        rig.run(3000, 80);
         rig.rival = Some(Cubic::new());
-        rig.run(10_000, 0);
-        rig.rival.as_mut().unwrap().delivered_bytes = 0;
-        let s = [10_000; 6].map(|ms| {
-            let (a, b) = (
-                rig.run(ms, 50 + mbit_s as usize / 3).frame_bytes,
-                mem::take(&mut rig.rival.as_mut().unwrap().delivered_bytes),
-            );
-            a * 100 / (a + b)
-        });
-        println!("{:?}: {s:?}", rig.line);
+        let ours = rig.run(20_000, 80).frame_bytes;
+        let share = ours as f64 / (ours + rig.rival.unwrap().delivered_bytes) as f64;
+        assert!((0.2..0.67).contains(&share), "{:?}: {share:.2}", rig.line);
+    }
+}
+
+#[test]
+fn a_link_that_has_a_line_to_itself_fills_it_without_loss() {
+    for mbit_s in [2.0, 10.0, 100.0] {
+        let (share, counts) = settled_share(Line { mbit_s, ..WIDE });
+        assert!(share > 0.9 && counts.overflows + counts.checks == 0, "{mbit_s}: {share:.2}, {counts:?}");
     }
 }
 
 #[test]
 fn the_losses_of_a_full_queue_bring_no_parity() {
     let mut rig = Rig::new(Line { mbit_s: 100.0, ..WIDE });
+    rig.rival = Some(Cubic::new());
     let [_, counts] = [30_000, 10_000].map(|ms| rig.run(ms, 40));
     assert!(counts.overflows > 0 && counts.overflows * 4 < counts.datagrams && counts.checks == 0, "{counts:?}");
 }
