@@ -13,6 +13,7 @@ const STEP: f64 = 0.8;
 const STEPS_MAX: u32 = 3;
 /// The first may be for a passing burst. Each that soon follows the last is twice as long.
 const RELEASE_MIN: Duration = Duration::from_secs(1);
+const RELEASE_RTTS: u32 = 16;
 const RELEASE_MAX: Duration = Duration::from_secs(64);
 const RELEASE_MEMORY: Duration = Duration::from_secs(4);
 /// A loss at a shorter wait may have been chance.
@@ -39,7 +40,7 @@ impl Brake {
     }
 
     /// After a round with this longest wait.
-    pub fn advise(&mut self, now: Instant, wait: Duration) -> Advice {
+    pub fn advise(&mut self, now: Instant, wait: Duration, round_trip: Duration) -> Advice {
         let Some(full_wait) = self.full_wait.filter(|_| Some(now) >= self.released_until) else { return Advice::Grow };
         if wait < full_wait.mul_f64(LOW) {
             self.steps = 0;
@@ -51,7 +52,8 @@ impl Brake {
             Advice::Scale(STEP)
         } else {
             let is_repeat = self.released_until.is_some_and(|until| now < until + RELEASE_MEMORY.max(self.release));
-            self.release = if is_repeat { RELEASE_MAX.min(2 * self.release) } else { RELEASE_MIN };
+            self.release =
+                if is_repeat { RELEASE_MAX.min(2 * self.release) } else { RELEASE_MIN.max(RELEASE_RTTS * round_trip) };
             (self.steps, self.released_until) = (0, Some(now + self.release));
             Advice::Scale(STEP.powi(-(STEPS_MAX as i32)))
         }

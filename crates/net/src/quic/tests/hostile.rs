@@ -161,8 +161,9 @@ fn the_time_that_mending_takes_is_bounded_and_counts_towards_a_sessions_next_tur
     let mut call = Call::new();
     let Outlet { datagrams, protector, .. } = &mut call.victim.quic.outlet;
     for _ in 0..GROUPS {
-        let group = protector.protect(&mut vec![0x55; 8400], Cut { checks: 7, ..Cut::default() });
-        datagrams.incoming.extend(group.datagrams().skip(7).map(<[u8]>::to_vec));
+        let group =
+            protector.protect(&mut vec![0x55; 8400], Cut { checks: 32, datagram_bytes_max: 273, ..Cut::default() });
+        datagrams.incoming.extend(group.datagrams().skip(32).map(<[u8]>::to_vec));
     }
     let mended = call.victim.quic.take_arrivals().len();
     assert!((1..GROUPS / 2).contains(&mended), "{mended} groups were mended");
