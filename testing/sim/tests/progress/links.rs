@@ -130,9 +130,7 @@ fn a_path_of_200_relays_gets_going_over_the_real_transports() {
     case.assert_holds();
 }
 
-/// Known issue. QUIC's handshakes and acknowledgements take much of such a link.
 #[test]
-#[should_panic(expected = "nothing was output for")]
 fn links_of_32_kbit_s_are_used_over_the_real_transports() {
     for seed in 1..=3 {
         let mut case = Case::new(0.032, 400.0).message_bytes(256).chain(2, 5.0).share_from(150.0);

@@ -9,7 +9,7 @@ use crate::Simulated;
 
 const MS: Duration = Duration::from_millis(1);
 const FRAME_BYTES: usize = 30_000;
-pub(super) const WIDE: Line = Line { mbit_s: 1000.0, queue_ms: 50, delay_ms: 5, loss: 0.0, mtu: 1500 };
+pub(super) const WIDE: Line = Line { mbit_s: 1000.0, queue_ms: 50, delay_ms: 5, jitter_ms: 0, loss: 0.0, mtu: 1500 };
 
 /// Each way has one.
 #[derive(Clone, Copy, Debug)]
@@ -17,6 +17,8 @@ pub(super) struct Line {
     mbit_s: f64,
     queue_ms: u32,
     pub delay_ms: u32,
+    /// What is sent together takes up to this much longer. Order is kept.
+    jitter_ms: u32,
     pub loss: f64,
     /// What exceeds it is dropped without a word.
     mtu: usize,
@@ -78,6 +80,15 @@ fn the_losses_of_a_full_queue_bring_no_parity() {
     rig.rival = Some(Cubic::new());
     let [_, counts] = [30_000, 10_000].map(|ms| rig.run(ms, 40));
     assert!(counts.overflows > 0 && counts.overflows * 4 < counts.datagrams && counts.checks == 0, "{counts:?}");
+}
+
+#[test]
+fn jitter_leaves_a_line_well_used() {
+    for (mbit_s, jitter_ms) in [(25.0, 30), (8.0, 200), (100.0, 5)] {
+        let mut rig = Rig::new(Line { mbit_s, jitter_ms, queue_ms: 20, ..WIDE });
+        let [_, share] = [10_000; 2].map(|ms| rig.run(ms, 40).frame_bytes as f64 * 8e-7 / mbit_s);
+        assert!(share > 0.6, "{:?}: {share:.2}", rig.line);
+    }
 }
 
 #[test]
@@ -208,6 +219,7 @@ impl Rig {
         assert!(Instant::now() < *deadline);
         let (end, (idle_at, travelling)) = (if way == 0 { near } else { far }, &mut self.ways[way]);
         end.flush(&mut peers[way]);
+        let jitter = if line.jitter_ms > 0 { (line.jitter_ms * MS).mul_f64(self.rng.random()) } else { Duration::ZERO };
         for datagram in end.outlet.datagrams.outgoing.drain(..).filter(|datagram| datagram.len() + 48 <= line.mtu) {
             (counts.datagrams, counts.wire_bytes) = (counts.datagrams + 1, counts.wire_bytes + datagram.len());
             // Its place lies beyond the pieces.
@@ -217,7 +229,9 @@ impl Rig {
                 continue;
             }
             *idle_at = now.max(*idle_at) + Duration::from_secs_f64((datagram.len() + 48) as f64 * 8e-6 / line.mbit_s);
-            travelling.extend((!self.rng.random_bool(line.loss)).then_some((*idle_at + line.delay_ms * MS, datagram)));
+            travelling.extend(
+                (!self.rng.random_bool(line.loss)).then_some((*idle_at + line.delay_ms * MS + jitter, datagram)),
+            );
         }
     }
 
