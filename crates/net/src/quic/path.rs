@@ -157,7 +157,8 @@ impl Path {
     }
 
     fn burst_bytes(&self) -> usize {
-        BURST_BYTES_MAX.min(self.window.memory.bytes / BURSTS_PER_WINDOW)
+        let bursts = if self.window.is_queueing() { PACKETS_PER_WINDOW } else { BURSTS_PER_WINDOW };
+        BURST_BYTES_MAX.min(self.window.memory.bytes / bursts)
     }
 
     fn time_of(&self, bytes: usize) -> Duration {
