@@ -157,8 +157,7 @@ impl Path {
     }
 
     fn burst_bytes(&self) -> usize {
-        let bursts = if self.window.is_queueing() { PACKETS_PER_WINDOW } else { BURSTS_PER_WINDOW };
-        BURST_BYTES_MAX.min(self.window.memory.bytes / bursts)
+        BURST_BYTES_MAX.min(self.window.memory.bytes / BURSTS_PER_WINDOW)
     }
 
     fn time_of(&self, bytes: usize) -> Duration {

@@ -53,10 +53,6 @@ impl RoundTrip {
         self.least[0].min(self.least[1])
     }
 
-    pub fn mean(&self) -> Duration {
-        self.smoothed.max(self.present())
-    }
-
     /// Of this round and of the one before.
     pub fn longest_waits(&self) -> [Duration; 2] {
         self.peaks.map(|peak| peak.saturating_sub(self.base))
