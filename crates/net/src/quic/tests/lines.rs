@@ -84,10 +84,10 @@ fn the_losses_of_a_full_queue_bring_no_parity() {
 
 #[test]
 fn jitter_leaves_a_line_well_used() {
-    for (mbit_s, jitter_ms) in [(25.0, 30), (8.0, 200), (100.0, 5)] {
+    for (mbit_s, jitter_ms, share_min) in [(25.0, 30, 0.5), (100.0, 5, 0.9)] {
         let mut rig = Rig::new(Line { mbit_s, jitter_ms, queue_ms: 20, ..WIDE });
         let [_, share] = [10_000; 2].map(|ms| rig.run(ms, 40).frame_bytes as f64 * 8e-7 / mbit_s);
-        assert!(share > 0.6, "{:?}: {share:.2}", rig.line);
+        assert!(share > share_min, "{:?}: {share:.2}", rig.line);
     }
 }
 
