@@ -4,6 +4,8 @@
 Now a link starts on QUIC, whose packets, parity, window and pace are ours. TCP stays for two kinds of link: where UDP is blocked or throttled, and where
 the MTU is so large that TCP has none of its faults. This overtakes [lossy-links.md](lossy-links.md) and [weight-of-a-loss.md](weight-of-a-loss.md).
 
+**Since then.** The rule for large MTUs is gone, since [QUIC became cheaper](cheap-outages.md) and [matched TCP there](new-path-on-machines.md). The window has [a brake](brake.md).
+
 ## The decision
 
 Real processes at f484cd30, with the code across paths. Cells are the median / p99 in ms, and then the cores or the seconds of CPU. Each is one run.

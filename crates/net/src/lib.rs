@@ -25,4 +25,4 @@ pub use runtime::network::{Network, Transport};
 pub use runtime::system::{Simulated, System};
 pub use select::dual::Dual;
 pub use tcp::socket::{Tcp, call};
-pub use tcp::wire::{HUGE_SEGMENT_BYTES, Ready, SocketId, Wire};
+pub use tcp::wire::{Ready, SocketId, Wire};

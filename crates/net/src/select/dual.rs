@@ -135,7 +135,7 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
             Some((Carrier::Tcp, socket)) => {
                 let bytes = transmit.head.len() + transmit.body.len();
                 self.tcp.send(&mut self.peers, now, socket, transmit);
-                if fallback.is_some_and(|it| it.handle_tcp_send(now, bytes, || self.tcp.wire.is_hampered(socket))) {
+                if fallback.is_some_and(|it| it.handle_tcp_send(now, bytes)) {
                     self.quic.dial(&mut self.peers, now, connection.peer);
                 }
             }
@@ -170,10 +170,9 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
         if self.peers.socket(Connection::dialled(node)).is_some() {
             return;
         }
-        let has_huge_mtu = || self.tcp.identity.address(node).is_ok_and(|address| self.tcp.wire.has_huge_mtu(address));
         let carriers = match &self.only {
             Some(only) => std::slice::from_ref(only),
-            None => self.fallbacks.entry(node).or_insert_with(|| Fallback::new(has_huge_mtu())).dial(now),
+            None => self.fallbacks.entry(node).or_default().dial(now),
         };
         // TCP takes a round trip longer, so after an outage QUIC comes first as long as both start together.
         let is_due = !carriers.contains(&Carrier::Quic) || self.quic.dial(&mut self.peers, now, node);

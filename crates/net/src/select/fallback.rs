@@ -1,5 +1,4 @@
 //! When a link is dialled over TCP: where QUIC gets no answer, and where a firewall lets less UDP through than TCP.
-//! On a route with a huge MTU, TCP has none of its faults and takes less CPU, so there it comes first.
 //!
 //! A throttle looks like any narrow line, so only a trial tells them apart. TCP stays for as long as it carries clearly
 //! more than QUIC did, and each trial that it loses puts off the next. The dialler decides alone, and this does no IO.
@@ -11,7 +10,7 @@ use crate::quic::Totals;
 
 /// QUIC may go unanswered for this long before TCP is dialled too. Where both get through, QUIC stays.
 const PATIENCE: Duration = Duration::from_millis(250);
-/// Likewise once QUIC has worked, and for TCP where it comes first. Silence is then likely an outage, and most are shorter.
+/// Likewise once QUIC has worked. Silence is then likely an outage, and most are shorter.
 const LONG_PATIENCE: Duration = Duration::from_secs(3);
 /// Between dials over QUIC while the link is on TCP. The pause doubles with each.
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(250);
@@ -40,8 +39,6 @@ const TRIAL_MEMORY: Duration = Duration::from_secs(3600);
 #[derive(Default)]
 pub(crate) struct Fallback {
     state: State,
-    prefers_tcp: bool,
-    dialled_at: Option<Instant>,
     strain: u32,
     /// The most that QUIC has delivered in a second since the strain began.
     quic_bytes_per_s: f64,
@@ -75,21 +72,14 @@ struct Trial {
 }
 
 impl Fallback {
-    pub fn new(has_huge_mtu: bool) -> Fallback {
-        Fallback { prefers_tcp: has_huge_mtu, ..Fallback::default() }
-    }
-
     /// What to dial with, in that order.
     pub fn dial(&mut self, now: Instant) -> &'static [Carrier] {
         if std::mem::take(&mut self.is_stalled) {
             self.add_strain(now, STRAIN_OF_CUTS);
         }
         self.judge_trial(now);
-        let is_repeat = self.dialled_at.replace(now).is_some_and(|at| now < at + PERIOD_MIN);
         let both_from = match self.state {
-            State::Dialling(both_from) if is_repeat || !self.prefers_tcp => both_from,
-            State::OnQuic(..) if self.prefers_tcp => now + PATIENCE,
-            _ if self.prefers_tcp => now + LONG_PATIENCE,
+            State::Dialling(both_from) => both_from,
             _ if self.trial.is_some() => now + self.period,
             State::OnTcp(..) => now,
             State::OnQuic(..) => now + LONG_PATIENCE,
@@ -99,7 +89,6 @@ impl Fallback {
         match self.trial {
             _ if now >= both_from => &[Carrier::Quic, Carrier::Tcp],
             Some(_) => &[Carrier::Tcp],
-            None if self.prefers_tcp => &[Carrier::Tcp],
             None => &[Carrier::Quic],
         }
     }
@@ -115,15 +104,13 @@ impl Fallback {
     }
 
     /// For each frame that goes over TCP. Returns whether to dial over QUIC, which replaces the connection if it answers.
-    pub fn handle_tcp_send(&mut self, now: Instant, bytes: usize, is_hampered: impl FnOnce() -> bool) -> bool {
+    pub fn handle_tcp_send(&mut self, now: Instant, bytes: usize) -> bool {
         self.judge_trial(now);
         match (&mut self.trial, &self.state) {
             (Some(trial), _) => trial.sent_bytes += bytes,
             (None, &State::OnTcp(due, pause)) if due <= now => {
-                self.prefers_tcp = self.prefers_tcp && !is_hampered();
-                self.state =
-                    State::OnTcp(now + pause, if self.prefers_tcp { pause } else { RETRY_PAUSE_MAX.min(2 * pause) });
-                return !self.prefers_tcp;
+                self.state = State::OnTcp(now + pause, RETRY_PAUSE_MAX.min(2 * pause));
+                return true;
             }
             (None, _) => {}
         }
@@ -202,7 +189,7 @@ mod tests {
             totals.queued_rounds += queued_rounds;
             let next = match carrier {
                 Quic if fallback.handle_quic_send(now, totals) => fallback.dial(now)[0],
-                Tcp if fallback.handle_tcp_send(now, tcp_bytes_per_s, || false) => Quic,
+                Tcp if fallback.handle_tcp_send(now, tcp_bytes_per_s) => Quic,
                 _ => return carrier,
             };
             fallback.handle_connected(now, next);
@@ -241,22 +228,15 @@ mod tests {
         assert_eq!([start, start + PATIENCE].map(|now| fallback.dial(now)), [&[Quic][..], &[Quic, Tcp]]);
         fallback.handle_connected(start + PATIENCE, Tcp);
         let minute = (1000..61_000).map(|ms| start + Duration::from_millis(ms));
-        assert_eq!(minute.filter(|&now| fallback.handle_tcp_send(now, 100, || false)).count(), 8);
+        assert_eq!(minute.filter(|&now| fallback.handle_tcp_send(now, 100)).count(), 8);
         assert_eq!(fallback.dial(start + 61 * SECOND), [Quic, Tcp]);
     }
 
     #[test]
-    fn a_huge_mtu_puts_tcp_first_until_it_is_hampered_or_long_unanswered() {
-        let (start, mut fallback) = (Instant::now(), Fallback::new(true));
-        let at = |tenths| start + tenths * SECOND / 10;
-        assert_eq!((0..40).position(|tenths| fallback.dial(at(tenths)) != [Tcp]), Some(30));
-        fallback.handle_connected(at(40), Tcp);
-        assert_eq!(
-            [(40, false), (50, true)].map(|(tenths, is)| fallback.handle_tcp_send(at(tenths), 1, || is)),
-            [false, true]
-        );
-        fallback.handle_connected(at(50), Quic);
-        assert_eq!(fallback.dial(at(60)), [Quic]);
+    fn a_link_that_has_worked_over_quic_waits_out_an_outage_and_then_dials_tcp_too() {
+        let (start, mut fallback) = (Instant::now(), Fallback::default());
+        fallback.handle_connected(start, Quic);
+        assert_eq!((0..40).position(|tenths| fallback.dial(start + tenths * SECOND / 10) == [Quic, Tcp]), Some(30));
     }
 
     #[test]

@@ -2,18 +2,7 @@
 
 use std::os::fd::AsRawFd;
 
-use crate::HUGE_SEGMENT_BYTES;
 use crate::tcp::black_hole::Progress;
-
-/// Beyond this share of its segments, and a few that an outage may cost, TCP waits too often for its timer.
-const RESENT_ONE_IN: u32 = 100;
-const RESENT_MIN: u32 = 4;
-
-pub(crate) fn is_hampered(socket: &impl AsRawFd) -> bool {
-    let info = info(socket);
-    (info.tcpi_snd_mss as usize) < HUGE_SEGMENT_BYTES
-        || info.tcpi_total_retrans > RESENT_MIN + info.tcpi_data_segs_out / RESENT_ONE_IN
-}
 
 pub(crate) fn progress(socket: &impl AsRawFd) -> Progress {
     let info = info(socket);

@@ -23,8 +23,8 @@ use crate::peer::preamble::{PREAMBLE_BYTES, Preambles};
 use crate::peer::rate::Warnings;
 use crate::runtime::alarm::Alarm;
 use crate::tcp::black_hole::BlackHoles;
-use crate::tcp::info::{is_hampered, progress, unsent_bytes};
-use crate::{Cookie, HUGE_SEGMENT_BYTES, Identity, Ready, SocketId, Wire};
+use crate::tcp::info::{progress, unsent_bytes};
+use crate::{Cookie, Identity, Ready, SocketId, Wire};
 
 /// Callers that have not said who they are. The oldest makes way; a neighbour says so in its first packet.
 const CALLERS_MAX: usize = 128;
@@ -261,14 +261,6 @@ impl Wire for Tcp {
         stream.write_vectored(buffers)
     }
 
-    fn has_huge_mtu(&self, address: SocketAddr) -> bool {
-        route_mtu(address).is_ok_and(|mtu| mtu as usize > HUGE_SEGMENT_BYTES)
-    }
-
-    fn is_hampered(&self, socket: SocketId) -> bool {
-        self.sockets.get(&socket).is_some_and(|socket| is_hampered(&socket.stream))
-    }
-
     fn close(&mut self, socket: SocketId) {
         if self.sockets.get(&socket).is_some_and(|socket| unsent_bytes(&socket.stream) > LINGERING_BYTES_MAX) {
             self.reset(socket);
@@ -372,14 +364,6 @@ pub fn call(
         Ok(()) | Err(Errno::INPROGRESS) => Ok(socket.into()),
         Err(error) => Err(error.into()),
     }
-}
-
-/// Connecting a socket for datagrams looks up the route, and sends nothing.
-fn route_mtu(address: SocketAddr) -> rustix::io::Result<u32> {
-    let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
-    let socket = rustix::net::socket_with(family, SocketType::DGRAM, SocketFlags::CLOEXEC, None)?;
-    rustix::net::connect(&socket, &address)?;
-    if address.is_ipv4() { rustix::net::sockopt::ip_mtu(&socket) } else { rustix::net::sockopt::ipv6_mtu(&socket) }
 }
 
 /// Where BBR is the system's default, it stalls a busy link for 200 ms now and then to time the round trip. Only

@@ -9,9 +9,6 @@ use scree_base::NodeId;
 
 use crate::{Cookie, Identity, System};
 
-/// TCP's first window is ten segments. With these it holds the largest frame, and stray loss leaves it wide enough too.
-pub const HUGE_SEGMENT_BYTES: usize = scree_mesh::FRAME_BYTES_MAX / 10;
-
 /// Names one socket. A wire never uses a number twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SocketId(pub usize);
@@ -36,16 +33,6 @@ pub trait Wire: Send + 'static {
     fn read(&mut self, socket: SocketId, buffer: &mut [u8]) -> io::Result<usize>;
 
     fn write(&mut self, socket: SocketId, buffers: &[IoSlice]) -> io::Result<usize>;
-
-    /// Whether the host's route there takes [huge segments](HUGE_SEGMENT_BYTES).
-    fn has_huge_mtu(&self, _address: SocketAddr) -> bool {
-        false
-    }
-
-    /// Whether the socket's segments have turned out smaller than that, or many are lost.
-    fn is_hampered(&self, _socket: SocketId) -> bool {
-        false
-    }
 
     /// Called once for each socket that was dialled or accepted, also after an error.
     fn close(&mut self, socket: SocketId);

@@ -64,15 +64,6 @@ impl Wire for CountedTcp {
         Ok(count)
     }
 
-    fn has_huge_mtu(&self, address: SocketAddr) -> bool {
-        let ask = || self.real.has_huge_mtu(address);
-        self.namespace.as_ref().map_or_else(ask, |namespace| namespace.visit(ask).unwrap_or(false))
-    }
-
-    fn is_hampered(&self, socket: SocketId) -> bool {
-        self.real.is_hampered(socket)
-    }
-
     fn close(&mut self, socket: SocketId) {
         self.take_unwritten(socket);
         self.real.close(socket);

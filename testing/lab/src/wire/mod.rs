@@ -195,16 +195,6 @@ impl<W: Wire> Wire for FaultyWire<W> {
         Ok(count)
     }
 
-    /// On loopback the links are Ethernet's. Between hosts the real network has an MTU and losses of its own.
-    fn has_huge_mtu(&self, address: SocketAddr) -> bool {
-        !address.ip().is_loopback() && self.real.has_huge_mtu(address)
-    }
-
-    fn is_hampered(&self, id: SocketId) -> bool {
-        let Some(Connection { phase: Phase::Open(socket), .. }) = self.connections.get(&id) else { return false };
-        socket.is_lossy || self.real.is_hampered(socket.real)
-    }
-
     fn close(&mut self, id: SocketId) {
         if let Some(real) = self.remove(id) {
             self.real.close(real);

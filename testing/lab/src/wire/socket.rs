@@ -21,8 +21,6 @@ const HELD_ON_TIME_BYTES_MAX: usize = 4 << 20;
 
 pub struct Socket {
     pub real: SocketId,
-    /// The emulated link loses packets, and its segments are Ethernet's.
-    pub is_lossy: bool,
     on_line: bool,
     /// What fills the link one way. Left to the kernel, that overflows its buffer, and loopback stalls for a timeout.
     wire_bytes: usize,
@@ -60,7 +58,6 @@ impl Socket {
     pub fn new(real: SocketId, abroad: bool) -> Socket {
         Socket {
             real,
-            is_lossy: false,
             on_line: false,
             wire_bytes: 0,
             abroad,
@@ -82,7 +79,7 @@ impl Socket {
 
     /// Moves bytes from the kernel onto the link, and off the link once they are due. Returns whether any arrived.
     pub fn advance(&mut self, wire: &mut impl Wire, link: &mut Link, now: Duration, scratch: &mut [u8]) -> bool {
-        (self.is_lossy, self.on_line) = (link.shape().loss > 0.0, link.has_line());
+        self.on_line = link.has_line();
         self.wire_bytes = (link.shape().mbit_s.unwrap_or(0.0) / 8e-6 * link.delay().as_secs_f64()) as usize;
         while self.wants_input() {
             self.take_input(wire, link, now, scratch);

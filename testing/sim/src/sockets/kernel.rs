@@ -221,10 +221,6 @@ impl Wire for Kernel {
         Ok(count)
     }
 
-    fn has_huge_mtu(&self, _: SocketAddr) -> bool {
-        self.lock().datagram_bytes_max > scree_net::HUGE_SEGMENT_BYTES
-    }
-
     fn close(&mut self, socket: SocketId) {
         let mut state = self.lock();
         state.streams.remove(&socket);
