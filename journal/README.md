@@ -18,7 +18,7 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 | 2. Groups | They [fail over](failover.md) on a running mesh, also [on separate machines](groups-on-machines.md), and have been [attacked](attacking-groups.md) once. Left: handovers within 250 ms, three seeds of each target, nemesis (41 of 100 seeds over several commits, and 2 of 20), the trial (14,500 of 20,000), and destroying a real leader. A lone end shares the machines, but has a store of its own |
 | 3. Real networks | [A code across paths](code-across-paths.md), over links that [start on QUIC](quic-first.md). [No target is met](measuring-groups-and-the-code.md) yet. `--stretch`, most aimed attacks and `score` have not been run on this code |
 | 4. The roofline | [Shared signatures](shared-signatures.md), [the commit path](commit-path.md) and [10,000 producers](many-producers.md). No target is met, and `corvane` takes more cores than before |
-| 6. Ordinary networks, hosts and files | Built: [addresses](addresses.md), [clients](clients-and-proxies.md), [input](operators-input.md). Its scripts pass on the new links. Fairness to TCP is shown only at 10 Mbit/s |
+| 6. Ordinary networks, hosts and files | Built: [addresses](addresses.md), [clients](clients-and-proxies.md), [input](operators-input.md). Its scripts pass on the new links. Above 10 Mbit/s, [fairness to TCP](brake.md#fairness) is shown only beside a model of it |
 | 7. The fleet | Built: [the membership log](membership-log.md), [the view of the fleet](fleet-view.md), [the inventory and packages](deploying.md) |
 | 8. Control rooms | Batches have a time and room for attributes. The API has neither |
 | 11. Layout and manual | The files are moved. Left: sessions apart from gRPC, one token bucket and one meter, the field's words for identifiers, and the manual |
@@ -127,6 +127,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [QUIC first, and TCP where it is better](quic-first.md). The best of each, a window for narrow and lossy lines, and what links cost.
 - [Cheap outages, and acknowledgements that wait](cheap-outages.md). Sessions that outlive connections, and a third fewer turns.
 - [Parity in little memory](parity.md). A bound on its memory, and why new links have it.
+- [A brake before the queue overflows](brake.md). Narrow lines, fairness to TCP, queues of seconds, and jitter.
 - [Addresses and small MTUs](addresses.md). Which address a packet leaves from, and how TCP gets past a black hole.
 - [What a loss weighs](weight-of-a-loss.md). That move fired where TCP was coping.
 

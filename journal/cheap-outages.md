@@ -39,6 +39,21 @@ Simulated `field` (seed 70001) on `host32`, one run of 12 s each. The counts are
 | cores, and those for handshakes | all | 13.2 and 1.6 | 10.4 and 0.6 |
 | median / p99 / p99.9, ms | all | 71 / 102 / 114 | 65 / 104 / 152 |
 
+## One hop
+
+The real transport on a modelled link of 1 Gbit/s, with 1 ms of jitter and 0.1% loss, and no charge for CPU. Each cell is 1,000 frames: the median / p99 / longest delay beyond propagation, in ms.
+
+| | 30 KB | 90 KB |
+|---|---|---|
+| roofline: the time on the wire, and the jitter | 0.76 / 1.25 | 1.27 / 1.76 |
+| busy | 0.77 / 1.24 / 1.3 | 1.28 / 1.75 / 1.8 |
+| idle | 0.78 / 1.24 / 1.3 | 1.26 / 1.75 / 13 |
+| new | 0.75 / 1.24 / 19 | 1.29 / 1.78 / 12 |
+| just back from an outage | 0.77 / 1.24 / 1.3 | 1.33 / 1.80 / 11 |
+
+So a link adds only its CPU, which is still far from its roofline. The profile is flat, and AES is 3% of a relay, so aws-lc was not tried.
+The lab and the simulator add something of their own: a batch of datagrams crosses the reader's line only once all of it has crossed the writer's. Real ones overlap. That is up to 0.5 ms a hop on `field`, and was left as it is.
+
 ## Wrong guesses
 
 - That QUIC names every outage. It does only if the lost packets span three timeouts. Others cut the window to a few kilobytes, which the link remembered. Now a silence of 400 ms and six round trips counts too.

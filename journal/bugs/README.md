@@ -9,14 +9,13 @@ Worst first. Each test that is named runs, and is expected to fail.
 
 | bug | what is left | test | next |
 |---|---|---|---|
-| [G8](../quic-first.md#the-best-quic) | lines of 1 Mbit/s or less with short queues, and links with both much jitter and loss, stay under a third | `the_narrowest_lines_are_used_over_the_real_transports`, `links_with_jitter_and_loss_are_used_over_the_real_transports` | wider lines are mended; what helps one of these harms the other |
+| [G8](../brake.md) | lines of under 1 Mbit/s with short queues, and links with both much jitter and loss, stay under a third | `the_narrowest_lines_are_used_over_the_real_transports`, `links_with_jitter_and_loss_are_used_over_the_real_transports` | wider lines are mended; what helps one of these harms the other |
 | [G4](g4-stolen-keys.md) | stolen keys and leeches, on shared lines | `lines_of_healed_relays_among_leeches_are_used` | tried: 13 to 17%, and worse elsewhere |
 | [G10](g10-gaps-in-the-proof.md) | a flooded line; the proof's bounds | `a_line_that_corrupt_neighbours_flood_is_used` | no node can order what comes in |
 | [G4](g4-hubs.md) | over 56 live neighbours that race a hub's successor | `a_successor_keeps_its_seat...` | |
 | [G4](g4-lent-floor.md), [G4](g4-stretched-turns.md) | long warm-ups: a lent floor beside a path of over 5 s, or a gang that carries 100 Mbit/s beside a wider path | `a_path_of_twelve_seconds_is_soon_used...`, `a_wide_path_is_soon_used...` | tried, and partly mended |
 | [G9](g9-a-fifth-lost.md) | a link of 600 ms that loses 20% is just under a third for minutes | **none**: 40 seeds of `a_long_link_that_loses_a_fifth_is_used` hold on the quick model | over the real transports the ninth seed still misses |
 | [G8](g8-search-fills-a-line.md), [G9](g9-slow-first-message.md), [G9](g9-extreme-links.md) | gaps of 33 to 37 s on a narrow line, a slow path or 200 relays, and of 48 to 57 s where a round trip takes 30. | `a_narrow_line_that_is_not_stated_is_used`, `the_first_message_crosses_four_links...`, `a_path_of_200_relays_is_used`, `such_a_path_has_no_long_gap...` | tried, and partly mended |
-| [G9](../quic-first.md#the-best-quic) | links of 32 kbit/s have gaps of up to 45 s over QUIC | `links_of_32_kbit_s_are_used_over_the_real_transports` | it came with starting on QUIC; slower dials mended most of it |
 | [G3](../truthful-simulator.md#what-it-found) | the search's handshakes stop 600 relays on two cores for 5 s or more | `sinkholes_hold_the_stream_up_only_briefly...` | not tried |
 | [G9](g9-jitter.md) | 200 ms of jitter can hold a path under a third for minutes | `a_path_with_much_jitter_is_soon_used` | not tried |
 | [lost path](../code-across-paths.md#what-the-tests-found) | among scapegoats the guarantee alone can lose its path for a minute | `nor_do_they_among_scapegoats_on_any_seed` | not tried |
