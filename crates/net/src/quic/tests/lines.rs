@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
+use super::cubic::{Cubic, SEGMENT_BYTES};
 use super::*;
 use crate::Simulated;
 
 const MS: Duration = Duration::from_millis(1);
 const FRAME_BYTES: usize = 30_000;
-pub(super) const WIDE: Line = Line { mbit_s: 1000.0, queue_ms: 50, delay_ms: 5, loss: 0.0, mtu: 1500 };
+pub(super) const WIDE: Line = Line { mbit_s: 1000.0, queue_ms: 50, delay_ms: 5, jitter_ms: 0, loss: 0.0, mtu: 1500 };
 
 /// Each way has one.
 #[derive(Clone, Copy, Debug)]
@@ -16,6 +17,8 @@ pub(super) struct Line {
     mbit_s: f64,
     queue_ms: u32,
     pub delay_ms: u32,
+    /// What is sent together takes up to this much longer. Order is kept.
+    jitter_ms: u32,
     pub loss: f64,
     /// What exceeds it is dropped without a word.
     mtu: usize,
@@ -50,11 +53,42 @@ fn a_line_with_a_short_queue_is_filled_and_not_overrun() {
     }
 }
 
+/// The flow comes second, to a line that is full.
+#[test]
+fn a_line_is_shared_with_tcp() {
+    for (mbit_s, delay_ms, queue_ms) in [(10.0, 20, 50), (100.0, 5, 20), (100.0, 20, 40), (100.0, 5, 100)] {
+        let mut rig = Rig::new(Line { mbit_s, delay_ms, queue_ms, ..WIDE });
+        rig.run(3000, 80);
+        rig.rival = Some(Cubic::new());
+        let ours = rig.run(20_000, 80).frame_bytes;
+        let share = ours as f64 / (ours + rig.rival.unwrap().delivered_bytes) as f64;
+        assert!((0.2..0.67).contains(&share), "{:?}: {share:.2}", rig.line);
+    }
+}
+
+#[test]
+fn a_link_that_has_a_line_to_itself_fills_it_without_loss() {
+    for mbit_s in [2.0, 10.0, 100.0] {
+        let (share, counts) = settled_share(Line { mbit_s, ..WIDE });
+        assert!(share > 0.9 && counts.overflows + counts.checks == 0, "{mbit_s}: {share:.2}, {counts:?}");
+    }
+}
+
 #[test]
 fn the_losses_of_a_full_queue_bring_no_parity() {
     let mut rig = Rig::new(Line { mbit_s: 100.0, ..WIDE });
+    rig.rival = Some(Cubic::new());
     let [_, counts] = [30_000, 10_000].map(|ms| rig.run(ms, 40));
     assert!(counts.overflows > 0 && counts.overflows * 4 < counts.datagrams && counts.checks == 0, "{counts:?}");
+}
+
+#[test]
+fn jitter_leaves_a_line_well_used() {
+    for (mbit_s, jitter_ms, share_min) in [(25.0, 30, 0.5), (100.0, 5, 0.9)] {
+        let mut rig = Rig::new(Line { mbit_s, jitter_ms, queue_ms: 20, ..WIDE });
+        let [_, share] = [10_000; 2].map(|ms| rig.run(ms, 40).frame_bytes as f64 * 8e-7 / mbit_s);
+        assert!(share > share_min, "{:?}: {share:.2}", rig.line);
+    }
 }
 
 #[test]
@@ -126,6 +160,8 @@ pub(super) struct Rig {
     /// To the far end, and back: when the line falls idle, and what arrives when.
     ways: [(Instant, Travelling); 2],
     frames_under_way: usize,
+    /// It shares the way to the far end.
+    rival: Option<Cubic>,
     rng: StdRng,
 }
 
@@ -138,7 +174,7 @@ impl Rig {
         let now = Instant::now();
         let clock = Arc::new(Clock(now.into(), StdRng::seed_from_u64(1).into()));
         let (pair, ways) = (Pair::on(&System::simulated(clock.clone())), [(); 2].map(|()| (now, VecDeque::new())));
-        let mut rig = Rig { pair, clock, line, ways, frames_under_way: 0, rng: StdRng::seed_from_u64(1) };
+        let mut rig = Rig { pair, clock, line, ways, frames_under_way: 0, rival: None, rng: StdRng::seed_from_u64(1) };
         while !rig.pair.peers[0].is_connected(FAR) {
             rig.run(1, 0);
         }
@@ -157,11 +193,18 @@ impl Rig {
                 self.pair.send(vec![0; FRAME_BYTES].into());
                 self.frames_under_way += 1;
             }
+            let is_rival_first = self.rival.is_some() && self.rng.random();
+            is_rival_first.then(|| self.launch_rival());
             self.launch(0, &mut counts);
+            self.launch_rival();
             self.launch(1, &mut Counts::default());
             let arrivals = self.ways.iter().map(|(_, way)| way.front().map(|&(at, _)| at));
             let next = arrivals
-                .chain([self.pair.near.next_at(), self.pair.far.next_at()])
+                .chain([
+                    self.pair.near.next_at(),
+                    self.pair.far.next_at(),
+                    self.rival.as_ref().and_then(Cubic::next_at),
+                ])
                 .flatten()
                 .fold(until.min(self.clock.now() + 10 * MS), Ord::min);
             let now = next.max(self.clock.now());
@@ -176,6 +219,7 @@ impl Rig {
         assert!(Instant::now() < *deadline);
         let (end, (idle_at, travelling)) = (if way == 0 { near } else { far }, &mut self.ways[way]);
         end.flush(&mut peers[way]);
+        let jitter = if line.jitter_ms > 0 { (line.jitter_ms * MS).mul_f64(self.rng.random()) } else { Duration::ZERO };
         for datagram in end.outlet.datagrams.outgoing.drain(..).filter(|datagram| datagram.len() + 48 <= line.mtu) {
             (counts.datagrams, counts.wire_bytes) = (counts.datagrams + 1, counts.wire_bytes + datagram.len());
             // Its place lies beyond the pieces.
@@ -185,8 +229,25 @@ impl Rig {
                 continue;
             }
             *idle_at = now.max(*idle_at) + Duration::from_secs_f64((datagram.len() + 48) as f64 * 8e-6 / line.mbit_s);
-            travelling.extend((!self.rng.random_bool(line.loss)).then_some((*idle_at + line.delay_ms * MS, datagram)));
+            travelling.extend(
+                (!self.rng.random_bool(line.loss)).then_some((*idle_at + line.delay_ms * MS + jitter, datagram)),
+            );
         }
+    }
+
+    fn launch_rival(&mut self) {
+        let (Some(rival), (idle_at, _), line, now) = (&mut self.rival, &mut self.ways[0], self.line, self.clock.now())
+        else {
+            return;
+        };
+        rival.advance(now, || {
+            let has_room = *idle_at <= now + line.queue_ms * MS;
+            if has_room {
+                *idle_at =
+                    now.max(*idle_at) + Duration::from_secs_f64((SEGMENT_BYTES + 52) as f64 * 8e-6 / line.mbit_s);
+            }
+            (*idle_at + 2 * line.delay_ms * MS, has_room)
+        });
     }
 
     fn land(&mut self, now: Instant, counts: &mut Counts) {
