@@ -72,7 +72,8 @@ impl Gauge {
         }
         self.peak = self.peak.max(passed).max(RATE_MIN);
         self.width = match cut_rounds {
-            1 => Some((passed.max(RATE_MIN), now)),
+            // A burst can make a queue while little passes.
+            1 => Some((passed.max(self.width.map_or(RATE_MIN, |(width, _)| SPARE_SHARE * width).max(RATE_MIN)), now)),
             _ => self.width.filter(|&(width, _)| passed < TRIAL_GAIN * width),
         };
 
