@@ -25,6 +25,8 @@ struct Link {
     /// The first and the latest of the acknowledgements that have come over it without a long silence.
     steady_since: f64,
     delivered_at: f64,
+    /// When a hint last said that it was down.
+    stalled_at: f64,
     /// Lately, and when the last was reported.
     drops: f64,
     dropped_at: f64,
@@ -38,6 +40,15 @@ struct Relay {
     /// That it drops any.
     chance: f64,
     is_suspect: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Loss {
+    pub sent_at: f64,
+    /// When it was reported.
+    pub lost_at: f64,
+    /// It does not count if it was under way when the link's last drop was reported.
+    pub is_burst_excused: bool,
 }
 
 impl Droppers {
@@ -83,14 +94,27 @@ impl Droppers {
         }
     }
 
-    /// A packet was reported lost on this edge at `lost_at`, and has not turned up in the [`OUTAGE_MIN`] since.
+    /// A hint says that the link is down.
+    pub fn handle_stalled(&mut self, now: f64, edge: Edge) {
+        self.links[edge].stalled_at = now;
+    }
+
+    pub fn has_stalled_since(&self, edge: Edge, at: f64) -> bool {
+        self.links[edge].stalled_at > at
+    }
+
+    /// Whether acknowledgements came over it before `from` and after `until`, with no time for an outage between any two.
+    pub fn has_worked(&self, edge: Edge, from: f64, until: f64) -> bool {
+        self.links[edge].steady_since < from && self.links[edge].delivered_at > until
+    }
+
     /// A dropper can save up its share, so a burst counts for as many as either end can have saved, unless it is excused.
-    pub fn handle_missing(&mut self, graph: &Graph, edge: Edge, [sent_at, lost_at]: [f64; 2], is_burst_excused: bool) {
+    pub fn handle_drop(&mut self, graph: &Graph, edge: Edge, Loss { sent_at, lost_at, is_burst_excused }: Loss) {
         let relays = [graph.tail(edge), graph.head[edge]].into_iter().filter(|&end| end > GOAL);
         let saved = relays.map(|end| SAVED_SHARE * self.relays[end].delivered).fold(0.0, f64::max);
         let link = &mut self.links[edge];
         let is_repeat = sent_at <= link.dropped_at && (is_burst_excused || link.drops + 1.0 > saved);
-        if link.steady_since < sent_at && link.delivered_at > lost_at && !is_repeat {
+        if !is_repeat {
             (link.drops, link.dropped_at) = (link.drops + 1.0, lost_at);
         }
     }
@@ -193,7 +217,10 @@ mod tests {
             let sent_at = self.now;
             self.now += silence;
             self.deliver(spoke, 100);
-            self.droppers.handle_missing(&self.graph, self.path(spoke)[place], [sent_at, sent_at + 50.0], false);
+            let (edge, lost_at) = (self.path(spoke)[place], sent_at + 50.0);
+            if self.droppers.has_worked(edge, sent_at, lost_at) {
+                self.droppers.handle_drop(&self.graph, edge, Loss { sent_at, lost_at, is_burst_excused: false });
+            }
             self.deliver(spoke, 900);
         }
 
