@@ -7,7 +7,7 @@
 
 use rayon::prelude::*;
 use scree_base::{NodeId, Topology};
-use scree_faults::{Attack, Corruption, Fault, Flap, Links, Load, Shape, Workload};
+use scree_faults::{Attack, Corruption, Fault, Flap, Layout, Links, Load, Recipe, Shape, Workload};
 use scree_mesh::Standing;
 use scree_sim::{Options, Ports, Simulation};
 
@@ -282,16 +282,41 @@ fn a_dropper_that_loses_its_share_in_runs_is_named_in_a_siege() {
     assert!(named_s > 45, "named for {named_s} s of 180");
 }
 
-/// Known issue. An honest relay loses just these packets when an idle link is down. The first seed that fails ends the test.
 #[test]
-#[should_panic(expected = "it hides")]
 fn a_dropper_that_picks_packets_for_idle_links_is_named_in_a_siege() {
     (1..9).for_each(|seed| assert_named_in_a_siege(Attack::Prowl { one_in: 2000 }, seed));
 }
 
-/// Known issue. Honest relays too leave a link that works, for a detour that then fails.
 #[test]
-#[should_panic(expected = "it hides")]
 fn a_dropper_that_pleads_a_detour_to_an_accomplice_is_named_in_a_siege() {
     (1..9).for_each(|seed| assert_named_in_a_siege(Attack::Sidestep { one_in: 2000 }, seed));
+}
+
+/// All of `corvane`. A dropper shows only after some 6,000 packets, so the sender is left with three of its neighbours.
+#[test]
+fn a_dropper_of_one_in_2000_is_named_inside_the_whole_attack() {
+    const SECONDS: u32 = 40;
+    const NAMED_S: u32 = 5;
+    scree_sim::use_cheap_signatures();
+    let recipe = Recipe::new(1, Layout::Layered, 600, Load::steady(SECONDS.into(), 40_000.0));
+    let recipe = recipe.flap().open_siege(400, 10.0, &Attack::main_job());
+    let is_door = |relay: &NodeId| recipe.topology().links.contains(&(NodeId::SENDER, *relay));
+    let doors: Vec<_> = recipe.spared().filter(is_door).take(3).collect();
+    let others = recipe.topology().links.iter().filter(|(from, to)| *from == NodeId::SENDER && !doors.contains(to));
+    let others = Links::Pairs(others.copied().collect());
+    let mut simulation = Simulation::<Ports>::new(recipe.build(), Options::new(1));
+    simulation.schedule(0.1, Fault::LinkDown { links: others });
+    simulation.schedule(0.1, corrupt(&doors[..1], Attack::Spree { one_in: 2000, packets: 1 }));
+    let mut named_in_row = [0; 3];
+    let first_named = (1..=SECONDS).find_map(|second| {
+        simulation.run_until(second.into());
+        let relays = simulation.survey().unwrap().relays;
+        for (door, seconds) in doors.iter().zip(&mut named_in_row) {
+            let is_named = relays.iter().any(|it| it.relay == *door && it.standing == Standing::Avoided);
+            *seconds = if is_named { *seconds + 1 } else { 0 };
+        }
+        named_in_row.iter().rposition(|&seconds| seconds == NAMED_S)
+    });
+    assert_eq!(first_named, Some(0), "the dropper is the first of the three to be named for {NAMED_S} s on end");
+    assert_eq!(simulation.figures().violations, [""; 0]);
 }

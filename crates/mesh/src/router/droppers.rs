@@ -2,14 +2,20 @@
 //!
 //! An outage loses a packet for good only if it lasts until the connection is given up. So what is lost on a link that
 //! kept delivering was *dropped* by one of its ends, whatever they plead. Which end shows in their other links.
+//! A plea that is shown to be false counts likewise, against the relays that can have caused it.
 
 use std::array::from_fn;
+use std::collections::BTreeMap;
+
+use scree_base::NodeId;
 
 use super::graph::{Edge, GOAL, Graph, Renumbering, Vertex};
 use super::tuning::*;
 
 /// For each of [`DROP_RATES`], the logarithm of how likely a relay is to have it, less a constant.
 type Belief = [f64; DROP_RATES.len()];
+/// The same as chances, which add up to 1.
+type Chances = [f64; DROP_RATES.len()];
 
 #[derive(Debug, Default)]
 pub struct Droppers {
@@ -17,6 +23,8 @@ pub struct Droppers {
     links: Vec<Link>,
     /// By vertex.
     relays: Vec<Relay>,
+    /// By the relays that answer for them.
+    pleas: BTreeMap<Vec<NodeId>, FalsePleas>,
     judged_at: f64,
 }
 
@@ -42,13 +50,12 @@ struct Relay {
     is_suspect: bool,
 }
 
-#[derive(Clone, Copy, Debug)]
-pub struct Loss {
-    pub sent_at: f64,
-    /// When it was reported.
-    pub lost_at: f64,
-    /// It does not count if it was under way when the link's last drop was reported.
-    pub is_burst_excused: bool,
+/// Drops that one of several relays has covered with a false story.
+#[derive(Debug, Default)]
+struct FalsePleas {
+    /// Lately, and when the last was reported.
+    drops: f64,
+    dropped_at: f64,
 }
 
 impl Droppers {
@@ -81,6 +88,7 @@ impl Droppers {
 
     pub fn start_afresh(&mut self, graph: &Graph, vertex: Vertex) {
         self.relays[vertex] = Relay::default();
+        self.pleas.retain(|relays, _| !relays.contains(&graph.names[vertex]));
         graph.exits[vertex].iter().flat_map(|&edge| [edge, edge ^ 1]).for_each(|edge| self.links[edge].drops = 0.0);
     }
 
@@ -104,18 +112,31 @@ impl Droppers {
     }
 
     /// Whether acknowledgements came over it before `from` and after `until`, with no time for an outage between any two.
-    pub fn has_worked(&self, edge: Edge, from: f64, until: f64) -> bool {
+    pub fn has_worked(&self, edge: Edge, [from, until]: [f64; 2]) -> bool {
         self.links[edge].steady_since < from && self.links[edge].delivered_at > until
     }
 
     /// A dropper can save up its share, so a burst counts for as many as either end can have saved, unless it is excused.
-    pub fn handle_drop(&mut self, graph: &Graph, edge: Edge, Loss { sent_at, lost_at, is_burst_excused }: Loss) {
+    pub fn handle_drop(&mut self, graph: &Graph, edge: Edge, [sent_at, lost_at]: [f64; 2], is_burst_excused: bool) {
         let relays = [graph.tail(edge), graph.head[edge]].into_iter().filter(|&end| end > GOAL);
         let saved = relays.map(|end| SAVED_SHARE * self.relays[end].delivered).fold(0.0, f64::max);
         let link = &mut self.links[edge];
         let is_repeat = sent_at <= link.dropped_at && (is_burst_excused || link.drops + 1.0 > saved);
         if !is_repeat {
             (link.drops, link.dropped_at) = (link.drops + 1.0, lost_at);
+        }
+    }
+
+    /// One of these nodes has dropped a packet, or has made it seem so. A burst counts once.
+    pub fn handle_false_plea(&mut self, mut nodes: Vec<NodeId>, [sent_at, lost_at]: [f64; 2]) {
+        nodes.retain(|node| node.is_relay());
+        let pleas = self.pleas.entry(nodes).or_default();
+        if sent_at > pleas.dropped_at {
+            (pleas.drops, pleas.dropped_at) = (pleas.drops + 1.0, lost_at);
+        }
+        if self.pleas.len() > PLEAS_MAX {
+            let oldest = self.pleas.values().map(|it| it.dropped_at).fold(f64::MAX, f64::min);
+            self.pleas.retain(|_, it| it.dropped_at > oldest);
         }
     }
 
@@ -128,24 +149,37 @@ impl Droppers {
             let kept = if graph.tail(edge) <= GOAL { taker } else { giver.max(taker) };
             link.drops = if link.drops < DROPS_MIN { 0.0 } else { link.drops * kept };
         }
+        self.pleas.retain(|relays, pleas| {
+            pleas.drops *= vertices(graph, relays).map(|vertex| kept(&self.relays[vertex])).fold(0.0, f64::max);
+            // Those that are left in the working set do not answer for one that has gone.
+            pleas.drops >= DROPS_MIN && vertices(graph, relays).count() == relays.len()
+        });
         for relay in &mut self.relays {
             (relay.delivered, relay.unjudged) = ((relay.delivered + relay.unjudged) * kept(relay), 0.0);
         }
     }
 
-    /// Belief propagation: each link with drops tells each of its ends what the other end leaves unexplained. So a
+    /// Belief propagation: each charge tells each relay that answers for it what the others leave unexplained. So a
     /// relay is cleared of an old drop as soon as its neighbour is seen to drop elsewhere too.
     fn judge(&mut self, graph: &Graph) {
-        let edges: Vec<Edge> = (0..self.links.len()).filter(|&edge| self.links[edge].drops > 0.0).collect();
+        let links = self.links.iter().enumerate().filter(|(_, link)| link.drops > 0.0);
+        let links = links.map(|(edge, link)| (vec![graph.tail(edge), graph.head[edge]], link.drops, ACCIDENT_RATE));
+        let pleas = self
+            .pleas
+            .iter()
+            .map(|(relays, pleas)| (vertices(graph, relays).collect(), pleas.drops, PLEA_ACCIDENT_RATE));
+        let charges: Vec<(Vec<Vertex>, f64, f64)> = links.chain(pleas).collect();
         let mut beliefs: Vec<Belief> = (0..self.relays.len()).map(|vertex| self.prior(vertex)).collect();
-        let mut told = vec![[Belief::default(); 2]; edges.len()];
+        let mut told: Vec<_> = charges.iter().map(|(accused, ..)| vec![Belief::default(); accused.len()]).collect();
         for _ in 0..JUDGE_ROUNDS {
-            for (&edge, told) in edges.iter().zip(&mut told) {
-                let ends = [graph.tail(edge), graph.head[edge]];
-                let elsewhere: [Belief; 2] = from_fn(|end| from_fn(|rate| beliefs[ends[end]][rate] - told[end][rate]));
-                *told = from_fn(|end| unexplained(self.links[edge].drops, elsewhere[1 - end]));
-                for end in 0..2 {
-                    beliefs[ends[end]] = from_fn(|rate| elsewhere[end][rate] + told[end][rate]);
+            for ((accused, drops, accident_rate), told) in charges.iter().zip(&mut told) {
+                for (&vertex, told) in accused.iter().zip(&*told) {
+                    beliefs[vertex] = from_fn(|rate| beliefs[vertex][rate] - told[rate]);
+                }
+                let others = highest_of_others(accused.iter().map(|&vertex| chances(beliefs[vertex])).collect());
+                for ((&vertex, told), others) in accused.iter().zip(told).zip(others) {
+                    *told = unexplained(*drops, *accident_rate, others);
+                    beliefs[vertex] = from_fn(|rate| beliefs[vertex][rate] + told[rate]);
                 }
             }
         }
@@ -162,16 +196,31 @@ impl Droppers {
     }
 }
 
-/// What so many drops on a link say of one end, given what is believed of the other.
-fn unexplained(drops: f64, other: Belief) -> Belief {
-    let other = chances(other);
+fn vertices(graph: &Graph, nodes: &[NodeId]) -> impl Iterator<Item = Vertex> {
+    nodes.iter().filter_map(|&node| graph.vertex(node))
+}
+
+/// For each of these relays, the chances of the highest rate among the rest.
+fn highest_of_others(relays: Vec<Chances>) -> Vec<Chances> {
+    let none: Chances = from_fn(|rate| f64::from(rate == 0));
+    let so_far = |highest: &mut Chances, next: &Chances| Some(std::mem::replace(highest, higher(*highest, *next)));
+    let after: Vec<Chances> = relays.iter().rev().scan(none, so_far).collect();
+    relays.iter().scan(none, so_far).zip(after.into_iter().rev()).map(|(before, after)| higher(before, after)).collect()
+}
+
+fn higher(one: Chances, other: Chances) -> Chances {
+    from_fn(|rate| one[rate] * other[..=rate].iter().sum::<f64>() + other[rate] * one[..rate].iter().sum::<f64>())
+}
+
+/// What so many drops say of one relay, given what is believed of the others.
+fn unexplained(drops: f64, accident_rate: f64, others: Chances) -> Belief {
     DROP_RATES.map(|own| {
-        let odds = |rate: f64| (1.0 + (own + rate) / ACCIDENT_RATE).powf(drops.min(DROPS_MAX));
-        DROP_RATES.into_iter().zip(other).map(|(rate, chance)| chance * odds(rate)).sum::<f64>().ln()
+        let odds = |rate: f64| (1.0 + (own + rate) / accident_rate).powf(drops.min(DROPS_MAX));
+        DROP_RATES.into_iter().zip(others).map(|(rate, chance)| chance * odds(rate)).sum::<f64>().ln()
     })
 }
 
-fn chances(belief: Belief) -> [f64; DROP_RATES.len()] {
+fn chances(belief: Belief) -> Chances {
     let most = belief.into_iter().fold(f64::MIN, f64::max);
     let weights = belief.map(|log| (log - most).exp());
     weights.map(|weight| weight / weights.iter().sum::<f64>())
@@ -179,8 +228,6 @@ fn chances(belief: Belief) -> [f64; DROP_RATES.len()] {
 
 #[cfg(test)]
 mod tests {
-    use scree_base::NodeId;
-
     use super::*;
 
     /// Relay 0 comes after the sender, and relays 1 to 3 lie between it and the receiver.
@@ -218,8 +265,8 @@ mod tests {
             self.now += silence;
             self.deliver(spoke, 100);
             let (edge, lost_at) = (self.path(spoke)[place], sent_at + 50.0);
-            if self.droppers.has_worked(edge, sent_at, lost_at) {
-                self.droppers.handle_drop(&self.graph, edge, Loss { sent_at, lost_at, is_burst_excused: false });
+            if self.droppers.has_worked(edge, [sent_at, lost_at]) {
+                self.droppers.handle_drop(&self.graph, edge, [sent_at, lost_at], false);
             }
             self.deliver(spoke, 900);
         }
@@ -245,6 +292,17 @@ mod tests {
             (1..4).for_each(|spoke| fan.lose(spoke, place, 0.0));
         }
         assert_eq!(fan.suspects(), [1, 2, 3]);
+    }
+
+    #[test]
+    fn a_relay_that_swallows_the_hints_of_others_is_itself_suspected() {
+        let mut fan = Fan::new();
+        for spoke in (1..4).cycle().take(60) {
+            fan.droppers.handle_false_plea([0, spoke].map(NodeId::relay).into(), [fan.now, fan.now + 50.0]);
+            fan.deliver(spoke, 1000);
+            assert!(fan.suspects().iter().all(|&suspect| suspect == 0));
+        }
+        assert_eq!(fan.suspects(), [0]);
     }
 
     #[test]

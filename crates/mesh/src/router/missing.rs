@@ -1,4 +1,7 @@
-//! Tells a packet that was dropped from one that an outage took, and finds the links that answer for it.
+//! Tells a packet that was dropped from one that an outage took, and finds who answers for it.
+//!
+//! An honest giver keeps a packet until it is confirmed, offers it again when the link returns, and sends a hint as soon
+//! as the link is down. It leaves its planned exit when a link on that way has stalled. A dropper's story breaks one of these.
 
 use std::iter::successors;
 
@@ -6,66 +9,81 @@ use itertools::Itertools;
 use scree_base::NodeId;
 
 use super::Router;
-use super::droppers::Loss;
-use super::flights::{Fate, Missing, Purpose};
-use super::graph::Edge;
+use super::droppers::Droppers;
+use super::flights::{Fate, Missing, Plea, Purpose};
+use super::graph::{Edge, Graph};
 use super::map::Map;
 use super::tuning::*;
 use crate::wire::Corridor;
 
 impl Router {
-    /// The packet is said to be lost on the last edge of `path`, and that to be down or not.
-    pub(super) fn await_missing(&mut self, serial: u64, path: &[Edge], is_said_down: bool) {
+    /// The packet is said to be lost on the last edge of `path`. If `is_stranded`, that link was down before it crossed.
+    pub(super) fn await_missing(&mut self, serial: u64, path: &[Edge], is_stranded: bool) {
         let (Some(flight), map) = (self.flights.by_serial.get_mut(&serial), &self.map) else { return };
         let Some((corridor, (&last, before))) = flight.corridor.as_ref().zip(path.split_last()) else { return };
         let ([giver, taker], since) = (map.graph.ends(last), flight.sent_at - flight.rtt);
         let Some(planned) = planned_exit(corridor, giver) else { return };
-        flight.missing = Some(Missing {
+        let unsupported = |place: usize, authors: Vec<NodeId>, links: Vec<(NodeId, NodeId)>| {
+            let mut edges = links.iter().filter_map(|&(from, to)| map.graph.edge(from, to));
+            let is_supported = edges.any(|edge| map.droppers.has_stalled_since(edge, since));
+            let messengers = path[..place].iter().map(|&edge| map.graph.ends(edge)[0]);
+            (!is_supported).then(|| Plea { links, authors, messengers: messengers.collect() })
+        };
+        let needless_detour = |place: usize| {
+            let [giver, taker] = map.graph.ends(path[place]);
+            let planned = planned_exit(corridor, giver).filter(|&planned| planned != taker)?;
+            let way = successors(Some(giver), |&node| planned_exit(corridor, node));
+            // The planned taker may have lied about its height.
+            unsupported(place, vec![giver, planned], way.tuple_windows().collect())
+        };
+        flight.missing = Some(Box::new(Missing {
             link: [giver, planned],
             is_detour: planned != taker,
-            is_unannounced: is_said_down && flight.purpose == Purpose::Data && !map.droppers.has_stalled_since(last, since),
-            forsaken: before.iter().rev().find_map(|&edge| forsaken(map, corridor, edge, since)),
+            false_outage: unsupported(before.len(), vec![giver], vec![(giver, taker)]).filter(|_| is_stranded),
+            needless_detour: (1..before.len()).rev().find_map(needless_detour),
             lost_at: map.now,
-        });
+        }));
         self.flights.wake_at(map.now + OUTAGE_MIN, serial);
     }
 
     pub(super) fn judge_missing(&mut self, serial: u64) {
-        let map = &mut self.map;
-        let Some(flight) = self.flights.by_serial.get_mut(&serial).filter(|it| it.fate == Some(Fate::Lost)) else {
+        let Map { now, graph, droppers, reputation, is_at_ease, .. } = &mut self.map;
+        let flight = self.flights.by_serial.get_mut(&serial);
+        let Some(flight) = flight.filter(|it| it.fate == Some(Fate::Lost)) else { return };
+        let Some(missing) = flight.missing.take_if(|it| it.lost_at + OUTAGE_MIN <= *now) else { return };
+        let Missing { link: [giver, taker], is_detour, false_outage, needless_detour, lost_at } = *missing;
+        let Some(edge) = graph.edge(giver, taker) else { return };
+        let (times, is_data) = ([flight.sent_at, lost_at], flight.purpose == Purpose::Data);
+        // Data that waited for its planned exit would have crossed as soon as any later packet did.
+        let needed_from = if is_data && !is_detour { lost_at } else { flight.sent_at };
+        let is_dropped = flight.arrived_at.is_none() && droppers.has_worked(edge, [needed_from, lost_at]);
+        // Hints are the first to go when we swamp the relays.
+        let are_hints_sure = is_data && *is_at_ease;
+        // A plea is false even if a repair has brought the packet there by another way.
+        if let Some(plea) = false_outage.filter(|_| are_hints_sure) {
+            let accused = plea.accused(graph, droppers, lost_at);
+            droppers.handle_false_plea(accused, times);
+        } else if is_dropped {
+            // Honest relays lose bursts too: when we swamp them, and where links flap on the detours that they try.
+            droppers.handle_drop(graph, edge, times, !*is_at_ease || is_detour && !reputation.is_calm());
+        } else {
             return;
-        };
-        let Some(missing) = flight.missing.take_if(|it| it.lost_at + OUTAGE_MIN <= map.now) else { return };
-        let Some(edge) = map.graph.edge(missing.link[0], missing.link[1]) else { return };
-        let (sent_at, lost_at) = (flight.sent_at, missing.lost_at);
-        let steady = map.droppers.has_worked(edge, sent_at, lost_at);
-        let overtaken = !missing.is_detour && map.droppers.has_worked(edge, lost_at, lost_at);
-        let unann = !missing.is_detour && missing.is_unannounced;
-        let gone = flight.arrived_at.is_none();
-        let data = flight.purpose == Purpose::Data;
-        if steady || data { eprintln!("GONE {serial} {sent_at:.0} {} {} {} {}{}{}{}{}{}{}.", missing.link[0], missing.link[1], missing.forsaken.map_or("- -".into(), |l| format!("{} {}", l[0], l[1])),
-          if data {"D"} else {""}, if gone {"G"} else {""}, if steady {"s"} else {""}, if overtaken {"o"} else {""}, if unann {"u"} else {""}, if missing.is_detour {"d"} else {""}, if map.is_at_ease {""} else {"B"}); }
-        let x = std::env::var("X").unwrap_or_default();
-        // Honest relays lose bursts too: when we swamp them, and where links flap on the detours that they try.
-        let is_burst_excused = !map.is_at_ease || missing.is_detour && !map.reputation.is_calm();
-        if steady && (gone || !x.contains('g')) || gone && data && (overtaken && x.contains('o') || unann && x.contains('u')) {
-            map.droppers.handle_drop(&map.graph, edge, Loss { sent_at, lost_at, is_burst_excused: is_burst_excused || !steady });
-            if let Some(edge) = missing.forsaken.filter(|_| gone && x.contains('f')).and_then(|[from, to]| map.graph.edge(from, to)) {
-                map.droppers.handle_drop(&map.graph, edge, Loss { sent_at, lost_at, is_burst_excused: true });
-            }
         }
+        if let Some(plea) = needless_detour.filter(|_| are_hints_sure) {
+            let accused = plea.accused(graph, droppers, lost_at);
+            droppers.handle_false_plea(accused, times);
+        }
+    }
+}
+
+impl Plea {
+    /// If the links worked there was no hint to swallow, which clears the messengers.
+    fn accused(self, graph: &Graph, droppers: &Droppers, lost_at: f64) -> Vec<NodeId> {
+        let has_worked = |&(from, to): &_| graph.edge(from, to).is_some_and(|it| droppers.has_worked(it, [lost_at; 2]));
+        if self.links.iter().all(has_worked) { self.authors } else { [self.messengers, self.authors].concat() }
     }
 }
 
 fn planned_exit(corridor: &Corridor, node: NodeId) -> Option<NodeId> {
     corridor.exits_from(node).next().map(|exit| exit.to)
-}
-
-/// The planned exit, if this edge leaves it although no link on the whole planned way from there has stalled.
-fn forsaken(map: &Map, corridor: &Corridor, edge: Edge, since: f64) -> Option<[NodeId; 2]> {
-    let [giver, taker] = map.graph.ends(edge);
-    let planned = planned_exit(corridor, giver).filter(|&planned| planned != taker && giver.is_relay())?;
-    let way = successors(Some(giver), |&node| planned_exit(corridor, node)).tuple_windows();
-    let mut edges = way.filter_map(|(from, to)| map.graph.edge(from, to));
-    (!edges.any(|edge| map.droppers.has_stalled_since(edge, since))).then_some([giver, planned])
 }

@@ -56,6 +56,7 @@ impl Slide {
         {
             let (rtt, custody) =
                 (self.links.entry(taker).rtt(now).map(Into::into), std::mem::take(&mut transit.custody));
+            let rtt = rtt.or(self.find(packet).is_none().then_some(Outcome::DOWN_SINCE_TAKEN));
             self.report_own(now, packet, taker, Outcome::Timeout { rtt, custody });
         }
         self.release(packet);

@@ -20,7 +20,7 @@ pub enum Outcome {
     Delivered { proof: Proof, ack: Bytes },
     /// Nothing came back over the innermost hop by its deadline.
     Timeout {
-        /// That link's round trip, or `None` if it is down.
+        /// That link's round trip, or `None` if it is down and the packet is still waiting for it.
         rtt: Option<Micros>,
         /// The taker's first statement that covers this packet, and its next. Books that hide a loss differ there.
         custody: Vec<Signed<Custody>>,
@@ -29,6 +29,11 @@ pub enum Outcome {
     Stalled { is_stuck: bool },
     /// From a relay that was the packet's goal.
     Record(Box<Signed<Record>>),
+}
+
+impl Outcome {
+    /// A timeout's round trip if the link is down, but the giver no longer held the packet and so owed no hint.
+    pub const DOWN_SINCE_TAKEN: Micros = Micros(u32::MAX);
 }
 
 /// One node's part in a report.
