@@ -11,9 +11,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use scree_base::{Charter, Instant, NodeId};
+use scree_base::{Charter, Instant, NodeId, RateLimit};
 
-use super::RateCap;
 use crate::limits::{ANSWERS_PER_S_MAX, KEEP_TIME, LINK_ROUND_TRIP_MAX, WARM_LINKS_MAX};
 use crate::link_tuning::{HEARTBEAT_INTERVAL, HEARTBEAT_PATIENCE, REDIAL_INTERVAL};
 use crate::wire::Frame;
@@ -52,7 +51,7 @@ struct Open {
     answer_by: Option<Instant>,
     patience: Duration,
     /// For the frames that end here.
-    allowance: RateCap,
+    allowance: RateLimit<Instant>,
 }
 
 /// A member or relay to which a connection is kept up.
@@ -168,6 +167,8 @@ impl Switch {
         let wanted = self.wanted.get_mut(&connection.peer).filter(|_| connection.side == Side::Dialled);
         let dial_time = wanted.and_then(|it| it.dialled_at.take()).map_or(Duration::MAX, |at| now - at);
         self.open.insert(connection, Open::new(connection, dial_time));
+        // A peer that calls anew may have restarted, and then the connection to it is dead.
+        self.open.entry(Connection::dialled(connection.peer)).and_modify(|open| open.heartbeat_at = Instant::START);
         match connection.side {
             Side::Dialled => self.choose_leader(connection.peer.end()),
             Side::Accepted(_) if self.term != LONE_TERM => self.announce(connection),
@@ -298,7 +299,7 @@ impl Open {
             heartbeat_at: Instant::START,
             answer_by: None,
             patience: HEARTBEAT_PATIENCE + dial_time.min(LINK_ROUND_TRIP_MAX),
-            allowance: RateCap::new(ANSWERS_PER_S_MAX),
+            allowance: RateLimit::per_second(ANSWERS_PER_S_MAX),
         }
     }
 }

@@ -19,6 +19,7 @@ mod json_lines;
 mod lines;
 mod member;
 mod node;
+mod offsets;
 mod place;
 mod plan;
 mod publish;
@@ -84,6 +85,8 @@ pub enum Command {
     Confirm(readers::Confirm),
     /// End the refusal of a named reader that claimed a message that the stream lacks
     ResetReader(readers::ResetReader),
+    /// List or set the offsets of Kafka's consumer groups, at the receiver
+    Offsets(offsets::Offsets),
     /// Say whether the stream is healthy, and if not, why
     Status(status::Status),
     /// Call all nodes, and list each one's last contact, version, serial and links
@@ -128,6 +131,7 @@ impl Command {
             Command::Read(read) => run_client(read.run()),
             Command::Confirm(confirm) => run_client(confirm.run()),
             Command::ResetReader(reset) => run_client(reset.run()),
+            Command::Offsets(offsets) => offsets.run(),
             Command::Receipt(Proof::Verify(verify)) => verify.receipt(),
             Command::Evidence(Proof::Verify(verify)) => verify.evidence(),
             Command::Completions { shell } => print_completions(shell),

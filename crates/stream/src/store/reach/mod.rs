@@ -1,6 +1,6 @@
 //! How far the log has got, noted in the anchor's folder. It shows up a backup from the same generation.
 //!
-//! The sender also notes how far it is saved, before it tells anybody, and the receiver the mark that it is to output.
+//! The sender also notes how far it may call it saved, before it tells anybody, and the receiver the mark that it is to output.
 //!
 //! Each commit waits for its note, since a disk is often lost in a power cut. It fails if the note does.
 
@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex};
 use scree_log::{Disk, File, Slate, is_full, or_if_gone};
 
 use self::note::Note;
-pub use self::note::RingMarks;
+pub use self::note::{RingMarks, Standing};
 use super::anchor::of_anchor;
 use super::{OpenError, lock};
 use crate::Mark;
@@ -116,8 +116,12 @@ impl Reach {
         Ok(())
     }
 
-    pub fn note_saved(&self, saved: Saved) -> io::Result<()> {
-        self.update(|note, generation| note.set_saved(generation, saved))
+    pub fn note_saved(&self, saved: Saved, has_credit: bool) -> io::Result<()> {
+        let standing = if has_credit { Standing::MayBeSaved } else { Standing::Agreed };
+        self.update(|note, generation| {
+            note.set_saved(generation, saved);
+            note.ring.iter_mut().for_each(|ring| ring.standing = standing);
+        })
     }
 
     /// The ring must have synced that much.
