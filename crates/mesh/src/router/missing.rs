@@ -40,7 +40,7 @@ impl Router {
             link: [giver, planned],
             is_detour: planned != taker,
             false_outage: unsupported(before.len(), vec![giver], vec![(giver, taker)]).filter(|_| is_stranded),
-            needless_detour: (1..before.len()).rev().find_map(needless_detour),
+            needless_detour: (1..before.len()).next_back().and_then(needless_detour),
             lost_at: map.now,
         }));
         self.flights.wake_at(map.now + OUTAGE_MIN, serial);
@@ -56,22 +56,16 @@ impl Router {
         let (times, is_data) = ([flight.sent_at, lost_at], flight.purpose == Purpose::Data);
         // Data that waited for its planned exit would have crossed as soon as any later packet did.
         let needed_from = if is_data && !is_detour { lost_at } else { flight.sent_at };
-        let is_dropped = flight.arrived_at.is_none() && droppers.has_worked(edge, [needed_from, lost_at]);
-        // Hints are the first to go when we swamp the relays.
-        let are_hints_sure = is_data && *is_at_ease;
-        // A plea is false even if a repair has brought the packet there by another way.
-        if let Some(plea) = false_outage.filter(|_| are_hints_sure) {
-            let accused = plea.accused(graph, droppers, lost_at);
-            droppers.handle_false_plea(accused, times);
-        } else if is_dropped {
+        // Hints are the first to go when we swamp the relays. Otherwise the plea is false, even if a repair has
+        // brought the packet there by another way.
+        if let Some(outage) = false_outage.filter(|_| is_data && *is_at_ease) {
+            // Honest relays also turn off for a backlog, so a detour tells only if it leads straight to a false plea.
+            for plea in [outage].into_iter().chain(needless_detour) {
+                droppers.handle_false_plea(plea.accused(graph, droppers, lost_at), times);
+            }
+        } else if flight.arrived_at.is_none() && droppers.has_worked(edge, [needed_from, lost_at]) {
             // Honest relays lose bursts too: when we swamp them, and where links flap on the detours that they try.
             droppers.handle_drop(graph, edge, times, !*is_at_ease || is_detour && !reputation.is_calm());
-        } else {
-            return;
-        }
-        if let Some(plea) = needless_detour.filter(|_| are_hints_sure) {
-            let accused = plea.accused(graph, droppers, lost_at);
-            droppers.handle_false_plea(accused, times);
         }
     }
 }
