@@ -10,8 +10,8 @@ A relay lost 1 packet in 2,000 on average, and chose which. Nothing was lost or 
 |---|---|---|---|
 | `spree` | four in a row of every 8,000 | on the fastest of three calm paths it kept 34 to 96% of the stream, in five runs with real processes | 5% and 2% |
 | the same in a small siege | | shown as avoided for 3% of the time (simulated, four seeds) | 52% (16 seeds), and 76% in a longer run with real processes |
-| `prowl` | the first packet for a link that was idle | hid in two runs of four | **open:** hides on three seeds of four |
-| `sidestep` | those that it can say it gave to an accomplice on a detour | was mostly not shown | **open:** hides on all four |
+| `prowl` | the first packet for a link that was idle | hid in two runs of four | [named](../false-pleas.md) on eight seeds of eight (simulated) |
+| `sidestep` | those that it can say it gave to an accomplice on a detour | was mostly not shown | likewise |
 
 ## Cause
 
@@ -29,15 +29,15 @@ So do all while the stream is behind or losing much, when they may be of its own
 
 Where links flap:
 
-- **`prowl`.** Nothing shows that an idle link worked, and an honest relay loses just that packet when it is down. No fix was tried. A probe at once after the loss would not tell, since the dropper can swallow that too.
-- **`sidestep`.** Charging the loss to the relay that left its planned exit was tried. It named the dropper all the time, and an honest relay for 82% of it instead of 5% (one seed).
+- Either dropper can, by reading, still hide if it also sends the hint of an outage, and the link carries nothing just then.
+- Against a pleaded detour, charging every such loss to the relay that left its planned exit was tried. It named the dropper all the time, and an honest relay for 82% of it instead of 5% (one seed).
   Honest relays often leave a link that works, when its taker has no exit, and the detour then meets an outage.
 - By reading, runs that are pleaded on a detour still count once there, and a run that lasts 250 ms is a feigned outage.
 
 ## Test
 
 `a_dropper_that_loses_its_share_in_runs_is_routed_round_in_a_calm_mesh` and `..._is_named_in_a_siege` in `testing/sim/tests/corridors.rs`. Without the fix it keeps 99% of the stream, and is named for 8 s of 180.
-`a_dropper_that_picks_packets_for_idle_links...` and `a_dropper_that_pleads_a_detour_to_an_accomplice...` are expected to fail.
+`a_dropper_that_picks_packets_for_idle_links...` and `a_dropper_that_pleads_a_detour_to_an_accomplice...` cover the other two.
 
 ## Cost
 

@@ -40,7 +40,7 @@ A suspect is shown as avoided and is priced. While over 0.5% of data is lost, st
 
 - A dropper whose link stays silent for 250 ms round each loss, or that drops only what meets a real outage. An honest relay does just the same.
 - One that has stolen the keys of the next two relays, and reports the loss between those. They become suspect in its place.
-- One that loses only the first packet for an idle link, or reports its losses on the idle link of one accomplice on a detour, or pleads a detour for a whole run of them. See [the choosing dropper](g7-choosing-dropper.md#what-is-open).
+- One that feigns an outage of an idle link, with its hint, or pleads a detour for a whole run of losses, or drops only what is bound for a worse dropper. See [the choosing dropper](g7-choosing-dropper.md#what-is-open).
 - One that drops only on one link cannot be told from the relay at its other end. Both are shown as avoided while they have strikes, and the link is priced.
 
 Several corrupt neighbours can likewise have an honest relay avoided for some minutes. That excludes nobody, and a suspect is used when the other paths are worse.
