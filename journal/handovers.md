@@ -23,3 +23,21 @@ The stream can only make that backlog smaller.
 - **The leader that steps down tells its last receipt,** with a heartbeat. If the heir's term is the very next, no producer can have heard of more, so it takes requests at once.
   A note in the log would do too, but would have to be taken back whenever a handover is given up.
 - Followers' links have a heartbeat every 600 ms and not every 200. One a second took 0.4 cores off the six members, in one pair of runs.
+
+## The result
+
+    bench/failovers --seed 70311 handover restarts
+
+The longest wait of each run in ms, at the full rate, on a virtual machine of 32 hyperthreads and without LTO. The handovers of the two programs took turns.
+The new one also had the router's mends for draining a backlog (8110b0dd), so **the gain is that of both together.**
+
+| seeds 70311 / 70312 / 70313 | four handovers | a restart of all six |
+|---|---|---|
+| 67ab14d0 | 741 / 975 / 274 | not run |
+| now | **287** / 195 / 197 | **602** / 168 / 180 |
+
+So the target of 250 holds on two seeds of three. The third was not traced.
+Waiting for the first receipt was timed by itself once, with six handovers: the longest wait fell from 594 to 340. The inherited receipt was not timed by itself on a quiet machine.
+
+On the last two seeds, `corvane` with three members had medians of 54.2 and 53.6 ms, against a lone pair's 48.5 and 46.6. It took 3.8 and 4.3 cores more. **The target of 3 ms is missed.**
+[By the stages](saved-on-credit.md#where-the-wait-goes), half of the difference is the members' syncs, with six logs on one disk. A voucher also waits for the job before it, so a worker of its own might save a millisecond. That was not built.

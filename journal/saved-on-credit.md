@@ -1,7 +1,7 @@
 # Saying *saved* without a fourth sync
 
 **Summary.** A lone sender noted each receipt in its anchor before it told anybody. It now notes once that it *may* tell, and a start that finds this waits for its backlog.
-A message waits for three rounds of syncs and not four. That is 0.9 ms on a quiet disk, and 5 ms on a crowded one. **`calm` is still 11 ms over its round trip, where the target is 6.**
+A message waits for three rounds of syncs and not four. That is 0.9 ms on a quiet disk, and 5 ms on a crowded one. **`calm` is still 11 to 14 ms over its round trip, where the target is 6.**
 
 ## Where the wait goes
 
@@ -58,3 +58,17 @@ If the ring and the log have lost them too, an overrule names them as rolled bac
 ## What limits it now
 
 Of the 11 ms, 5.4 are outside the endpoints, and three rounds of syncs on this disk are 2.2. So **7.6 ms are left even if nothing is ever gathered**, and gathering less costs the relays' CPU.
+
+**Without the port's slack,** and with other changes to the mesh, two later runs of `calm` were 14.2 and 13.0 ms over the round trip (seeds 70312 and 70313). They had no control, so the stage's gain has not been seen in the whole wait of a merged build.
+
+## A month of log files
+
+At the rated load that is 1,581,000 segments. A start listed the folder over a dozen times, and a running end twice in every two seconds. A start now lists it once, and a large folder remembers its few other names.
+
+| both ends, on a crowded host | until both are healthy, s | peak memory, MiB |
+|---|---|---|
+| before | 27.6 | 1,175 |
+| the other names remembered | 14.2, 14.0 | 714 |
+| and one listing | 9.4, 7.8 | 504 |
+
+Nearly all files were empty, under valid names. The mean wait was 11 to 17 ms in all of these runs. No new log was timed beside them, so the target of 10% is not checked.

@@ -19,3 +19,6 @@ No stored field and no byte of the receiver's status is new: one flag has become
 At first that went for a lone sender that grew meanwhile too, which the trial called a false alarm in 3 of 120 seeds. Growth now notes its roster.
 
 The tests are in `testing/trial/tests/groups/successors.rs`. The four that expect a demand fail under the old rule.
+
+**The trial** then played 17,000 new seeds with groups, 720,000 to 723,999 and 740,000 to 752,999. None lost a message or gave a wrong answer. Eleven raised that needless demand, and one showed a deposed leader's old stop.
+Those twelve pass only since [its checker expects both](../changed-tests/commits-and-handovers.md). The others were not played again.

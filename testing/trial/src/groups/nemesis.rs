@@ -29,6 +29,7 @@ pub struct Nemesis {
     /// The other is a lone end, or was. If that has restarted, it does not vouch for a lost site.
     may_need_word: bool,
     has_overruled: bool,
+    has_reseated_receiver: bool,
     may_doubt_roster: bool,
     bulk_producers: Vec<&'static str>,
 }
@@ -77,6 +78,7 @@ impl Nemesis {
             impaired: None,
             may_need_word: false,
             has_overruled: false,
+            has_reseated_receiver: false,
             may_doubt_roster: false,
             bulk_producers,
         }
@@ -104,6 +106,7 @@ impl Nemesis {
         };
         self.may_need_word |= self.impaired.is_some() && world.senders.seats.min(world.receivers.seats) == 1;
         if !world.keys.fit(&before) {
+            self.has_reseated_receiver |= end == NodeId::RECEIVER;
             world.reload();
         }
         event.into_iter().for_each(|event| world.tally.note(event));
@@ -114,9 +117,8 @@ impl Nemesis {
         for end in [NodeId::SENDER, NodeId::RECEIVER] {
             at!(self, world, end, attend())?.into_iter().for_each(|event| world.tally.note(event));
         }
-        // Here any replacement gives both ends new rosters, and only the receiver can tell the sender that its own is harmless.
-        self.may_doubt_roster |=
-            self.impaired == Some(NodeId::RECEIVER) && world.receivers.hosts.len() > world.receivers.seats;
+        // Here any new seat gives both ends new rosters, and only the receiver can tell the sender that its own is harmless.
+        self.may_doubt_roster |= self.impaired == Some(NodeId::RECEIVER) && self.has_reseated_receiver;
         let may_have_twin =
             world.senders.hosts.len() > world.senders.seats || self.may_doubt_roster && world.senders.seats > 1;
         for (index, report) in world.reports().enumerate() {
