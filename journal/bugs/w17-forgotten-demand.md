@@ -20,5 +20,5 @@ At first that went for a lone sender that grew meanwhile too, which the trial ca
 
 The tests are in `testing/trial/tests/groups/successors.rs`. The four that expect a demand fail under the old rule.
 
-**The trial** then played 17,000 new seeds with groups, 720,000 to 723,999 and 740,000 to 752,999. None lost a message or gave a wrong answer. Eleven raised that needless demand, and one showed a deposed leader's old stop.
+**The trial** then played 18,000 new seeds with groups, 720,000 to 723,999 and 740,000 to 753,999. None lost a message or gave a wrong answer. Eleven raised that needless demand, and one showed a deposed leader's old stop.
 Those twelve pass only since [its checker expects both](../changed-tests/commits-and-handovers.md). The others were not played again.
