@@ -24,7 +24,7 @@ const SCALES: [Scale; 4] = [
     Scale { relays: 600, rate: 40_000.0, cores: 16, memory_gib: 6.0 },
     Scale { relays: 300, rate: 15_000.0, cores: 8, memory_gib: 3.0 },
     Scale { relays: 150, rate: 5_000.0, cores: 4, memory_gib: 1.5 },
-    Scale { relays: 60, rate: 2_000.0, cores: 0, memory_gib: 0.0 },
+    Scale { relays: 30, rate: 500.0, cores: 0, memory_gib: 0.0 },
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -97,7 +97,7 @@ impl Scale {
 
     /// As in the main job, one relay in 60.
     fn swaps_per_s(self) -> u32 {
-        self.relays / 60
+        (self.relays / 60).max(1)
     }
 
     fn keep_bytes(self) -> f64 {
