@@ -56,3 +56,15 @@ Messages a second, in two runs on 16 cores of a crowded machine, over a chain of
 | a restart of either, in seconds until a message is saved | 0.25 to 0.37 | 0.19 to 0.33 | 0.24 to 0.42 |
 
 The worst is sending in Python, at over twice the rated load. None of these was changed.
+
+## The demo on two cores
+
+**It was not seen to keep up.** These runs had two hyperthreads of a crowded machine, and none had a quiet one. The newer router is a draft of the one that keeps its paths and paces its shards.
+
+| relays, messages a second | the furthest behind, with the older router | with the newer |
+|---|---|---|
+| 60, 2,000 | 7 and 10 s | 4.2 s, in 12 |
+| 30, 500 | 2.2 to 2.7 s, in 8 | 1.1 to 1.4 s, in 20, with a median wait of 0.3 |
+
+So the smallest demo now has 30 relays, which only hides the cause: the cost hardly falls with the load. The six members take one core of the 1.75 in use, and the relays the rest.
+One run in which the sender gathered requests for a quarter of a packet's gap had a p99 of 480 ms against 860. That was too little to change its rule on.
