@@ -182,8 +182,8 @@ async fn await_lease(call: &Call, request: &Request) -> Result<(Grant, u64), Cal
         let granted = call.with_leases(|leases, receiver| {
             receiver.check_running()?;
             let session = receiver.generation().filter(|_| receiver.horizon().is_serving).zip(Some(call.term.number));
-            let grant = session.and_then(|session| leases.acquire(Instant::now(), name, caller, session));
-            Ok::<_, ConfirmError>(grant.zip(receiver.confirmations().get(name).copied()))
+            let Some((session, confirmed)) = session.zip(receiver.recalled_confirmation(name)) else { return Ok(None) };
+            Ok::<_, ConfirmError>(leases.acquire(Instant::now(), name, caller, session).zip(Some(confirmed)))
         })??;
         match granted {
             // A deposed leader's token may be lower than one that its successor has given.

@@ -265,6 +265,8 @@ pub enum Kind {
     Ages,
     /// Has no body. The refills before it were withdrawn, and need not arrive.
     Withdrawn,
+    /// The body says how far each named reader has confirmed. The receiver's can be `None`, to ask for the sender's.
+    Confirmations,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

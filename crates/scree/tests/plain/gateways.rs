@@ -111,6 +111,38 @@ fn a_standby_takes_over_and_the_displaced_reader_is_fenced() {
 }
 
 #[test]
+fn a_standby_repeats_nothing_when_the_holder_is_lost_with_the_receivers_disk() {
+    let mut mesh = Mesh::init();
+    name_reader(&mesh, &["receiver"]);
+    mesh.start_all();
+    lose_holder_and_disks(&mut mesh, &["receiver"]);
+}
+
+#[test]
+fn a_standby_repeats_nothing_when_the_holder_is_lost_with_all_disks_of_a_group() {
+    let mut mesh = Mesh::init_with_members(3);
+    name_reader(&mesh, &RECEIVERS);
+    mesh.start_groups();
+    lose_holder_and_disks(&mut mesh, &RECEIVERS);
+}
+
+fn lose_holder_and_disks(mesh: &mut Mesh, receivers: &[&'static str]) {
+    let holder = Gateway::start(mesh, "--as scada --exclusive");
+    mesh.succeed(&format!("confirm --as scada {}", holder.await_mark(mesh, 1)), "");
+    // These are not confirmed, and their round trips give the confirmation time to reach the sender.
+    (2..=4).for_each(|position| drop(holder.await_mark(mesh, position)));
+    let standby = Gateway::start(mesh, "--as scada --exclusive");
+    for node in receivers {
+        mesh.kill(node);
+        fs::remove_dir_all(mesh.path(&format!("{node}/data"))).unwrap();
+    }
+    drop(holder);
+    receivers.iter().for_each(|node| mesh.start(node));
+    standby.await_mark(mesh, 5);
+    assert_eq!(standby.lines()[0]["position"], 2);
+}
+
+#[test]
 fn the_token_rises_with_each_failover() {
     let mut mesh = Mesh::init_with_members(3);
     name_reader(&mesh, &RECEIVERS);

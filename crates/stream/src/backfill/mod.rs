@@ -2,6 +2,7 @@
 //! this end's holes from the far end, and serves the far end's.
 
 mod bypass;
+mod confirmations;
 mod member;
 mod peers;
 mod pull;
@@ -17,6 +18,7 @@ use scree_log::{Span, Spans, is_full};
 
 use self::bypass::Bypass;
 pub use self::bypass::Unwritten;
+use self::confirmations::Recall;
 use self::member::InGroup;
 pub use self::peers::PeerMessage;
 use self::pull::Pull;
@@ -96,6 +98,9 @@ struct Exchange {
     far_refusals_version: u32,
     sent_refusals_version: u32,
     has_sent_ages: bool,
+    /// At the sender. If it has any, it sends them unasked, so that they go ahead of its backlog.
+    owes_confirmations: bool,
+    recall: Recall,
     /// What the far end has said that it lacks. The next session asks again, since its disk may have been restored.
     absent: Spans,
     /// It said so after this many [`Kind::Found`].
@@ -158,6 +163,8 @@ impl Keeper {
             far_refusals_version: 0,
             sent_refusals_version: 0,
             has_sent_ages: false,
+            owes_confirmations: !self.retention.confirmations.is_empty(),
+            recall: Recall::default(),
             absent,
             far_finds: 0,
             pull: None,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use scree_base::{Instant, Life, decode, encode};
+use scree_base::{Instant, Life, NodeId, decode, encode};
 use scree_group::{Member, Seat};
 use scree_log::{Span, Spans};
 
@@ -132,7 +132,7 @@ impl Peers {
     }
 
     /// Takes in what has come. Peers raise the floors and the confirmations, since any of them may lead next.
-    pub fn receive(&mut self, now: Instant, member: &mut Member, retention: &mut Retention) {
+    pub fn receive(&mut self, now: Instant, end: NodeId, member: &mut Member, retention: &mut Retention) {
         for seat in (0..member.roster().seats.len()).filter(|&seat| seat != member.seat()) {
             let (peer, life) = (self.peers.entry(seat).or_default(), member.life_of(seat));
             if peer.life != life {
@@ -147,6 +147,11 @@ impl Peers {
                 Some(PeerMessage::Stock(stock))
                     if peer.stock.as_ref().is_none_or(|known| known.serial < stock.serial) =>
                 {
+                    // Only the receiver's settings name the readers.
+                    if end == NodeId::SENDER && member.leader() == Some(seat) {
+                        let own = |name: &String| (name.clone(), *retention.confirmations.get(name).unwrap_or(&0));
+                        retention.confirmations = stock.confirmations.keys().map(own).collect();
+                    }
                     peer.stock = Some(stock);
                     peer.measure(&self.base);
                     peer.raise(retention);

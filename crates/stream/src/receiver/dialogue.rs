@@ -151,6 +151,16 @@ impl Receiver {
         self.readers.judge(&mut self.keeper, self.target.map(|target| target.head));
     }
 
+    pub(super) fn exchange_confirmations(&mut self) {
+        if let Some(Dialogue { extent: Some(extent), .. }) = self.dialogue
+            && self.keeper.recall_confirmations(self.ledger.position(), extent.head)
+        {
+            self.readers.has_recalled = true;
+            self.recount_confirmed();
+        }
+        self.keeper.share_confirmations(&mut self.outbox);
+    }
+
     pub(super) fn take_item(&mut self, item: Item) -> Result<(), Broken> {
         self.follow_leg(item.session);
         let Some(dialogue) = self.dialogue.as_mut().filter(|dialogue| dialogue.leg.session() == item.session) else {
@@ -181,6 +191,7 @@ impl Receiver {
             Kind::Refill(refill) => self.keeper.handle_refill(refill, item.body),
             Kind::Found(finds) => self.keeper.handle_found(finds),
             Kind::Ages => self.keeper.handle_ages(&item.body)?,
+            Kind::Confirmations => self.keeper.handle_senders_confirmations(&item.body)?,
             Kind::Refusals => {
                 self.keeper.handle_refusals(&item.body)?;
                 self.judge_earlier_claims();

@@ -39,6 +39,8 @@ pub struct Readers {
     /// How many questions there have been, and the last that the sender has answered.
     pub asked: u64,
     pub answered: u64,
+    /// This life or term has taken in the sender's copy of the confirmations.
+    pub has_recalled: bool,
 }
 
 /// How far the stream goes.
@@ -53,6 +55,11 @@ impl Receiver {
     /// How far each named reader has confirmed.
     pub fn confirmations(&self) -> &BTreeMap<String, u64> {
         &self.keeper.retention.confirmations
+    }
+
+    /// How far that reader has confirmed. `None` until the sender has made up for what this disk may have forgotten.
+    pub fn recalled_confirmation(&self, reader: &str) -> Option<u64> {
+        self.confirmations().get(reader).copied().filter(|_| self.readers.has_recalled)
     }
 
     /// Of the last session that this machine has had, once both ends are sure to remember it. No other life of a lone

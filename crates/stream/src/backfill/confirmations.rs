@@ -1,0 +1,85 @@
+//! The sender's copy of what each named reader has confirmed. Without it, an exclusive reader would begin at whatever
+//! the receiver's disk remembers (`journal/bugs/w18-standby-repeats.md`).
+//!
+//! In each session the receiver first gets that copy and raises its own to it. From then on it sends each change, with
+//! one item under way at a time, which the sender answers.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use scree_base::{decode, encode};
+
+use super::Keeper;
+use crate::checkpoint::Broken;
+use crate::outbox::Outbox;
+use crate::wire::Kind;
+
+type Confirmations = BTreeMap<String, u64>;
+
+/// One session's, at the receiver.
+#[derive(Default)]
+pub struct Recall {
+    /// The sender's first answer.
+    heard: Option<Confirmations>,
+    is_done: bool,
+    sent: Option<Confirmations>,
+    awaits_answer: bool,
+}
+
+impl Keeper {
+    /// At the sender. An item without a list only asks.
+    pub fn handle_receivers_confirmations(&mut self, body: &Bytes) -> Result<(), Broken> {
+        if let Some(confirmations) = decode(body).map_err(|_| Broken)? {
+            self.retention.confirmations = confirmations;
+        }
+        self.exchange.iter_mut().for_each(|exchange| exchange.owes_confirmations = true);
+        Ok(())
+    }
+
+    /// At the sender.
+    pub fn answer_confirmations(&mut self, outbox: &mut Outbox) {
+        if let Some(exchange) = self.exchange.as_mut().filter(|it| it.is_open && it.owes_confirmations) {
+            exchange.owes_confirmations = false;
+            outbox.send(exchange.session, Kind::Confirmations, encode(&self.retention.confirmations).into(), 0);
+        }
+    }
+
+    /// At the receiver.
+    pub fn handle_senders_confirmations(&mut self, body: &Bytes) -> Result<(), Broken> {
+        if let Some(recall) = self.exchange.as_mut().map(|exchange| &mut exchange.recall) {
+            recall.heard.get_or_insert(decode(body).map_err(|_| Broken)?);
+            recall.awaits_answer = false;
+        }
+        Ok(())
+    }
+
+    /// At the receiver. Says whether it has taken in the sender's copy just now, which waits until its log is that long.
+    /// No reader had seen more than `head` when the session began, so whatever lies beyond both is of another history.
+    pub fn recall_confirmations(&mut self, synced: u64, head: u64) -> bool {
+        let open = self.exchange.as_mut().filter(|exchange| exchange.is_open);
+        let Some(Recall { heard: Some(heard), is_done: is_done @ false, .. }) = open.map(|it| &mut it.recall) else {
+            return false;
+        };
+        if heard.values().any(|&position| synced < position && position <= head) {
+            return false;
+        }
+        for (name, own) in &mut self.retention.confirmations {
+            *own = heard.get(name).filter(|&&position| position <= synced).map_or(*own, |&it| it.max(*own));
+        }
+        *is_done = true;
+        true
+    }
+
+    /// At the receiver.
+    pub fn share_confirmations(&mut self, outbox: &mut Outbox) {
+        let Some(exchange) = self.exchange.as_mut().filter(|it| it.is_open && !it.recall.awaits_answer) else { return };
+        let (own, recall) = (&self.retention.confirmations, &mut exchange.recall);
+        match recall.sent.as_ref().or(recall.heard.as_ref()) {
+            None if !own.is_empty() => {}
+            Some(far) if recall.is_done && far != own => recall.sent = Some(own.clone()),
+            _ => return,
+        }
+        recall.awaits_answer = true;
+        outbox.send(exchange.session, Kind::Confirmations, encode(&recall.sent).into(), 0);
+    }
+}
