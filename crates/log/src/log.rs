@@ -8,9 +8,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use crate::index::Index;
 use crate::lock::lock;
 use crate::recovery::recover;
-use crate::segment::{Segment, SegmentId, open_name, salt_of_unsealed_name};
+use crate::segment::{Segment, SegmentId, open_name};
 use crate::spare::Spares;
-use crate::{Cursor, Disk, Origin, Record, Span, Spans, Writer, or_if_gone};
+use crate::{Cursor, Disk, Files, Origin, Record, Span, Spans, Writer, or_if_gone};
 
 /// A walk through all segments takes this many from the index at a time.
 const WALK_SEGMENTS: usize = 256;
@@ -35,7 +35,7 @@ impl Log {
     /// Reads only the files that were still being written. All that is held afterwards is synced.
     /// `seed` must be fresh at each start.
     pub fn open(disk: Arc<dyn Disk>, segment_bytes: u64, seed: [u8; 32]) -> io::Result<Log> {
-        Log::open_doubting(disk, segment_bytes, seed, Origin::Tentative, |_, _| false)
+        Log::open_doubting(disk.clone(), Files::list(&*disk)?, segment_bytes, seed, Origin::Tentative, |_, _| false)
     }
 
     /// The same, but leaves a file unsealed if it `is_in_doubt`, given its salt and the positions that nothing in it
@@ -43,32 +43,28 @@ impl Log {
     /// `origin` is that of the files which this start makes.
     pub fn open_doubting(
         disk: Arc<dyn Disk>,
+        Files { sealed: mut segments, unsealed }: Files,
         segment_bytes: u64,
         seed: [u8; 32],
         origin: Origin,
         is_in_doubt: impl Fn(u64, Span) -> bool,
     ) -> io::Result<Log> {
         let (mut index, mut has_unreadable_end, mut doubted) = (Index::default(), false, Vec::new());
-        let (mut names, mut unread_through) = (disk.list()?, 0);
-        names.sort_unstable();
-        for name in names {
-            let segment = match salt_of_unsealed_name(&name) {
-                Some(salt) => {
-                    let recovery = recover(&*disk, &name, salt, |unvouched| is_in_doubt(salt, unvouched))?;
-                    has_unreadable_end |= recovery.has_unreadable_end;
-                    let last = recovery.segment.as_ref().filter(|_| recovery.has_read_errors).map_or(0, |it| it.last);
-                    unread_through = if recovery.may_go_further { u64::MAX } else { unread_through.max(last) };
-                    doubted.extend(recovery.segment.iter().filter(|_| !recovery.has_read_errors).map(|it| it.id));
-                    recovery.segment
-                }
-                None => Segment::from_sealed_name(&name),
-            };
-            let Some(segment) = segment else { continue };
-            if let Some(twin) = index.get(segment.id).filter(|twin| twin.sealed_name() != segment.sealed_name()) {
-                return Err(two_versions(twin, &segment));
-            }
-            index.insert(segment);
+        let mut unread_through = 0;
+        for (name, salt) in unsealed {
+            let recovery = recover(&*disk, &name, salt, |unvouched| is_in_doubt(salt, unvouched))?;
+            has_unreadable_end |= recovery.has_unreadable_end;
+            let last = recovery.segment.as_ref().filter(|_| recovery.has_read_errors).map_or(0, |it| it.last);
+            unread_through = if recovery.may_go_further { u64::MAX } else { unread_through.max(last) };
+            doubted.extend(recovery.segment.iter().filter(|_| !recovery.has_read_errors).map(|it| it.id));
+            segments.extend(recovery.segment);
         }
+        segments.sort_by_key(Segment::name_parts);
+        let are_twins = |pair: &&[Segment]| pair[0].id == pair[1].id && pair[0].sealed_name() != pair[1].sealed_name();
+        if let Some(twins) = segments.windows(2).find(are_twins) {
+            return Err(two_versions(&twins[0], &twins[1]));
+        }
+        segments.into_iter().for_each(|segment| index.insert(segment));
         disk.sync()?;
         let spares = Spares::new(disk.clone(), segment_bytes, seed, origin);
         Ok(Log(Arc::new(Shared {
@@ -170,6 +166,10 @@ impl Log {
     /// Hides what an earlier writer has written after `position`, until the next call or start. No file changes.
     pub fn show_only(&self, writer: Writer, position: u64) {
         self.index().show_only(writer, position);
+    }
+
+    pub fn files(&self) -> usize {
+        self.index().len()
     }
 
     pub fn bytes(&self) -> u64 {
