@@ -39,7 +39,7 @@ The four numbers do not fit 64 bits, so the token is text of a fixed width, whic
 | Who gets the first lease after a longer outage? | the caller that has read furthest, after 1.5 s | see below |
 
 At first the quickest caller won. A receiver that has lost its disk has forgotten all confirmations, so a standby at position 1 could beat the last holder and repeat the whole stream. That was found by reading, while writing the guide.
-It can still happen if the last holder is gone too. Only a position that is stored with the effect prevents it, which both examples do. Confirmations that both ends keep for each name would bound it, and are not built.
+It still happened if the last holder was gone too, until [both ends kept the confirmations](bugs/w18-standby-repeats.md).
 
 ## Lag
 

@@ -6,10 +6,13 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
+import grpc
 import pytest
 import scree
 from conftest import PATIENCE_S, ROOT, eventually, start
+from scree.scree_pb2 import ConfirmRequest, Message, ReadRequest, ReadResponse
 
 # It stops itself in the midst of a batch.
 GATEWAY = """
@@ -79,6 +82,32 @@ def test_a_reader_that_wakes_up_displaced_yields_nothing_more_until_its_next_tur
     assert first_token < second.fencing_token < third_token
 
 
+def test_a_reader_whose_token_ran_out_on_its_way_waits_out_whoever_has_taken_over(stack):
+    """The receiver is that of crates/api/tests/late_token.rs."""
+    calls_s = []
+
+    def read(request, _):
+        calls_s.append(time.monotonic())
+        time.sleep(0 if request.from_position == 1 else 1.5 if request.fencing_token else 3)
+        yield ReadResponse(fencing_token=str(request.from_position))
+        yield ReadResponse(messages=[Message(position=request.from_position)])
+
+    def confirm(request, call):
+        return call.abort(grpc.StatusCode.ABORTED, "") if request.fencing_token == "1" and calls_s[1:] else b""
+
+    methods = {
+        "Read": grpc.unary_stream_rpc_method_handler(read, ReadRequest.FromString, ReadResponse.SerializeToString),
+        "Confirm": grpc.unary_unary_rpc_method_handler(confirm, ConfirmRequest.FromString),
+    }
+    server = grpc.server(ThreadPoolExecutor(4), [grpc.method_handlers_generic_handler("scree.v1.Receiver", methods)])
+    address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+    server.start()
+    stack.callback(server.stop, 0)
+    with scree.Reader(address, name="scada", exclusive=True) as reader:
+        assert (next(reader).position, next(reader).position) == (1, 2)
+        assert time.monotonic() - calls_s[1] >= 3
+
+
 def test_the_guides_programs_work(plant, stack, folder):
     guide = (ROOT / "docs/clients.md").read_text()
     guide = guide.replace("127.0.0.1:7400", plant.sender_api).replace("127.0.0.1:7401", plant.receiver_api)
@@ -89,3 +118,10 @@ def test_the_guides_programs_work(plant, stack, folder):
     assert sent.stdout == b"saved at position 1\nsaved at position 2\n"
     gateway = start(stack, [sys.executable, "-uc", consumer], stdout=subprocess.PIPE, text=True, cwd=folder)
     assert [gateway.stdout.readline().split()[0] for _ in range(2)] == ["1", "2"]
+    gateway.kill()
+    (folder / "elsewhere").mkdir()
+    subprocess.run([sys.executable, "-c", producer], input=b"4 open\n", check=True)
+    behind = subprocess.run(
+        [sys.executable, "-c", consumer], capture_output=True, cwd=folder / "elsewhere", timeout=PATIENCE_S, check=False
+    )
+    assert b"lacks confirmed commands" in behind.stderr

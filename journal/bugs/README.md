@@ -143,6 +143,7 @@ A bug is fixed unless it is [listed above](#open).
 - [W15: `scree member`, run again after a failure, leaves the endpoints out](w15-member-run-again.md)
 - [W16: a restored group showed `allow_behind` a write that it never committed](w16-a-groups-uncommitted-write.md)
 - [W17: a loss of disks ended the demand for bookmarks](w17-forgotten-demand.md)
+- [W18: a standby repeated the whole stream](w18-standby-repeats.md)
 
 ### C: crashes, hangs and holes
 

@@ -11,10 +11,10 @@ _RENEWAL_GAP_S = 0.25
 
 
 class Lease:
-    """`renew` says whether it has succeeded, and raises once it never will."""
+    """`renew` says whether it has succeeded, and raises once it never will. One that `is_late` waits out any other."""
 
-    def __init__(self, token: str, renew: Callable[[], bool]):
-        self.token = token
+    def __init__(self, token: str, renew: Callable[[], bool], is_late: bool):
+        self.token, self._begins_at = token, time.monotonic() + _LEASE_S * is_late
         # The grant may have been under way for any time, so only a renewal makes it certain.
         self._certain_until, self._is_over = -math.inf, False
         self._changed = threading.Condition()
@@ -39,7 +39,7 @@ class Lease:
         try:
             while not self._is_over:
                 sent_at = time.monotonic()
-                if renew():
+                if renew() and sent_at >= self._begins_at:
                     with self._changed:
                         self._certain_until = sent_at + _LEASE_S
                         self._changed.notify_all()

@@ -345,9 +345,11 @@ class _Feed:
         return True
 
     def _set_lease(self, token: str | None) -> None:
+        # After a failover the receiver takes a call's token on trust. If it ran out meanwhile, another may be active.
+        is_late = self.lease is not None and self.lease.token != token and not self.lease.is_running()
         if self.lease:
             self.lease.release()
-        self.lease = Lease(token, lambda: self._renew(token)) if token else None
+        self.lease = Lease(token, lambda: self._renew(token), is_late) if token else None
 
 
 def _is_fenced(error: grpc.RpcError) -> bool:

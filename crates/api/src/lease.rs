@@ -21,14 +21,16 @@ pub(crate) struct Lease {
 }
 
 impl Lease {
-    /// The grant may have been under way for any time, so only a renewal makes it certain.
-    pub fn new(mut client: ReceiverClient<Screened>, reader: String, token: String) -> Lease {
+    /// The grant may have been under way for any time, so only a renewal makes it certain, and none within `delay`.
+    pub fn new(mut client: ReceiverClient<Screened>, reader: String, token: String, delay: Duration) -> Lease {
+        let begins_at = Instant::now() + delay;
         let request = ConfirmRequest { reader, fencing_token: token.clone(), ..ConfirmRequest::default() };
         let ((report, certain_until), mut renewal) = (watch::channel(Instant::now()), JoinSet::new());
         renewal.spawn(async move {
             loop {
                 let sent_at = Instant::now();
                 match client.confirm(request.clone()).await {
+                    Ok(_) if sent_at < begins_at => {}
                     Ok(_) => report.send_modify(|until| *until = sent_at + LEASE),
                     Err(status) if is_transient(&status) && !is_fenced(&status) => {}
                     Err(_) => return,

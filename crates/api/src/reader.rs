@@ -7,12 +7,12 @@ use tokio::task::JoinSet;
 use tonic::transport::Channel;
 use tonic::{Status, Streaming};
 
-use crate::END_TRAILER;
 use crate::channel::RETRY_GAP;
 use crate::lease::{Lease, is_fenced};
 use crate::reply::{Screened, is_transient, root_cause, screened};
 use crate::v1::receiver_client::ReceiverClient;
 use crate::v1::{ConfirmRequest, DescribeRequest, DescribeResponse, Heartbeat, Message, ReadRequest, ReadResponse};
+use crate::{END_TRAILER, LEASE};
 
 /// A receiver that crashes or loses its disk can forget a confirmation. A full disk would wait for the next, and the next
 /// for a new message. So each name's highest is repeated after this long without another.
@@ -163,7 +163,10 @@ impl Reader {
 
     fn take_lease(&mut self, token: String, from_position: u64) {
         self.request.from_position = self.request.from_position.max(from_position);
-        self.lease = Some(Lease::new(self.client.clone(), self.request.reader.clone(), token));
+        // After a failover the receiver takes a call's token on trust. If that ran out on the way, another may be active.
+        let is_late = self.lease.as_ref().is_some_and(|given| given.token != token && !given.is_running());
+        let delay = if is_late { LEASE } else { Duration::ZERO };
+        self.lease = Some(Lease::new(self.client.clone(), self.request.reader.clone(), token, delay));
         if let Some(&(highest, _)) = self.reminders.get(&self.request.reader) {
             self.repeat(self.confirmation(&self.request.reader, highest), Duration::ZERO);
         }

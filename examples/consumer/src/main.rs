@@ -112,6 +112,8 @@ async fn consume(arguments: &Arguments, database: &mut Connection) -> Result<()>
 fn open(path: &Path) -> Result<Connection> {
     let database = Connection::open(path)?;
     ensure!(database.path() != Some(""), "it must be a file, to outlast a crash");
+    // A consumer that is frozen in a transaction keeps the lock, and its standby must outlast that.
+    database.busy_timeout(Duration::from_millis(i32::MAX as u64))?;
     database.execute_batch(SCHEMA)?;
     Ok(database)
 }

@@ -125,6 +125,24 @@ async fn a_standby_goes_on_where_the_active_consumer_has_died_and_neither_applie
     assert_eq!(ask("SELECT value FROM setpoints"), 3);
 }
 
+#[tokio::test]
+async fn a_consumer_outlasts_another_that_is_frozen_in_a_transaction() {
+    let dir = tempfile::tempdir().unwrap();
+    let ([sender, receiver, _], path) = (start_endpoints(dir.path()), dir.path().join("grid.db"));
+    let producer = Producer::start(scree_api::connect(&sender.to_string()).await.unwrap(), "plant".into());
+    let mut consumer = consumer(receiver, &path).args(["--name=grid", "--exclusive"]).spawn().unwrap();
+    let mut reports = BufReader::new(consumer.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert_eq!(reports.next().unwrap(), "applied through 0");
+    let frozen = rusqlite::Connection::open(&path).unwrap();
+    frozen.execute_batch("BEGIN IMMEDIATE").unwrap();
+    producer.submit(Draft::new("north 1")).await.unwrap().saved().await.unwrap();
+    // SQLite's usual patience is 5 s.
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    drop(frozen);
+    assert!(reports.any(|report| report == "applied through 1"));
+    consumer.kill().and_then(|()| consumer.wait()).unwrap();
+}
+
 fn consumer(receiver: SocketAddr, database: &Path) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_scree-consumer"));
     command.arg(format!("--at={receiver}")).arg("--database").arg(database).stdout(Stdio::piped());

@@ -47,8 +47,13 @@ impl Drain {
     fn await_saved(&self) -> Result<()> {
         let deadline = Instant::now() + Duration::from_secs(self.wait.into());
         loop {
-            if let Some(position) = self.admins.ask_all().ok().and_then(|all| drained_through(&all, &self.without)) {
-                return outln!("All that was accepted is saved, through position {position}.");
+            if let Ok(answers) = self.admins.ask_all() {
+                let summaries = answers.iter().map(|answer| &answer.status.summary);
+                let open = summaries.filter(|it| !it.intake_closed).map(|it| it.node).join(" and ");
+                ensure!(open.is_empty(), "{open} would take messages again, as after the loss of a disk; drain anew");
+                if let Some(position) = drained_through(&answers, &self.without) {
+                    return outln!("All that was accepted is saved, through position {position}.");
+                }
             }
             ensure!(Instant::now() < deadline, "accepted messages may still be unsaved; `scree status` says why");
             std::thread::sleep(LOOK_GAP);
@@ -65,7 +70,7 @@ fn silent_members(answers: &[Answer], excused: &[NodeId]) -> impl Iterator<Item 
 fn drained_through(answers: &[Answer], excused: &[NodeId]) -> Option<u64> {
     let leader = &answers[0].status;
     let is_empty = leader.state == State::Running && leader.summary.window.as_ref()?.messages == 0;
-    let is_done = |it: &Answer| it.status.summary.intake_closed && it.status.synced_through <= leader.saved_through;
+    let is_done = |it: &Answer| it.status.synced_through <= leader.saved_through;
     (is_empty && answers.iter().all(is_done) && silent_members(answers, excused).count() == 0)
         .then_some(leader.saved_through)
 }

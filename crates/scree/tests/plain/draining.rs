@@ -1,6 +1,9 @@
 //! `scree drain`
 
-use crate::groups::SENDERS;
+use std::fs;
+use std::process::Stdio;
+
+use crate::groups::{RECEIVERS, SENDERS};
 use crate::mesh::{Mesh, Process, wait_until};
 
 #[test]
@@ -24,6 +27,25 @@ fn it_succeeds_only_once_all_is_saved_and_outlasts_a_restart() {
     mesh.succeed(&format!("{drain} --undo"), "");
     producer.succeed();
     assert_eq!(mesh.succeed("read", ""), "first\nsecond\nthird\n");
+}
+
+#[test]
+fn it_fails_at_once_if_a_member_loses_the_order_with_its_disk() {
+    let mut mesh = Mesh::running_groups();
+    let [leader, follower, _] = mesh.await_whole(SENDERS);
+    let mut producer = Process::start(&mesh, "send");
+    producer.feed("first\n");
+    wait_until("that is saved", || mesh.status(leader)["saved_through"] == 1);
+    RECEIVERS.into_iter().for_each(|node| mesh.kill(node));
+    producer.feed("second\n");
+    wait_until("that is accepted", || mesh.status(leader)["synced_through"] == 2);
+    let drain = mesh.command(&format!("drain {}", mesh.at(&SENDERS))).stderr(Stdio::piped()).spawn().unwrap();
+    wait_until("all are closed", || SENDERS.iter().all(|member| mesh.status(member)["intake_closed"] == true));
+    mesh.kill(follower);
+    fs::remove_dir_all(mesh.path(&format!("{follower}/data"))).unwrap();
+    mesh.start(follower);
+    let words = String::from_utf8(drain.wait_with_output().unwrap().stderr).unwrap();
+    assert!(words.contains(&format!("{follower} would take messages again")), "{words}");
 }
 
 #[test]
