@@ -5,6 +5,7 @@
 
 mod clients;
 mod findings;
+mod fleet;
 mod gauge;
 mod group;
 mod health;
@@ -24,8 +25,9 @@ use scree_api::v1::{DESCRIPTORS, receiver_server, sender_server};
 use scree_base::NodeId;
 use scree_mesh::{Port, Survey};
 use scree_net::Handle;
-use scree_node::Config;
+use scree_node::census::{Census, Turnout};
 use scree_node::expiry::unix_s;
+use scree_node::{Config, reload};
 use scree_stream::{Report, State};
 use serde::Serialize;
 use tokio::sync::{oneshot, watch};
@@ -66,6 +68,7 @@ pub struct Watch<R> {
     probe: Probe,
     has_fast_router: bool,
     readers: BTreeSet<String>,
+    census: tokio::sync::Mutex<Census>,
     reader_lag_s_max: u64,
     samples: Mutex<Samples>,
 }
@@ -79,6 +82,7 @@ struct Samples {
     report: Report,
     survey: Option<Arc<Survey>>,
     routing: Option<Routing>,
+    fleet: Turnout,
     paths: Option<DisjointPaths>,
     history: VecDeque<Second>,
     arrivals: Arrivals,
@@ -101,6 +105,7 @@ impl<R: Role> Watch<R> {
         papers: Papers,
         driver: Arc<Driver<R>>,
         exclusions: Exclusions,
+        reloader: reload::Handle,
         config: &Config,
     ) -> Result<Arc<Watch<R>>> {
         let (endpoint, anchor) = (config.endpoint()?, anchor_path(config)?);
@@ -112,6 +117,7 @@ impl<R: Role> Watch<R> {
             report: Report::default(),
             survey: None,
             routing: None,
+            fleet: Turnout::default(),
             paths: None,
             history: VecDeque::new(),
             arrivals: Arrivals::default(),
@@ -129,6 +135,7 @@ impl<R: Role> Watch<R> {
             exclusions,
             probe: Probe::start(endpoint.data.clone(), anchor, move || noted.note_again())?,
             has_fast_router: endpoint.mesh.fast_router,
+            census: Census::new(reloader).into(),
             samples,
         }))
     }
@@ -147,6 +154,7 @@ impl<R: Role> Watch<R> {
     }
 
     pub async fn run(self: Arc<Self>, port: Handle<Port>, clients: Handles) {
+        tokio::spawn(self.clone().take_census());
         if self.node.end() == NodeId::SENDER {
             tokio::spawn(self.clone().count_paths(port.clone()));
         }
@@ -206,7 +214,9 @@ impl<R: Role> Watch<R> {
             intake_closed,
             readers,
             routing: samples.routing.clone(),
+            labels: self.papers.labels().only(samples.routing.iter().flat_map(|routing| routing.lanes.concat())),
             disjoint_paths,
+            fleet: samples.fleet,
             disk_free_bytes: probe.free_bytes,
             charter_serial: self.papers.charter().edition.serial,
             first_expiry,

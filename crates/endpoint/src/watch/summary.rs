@@ -1,7 +1,8 @@
 //! What `/status` adds to the stream's own report.
 
-use scree_base::NodeId;
+use scree_base::{Labels, NodeId};
 use scree_mesh::{Standing, Survey};
+use scree_node::census::Turnout;
 use scree_node::expiry::Expiry;
 use serde::{Deserialize, Serialize};
 
@@ -27,8 +28,13 @@ pub struct Summary {
     pub readers: Vec<ReaderLag>,
     /// As of the last second. Absent at a follower, and while the mesh loop does not run.
     pub routing: Option<Routing>,
+    /// Of the relays on its lanes.
+    #[serde(default)]
+    pub labels: Labels,
     /// The leading sender's, while the fast router sends.
     pub disjoint_paths: Option<DisjointPaths>,
+    #[serde(default)]
+    pub fleet: Turnout,
     pub disk_free_bytes: Option<u64>,
     pub charter_serial: u64,
     /// Of the charter, the endpoint's TLS certificates and those of the clients that are connected.
