@@ -14,6 +14,9 @@ In one storm it repeated 792, 1,459, 1,888 and 4,129 commands. A mere failover r
 **The fix** is `backfill/confirmations.rs`. The sender's folder had the register already, with the stamps that tie it to one history, so nothing stored changes.
 No lease is granted before the receiver has taken in that copy. The same storm then repeated at most 2, which had not been confirmed.
 
+At first the receiver asked for the copy in each session. The answer could wait behind a whole backlog, so the sender's status now says whether one is coming.
+Those items also changed the course of `a_reader_that_seldom_confirms_*`, which stood at a full receiver with no session. That looks like the known stall with small segments, but I did not prove it.
+
 **Cost.** While a named reader confirms, one short item crosses the mesh each way in each round trip. That was not measured.
 
 **What is left.** If the holder and the receiver fail together, what was confirmed in the last one and a half round trips is repeated. If the receiver's disk is lost too, so is what was confirmed while the sender was away.

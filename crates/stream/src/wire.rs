@@ -90,6 +90,8 @@ pub struct Standing {
     pub verdict: Verdict,
     /// The sender's folder and its anchor have this session's generation. No batch is sent before that.
     pub is_anchored: bool,
+    /// The session begins with a [`Kind::Confirmations`].
+    pub offers_confirmations: bool,
     /// For a receiver's group that has started cold.
     pub incarnation: Option<Incarnation>,
     pub echo: Echo,
@@ -265,7 +267,7 @@ pub enum Kind {
     Ages,
     /// Has no body. The refills before it were withdrawn, and need not arrive.
     Withdrawn,
-    /// The body says how far each named reader has confirmed. The receiver's can be `None`, to ask for the sender's.
+    /// The body says how far each named reader has confirmed.
     Confirmations,
 }
 

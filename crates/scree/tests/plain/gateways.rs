@@ -131,13 +131,13 @@ fn lose_holder_and_disks(mesh: &mut Mesh, receivers: &[&'static str]) {
     mesh.succeed(&format!("confirm --as scada {}", holder.await_mark(mesh, 1)), "");
     // These are not confirmed, and their round trips give the confirmation time to reach the sender.
     (2..=4).for_each(|position| drop(holder.await_mark(mesh, position)));
-    let standby = Gateway::start(mesh, "--as scada --exclusive");
     for node in receivers {
         mesh.kill(node);
         fs::remove_dir_all(mesh.path(&format!("{node}/data"))).unwrap();
     }
     drop(holder);
     receivers.iter().for_each(|node| mesh.start(node));
+    let standby = Gateway::start(mesh, "--as scada --exclusive");
     standby.await_mark(mesh, 5);
     assert_eq!(standby.lines()[0]["position"], 2);
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use scree_base::{decode, encode};
 
-use super::Keeper;
+use super::{Exchange, Keeper};
 use crate::checkpoint::Broken;
 use crate::outbox::Outbox;
 use crate::wire::Kind;
@@ -19,19 +19,21 @@ type Confirmations = BTreeMap<String, u64>;
 /// One session's, at the receiver.
 #[derive(Default)]
 pub struct Recall {
-    /// The sender's first answer.
-    heard: Option<Confirmations>,
+    /// What the sender began with, or was last sent.
+    far: Option<Confirmations>,
     is_done: bool,
-    sent: Option<Confirmations>,
     awaits_answer: bool,
 }
 
 impl Keeper {
-    /// At the sender. An item without a list only asks.
+    /// At the sender: whether it had any when this session began. They then go ahead of its backlog.
+    pub fn offers_confirmations(&self) -> bool {
+        self.exchange.as_ref().is_some_and(|exchange| exchange.offers_confirmations)
+    }
+
+    /// At the sender.
     pub fn handle_receivers_confirmations(&mut self, body: &Bytes) -> Result<(), Broken> {
-        if let Some(confirmations) = decode(body).map_err(|_| Broken)? {
-            self.retention.confirmations = confirmations;
-        }
+        self.retention.confirmations = decode(body).map_err(|_| Broken)?;
         self.exchange.iter_mut().for_each(|exchange| exchange.owes_confirmations = true);
         Ok(())
     }
@@ -47,24 +49,29 @@ impl Keeper {
     /// At the receiver.
     pub fn handle_senders_confirmations(&mut self, body: &Bytes) -> Result<(), Broken> {
         if let Some(recall) = self.exchange.as_mut().map(|exchange| &mut exchange.recall) {
-            recall.heard.get_or_insert(decode(body).map_err(|_| Broken)?);
+            recall.far.get_or_insert(decode(body).map_err(|_| Broken)?);
             recall.awaits_answer = false;
         }
         Ok(())
+    }
+
+    /// At the receiver.
+    pub fn note_no_confirmations_offered(&mut self) {
+        self.exchange.iter_mut().for_each(|exchange| _ = exchange.recall.far.get_or_insert_default());
     }
 
     /// At the receiver. Says whether it has taken in the sender's copy just now, which waits until its log is that long.
     /// No reader had seen more than `head` when the session began, so whatever lies beyond both is of another history.
     pub fn recall_confirmations(&mut self, synced: u64, head: u64) -> bool {
         let open = self.exchange.as_mut().filter(|exchange| exchange.is_open);
-        let Some(Recall { heard: Some(heard), is_done: is_done @ false, .. }) = open.map(|it| &mut it.recall) else {
+        let Some(Recall { far: Some(far), is_done: is_done @ false, .. }) = open.map(|it| &mut it.recall) else {
             return false;
         };
-        if heard.values().any(|&position| synced < position && position <= head) {
+        if far.values().any(|&position| synced < position && position <= head) {
             return false;
         }
         for (name, own) in &mut self.retention.confirmations {
-            *own = heard.get(name).filter(|&&position| position <= synced).map_or(*own, |&it| it.max(*own));
+            *own = far.get(name).filter(|&&position| position <= synced).map_or(*own, |&it| it.max(*own));
         }
         *is_done = true;
         true
@@ -72,14 +79,12 @@ impl Keeper {
 
     /// At the receiver.
     pub fn share_confirmations(&mut self, outbox: &mut Outbox) {
-        let Some(exchange) = self.exchange.as_mut().filter(|it| it.is_open && !it.recall.awaits_answer) else { return };
-        let (own, recall) = (&self.retention.confirmations, &mut exchange.recall);
-        match recall.sent.as_ref().or(recall.heard.as_ref()) {
-            None if !own.is_empty() => {}
-            Some(far) if recall.is_done && far != own => recall.sent = Some(own.clone()),
-            _ => return,
+        let Some(Exchange { session, recall, .. }) = &mut self.exchange else { return };
+        let own = || self.retention.confirmations.iter().filter(|&(_, &position)| position > 0);
+        if recall.is_done && !recall.awaits_answer && own().ne(recall.far.iter().flatten()) {
+            let sent = recall.far.insert(own().map(|(name, &position)| (name.clone(), position)).collect());
+            outbox.send(*session, Kind::Confirmations, encode(sent).into(), 0);
+            recall.awaits_answer = true;
         }
-        recall.awaits_answer = true;
-        outbox.send(exchange.session, Kind::Confirmations, encode(&recall.sent).into(), 0);
     }
 }

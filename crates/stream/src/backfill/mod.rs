@@ -98,7 +98,7 @@ struct Exchange {
     far_refusals_version: u32,
     sent_refusals_version: u32,
     has_sent_ages: bool,
-    /// At the sender. If it has any, it sends them unasked, so that they go ahead of its backlog.
+    offers_confirmations: bool,
     owes_confirmations: bool,
     recall: Recall,
     /// What the far end has said that it lacks. The next session asks again, since its disk may have been restored.
@@ -163,6 +163,7 @@ impl Keeper {
             far_refusals_version: 0,
             sent_refusals_version: 0,
             has_sent_ages: false,
+            offers_confirmations: !self.retention.confirmations.is_empty(),
             owes_confirmations: !self.retention.confirmations.is_empty(),
             recall: Recall::default(),
             absent,

@@ -83,6 +83,9 @@ impl Receiver {
                     self.anchor();
                     self.keeper.open_exchange();
                     self.keeper.handle_holdings(standing.holdings);
+                    if !standing.offers_confirmations {
+                        self.keeper.note_no_confirmations_offered();
+                    }
                     self.readers.answered = self.readers.answered.max(standing.echo.receivers);
                     self.judge_earlier_claims();
                 }

@@ -70,6 +70,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         generation: Generation { epoch: 20, turn: 21 },
         verdict,
         is_anchored: true,
+        offers_confirmations: true,
         incarnation: Some(Incarnation { number: 25, roster: 26 }),
         echo,
         probed: PerLane([15, 16]),
