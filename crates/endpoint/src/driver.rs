@@ -38,6 +38,16 @@ pub trait Role: Driven {
     /// How far each named reader has confirmed. The sender knows only the least, and a follower none.
     fn confirmations(&self) -> Vec<(Option<String>, u64)>;
 
+    /// Only a receiver that leads has one.
+    fn horizon(&self) -> Option<scree_stream::Horizon> {
+        None
+    }
+
+    /// The term in which a receiver has found its disks to be new or old. It is given once.
+    fn take_setback(&mut self) -> Option<u64> {
+        None
+    }
+
     /// Only the sender has a window to gauge.
     fn gauge(&mut self) -> Option<&mut Gauge> {
         None

@@ -9,13 +9,14 @@ use super::leadership::Leadership;
 use super::leases::Leases;
 use super::liveness::Liveness;
 
-/// All but the leadership begins anew with each term.
+/// All but the leadership and the setback begins anew with each term.
 pub struct Receiving {
     pub leadership: Leadership<Receiver>,
     /// Once the term has had a reader.
     pub horizon: Option<watch::Sender<Horizon>>,
     pub leases: Leases,
     pub liveness: Liveness,
+    setback: Option<u64>,
 }
 
 impl Role for Receiving {
@@ -23,7 +24,7 @@ impl Role for Receiving {
     const CLIENT_THREADS: usize = 1;
 
     fn new(leadership: Leadership<Receiver>, _: &Settings) -> Receiving {
-        Receiving { leadership, horizon: None, leases: Leases::default(), liveness: Liveness::default() }
+        Receiving { leadership, horizon: None, setback: None, leases: Leases::default(), liveness: Liveness::default() }
     }
 
     fn leadership(&mut self) -> &mut Leadership<Receiver> {
@@ -34,6 +35,14 @@ impl Role for Receiving {
         let all = self.leadership.seated.leader().into_iter().flat_map(Receiver::confirmations);
         all.map(|(name, &position)| (Some(name.clone()), position)).collect()
     }
+
+    fn take_setback(&mut self) -> Option<u64> {
+        self.setback.take()
+    }
+
+    fn horizon(&self) -> Option<Horizon> {
+        self.leadership.seated.leader().map(Receiver::horizon)
+    }
 }
 
 impl Driven for Receiving {
@@ -42,6 +51,9 @@ impl Driven for Receiving {
     }
 
     fn publish(&mut self, _: Instant) {
+        if self.leadership.seated.leader_mut().is_some_and(Receiver::take_setback) {
+            self.setback = self.leadership.seated.term();
+        }
         if self.leadership.publish() {
             (self.horizon, self.leases, self.liveness) = Default::default();
         }
