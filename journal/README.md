@@ -179,6 +179,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Checking the promises](checking-the-promises.md). What each independent check found, and trickles on crowded cores.
 - [Earlier checks](earlier-checks.md). Runs of the first router, on one machine and on seven.
 - [What a control room needs](control-room.md). Positions on request, heartbeats that cannot be replayed, leases that store nothing, and moving the sender.
+- [Attacking leases, credit and the Kafka front end](attacking-the-control-room.md). A standby that repeated everything, a token that came late, and what held.
 - [When a session opens](admission.md). Three rules in place of standbys, and what the model found in them.
 - [Backlogs on narrow paths](backlogs-on-narrow-paths.md). A status in every packet, and a trickle that kept its turn.
 - [Tests that were changed](changed-tests.md). Each change to a fault test, and whether it is as strict. [Those since 5d7c667](changed-tests/review.md) had a review of their own, as had [those since c790ce3](changed-tests/second-review.md).
