@@ -76,11 +76,11 @@ Going on at the usual rate, and not from one packet, did not help at first with 
 
 ## A refill on a link that narrows
 
-Live messages waited up to 5.6 s there, where their test allows 5. Bulk is recalled after three slow looks, and a look that found nothing delivered, as while the connection is replaced, began the count anew. It no longer does, and eight seeds wait 3.5 to 4.6 s.
+Live messages waited up to 5.6 s there, where their test allows 5. Bulk is recalled after three slow looks, and a look that found nothing delivered, as while the connection is replaced, began the count anew. It no longer does, and eight seeds waited 3.5 to 4.6 s. **That margin was too thin:** after later changes to the stream and the rate limits, one seed waits 6.1 s.
 
 ## What is left
 
 - After the receiver's return, two beacons and a flood cross all 19,000 links. Where 600 relays share 16 cores, that takes most of two seconds.
 - On `field`, a backlog keeps 10 to 15 MB under way where 7 would fill the line, and a quarter of the packets are sent again. The simulator, with ample cores, drains at three quarters of the line.
-- After a pause of a minute the receiver came back in a turn of the router's own, which heeds no notice. It took 8 s to get going.
+- After a pause of a minute the receiver came back in a turn of the router's own, which heeded no notice, and took 8 s to get going. It now does, which has only been simulated.
 - A mesh that was cut is not an end that was away. If it heals in spreading's turn, that still lasts 10 s.

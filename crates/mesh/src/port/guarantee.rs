@@ -142,9 +142,9 @@ impl Port {
         }
         if layer != self.guarantee.layer {
             self.change_layer(now, layer);
-            if progress.has_far_end_returned && layer == Layer::Fast {
-                self.router.handle_far_return(now);
-            }
+        }
+        if progress.has_far_end_returned && layer == Layer::Fast {
+            self.router.handle_far_return(now);
         }
     }
 

@@ -110,12 +110,12 @@ fn the_stream_goes_on_at_its_usual_rate_after_a_pause_of_the_sender() {
     });
 }
 
-/// It comes back in the ladder's turn or in spreading's. In the next second, more is saved than is offered.
+/// It comes back in a turn of the ladder, of spreading or of the router. In the next second, more is saved than is offered.
 #[test]
 fn the_stream_goes_on_within_a_second_of_the_receivers_return() {
-    let cases = SEEDS.map(|seed| [(seed, 20, true), (seed, 35, true), (seed, 20, false)]).concat();
+    let cases = SEEDS.map(|seed| [(seed, 20, true), (seed, 35, true), (seed, 60, true), (seed, 20, false)]).concat();
     cases.into_par_iter().for_each(|(seed, back_s, is_pause)| {
-        let (mut case, nodes) = (Case::new(100.0, 40.0).offer(0.04), || vec![NodeId::RECEIVER]);
+        let (mut case, nodes) = (Case::new(100.0, 65.0).offer(0.04), || vec![NodeId::RECEIVER]);
         case.options.seed = seed;
         let case = match (case.siege(5, 12, &[Attack::Scapegoat]), back_s as f64) {
             (case, at) if is_pause => case.pause_receiver(5.0, at),
