@@ -1,7 +1,7 @@
 # Checking a dropper's story
 
-**In short.** Two droppers of 1 packet in 2,000 [hid where links flap](bugs/g7-choosing-dropper.md). Both are now named in the small siege, from reports that came back anyway.
-**Inside the whole of `corvane` the name tells little,** before and after: an honest neighbour of the sender is shown as avoided nearly as much as a dropper.
+**In short.** Two droppers of 1 packet in 2,000 [hid where links flap](bugs/g7-choosing-dropper.md). In the small siege `sidestep` is now named on all eight seeds and `prowl` on most, from reports that came back anyway.
+**Inside `corvane` with real processes the name tells little,** before and after: an honest neighbour of the sender is shown as avoided nearly as much as a dropper.
 
 ## The problem
 
@@ -27,6 +27,11 @@ Seconds of 30 for which the dropper was named, simulated, on seeds 1 to 8. The t
 | **count a false plea even if a repair delivered the packet** | 15 on seed 3 | |
 | for comparison, an even dropper before | 30 30 11 4 22 30 30 20 | |
 
+After later changes to the router's pacing, and with the narrower rule for detours below, `prowl` had 0, 0 and 9 on seeds 1, 4 and 6. So its test is still expected to fail. Those seeds were not traced.
+It loses only three or four packets in a run, and one that meets a real outage is excused.
+
+Counting a burst of false pleas once let `spree` hide again: it was named for 4 s of 180. Bursts now count as they do on a link.
+
 **Wrong guess.** I took the missing count for the only cause. But a link is often idle because it leads to a known dropper, and that one then explained all of `prowl`'s losses.
 So the taker must not answer for a false plea, and must not be able to bring one about. A timeout therefore says whether the packet still waited, by a reserved round trip. No frame is added, and no layout changes.
 
@@ -50,5 +55,6 @@ With real processes it had five: three droppers and two honest. The table has th
 
 These are single runs on a crowded machine, so neither the longer waits nor the honest relays' larger share is shown to be the change's, or cleared of that.
 
-In the simulator an honest neighbour was named after five drops by three of its corrupt takers, all under the older rule. The likely cause is that it is their common end, and that the prior takes 11% of relays for droppers where two thirds are corrupt.
+In the simulator, with three neighbours, the dropper is the first to be named for 5 s on end on three seeds of three, which is now a test.
+With the fourth row and the earlier pacing it failed on seed 1: an honest neighbour was named after five drops by three of its corrupt takers, all under the older rule. The likely cause is that it is their common end, and that the prior takes 11% of relays for droppers where two thirds are corrupt.
 A prior that is learnt from the mesh was not tried.

@@ -19,7 +19,7 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [G9](../quic-first.md#the-best-quic) | links of 32 kbit/s have gaps of up to 45 s over QUIC | `links_of_32_kbit_s_are_used_over_the_real_transports` | it came with starting on QUIC; slower dials mended most of it |
 | [G3](../truthful-simulator.md#what-it-found) | the search's handshakes stop 600 relays on two cores for 5 s or more | `sinkholes_hold_the_stream_up_only_briefly...` | not tried |
 | [G9](g9-jitter.md) | 200 ms of jitter can hold a path under a third for minutes | `a_path_with_much_jitter_is_soon_used` | not tried |
-| [G7](../false-pleas.md#inside-corvane) | inside `corvane`, a busy honest relay is shown as avoided much as a dropper is | `a_dropper_of_one_in_2000_is_named_inside_the_whole_attack` | |
+| [G7](../false-pleas.md) | a dropper that picks idle links is sometimes named late; in `corvane` with real processes, busy honest relays are shown as avoided too | `a_dropper_that_picks_packets...`; none for the second | tried, and partly mended |
 | [S1](s1-reader-that-seldom-confirms.md) | with small segments, a failed commit outgrows the room that a full receiver can lend it | `so_it_does_for_one_of_many_segments` | not tried |
 | [N17](n17-old-sender-fences-the-only-copy.md) | a stray sender with a copy of the current anchor, or another stream's folder, shows its stop at the receiver for 5 s | `nor_does_that_of_one_with_a_copy_of_the_anchor` | mended for every other stray |
 | [N40](n40-receiver-off-the-ladder.md) | without the fast router a second receiver is not heard | `a_second_receiver_off_the_senders_path_is_heard` | not tried |

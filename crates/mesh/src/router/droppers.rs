@@ -118,8 +118,7 @@ impl Droppers {
 
     /// A dropper can save up its share, so a burst counts for as many as either end can have saved, unless it is excused.
     pub fn handle_drop(&mut self, graph: &Graph, edge: Edge, [sent_at, lost_at]: [f64; 2], is_burst_excused: bool) {
-        let relays = [graph.tail(edge), graph.head[edge]].into_iter().filter(|&end| end > GOAL);
-        let saved = relays.map(|end| SAVED_SHARE * self.relays[end].delivered).fold(0.0, f64::max);
+        let saved = self.saved([graph.tail(edge), graph.head[edge]].into_iter().filter(|&end| end > GOAL));
         let link = &mut self.links[edge];
         let is_repeat = sent_at <= link.dropped_at && (is_burst_excused || link.drops + 1.0 > saved);
         if !is_repeat {
@@ -127,17 +126,23 @@ impl Droppers {
         }
     }
 
-    /// One of these nodes has dropped a packet, or has made it seem so. A burst counts once.
-    pub fn handle_false_plea(&mut self, mut nodes: Vec<NodeId>, [sent_at, lost_at]: [f64; 2]) {
+    /// One of these nodes has dropped a packet, or has made it seem so. A burst counts as it does on a link.
+    pub fn handle_false_plea(&mut self, graph: &Graph, mut nodes: Vec<NodeId>, [sent_at, lost_at]: [f64; 2]) {
         nodes.retain(|node| node.is_relay());
+        let saved = self.saved(vertices(graph, &nodes));
         let pleas = self.pleas.entry(nodes).or_default();
-        if sent_at > pleas.dropped_at {
+        if sent_at > pleas.dropped_at || pleas.drops + 1.0 <= saved {
             (pleas.drops, pleas.dropped_at) = (pleas.drops + 1.0, lost_at);
         }
         if self.pleas.len() > PLEAS_MAX {
             let oldest = self.pleas.values().map(|it| it.dropped_at).fold(f64::MAX, f64::min);
             self.pleas.retain(|_, it| it.dropped_at > oldest);
         }
+    }
+
+    /// The most drops that any of these can have saved up.
+    fn saved(&self, relays: impl Iterator<Item = Vertex>) -> f64 {
+        relays.map(|relay| SAVED_SHARE * self.relays[relay].delivered).fold(0.0, f64::max)
     }
 
     /// What is known of a relay gives way to its newer packets. By time alone it fades slowly, or a relay would be
@@ -298,7 +303,7 @@ mod tests {
     fn a_relay_that_swallows_the_hints_of_others_is_itself_suspected() {
         let mut fan = Fan::new();
         for spoke in (1..4).cycle().take(60) {
-            fan.droppers.handle_false_plea([0, spoke].map(NodeId::relay).into(), [fan.now, fan.now + 50.0]);
+            fan.droppers.handle_false_plea(&fan.graph, [0, spoke].map(NodeId::relay).into(), [fan.now, fan.now + 50.0]);
             fan.deliver(spoke, 1000);
             assert!(fan.suspects().iter().all(|&suspect| suspect == 0));
         }

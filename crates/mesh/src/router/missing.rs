@@ -61,7 +61,7 @@ impl Router {
         if let Some(outage) = false_outage.filter(|_| is_data && *is_at_ease) {
             // Honest relays also turn off for a backlog, so a detour tells only if it leads straight to a false plea.
             for plea in [outage].into_iter().chain(needless_detour) {
-                droppers.handle_false_plea(plea.accused(graph, droppers, lost_at), times);
+                droppers.handle_false_plea(graph, plea.accused(graph, droppers, lost_at), times);
             }
         } else if flight.arrived_at.is_none() && droppers.has_worked(edge, [needed_from, lost_at]) {
             // Honest relays lose bursts too: when we swamp them, and where links flap on the detours that they try.
