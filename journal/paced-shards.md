@@ -80,10 +80,18 @@ The p99 in the model, on one seed each. Real processes add 20 to 40 on plain `fi
 | `drip`, `volley`, `leak`, `warp`, `jam`, `smear` | 154, 142, 127, 77, 71, 67 |
 | `--stretch 0.2` | 13 |
 
-## Two tests that aabf13f0 fails
+## Eight tests of 359 that aabf13f0 fails
 
 - `a_dropper_that_loses_its_share_in_runs_is_named_in_a_siege` names it for 45 s, and wants more. My guess is that kept lanes give it fewer packets, so its first run comes later.
 - `among_scapegoats_on_every_seed` expects some seed to wait too long. Seeds 1 to 27 no longer do, but on seed 28 the first delivery takes 0.403 s, where 0.4 is allowed. Earlier builds had 0.41 to 0.54 on other seeds, so the start among scapegoats is a weak point.
+- `the_stream_goes_on_within_a_second_of_the_receivers_return` fails on two seeds, after a pause.
+- `so_it_does_among_hoarders` saves 395 messages a second. It passed at 8c959269 and 45695bb9.
+- `links_of_32_kbit_s_are_used_over_tcp` has a gap of 31 s.
+- `a_narrow_line_that_is_not_stated_is_used` is expected to fail by its gap, and now also saves only 27%.
+- `droppers_without_an_excuse_hurt_and_are_convicted` convicts no `cook`.
+- `the_receivers_last_two_neighbours_are_found_and_get_one_copy_each` has the copies apart at 29 moments of 50.
+
+The last four passed at 8c959269. None of the last six has been traced, and other work was merged in between.
 
 ## What is left
 
