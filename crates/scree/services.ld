@@ -13,7 +13,8 @@ SECTIONS {
     *(.text.*scree_node*census* .text.*scree_node*6margin* .text.*scree*inventory* .text.*scree*label* .text.*csv*)
     *(.text.*scree_lab*3run* .text.*scree_lab*injector* .text.*scree_lab*hosts*)
     *(.text.*kafka* .text.*ruzstd* .text.*lz4_flex* .text.*4snap* .text.*flate2* .text.*crc_fast*)
-    *lib*kafka*(.text.*)
+    *(.text.*scree_group* .text.*4raft* .text.*protobuf*)
+    *lib*kafka*(.text.*) *libscree_group*(.text.*) *libraft*(.text.*) *libprotobuf*(.text.*)
     *libtokio*(.text.*) *libtonic*(.text.*) *libhyper*(.text.*) *libaxum*(.text.*) *libh2-*(.text.*) *libhttp*(.text.*)
     *libcsv*(.text.*) *libureq*(.text.*) *librcgen*(.text.*) *libx509*(.text.*) *libclap_complete*(.text.*)
     *libscree_api*(.text.*) *libscree_endpoint*(.text.*) *libscree_stream*(.text.*) *libscree_log*(.text.*)
@@ -27,5 +28,6 @@ SECTIONS {
     *libscree_api*(.rodata.*) *libscree_endpoint*(.rodata.*) *libscree_stream*(.rodata.*) *libscree_log*(.rodata.*)
     *lib*kafka*(.rodata.*) *(.rodata.*crc_fast*)
     *(.rodata.*encoding_rs*4data*)
+    *(.gcc_except_table .gcc_except_table.*) /* Only a panic reads these. They would lie before the constants. */
   }
 } INSERT AFTER .eh_frame;
