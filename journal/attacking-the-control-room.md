@@ -21,7 +21,7 @@ The storms ran real processes with two relays, at 100 to 800 messages a second, 
 | Four gateways of both clients, and later two example consumers. The holder is killed or frozen along with each fault of an end: a kill, a pause, a cut, a handover, or empty or old disks at one member or at all | tokens, overlaps, gaps, repeats, tickets' positions, times, and the example's sum |
 | A sender's group evacuated and brought back: drained, killed, and member by member | all 47,699 messages were where their producers had been told |
 | [Credit](saved-on-credit.md), in 255 rounds. Receipts are late or a disk is full for about the 250 ms at which it is withdrawn. Then one end or both are killed, and one gets an empty disk, an old one, or one of a moment ago | no count fell, no end was false, and nothing accepted was lost |
-| The audit's storms with power cuts and corrupt relays, seeds 73000 to 73005 with lone ends and 73010 to 73015 with groups | 12 of 12, on a build that also had unfinished work on speed |
+| The audit's storms with power cuts and corrupt relays, seeds 73000 to 73005 with lone ends and 73010 to 73015 with groups | 12 of 12, on a build that also had unfinished work on speed. Then 7 of 7 at 97da1f8: 73030 to 73032, and 73020 to 73023 |
 | Three Kafka storms of 50 s. Of three producers one times out after 1.5 s, and consumers come and go with either reset | 112,046 records: order, offsets, no skip, and no replay of a commit |
 | The right to watch, with six methods on ten paths at each end | every order got 403 |
 
@@ -30,6 +30,6 @@ and I had not recorded how far its `scree confirm` had got. With a consumer that
 
 ## Not shown
 
-- **The lab's power cut undoes nothing in an anchor,** where the credit is noted. Only the trial's simulated disks tear that note.
 - No storm put back a lone end's anchor.
-- A corrupt neighbour's parking and knocking was tried only in `quic/tests/outages.rs`, for panics and memory. The fleet's new frames were only read.
+- A corrupt neighbour's parking and knocking was tried only in `quic/tests/outages.rs`, for panics and memory.
+  Its first bound, of four sessions, was my guess, and the transport allows eleven. Its one panic was at the corrupt end, whose books the test had falsified. The fleet's new frames were only read.

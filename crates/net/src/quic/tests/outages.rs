@@ -78,6 +78,37 @@ fn a_thief_that_is_found_out_cannot_resume_what_it_has_parked() {
 }
 
 #[test]
+fn a_neighbour_that_parks_knocks_and_writes_out_of_turn_leaves_little_behind() {
+    for seed in 0..200 {
+        let (mut rig, mut rng) = (used_link(), StdRng::seed_from_u64(seed));
+        for _ in 0..100 {
+            let (now, Pair { near, far, .. }) = (rig.clock.now(), &mut rig.pair);
+            let knock = near.handshakes.first_id(FAR, Cookie::draw(), &System::default()).unwrap();
+            let (corrupt, honest) = if seed % 2 == 0 { (near, far) } else { (far, near) };
+            // A neighbour may also have eight attempts and two calls.
+            assert!(honest.parked.len() <= 1 && honest.sessions.len() <= 11 && honest.all_held_bytes() < 1 << 20);
+            for (&id, session) in &mut corrupt.sessions {
+                match rng.random_range(0..12) {
+                    0 => session.park(now),
+                    1 => session.write(now, Transmit::default()),
+                    2 => session.knock = Some(knock),
+                    3 => session.knock = None,
+                    4..7 => session.write(now, Transmit { head: vec![0; 50_000].into(), ..Transmit::default() }),
+                    _ => {}
+                }
+                corrupt.unflushed.insert(id);
+            }
+            if rig.pair.peers[0].socket(DIALLED).is_some() && rng.random_ratio(1, 5) {
+                hang_up(&mut rig);
+            }
+            rig.line.loss = *[0.0, 0.0, 0.3, 1.0].choose(&mut rng).unwrap();
+            rig.run(rng.random_range(1..60), 1);
+            rig.pair.peers.iter_mut().for_each(|peers| peers.sweep(rig.clock.now()));
+        }
+    }
+}
+
+#[test]
 fn an_outage_that_the_connection_outlasts_leaves_its_window() {
     for outage_ms in [300, 500, 1000] {
         let mut rig = used_link();
