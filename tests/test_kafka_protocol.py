@@ -13,6 +13,7 @@ from kafka_site import ADMIN, Site, batch, number, sized
 from test_kafka_clients import await_leader
 
 EARLIEST, LATEST = -2, -1
+METADATA = 3
 PRUNING = {"segment_bytes": 16 << 10, "keep_bytes": 16 << 10}
 REFUSED = (KafkaError.GROUP_AUTHORIZATION_FAILED, -1)
 PASSING = [KafkaError.NOT_COORDINATOR, KafkaError.COORDINATOR_LOAD_IN_PROGRESS, KafkaError.LEADER_NOT_AVAILABLE]
@@ -167,6 +168,17 @@ def test_a_commit_outlasts_its_leader_and_that_leaders_disk(stack, folder):
         for node in victims:
             site.start(node)
     assert settled(site.bare(await_leader(site, "receiver")).committed, "scada") == (0, 7)
+
+
+def test_a_member_that_is_cut_off_hangs_up_so_that_its_clients_ask_another(stack, folder):
+    site = Site(stack, folder, members=3)
+    leader = await_leader(site, "sender")
+    sender = site.bare(leader)
+    for node in set(site.members["sender"]) - {leader}:
+        site.kill(node)
+    assert sender.produce(batch(sender.new_id(), 0, [b"x"]))[0] == KafkaError.NOT_LEADER_FOR_PARTITION
+    sender.send(METADATA, 1, bytes(4))
+    assert sender.answers.read() == b""
 
 
 def test_a_named_group_holds_back_pruning_and_one_that_is_overtaken_is_refused(stack, folder):

@@ -117,8 +117,8 @@ impl Connection {
     async fn answer(&self, reply: Reply, call: Call, cursor: &mut Option<Cursor>) -> Result<Bytes> {
         match call {
             Call::ApiVersions { is_too_new } => reply.frame(&metadata::api_versions(is_too_new)),
-            Call::Metadata(request) => reply.frame(&self.front_end.metadata(request, reply.version).await),
-            Call::FindCoordinator(request) => reply.frame(&self.front_end.find_coordinator(&request).await),
+            Call::Metadata(request) => reply.frame(&self.front_end.metadata(request, reply.version).await?),
+            Call::FindCoordinator(request) => reply.frame(&self.front_end.find_coordinator(&request).await?),
             Call::InitProducerId(request) => reply.frame(&produce::init_producer_id(&request)),
             Call::Fetch(request) => reply.frame(&self.fetch(request, cursor).await),
             Call::ListOffsets(request) => reply.frame(&self.list_offsets(request).await),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anyhow::{Context, Result};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::metadata_response::{
@@ -17,8 +18,8 @@ use crate::records::no_transactions;
 use crate::request::VERSIONS;
 use crate::{FrontEnd, Refusal};
 
-/// An election is over sooner, and a client that hears of no leader backs off for longer.
-const ELECTION_WAIT_MAX: Duration = Duration::from_millis(500);
+/// An election is over sooner.
+const ELECTION_WAIT_MAX: Duration = Duration::from_secs(1);
 /// The other kinds of coordinator are for transactions and share groups.
 const OF_CONSUMER_GROUP: i8 = 0;
 
@@ -32,12 +33,11 @@ pub fn api_versions(is_too_new: bool) -> ApiVersionsResponse {
 }
 
 impl FrontEnd {
-    pub(crate) async fn metadata(&self, request: MetadataRequest, version: i16) -> MetadataResponse {
-        let leader = self.leader().await.map(|broker| broker.node_id);
+    pub(crate) async fn metadata(&self, request: MetadataRequest, version: i16) -> Result<MetadataResponse> {
+        let leader = self.leader().await?.node_id;
         let replicas = Vec::from_iter(self.brokers().map(|broker| broker.node_id));
         let partition = MetadataResponsePartition::default()
-            .with_error_code(if leader.is_some() { 0 } else { ResponseError::LeaderNotAvailable.code() })
-            .with_leader_id(leader.unwrap_or(BrokerId(-1)))
+            .with_leader_id(leader)
             .with_replica_nodes(replicas.clone())
             .with_isr_nodes(replicas);
         let names = match request.topics.filter(|topics| version > 0 || !topics.is_empty()) {
@@ -51,38 +51,38 @@ impl FrontEnd {
                 Err(error) => topic.with_name(Some(name)).with_error_code(error.code()),
             }
         };
-        MetadataResponse::default()
+        Ok(MetadataResponse::default()
             .with_brokers(self.brokers().collect())
             .with_cluster_id(Some(if self.coordinator.is_some() { "scree-receiver" } else { "scree-sender" }.into()))
-            // kafkajs fails unless this is one of the brokers.
-            .with_controller_id(leader.unwrap_or(BrokerId(0)))
-            .with_topics(names.into_iter().map(describe).collect())
+            .with_controller_id(leader)
+            .with_topics(names.into_iter().map(describe).collect()))
     }
 
-    pub(crate) async fn find_coordinator(&self, request: &FindCoordinatorRequest) -> FindCoordinatorResponse {
+    pub(crate) async fn find_coordinator(&self, request: &FindCoordinatorRequest) -> Result<FindCoordinatorResponse> {
         let leader = match request.key_type {
             OF_CONSUMER_GROUP if self.coordinator.is_none() => Err(no_groups_here()),
-            OF_CONSUMER_GROUP => self.leader().await.ok_or(ResponseError::CoordinatorNotAvailable.into()),
+            OF_CONSUMER_GROUP => Ok(self.leader().await?),
             _ => Err(no_transactions()),
         };
         let response = FindCoordinatorResponse::default();
-        match leader {
+        Ok(match leader {
             Ok(broker) => response.with_node_id(broker.node_id).with_host(broker.host).with_port(broker.port),
             Err(refusal) => response
                 .with_node_id(BrokerId(-1))
                 .with_port(-1)
                 .with_error_code(refusal.logged().code())
                 .with_error_message(Some(refusal.reason.into())),
-        }
+        })
     }
 
     pub(crate) fn topic_name(&self) -> TopicName {
         TopicName(self.settings.topic.clone().into())
     }
 
-    async fn leader(&self) -> Option<MetadataResponseBroker> {
-        let seat = retry_for(ELECTION_WAIT_MAX, || self.host.seat().leader).await?;
-        self.brokers().nth(seat)
+    /// Its error ends the connection. Told that there is no leader, a client would keep asking a member that is cut off.
+    async fn leader(&self) -> Result<MetadataResponseBroker> {
+        let seat = retry_for(ELECTION_WAIT_MAX, || self.host.seat().leader).await.context("no leader is known")?;
+        self.brokers().nth(seat).context("`brokers` in [endpoint.kafka] lacks the member that leads")
     }
 
     fn brokers(&self) -> impl Iterator<Item = MetadataResponseBroker> {
