@@ -129,7 +129,8 @@ def test_groups_are_refused_on_a_new_machine_until_an_operator_sets_them(stack, 
 
 
 @pytest.mark.parametrize("members", [1, 3])
-def test_groups_are_refused_once_the_whole_site_is_put_back(stack, folder, members):
+@pytest.mark.parametrize("has_grown", [True, False])
+def test_groups_are_refused_once_the_whole_site_is_put_back(stack, folder, members, has_grown):
     site = Site(stack, folder, members)
 
     def copy_site(source, target):
@@ -144,13 +145,17 @@ def test_groups_are_refused_once_the_whole_site_is_put_back(stack, folder, membe
     fill(site, 10, node=await_leader(site, "sender"))
     assert site.bare(await_leader(site, "receiver")).commit("early", 3) == 0
     receiver = copy_site(folder, folder / "backup")
-    fill(site, 10, node=await_leader(site, "sender"))
+    if has_grown:
+        fill(site, 10, node=await_leader(site, "sender"))
     assert settled(receiver.committed, "early") == (0, 3)
-    assert [receiver.commit("early", 20), receiver.commit("late", 20)] == [0, 0]
+    assert [receiver.commit("early", 10), receiver.commit("late", 10)] == [0, 0]
     receiver = copy_site(folder / "backup", folder)
     assert [settled(receiver.committed, group) for group in ["early", "late"]] == [REFUSED] * 2
-    site.offsets("--set", "late", "--to", "20")
-    assert receiver.committed("late") == (0, 20)
+    site.offsets("--set", "late", "--to", "10")
+    leader = await_leader(site, "receiver")
+    site.kill(leader)
+    site.start(leader)
+    assert settled(site.bare(await_leader(site, "receiver")).committed, "late") == (0, 10)
 
 
 def test_a_commit_outlasts_its_leader_and_that_leaders_disk(stack, folder):

@@ -67,3 +67,20 @@ fn host_and_port(text: &str) -> Option<(String, u16)> {
 fn is_of_name(letter: char) -> bool {
     letter.is_ascii_alphanumeric() || ".-_".contains(letter)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clients_are_given_only_addresses_that_they_can_call() {
+        let given = |brokers: &[&str]| {
+            let brokers = brokers.iter().map(|it| it.to_string()).collect();
+            KafkaConfig::new("0.0.0.0:9092".parse().unwrap(), brokers).hosts_and_ports().ok()
+        };
+        assert_eq!(given(&[" a.example:1", "[fd00::1]:2"]), Some(vec![("a.example".into(), 1), ("fd00::1".into(), 2)]));
+        for wrong in [&[][..], &["a"], &["a:0"], &["0.0.0.0:1"], &["fd00::1:2"], &["SSL://a:1"], &["a:1,b:1"]] {
+            assert_eq!(given(wrong), None, "{wrong:?}");
+        }
+    }
+}

@@ -46,6 +46,7 @@ fn check_node(path: &Path) -> Result<()> {
     let mut expiries = vec![Expiry::of_charter(charter)];
     if let Some(endpoint) = &config.endpoint {
         endpoint.check_exposure()?;
+        endpoint.kafka.iter().try_for_each(|kafka| kafka.check_members(charter.members(config.node).count()))?;
         scree_endpoint::check_data(&config, charter)?;
         expiries.extend(Policy::of(endpoint)?.into_iter().flat_map(|policy| policy.expiries));
     } else {

@@ -67,6 +67,9 @@ impl Receiver {
             Verdict::Behind { .. } => {}
             Verdict::Rewind => self.rewind(),
             Verdict::Open(extent) => {
+                let is_new =
+                    dialogue.extent.is_none() && self.anchoring.state.generation != dialogue.claim.generation();
+                self.has_gone_back |= is_new && extent.has_far_forgotten;
                 dialogue.extent = Some(extent);
                 self.tenure.iter_mut().for_each(|tenure| tenure.granted = standing.incarnation);
                 agree(&mut self.gate, &mut self.ledger);
@@ -105,8 +108,6 @@ impl Receiver {
     fn anchor(&mut self) {
         let Some(Dialogue { claim, holder, extent: Some(extent), .. }) = self.dialogue else { return };
         if self.anchoring.state.generation != claim.generation() {
-            let is_short = self.anchoring.state.output.max(self.written).position < extent.output.position;
-            self.has_gone_back |= extent.has_far_forgotten && is_short;
             self.anchoring.anchor(claim.generation(), holder, extent.output, extent.reused);
             self.anchoring.state.confirm();
             (self.written, self.is_foreign) = (Tip::default(), false);
