@@ -40,6 +40,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures_util::FutureExt;
 use scree_base::{Charter, NodeId, SecretKey, Verified};
 use scree_log::Disk;
 use scree_mesh::{Event, Port};
@@ -176,9 +177,13 @@ fn serve<R: Role>(
         service::grpc(door, api)
     })?;
     let _kafka_clients = kafka.zip(entrance).map(|(kafka, api)| kafka.start(for_kafka, api)).transpose()?;
-    let serve_admin = |door| for_admins(door, admin.routes(reloader, coordinator.clone()));
-    let operators = service::start(config.admin, ("operators", 1), for_operators, serve_admin)?;
-    operators.first().spawn(watch.clone().run(mesh.handle(), clients.handles()));
+    let first_contact = || member::await_first_contact(driver.clone());
+    let operators = service::start(config.admin, ("operators", 1), for_operators, |door| {
+        let routes = admin.routes(reloader, coordinator.clone());
+        first_contact().then(|()| for_admins(door, routes))
+    })?;
+    let watching = watch.clone().run(mesh.handle(), clients.handles());
+    operators.first().spawn(first_contact().then(|()| watching));
     operators.first().spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
     operators.first().spawn(watch.clone().follow_readers(store));
     if let Some(joining) = joining {
