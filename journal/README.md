@@ -22,7 +22,8 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 | 7. The fleet | Built: [the membership log](membership-log.md), [the view of the fleet](fleet-view.md), [the inventory and packages](deploying.md) |
 | 8. Control rooms | Batches have a time and room for attributes. The API has neither |
 | 11. Layout and manual | The files are moved. Left: sessions apart from gRPC, one token bucket and one meter, the field's words for identifiers, and the manual |
-| 5, 9, 10 | Not begun |
+| 10. Kafka | [Built](kafka.md). Its speed has been measured only on a crowded machine, where one librdkafka producer falls behind |
+| 5, 9 | Not begun |
 
 **Next, in this order:**
 

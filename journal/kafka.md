@@ -51,7 +51,9 @@ Judging by whether the data folder is new would fail where an operator copies wh
 by then it has adopted the sender's checkpoint, in an earlier term. I also demanded that the stream had grown since the backup, and an outside check replayed 1,862 records through that gap.
 The signs are now the sender's first verdict in a session, and a group's adoption. The member that sees one empties the register under its own term.
 
-What is left: the sign is lost if the receiver dies within about 100 ms of it, or runs without `[endpoint.kafka]` just then. And a backup from the present session, with nothing saved since, differs in nothing that the sender knows.
+The endpoint first syncs a mark beside it, since the sign would be lost in a crash, or in a run without `[endpoint.kafka]`.
+
+What is left: a backup from the present session, with nothing saved since, differs in nothing that the sender knows.
 
 A Fetch names no group, so pruning that overtakes a live member would have it reset by itself. While any group with members is in that state, a pruned offset gets an error at which no client resets.
 
@@ -61,6 +63,7 @@ The five stock clients ran against groups of three while each end's leader was k
 
 - An isolated member said that there is no leader, and librdkafka asked it again for 45 s. It now hangs up, and all four went on within 5 s.
 - A paused leader is left only at the client's own timeout. kafkajs asks for metadata on a connection that it has, and so can stay for good.
+- While its only broker is down, kafka-python's consumer can raise `KafkaConnectionError` from a poll. The test polls again, as a program must.
 - After a kill, a kafkajs consumer starts again as a new member, and waits out its old session.
 
 Four librdkafka producers with batches of 3 MB went through 40 power cuts and emptied disks. Each of 160,000 records was there once, at the offset that it was told.

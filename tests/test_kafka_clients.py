@@ -4,7 +4,7 @@ import re
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
-from itertools import islice
+from contextlib import suppress
 
 import kafka
 import pytest
@@ -48,7 +48,12 @@ def follow_with_kafka_python(site, count):
     options = {"auto_offset_reset": "earliest", "auto_commit_interval_ms": 100, "reconnect_backoff_max_ms": 200}
     brokers = site.addresses("receiver", KAFKA).split(",")
     consumer = kafka.KafkaConsumer(TOPIC, bootstrap_servers=brokers, group_id="python", **options)
-    yield from ((it.offset, it.key, it.value, own(it.headers)) for it in islice(consumer, count))
+    while count:
+        # It lets this through if it looks for the coordinator while no broker runs.
+        with suppress(kafka.errors.KafkaConnectionError):
+            it = next(consumer)
+            yield it.offset, it.key, it.value, own(it.headers)
+            count -= 1
     consumer.close()
 
 

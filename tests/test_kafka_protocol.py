@@ -158,6 +158,23 @@ def test_groups_are_refused_once_the_whole_site_is_put_back(stack, folder, membe
     assert settled(site.bare(await_leader(site, "receiver")).committed, "late") == (0, 10)
 
 
+def test_that_holds_even_if_the_site_first_runs_without_the_front_end(stack, folder):
+    site, config = Site(stack, folder), folder / "receiver/config.toml"
+    fill(site, 10)
+    assert site.bare("receiver").commit("scada", 3) == 0
+    shutil.copytree(folder / "receiver/config.anchor", folder / "backup")
+    fill(site, 10)
+    assert site.bare("receiver").commit("scada", 20) == 0
+    site.kill("receiver")
+    shutil.copytree(folder / "backup", folder / "receiver/config.anchor", dirs_exist_ok=True)
+    for text in [config.read_text().partition("[endpoint.kafka]")[0], config.read_text()]:
+        site.kill("receiver")
+        config.write_text(text)
+        site.start("receiver")
+        fill(site, 1)
+    assert settled(site.bare("receiver").committed, "scada") == REFUSED
+
+
 def test_a_commit_outlasts_its_leader_and_that_leaders_disk(stack, folder):
     site = Site(stack, folder, members=3)
     fill(site, 10, node=await_leader(site, "sender"))

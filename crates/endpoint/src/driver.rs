@@ -43,6 +43,9 @@ pub trait Role: Driven {
         None
     }
 
+    /// Has a receiver call `note` at each setback, before it goes on with the session that would hide it.
+    fn on_setback(&mut self, _note: Box<dyn Fn() + Send>) {}
+
     /// The term in which a receiver has found its disks to be new or old. It is given once.
     fn take_setback(&mut self) -> Option<u64> {
         None

@@ -17,6 +17,7 @@ pub struct Receiving {
     pub leases: Leases,
     pub liveness: Liveness,
     setback: Option<u64>,
+    note_setback: Option<Box<dyn Fn() + Send>>,
 }
 
 impl Role for Receiving {
@@ -24,7 +25,14 @@ impl Role for Receiving {
     const CLIENT_THREADS: usize = 1;
 
     fn new(leadership: Leadership<Receiver>, _: &Settings) -> Receiving {
-        Receiving { leadership, horizon: None, setback: None, leases: Leases::default(), liveness: Liveness::default() }
+        Receiving {
+            leadership,
+            horizon: None,
+            setback: None,
+            note_setback: None,
+            leases: Leases::default(),
+            liveness: Liveness::default(),
+        }
     }
 
     fn leadership(&mut self) -> &mut Leadership<Receiver> {
@@ -34,6 +42,10 @@ impl Role for Receiving {
     fn confirmations(&self) -> Vec<(Option<String>, u64)> {
         let all = self.leadership.seated.leader().into_iter().flat_map(Receiver::confirmations);
         all.map(|(name, &position)| (Some(name.clone()), position)).collect()
+    }
+
+    fn on_setback(&mut self, note: Box<dyn Fn() + Send>) {
+        self.note_setback = Some(note);
     }
 
     fn take_setback(&mut self) -> Option<u64> {
@@ -52,6 +64,8 @@ impl Driven for Receiving {
 
     fn publish(&mut self, _: Instant) {
         if self.leadership.seated.leader_mut().is_some_and(Receiver::take_setback) {
+            // The only IO under the lock. It comes once, before the stream can run.
+            self.note_setback.iter().for_each(|note| note());
             self.setback = self.leadership.seated.term();
         }
         if self.leadership.publish() {

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
-use scree_log::{Disk, Register};
+use scree_log::{Disk, Register, or_if_gone};
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -22,6 +22,8 @@ use crate::limits::NAME_BYTES_MAX;
 use crate::{Extent, Host, Refusal};
 
 const FILE: &str = "kafka-groups";
+/// An empty file, which says that the other may be old and has yet to be emptied.
+const MARK: &str = "kafka-groups.old";
 /// Between two looks at the members' sessions, and between two statuses while nothing changes.
 const TICK: Duration = Duration::from_millis(100);
 const STORAGE_RETRY_GAP: Duration = Duration::from_secs(1);
@@ -30,6 +32,7 @@ const WAIT_MAX: Duration = Duration::from_secs(3);
 
 pub struct Coordinator {
     host: Arc<dyn Host>,
+    disk: Arc<dyn Disk>,
     register: Mutex<Register>,
     state: Mutex<State>,
     has_work: Notify,
@@ -60,6 +63,8 @@ pub(super) struct State {
     pub table: Table,
     groups: BTreeMap<String, Group>,
     pub extent: Option<Extent>,
+    /// The table has been emptied, and the mark goes once that is stored.
+    is_marked: bool,
 }
 
 /// The first byte of the file, which leaves room for other formats.
@@ -73,7 +78,7 @@ impl Coordinator {
         let (register, stored) = match Register::open(disk.clone(), FILE) {
             Err(error) if error.kind() == ErrorKind::InvalidData => {
                 tracing::error!("{error}; consumer groups are refused, unless another member has their offsets");
-                Register::discard(&*disk, FILE).and_then(|()| Register::open(disk, FILE))?
+                Register::discard(&*disk, FILE).and_then(|()| Register::open(disk.clone(), FILE))?
             }
             opened => opened?,
         };
@@ -81,16 +86,31 @@ impl Coordinator {
         let replica = Replica::new(host.seat(), rand::random(), stored.unwrap_or_default());
         decode(replica.value())?;
         let (term, table, groups, extent, has_work, progress) = Default::default();
-        let state = Mutex::new(State { replica, term, table, groups, extent });
-        Ok(Coordinator { host, register: Mutex::new(register), state, has_work, progress })
+        let mut state = State { replica, term, table, groups, extent, is_marked: false };
+        if disk.list()?.iter().any(|name| name == MARK) {
+            state.start_over(host.seat().term);
+        }
+        Ok(Coordinator { host, disk, register: Mutex::new(register), state: Mutex::new(state), has_work, progress })
+    }
+
+    /// Blocks until the next start would not trust the offsets on `disk`. No front end need be running.
+    pub fn mark_old(disk: &dyn Disk) {
+        let has_offsets = disk.list().map_or(true, |names| names.iter().any(|name| name.starts_with(FILE)));
+        if has_offsets && let Err(error) = disk.create(MARK).and_then(|_| disk.sync()) {
+            tracing::error!("cannot note that the consumer groups' offsets are old: {error}");
+        }
     }
 
     /// Never ends.
     pub async fn run(self: Arc<Self>) {
         loop {
-            let unsynced = self.lock().expire(Instant::now()).replica.unsynced();
+            let (unsynced, is_marked) = {
+                let mut state = self.lock();
+                state.expire(Instant::now());
+                (state.replica.unsynced(), state.is_marked)
+            };
             if let Some(value) = unsynced
-                && let Err(error) = self.clone().store(value).await
+                && let Err(error) = self.clone().store(value, is_marked).await
             {
                 tracing::error!("cannot store the consumer groups' offsets: {error}");
                 sleep(STORAGE_RETRY_GAP).await;
@@ -176,10 +196,14 @@ impl Coordinator {
         }
     }
 
-    async fn store(self: Arc<Self>, value: Versioned) -> io::Result<()> {
+    async fn store(self: Arc<Self>, value: Versioned, is_marked: bool) -> io::Result<()> {
         let store = move || {
             let bytes = encode(&Stored::First(value.clone()));
             self.register.lock().expect("nothing panics under this lock").store(&bytes)?;
+            if is_marked {
+                or_if_gone(self.disk.remove(MARK), ()).and_then(|()| self.disk.sync())?;
+                self.lock().is_marked = false;
+            }
             self.lock().replica.handle_synced(value);
             Ok(())
         };
@@ -250,12 +274,12 @@ impl State {
         }
         (self.table, self.groups) = Default::default();
         self.replica.discard(term);
+        self.is_marked = true;
     }
 
-    fn expire(&mut self, now: Instant) -> &State {
+    fn expire(&mut self, now: Instant) {
         let shrunk = self.groups.iter_mut().filter_map(|(name, it)| it.handle_timeout(now).then(|| name.clone()));
         Vec::from_iter(shrunk).iter().for_each(|name| self.with_group(name, |_, _| ()));
-        self
     }
 
     fn obey(&mut self, order: Order) -> Result<()> {
