@@ -13,6 +13,7 @@ from kafka_site import ADMIN, Site, batch, number, sized
 from test_kafka_clients import await_leader
 
 EARLIEST, LATEST = -2, -1
+METADATA = 3
 PRUNING = {"segment_bytes": 16 << 10, "keep_bytes": 16 << 10}
 REFUSED = (KafkaError.GROUP_AUTHORIZATION_FAILED, -1)
 PASSING = [KafkaError.NOT_COORDINATOR, KafkaError.COORDINATOR_LOAD_IN_PROGRESS, KafkaError.LEADER_NOT_AVAILABLE]
@@ -128,7 +129,8 @@ def test_groups_are_refused_on_a_new_machine_until_an_operator_sets_them(stack, 
 
 
 @pytest.mark.parametrize("members", [1, 3])
-def test_groups_are_refused_once_the_whole_site_is_put_back(stack, folder, members):
+@pytest.mark.parametrize("has_grown", [True, False])
+def test_groups_are_refused_once_the_whole_site_is_put_back(stack, folder, members, has_grown):
     site = Site(stack, folder, members)
 
     def copy_site(source, target):
@@ -143,13 +145,34 @@ def test_groups_are_refused_once_the_whole_site_is_put_back(stack, folder, membe
     fill(site, 10, node=await_leader(site, "sender"))
     assert site.bare(await_leader(site, "receiver")).commit("early", 3) == 0
     receiver = copy_site(folder, folder / "backup")
-    fill(site, 10, node=await_leader(site, "sender"))
+    if has_grown:
+        fill(site, 10, node=await_leader(site, "sender"))
     assert settled(receiver.committed, "early") == (0, 3)
-    assert [receiver.commit("early", 20), receiver.commit("late", 20)] == [0, 0]
+    assert [receiver.commit("early", 10), receiver.commit("late", 10)] == [0, 0]
     receiver = copy_site(folder / "backup", folder)
     assert [settled(receiver.committed, group) for group in ["early", "late"]] == [REFUSED] * 2
-    site.offsets("--set", "late", "--to", "20")
-    assert receiver.committed("late") == (0, 20)
+    site.offsets("--set", "late", "--to", "10")
+    leader = await_leader(site, "receiver")
+    site.kill(leader)
+    site.start(leader)
+    assert settled(site.bare(await_leader(site, "receiver")).committed, "late") == (0, 10)
+
+
+def test_that_holds_even_if_the_site_first_runs_without_the_front_end(stack, folder):
+    site, config = Site(stack, folder), folder / "receiver/config.toml"
+    fill(site, 10)
+    assert site.bare("receiver").commit("scada", 3) == 0
+    shutil.copytree(folder / "receiver/config.anchor", folder / "backup")
+    fill(site, 10)
+    assert site.bare("receiver").commit("scada", 20) == 0
+    site.kill("receiver")
+    shutil.copytree(folder / "backup", folder / "receiver/config.anchor", dirs_exist_ok=True)
+    for text in [config.read_text().partition("[endpoint.kafka]")[0], config.read_text()]:
+        site.kill("receiver")
+        config.write_text(text)
+        site.start("receiver")
+        fill(site, 1)
+    assert settled(site.bare("receiver").committed, "scada") == REFUSED
 
 
 def test_a_commit_outlasts_its_leader_and_that_leaders_disk(stack, folder):
@@ -167,6 +190,17 @@ def test_a_commit_outlasts_its_leader_and_that_leaders_disk(stack, folder):
         for node in victims:
             site.start(node)
     assert settled(site.bare(await_leader(site, "receiver")).committed, "scada") == (0, 7)
+
+
+def test_a_member_that_is_cut_off_hangs_up_so_that_its_clients_ask_another(stack, folder):
+    site = Site(stack, folder, members=3)
+    leader = await_leader(site, "sender")
+    sender = site.bare(leader)
+    for node in set(site.members["sender"]) - {leader}:
+        site.kill(node)
+    assert sender.produce(batch(sender.new_id(), 0, [b"x"]))[0] == KafkaError.NOT_LEADER_FOR_PARTITION
+    sender.send(METADATA, 1, bytes(4))
+    assert sender.answers.read() == b""
 
 
 def test_a_named_group_holds_back_pruning_and_one_that_is_overtaken_is_refused(stack, folder):
