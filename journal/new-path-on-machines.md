@@ -50,3 +50,5 @@ A candidate (45695bb9 with 557ca24b's links, without link-time optimisation) ran
 | QUIC | 83 / 79 / 100 | 108 / 139 / 182 | 13.4 / 14.0 / 13.0 | 277 / 285 / 287 |
 
 QUIC now has the shorter tail on two seeds of three, for an eighth more CPU. So the rule can go.
+
+**The next question, also written first.** With that rule gone, does c98b9259 meet the target in turn with 5d7c667, capped and not?
