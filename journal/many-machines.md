@@ -147,7 +147,7 @@ above. So the rule is reasoned, and its gain is not shown.
 
 **A thousand machines.** I rehearsed the start of 200,000 relays on one machine: 7 s for a host of relays and 35 s for
 an endpoint. But the machines came up at 2.2 s each, 300 in 11 minutes, and all are paid for while the last are awaited.
-1,000 would have cost some 1,200 core-hours before the first message, twice what was left. So I ran 200,000 relays on
+1,000 would have cost some 1,200 core-hours before the first message. So I ran 200,000 relays on
 the 297. Beyond 256 machines these tunnels close when idle, so each host sent its peers a datagram every 5 s.
 
 ## A third round

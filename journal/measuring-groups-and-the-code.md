@@ -60,5 +60,5 @@ These were built without link-time optimisation, and lasted 7 to 29 s, but for `
 
 So stolen time still makes the stream fall behind.
 
-On the development machine, that commit passed 20 new seeds of nemesis with three members, 10 with one, and 13 scripts of step 6's and step 1's bugs. Of the 44 scripts of earlier bugs, 39 passed and four are outdated.
+On the development machine, that commit passed 20 new seeds of nemesis with three members, 10 with one, and 13 scripts of the bugs that had been mended since 5d7c667. Of the 44 scripts of earlier bugs, 39 passed and four are outdated.
 **`healed-path` had given no verdict** when the run was ended after seven minutes. The full-size check, the progress cases and most drills were not played.
