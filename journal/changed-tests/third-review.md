@@ -38,5 +38,7 @@ Each of these followed a failure.
 | The smallest demo | Half the relays and a quarter of the load, [since it fell behind](../roofline.md#the-demo-on-two-cores). No test plays it |
 | The fuzz corpora `parity` and `membership` | Renewed. Their coverage was not compared |
 
-## Expected failures
+## A check that should have changed
 
+The witness's `Lab::cut_power` tells the judge that accepted messages may go whenever the sender's data folder does. The lab keeps the anchor, so since [the ring](../ring.md) they may not.
+The sieges and `shown-not-saved` would miss that loss. `old-disks` would not.
