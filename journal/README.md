@@ -18,7 +18,7 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 | 2. Groups | They [fail over](failover.md) on a running mesh, also [on separate machines](groups-on-machines.md), and have been [attacked](attacking-groups.md) once. Left: handovers within 250 ms, three seeds of each target, nemesis (41 of 100 seeds over several commits, and 2 of 20), the trial (14,500 of 20,000), and destroying a real leader. A lone end shares the machines, but has a store of its own |
 | 3. Real networks | [A code across paths](code-across-paths.md), over links that [start on QUIC](quic-first.md). [No target is met](measuring-groups-and-the-code.md) yet. `--stretch`, most aimed attacks and `score` have not been run on this code |
 | 4. The roofline | [Shared signatures](shared-signatures.md), [the commit path](commit-path.md) and [10,000 producers](many-producers.md). No target is met, and `corvane` takes more cores than before |
-| 6. Ordinary networks, hosts and files | Built: [addresses](addresses.md), [clients](clients-and-proxies.md), [input](operators-input.md). Its scripts pass on the new links. Fairness to TCP is shown only at 10 Mbit/s |
+| 6. Ordinary networks, hosts and files | Built: [addresses](addresses.md), [clients](clients-and-proxies.md), [input](operators-input.md). Its scripts pass on the new links. Above 10 Mbit/s, [fairness to TCP](brake.md#fairness) is shown only beside a model of it |
 | 7. The fleet | Built: [the membership log](membership-log.md), [the view of the fleet](fleet-view.md), [the inventory and packages](deploying.md) |
 | 8. Control rooms | Batches have a time and room for attributes. The API has neither |
 | 11. Layout and manual | The files are moved. Left: sessions apart from gRPC, one token bucket and one meter, the field's words for identifiers, and the manual |
@@ -80,6 +80,9 @@ What those need to know:
 - [A layer that keeps promise 4](guarantee.md). Fixed rates, signed timetables, and turns with the fast router.
 - [Corridors](corridors.md). The fast router that replaced the first, and what sliding is worth.
 - [A code across paths](code-across-paths.md). Shards in place of copies, a price on the stake, and less work for a light load.
+- [Where the wait goes](paced-shards.md). Shards that leave one by one, kept lanes, fewer probes, and parity that makes no queue.
+- [The trickle on crowded cores](trickle.md). Four limits that wound themselves down, overload taken for theft, and an end that says it is back.
+- [One interface for the layers](arbiter.md). The arbiter, and why the router keeps its own trials.
 - [Telling a full line from busy cores](line-gauge.md). Gauges that collapsed, and one that cuts from the peak.
 
 ### The earlier router
@@ -113,6 +116,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [What limits each figure](roofline.md). Cores by thread, the hardware's limits, and the speed of the commands and clients.
 - [One signature check for each hand-over](shared-signatures.md). Custody for several packets, checked late; a Merkle root for packets; the hop's roofline.
 - [A review of shards and shared signatures](reviewing-shards.md). Nine attempts by the holder of the relays' keys, and why each fails.
+- [Checking a dropper's story](false-pleas.md). An honest relay hints at every outage. Inside a real `corvane`, honest relays are still named too.
 - [Records with no allowance](evidence.md). Held packets would be a place to hide losses. Its pause for a record is overtaken by [corridors](corridors.md).
 - [Where evidence is kept](exclusion-archive.md). Three designs for a list that the adversary makes grow.
 - [Changing keys and members under a running stream](changing-keys.md). Both keys count for a while, and no date stops a node.
@@ -130,7 +134,8 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Lossy links with no setting](lossy-links.md). A link moves to QUIC with parity by itself. Overtaken by the next.
 - [QUIC first, and TCP where it is better](quic-first.md). The best of each, a window for narrow and lossy lines, and what links cost.
 - [Cheap outages, and acknowledgements that wait](cheap-outages.md). Sessions that outlive connections, and a third fewer turns.
-- [Parity without tables](parity.md). A bound on its memory, and why new links have it.
+- [Parity in little memory](parity.md). A bound on its memory, and why new links have it.
+- [A brake before the queue overflows](brake.md). Narrow lines, fairness to TCP, queues of seconds, and jitter.
 - [Addresses and small MTUs](addresses.md). Which address a packet leaves from, and how TCP gets past a black hole.
 - [What a loss weighs](weight-of-a-loss.md). That move fired where TCP was coping.
 
@@ -181,6 +186,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Checking the promises](checking-the-promises.md). What each independent check found, and trickles on crowded cores.
 - [Earlier checks](earlier-checks.md). Runs of the first router, on one machine and on seven.
 - [What a control room needs](control-room.md). Positions on request, heartbeats that cannot be replayed, leases that store nothing, and moving the sender.
+- [Attacking leases, credit and the Kafka front end](attacking-the-control-room.md). A standby that repeated everything, a token that came late, and what held.
 - [When a session opens](admission.md). Three rules in place of standbys, and what the model found in them.
 - [Backlogs on narrow paths](backlogs-on-narrow-paths.md). A status in every packet, and a trickle that kept its turn.
 - [Tests that were changed](changed-tests.md). Each change to a fault test, and whether it is as strict. [Those since 5d7c667](changed-tests/review.md) had a review of their own, as had [those since c790ce3](changed-tests/second-review.md) and [those since 67ab14d](changed-tests/third-review.md).

@@ -9,20 +9,19 @@ Worst first. Each test that is named runs, and is expected to fail.
 
 | bug | what is left | test | next |
 |---|---|---|---|
-| [G8](../quic-first.md#the-best-quic) | lines of 1 Mbit/s or less with short queues, and links with both much jitter and loss, stay under a third | `the_narrowest_lines_are_used_over_the_real_transports`, `links_with_jitter_and_loss_are_used_over_the_real_transports` | wider lines are mended; what helps one of these harms the other |
+| [G8](../brake.md) | lines of under 1 Mbit/s with short queues, and links with both much jitter and loss, stay under a third | `the_narrowest_lines_are_used_over_the_real_transports`, `links_with_jitter_and_loss_are_used_over_the_real_transports` | wider lines are mended; what helps one of these harms the other |
 | [G4](g4-stolen-keys.md) | stolen keys and leeches, on shared lines | `lines_of_healed_relays_among_leeches_are_used` | tried: 13 to 17%, and worse elsewhere |
 | [G10](g10-gaps-in-the-proof.md) | a flooded line; the proof's bounds | `a_line_that_corrupt_neighbours_flood_is_used` | no node can order what comes in |
 | [G4](g4-hubs.md) | over 56 live neighbours that race a hub's successor | `a_successor_keeps_its_seat...` | |
 | [G4](g4-lent-floor.md), [G4](g4-stretched-turns.md) | long warm-ups: a lent floor beside a path of over 5 s, or a gang that carries 100 Mbit/s beside a wider path | `a_path_of_twelve_seconds_is_soon_used...`, `a_wide_path_is_soon_used...` | tried, and partly mended |
 | [G9](g9-a-fifth-lost.md) | a link of 600 ms that loses 20% is just under a third for minutes | **none**: 40 seeds of `a_long_link_that_loses_a_fifth_is_used` hold on the quick model | over the real transports the ninth seed still misses |
 | [G8](g8-search-fills-a-line.md), [G9](g9-slow-first-message.md), [G9](g9-extreme-links.md) | gaps of 33 to 37 s on a narrow line, a slow path or 200 relays, and of 48 to 57 s where a round trip takes 30. | `a_narrow_line_that_is_not_stated_is_used`, `the_first_message_crosses_four_links...`, `a_path_of_200_relays_is_used`, `such_a_path_has_no_long_gap...` | tried, and partly mended |
-| [G9](../quic-first.md#the-best-quic) | links of 32 kbit/s have gaps of up to 45 s over QUIC | `links_of_32_kbit_s_are_used_over_the_real_transports` | it came with starting on QUIC; slower dials mended most of it |
 | [G3](../truthful-simulator.md#what-it-found) | the search's handshakes stop 600 relays on two cores for 5 s or more | `sinkholes_hold_the_stream_up_only_briefly...` | not tried |
 | [G9](g9-jitter.md) | 200 ms of jitter can hold a path under a third for minutes | `a_path_with_much_jitter_is_soon_used` | not tried |
-| [lost path](../code-across-paths.md#what-the-tests-found) | among scapegoats the guarantee alone can lose its path for a minute | `nor_do_they_among_scapegoats_on_any_seed` | not tried |
-| [hoarders](../changed-tests/merging-the-code.md) | the fast router is slow to return to a lone path | `so_it_does_among_hoarders` | pacing resends helped, and broke others |
-| [long refill](../changed-tests/merging-the-code.md) | live messages slow a refill on a path that has become long | `live_messages_do_not_slow_a_refill...` | fb7c5be9 passes it |
-| [G7](g7-choosing-dropper.md) | a dropper that picks idle links, or pleads a detour | `a_dropper_that_picks_packets...`, `a_dropper_that_pleads_a_detour...` | one try named honest relays |
+| [paced shards](../paced-shards.md#tests-that-fail) | hoarders hold the fast router to 3 Mbit/s; a gap of 31 s at 32 kbit/s over TCP | `so_it_does_among_hoarders`, `links_of_32_kbit_s_are_used_over_tcp` | not traced |
+| [paced shards](../paced-shards.md#tests-that-fail) | a dropper that cooks its books is not convicted | `so_is_one_that_cooks_its_books` | its statements and records arrive, so look at the rules of evidence |
+| [paced shards](../paced-shards.md#tests-that-fail) | slow to resume after the receiver's pause, and after a sweep; copies share the last relay | `the_stream_goes_on_within_a_second_of_the_receivers_return`, `a_sweep_through_all_relays...`, `the_receivers_last_two_neighbours_are_found...` | not traced |
+| [G7](../false-pleas.md) | a dropper that picks idle links is sometimes named late; in `corvane` with real processes, busy honest relays are shown as avoided too | `a_dropper_that_picks_packets...`; none for the second | tried, and partly mended |
 | [S1](s1-reader-that-seldom-confirms.md) | with small segments, a failed commit outgrows the room that a full receiver can lend it | `so_it_does_for_one_of_many_segments` | not tried |
 | [N17](n17-old-sender-fences-the-only-copy.md) | a stray sender with a copy of the current anchor, or another stream's folder, shows its stop at the receiver for 5 s | `nor_does_that_of_one_with_a_copy_of_the_anchor` | mended for every other stray |
 | [N40](n40-receiver-off-the-ladder.md) | without the fast router a second receiver is not heard | `a_second_receiver_off_the_senders_path_is_heard` | not tried |
@@ -43,8 +42,6 @@ No test plays a dropper in the full `corvane` siege. Paths that [carry nothing](
 **Suspected, and not shown,** so without a test:
 
 - A real link of 8 Mbit/s and 100 ms that lost 1% got 27% from 40 to 80 s, which may have been its warm-up.
-
-**Seen, and without a test:** on a crowded machine the stream can stay behind for 15 to over 40 s after an outage, and a refill can trickle for minutes. 5d7c667 does the latter too.
 
 **Seen with twins:** after a takeover, a restart of the receiver can leave the mesh at a trickle for a minute, so that two `twins` drills run out of time. It trickled at 5d7c667 too.
 
@@ -143,6 +140,7 @@ A bug is fixed unless it is [listed above](#open).
 - [W15: `scree member`, run again after a failure, leaves the endpoints out](w15-member-run-again.md)
 - [W16: a restored group showed `allow_behind` a write that it never committed](w16-a-groups-uncommitted-write.md)
 - [W17: a loss of disks ended the demand for bookmarks](w17-forgotten-demand.md)
+- [W18: a standby repeated the whole stream](w18-standby-repeats.md)
 
 ### C: crashes, hangs and holes
 
@@ -192,6 +190,8 @@ A bug is fixed unless it is [listed above](#open).
 - [G3: the fast router stayed slow, and choked narrow links](g3-slow-router.md)
 - [G4: a link that narrowed while the stream was spread stopped it for up to a minute](g4-clogged-feed.md)
 - [G4: two relays with many links on the honest path left spreading 1 to 5% of it (open against neighbours that race)](g4-hubs.md)
+- [G3: on crowded cores a backlog or a refill trickled for minutes, and hoarders or a longer path slowed the router](../trickle.md)
+- [G3: among scapegoats the guarantee lost its path for a minute](g3-lost-path.md)
 - [G4: one lent chunk held spreading back on a slow path](g4-lent-floor.md)
 - [G4: a gang with the keys of healed relays held the only honest path at next to nothing](g4-stolen-keys.md)
 - [G4: a trickle put off the use of a new path for up to half an hour](g4-stretched-turns.md)

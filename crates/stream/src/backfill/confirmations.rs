@@ -1,0 +1,90 @@
+//! The sender's copy of what each named reader has confirmed. Without it, an exclusive reader would begin at whatever
+//! the receiver's disk remembers (`journal/bugs/w18-standby-repeats.md`).
+//!
+//! In each session the receiver first gets that copy and raises its own to it. From then on it sends each change, with
+//! one item under way at a time, which the sender answers.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use scree_base::{decode, encode};
+
+use super::{Exchange, Keeper};
+use crate::checkpoint::Broken;
+use crate::outbox::Outbox;
+use crate::wire::Kind;
+
+type Confirmations = BTreeMap<String, u64>;
+
+/// One session's, at the receiver.
+#[derive(Default)]
+pub struct Recall {
+    /// What the sender began with, or was last sent.
+    far: Option<Confirmations>,
+    is_done: bool,
+    awaits_answer: bool,
+}
+
+impl Keeper {
+    /// At the sender: whether it had any when this session began. They then go ahead of its backlog.
+    pub fn offers_confirmations(&self) -> bool {
+        self.exchange.as_ref().is_some_and(|exchange| exchange.offers_confirmations)
+    }
+
+    /// At the sender.
+    pub fn handle_receivers_confirmations(&mut self, body: &Bytes) -> Result<(), Broken> {
+        self.retention.confirmations = decode(body).map_err(|_| Broken)?;
+        self.exchange.iter_mut().for_each(|exchange| exchange.owes_confirmations = true);
+        Ok(())
+    }
+
+    /// At the sender.
+    pub fn answer_confirmations(&mut self, outbox: &mut Outbox) {
+        if let Some(exchange) = self.exchange.as_mut().filter(|it| it.is_open && it.owes_confirmations) {
+            exchange.owes_confirmations = false;
+            outbox.send(exchange.session, Kind::Confirmations, encode(&self.retention.confirmations).into(), 0);
+        }
+    }
+
+    /// At the receiver.
+    pub fn handle_senders_confirmations(&mut self, body: &Bytes) -> Result<(), Broken> {
+        if let Some(recall) = self.exchange.as_mut().map(|exchange| &mut exchange.recall) {
+            recall.far.get_or_insert(decode(body).map_err(|_| Broken)?);
+            recall.awaits_answer = false;
+        }
+        Ok(())
+    }
+
+    /// At the receiver.
+    pub fn note_no_confirmations_offered(&mut self) {
+        self.exchange.iter_mut().for_each(|exchange| _ = exchange.recall.far.get_or_insert_default());
+    }
+
+    /// At the receiver. Says whether it has taken in the sender's copy just now, which waits until its log is that long.
+    /// No reader had seen more than `head` when the session began, so whatever lies beyond both is of another history.
+    pub fn recall_confirmations(&mut self, synced: u64, head: u64) -> bool {
+        let open = self.exchange.as_mut().filter(|exchange| exchange.is_open);
+        let Some(Recall { far: Some(far), is_done: is_done @ false, .. }) = open.map(|it| &mut it.recall) else {
+            return false;
+        };
+        if far.values().any(|&position| synced < position && position <= head) {
+            return false;
+        }
+        for (name, own) in &mut self.retention.confirmations {
+            *own = far.get(name).filter(|&&position| position <= synced).map_or(*own, |&it| it.max(*own));
+        }
+        *is_done = true;
+        true
+    }
+
+    /// At the receiver.
+    pub fn share_confirmations(&mut self, outbox: &mut Outbox) {
+        let Some(Exchange { session, recall, .. }) = &mut self.exchange else { return };
+        let own = || self.retention.confirmations.iter().filter(|&(_, &position)| position > 0);
+        if recall.is_done && !recall.awaits_answer && own().ne(recall.far.iter().flatten()) {
+            let sent = recall.far.insert(own().map(|(name, &position)| (name.clone(), position)).collect());
+            outbox.send(*session, Kind::Confirmations, encode(sent).into(), 0);
+            recall.awaits_answer = true;
+        }
+    }
+}
