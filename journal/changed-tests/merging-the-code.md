@@ -1,6 +1,6 @@
 # Tests changed as the code across paths was merged
 
-**Two tests that passed at c790ce35 became expected failures.** Their seeds and limits are as they were. Both have since been mended, and [the third review](third-review.md) checked this page.
+**Two tests that passed at c790ce35 became expected failures.** Their seeds and limits are as they were. The second has since been mended, and [the third review](third-review.md) checked this page.
 
 | test | now |
 |---|---|

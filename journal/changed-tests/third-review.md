@@ -1,13 +1,27 @@
 # The tests that changed since 67ab14d
 
 Somebody who wrote none of the changes read the diff of each test, checker and rig, and the rows of [the last merge](merging-the-code.md). This review ran nothing.
-**No change hides a loss or a wrong answer.** Those that are not named here are as strict as before, or stricter.
+**No change hides a loss or a wrong answer, but five cover for a regression.** Those that are not named here are as strict as before, or stricter.
+
+## Tests that were right, and were marked as expected failures
+
+They came with [paced shards](../paced-shards.md#tests-that-fail) and the work beside them. The product is at fault, and no cause is known. None of the expected messages would excuse a violation of order or content.
+
+| test | at 67ab14d | verdict |
+|---|---|---|
+| `so_is_one_that_cooks_its_books` | passed | **A regression:** a dropper escapes. The conviction of an honest relay would still fail it |
+| `links_of_32_kbit_s_are_used_over_tcp` | passed | **A regression of promise 4.** It still demands a third, but a gap of any length now passes |
+| `a_narrow_line_that_is_not_stated_is_used` | failed only by its gap | **A regression of promise 4.** Any share now passes, even none |
+| `a_sweep_through_all_relays...` | passed, though on half of all seeds | A regression, or a new draw. Only its last check is excused |
+| `the_receivers_last_two_neighbours_are_found...` | passed | The same. Two other seeds must still pass |
+| `the_stream_goes_on_within_a_second_of_the_receivers_return` | new | Its one failing case can hide a failure of its others |
+| `so_it_does_among_hoarders` | failed | A regression since c790ce35, as was `..._a_path_that_has_become_long`, which is mended |
 
 ## Looser
 
 | test | verdict |
 |---|---|
-| The trial's operator, at seed 721,886 | **The old check was not wrong: the product changed.** [W17](../bugs/w17-forgotten-demand.md) accepts a needless demand for bookmarks. That is a refusal, and every check of answers and output stands. But the excuse is wider than that cost. It needs no cold election, allows sessions between the replacement and the loss, and lasts for the rest of the seed. Only `one_replacement_and_a_later_blackout_demand_none_beside_a_lost_receiver` guards the difference. **To do:** end the excuse at the first session under the new roster |
+| The trial's operator, at seed 721,886 | **The old check was not wrong: the product changed.** [W17](../bugs/w17-forgotten-demand.md) accepts a needless demand for bookmarks. That is a refusal, and every check of answers and output stands. But the excuse is wider than that cost. It follows any new seat at the receiver, needs no cold election, allows sessions in between, and lasts for the rest of the seed. Only `one_replacement_and_a_later_blackout_demand_none_beside_a_lost_receiver` guards the difference. **To do:** end the excuse at the first session under the new roster |
 | `one_hung_thread_of_two_is_found...` | Rightly gone with its code. The watch now asks each of the clients' threads, but **no test hangs one** |
 | `follow_with_kafka_python` | It now tries again after a `KafkaConnectionError`, at any time. The records and their order are compared as before |
 
