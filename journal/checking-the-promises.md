@@ -3,6 +3,19 @@
 What each independent check of [the promises](../docs/promises.md) found, from 96a3072 on. That of 67ab14d was the first whole one of the code across paths, the links that start on QUIC, and groups.
 It found no loss. Its failures were all slow refills or trickles on crowded cores.
 
+## The check of c98b925
+
+A part of the check, by somebody who wrote none of the code. **It found no loss and no wrong answer.** Each case was played once. Real processes had five crowded cores, and the storms' data was in memory.
+
+| check | result |
+|---|---|
+| storms with lone ends, seeds 70800 to 70809, and with three members, 70600 to 70609 | 20 of 20, with 174,026 messages and 1,185 faults. None was void, and no gap was above 8.5 s |
+| promise 4 in the simulator, seed 70610 | 28 of 28 |
+| the scripts of the known bugs; the early bugs on plain processes | 54 of 54; all |
+| the drills | 16 of the 16 played, of 42 |
+
+Not played: 600 relays at the full rate, storms with five members or of machines, the scripts of promises, `healed-path`, the long log, and anything with Kafka's clients. Later commits were not checked.
+
 ## The check of 67ab14d
 
 Seeds were from 70000. All but the runs with 600 relays shared the machine with compilers, at a load average of 100 to 380.
