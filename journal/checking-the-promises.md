@@ -12,7 +12,7 @@ A part of the check, by somebody who wrote none of the code. **It found no loss 
 | storms with lone ends, seeds 70800 to 70809, and with three members, 70600 to 70609 | 20 of 20, with 174,026 messages and 1,185 faults. None was void, and no gap was above 8.5 s |
 | promise 4 in the simulator, seed 70610 | 28 of 28 |
 | the scripts of the known bugs; the early bugs on plain processes | 54 of 54; all |
-| the drills | 16 of the 16 played, of 42 |
+| the drills | 22 of 42 passed, and none failed. Four more had no verdict when the check ended, among them `lossy-siege` after 170 s. The other 16 were not played |
 
 Not played: 600 relays at the full rate, storms with five members or of machines, the scripts of promises, `healed-path`, the long log, and anything with Kafka's clients. Later commits were not checked.
 
