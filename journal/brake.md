@@ -1,7 +1,7 @@
 # A brake before the queue overflows
 
 **In short.** A window that grows until it loses overflows a short queue every second, and the mesh takes each resend for a fault. Now a link remembers the wait at which the queue overflowed, and stays below it.
-Lines of 2 to 10 Mbit/s went from 40-55% to 50-68%. **30 ms of jitter still gets a quarter, where the target is a half.**
+Lines of 2 to 10 Mbit/s went from 40-55% to 50-68%. **Lines of 2 Mbit/s still miss 60%.** Jitter of 30 ms got half in one real run, and a quarter in the simulator.
 
 Unless they are called real, figures are simulated shares of a chain of four relays, offered a quarter more than it carries, from 20 to 60 s. Ranges are over two to eight seeds.
 
@@ -18,6 +18,24 @@ On lines of 2 Mbit/s QUIC got 41%, and the quick model 50%. I took the second fo
 | dropped: cut to 1.2 times what was used, not twice | | 31-58% | 53-63% | 59-64% | 58-68% | 38-44% | |
 
 What is left comes when the brake takes a node's other links, or the router's bursts, for a rival flow.
+
+## Real processes
+
+The same chains in the lab, with default settings and a backlog from `scree send`. One run each, side by side on a busy machine. Cells are the shares in three periods of 20 s.
+
+| | 2 Mbit/s | 4 | 10 | 2, 5% loss | 10, 5% loss | 25, 30 ms of jitter |
+|---|---|---|---|---|---|---|
+| 67ab14d0 | 34 / 42 / 42 | 40 / 44 / 46 | 49 / 60 / 54 | 29 / 33 / 35 | 38 / 37 / 37 | 29 / 28 / 30 |
+| with the brake | 30 / 38 / 51 | 38 / 55 / 65 | 54 / 72 / 64 | 24 / 43 / 41 | 32 / 44 / 42 | 25 / 51 / 57 |
+
+An earlier try under the audit had all six meshes on one crowded core. They got 10 to 33%, and none drained in time. The cause was not traced, and the old build was not run so.
+
+`bench/fairness`, one run, in Mbit/s for the stream and for the kernel's CUBIC: 4.7 and 3.9, and 4.2 and 4.7 at 10 Mbit/s; 55.6 and 35.6, and 46.9 and 45.0 at 100.
+
+## A link that narrows beside a refill
+
+Its test allows a wait of 5 s. It passed on all eight seeds once sessions were parked, and with the brake one seed waits 6.3 s. That pass was partly luck: on a copy of the workload, six seeds had 3.1 to 5.05 s before, and 1.5 to 5.14 after.
+In one trace the window is cut only to 86 KB on 1 Mbit/s. QUIC then resends 79 KB, which takes the link 0.6 s, just before the mesh gives the connection up.
 
 ## Fairness
 
@@ -49,6 +67,8 @@ On links of 32 kbit/s nothing is lost, so the first window of 1 MiB was never cu
 | both, with one such cut at most | 18-34 |
 | **and a pause of half the queue** | 19-27 |
 | TCP | 27 |
+
+The pause is now only for links that deliver under 64 kbit/s, since it holds up data too. With that, only the test's three seeds were run.
 
 ## Jitter
 
