@@ -14,32 +14,33 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 
 | step | state |
 |---|---|
-| 1. No loss, no wrong answer | Built: [the ring](ring.md), [admission](admission.md), [old files](old-files.md), [format 4](format-4.md). [Its check](checking-format-4.md) lists what is left, and [its cost](cost-of-format-4.md) is measured |
-| 2. Groups | They [fail over](failover.md) on a running mesh, also [on separate machines](groups-on-machines.md), and have been [attacked](attacking-groups.md) once. Left: handovers within 250 ms, three seeds of each target, nemesis (41 of 100 seeds over several commits, and 2 of 20), the trial (14,500 of 20,000), and destroying a real leader. A lone end shares the machines, but has a store of its own |
-| 3. Real networks | [A code across paths](code-across-paths.md), over links that [start on QUIC](quic-first.md). [No target is met](measuring-groups-and-the-code.md) yet. `--stretch`, most aimed attacks and `score` have not been run on this code |
-| 4. The roofline | [Shared signatures](shared-signatures.md), [the commit path](commit-path.md) and [10,000 producers](many-producers.md). No target is met, and `corvane` takes more cores than before |
-| 6. Ordinary networks, hosts and files | Built: [addresses](addresses.md), [clients](clients-and-proxies.md), [input](operators-input.md). Its scripts pass on the new links. Above 10 Mbit/s, [fairness to TCP](brake.md#fairness) is shown only beside a model of it |
-| 7. The fleet | Built: [the membership log](membership-log.md), [the view of the fleet](fleet-view.md), [the inventory and packages](deploying.md) |
-| 8. Control rooms | Batches have a time and room for attributes. The API has neither |
-| 11. Layout and manual | The files are moved. Left: sessions apart from gRPC, one token bucket and one meter, the field's words for identifiers, and the manual |
-| 10. Kafka | [Built](kafka.md). Its speed has been measured only on a crowded machine, where one librdkafka producer falls behind |
-| 5, 9 | Not begun |
+| 1. No loss, no wrong answer | Built: [the ring](ring.md), [admission](admission.md), [old files](old-files.md), [format 4](format-4.md). The stream has no known loss or wrong answer. The Kafka front end has one wrong answer |
+| 2. Groups | They [fail over](failover.md), and [hand over](handovers.md) within 250 ms on two seeds of three. Three members add 6 to 7 ms, against 3. Left: nemesis on one commit (36 of 100 seeds and 20 of 20 at 67ab14d0), the trial (18,000 of 20,000), and destroying a real leader |
+| 3. Real networks | [Paced shards](paced-shards.md) over QUIC. [No real run meets its wait](measuring-paced-shards.md), but for single ones on 23 machines. The aimed attacks and `--stretch` are only simulated, and `score` had 21 of 32 |
+| 4. The roofline | [Three rounds of syncs](saved-on-credit.md). No target for the wait, CPU or the top rate is met: see [the roofline](roofline.md). The demo falls behind on two busy cores |
+| 5. Recovery | [The trickle](trickle.md), [the arbiter](arbiter.md), [the brake](brake.md) and [one of two droppers](false-pleas.md). Both rows for pauses are missed, as are lines of 2 Mbit/s. Stolen keys on shared lines were not tried |
+| 6. Ordinary networks, hosts and files | Built: [addresses](addresses.md), [clients](clients-and-proxies.md), [input](operators-input.md). Its scripts pass |
+| 7. The fleet | Built. Left: an outside attack on its newer frames, the operator's names in evidence and relays' logs, and the count of paths under the present router |
+| 8. Control rooms | [Built](control-room.md) and [attacked](attacking-the-control-room.md). Its cost was measured only on `calm`, for its first commit |
+| 10. Kafka | [Built](kafka.md). Its speed has been measured only on a crowded machine, where Java misses its target and one librdkafka producer falls behind |
+| 11. Layout and manual | Left: circles of imports, the field's words for identifiers, the manual and the last check |
+| 9 | Not begun |
 
 **Next, in this order:**
 
-1. The wrong answer at the top of the README's known issues. Then restore P22 for groups, by vouching for each commit in the next.
-2. [The router's tests that became expected failures](changed-tests/merging-the-code.md), and the links' regressions under jitter and at 32 kbit/s. Judge over many seeds, and over the real transports: the quick model now has no window.
-3. The trickle on crowded cores, after a pause, a refill or a failover. It failed three of four full-size checks and seven drills at c790ce35, and has shown on the new code too. The whole check has not been repeated since.
-4. Profile a real `field`. Its cost goes by count: about 53,000 packets and 1,150 handshakes a second, simulated. Decoding takes 0.5 ms a block, which one relay can force.
+1. Kafka's silent replay at the top of the README's known issues, which has no test. The table's version could ride with the confirmations that the sender now keeps.
+2. [Seven simulated tests that fail with the merged router](changed-tests/paced-shards.md). They were marked as expected failures and not mended, and four of them had passed at 67ab14d0. Begin with `cook`, which may be a hole in the evidence.
+   [The review](changed-tests/third-review.md) names three more gaps.
+3. The backlog of 4 s on 23 machines with a capped line. Run TCP beside QUIC there.
+4. A quiet comparison with 5d7c667, and the whole check. The full-size cases and 20 drills have no verdict on this code.
 
 What those need to know:
 
-- The receiver's longest status fills all 544 bytes.
-- The sender's gRPC takes 1.4 cores, and four rounds of syncs are still in series. The router has 153 constants, where it had 143.
-- A client of a group holds two connections to the leader. TLS handshakes run on the clients' threads, so 10,000 would take some 20 s to return after a failover.
-- A monitor's certificate may also hand over, excuse and overrule.
+- Work on the router, the pace, the links and blame each passed most tests alone, and failed others once merged. Merge such work early, and judge it together.
+- `no_damage_to_datagrams_changes_or_reorders_frames` ran out of its minute once on crowded cores. Beside a build, 4 of 14 runs took over 25 s, and 2 of 14 before the brake. The likely cause is that waits for a core are jitter beside its 10% loss.
+- The receiver's longest status fills all 544 bytes. The router has 166 constants, where it had 143.
+- A routine roll call comes about every six minutes among 600 relays, and no run at the full rate has met one.
 - The simulator's default is still the imitation of the transports, without CPU. Set `SCREE_SIM_LINKS` and `SCREE_SIM_MACHINES`. It misses the collapse of `ceiling`, and `stages.rs` counts the syncs of 5d7c667.
-- `Turns::renew` has a condition for a backlog that only shrinks. Step 5's arbiter should replace it.
 - Old formats are read in `store/migration.rs`, but also in the decoders, `reach/format3.rs` and the endpoint's `upgrade.rs`.
 
 ## How to read the figures
@@ -148,7 +149,8 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [The wait by stages, and what bounds the top rate](stages.md). The tail is routes, and half of the disk's work was zeros.
 - [A relay's memory, and a crowd at its door](relay-memory.md). Half of it was the program's code.
 - [What groups and the code across paths measure](measuring-groups-and-the-code.md). In turn with 5d7c667, and single runs on the way.
-- [The new data path on rented machines](new-path-on-machines.md). No collapse, and TCP beats QUIC there.
+- [What paced shards and the mended pace measure](measuring-paced-shards.md). A starved machine, and `corvane` on a quiet one.
+- [The new data path on rented machines](new-path-on-machines.md). Both transports, capped and not.
 - [Groups on separate machines](groups-on-machines.md). Real power cuts, partitions and lost machines.
 - [One lab across many machines](many-machines.md). What real machines showed that one had hidden.
 

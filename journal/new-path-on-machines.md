@@ -52,3 +52,15 @@ A candidate (45695bb9 with 557ca24b's links, without link-time optimisation) ran
 QUIC now has the shorter tail on two seeds of three, for an eighth more CPU. So the rule can go.
 
 **The next question, also written first.** With that rule gone, does c98b9259 meet the target in turn with 5d7c667, capped and not?
+
+**It does not, and under the cap it is worse than a517c4ca was over TCP.** The seeds and the length are as above, and the path's round trip was 46 ms. All runs had the full rate, and no violation.
+
+| sender's line | program | median, ms | p99, ms | crossings | CPU, s |
+|---|---|---|---|---|---|
+| no cap | 5d7c667 | 80 / 90 / 79 | 200 / 322 / 231 | 25.8 / 28.0 / 25.6 | 281 / 293 / 284 |
+| | c98b9259 | 66 / 67 / 81 | **86 / 98 / 222** | 12.8 / 13.4 / 11.4 | 300 / 302 / 290 |
+| 1 Gbit/s | 5d7c667 | 106 / 142 / 159 | 322 / 665 / 1,136 | 15.4 / 17.2 / 16.0 | 202 / 219 / 211 |
+| | c98b9259 | 89 / 84 / 277 | **165 / 718 / 4,354** | 12.4 / 12.4 / 12.6 | 309 / 317 / 317 |
+
+The last run fell behind after 8 s, and had not caught up at its end. The cause is not known. Both programs got worse from run to run, so the machines may have.
+But I deleted the rule on uncapped runs alone, and TCP was not run under the cap.
