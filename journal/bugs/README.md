@@ -34,7 +34,6 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [addresses](../addresses.md#the-black-hole) | a connection keeps its small segments after their cause has gone | `test_segments_grow_again_once_large_packets_cross` | not tried |
 | [T3](t3-lucky-router.md) | the wait among scapegoats, which no promise bounds | `among_scapegoats_on_every_seed` | tried, and partly mended |
 | [G9](g9-extreme-links.md) | ten slow links that pass only floods, which the promise does not cover | `the_answer_to_a_flood_counts...` | |
-| [T1](t1-mob-memory.md) | among 30 hostile neighbours a debug build peaks at 15.1 to 16.7 MB, by the file system that it lies on | **none** that is expected to fail: the test in `mob` fails now and then | a program of the relay's own was not tried |
 | [T1](t1-starved-cores.md) | some tests fail when many more run at once than there are cores | **none**: it depends on the machine | |
 
 Paths that [carry nothing](../../docs/protocol.md#known-weaknesses), such as a link of 20 kbit/s, have no test.

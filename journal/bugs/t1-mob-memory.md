@@ -14,3 +14,6 @@ The transport's [new bounds](README.md) took some 5 MiB more off the case with 5
 **Test.** The same, unchanged. With 30 neighbours, eight runs on two busy cores peaked at 12.9 to 14.0 MiB.
 
 **Cost.** The debug program is not placed at a random address. The release program is, as before.
+
+**Again, with the Kafka front end:** 16,536 KiB, where 16,384 are allowed. The tables for unwinding lay before the constants, which so took two pieces of 2 MiB.
+With those and the groups' code moved apart, three runs on ext4 peaked at 14,928 to 15,492 KiB.
