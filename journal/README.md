@@ -28,7 +28,7 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 
 **Next, in this order:**
 
-1. Kafka's silent replay at the top of the README's known issues, which has no test. The table's version could ride with the confirmations that the sender now keeps.
+1. Kafka's silent replay at the top of the README's known issues. The table's version could ride with the confirmations that the sender now keeps.
 2. [Seven simulated tests that fail with the merged router](changed-tests/paced-shards.md). They were marked as expected failures and not mended, and four of them had passed at 67ab14d0. Begin with `cook`, which may be a hole in the evidence.
    [The review](changed-tests/third-review.md) names three more gaps.
 3. The backlog of 4 s on 23 machines with a capped line. Run TCP beside QUIC there.

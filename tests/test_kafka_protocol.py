@@ -175,6 +175,20 @@ def test_that_holds_even_if_the_site_first_runs_without_the_front_end(stack, fol
     assert settled(site.bare("receiver").committed, "scada") == REFUSED
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sender cannot tell this backup from the site itself")
+def test_no_old_offset_comes_from_a_backup_of_the_present_session(stack, folder):
+    site = Site(stack, folder)
+    fill(site, 10)
+    assert site.bare("receiver").commit("scada", 3) == 0
+    backup = {path: path.read_bytes() for path in (folder / "receiver").rglob("kafka-groups.*")}  # Only these change.
+    assert site.bare("receiver").commit("scada", 10) == 0
+    site.kill("receiver")
+    for path, content in backup.items():
+        path.write_bytes(content)
+    site.start("receiver")
+    assert settled(site.bare("receiver").committed, "scada") in [REFUSED, (0, 10)]
+
+
 def test_a_commit_outlasts_its_leader_and_that_leaders_disk(stack, folder):
     site = Site(stack, folder, members=3)
     fill(site, 10, node=await_leader(site, "sender"))
