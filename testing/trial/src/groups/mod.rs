@@ -1,5 +1,6 @@
 //! The trial with groups: 1, 3 or 5 machines at each end, with a network of their own.
 
+mod demand;
 mod end;
 mod nemesis;
 mod world;

@@ -12,6 +12,7 @@ use scree_base::{Instant, NodeId};
 use scree_log::{Disk, SimDisk};
 use scree_stream::{Machine, OpenError, PAYLOAD_BYTES_MAX, Seated, Settings, Stop};
 
+use super::demand::NeedlessDemand;
 use super::{End, World};
 use crate::clients::{Follower, Violation, require};
 use crate::nemesis::{Event, SlowBackup, copy_file, forged_status, is_readable, old_handshake, rot, upset};
@@ -29,8 +30,7 @@ pub struct Nemesis {
     /// The other is a lone end, or was. If that has restarted, it does not vouch for a lost site.
     may_need_word: bool,
     has_overruled: bool,
-    has_reseated_receiver: bool,
-    may_doubt_roster: bool,
+    needless_demand: NeedlessDemand,
     bulk_producers: Vec<&'static str>,
 }
 
@@ -78,8 +78,7 @@ impl Nemesis {
             impaired: None,
             may_need_word: false,
             has_overruled: false,
-            has_reseated_receiver: false,
-            may_doubt_roster: false,
+            needless_demand: NeedlessDemand::default(),
             bulk_producers,
         }
     }
@@ -106,9 +105,9 @@ impl Nemesis {
         };
         self.may_need_word |= self.impaired.is_some() && world.senders.seats.min(world.receivers.seats) == 1;
         if !world.keys.fit(&before) {
-            self.has_reseated_receiver |= end == NodeId::RECEIVER;
             world.reload();
         }
+        self.needless_demand.observe(world, self.impaired == Some(NodeId::RECEIVER));
         event.into_iter().for_each(|event| world.tally.note(event));
     }
 
@@ -117,10 +116,8 @@ impl Nemesis {
         for end in [NodeId::SENDER, NodeId::RECEIVER] {
             at!(self, world, end, attend())?.into_iter().for_each(|event| world.tally.note(event));
         }
-        // Here any new seat gives both ends new rosters, and only the receiver can tell the sender that its own is harmless.
-        self.may_doubt_roster |= self.impaired == Some(NodeId::RECEIVER) && self.has_reseated_receiver;
-        let may_have_twin =
-            world.senders.hosts.len() > world.senders.seats || self.may_doubt_roster && world.senders.seats > 1;
+        self.needless_demand.observe(world, self.impaired == Some(NodeId::RECEIVER));
+        let may_have_twin = world.senders.hosts.len() > world.senders.seats || self.needless_demand.is_excused();
         for (index, report) in world.reports().enumerate() {
             let Some(report) = report else { continue };
             require!(
