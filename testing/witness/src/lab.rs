@@ -73,10 +73,11 @@ impl Lab {
     }
 
     /// Starts the node again at once. The sender's exclusions are noted first if its disk is about to go.
+    ///
+    /// The lab keeps the anchor, so nothing that was accepted may be lost.
     pub fn cut_power(&self, clients: &Clients, node: &str, disk: Disk) -> Result<()> {
         if node == SENDER && disk != Disk::Kept {
             self.note_exclusions(clients)?;
-            clients.note(Event::SenderDiskDoubted(true));
         }
         self.inject(clients, &[json!({"do": "kill", "nodes": [node], "unsynced": "lost"})])?;
         self.inject(clients, &[json!({"do": "start", "nodes": [node], "disk": disk})])

@@ -10,7 +10,6 @@ use super::{MESSAGES_PER_S, PRODUCERS, Scene, finish};
 use crate::clients::Clients;
 use crate::lab::{Disk, Lab};
 use crate::office::Office;
-use crate::record::Event;
 use crate::system::{ENDPOINTS, RECEIVER, SENDER, mentions, sleep_s};
 
 const LAYERS: usize = 3;
@@ -116,9 +115,7 @@ fn cut_power_in_turn(lab: &Lab, clients: &Clients, after_each: impl Fn() -> Resu
             lab.cut_power(clients, endpoint, disk)?;
             after_each()?;
             lab.await_two_copies()?;
-            if endpoint == SENDER && disk != Disk::Kept {
-                clients.note(Event::SenderDiskDoubted(false));
-            } else {
+            if endpoint != SENDER || disk == Disk::Kept {
                 ensure!(lab.exclusions()?.starts_with(&listed), "a power cut changed the exclusions {listed:?}");
             }
         }

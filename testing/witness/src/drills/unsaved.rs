@@ -8,7 +8,6 @@ use serde_json::json;
 use super::{PRODUCERS, Scene, finish};
 use crate::clients::Clients;
 use crate::lab::{Disk, Lab};
-use crate::record::Event;
 use crate::system::{RECEIVER, SENDER, sleep_s, wait_until};
 
 const RELAYS: [&str; 2] = ["r0", "r1"];
@@ -48,7 +47,6 @@ pub fn shown_not_saved(scene: &mut Scene) -> Result<()> {
             lab.cut_power(&clients, SENDER, sender_disk)?;
         }
         lab.await_two_copies()?;
-        clients.note(Event::SenderDiskDoubted(false));
     }
     ensure!(leads.iter().any(|&lead| lead > 0), "readers never saw more than was saved");
     scene.figures.push(format!("readers were ahead of the receipts by {leads:?}"));
