@@ -306,17 +306,19 @@ impl Gossip {
         (self.dials.len() < DIALS_MAX).then_some((at.max(paced_at), peer))
     }
 
-    /// In a crowd a call without news may not last a round trip. So after one in vain, the next begins with a block.
+    /// In a crowd a call without news may not last a round trip. So after one in vain, the next begins with some.
     fn dial(&mut self, now: Instant, peer: NodeId) {
         let neighbour = self.neighbours.get_mut(&peer).expect("only neighbours are due");
-        let guess = neighbour.log.filter(|&log| neighbour.vain_calls > 0 && log != self.log.position());
+        // A roll call is large, so a neighbour that does not answer would soon have used up its copies.
+        let is_worth = |has: &Summary| has.log != self.log.position() || neighbour.awaited_since.is_none();
+        let guess = neighbour.has.clone().filter(|has| neighbour.vain_calls > 0 && is_worth(has));
         (neighbour.tries, neighbour.vain_calls) = (neighbour.tries - 1, neighbour.vain_calls.saturating_add(1));
         neighbour.awaited_since.get_or_insert(now);
         self.paced_until = self.paced_until.max(now) + DIAL_GAP;
         let dial = Dial { reader: Reader::default(), began_at: now, deadline: now + PATIENCE, answer: None };
         self.dials.insert(peer, dial);
         self.actions.push_back(Action::Dial(peer));
-        let opening = guess.map(|log| self.batch(now, peer, &Summary { log, ..Summary::default() }, 1));
+        let opening = guess.map(|has| self.batch(now, peer, &has, 1));
         self.ask(peer, opening.unwrap_or_default());
     }
 
@@ -326,7 +328,7 @@ impl Gossip {
             return false;
         };
         has.replies = has.replies.iter().copied().take(ROLL_NAMES_MAX / 8).collect();
-        (neighbour.log, neighbour.awaited_since, dial.deadline) = (Some(has.log), None, now + PATIENCE);
+        (neighbour.has, neighbour.awaited_since, dial.deadline) = (Some(has.clone()), None, now + PATIENCE);
         if news(&self.log, &self.roll, &has).next().is_none() {
             (neighbour.tries, neighbour.vain_calls) = (0, 0);
             return false;
@@ -344,7 +346,9 @@ impl Gossip {
     /// The last message may go beyond `bytes_max`.
     fn batch(&mut self, now: Instant, peer: NodeId, has: &Summary, bytes_max: usize) -> Vec<u8> {
         let bytes_per_s = REPEAT_BYTES_PER_S.min(ALL_REPEAT_BYTES_PER_S / self.neighbours.len() as f64);
-        let Neighbour { log_debt, roll_debt, .. } = self.neighbours.get_mut(&peer).expect("only neighbours are called");
+        let neighbour = self.neighbours.get_mut(&peer).expect("only neighbours are called");
+        neighbour.set_volume(self.log.position().volume);
+        let Neighbour { log_debt, roll_debt, .. } = neighbour;
         let (debt, whole_bytes) = match &self.roll {
             Some(roll) if has.log == self.log.position() => (roll_debt, roll.bytes()),
             _ => (log_debt, self.log.bytes()),

@@ -1,7 +1,8 @@
 //! When one neighbour is called, and how much it may be sent.
 
-use scree_base::{Instant, Position, PublicKeys};
+use scree_base::{Instant, PublicKeys};
 
+use super::Summary;
 use super::tuning::{ANSWER_TIME, CALL_GAP, DOUBLINGS_MAX, FREE_COPIES};
 
 #[derive(Debug, Default)]
@@ -15,10 +16,11 @@ pub(super) struct Neighbour {
     /// When the first call since its last answer began.
     pub awaited_since: Option<Instant>,
     /// By its last answer.
-    pub log: Option<Position>,
+    pub has: Option<Summary>,
     pub log_debt: Debt,
     pub roll_debt: Debt,
     keys: Option<PublicKeys>,
+    volume: u64,
 }
 
 impl Neighbour {
@@ -29,8 +31,15 @@ impl Neighbour {
         }
     }
 
+    /// Each volume of the log brings its own free copies. Only the root can begin one.
+    pub fn set_volume(&mut self, volume: u64) {
+        if std::mem::replace(&mut self.volume, volume) != volume {
+            self.log_debt = Debt::default();
+        }
+    }
+
     pub fn is_up(&self, now: Instant) -> bool {
-        self.log.is_some() && self.awaited_since.is_none_or(|since| now - since < ANSWER_TIME)
+        self.has.is_some() && self.awaited_since.is_none_or(|since| now - since < ANSWER_TIME)
     }
 
     pub fn due_at(&self) -> Option<Instant> {

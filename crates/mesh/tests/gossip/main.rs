@@ -112,6 +112,15 @@ fn a_neighbour_that_keeps_claiming_to_have_nothing_gets_few_copies() {
 }
 
 #[test]
+fn earlier_volumes_do_not_use_up_an_honest_neighbours_copies() {
+    let mut world = besieged(row(2, 600), 2, &[Lie::Silence]);
+    for _ in 0..2 * FREE_COPIES {
+        world.restate();
+        world.run_until(30, all_have_log);
+    }
+}
+
+#[test]
 fn a_crowd_at_the_callers_own_address_does_not_keep_the_log_out() {
     let mut world = besieged(row(1, 600), 1, &[Lie::Silence]);
     world.rekey(relays(600));
@@ -121,6 +130,28 @@ fn a_crowd_at_the_callers_own_address_does_not_keep_the_log_out() {
         world.has_log(R0)
     });
     println!("{took:?}");
+}
+
+#[test]
+fn nor_does_a_crowd_at_the_sender_keep_the_replies_out() {
+    let mut world = World::new(row(2, 2));
+    world.rekey([R0]);
+    world.run_until(30, |world| {
+        (0..CALLERS_MAX / 3).for_each(|_| _ = world.intrude(NodeId::SENDER, &[]));
+        all_are_present(world)
+    });
+}
+
+#[test]
+fn nor_does_one_at_a_relay_keep_the_roll_call_out() {
+    let mut world = World::new(row(2, 2));
+    world.rekey([R0]);
+    world.run(5);
+    world.call_roll(true);
+    world.run_until(30, |world| {
+        (0..CALLERS_MAX / 3).for_each(|_| _ = world.intrude(R0, &[]));
+        all_are_present(world)
+    });
 }
 
 #[test]

@@ -97,8 +97,19 @@ impl World {
     pub fn rekey(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         nodes.into_iter().for_each(|node| self.generations[node.index()] += 1);
         let statement = authority(&self.topology, &self.generations, self.statement.edition.serial + 1).statement();
-        self.log.sign(&statement.clone().since(&self.statement), &root());
+        let change = statement.clone().since(&self.statement);
         self.statement = statement;
+        self.publish(&change);
+    }
+
+    /// The same with a new volume, which states the whole mesh.
+    pub fn restate(&mut self) {
+        (self.log, self.statement.edition.serial) = (ChangeLog::default(), self.statement.edition.serial + 1);
+        self.publish(&self.statement.clone());
+    }
+
+    fn publish(&mut self, change: &Change) {
+        self.log.sign(change, &root());
         self.nodes[0].publish(self.log.clone());
         self.apply(NodeId::SENDER);
         self.call_roll(false);
