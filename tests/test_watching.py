@@ -9,7 +9,7 @@ from pathlib import Path
 import grpc
 import pytest
 import scree
-from conftest import PROGRAMS, ROOT, eventually, fetch, start
+from conftest import PROGRAMS, ROOT, PlainMesh, eventually, fetch, start
 from grpc_health.v1 import health_pb2, health_pb2_grpc
 
 RULES = ROOT / "deploy/prometheus/alerts.yml"
@@ -131,6 +131,22 @@ def test_an_idle_endpoint_is_not_healthy_while_one_of_its_threads_hangs(mesh, st
         eventually(lambda: f"thread for the {role} has not answered" in fetch(f"{mesh.receiver_admin}/status"))
         assert "stuck" in reasons(mesh.receiver_admin)
     eventually(lambda: reasons(mesh.receiver_admin) == [])
+
+
+@pytest.mark.parametrize("name", ["clients", "Kafka clients"])
+def test_each_of_the_senders_threads_for_clients_is_missed_when_it_hangs_alone(stack, folder, name):
+    mesh = PlainMesh(folder)
+    with mesh.path("sender", "config.toml").open("a") as config:
+        # No receiver runs, so its port is free.
+        config.write(f'[endpoint.kafka]\nlisten = "{mesh.receiver_api}"\n')
+    mesh.start(stack, "sender")
+    eventually(lambda: "serving" in mesh.path("sender", "log").read_text())
+    admin, pid = f"http://{mesh.sender_admin}", mesh.processes["sender"].pid
+    eventually(lambda: len(threads(pid, name)) > 1)
+    for thread in threads(pid, name):
+        with tampering(stack, "all:delay_enter=100s", "-p", thread):
+            eventually(lambda: "thread for the clients has not answered" in fetch(f"{admin}/status"))
+        eventually(lambda: "stuck" not in reasons(admin))
 
 
 @pytest.mark.parametrize(

@@ -63,7 +63,7 @@ use self::papers::Papers;
 use self::peers::Peers;
 use self::watch::Watch;
 pub use self::watch::{Finding, Group, Health, Summary};
-use crate::access::{Guests, for_admins};
+use crate::access::{Guests, Handles, for_admins};
 
 /// How long a fenced endpoint may go on troubling its successor in the mesh.
 const STATE_CHECK_GAP: Duration = Duration::from_millis(500);
@@ -178,13 +178,14 @@ fn serve<R: Role>(
         entrance = Some(door.admitted.clone());
         service::grpc(door, api)
     })?;
-    let _kafka_clients = kafka.zip(entrance).map(|(kafka, api)| kafka.start(for_kafka, api)).transpose()?;
+    let kafka_clients = kafka.zip(entrance).map(|(kafka, api)| kafka.start(for_kafka, api)).transpose()?;
     let first_contact = || member::await_first_contact(driver.clone());
     let operators = service::start(config.admin, ("operators", 1), for_operators, |door| {
         let routes = admin.routes(reloader, coordinator.clone());
         first_contact().then(|()| for_admins(door, routes))
     })?;
-    let watching = watch.clone().run(mesh.handle(), clients.handles());
+    let serving = kafka_clients.iter().chain([&clients]).flat_map(|threads| threads.handles().0.to_vec());
+    let watching = watch.clone().run(mesh.handle(), Handles(serving.collect()));
     operators.first().spawn(first_contact().then(|()| watching));
     operators.first().spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
     operators.first().spawn(watch.clone().follow_readers(store));
