@@ -48,7 +48,12 @@ pub fn cut_off(scene: &mut Scene) -> Result<()> {
     ["no_path", "window_full"].iter().try_for_each(|reason| mesh.await_finding(SENDER, reason))?;
     clients.note(Event::ReceiverAway(false));
     mesh.start("r2")?;
-    mesh.await_status(SENDER, "is well again", |status| status["health"] == "ok")?;
+    // With r1 down, the sender rightly warns of few paths after half a minute.
+    let is_well = |status: &Value| match status["findings"].as_array().map(Vec::as_slice) {
+        Some([only]) => only["reason"] == "few_paths",
+        _ => status["health"] == "ok",
+    };
+    mesh.await_status(SENDER, "is well again", is_well)?;
     finish(&clients, 1)
 }
 
