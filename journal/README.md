@@ -126,6 +126,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Seeing the fleet](fleet-view.md). A count of whole paths that probes have crossed, and reports by roll call.
 - [From an inventory to a running mesh](deploying.md). Names, proposed links, packages, and a unit that could not start.
 - [The mesh carries its own membership](membership-log.md). A signed log over plain calls, new volumes for forks, and a roll call.
+- [Attacking the fleet's calls](attacking-the-fleet.md). What 400 keys can do to the log and the roll call, and two stoppages that were mended.
 - [A second review, as the holder of 400 keys](security-review.md). What three readers found, and what held.
 
 ## Links
