@@ -47,13 +47,9 @@ Members are stored too, as Kafka does. Otherwise each crash of the receiver woul
 **An absent offset is ambiguous.** It may be a new group, or a lost disk, and a client starts from an end in both cases. So the table says whether it is complete, which it is only if it began with an empty stream or an operator says so.
 Judging by whether the data folder is new would fail where an operator copies what `scree init` wrote to a new machine.
 
-**An old table looks like a current one.** Only the sender can tell, and the receiver now passes that on. I first looked for it where a session is anchored. That works for a lone receiver, and failed for a group in two attempts:
+**An old table looks like a current one.** Only the sender can tell. I first looked for it where a session is anchored. That works for a lone receiver, and failed for a group in two attempts:
 by then it has adopted the sender's checkpoint, in an earlier term. I also demanded that the stream had grown since the backup, and an outside check replayed 1,862 records through that gap.
-The signs are now the sender's first verdict in a session, and a group's adoption. The member that sees one empties the register under its own term.
-
-The endpoint first syncs a mark beside it, since the sign would be lost in a crash, or in a run without `[endpoint.kafka]`.
-
-What is left: a backup from the present session, with nothing saved since, differs in nothing that the sender knows.
+The signs were next the sender's first verdict in a session, and a group's adoption. Those missed a backup of the present session, so [revisions](offset-revisions.md) have replaced them.
 
 A Fetch names no group, so pruning that overtakes a live member would have it reset by itself. While any group with members is in that state, a pruned offset gets an error at which no client resets.
 

@@ -3,6 +3,7 @@
 import re
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import cramjam
@@ -175,7 +176,6 @@ def test_that_holds_even_if_the_site_first_runs_without_the_front_end(stack, fol
     assert settled(site.bare("receiver").committed, "scada") == REFUSED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sender cannot tell this backup from the site itself")
 def test_no_old_offset_comes_from_a_backup_of_the_present_session(stack, folder):
     site = Site(stack, folder)
     fill(site, 10)
@@ -187,6 +187,37 @@ def test_no_old_offset_comes_from_a_backup_of_the_present_session(stack, folder)
         path.write_bytes(content)
     site.start("receiver")
     assert settled(site.bare("receiver").committed, "scada") in [REFUSED, (0, 10)]
+
+
+@pytest.mark.parametrize("members", [1, 3])
+def test_nor_once_the_senders_leader_has_died_with_its_disk(stack, folder, members):
+    site = Site(stack, folder, members)
+    fill(site, 10, node=(sender := await_leader(site, "sender")))
+    receiver = site.bare(await_leader(site, "receiver"))
+    assert receiver.commit("scada", 3) == 0
+    backup = {path: path.read_bytes() for path in folder.rglob("kafka-groups.[01]")}
+    assert receiver.commit("scada", 10) == 0
+    for node in (victims := [sender, *site.members["receiver"]]):
+        site.kill(node)
+    shutil.rmtree(folder / sender / "data")
+    for path in folder.rglob("kafka-groups.[01]"):
+        path.write_bytes(backup.get(path, b""))
+    for node in victims:
+        site.start(node)
+    assert settled(site.bare(await_leader(site, "receiver")).committed, "scada") == REFUSED
+
+
+def test_a_commit_waits_for_the_sender(stack, folder):
+    site = Site(stack, folder)
+    fill(site, 10)
+    receiver = site.bare("receiver")
+    assert receiver.commit("scada", 3) == 0
+    site.kill("sender")
+    commit = stack.enter_context(ThreadPoolExecutor()).submit(settled, lambda: [receiver.commit("scada", 10)])
+    eventually(lambda: "offset 10" in site.offsets())
+    assert not wait([commit], 0.3).done
+    site.start("sender")
+    assert [commit.result(), receiver.committed("scada")] == [[0], (0, 10)]
 
 
 def test_a_commit_outlasts_its_leader_and_that_leaders_disk(stack, folder):

@@ -9,7 +9,6 @@ Worst first. Each test that is named runs, and is expected to fail.
 
 | bug | what is left | test | next |
 |---|---|---|---|
-| [Kafka](../kafka.md) | **a wrong answer:** a receiver's site that is restored with nothing saved since its backup can give consumer groups their old offsets | `test_no_old_offset_comes_from_a_backup...` | the sender could keep the table's version, as it does [confirmations](w18-standby-repeats.md) |
 | [G8](../brake.md) | lines of under 1 Mbit/s with short queues, and links with both much jitter and loss, stay under a third | `the_narrowest_lines_are_used_over_the_real_transports`, `links_with_jitter_and_loss_are_used_over_the_real_transports` | wider lines are mended; what helps one of these harms the other |
 | [G4](g4-stolen-keys.md) | stolen keys and leeches, on shared lines | `lines_of_healed_relays_among_leeches_are_used` | tried: 13 to 17%, and worse elsewhere |
 | [G10](g10-gaps-in-the-proof.md) | a flooded line; the proof's bounds | `a_line_that_corrupt_neighbours_flood_is_used` | no node can order what comes in |

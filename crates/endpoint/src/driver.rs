@@ -43,13 +43,13 @@ pub trait Role: Driven {
         None
     }
 
-    /// Has a receiver call `note` at each setback, before it goes on with the session that would hide it.
-    fn on_setback(&mut self, _note: Box<dyn Fn() + Send>) {}
-
-    /// The term in which a receiver has found its disks to be new or old. It is given once.
-    fn take_setback(&mut self) -> Option<u64> {
+    /// The machine, if this is a receiver that leads.
+    fn receiver(&mut self) -> Option<&mut scree_stream::Receiver> {
         None
     }
+
+    /// Has a receiver call `wake` whenever the sender keeps another revision.
+    fn on_revision(&mut self, _wake: Box<dyn Fn() + Send>) {}
 
     /// Only the sender has a window to gauge.
     fn gauge(&mut self) -> Option<&mut Gauge> {

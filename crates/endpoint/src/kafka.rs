@@ -9,6 +9,7 @@ use scree_base::NodeId;
 use scree_kafka::{Caller, Coordinator, Extent, FrontEnd, Host, MEMORY_BYTES_MAX, Room, Seat, Settings};
 use scree_log::Disk;
 use scree_node::Config;
+use scree_stream::{Revision, Revisions};
 use tokio::io::DuplexStream;
 use tokio::sync::mpsc;
 
@@ -46,7 +47,7 @@ impl Kafka {
         peers: Option<Arc<Peers>>,
         disk: Arc<dyn Disk>,
     ) -> Result<Option<Kafka>> {
-        let (endpoint, host) = (config.endpoint()?, Arc::new(Endpoint { driver, peers }));
+        let (endpoint, host) = (config.endpoint()?, Arc::new(Endpoint { driver: driver.clone(), peers }));
         let Some(kafka) = &endpoint.kafka else { return Ok(None) };
         kafka.check_members(host.seat().members)?;
         let settings = Settings {
@@ -59,6 +60,9 @@ impl Kafka {
             NodeId::SENDER => FrontEnd::at_sender(settings, host),
             _ => FrontEnd::at_receiver(settings, host, disk).context("cannot read the consumer groups' offsets")?,
         });
+        if let Some(coordinator) = front_end.coordinator().cloned() {
+            driver.inspect(|role, _| role.on_revision(Box::new(move || coordinator.wake())));
+        }
         Ok(Some(Kafka { listen: kafka.listen, front_end }))
     }
 
@@ -107,8 +111,12 @@ impl<R: Role> Host for Endpoint<R> {
         })
     }
 
-    fn take_setback(&self) -> Option<u64> {
-        self.driver.inspect(|role, _| role.take_setback())
+    fn revisions(&self) -> Option<Revisions> {
+        self.driver.inspect(|role, _| role.receiver()?.revisions())
+    }
+
+    fn send_revision(&self, revision: Revision) {
+        self.driver.drive(|role, _| role.receiver().map(|receiver| receiver.handle_revision(revision)));
     }
 
     fn gossip(&self, message: Bytes) {

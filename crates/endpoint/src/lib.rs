@@ -155,9 +155,7 @@ fn serve<R: Role>(
     let (seated, store) = open_stream(&*disk, open).with_context(unreadable)?;
     let lasting_disk = anchor.filter(|_| roster.is_none()).unwrap_or(disk);
     papers.note_again();
-    let mut role = R::new(Leadership::new(config.node, seated, peers.clone()), &endpoint.stream);
-    let offsets_disk = lasting_disk.clone();
-    role.on_setback(Box::new(move || scree_kafka::Coordinator::mark_old(&*offsets_disk)));
+    let role = R::new(Leadership::new(config.node, seated, peers.clone()), &endpoint.stream);
     let driver = Driver::start(role, &store, mesh.handle(), mesh.clock())?;
     let api = service(driver.clone(), store.clone(), papers.intake.clone());
     let kafka = Kafka::open(config, driver.clone(), peers, lasting_disk)?;

@@ -1,7 +1,7 @@
 //! The receiver's machine, with the readers that wait on it.
 
 use scree_base::Instant;
-use scree_stream::{Endpoint, Horizon, Receiver, Settings};
+use scree_stream::{Endpoint, Horizon, Receiver, Revision, Settings};
 use tokio::sync::watch;
 
 use super::driver::{Driven, Role};
@@ -9,15 +9,15 @@ use super::leadership::Leadership;
 use super::leases::Leases;
 use super::liveness::Liveness;
 
-/// All but the leadership and the setback begins anew with each term.
+/// The horizon, the leases and the liveness begin anew with each term.
 pub struct Receiving {
     pub leadership: Leadership<Receiver>,
     /// Once the term has had a reader.
     pub horizon: Option<watch::Sender<Horizon>>,
     pub leases: Leases,
     pub liveness: Liveness,
-    setback: Option<u64>,
-    note_setback: Option<Box<dyn Fn() + Send>>,
+    kept_revision: Option<Revision>,
+    on_revision: Box<dyn Fn() + Send>,
 }
 
 impl Role for Receiving {
@@ -28,8 +28,8 @@ impl Role for Receiving {
         Receiving {
             leadership,
             horizon: None,
-            setback: None,
-            note_setback: None,
+            kept_revision: None,
+            on_revision: Box::new(|| ()),
             leases: Leases::default(),
             liveness: Liveness::default(),
         }
@@ -44,12 +44,12 @@ impl Role for Receiving {
         all.map(|(name, &position)| (Some(name.clone()), position)).collect()
     }
 
-    fn on_setback(&mut self, note: Box<dyn Fn() + Send>) {
-        self.note_setback = Some(note);
+    fn receiver(&mut self) -> Option<&mut Receiver> {
+        self.leadership.seated.leader_mut()
     }
 
-    fn take_setback(&mut self) -> Option<u64> {
-        self.setback.take()
+    fn on_revision(&mut self, wake: Box<dyn Fn() + Send>) {
+        self.on_revision = wake;
     }
 
     fn horizon(&self) -> Option<Horizon> {
@@ -63,10 +63,9 @@ impl Driven for Receiving {
     }
 
     fn publish(&mut self, _: Instant) {
-        if self.leadership.seated.leader_mut().is_some_and(Receiver::take_setback) {
-            // The only IO under the lock. It comes once, before the stream can run.
-            self.note_setback.iter().for_each(|note| note());
-            self.setback = self.leadership.seated.term();
+        let kept = self.leadership.seated.leader().and_then(|receiver| receiver.revisions()?.kept);
+        if std::mem::replace(&mut self.kept_revision, kept) != kept {
+            (self.on_revision)();
         }
         if self.leadership.publish() {
             (self.horizon, self.leases, self.liveness) = Default::default();

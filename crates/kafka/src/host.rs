@@ -1,6 +1,7 @@
 //! What the front end needs of the endpoint that it runs in, besides the API.
 
 use bytes::Bytes;
+use scree_stream::{Revision, Revisions};
 use tokio::io::DuplexStream;
 
 /// No call blocks.
@@ -10,9 +11,11 @@ pub trait Host: Send + Sync {
     /// What a leading receiver knows without asking the sender, which may be away.
     fn extent(&self) -> Option<Extent>;
 
-    /// The term in which the sender has shown that the disks with the groups' offsets are new, or old. It is given
-    /// once, and before the receiver serves.
-    fn take_setback(&self) -> Option<u64>;
+    /// See [`Receiver::revisions`](scree_stream::Receiver::revisions).
+    fn revisions(&self) -> Option<Revisions>;
+
+    /// Has the sender keep it.
+    fn send_revision(&self, revision: Revision);
 
     /// For [`Coordinator::handle_gossip`](crate::Coordinator::handle_gossip) at the other members. It may be lost.
     fn gossip(&self, message: Bytes);

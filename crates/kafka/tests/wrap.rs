@@ -79,9 +79,11 @@ impl Host for Mock {
         None
     }
 
-    fn take_setback(&self) -> Option<u64> {
+    fn revisions(&self) -> Option<scree_stream::Revisions> {
         None
     }
+
+    fn send_revision(&self, _: scree_stream::Revision) {}
 
     fn gossip(&self, _: Bytes) {}
 }

@@ -12,7 +12,7 @@ pub use crate::recovery::anchored::{Holder, Predecessor};
 pub use crate::recovery::lineage::{Generation, Lineage};
 use crate::recovery::seams::Seam;
 pub use crate::retention::{Floors, Limits};
-use crate::{Digest, Mark, Receipt, ShortDigest, Stop, StreamId};
+use crate::{Digest, Mark, Receipt, Revision, ShortDigest, Stop, StreamId};
 
 /// A sender's bid for the stream. The receiver serves only the highest that it has seen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -92,6 +92,8 @@ pub struct Standing {
     pub is_anchored: bool,
     /// The session begins with a [`Kind::Confirmations`].
     pub offers_confirmations: bool,
+    /// The last that it has synced.
+    pub revision: Option<Revision>,
     /// For a receiver's group that has started cold.
     pub incarnation: Option<Incarnation>,
     pub echo: Echo,
@@ -269,6 +271,8 @@ pub enum Kind {
     Withdrawn,
     /// The body says how far each named reader has confirmed.
     Confirmations,
+    /// Has no body. The sender is to keep this.
+    Revision(Revision),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

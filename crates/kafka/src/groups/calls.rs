@@ -76,7 +76,7 @@ impl Connection {
     pub async fn offset_fetch(&self, request: OffsetFetchRequest) -> OffsetFetchResponse {
         let name = request.group_id.as_str();
         let look_up = |state: &mut State| check_offset(state, name).map(|()| state.table.commits.get(name).cloned());
-        let outcome = async { self.coordinator(name)?.change(look_up).await }.await;
+        let outcome = async { self.coordinator(name)?.revise(look_up).await }.await;
         let (error_code, mut commit) = (error_code(&outcome), outcome.ok().flatten());
         let asked = match request.topics {
             Some(topics) => topics.into_iter().map(|topic| (topic.name, topic.partition_indexes)).collect(),
@@ -150,7 +150,7 @@ impl Connection {
             state.table.commits.insert(name.to_owned(), Commit { offset, metadata });
             Ok(())
         };
-        self.coordinator(name)?.change(commit).await
+        self.coordinator(name)?.revise(commit).await
     }
 
     /// Lets the stream be pruned as far as a named reader's group has committed. The receiver may forget that.
@@ -176,10 +176,9 @@ impl Connection {
     }
 }
 
-/// Refuses a group whose consumers would start again from an end. A receiver that is catching up cannot tell yet.
+/// Refuses a group whose consumers would start again from an end.
 fn check_offset(state: &State, name: &str) -> Result<(), Refusal> {
-    let extent = state.extent.filter(|extent| extent.is_serving).ok_or(ResponseError::CoordinatorLoadInProgress)?;
-    let fault = state.table.find_fault(name, Some(extent));
+    let fault = state.table.find_fault(name, state.extent);
     fault.map_or(Ok(()), |fault| Err(Refusal::new(ResponseError::GroupAuthorizationFailed, fault)))
 }
 

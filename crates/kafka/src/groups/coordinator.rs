@@ -1,4 +1,7 @@
-//! Joins the groups' members and offsets to the disk, and to the other members of this end.
+//! Joins the groups' members and offsets to the disk, the other members of this end, and the sender.
+//!
+//! Nothing is served before the sender has said which [`Revision`] it keeps, and a table with a lower one is dropped. No
+//! offset is acknowledged or told before the sender keeps the revision of a table that has it.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -9,26 +12,27 @@ use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
-use scree_log::{Disk, Register, or_if_gone};
+use scree_log::{Disk, Register};
+use scree_stream::{Revision, Revisions};
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::membership::Group;
-use super::replica::{Replica, Versioned};
+use super::replica::{Replica, Version, Versioned};
 use super::table::{Commit, Table};
 use crate::connection::retry_for;
 use crate::limits::NAME_BYTES_MAX;
 use crate::{Extent, Host, Refusal};
 
 const FILE: &str = "kafka-groups";
-/// An empty file, which says that the other may be old and has yet to be emptied.
-const MARK: &str = "kafka-groups.old";
 /// Between two looks at the members' sessions, and between two statuses while nothing changes.
 const TICK: Duration = Duration::from_millis(100);
 const STORAGE_RETRY_GAP: Duration = Duration::from_secs(1);
 /// For a new leader to hear from the others, or for a change to be synced. Then the client looks for the coordinator.
 const WAIT_MAX: Duration = Duration::from_secs(3);
+/// For the sender to keep a revision. Then the client asks again. Its heartbeats wait meanwhile, and must not run out.
+const SENDER_WAIT_MAX: Duration = Duration::from_secs(8);
 
 pub struct Coordinator {
     host: Arc<dyn Host>,
@@ -63,8 +67,12 @@ pub(super) struct State {
     pub table: Table,
     groups: BTreeMap<String, Group>,
     pub extent: Option<Extent>,
-    /// The table has been emptied, and the mark goes once that is stored.
-    is_marked: bool,
+    revisions: Option<Revisions>,
+    /// It goes to the sender once that version counts.
+    unsent: Option<(Version, Revision)>,
+    sent: Option<Revision>,
+    /// How often the table has been dropped. No change from before may be acknowledged.
+    drops: u64,
 }
 
 /// The first byte of the file, which leaves room for other formats.
@@ -86,31 +94,20 @@ impl Coordinator {
         let replica = Replica::new(host.seat(), rand::random(), stored.unwrap_or_default());
         decode(replica.value())?;
         let (term, table, groups, extent, has_work, progress) = Default::default();
-        let mut state = State { replica, term, table, groups, extent, is_marked: false };
-        if disk.list()?.iter().any(|name| name == MARK) {
-            state.start_over(host.seat().term);
-        }
+        let state = State { replica, term, table, groups, extent, revisions: None, unsent: None, sent: None, drops: 0 };
         Ok(Coordinator { host, disk, register: Mutex::new(register), state: Mutex::new(state), has_work, progress })
-    }
-
-    /// Blocks until the next start would not trust the offsets on `disk`. No front end need be running.
-    pub fn mark_old(disk: &dyn Disk) {
-        let has_offsets = disk.list().map_or(true, |names| names.iter().any(|name| name.starts_with(FILE)));
-        if has_offsets && let Err(error) = disk.create(MARK).and_then(|_| disk.sync()) {
-            tracing::error!("cannot note that the consumer groups' offsets are old: {error}");
-        }
     }
 
     /// Never ends.
     pub async fn run(self: Arc<Self>) {
         loop {
-            let (unsynced, is_marked) = {
+            let unsynced = {
                 let mut state = self.lock();
                 state.expire(Instant::now());
-                (state.replica.unsynced(), state.is_marked)
+                state.replica.unsynced()
             };
             if let Some(value) = unsynced
-                && let Err(error) = self.clone().store(value, is_marked).await
+                && let Err(error) = self.clone().store(value).await
             {
                 tracing::error!("cannot store the consumer groups' offsets: {error}");
                 sleep(STORAGE_RETRY_GAP).await;
@@ -127,6 +124,11 @@ impl Coordinator {
         let mut state = self.lock();
         state.replica.handle_status(Instant::now(), status);
         state.replica.unsynced().inspect(|_| self.has_work.notify_one());
+        self.progress.send_replace(());
+    }
+
+    /// To be called when the sender keeps another revision. It takes no lock of the endpoint's.
+    pub fn wake(&self) {
         self.progress.send_replace(());
     }
 
@@ -152,16 +154,17 @@ impl Coordinator {
         if matches!(order, Order::StartOver) {
             let mut state = self.lock();
             state.replica.overrule();
-            let term = state.replica.serving_term().context("this member does not lead, or is catching up")?;
-            state.start_over(term);
+            state.replica.serving_term().context("this member does not lead, or is catching up")?;
+            state.drop_table();
         }
-        let unserved = |_| anyhow!("this member does not lead, waits for others, or cannot write");
-        self.change(|state| Ok(state.obey(order))).await.map_err(unserved)?
+        let unserved = |_| anyhow!("this member does not lead, waits for others or for the sender, or cannot write");
+        self.revise(|state| Ok(state.obey(order))).await.map_err(unserved)?
     }
 
     /// Why a group that has members, and may be the one to fetch from `offset`, cannot go on.
     pub(crate) fn find_stranded(&self, offset: u64) -> Option<String> {
-        let State { table, extent, .. } = &*self.lock();
+        let State { replica, extent, .. } = &*self.lock();
+        let table = decode(replica.value()).ok()?;
         let is_behind = |name: &&String| table.commits.get(*name).is_some_and(|commit| commit.offset <= offset);
         table.rosters.keys().filter(is_behind).find_map(|name| table.find_fault(name, *extent))
     }
@@ -179,31 +182,45 @@ impl Coordinator {
 
     /// Returns once a majority has synced the table as it then was. So a deposed leader cannot even read it this way.
     pub(super) async fn change<T>(&self, change: impl FnOnce(&mut State) -> Result<T, Refusal>) -> Result<T, Refusal> {
-        let mut progress = self.progress.subscribe();
         let propose = |state: &mut State| Ok((change(state)?, state.replica.propose(encode(&state.table))));
         let ((outcome, version), term) = self.visit(propose).await?;
         self.has_work.notify_one();
-        let deadline = Instant::now() + WAIT_MAX;
-        loop {
-            match &*self.lock() {
-                state if state.term != Some(term) || Instant::now() >= deadline => {
-                    return Err(ResponseError::NotCoordinator.into());
-                }
-                state if state.replica.is_committed(version) => return Ok(outcome),
-                _ => {}
+        let counts = |state: &State| state.check_term(term).map(|()| state.replica.is_committed(version));
+        self.wait_until(WAIT_MAX, counts).await?.then_some(outcome).ok_or(ResponseError::NotCoordinator.into())
+    }
+
+    /// A change that returns once no table from before it can be served again, whatever is put back at this site.
+    pub(super) async fn revise<T>(&self, change: impl FnOnce(&mut State) -> Result<T, Refusal>) -> Result<T, Refusal> {
+        let revise = |state: &mut State| Ok((change(state)?, state.raise_revision(), (state.term, state.drops)));
+        let (outcome, revision, table) = self.change(revise).await?;
+        let is_kept = |state: &State| match (state.term, state.drops) == table {
+            true => Ok(state.revisions.is_some_and(|revisions| revisions.include(revision))),
+            false => Err(ResponseError::NotCoordinator.into()),
+        };
+        let is_kept = self.wait_until(SENDER_WAIT_MAX, is_kept).await?;
+        is_kept.then_some(outcome).ok_or(ResponseError::CoordinatorLoadInProgress.into())
+    }
+
+    /// Says whether it came true in time.
+    async fn wait_until(
+        &self,
+        wait: Duration,
+        holds: impl Fn(&State) -> Result<bool, Refusal>,
+    ) -> Result<bool, Refusal> {
+        let (mut progress, deadline) = (self.progress.subscribe(), Instant::now() + wait);
+        while !holds(&self.lock())? {
+            if Instant::now() >= deadline {
+                return Ok(false);
             }
             progress.changed().await.expect("the coordinator has the other half");
         }
+        Ok(true)
     }
 
-    async fn store(self: Arc<Self>, value: Versioned, is_marked: bool) -> io::Result<()> {
+    async fn store(self: Arc<Self>, value: Versioned) -> io::Result<()> {
         let store = move || {
             let bytes = encode(&Stored::First(value.clone()));
             self.register.lock().expect("nothing panics under this lock").store(&bytes)?;
-            if is_marked {
-                or_if_gone(self.disk.remove(MARK), ()).and_then(|()| self.disk.sync())?;
-                self.lock().is_marked = false;
-            }
             self.lock().replica.handle_synced(value);
             Ok(())
         };
@@ -214,15 +231,14 @@ impl Coordinator {
     fn lock(&self) -> MutexGuard<'_, State> {
         let mut state = self.state.lock().expect("nothing panics under this lock");
         let (mut seat, extent) = (self.host.seat(), self.host.extent());
-        if let Some(term) = self.host.take_setback() {
-            tracing::warn!("the disks here are new or old, so consumer groups may be refused; see `scree offsets`");
-            state.start_over(term);
-        }
-        // A group that has yet to meet the sender may have gone back, and then none of its members is current.
-        seat.leader.take_if(|_| seat.members > 1 && extent.is_none_or(|extent| !extent.is_serving));
+        let is_serving = extent.is_some_and(|extent| extent.is_serving);
+        let revisions = self.host.revisions().filter(|revisions| is_serving && revisions.base.term == seat.term);
+        seat.leader.take_if(|_| revisions.is_none());
         state.replica.handle_seat(seat);
-        state.extent = extent;
+        (state.extent, state.revisions) = (extent, revisions);
         state.follow_replica();
+        state.follow_sender();
+        state.poll_revision().into_iter().for_each(|revision| self.host.send_revision(revision));
         state
     }
 }
@@ -261,20 +277,51 @@ impl State {
             (self.term, self.table) = (term.filter(|_| table.is_some()), table.unwrap_or_default());
             let rosters = self.table.rosters.clone().into_iter();
             self.groups = rosters.map(|(name, roster)| (name, Group::restore(Instant::now(), roster))).collect();
+            self.unsent = None;
         }
-        if self.term.is_some() && !self.table.is_complete && self.extent.is_some_and(|extent| extent.began_empty) {
-            self.table.is_complete = true;
+    }
+
+    fn follow_sender(&mut self) {
+        let Some(revisions) = self.term.and(self.revisions) else { return };
+        let is_old = revisions.outdate(self.table.revision);
+        if is_old {
+            tracing::warn!(
+                "the consumer groups' offsets here are lost or old, so they are refused; see `scree offsets`"
+            );
+            self.drop_table();
+        }
+        if is_old || self.table.revision.is_some_and(|revision| revisions.need_anew(revision)) {
+            self.raise_revision();
+            self.replica.propose(encode(&self.table));
+        }
+        let is_unused = revisions.kept.is_none() && self.extent.is_some_and(|extent| extent.began_empty);
+        if is_unused && !std::mem::replace(&mut self.table.is_complete, true) {
             self.replica.propose(encode(&self.table));
         }
     }
 
-    fn start_over(&mut self, term: u64) {
-        for (group, Commit { offset, .. }) in decode(self.replica.value()).unwrap_or_default().commits {
+    fn raise_revision(&mut self) -> Revision {
+        let revisions = self.revisions.expect("it serves only once the sender has been heard");
+        *self.table.revision.insert(revisions.next(self.table.revision))
+    }
+
+    /// The next for the sender to keep.
+    fn poll_revision(&mut self) -> Option<Revision> {
+        let latest = self.table.revision.filter(|&revision| Some(revision) != self.sent)?;
+        self.unsent.get_or_insert((self.replica.version(), latest));
+        self.sent = Some(self.unsent.take_if(|(version, _)| self.replica.is_committed(*version))?.1);
+        self.sent
+    }
+
+    fn drop_table(&mut self) {
+        let Table { commits, revision, .. } = decode(self.replica.value()).unwrap_or_default();
+        for (group, Commit { offset, .. }) in commits {
             tracing::warn!(group, offset, "dropped an offset that may be old");
         }
-        (self.table, self.groups) = Default::default();
-        self.replica.discard(term);
-        self.is_marked = true;
+        // No revision may be given out twice.
+        (self.table, self.groups) = (Table { revision, ..Table::default() }, BTreeMap::new());
+        self.drops += 1;
+        self.replica.propose(encode(&self.table));
     }
 
     fn expire(&mut self, now: Instant) {
@@ -321,7 +368,7 @@ mod tests {
             \x01\0\0\0\x01\0\0\0g\x07\0\0\0\0\0\0\0\x01\0\0\0t\
             \x01\0\0\0\x01\0\0\0g\x03\0\0\0\x01\x01\0\0\0\x01\0\0\0m\0\x05\0\0\0\x06\0\0\0";
         let Stored::First(stored) = borsh::from_slice(file).unwrap();
-        let Table { is_complete, commits, rosters } =
+        let Table { is_complete, commits, rosters, .. } =
             decode(Replica::new(crate::Seat::LONE, 0, stored).value()).unwrap();
         let (commit, roster, member) = (&commits["g"], &rosters["g"], &rosters["g"].members[0]);
         assert_eq!((is_complete, commit.offset, &*commit.metadata), (true, 7, "t"));

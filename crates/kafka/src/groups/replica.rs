@@ -24,8 +24,6 @@ pub struct Replica {
     life: u64,
     latest: Versioned,
     synced: Versioned,
-    /// Until this is synced, the member's word does not count.
-    least: Version,
     is_current: bool,
     is_serving: bool,
     peers: BTreeMap<usize, (Instant, Status)>,
@@ -60,16 +58,7 @@ pub struct Status {
 impl Replica {
     pub fn new(seat: Seat, life: u64, stored: Versioned) -> Replica {
         let (latest, peers) = (stored.clone(), BTreeMap::new());
-        Replica {
-            seat,
-            life,
-            latest,
-            synced: stored,
-            least: Version::default(),
-            is_current: false,
-            is_serving: false,
-            peers,
-        }
+        Replica { seat, life, latest, synced: stored, is_current: false, is_serving: false, peers }
     }
 
     pub fn handle_seat(&mut self, seat: Seat) {
@@ -107,14 +96,15 @@ impl Replica {
         &self.latest.value
     }
 
-    pub fn propose(&mut self, value: Bytes) -> Version {
-        assert!(self.is_serving, "only a serving leader proposes");
-        self.replace(self.seat.term, value)
+    pub fn version(&self) -> Version {
+        self.latest.version
     }
 
-    /// Empties the value, since it may be old at every member. This one has led in `term`.
-    pub fn discard(&mut self, term: u64) {
-        self.least = self.replace(term, Bytes::new());
+    pub fn propose(&mut self, value: Bytes) -> Version {
+        assert!(self.is_serving, "only a serving leader proposes");
+        let Version { term, count } = self.latest.version;
+        self.latest = Versioned { version: Version { term: term.max(self.seat.term), count: count + 1 }, value };
+        self.latest.version
     }
 
     /// Whether a proposal of the present term counts.
@@ -134,18 +124,12 @@ impl Replica {
         Status {
             seat: self.seat.own as u8,
             life: self.life,
-            term: if *version < self.least { 0 } else { self.seat.term },
+            term: self.seat.term,
             synced: *version,
             value: is_lacked.then(|| value.clone()),
             is_current: self.is_current,
             vouched_lives: self.in_term().filter(|_| self.is_serving).map(|peer| peer.life).collect(),
         }
-    }
-
-    fn replace(&mut self, term: u64, value: Bytes) -> Version {
-        let version = Version { term: term.max(self.latest.version.term), count: self.latest.version.count + 1 };
-        self.latest = Versioned { version, value };
-        version
     }
 
     fn advance(&mut self) {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use scree_stream::Revision;
 
 use crate::Extent;
 
@@ -13,6 +14,9 @@ pub struct Table {
     pub commits: BTreeMap<String, Commit>,
     /// Of the groups that have members, so that those carry on after a restart without a rebalance.
     pub rosters: BTreeMap<String, Roster>,
+    /// Rises with each answer about an offset. The sender keeps it too, so that an old table shows.
+    #[borsh(deserialize_with = "Revision::read_if_any")]
+    pub revision: Option<Revision>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

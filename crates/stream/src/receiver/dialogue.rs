@@ -11,9 +11,10 @@ use crate::inbox::Inbox;
 use crate::job::Kinship;
 use crate::recovery::tenure::{Handoff, Leg, Tenure};
 use crate::wire::{
-    Claim, Echo, Extent, Grant, Holder, Item, Kind, Lineage, Partial, Session, Standing, Testimony, Tip, Verdict,
+    Claim, Echo, Extent, Grant, Holder, Item, Kind, Lineage, Partial, Session, Speaker, Standing, Testimony, Tip,
+    Verdict,
 };
-use crate::{Mark, Stop};
+use crate::{Mark, Revision, Revisions, Stop};
 
 /// One session.
 pub struct Dialogue {
@@ -44,7 +45,7 @@ enum Handover {
 }
 
 impl Receiver {
-    pub(super) fn handle_standing(&mut self, standing: Standing, holder: Holder) {
+    pub(super) fn handle_standing(&mut self, standing: Standing, Speaker { stream, holder, .. }: Speaker) {
         self.follow_leg(standing.session);
         let Some(dialogue) = self.dialogue.as_mut().filter(|dialogue| dialogue.leg.session() == standing.session)
         else {
@@ -67,9 +68,6 @@ impl Receiver {
             Verdict::Behind { .. } => {}
             Verdict::Rewind => self.rewind(),
             Verdict::Open(extent) => {
-                let is_new =
-                    dialogue.extent.is_none() && self.anchoring.state.generation != dialogue.claim.generation();
-                self.has_gone_back |= is_new && extent.has_far_forgotten;
                 dialogue.extent = Some(extent);
                 self.tenure.iter_mut().for_each(|tenure| tenure.granted = standing.incarnation);
                 agree(&mut self.gate, &mut self.ledger);
@@ -89,6 +87,9 @@ impl Receiver {
                     if !standing.offers_confirmations {
                         self.keeper.note_no_confirmations_offered();
                     }
+                    let (generation, term) = (standing.generation, self.tenure.as_ref().map_or(0, |it| it.term));
+                    let base = stream.map(|stream| Revision { stream, generation, term, count: 0 });
+                    self.revisions.heard = base.map(|base| Revisions { base, kept: standing.revision });
                     self.readers.answered = self.readers.answered.max(standing.echo.receivers);
                     self.judge_earlier_claims();
                 }
@@ -167,6 +168,13 @@ impl Receiver {
         self.keeper.share_confirmations(&mut self.outbox);
     }
 
+    pub(super) fn send_revision(&mut self) {
+        let heard = self.revisions.heard.map(|heard| heard.base.generation);
+        if let Some(dialogue) = self.dialogue.as_ref().filter(|it| Some(it.claim.generation()) == heard) {
+            self.revisions.send_if_due(dialogue.leg.session(), &mut self.outbox);
+        }
+    }
+
     pub(super) fn take_item(&mut self, item: Item) -> Result<(), Broken> {
         self.follow_leg(item.session);
         let Some(dialogue) = self.dialogue.as_mut().filter(|dialogue| dialogue.leg.session() == item.session) else {
@@ -192,7 +200,6 @@ impl Receiver {
                         Some(position) => self.keeper.note_fork(position),
                         None => self.ledger.queue_adoption(checkpoint)?,
                     }
-                    self.has_gone_back |= self.tenure.is_some();
                 }
             }
             Kind::Refill(refill) => self.keeper.handle_refill(refill, item.body),
@@ -208,7 +215,7 @@ impl Receiver {
                 true => self.end_session(),
                 false => dialogue.stop = Some(stop),
             },
-            Kind::Probe(_) | Kind::Withdrawn => {}
+            Kind::Probe(_) | Kind::Withdrawn | Kind::Revision(_) => {}
         }
         Ok(())
     }

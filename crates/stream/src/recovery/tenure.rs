@@ -22,7 +22,7 @@ pub struct Tenure {
     pub has_torn_request: bool,
     /// How far this member's own segments have what is committed. A majority may be ahead of its disk.
     pub stored: u64,
-    term: u64,
+    pub term: u64,
     /// What a successor would find. The outer `None` stands for a commit that is under way.
     committed: Option<Option<Handoff>>,
 }

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::{Verified, decode, encode};
 use scree_group::{Entry, Introduction, Kind, Point, Roster, Snapshot};
 
+use crate::Revision;
 use crate::batch::{Batch, whole_requests};
 use crate::checkpoint::Checkpoint;
 use crate::job::{GroupState, Purpose, Term};
@@ -38,6 +39,8 @@ pub struct Notes {
     pub anchor: AnchorState,
     pub handoff: Option<Handoff>,
     pub refusals: Refusals,
+    #[borsh(deserialize_with = "Revision::read_if_any")]
+    revision: Option<Revision>,
 }
 
 /// Replaces one of the [`Notes`].
@@ -50,6 +53,7 @@ pub enum Note {
     Refusals(Refusals),
     /// Stored, and without meaning.
     Reserved(u64),
+    Revision(Revision),
 }
 
 struct Later {
@@ -150,6 +154,7 @@ impl Applied {
             term: self.notes.term,
             lineage: self.notes.lineage,
             anchor: self.notes.anchor,
+            revision: self.notes.revision,
             has_anchored_refusals: true,
             checkpoint: self.saved.clone(),
             batches,
@@ -162,12 +167,12 @@ impl Applied {
 impl Notes {
     /// Of a lone end that becomes a group.
     pub fn of(lone: &Recovered, roster: &Verified<Roster>) -> Notes {
-        let Recovered { term, lineage, mut anchor, .. } = *lone;
+        let Recovered { term, lineage, mut anchor, revision, .. } = *lone;
         // It has brought its anchor along, so it is the machine that had the last session.
         if anchor.partner.is_some() && !anchor.has_missed_sessions {
             anchor.id = AnchorState::id_of_group(Introduction::first(roster));
         }
-        Notes { term, lineage, anchor, handoff: None, refusals: lone.retention.refusals.clone() }
+        Notes { term, lineage, anchor, handoff: None, refusals: lone.retention.refusals.clone(), revision }
     }
 
     fn apply(&mut self, note: Note) {
@@ -177,6 +182,7 @@ impl Notes {
             Note::Anchor(anchor) => self.anchor = *anchor,
             Note::Handoff(handoff) => self.handoff = handoff,
             Note::Refusals(refusals) => self.refusals = refusals,
+            Note::Revision(revision) => self.revision = Some(revision),
             Note::Reserved(_) => {}
         }
     }

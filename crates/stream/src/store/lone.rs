@@ -10,7 +10,7 @@ use scree_base::NodeId;
 use scree_log::{Appender, BadFile, Disk, Log, Origin, Record, Span};
 
 use super::ages::Ages;
-use super::anchor::Anchor;
+use super::anchor::{Anchor, of_anchor};
 use super::chores::Chores;
 use super::doubt::Doubt;
 use super::kept::Kept;
@@ -32,7 +32,7 @@ use crate::recovery::admission::Tip;
 use crate::recovery::lineage::Lineage;
 use crate::recovery::seams::Saved;
 use crate::retention::Floors;
-use crate::{Mark, Settings};
+use crate::{Mark, Revision, Settings};
 
 pub struct Lone {
     log: Log,
@@ -44,6 +44,8 @@ pub struct Lone {
     /// The sender's. What the receiver loses is sent again.
     mirror: Option<Mutex<Mirror>>,
     pruned: Mutex<Pruned>,
+    /// The sender's. If it is lost, the receiver gives it again.
+    revision: Mutex<Kept<Revision>>,
     checkpoint: Mutex<Kept<Checkpoint>>,
     milestones: Mutex<Milestones>,
     milestone_bytes: u64,
@@ -87,6 +89,7 @@ impl Store {
         let has_anchored_refusals = node == NodeId::RECEIVER && memory.anchor_refusals(anchor_disk.clone(), stream)?;
         let gone = gone_through(&log);
         memory.cut_floors(checkpoint.get().map(|it| stamps.floors_in(it, gone)).unwrap_or_default())?;
+        let revision = Kept::open_or_discard(anchor_disk.clone(), "revision").map_err(of_anchor)?;
         let pruned = Pruned::open(anchor_disk.clone())?;
         if let Some(checkpoint) = checkpoint.get() {
             memory.raise_floors(pruned.floors_in(checkpoint).at_most(gone.min(checkpoint_position)))?;
@@ -145,6 +148,7 @@ impl Store {
             anchored_stream: anchor.stream(),
             anchored_agreement: anchor.agreed(),
             has_anchored_refusals,
+            revision: revision.get().copied(),
             is_foreign: anchor.is_foreign(),
             retention,
             checkpoint: checkpoint.get().cloned(),
@@ -170,6 +174,7 @@ impl Store {
             anchor: anchor.into(),
             reach: anchored_reach,
             pruned: pruned.into(),
+            revision: revision.into(),
             mirror,
             checkpoint: checkpoint.into(),
         };
@@ -187,6 +192,7 @@ impl Lone {
             }
             Commit::Lineage(lineage) => self.keep_lineage(*lineage),
             Commit::Anchor(state) => lock(&self.anchor).keep_state(**state),
+            Commit::Revision(revision) => lock(&self.revision).set(*revision).map_err(of_anchor),
             Commit::EndDoubt => self.log.end_doubt().and_then(|()| lock(&self.doubt).end()),
             Commit::Append(batches, saved) => self.append(&Vec::from_iter(batches.iter().map(Batch::record)), *saved),
             Commit::Handoff(_) => unreachable!("a lone end has no successor"),
@@ -236,6 +242,7 @@ impl Lone {
     pub fn watch_anchor(&self) -> io::Result<()> {
         self.reach.put_back_if_removed()?;
         lock(&self.anchor).put_back_if_removed()?;
+        lock(&self.revision).put_back_if_removed().map_err(of_anchor)?;
         self.mirror.iter().try_for_each(|mirror| lock(mirror).tend())
     }
 
@@ -260,6 +267,7 @@ impl Lone {
         lock(&self.ties).mend()?;
         lock(&self.checkpoint).mend()?;
         lock(&self.anchor).mend()?;
+        lock(&self.revision).mend().map_err(of_anchor)?;
         self.reach.mend()
     }
 

@@ -9,7 +9,7 @@ use scree_stream::wire::{
     Limits, Loss, Partial, PeerMessage, ReceiverStatus, Refill, Reused, SenderStatus, Session, Speaker, Standing,
     Testimony, Tip, Verdict, Want,
 };
-use scree_stream::{Attributes, Batch, Checkpoint, Mark, Receipt, Stop, StreamId, verify_receipt};
+use scree_stream::{Attributes, Batch, Checkpoint, Mark, Receipt, Revision, Stop, StreamId, verify_receipt};
 
 use super::{CAST, CORRUPT, decode_exactly};
 use crate::cast::life;
@@ -71,6 +71,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         verdict,
         is_anchored: true,
         offers_confirmations: true,
+        revision: Some(Revision { stream: STREAM, generation: Generation::default(), term: 28, count: 29 }),
         incarnation: Some(Incarnation { number: 25, roster: 26 }),
         echo,
         probed: PerLane([15, 16]),

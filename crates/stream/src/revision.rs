@@ -1,0 +1,69 @@
+//! Shows whether state that is kept beside the receiver, such as consumers' offsets, has been put back.
+//!
+//! No site can tell that it is a backup of itself. So the state's owner stores a [`Revision`] with each change, has the
+//! sender keep that too, and answers only then. State with a lower revision than the sender's is old
+//! (`journal/offset-revisions.md`).
+
+use std::io::{self, Read};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::StreamId;
+use crate::recovery::lineage::Generation;
+
+/// One process gives out all revisions of a generation and a term, so no restore makes one come twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Revision {
+    pub stream: StreamId,
+    pub generation: Generation,
+    /// Of the receiver's leader, or 0.
+    pub term: u64,
+    pub count: u64,
+}
+
+/// What a receiver has heard in its last session.
+#[derive(Clone, Copy, Debug)]
+pub struct Revisions {
+    /// Precedes those that it may give out.
+    pub base: Revision,
+    /// The last that the sender has synced.
+    pub kept: Option<Revision>,
+}
+
+impl Revision {
+    /// Reads the last field of a record, which is left out where none has ever been stored.
+    pub fn read_if_any(reader: &mut impl Read) -> io::Result<Option<Revision>> {
+        Option::deserialize_reader(&mut reader.chain(&[0][..]))
+    }
+
+    /// Whether one process has given out both, and this one no earlier.
+    pub(crate) fn covers(self, other: Revision) -> bool {
+        Revision { count: other.count, ..self } == other && self.count >= other.count
+    }
+}
+
+impl Revisions {
+    /// Whether state that has `stored` may lack a change that was answered.
+    pub fn outdate(self, stored: Option<Revision>) -> bool {
+        stored.is_some_and(|it| it.stream != self.base.stream) || self.own(stored).is_none() && stored < self.kept
+    }
+
+    /// For a change to state that has `stored`, and is not outdated.
+    pub fn next(self, stored: Option<Revision>) -> Revision {
+        Revision { count: self.own(stored).unwrap_or(self.base).count + 1, ..self.base }
+    }
+
+    /// Whether the sender has that revision, or a later one that this receiver has given out.
+    pub fn include(self, revision: Revision) -> bool {
+        self.kept == Some(revision) || self.own(self.kept) >= Some(revision)
+    }
+
+    /// The sender lacks it and will not take it, since another machine may have had a session in between.
+    pub fn need_anew(self, revision: Revision) -> bool {
+        !self.include(revision) && !revision.covers(self.base)
+    }
+
+    fn own(self, revision: Option<Revision>) -> Option<Revision> {
+        revision.filter(|revision| revision.covers(self.base))
+    }
+}
