@@ -42,3 +42,13 @@ that had signed for it.
 **What it does not buy.** A careful dropper books its drops as expired and is never convicted. Every attack that was
 written after reading the code does that, unless its description forbids it. Speed comes only from routing round
 suspects, which needs no proof.
+
+## A record that came too early
+
+With paced shards, a `cook` that understates its intake was no longer convicted. I suspected the rules of evidence, and they were sound.
+A trace showed a record with serial 1009 and an intake of 976, and just after it a statement with serial 995 and an intake of 991.
+A record comes straight back, while a statement comes only once its giver has timed out. The auditor had dropped the record by then.
+It now keeps the last 32, and compares each statement with them.
+
+I also considered a new offence: an intake that grows by more than the serial. It would catch this cook without a second loss,
+but it adds to what must never convict an honest relay, and a careful dropper needs no false books at all.

@@ -20,7 +20,6 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [G3](../truthful-simulator.md#what-it-found) | the search's handshakes stop 600 relays on two cores for 5 s or more | `sinkholes_hold_the_stream_up_only_briefly...` | not tried |
 | [G9](g9-jitter.md) | 200 ms of jitter can hold a path under a third for minutes | `a_path_with_much_jitter_is_soon_used` | not tried |
 | [paced shards](../paced-shards.md#tests-that-fail) | hoarders hold the fast router to 3 Mbit/s; a gap of 31 s at 32 kbit/s over TCP | `so_it_does_among_hoarders`, `links_of_32_kbit_s_are_used_over_tcp` | not traced |
-| [paced shards](../paced-shards.md#tests-that-fail) | a dropper that cooks its books is not convicted | `so_is_one_that_cooks_its_books` | its statements and records arrive, so look at the rules of evidence |
 | [paced shards](../paced-shards.md#tests-that-fail) | slow to resume after the receiver's pause, and after a sweep; copies share the last relay | `the_stream_goes_on_within_a_second_of_the_receivers_return`, `a_sweep_through_all_relays...`, `the_receivers_last_two_neighbours_are_found...` | not traced |
 | [G7](../false-pleas.md) | a dropper that picks idle links is sometimes named late; in `corvane` with real processes, busy honest relays are shown as avoided too | `a_dropper_that_picks_packets...`; none for the second | tried, and partly mended |
 | [S1](s1-reader-that-seldom-confirms.md) | with small segments, a failed commit outgrows the room that a full receiver can lend it | `so_it_does_for_one_of_many_segments` | not tried |

@@ -9,5 +9,5 @@
 | the two tests in `router/blocks.rs` | add shards one by one, with gaps between the serials. The expected values are the same |
 | `version_11_is_sealed_as_it_always_was` | is `version_12_...`, with a new digest. The layout is the same, but a shard means something else |
 | `so_it_does_among_hoarders`, `links_of_32_kbit_s_are_used_over_tcp`, `the_stream_goes_on_within_a_second_of_the_receivers_return`, `a_sweep_through_all_relays_leaves_the_mesh_as_it_was`, `the_receivers_last_two_neighbours_are_found_and_get_one_copy_each` | **they passed, and are now expected to fail.** Seeds and limits are as they were. The third no longer guards its cases that still hold |
-| `droppers_without_an_excuse_hurt_and_are_convicted` | its `cook` is now `so_is_one_that_cooks_its_books`, **which is expected to fail.** The other two kinds still have to pass |
+| `droppers_without_an_excuse_hurt_and_are_convicted` | its `cook` is now `so_is_one_that_cooks_its_books`, **which is expected to fail.** The other two kinds still have to pass. [Mended since](../evidence.md#a-record-that-came-too-early), and the test is as it was |
 | `a_narrow_line_that_is_not_stated_is_used` | it expects the long gap as before, but **no longer demands a third** |

@@ -85,12 +85,6 @@ fn assert_hurts_and_is_convicted(attack: Attack) {
 fn droppers_without_an_excuse_hurt_and_are_convicted() {
     assert_hurts_and_is_convicted(Attack::Drop { one_in: ONE_IN });
     assert_hurts_and_is_convicted(Attack::Substitute { one_in: ONE_IN });
-}
-
-/// Known issue.
-#[test]
-#[should_panic(expected = "left: []")]
-fn so_is_one_that_cooks_its_books() {
     assert_hurts_and_is_convicted(Attack::Cook { one_in: ONE_IN });
 }
 

@@ -1,6 +1,6 @@
 //! Collects what relays sign, and looks for statements that cannot be true. Delivery never waits for it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 
 use scree_base::{Charter, Instant, NodeId, PublicKey, RateLimit, Signed};
@@ -17,11 +17,15 @@ const ATTEMPTS_MAX: u32 = 6;
 const CHECKS_PER_S_MAX: f64 = 4.0;
 /// For all relays together, which comes to 0.5% of that thread. Liars who use it up only put off a conviction.
 const ALL_CHECKS_PER_S_MAX: f64 = 32.0;
+/// Those of three seconds or more, which is far longer than a loss takes to be reported.
+const RECORDS_KEPT_MAX: usize = 32;
 
 pub struct Auditor {
     root: PublicKey,
     /// Unverified. A signature is checked only when two statements clash.
     latest: HashMap<NodeId, Signed<Custody>>,
+    /// Oldest first. A statement that refutes a record can arrive after it, since it comes only with a timeout.
+    records: VecDeque<Signed<Record>>,
     /// By reporter, so that a few liars use up nobody else's.
     checks: BTreeMap<NodeId, RateLimit<Instant>>,
     all_checks: RateLimit<Instant>,
@@ -44,6 +48,7 @@ impl Auditor {
         Auditor {
             root,
             latest: HashMap::new(),
+            records: VecDeque::new(),
             checks: BTreeMap::new(),
             all_checks: RateLimit::per_second(ALL_CHECKS_PER_S_MAX),
             cases: BTreeMap::new(),
@@ -75,8 +80,10 @@ impl Auditor {
         custody: &Signed<Custody>,
     ) -> Option<Conviction> {
         let taker = custody.unverified().taker;
-        let earlier = self.latest.insert(taker, custody.clone())?;
-        let proof = clash(Statement::Custody(earlier), Statement::Custody(custody.clone()))?;
+        let earlier = self.latest.insert(taker, custody.clone()).map(Statement::Custody);
+        let records = self.records.iter().filter(|record| record.unverified().relay == taker);
+        let mut others = earlier.into_iter().chain(records.cloned().map(Statement::Record));
+        let proof = others.find_map(|other| clash(other, Statement::Custody(custody.clone())))?;
         let checks = self.checks.entry(reporter).or_insert_with(|| RateLimit::per_second(CHECKS_PER_S_MAX));
         (checks.allow(now, 1) && self.all_checks.allow(now, 1)).then(|| self.convict(charter, taker, proof))?
     }
@@ -107,6 +114,10 @@ impl Auditor {
         let keys = charter.keys(suspect).filter(|_| record.unverified().links.len() <= RECORD_LINKS_MAX)?;
         record.clone().verify(&keys.signing).ok()?;
         let case = self.cases.remove(&suspect)?;
+        if self.records.len() == RECORDS_KEPT_MAX {
+            self.records.pop_front();
+        }
+        self.records.push_back(record.clone());
         let custodies = [case.exhibit].into_iter().chain(self.latest.get(&suspect).cloned());
         let clashes =
             custodies.filter_map(|custody| clash(Statement::Custody(custody), Statement::Record(record.clone())));
@@ -129,19 +140,42 @@ fn clash(one: Statement, other: Statement) -> Option<Proof> {
 
 #[cfg(test)]
 mod tests {
-    use scree_base::{Authority, SecretKey, Topology};
+    use scree_base::{Authority, SecretKey, Topology, Verified};
 
     use super::*;
-    use crate::account::Ledger;
+    use crate::account::{Discard, Ledger};
     use crate::wire::PacketId;
 
-    /// Each conviction stands for three signature checks.
-    #[test]
-    fn many_liars_together_cannot_keep_the_sender_checking() {
+    fn mesh_of_one_relay() -> (SecretKey, NodeId, Verified<Charter>) {
         let (key, suspect) = (SecretKey::from_seed([1; 32]), NodeId::relay(0));
         let topology = Topology { relays: 1, links: vec![(NodeId::SENDER, suspect)] };
         let authority = Authority::new(key.clone(), topology, |_| key.public()).unwrap();
         let charter = authority.charter(NodeId::SENDER).verify(&key.public().signing).unwrap();
+        (key, suspect, charter)
+    }
+
+    #[test]
+    fn a_record_is_refuted_by_a_statement_that_arrives_after_it() {
+        let ((key, suspect, charter), life) = (mesh_of_one_relay(), scree_base::decode(&[0; 16]).unwrap());
+        for is_honest in [true, false] {
+            let (root, link, mut ledger) =
+                (key.public().signing, [NodeId::SENDER, suspect], Ledger::new(suspect, life));
+            let [first, second, third] = [1, 2, 3].map(|packet| ledger.take(NodeId::SENDER, life, PacketId(packet)));
+            let taken = if is_honest { third.taken } else { second.taken };
+            ledger.discard(taken, Discard::Expired);
+            let record = Record { taken, ..ledger.record(root) };
+            let (mut auditor, later) = (Auditor::new(root), Instant::START + RETRY_INTERVAL);
+            assert!(auditor.handle_loss(Instant::START, &charter, link, vec![key.sign(first)]).is_none());
+            assert!(auditor.poll_request(later, Duration::ZERO, |_| true).is_some());
+            assert!(auditor.handle_record(&charter, key.sign(record)).is_none());
+            assert_eq!(auditor.handle_loss(later, &charter, link, vec![key.sign(third)]).is_none(), is_honest);
+        }
+    }
+
+    /// Each conviction stands for three signature checks.
+    #[test]
+    fn many_liars_together_cannot_keep_the_sender_checking() {
+        let (key, suspect, charter) = mesh_of_one_relay();
         let life = scree_base::decode(&[0; 16]).unwrap();
         let first_custody = |packet| key.sign(Ledger::new(suspect, life).take(NodeId::SENDER, life, PacketId(packet)));
         let (mut auditor, clashing) = (Auditor::new(key.public().signing), [1, 2].map(first_custody));
