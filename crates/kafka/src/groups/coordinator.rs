@@ -36,7 +36,6 @@ const SENDER_WAIT_MAX: Duration = Duration::from_secs(8);
 
 pub struct Coordinator {
     host: Arc<dyn Host>,
-    disk: Arc<dyn Disk>,
     register: Mutex<Register>,
     state: Mutex<State>,
     has_work: Notify,
@@ -95,7 +94,7 @@ impl Coordinator {
         decode(replica.value())?;
         let (term, table, groups, extent, has_work, progress) = Default::default();
         let state = State { replica, term, table, groups, extent, revisions: None, unsent: None, sent: None, drops: 0 };
-        Ok(Coordinator { host, disk, register: Mutex::new(register), state: Mutex::new(state), has_work, progress })
+        Ok(Coordinator { host, register: Mutex::new(register), state: Mutex::new(state), has_work, progress })
     }
 
     /// Never ends.
