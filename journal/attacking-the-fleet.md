@@ -30,7 +30,7 @@ No relay grew beyond 17 MiB, and the sender reached 44. An earlier run, with see
 
 **A debt outlived its volume.** A neighbour gets three free copies of the log, and then 512 bytes a second in this mesh. Those copies were counted across volumes, so a few restatements within minutes used them up.
 In the earlier run no relay had the seventh change after 30 s. The first guess was the crowd, and was wrong: beside a quiet gang, the ninth restatement in a row took 27 s, and the tenth reached nobody in 30 s.
-It takes more than three because a node turns to its other neighbours. Each volume now brings its own copies. Only the root can begin one, so a liar gains nothing by itself.
+It takes more than three because a node turns to its other neighbours. Each volume now brings its own copies, and 14 in a row took at most 2.5 s each. Only the root can begin one, so a liar gains nothing by itself.
 
 **A crowd kept roll calls and replies out.** Where empty calls displace each other within a round trip, a caller has to begin with news, and only a block could be that beginning.
 So for as long as a crowd at the sender lasted, every relay passed for silent and no change was confirmed. At the limit of 1,000 calls a second that takes a round trip of 128 ms, or less once true replies hold some places.

@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use rand::seq::IndexedRandom;
 use rustix::process::Signal;
+use serde_json::Value;
 
 use super::{PRODUCERS, Scene, back_up_both, backup_of, finish, replace_disk};
 use crate::clients::Clients;
