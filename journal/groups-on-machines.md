@@ -20,3 +20,7 @@ One run of aef045e4, built without link-time optimisation: 330 s at 5,000 messag
 Two more members were to be destroyed, so that the stream depended on the newcomers. Making those took so long that this came after the run's end. So **no leader was destroyed,** only cut off and powered down.
 
 The median was 71 ms on a round trip of 23, with 23 crossings. That was the router of 5d7c667.
+
+## Leaders that are destroyed
+
+**The question, written before the run.** If each end's leader is destroyed with its disk, then replaced, and the next leaders are destroyed too, so that the stream depends on the newcomers, is every accepted message still output once and in order?
