@@ -24,3 +24,18 @@ The median was 71 ms on a round trip of 23, with 23 crossings. That was the rout
 ## Leaders that are destroyed
 
 **The question, written before the run.** If each end's leader is destroyed with its disk, then replaced, and the next leaders are destroyed too, so that the stream depends on the newcomers, is every accepted message still output once and in order?
+
+**The answer: all 4,000,000 were right,** and by the end none of the six first machines was left.
+
+One run of 5ae2a426: 400 s at 10,000 messages a second, through the same kind of mesh. The sender's members had 4 cores, the receiver's 3, and the relays' three machines 6 each.
+
+| at, s | destroyed | who led next | the p99 of that second or the next, ms |
+|---|---|---|---|
+| 26 | the sender's leader | a first member | 583 |
+| 35 | the receiver's leader | a first member | 1,081 |
+| 139 | the receiver's next leader, about when the first one's replacement was refilled | that replacement | 651 or more |
+| 145 | the sender's next leader | the first one's replacement | 833 or more |
+| 267, 297 | the last first member of each end, both followers | | |
+
+The machines were too small for timing: the sender's leader used over 90% of its cores, and the host took up to a tenth of others'. The median was 117 ms.
+After the last fault, each commit waited for a follower whose disk and cores were contended, and waits rose to 2.0 s. That is the likely cause, and was not traced.
