@@ -5,7 +5,7 @@ import json
 import pathlib
 import subprocess
 
-SHARED = pathlib.Path("../shared")
+BENCH = pathlib.Path(__file__).parent
 
 
 @dataclasses.dataclass
@@ -16,8 +16,8 @@ class Workload:
 
     @classmethod
     def reference(cls, name, seed, seconds, folder, options=()):
-        """Has ../shared/workload write one to the folder, and reads it from there."""
-        command = [SHARED / "workload", name, f"--seed={seed}", f"--seconds={seconds}", f"--out={folder}", *options]
+        """Has bench/workload write one to the folder, and reads it from there."""
+        command = [BENCH / "workload", name, f"--seed={seed}", f"--seconds={seconds}", f"--out={folder}", *options]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         return cls.read(folder)
 
