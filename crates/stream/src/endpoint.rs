@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use scree_base::{Charter, Instant, Lane, NodeId, Rope, SecretKey, Signed, Verified};
+use scree_base::{Charter, Instant, NodeId, SecretKey, Signed, Verified};
 use scree_log::Disk;
 
 use crate::backfill::Keeper;
@@ -13,7 +13,7 @@ use crate::identity::Identity;
 use crate::recovery::anchored::Anchoring;
 use crate::recovery::tenure::Tenure;
 use crate::store::Recovered;
-use crate::{Done, Job, OpenError, Receipt, Report, Settings, Store, Worker};
+use crate::{Done, Job, OpenError, PortCall, Receipt, Report, Settings, Store, Worker};
 
 /// A [`Sender`](crate::Sender) or a [`Receiver`](crate::Receiver).
 ///
@@ -97,27 +97,4 @@ pub fn open<E: Machine>(
     let (store, recovered) = Store::open(E::END, disk, anchor, &settings, rng.random())?;
     let keeper = Keeper::new(E::END, recovered.retention.clone(), recovered.holes.clone());
     Ok((E::new(Parts { identity, settings, recovered, keeper, tenure: None, rng }), store))
-}
-
-/// To be made in order.
-#[derive(Clone, Debug)]
-pub enum PortCall {
-    Send {
-        lane: Lane,
-        item: Rope,
-        payload_bytes: u32,
-    },
-    /// Send this item only if all others of its lane are delivered, so that nothing piles up during an outage.
-    SendIfIdle(Lane, Rope),
-    /// Forget the items that are not yet delivered.
-    Clear,
-    /// Forget those of the bulk lane.
-    ClearBulk,
-    /// Items are for the far end that has joined this session too, and not for another machine with its key. 0 is none.
-    Join(u16),
-    SetStatus(Bytes),
-    /// This member of a group has been elected in that term, which is above 0. To the mesh that is a new life.
-    Lead(u64),
-    /// It has stepped down, so its items and its status are void.
-    Follow,
 }

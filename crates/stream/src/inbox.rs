@@ -4,7 +4,6 @@ use std::cmp::Ordering;
 
 use scree_base::PerLane;
 
-use crate::checkpoint::Broken;
 use crate::wire::{Item, Kind};
 
 #[derive(Default)]
@@ -32,3 +31,7 @@ impl Inbox {
         self.probed
     }
 }
+
+/// An item is missing, or is not what the far end sent. Only a new session helps.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Broken;

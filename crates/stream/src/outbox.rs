@@ -4,9 +4,8 @@ use std::collections::VecDeque;
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use scree_base::{Instant, Lane, PerLane, encode};
+use scree_base::{Instant, Lane, PerLane, Rope, encode};
 
-use crate::PortCall;
 use crate::limits::PROBE_PERIOD;
 use crate::wire::{Item, Kind, Session};
 
@@ -16,6 +15,29 @@ pub struct Outbox {
     calls: VecDeque<PortCall>,
     status: Vec<u8>,
     lanes: PerLane<Numbering>,
+}
+
+/// To be made in order.
+#[derive(Clone, Debug)]
+pub enum PortCall {
+    Send {
+        lane: Lane,
+        item: Rope,
+        payload_bytes: u32,
+    },
+    /// Send this item only if all others of its lane are delivered, so that nothing piles up during an outage.
+    SendIfIdle(Lane, Rope),
+    /// Forget the items that are not yet delivered.
+    Clear,
+    /// Forget those of the bulk lane.
+    ClearBulk,
+    /// Items are for the far end that has joined this session too, and not for another machine with its key. 0 is none.
+    Join(u16),
+    SetStatus(Bytes),
+    /// This member of a group has been elected in that term, which is above 0. To the mesh that is a new life.
+    Lead(u64),
+    /// It has stepped down, so its items and its status are void.
+    Follow,
 }
 
 #[derive(Default)]

@@ -161,8 +161,15 @@ impl Store {
     }
 }
 
+impl Store {
+    /// Position 0 is taken for 1.
+    pub fn reader(&self, from_position: u64, allow_behind: bool) -> Reader {
+        Reader::new(self.clone(), from_position.max(1), allow_behind)
+    }
+}
+
 impl Reader {
-    pub(crate) fn new(store: Store, position: u64, allow_behind: bool) -> Reader {
+    fn new(store: Store, position: u64, allow_behind: bool) -> Reader {
         let cursor = Cursor::new(store.log(), position);
         Reader {
             cursor,

@@ -2,11 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use scree_base::{Lane, Life, Malformed, PerLane, Rope, Signed};
+use scree_base::{Lane, Life, Malformed, PerLane, Rope, Signable, Signed};
 pub use scree_group::{Incarnation, Introduction};
 
-pub use crate::backfill::PeerMessage;
-use crate::checkpoint::Seal;
 pub use crate::recovery::admission::{Reused, Testimony, Tip};
 pub use crate::recovery::anchored::{Holder, Predecessor};
 pub use crate::recovery::lineage::{Generation, Lineage};
@@ -275,6 +273,17 @@ pub enum Kind {
 pub struct Piece {
     pub seal: Signed<Seal>,
     pub offset: u64,
+}
+
+/// What an endpoint signs when it hands over a checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seal {
+    pub(crate) bytes: u64,
+    pub(crate) digest: Digest,
+}
+
+impl Signable for Seal {
+    const TAG: &'static str = "scree 1 checkpoint";
 }
 
 /// Answers for the positions from `first` to `last` of one want.

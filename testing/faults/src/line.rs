@@ -9,7 +9,6 @@ use std::time::Duration;
 use scree_base::NodeId;
 
 use crate::by_node::{FURTHER_MEMBERS, place};
-use crate::link::wire_time;
 
 /// A packet that would have to wait longer is lost.
 pub(crate) const LINE_QUEUE_MAX: Duration = Duration::from_millis(50);
@@ -129,4 +128,8 @@ impl Queue<'_> {
         let start_ns = self.busy_until_ns.fetch_add(wire_ns, Relaxed);
         (Duration::from_nanos(start_ns - at_ns), Duration::from_nanos(start_ns + wire_ns))
     }
+}
+
+pub(crate) fn wire_time(bytes: usize, mbit_s: f64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 * 8e-6 / mbit_s)
 }

@@ -8,8 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Lines;
 use crate::dice::Dice;
-use crate::line::{Queue, Way};
-use crate::{quic, tcp};
+use crate::line::{Queue, Way, wire_time};
 
 /// Keeps every time within the range of a `Duration`.
 const SPAN_S_MAX: f64 = 1e7;
@@ -171,17 +170,6 @@ impl Link {
         self.line(Way::Out).or(self.line(Way::In)).is_some()
     }
 
-    /// The rate of frames that it carries over either transport. `taken_mbit_s` is other traffic on the lines of its
-    /// writer and its reader.
-    pub fn capacity_mbit_s(&self, taken_mbit_s: [f64; 2]) -> f64 {
-        let lines = [Way::Out, Way::In].into_iter().zip(taken_mbit_s);
-        let spare = lines.filter_map(|(way, taken)| Some(self.line(way)?.mbit_s - taken));
-        let width = spare.chain(self.shape.mbit_s).fold(f64::INFINITY, f64::min);
-        // Over QUIC, loss costs parity instead of a window.
-        let loss = self.shape.loss;
-        width * if loss > 0.0 { quic::frame_share(loss) * (1.0 - loss) } else { tcp::FRAME_SHARE }
-    }
-
     /// Draws the delay of one write.
     pub fn draw_delay(&mut self) -> Duration {
         let jitter_ms = if self.shape.jitter_ms > 0.0 { self.shape.jitter_ms * self.dice.share() } else { 0.0 };
@@ -270,10 +258,6 @@ impl Link {
         let (Some(line), bytes) = (self.line(Way::In), bytes + DATAGRAM_OVERHEAD_BYTES) else { return Some(at) };
         Some(at + line.admit_datagram(at, bytes)? + line.wire_time(bytes))
     }
-}
-
-pub(crate) fn wire_time(bytes: usize, mbit_s: f64) -> Duration {
-    Duration::from_secs_f64(bytes as f64 * 8e-6 / mbit_s)
 }
 
 pub(crate) fn check_mbit_s(mbit_s: Option<f64>) -> Result<(), &'static str> {

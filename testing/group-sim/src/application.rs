@@ -1,22 +1,13 @@
 //! What runs on each member in place of a stream's end: a chain of hashes, and a far end that saves it.
 
 use std::collections::VecDeque;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use scree_base::{decode, encode};
 use scree_group::{Entry, Event, Kind, Member, Point, Read, Refusal, Snapshot, Witness};
 
+use crate::State;
 use crate::checker::Checker;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct State {
-    /// Of batches and notes.
-    pub count: u64,
-    pub position: u64,
-    hash: u64,
-}
 
 /// It never fails.
 #[derive(Default)]
@@ -45,13 +36,6 @@ struct Lead {
     needs_incarnation: bool,
     /// Each with what had been committed anywhere when it began.
     reads: VecDeque<(Read, State)>,
-}
-
-impl State {
-    fn after(self, messages: u32, body: &[u8]) -> State {
-        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one((self.hash, body));
-        State { count: self.count + 1, position: self.position + u64::from(messages), hash }
-    }
 }
 
 impl Application {

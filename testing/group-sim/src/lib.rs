@@ -9,12 +9,13 @@ mod counted;
 mod machine;
 mod nemesis;
 mod network;
+mod state;
 mod world;
 
-pub use application::State;
 pub use checker::Tally;
 pub use nemesis::play;
 pub use network::{Fate, Frame, Network, Weather};
+pub use state::State;
 pub use world::World;
 
 /// The virtual clock's unit.

@@ -17,6 +17,7 @@ mod kafka;
 mod kernel;
 mod launcher;
 pub mod node;
+mod node_report;
 mod puppet;
 mod route;
 pub mod run;

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::NodeId;
 use walkdir::WalkDir;
 
-use crate::injector::NodeReport;
+use crate::node_report::NodeReport;
 
 /// The unit of `st_blocks`, whatever the file system's own.
 const BLOCK_BYTES: u64 = 512;

@@ -5,6 +5,8 @@ use std::time::Duration;
 use rand::Rng;
 use scree_base::Instant;
 
+/// How long the mesh runs before the load starts. All times that go in or come out count from the load's start.
+pub const LEAD_IN: Duration = Duration::from_millis(200);
 const FIRST_READING_MAX: Duration = Duration::from_secs(1000 * 3600);
 const DRIFT_PPB_MAX: u128 = 100_000;
 const BILLION: u128 = 1_000_000_000;

@@ -1,6 +1,5 @@
 //! What carries the frames: the product's own transports, or a quick model of them.
 
-use std::iter::Sum;
 use std::time::Duration;
 
 use clap::ValueEnum;
@@ -26,14 +25,6 @@ pub enum Links {
 pub enum Network {
     Model(Model),
     Real(Sockets),
-}
-
-/// What a node has written to its links.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Traffic {
-    pub bytes: u64,
-    pub payload_bytes: u64,
-    pub frames: u64,
 }
 
 impl Links {
@@ -90,15 +81,5 @@ impl Network {
             Network::Model(model) => model.traffic(node),
             Network::Real(sockets) => sockets.traffic(node),
         }
-    }
-}
-
-impl Sum for Traffic {
-    fn sum<I: Iterator<Item = Traffic>>(nodes: I) -> Traffic {
-        nodes.fold(Traffic::default(), |all, node| Traffic {
-            bytes: all.bytes + node.bytes,
-            payload_bytes: all.payload_bytes + node.payload_bytes,
-            frames: all.frames + node.frames,
-        })
     }
 }

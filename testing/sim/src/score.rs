@@ -9,7 +9,7 @@ use scree_mesh::Evidence;
 use serde::Serialize;
 
 use crate::Traffic;
-use crate::simulation::LEAD_IN;
+use crate::clock::LEAD_IN;
 
 /// One broken promise tends to bring thousands more.
 const VIOLATIONS_MAX: usize = 16;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use scree_base::{decode, encode};
 
 use super::{Exchange, Keeper};
-use crate::checkpoint::Broken;
+use crate::inbox::Broken;
 use crate::outbox::Outbox;
 use crate::wire::Kind;
 

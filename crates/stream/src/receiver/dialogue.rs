@@ -6,10 +6,10 @@ use super::Receiver;
 use super::gate::Gate;
 use super::ledger::Ledger;
 use crate::batch::Batch;
-use crate::checkpoint::{Assembly, Broken};
-use crate::inbox::Inbox;
+use crate::inbox::{Broken, Inbox};
 use crate::job::Kinship;
 use crate::recovery::tenure::{Handoff, Leg, Tenure};
+use crate::transfer::Assembly;
 use crate::wire::{
     Claim, Echo, Extent, Grant, Holder, Item, Kind, Lineage, Partial, Session, Standing, Testimony, Tip, Verdict,
 };

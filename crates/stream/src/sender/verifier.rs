@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use scree_log::{Cursor, Log, Span};
 
-use super::intake::{Answer, Objection, Reason};
+use super::answer::{Answer, Objection, Reason};
 use crate::Store;
 use crate::batch::unpack;
 use crate::limits::LOOKUP_BYTES;

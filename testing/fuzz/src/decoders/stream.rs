@@ -6,10 +6,10 @@ use bytes::Bytes;
 use scree_base::{NodeId, PerLane, decode, encode};
 use scree_stream::wire::{
     Ballot, Claim, Echo, Extent, Floors, Generation, Grant, Holdings, Incarnation, Introduction, Item, Kind, LifeId,
-    Limits, Loss, Partial, PeerMessage, ReceiverStatus, Refill, Reused, SenderStatus, Session, Speaker, Standing,
-    Testimony, Tip, Verdict, Want,
+    Limits, Loss, Partial, ReceiverStatus, Refill, Reused, SenderStatus, Session, Speaker, Standing, Testimony, Tip,
+    Verdict, Want,
 };
-use scree_stream::{Attributes, Batch, Checkpoint, Mark, Receipt, Stop, StreamId, verify_receipt};
+use scree_stream::{Attributes, Batch, Checkpoint, Mark, PeerMessage, Receipt, Stop, StreamId, verify_receipt};
 
 use super::{CAST, CORRUPT, decode_exactly};
 use crate::cast::life;

@@ -21,7 +21,7 @@ use scree_mesh::{Machine, Settings, Survey};
 
 use self::papers::Papers;
 use crate::agenda::Agenda;
-use crate::clock::Clock;
+use crate::clock::{Clock, LEAD_IN};
 use crate::cores::{Cores, input_work};
 use crate::cpu::background::Background;
 use crate::cpu::{Placement, Scheduler, Thread};
@@ -34,8 +34,6 @@ use crate::transports::Transports;
 use crate::wires::Wires;
 use crate::{Boot, Costs, Decisions, Ends, Figures, Links, Machines, Score, Stage, TraceLine, Traffic, Usage};
 
-/// How long the mesh runs before the load starts. All times that go in or come out count from the load's start.
-pub(crate) const LEAD_IN: Duration = Duration::from_millis(200);
 /// How finely the end of a drain is timed.
 const DRAIN_STEP_S: f64 = 0.01;
 /// Messages that fall due this close together reach the sender together.

@@ -6,8 +6,7 @@ use bytes::Bytes;
 use scree_base::PublicKey;
 use scree_stream::{Answer, Horizon, Message, verify_receipt};
 
-use super::twins::TWIN_PREFIX;
-use super::{payload, producer_name};
+use super::{TWIN_PREFIX, payload, producer_name};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{check}: {detail}")]

@@ -17,6 +17,8 @@ pub use twins::{Server, Twins};
 
 use scree_stream::PAYLOAD_BYTES_MAX;
 
+const TWIN_PREFIX: &str = "twin";
+
 fn producer_name(producer: usize) -> String {
     format!("p{producer}")
 }

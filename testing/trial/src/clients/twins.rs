@@ -7,10 +7,9 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use scree_stream::{Answer, Bookmark, ProducerId, Reason, Sender, Store, Verifier};
 
-use super::{Violation, require};
+use super::{TWIN_PREFIX, Violation, require};
 use crate::{Dice, Tally};
 
-pub const TWIN_PREFIX: &str = "twin";
 /// Each is driven less often the more there are.
 const RUNNING_MAX: usize = 4;
 const START_UNIX_S: u64 = 1_800_000_000;
