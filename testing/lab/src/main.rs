@@ -45,6 +45,8 @@ enum Command {
         dir: PathBuf,
         #[command(flatten)]
         retention: Retention,
+        // It gains Kafka's clients under the lab's faults. It is off because it opens two more ports; turn it on to try
+        // such a client. See journal/kafka.md.
         /// Also serves Kafka's clients, at both ends.
         #[arg(long)]
         kafka: bool,

@@ -17,6 +17,8 @@ struct Args {
     /// How many seeds to run.
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
+    // It gains elections and repairs between members. It is off because a run plays only one kind of end; run both
+    // after any change to the stream. See journal/groups-in-the-rigs.md.
     /// Play ends of 1, 3 and 5 members, in place of lone ends and their standbys.
     #[arg(long)]
     groups: bool,

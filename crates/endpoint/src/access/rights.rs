@@ -3,8 +3,6 @@
 use std::fmt;
 use std::sync::Arc;
 
-use tonic::Request;
-
 use super::{Holder, Pass};
 use crate::call_error::{CallError, Cause};
 
@@ -29,10 +27,6 @@ pub(crate) enum Rights {
 }
 
 impl Rights {
-    pub fn of<T>(request: &Request<T>) -> Rights {
-        request.extensions().get::<Rights>().expect("every connection comes through a door").clone()
-    }
-
     /// Whether a call that gives no name may come from this reader. An operator's `*` does not make it one.
     pub fn may_be_reader(&self, name: &str) -> bool {
         let (Rights::Of(pass), right) = (self, Right::Confirm(name)) else { return false };

@@ -36,6 +36,10 @@ impl From<Status> for CallError {
     }
 }
 
+fn rights<T>(request: &Request<T>) -> Rights {
+    request.extensions().get::<Rights>().expect("every connection comes through a door").clone()
+}
+
 fn caller<T>(request: &Request<T>) -> (Rights, Allowance) {
-    (Rights::of(request), request.extensions().get::<Allowance>().cloned().expect("each call is given one"))
+    (rights(request), request.extensions().get::<Allowance>().cloned().expect("each call is given one"))
 }

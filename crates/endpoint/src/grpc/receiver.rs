@@ -17,7 +17,6 @@ use tonic::service::Routes;
 use tonic::{Request, Response, Status};
 
 use super::{attributes, caller};
-use crate::access::Rights;
 use crate::driver::Driver;
 use crate::read::{self, Event};
 use crate::readers::{Confirmation, Service};
@@ -41,7 +40,7 @@ impl receiver_server::Receiver for Api {
     }
 
     async fn confirm(&self, request: Request<ConfirmRequest>) -> Result<Response<ConfirmResponse>, Status> {
-        let rights = Rights::of(&request);
+        let rights = super::rights(&request);
         let ConfirmRequest { reader, position, after, fencing_token } = request.into_inner();
         let (after, token) = (after.map(decode_mark).transpose()?, decode_token(fencing_token));
         self.0.confirm(&rights, Confirmation { reader, position, after, token }).await?;
@@ -52,12 +51,12 @@ impl receiver_server::Receiver for Api {
         &self,
         request: Request<ResetReaderRequest>,
     ) -> Result<Response<ResetReaderResponse>, Status> {
-        self.0.reset_reader(&Rights::of(&request), &request.get_ref().reader).await?;
+        self.0.reset_reader(&super::rights(&request), &request.get_ref().reader).await?;
         Ok(Response::new(ResetReaderResponse {}))
     }
 
     async fn describe(&self, request: Request<DescribeRequest>) -> Result<Response<DescribeResponse>, Status> {
-        let (first_position, end_position) = self.0.kept_positions(&Rights::of(&request)).await?.into_inner();
+        let (first_position, end_position) = self.0.kept_positions(&super::rights(&request)).await?.into_inner();
         Ok(Response::new(DescribeResponse { first_position, end_position }))
     }
 }

@@ -75,21 +75,12 @@ pub struct Read {
     /// Read as this named reader, and so not while it is refused. Only `scree confirm` confirms
     #[arg(long = "as", value_name = "READER", value_parser = values::name)]
     reader: Option<String>,
-    /// Only there to tell old scripts what to do.
-    #[arg(long, hide = true)]
-    confirm_as: Option<String>,
     #[command(flatten)]
     tls: TlsOptions,
 }
 
 impl Read {
     pub async fn run(self) -> Result<()> {
-        if let Some(name) = &self.confirm_as {
-            bail!(
-                "--confirm-as is gone, since printing a message does not show that it was processed. Read with \
-                 `--as {name} --long`, and have the consumer run `scree confirm --as {name} POSITION`"
-            );
-        }
         let request = ReadRequest {
             from_position: self.after.as_ref().map_or(self.from, |after| after.position.saturating_add(1)),
             after: self.after.clone().and_then(|after| after.mark),

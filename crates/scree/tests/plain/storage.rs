@@ -97,7 +97,7 @@ fn only_what_a_named_reader_has_confirmed_is_pruned() {
     mesh.start_all();
     mesh.succeed("send", &lines(1..=20_000));
     mesh.fail("confirm --as nobody 1", "", "nobody");
-    mesh.fail("read --confirm-as scada", "", "scree confirm --as scada");
+    assert_eq!(mesh.run("read --confirm-as scada", "").status.code(), Some(2), "no read confirms");
     assert!(mesh.succeed("read --as scada", "") == lines(1..=20_000));
     assert_eq!(mesh.status("receiver")["confirmed_through"], 0);
     mesh.succeed("confirm --as scada", "1\n20000\n");

@@ -28,6 +28,8 @@ pub struct Settings {
     /// The largest IP packet.
     #[arg(long, default_value_t = 1500, value_parser = clap::value_parser!(u16).range(576..))]
     pub mtu: u16,
+    // This and the options up to `no_offload` gain the shortage of CPU that cheap machines have. They are off because
+    // they slow a run by design; turn them on to reproduce a figure from real machines. See journal/kernel-network.md.
     /// Deals the relays in turn to so many machines, and gives each endpoint one. Each forwards on its own cores.
     #[arg(long)]
     pub machines: Option<NonZeroUsize>,

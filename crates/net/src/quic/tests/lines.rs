@@ -167,12 +167,10 @@ pub(super) struct Rig {
 
 type Travelling = VecDeque<(Instant, Vec<u8>)>;
 
-pub(super) struct Clock(Mutex<Instant>, Mutex<StdRng>);
-
 impl Rig {
     pub fn new(line: Line) -> Rig {
-        let now = Instant::now();
-        let clock = Arc::new(Clock(now.into(), StdRng::seed_from_u64(1).into()));
+        let clock = Clock::new();
+        let now = clock.now();
         let (pair, ways) = (Pair::on(&System::simulated(clock.clone())), [(); 2].map(|()| (now, VecDeque::new())));
         let mut rig = Rig { pair, clock, line, ways, frames_under_way: 0, rival: None, rng: StdRng::seed_from_u64(1) };
         while !rig.pair.peers[0].is_connected(FAR) {
@@ -208,14 +206,14 @@ impl Rig {
                 .flatten()
                 .fold(until.min(self.clock.now() + 10 * MS), Ord::min);
             let now = next.max(self.clock.now());
-            *self.clock.0.lock().unwrap() = now;
+            self.clock.set(now);
             self.land(now, &mut counts);
         }
         counts
     }
 
     fn launch(&mut self, way: usize, counts: &mut Counts) {
-        let (Pair { near, far, peers, deadline }, line, now) = (&mut self.pair, self.line, self.clock.now());
+        let (Pair { near, far, peers, deadline, .. }, line, now) = (&mut self.pair, self.line, self.clock.now());
         assert!(Instant::now() < *deadline);
         let (end, (idle_at, travelling)) = (if way == 0 { near } else { far }, &mut self.ways[way]);
         end.flush(&mut peers[way]);
@@ -263,6 +261,18 @@ impl Rig {
                 self.frames_under_way = self.frames_under_way.saturating_sub(1);
             }
         }
+    }
+}
+
+pub(super) struct Clock(Mutex<Instant>, Mutex<StdRng>);
+
+impl Clock {
+    pub fn new() -> Arc<Clock> {
+        Arc::new(Clock(Instant::now().into(), StdRng::seed_from_u64(1).into()))
+    }
+
+    pub fn set(&self, now: Instant) {
+        *self.0.lock().unwrap() = now;
     }
 }
 

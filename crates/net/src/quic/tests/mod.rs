@@ -21,7 +21,7 @@ use scree_mesh::limits::REPORT_FRAME_BYTES_MIN;
 use super::streams::FRAMES_PER_TURN_MAX;
 use super::*;
 use crate::runtime::system::thread_time;
-use crate::{Batch, Cookie, Preambles};
+use crate::{Batch, Cookie, Preambles, Simulated};
 
 /// Endpoints, since a relay also limits what strangers can make it hold.
 const NEAR: NodeId = NodeId::SENDER;
@@ -32,11 +32,13 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 #[test]
 fn no_damage_to_datagrams_changes_or_reorders_frames() {
-    let (mut pair, mut rng, mut tape) = (Pair::new(), StdRng::seed_from_u64(1), Vec::new());
+    let (clock, mut rng, mut tape) = (lines::Clock::new(), StdRng::seed_from_u64(1), Vec::new());
+    let mut pair = Pair::on(&System::simulated(clock.clone()));
     let frame = |number: u32| Bytes::from(number.to_le_bytes().repeat(1 + number as usize % 3000));
     let (mut sent, mut expected, mut intact) = (0, None, 0);
     while intact < 2000 {
-        pair.near.dial(&mut pair.peers[0], Instant::now(), FAR);
+        clock.set(clock.now() + Duration::from_micros(rng.random_range(1..100)));
+        pair.near.dial(&mut pair.peers[0], clock.now(), FAR);
         if pair.near.held.values().map(Held::bytes).sum::<usize>() < 100_000 {
             pair.send(frame(sent));
             sent += 1;
@@ -153,6 +155,7 @@ struct Pair {
     near: Quic<Tray>,
     far: Quic<Tray>,
     peers: [Peers; 2],
+    system: System,
     deadline: Instant,
 }
 
@@ -184,7 +187,8 @@ impl Pair {
             near,
             far,
             peers: [NEAR, FAR].map(|node| Peers::on(system.clone(), node)),
-            deadline: Instant::now() + PATIENCE,
+            system: system.clone(),
+            deadline: system.now() + PATIENCE,
         }
     }
 
@@ -212,14 +216,14 @@ impl Pair {
     /// Returns what the far end has heard.
     fn turn(&mut self, interfere: impl FnMut(&mut Vec<Vec<u8>>)) -> Vec<Input> {
         self.carry(interfere);
-        self.peers.iter_mut().for_each(|peers| peers.sweep(Instant::now()));
-        self.near.receive(&mut self.peers[0], Instant::now());
-        self.far.receive(&mut self.peers[1], Instant::now());
+        self.peers.iter_mut().for_each(|peers| peers.sweep(self.system.now()));
+        self.near.receive(&mut self.peers[0], self.system.now());
+        self.far.receive(&mut self.peers[1], self.system.now());
         std::iter::from_fn(|| self.peers[1].poll_input()).collect()
     }
 
     fn carry(&mut self, mut interfere: impl FnMut(&mut Vec<Vec<u8>>)) {
-        assert!(Instant::now() < self.deadline);
+        assert!(self.system.now() < self.deadline);
         self.near.flush(&mut self.peers[0]);
         self.far.flush(&mut self.peers[1]);
         let (near, far) = (&mut self.near.outlet.datagrams, &mut self.far.outlet.datagrams);
