@@ -6,6 +6,7 @@ use clap::ValueEnum;
 use scree_base::NodeId;
 use scree_net::Carrier;
 
+use crate::Traffic;
 use crate::model::Model;
 use crate::sockets::Sockets;
 use crate::wires::Wires;
