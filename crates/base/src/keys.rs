@@ -7,9 +7,6 @@ use ed25519_dalek::SigningKey;
 use rand::Rng;
 use x25519_dalek::StaticSecret;
 
-use crate::scheme;
-use crate::signed::{Signable, Signed, signing_bytes};
-
 /// A node's or the root's secret. Both of its key pairs follow from one seed.
 #[derive(Clone)]
 pub struct SecretKey {
@@ -42,9 +39,8 @@ impl SecretKey {
         self.public
     }
 
-    pub fn sign<T: Signable>(&self, body: T) -> Signed<T> {
-        let signature = scheme::sign(&self.signing, &signing_bytes(&body));
-        Signed::from_parts(body, signature)
+    pub(crate) fn signing_key(&self) -> &SigningKey {
+        &self.signing
     }
 
     /// A key for one `purpose` that only this node and `peer` can compute.

@@ -6,7 +6,7 @@ use std::sync::{LazyLock, OnceLock};
 use curve25519_dalek::constants::EIGHT_TORSION;
 use ed25519_dalek::{Signature, Signer, SigningKey, Verifier, VerifyingKey};
 
-use crate::{BadSignature, PublicKey};
+use crate::PublicKey;
 
 /// Fixed for the life of the process by its first use.
 static STAND_IN: OnceLock<Option<StandIn>> = OnceLock::new();
@@ -16,6 +16,10 @@ pub struct StandIn {
     pub sign: fn(&PublicKey, &[u8]) -> [u8; 64],
     pub verify: fn(&PublicKey, &[u8], &[u8; 64]) -> bool,
 }
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the signature does not hold")]
+pub struct BadSignature;
 
 /// The panic of [`replace_signatures`]. A program that lacks this text cannot call it, which a test of the product checks.
 pub const REPLACED_TOO_LATE: &str = "signatures cannot be replaced once one has been made or checked";

@@ -6,7 +6,7 @@ use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{PublicKey, scheme};
+use crate::{BadSignature, PublicKey, SecretKey, scheme};
 
 const NO_SIGNATURE: [u8; 64] = [0; 64];
 
@@ -20,6 +20,13 @@ pub trait Signable: BorshSerialize {
 pub struct Signed<T> {
     body: T,
     signature: [u8; 64],
+}
+
+impl SecretKey {
+    pub fn sign<T: Signable>(&self, body: T) -> Signed<T> {
+        let signature = scheme::sign(self.signing_key(), &signing_bytes(&body));
+        Signed::from_parts(body, signature)
+    }
 }
 
 impl<T: Signable> Signed<T> {
@@ -83,10 +90,6 @@ impl<T> Deref for Verified<T> {
         &self.signed.body
     }
 }
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the signature does not hold")]
-pub struct BadSignature;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the bytes are cut short, have leftovers or are of another format")]

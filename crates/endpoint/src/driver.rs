@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::thread;
 use std::time::Duration;
 
+use anyhow::Context;
 use scree_base::Instant;
 use scree_mesh::{Event, Port};
 use scree_net::{Clock, Handle};
@@ -238,3 +239,8 @@ fn apply(call: PortCall, port: &mut Port, now: Instant) {
 
 #[cfg(test)]
 pub(super) mod tests;
+
+/// Feeds the member, or fails at a lone end.
+pub fn order<T>(driver: &Driver<impl Role>, feed: impl FnOnce(&mut scree_group::Member) -> T) -> anyhow::Result<T> {
+    driver.drive(|role, now| role.leadership().seated.with_member(now, feed)).context("this endpoint is in no group")
+}

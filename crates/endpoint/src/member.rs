@@ -15,7 +15,7 @@ use tokio::runtime;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use super::driver::{Driver, Role};
+use super::driver::{Driver, Role, order};
 use super::exclusions::Exclusions;
 use super::leadership::member_at;
 use super::peers::{Gossip, Peers};
@@ -96,11 +96,6 @@ pub fn excuse(driver: &Driver<impl Role>, name: NodeId) -> Result<()> {
     order(driver, |member| member.excuse(seat))??;
     tracing::warn!(member = %name, "an operator has excused a member, and given up what only that one has accepted");
     Ok(())
-}
-
-/// Feeds the member, or fails at a lone end.
-pub fn order<T>(driver: &Driver<impl Role>, feed: impl FnOnce(&mut Member) -> T) -> Result<T> {
-    driver.drive(|role, now| role.leadership().seated.with_member(now, feed)).context("this endpoint is in no group")
 }
 
 fn seat_of(driver: &Driver<impl Role>, name: NodeId) -> Result<Seat> {

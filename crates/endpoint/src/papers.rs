@@ -12,9 +12,9 @@ use scree_node::{Config, labels};
 use scree_stream::Endpoint;
 use tokio::sync::watch;
 
+use super::data;
 use super::driver::{Driver, Role};
 use super::intake_switch::IntakeSwitch;
-use super::{data, member};
 use crate::access::{Access, Policy};
 
 #[derive(Clone)]
@@ -90,7 +90,7 @@ impl Papers {
         driver.drive(|role, _| role.machine().reload(&identity.charter, identity.key.clone()));
         port.reload(identity, Port::reload);
         if let Some(roster) = roster {
-            let take = |roster| Ok(member::order(driver, |member| member.handle_roster(roster))??);
+            let take = |roster| Ok(super::driver::order(driver, |member| member.handle_roster(roster))??);
             match roster.and_then(take) {
                 Ok(()) => {}
                 Err(_) if self.anchor.is_some() => {

@@ -6,8 +6,8 @@ use bytes::{Buf, Bytes};
 use ruzstd::decoding::StreamingDecoder;
 
 use crate::Refusal;
+use crate::fields::{malformed, take, too_large};
 use crate::limits::{BATCH_BYTES_MAX, ZSTD_WINDOW_BYTES_MAX};
-use crate::records::{malformed, take, too_large};
 
 /// Java's framing of Snappy begins with this and two version numbers. librdkafka sends one bare block.
 const SNAPPY_MAGIC: &[u8] = b"\x82SNAPPY\0";

@@ -8,6 +8,7 @@ mod compression;
 mod connection;
 mod cursor;
 mod fetch;
+mod fields;
 mod groups;
 mod host;
 mod limits;
@@ -18,6 +19,7 @@ mod produce;
 pub mod records;
 mod refusal;
 pub mod request;
+mod serving;
 
 use std::collections::BTreeSet;
 use std::io;

@@ -1,8 +1,6 @@
 //! Kafka's record batches, of format 2. The protocol library's own code would merge headers of the same name.
 
-use std::fmt::Display;
-
-use bytes::{Buf, BufMut, Bytes, TryGetError};
+use bytes::{Buf, BufMut, Bytes};
 use crc_fast::crc32_iscsi;
 use kafka_protocol::ResponseError;
 use prost::Message as _;
@@ -12,6 +10,7 @@ use scree_api::{ATTRIBUTES_BYTES_MAX, PAYLOAD_BYTES_MAX};
 
 use crate::Refusal;
 use crate::compression::decompress;
+use crate::fields::{malformed, take_nullable, too_large};
 use crate::limits::{BATCH_BYTES_MAX, BATCH_HEADERS_MAX, BATCH_RECORDS_MAX};
 
 const FORMAT: i8 = 2;
@@ -207,31 +206,7 @@ fn put_field(bytes: &mut Vec<u8>, field: Option<&[u8]>) {
     bytes.put_slice(field.unwrap_or_default());
 }
 
-pub(crate) fn take_nullable(bytes: &mut Bytes, length: i64) -> Result<Option<Bytes>, Refusal> {
-    (length != -1).then(|| take(bytes, length)).transpose()
-}
-
-pub(crate) fn take(bytes: &mut Bytes, length: impl TryInto<usize>) -> Result<Bytes, Refusal> {
-    let length = length.try_into().ok().filter(|&length| length <= bytes.len());
-    Ok(bytes.split_to(length.ok_or_else(|| malformed("a length goes beyond its end"))?))
-}
-
-pub(crate) fn malformed(why: impl Display) -> Refusal {
-    Refusal::new(ResponseError::InvalidRecord, format!("the batch is malformed: {why}"))
-}
-
-pub(crate) fn too_large() -> Refusal {
-    let limits = format!("{BATCH_BYTES_MAX} bytes uncompressed, {BATCH_RECORDS_MAX} records and {BATCH_HEADERS_MAX}");
-    Refusal::new(ResponseError::MessageTooLarge, format!("a batch may have {limits} headers; lower batch.size"))
-}
-
 pub(crate) fn no_transactions() -> Refusal {
     let reason = "there are no transactions here; leave out transactional.id, and set enable.idempotence=true";
     Refusal::new(ResponseError::TransactionalIdAuthorizationFailed, reason)
-}
-
-impl From<TryGetError> for Refusal {
-    fn from(_: TryGetError) -> Refusal {
-        malformed("it is cut short")
-    }
 }

@@ -11,8 +11,8 @@ use kafka_protocol::messages::{
 };
 use kafka_protocol::protocol::{Decodable, Encodable, StrBytes};
 
+use crate::fields::{take, take_nullable};
 use crate::limits::{PARTITIONS_MAX, PRODUCE_BYTES_MAX, REQUEST_BYTES_MAX, REQUEST_GROWTH_MAX};
-use crate::records::{take, take_nullable};
 
 /// Each ends before the version that brought tagged fields, but for ApiVersions, whose request is not looked at.
 pub(crate) const VERSIONS: [(ApiKey, RangeInclusive<i16>); 13] = [

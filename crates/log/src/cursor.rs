@@ -26,6 +26,16 @@ enum Place {
     Closed { offset: u64 },
 }
 
+impl Log {
+    /// Cuts each file before its first record that ends after `position`, and `is_dead`. No appender may be at work there.
+    pub fn cut_where(&self, position: u64, is_dead: impl Fn(&Record) -> bool) -> io::Result<()> {
+        self.cut_each(position, |segment| {
+            let found = Cursor::find_in(self, segment, position + 1, &is_dead)?;
+            Ok(found.map(|record| record.span.first - 1))
+        })
+    }
+}
+
 impl Cursor {
     pub fn new(log: &Log, position: u64) -> Cursor {
         Cursor { log: log.clone(), position, place: None, uses_cache: true, writer: None, has_read_errors: false }

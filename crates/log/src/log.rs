@@ -10,7 +10,7 @@ use crate::lock::lock;
 use crate::recovery::recover;
 use crate::segment::{Segment, SegmentId, open_name};
 use crate::spare::Spares;
-use crate::{Cursor, Disk, Files, Origin, Record, Span, Spans, Writer, or_if_gone};
+use crate::{Disk, Files, Origin, Span, Spans, Writer, or_if_gone};
 
 /// A walk through all segments takes this many from the index at a time.
 const WALK_SEGMENTS: usize = 256;
@@ -192,14 +192,6 @@ impl Log {
         self.cut_each(position, |_| Ok(Some(position)))
     }
 
-    /// Cuts each file before its first record that ends after `position`, and `is_dead`. No appender may be at work there.
-    pub fn cut_where(&self, position: u64, is_dead: impl Fn(&Record) -> bool) -> io::Result<()> {
-        self.cut_each(position, |segment| {
-            let found = Cursor::find_in(self, segment, position + 1, &is_dead)?;
-            Ok(found.map(|record| record.span.first - 1))
-        })
-    }
-
     /// Seals the files that the start has left for a doubt.
     pub fn end_doubt(&self) -> io::Result<()> {
         let doubted = self.0.doubted.iter().filter_map(|&id| self.index().get(id).cloned());
@@ -319,7 +311,11 @@ impl Log {
     }
 
     /// `last_kept` is asked for each file that goes beyond `position`, and may leave it whole.
-    fn cut_each(&self, position: u64, last_kept: impl Fn(&Segment) -> io::Result<Option<u64>>) -> io::Result<()> {
+    pub(crate) fn cut_each(
+        &self,
+        position: u64,
+        last_kept: impl Fn(&Segment) -> io::Result<Option<u64>>,
+    ) -> io::Result<()> {
         self.seal_finished()?;
         let mut doomed: Vec<Segment> =
             self.index().overlapping(Span::new(position.saturating_add(1), u64::MAX)).cloned().collect();

@@ -6,9 +6,8 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
 use scree_base::{Charter, PublicKey, Signed, Verified, decode, encode};
-use scree_group::Roster;
+use scree_group::{Holder, Roster};
 
-use crate::membership::groups;
 use crate::{input, key_file};
 
 const MAGIC: &[u8] = b"scree charter 1\n";
@@ -30,7 +29,7 @@ pub fn read_group(path: &Path, charter: &Verified<Charter>) -> Result<Verified<R
 }
 
 pub(crate) fn check_group(roster: Option<Signed<Roster>>, charter: &Verified<Charter>) -> Option<Verified<Roster>> {
-    let fits = |roster: &Verified<Roster>| roster.end == charter.node.end() && roster.seats == groups::seats(charter);
+    let fits = |roster: &Verified<Roster>| roster.end == charter.node.end() && roster.seats == seats(charter);
     roster?.verify(charter.signer()).ok().filter(fits)
 }
 
@@ -58,4 +57,9 @@ pub(crate) fn read_parts(path: &Path) -> Result<(Signed<Charter>, Option<Signed<
     };
     let parts = input::CHARTER.read(path)?.strip_prefix(MAGIC).and_then(parse);
     parts.with_context(|| format!("{} is not a charter that this version can read ({})", path.display(), input::BINARY))
+}
+
+pub(crate) fn seats(charter: &Charter) -> Vec<Holder> {
+    let holder = |(member, address)| Some(Holder { key: charter.keys(member)?.signing, address });
+    charter.peer_addresses().filter_map(holder).collect()
 }

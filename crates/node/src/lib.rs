@@ -10,6 +10,7 @@ pub mod courier;
 mod disk_shelf;
 pub mod expiry;
 pub mod folder;
+mod identity;
 pub mod input;
 mod kafka_config;
 pub mod key_file;

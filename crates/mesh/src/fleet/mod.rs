@@ -9,8 +9,10 @@ mod gossip;
 mod message;
 mod neighbour;
 mod roll;
+mod roll_call;
 pub mod tuning;
 
 pub use gossip::{Action, Call, Gossip};
 pub use message::{MAGIC, Message, Summary};
-pub use roll::{Heartbeat, Reply, Report, Roll, RollCall, RollId};
+pub use roll::Roll;
+pub use roll_call::{Heartbeat, Reply, Report, RollCall, RollId};

@@ -2,6 +2,8 @@
 
 mod course;
 mod frame;
+mod header;
+mod ids;
 pub(crate) mod label;
 mod packet;
 mod report;
@@ -14,12 +16,14 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use course::{Corridor, Course, Exit, Flood};
 pub use frame::Frame;
-pub use packet::{Header, Packet, PacketId, Proof, VerifiedPacket};
-pub use report::{Hop, Outcome, Report, ReportKey};
+pub use header::Header;
+pub use ids::{PacketId, Proof};
+pub use packet::{Packet, VerifiedPacket};
+pub use report::{Hop, Mac, Outcome, Report, ReportKey};
 use scree_base::{Charter, NodeId, Signable, Signed, Verified};
 pub use signed_header::{KnownSignatures, SignedHeader};
 pub use spread::{Chunk, ChunkHeader, Extent, Floor, RoundId, Share};
-pub use timetable::{Answer, Beacon, Delivery, Mac, Mode, Stop, Timetable};
+pub use timetable::{Answer, Beacon, Delivery, Mode, Stop, Timetable};
 
 /// What no neighbour that follows the protocol would send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -4,9 +4,9 @@ use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use scree_base::{Charter, Life, NodeId, PublicKeys, SecretKey};
+use scree_base::{Charter, PublicKeys, SecretKey};
 
-use super::{Corridor, Course, KnownSignatures, Misbehavior, SignedHeader, Timetable, first_half};
+use super::{Header, KnownSignatures, Misbehavior, PacketId, SignedHeader};
 use crate::limits::PACKET_WEIGHT_BYTES_MIN;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -14,63 +14,6 @@ pub struct Packet {
     pub header: SignedHeader,
     #[borsh(skip)]
     pub body: Bytes,
-}
-
-/// Copies of one body have a header each, and count as different packets.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Header {
-    /// The member that has signed it. The course names only its end.
-    pub origin: NodeId,
-    pub life: Life,
-    pub serial: u64,
-    pub course: Course,
-    pub body_hash: [u8; 32],
-    pub proof_hash: [u8; 16],
-    /// For traffic statistics only.
-    pub payload_bytes: u32,
-}
-
-/// A secret that the far end finds in the body, and shows on the way back. So no relay can feign a delivery.
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct Proof(pub [u8; 16]);
-
-impl Proof {
-    /// Each copy of a body has its own.
-    pub fn derive(self, serial: u64) -> Proof {
-        Proof(first_half(blake3::hash(&scree_base::encode(&(self, serial)))))
-    }
-
-    pub fn hash(self) -> [u8; 16] {
-        first_half(blake3::hash(&self.0))
-    }
-}
-
-/// The first half of the header's hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
-pub struct PacketId(pub u128);
-
-impl From<blake3::Hash> for PacketId {
-    fn from(hash: blake3::Hash) -> PacketId {
-        PacketId(u128::from_le_bytes(first_half(hash)))
-    }
-}
-
-impl Header {
-    pub fn corridor(&self) -> Option<&Corridor> {
-        if let Course::Corridor(corridor) = &self.course { Some(corridor) } else { None }
-    }
-
-    pub fn timetable(&self) -> Option<&Timetable> {
-        if let Course::Timed(timetable) = &self.course { Some(timetable) } else { None }
-    }
-
-    pub fn id(&self) -> PacketId {
-        self.hash().into()
-    }
-
-    pub(super) fn hash(&self) -> blake3::Hash {
-        blake3::hash(&scree_base::encode(self))
-    }
 }
 
 impl Packet {

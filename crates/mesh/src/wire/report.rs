@@ -4,8 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use scree_base::{NodeId, PublicKeys, SecretKey, Signed, encode};
 
-use super::{Mac, Micros, PacketId, Proof};
+use super::{Micros, PacketId, Proof};
 use crate::account::{Custody, Record};
+
+pub type Mac = [u8; 16];
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Report {

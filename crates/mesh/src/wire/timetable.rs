@@ -5,7 +5,7 @@ use bytes::Bytes;
 use scree_base::{Life, NodeId, Signable, Signed};
 
 use super::report::is_same;
-use super::{PacketId, ReportKey, RoundId};
+use super::{Mac, PacketId, ReportKey, RoundId};
 
 /// One path, with a time for each crossing there and back. To name a relay here is the signed order to use it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -39,8 +39,6 @@ pub enum Answer {
     Timeout(Vec<Mac>),
     Delivered(Signed<Delivery>),
 }
-
-pub type Mac = [u8; 16];
 
 /// The far end's acknowledgement. Its signature lets each relay check all of it, so that none can pass on the news of
 /// a delivery and spoil the receipt inside.

@@ -5,9 +5,9 @@ use std::path::Path;
 
 use itertools::Itertools;
 use scree_base::{Authority, Charter, NodeId, SecretKey, Signed};
-use scree_group::{Holder, Roster};
+use scree_group::Roster;
 
-use crate::charter_file;
+use crate::charter_file::{self, seats};
 use crate::layout::charter_path;
 
 /// Makes the charter files of one issue.
@@ -46,9 +46,4 @@ impl CharterFiles {
     pub fn bytes(&self, charter: &Signed<Charter>) -> Vec<u8> {
         charter_file::to_bytes(charter, self.rosters.get(&charter.unverified().node.end()))
     }
-}
-
-pub(crate) fn seats(charter: &Charter) -> Vec<Holder> {
-    let holder = |(member, address)| Some(Holder { key: charter.keys(member)?.signing, address });
-    charter.peer_addresses().filter_map(holder).collect()
 }

@@ -1,7 +1,7 @@
 //! Who belongs to a mesh: the roster that the root key's holder keeps, and the charters that are issued from it.
 
 mod claim;
-pub(crate) mod groups;
+mod groups;
 mod history;
 mod office;
 mod outages;

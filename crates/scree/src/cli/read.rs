@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind, Write};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow};
 use scree_api::v1::{Heartbeat, Message, ReadRequest};
 use scree_api::{Event, HEARTBEAT_MS, Reader};
 use tonic::Status;

@@ -10,7 +10,7 @@ use scree_base::NodeId;
 use scree_log::{Disk, Register, Ring, SimDisk, or_if_gone};
 
 use super::anchor::of_anchor;
-use super::member::encode_state;
+use super::state::encode_state;
 use super::{FORMAT, OpenError, Recovered, Store, milestone};
 use crate::Settings;
 use crate::batch::{Batch, chain, whole_requests};

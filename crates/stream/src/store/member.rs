@@ -5,11 +5,9 @@ use std::cell::RefCell;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use borsh::BorshDeserialize;
-use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use scree_base::{Malformed, NodeId, decode, encode};
+use scree_base::{Malformed, NodeId};
 use scree_group::{Hooks, OnDamage, Snapshot};
 use scree_log::{Disk, Log, Origin};
 
@@ -19,7 +17,7 @@ use super::memory::{Memory, gone_through};
 use super::reserve::Reserve;
 use super::stamps::{Released, Stamps};
 use super::ties::Ties;
-use super::{Head, OpenError, Recovered, Store, growth, invalid, lock, migration};
+use super::{Head, OpenError, Recovered, Store, decode_state, growth, invalid, lock, migration};
 use crate::Settings;
 use crate::backfill::Keeper;
 use crate::checkpoint::Checkpoint;
@@ -37,17 +35,6 @@ struct InStep<'a> {
     base: &'a Mutex<Arc<Base>>,
     /// No chore runs while the history is replaced.
     chores: RefCell<Option<MutexGuard<'a, Chores>>>,
-}
-
-/// The state in a snapshot. The checkpoint comes last, since it may gain fields at its end.
-pub fn encode_state(notes: &[u8], checkpoint: &Checkpoint) -> Bytes {
-    encode(&(notes, checkpoint)).into()
-}
-
-pub fn decode_state(state: &Bytes) -> Result<(Bytes, Checkpoint), Malformed> {
-    let mut rest = &state[..];
-    let notes = Vec::<u8>::deserialize(&mut rest).map_err(|_| Malformed)?;
-    Ok((notes.into(), decode(rest)?))
 }
 
 impl Store {

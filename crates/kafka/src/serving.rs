@@ -3,7 +3,6 @@
 use std::future::ready;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::{BufMut, Bytes};
@@ -12,24 +11,18 @@ use kafka_protocol::ResponseError;
 use scree_api::FRAME_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, duplex, split};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 use tonic::transport::{Channel, Endpoint};
 use tower::service_fn;
 
+use crate::connection::{Connection, retry_for};
 use crate::cursor::Cursor;
 use crate::limits::{
-    CONNECTION_BYTES, PIPE_BYTES, READ_AHEAD_BYTES, REQUEST_WAIT_MAX, REQUESTS_UNANSWERED_MAX, RETRY_GAP,
-    ROOM_WAIT_MAX, TRANSFER_TIME_MAX,
+    CONNECTION_BYTES, PIPE_BYTES, READ_AHEAD_BYTES, REQUESTS_UNANSWERED_MAX, ROOM_WAIT_MAX, TRANSFER_TIME_MAX,
 };
 use crate::produce::Produced;
 use crate::request::{self, Call, Reply, Request};
 use crate::{Caller, FrontEnd, Refusal, Room, metadata, produce};
-
-pub struct Connection {
-    pub front_end: Arc<FrontEnd>,
-    pub caller: Arc<dyn Caller>,
-    pub api: Channel,
-}
 
 enum Unanswered {
     Produced(Produced),
@@ -130,37 +123,6 @@ impl Connection {
             Call::OffsetFetch(request) => reply.frame(&self.offset_fetch(request).await),
             Call::Produce(_) => unreachable!("it was passed on when it came"),
         }
-    }
-
-    /// Whether this client may read that partition here.
-    pub fn check_readable(&self, topic: &str, partition: i32) -> Result<(), Refusal> {
-        self.front_end.check_partition(topic, partition)?;
-        let reason = match self.front_end.coordinator {
-            None => "this is the sender; consume at the receiver",
-            Some(_) if !self.caller.may_read() => "the certificate lacks scree:read",
-            Some(_) => return Ok(()),
-        };
-        Err(Refusal::new(ResponseError::TopicAuthorizationFailed, reason))
-    }
-}
-
-/// For a request that may wait so long.
-pub fn deadline(wait_ms: i32) -> Instant {
-    Instant::now() + millis(wait_ms).min(REQUEST_WAIT_MAX)
-}
-
-pub fn millis(span_ms: i32) -> Duration {
-    Duration::from_millis(span_ms.try_into().unwrap_or(0))
-}
-
-pub async fn retry_for<T>(patience: Duration, mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
-    let deadline = Instant::now() + patience;
-    loop {
-        match attempt() {
-            None if Instant::now() < deadline => {}
-            outcome => return outcome,
-        }
-        sleep(RETRY_GAP).await;
     }
 }
 
