@@ -1,0 +1,50 @@
+//! What every request of one client may use, and how long it may wait.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kafka_protocol::ResponseError;
+use tokio::time::{Instant, sleep};
+use tonic::transport::Channel;
+
+use crate::limits::{REQUEST_WAIT_MAX, RETRY_GAP};
+use crate::{Caller, FrontEnd, Refusal};
+
+pub struct Connection {
+    pub front_end: Arc<FrontEnd>,
+    pub caller: Arc<dyn Caller>,
+    pub api: Channel,
+}
+
+impl Connection {
+    /// Whether this client may read that partition here.
+    pub fn check_readable(&self, topic: &str, partition: i32) -> Result<(), Refusal> {
+        self.front_end.check_partition(topic, partition)?;
+        let reason = match self.front_end.coordinator {
+            None => "this is the sender; consume at the receiver",
+            Some(_) if !self.caller.may_read() => "the certificate lacks scree:read",
+            Some(_) => return Ok(()),
+        };
+        Err(Refusal::new(ResponseError::TopicAuthorizationFailed, reason))
+    }
+}
+
+/// For a request that may wait so long.
+pub fn deadline(wait_ms: i32) -> Instant {
+    Instant::now() + millis(wait_ms).min(REQUEST_WAIT_MAX)
+}
+
+pub fn millis(span_ms: i32) -> Duration {
+    Duration::from_millis(span_ms.try_into().unwrap_or(0))
+}
+
+pub async fn retry_for<T>(patience: Duration, mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
+    let deadline = Instant::now() + patience;
+    loop {
+        match attempt() {
+            None if Instant::now() < deadline => {}
+            outcome => return outcome,
+        }
+        sleep(RETRY_GAP).await;
+    }
+}

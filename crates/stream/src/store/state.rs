@@ -1,0 +1,18 @@
+//! What a group's snapshot holds.
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use scree_base::{Malformed, decode, encode};
+
+use crate::checkpoint::Checkpoint;
+
+/// The checkpoint comes last, since it may gain fields at its end.
+pub fn encode_state(notes: &[u8], checkpoint: &Checkpoint) -> Bytes {
+    encode(&(notes, checkpoint)).into()
+}
+
+pub fn decode_state(state: &Bytes) -> Result<(Bytes, Checkpoint), Malformed> {
+    let mut rest = &state[..];
+    let notes = Vec::<u8>::deserialize(&mut rest).map_err(|_| Malformed)?;
+    Ok((notes.into(), decode(rest)?))
+}
