@@ -6,7 +6,7 @@ work.
 
 For the shape of the design, read [two layers](two-layers.md), [corridors](corridors.md),
 [the guarantee](guarantee.md), [records](evidence.md) and [recovery](stream-recovery.md), in that order.
-[The glossary](../docs/glossary.md) explains the terms, the workloads and the attacks.
+[The glossary](glossary.md) explains the terms, the workloads and the attacks.
 
 [The bugs](bugs/README.md) have a list of their own, with one file for each.
 
@@ -148,6 +148,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Halving the mesh thread, and 400,000 a second](mesh-thread.md). The connections cost more than planning did.
 - [The wait by stages, and what bounds the top rate](stages.md). The tail is routes, and half of the disk's work was zeros.
 - [A relay's memory, and a crowd at its door](relay-memory.md). Half of it was the program's code.
+- [Benchmarks of the earlier routers](earlier-benchmarks.md), [the first router at scale](first-router-at-scale.md), and [beside Spines](spines.md).
 - [What groups and the code across paths measure](measuring-groups-and-the-code.md). In turn with 5d7c667, and single runs on the way.
 - [What paced shards and the mended pace measure](measuring-paced-shards.md). A starved machine, and `corvane` on a quiet one.
 - [The new data path on rented machines](new-path-on-machines.md). Both transports, capped and not.
@@ -158,6 +159,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 
 - [What operators type and save](operators-input.md). One reader for files, strict addresses, and a check that follows the start.
 - [Watching without slowing the stream](watching.md). One sample a second, and a limit on requests.
+- [A manual that can be read](manual.md). What stayed, where the rest went, and what a new user met.
 - [The Python client](python-client.md). Pure Python, and no producer's name twice.
 - [Clients on ordinary networks](clients-and-proxies.md). Only a refusal ends a client; forks, names and Windows text.
 - [A front end for Kafka's clients](kafka.md). A client of the API that stores nothing for producers, and refuses groups whose offsets may be old.
@@ -186,6 +188,8 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Making SIGKILL a power cut](lab-power-cuts.md). Undoing what was not synced.
 - [Checking from outside](witness.md). Clients that record, and a judge that shares no code with the product.
 - [Thirty minutes under attack](soak.md). What grows with the age of a stream.
+- [What the rigs found](what-the-rigs-found.md). Their first long campaigns, and the bugs that were planted in them.
+- [The promises by number](promises-by-number.md). The 175 cases that the checks use.
 - [Checking the promises](checking-the-promises.md). What each independent check found, and trickles on crowded cores.
 - [Earlier checks](earlier-checks.md). Runs of the first router, on one machine and on seven.
 - [What a control room needs](control-room.md). Positions on request, heartbeats that cannot be replayed, leases that store nothing, and moving the sender.

@@ -2,7 +2,7 @@
 
 **Summary.** A standby could take an end with nothing but its key. That left four wrong answers which no code could mend, and `Sender::decide` had gained an exception for each bug that could be.
 Three rules now replace all that: a key dies with its anchor, the logs must hold all that either anchor has seen, and only a running process refills an anchor that has forgotten.
-[The stream layer](../docs/stream.md#when-a-session-opens) states them.
+[The stream layer](../crates/stream/README.md#when-a-session-opens) states them.
 
 ## The problem
 

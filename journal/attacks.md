@@ -6,7 +6,7 @@ attackers. Four more kinds were then written against our own design. [attack.rs]
 describes every kind.
 
 A *lane* is a route that the stream depends on, and a *scout* a spare copy that tries another. A *life* is one run of a
-relay's process, with books of its own. [The glossary](../docs/glossary.md) has the other terms.
+relay's process, with books of its own. [The glossary](glossary.md) has the other terms.
 
 ## The problem
 

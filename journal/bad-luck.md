@@ -7,7 +7,7 @@ Each leniency also let some attack in, and needed an answer of its own.
 A *lane* is a route that the stream depends on. A *strike* is a loss that is held against a relay, and adds to its
 *price*, in milliseconds, when routes are planned. It is *circumstantial* if the relay was only near the loss, and not
 the last to sign for the packet. A *novice* has not carried a lane lately, and a *veteran* has.
-[The glossary](../docs/glossary.md) has the workloads and attacks.
+[The glossary](glossary.md) has the workloads and attacks.
 
 **Since then.** [More copies](more-copies.md) did more against turncoats and sleepers than any of these rules.
 

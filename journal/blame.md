@@ -6,7 +6,7 @@ under the main attack fell from 125 ms to under 50.
 
 A *lane* is a route that the stream depends on, and a *scout* a spare copy of a packet that tries another. A relay is
 *proven* if it delivered what it was last given. *Doubt* about it lasts until its next delivery, and *strikes* fade only
-with time. [The glossary](../docs/glossary.md) describes the workloads and the kinds of corrupt relay.
+with time. [The glossary](glossary.md) describes the workloads and the kinds of corrupt relay.
 
 **Since then.** The harshness was [partly taken back](bad-luck.md), since it also fell on honest relays. That entry and
 [more copies](more-copies.md) answered the turncoats.

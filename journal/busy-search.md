@@ -83,7 +83,7 @@ Real processes under the audit, built without link-time optimisation. The runs f
 - Simulated with no shortage of cores, first delivery is later where the first flood dies: 0.9 s for 0.5 among black holes, and 1.3 for 0.3 among censors.
 - `corvane`, `calm`, `hunter`, `wide-area`, `long` and `patchy` did not change beyond their spread between seeds.
 - Where the only path moves every 5 s (`lone-moving`), the simulated p99 was about 265 ms before this work and 375 after, on other seeds. On real processes,
-  `long` is [much worse on one seed of three](../docs/benchmarks.md#unlike-meshes), and better on the others. Neither was traced to a commit.
+  `long` is [much worse on one seed of three](earlier-benchmarks.md#unlike-meshes), and better on the others. Neither was traced to a commit.
 - Once a mainstay has carried for 12 s, a wider path that opens later is looked for at a fifth of the pace or less.
 - **Relays that pass every flood and lose or delay every packet still need the elimination**, so the first delivery is not bounded by a few round trips against all.
   Among relays that `frame` their neighbours it took 3.3 to 3.6 s, simulated, and among 3,000 relays with sinkholes 8 to 10 s.

@@ -5,7 +5,7 @@ any order. So while an endpoint changes its key, both keys count everywhere and 
 node takes up a new *charter*, its signed share of the topology, without a restart. And no date ever stops a node:
 expiry only warns.
 
-[operations.md](../docs/operations.md#changing-members) has the procedures, and [the glossary](../docs/glossary.md) the
+[operations.md](../docs/operations.md#changing-members) has the procedures, and [the glossary](glossary.md) the
 terms.
 
 Hundreds of relays belong to other people and are updated over days, in no order. An endpoint's key is used in five

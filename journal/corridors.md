@@ -6,7 +6,7 @@ for each packet. With real processes, the main attack's p99 is **1 to 8 ms worse
 targets, which is **still short of the goal and of the model.** Sliding saves bandwidth, and the backlog in the heights is worth almost nothing.
 
 The old router's last commit is **ed053ef**. Commit **49a6f85** has the switches that the comparisons below used, as the variables `WITHOUT` and `KNOBS`.
-Figures here are the simulator's, on the seeds that the router was developed with. [The benchmarks](../docs/benchmarks.md#the-fast-router) have new seeds, and real processes.
+Figures here are the simulator's, on the seeds that the router was developed with. [The benchmarks](earlier-benchmarks.md#the-fast-router) have new seeds, and real processes.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Earlier checks
 
-These runs were made with the first router, which [corridors](corridors.md) have replaced, and before there were anchors. [The promises](../docs/promises.md) have the latest results.
+These runs were made with the first router, which [corridors](corridors.md) have replaced, and before there were anchors. [The promises](promises-by-number.md) have the latest results.
 
 ## The full check
 
@@ -32,11 +32,11 @@ Four promises have no drill, and were checked by scripts that were not kept, on 
 | A new root key takes over the stream | Under `watch` before and after, with each endpoint killed and the receiver's disk wiped | Both records were clean, and the old messages read the same |
 | The Rust client resends and resumes | `scree send` and `scree read` through 49 kills | The output equalled the input, in 300,000 messages |
 
-The other rows with "none" [in the table](../docs/testing.md#what-is-promised-and-what-checks-it) rest on their tests alone.
+The other rows with "none" [in the table](promises-by-number.md) rest on their tests alone.
 
 ### Promise 4
 
-These runs are older than [the guarantee](../docs/benchmarks.md#the-guarantee), and of weaker attacks. The promise then asked for half of the path's capacity.
+These runs are older than [the guarantee](earlier-benchmarks.md#the-guarantee), and of weaker attacks. The promise then asked for half of the path's capacity.
 With 7 cores for each mesh, `needle` and `lone` gave **51%** at worst, under `flood`, and mostly over 90%. With two cores they gave 51 to 57%, and `lone-mixed` **44%**.
 
 ### What earlier checks found
@@ -52,7 +52,7 @@ through mistakes of their own ([journal/witness.md](witness.md)); the two concer
 
 At 1693a36 all 20 passed on 14 cores of their own. At b322e65, beside other work with a load of over 100 on 18 cores, `old-disks` and
 both `twins` drills gave up on a refill of 2 GB after 90 s, with no breach. On free cores the same binaries passed them in 14 to 17 s.
-Two cores shared with ten busy loops repeated that. The cause was mostly want of CPU, and partly a bug, the last one [that the witness found](../docs/testing.md#bugs-that-it-found).
+Two cores shared with ten busy loops repeated that. The cause was mostly want of CPU, and partly a bug, the last one [that the witness found](what-the-rigs-found.md#the-witness).
 
 ### On separate machines
 
@@ -77,7 +77,7 @@ endpoint reports two copies. One run of each at 64de7c1, on 32 cores with a load
 
 ## The audit
 
-The independent audit of [benchmarks.md](../docs/benchmarks.md) found no violation at 06341af on `crash` for seeds 8811 to 8820 in a row, nor
+The independent audit of [the benchmarks](earlier-benchmarks.md) found no violation at 06341af on `crash` for seeds 8811 to 8820 in a row, nor
 on `calm` plain, with every link flapping, or with each endpoint killed three times. The witness's 20 drills passed on the same
 commit, with 3.08 million messages.
 
@@ -110,16 +110,16 @@ minute on a whole machine; the disk was shared, and by the end 551 relays had se
 ## Targets that the first router missed
 
 - **600 relays on three small shared machines had a p99 of 1.4 to 2.3 s** in five runs of six, and 24 s once when a machine was contended. The cause
-  was not found. Across four sites with loss, only 37,000 messages a second were saved ([scale](../docs/scale.md#many-machines)).
+  was not found. Across four sites with loss, only 37,000 messages a second were saved ([scale](first-router-at-scale.md#many-machines)).
 - 59,400 relays on 297 machines held the full rate with a p99 of 104 ms, or 298 ms with 2 to 5 ms added to each link. 200,000 relays crowded onto the same
-  machines saved 34,800 a second. **1,000 machines were not run** ([scale](../docs/scale.md#many-machines)).
-- Each of these [targets](../docs/benchmarks.md#the-targets) was missed on one seed of three: the main attack took 10.1 cores against 10; at 400,000 messages a second
+  machines saved 34,800 a second. **1,000 machines were not run** ([scale](first-router-at-scale.md#many-machines)).
+- Each of these [targets](earlier-benchmarks.md#the-targets) was missed on one seed of three: the main attack took 10.1 cores against 10; at 400,000 messages a second
   p99 was 182 ms against 100; and a receiver on an old disk took 1.07 s to deliver again, against 1 s.
-- Behind a backlog an honest relay took up to 23 MiB, against 16 ([scale](../docs/scale.md#by-size)).
+- Behind a backlog an honest relay took up to 23 MiB, against 16 ([scale](first-router-at-scale.md#by-size)).
 - As an attack begins, waits peak at 110 to 180 ms. They stay at several round trips where links are narrower than the stream or the mesh is very long, and when corrupt relays
-  all drop the same packets ([benchmarks](../docs/benchmarks.md#unlike-meshes)).
+  all drop the same packets ([benchmarks](earlier-benchmarks.md#unlike-meshes)).
 - If every link drops abruptly to 0.2 Mbit/s, nothing is saved for 5 to 28 s ([journal](narrowing.md#result)).
-- Two drawn lone paths were used to only 49% ([benchmarks](../docs/benchmarks.md#the-guarantee)).
+- Two drawn lone paths were used to only 49% ([benchmarks](earlier-benchmarks.md#the-guarantee)).
 
 On the meshes that it was tuned on, it was [quicker than its successor](corridors.md): by 1 to 8 ms under the main attack, and it saved 410,000 messages a second against 290,000.
 From a fresh clone on two cores, the demo of that time took 6 minutes with its build, and the tests 15.

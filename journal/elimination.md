@@ -10,7 +10,7 @@ packet counts as lost, and none is taken back.
 
 A *scout* is a spare copy of a packet that tries a route, and a *lane* a route that the stream depends on. Of the two
 ends of a hand-over, the *giver* passes the packet and the *taker* receives it. A *famine* is a time in which less is
-delivered than is offered. [The glossary](../docs/glossary.md) describes the attacks.
+delivered than is offered. [The glossary](glossary.md) describes the attacks.
 
 **Problem.** Promise 4 had been measured against sinkholes and throttles. Given harsher settings of the same attacks, it
 broke. The mesh is `bench/unlike lone`: one honest path of ten relays, and every neighbour of it corrupt. Figures are

@@ -5,7 +5,7 @@ balance are evidence against it. The packets that it still holds would be a plac
 record only while it holds nothing.
 
 A *tally* is a count of packets with a digest of their ids, and a *custody* statement is a relay's signature for a
-packet that it has taken. [protocol.md](../docs/protocol.md#accounts) has the formats and the rules.
+packet that it has taken. [protocol.md](../crates/mesh/README.md#accounts) has the formats and the rules.
 
 **Since then.** The pause that a request can cause has been bounded, since hostile neighbours could keep a relay shut
 with it (deee03a). Custody is now [signed for several packets, and checked late](shared-signatures.md).

@@ -2,7 +2,7 @@
 
 **Summary.** A group's leader runs the same sender or receiver as a lone end, on the group's log in place of two disks (`crates/stream/src/seated`).
 The plan was that a failover should look like a restart to the far end. Instead the session itself is replicated, and the next leader carries on with it.
-That about halves the longest wait. A message also waits for no particular disk, not even the leader's. [docs/stream.md](../docs/stream.md#groups) has the rules.
+That about halves the longest wait. A message also waits for no particular disk, not even the leader's. [docs/stream.md](../crates/stream/README.md#groups) has the rules.
 
 ## The problem
 

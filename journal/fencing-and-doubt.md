@@ -8,7 +8,7 @@ scenario in `testing/trial/tests/recovery`, where both failed as predicted, and 
 A *clone* is a second sender, started from a copy of the first one's disk. Senders bid *ballots*, which are ordered by
 their *epoch*. The receiver *promises* the stream to the highest and *grants* it a session, the two then *agree* on the
 log, and a sender that sees a higher ballot than its own is *fenced*: it stops for good.
-[stream.md](../docs/stream.md#the-handshake) has the steps.
+[stream.md](../crates/stream/README.md#the-handshake) has the steps.
 
 ## A dead clone could fence the only sender
 

@@ -5,7 +5,7 @@ showed that signatures were a small part of it, and that the disks' page cache a
 changes were kept, and nine were not.
 
 `calm` is 600 relays with no faults, `corvane` is the main attack, and `ceiling` is `calm` at ten times the rate without
-link delays. A *turn* is one pass of a node's event loop. [The glossary](../docs/glossary.md) has the other terms.
+link delays. A *turn* is one pass of a node's event loop. [The glossary](glossary.md) has the other terms.
 
 ## The problem
 
@@ -66,4 +66,4 @@ shares with the fault injector.
 
 More threads at the endpoints ([mesh-thread.md](mesh-thread.md)) took `corvane` to between 9.5 and 10.1 cores, against a
 limit of 10. By the row for 3 ms above, a quarter of a millisecond more between packets should give back 0.4 cores, for
-at most that much wait. It was not timed by itself; [the benchmarks](../docs/benchmarks.md) include it.
+at most that much wait. It was not timed by itself; [the benchmarks](earlier-benchmarks.md) include it.

@@ -2,7 +2,7 @@
 
 **Summary.** Three pieces of work change what is stored: the anchor's ring, groups, and each message's time, deadline, key and
 headers. Every stored format must open for ever, so they share one. This entry fixes what each may assume of the others.
-[The stream layer](../docs/stream.md#formats) has the bytes of the parts that are built.
+[The stream layer](../crates/stream/FORMATS.md) has the bytes of the parts that are built.
 
 ## The options
 

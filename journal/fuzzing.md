@@ -2,7 +2,7 @@
 
 **In short.** Random changes to an input never get past a signature, so a plain fuzzer would test little here. Rather
 than add a switch that weakens signatures, the fuzz targets hold real keys, and the input says what a hostile neighbour
-signs and sends. The fuzzer found three bugs, and reading the code five. [testing.md](../docs/testing.md#fuzzing) lists
+signs and sends. The fuzzer found three bugs, and reading the code five. [testing.md](what-the-rigs-found.md#fuzzing) lists
 the targets and the bugs.
 
 ## The problem

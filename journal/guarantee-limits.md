@@ -72,7 +72,7 @@ On a chain whose relays play `molasses`, 40,000 messages a second were offered. 
 | | `lift+scapegoat+jam` | 77% | 152%, and a link closed |
 | the sender | `drip` | 77% | 44%, and a link closed |
 
-With the rate stated, every run filled the whole ladder and closed nothing. I did not build priorities across a line. A relay would have to be told its rate, and could order only what goes out, while [every burst comes in first](../docs/protocol.md#shared-lines).
+With the rate stated, every run filled the whole ladder and closed nothing. I did not build priorities across a line. A relay would have to be told its rate, and could order only what goes out, while [every burst comes in first](../crates/mesh/PROOF.md#shared-lines).
 So the proof would keep its assumption. The price is that the narrowest stated line caps the ladder, even on paths that do not cross it.
 
 ## A second reading
@@ -94,7 +94,7 @@ So a third of the full stream is lost from about 420 ms on. The theorem was true
 **On paper, the gang can cut such a link.** The transport's 6 MiB are for all of a relay's connections, so a full window leaves half a MiB. Corrupt neighbours that hold more than that, and turn it over faster than the honest link's round trip, have the honest connection cut off as the stalest.
 The simulator bounds each connection alone, so the runs that chose 5.5 MiB could not show it.
 
-**The first ceiling is rarer than it looked.** `A` is at least 12 x (links + 1) x the path's delay one way. The 110 Mbit/s of the default window, really 109, are for that ceiling alone. `docs/protocol.md` now has the others.
+**The first ceiling is rarer than it looked.** `A` is at least 12 x (links + 1) x the path's delay one way. The 110 Mbit/s of the default window, really 109, are for that ceiling alone. [The proof](../crates/mesh/PROOF.md#assumptions) now has the others.
 
 Smaller errors, mended in the text:
 

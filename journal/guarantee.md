@@ -1,7 +1,7 @@
 # A layer that keeps promise 4
 
 **In short.** The first router broke promise 4: [a gang](gang.md) left it 0 to 1% of a lone honest path. Any fast router estimates, and the gang writes the estimates. So the promise
-now has [a layer of its own](../docs/protocol.md#the-guarantee), which sends at fixed rates by signed timetables and learns from nothing but deadlines. The proof gives a third of the path.
+now has [a layer of its own](../crates/mesh/PROOF.md#the-scheduled-mode), which sends at fixed rates by signed timetables and learns from nothing but deadlines. The proof gives a third of the path.
 It measures about four fifths. Its cost is a slow start: it may be 100 s before it gets a turn, and its waits are a few hundred milliseconds or more.
 
 ## The design

@@ -2,7 +2,7 @@
 
 **In short.** The lab has to delay, narrow and cut the links between real processes, precisely, silently and without
 root. Each write gets a stamp of its time, and the reading process holds it back until it is due. A write is then late
-by about 30 µs. [lab.md](../docs/lab.md#how-it-works) describes the whole.
+by about 30 µs. [lab.md](../testing/lab/README.md#how-it-works) describes the whole.
 
 **Since then.** Sleeping through arrivals, which is taken out below, [came back](fixed-costs.md#what-was-kept) when the
 mesh's CPU was over its limit.

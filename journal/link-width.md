@@ -6,7 +6,7 @@ together with two other changes it cut the waits on meshes of unequal links seve
 below 1 Mbit/s, which needed more.
 
 A *lane* is a route that the stream depends on, and a *scout* a spare copy that tries another. A link's *window* is how
-much the sender lets be under way on it. [The glossary](../docs/glossary.md#tests-and-workloads) describes the
+much the sender lets be under way on it. [The glossary](glossary.md#tests-and-workloads) describes the
 workloads.
 
 **Since then.** The bound at the very end was [replaced](narrowing.md), and new lanes [start slowly](slow-start.md).

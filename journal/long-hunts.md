@@ -111,7 +111,7 @@ so further copies may cost more than they bring there, though with 4 ms more the
 ## On real machines
 
 At 9db4595, one run each, on new seeds. "Before" was on other machines, and those runs lasted 36 to 40 s, but for the last row's.
-[scale.md](../docs/scale.md#many-machines) has the setting.
+[scale.md](first-router-at-scale.md#many-machines) has the setting.
 
 | | s | saved a second, before | now | p99 before, ms | now |
 |---|---|---|---|---|---|

@@ -7,11 +7,11 @@ of waits on many machines was explained only in part.
 
 The *lab* runs the product as real processes under faults, and `corvane` is its main workload. A *lane* is a route that
 the stream depends on, and the *valley* is [the part of a large mesh](valley.md) that the sender plans with.
-[The glossary](../docs/glossary.md) has the other terms.
+[The glossary](glossary.md) has the other terms.
 
 The lab assumed one host in four places: faults reach a node through shared memory, each write carries a stamp of the
 host's clock, one process founds the mesh, and the checker reads `/proc`. It had to reach 1,000 hosts of 200 relays,
-with a per-host part that runs nothing it is sent. The results are in [scale.md](../docs/scale.md#many-machines).
+with a per-host part that runs nothing it is sent. The results are in [scale.md](first-router-at-scale.md#many-machines).
 
 ## The design
 
@@ -153,7 +153,7 @@ the 297. Beyond 256 machines these tunnels close when idle, so each host sent it
 ## A third round
 
 The runs were repeated at 9db4595, after [the search had been mended](long-hunts.md#on-real-machines). These are the
-figures that they replaced in [scale.md](../docs/scale.md#many-machines). a899bd1+ is that commit with the change of 4970fa8.
+figures that they replaced in [scale.md](first-router-at-scale.md#many-machines). a899bd1+ is that commit with the change of 4970fa8.
 
 | machines | commit, s of load | delay | saved a second | p50, ms | p99, ms |
 |---|---|---|---|---|---|

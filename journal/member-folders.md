@@ -1,7 +1,7 @@
 # A member's folder
 
 **Summary.** Raft gives a member the log after the snapshot. All before it is kept as a lone end keeps it, by the same code, and holes are refilled from the other members.
-[The stream layer](../docs/stream.md#a-members-folder) has the rules. This entry has the choices. Unless it gives a figure, an option was weighed by reading and not built.
+[The stream layer](../crates/stream/FORMATS.md#a-members-folder) has the rules. This entry has the choices. Unless it gives a figure, an option was weighed by reading and not built.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # The mesh carries its own membership
 
 **In short.** The office appends each change to a signed log, and every node works out its own charter from it. The log travels over plain TCP calls on a thread of its own, and never over the links.
-An endpoint finds out who has it by a signed roll call. [The protocol](../docs/protocol.md#the-membership-log) has the formats, and [operations](../docs/operations.md#changing-members) the steps.
+An endpoint finds out who has it by a signed roll call. [The protocol](../crates/mesh/FORMATS.md#the-membership-log) has the formats, and [operations](../docs/operations.md#changing-members) the steps.
 
 The problem was a count. Rotating an endpoint's key took two rounds of `install` and a reload on 602 machines, which is 2,400 commands. It now takes seven.
 

@@ -7,7 +7,7 @@ second, though with too little margin for a short wait.
 
 `corvane` is the main attack, and `ceiling` offers 400,000 messages a second with no faults. A *lane* is a route that
 the stream depends on, a *scout* a spare copy that tries another, and a *flight* the sender's memory of a packet under
-way. To *seal* is to encrypt. [The glossary](../docs/glossary.md) has the other terms.
+way. To *seal* is to encrypt. [The glossary](glossary.md) has the other terms.
 
 ## The problem
 

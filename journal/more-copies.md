@@ -8,7 +8,7 @@ them. The entry also covers attacks that begin suddenly, and long links.
 
 Each copy takes its own route, a *lane*. A *miss* is a packet of which no copy came through in time. *Crossings* count
 how often a byte crossed a link for each byte delivered. `corvane` is the main attack, and
-[the glossary](../docs/glossary.md#tests-and-workloads) describes the other workloads.
+[the glossary](glossary.md#tests-and-workloads) describes the other workloads.
 
 **Problem.** `corvane` had a simulated p99 of 46 ms. But relays that behave only under light load (`turncoat`) gave 163,
 relays that behave only at first (`sleepers`) 116, and long links (`wide-area`) 1,050. I had been answering each with a

@@ -6,7 +6,7 @@ added up several, but did poorly where all links are narrow or lossy.
 
 A *lane* is a route that the stream depends on, and a *scout* a spare copy that tries another. A *throttle* is a corrupt
 relay that lures traffic and delivers a trickle. In `needle` one honest path runs among corrupt shortcuts, and `corvane`
-is the main attack ([glossary](../docs/glossary.md#tests-and-workloads)).
+is the main attack ([glossary](glossary.md#tests-and-workloads)).
 
 **Since then.** The windows remain, but relays now [measure each link's width](link-width.md). Throttles are answered by
 [a search](elimination.md), and lossy links by [QUIC](lossy-links.md).

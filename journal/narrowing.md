@@ -6,7 +6,7 @@ The gap is now 5 to 28 s. The simulator and the lab both passed a version that s
 queues.
 
 A link's *width* is its measured capacity. A *lane* is a route that the stream depends on, and a *scout* a spare copy
-that tries another. [The glossary](../docs/glossary.md) has the other terms.
+that tries another. [The glossary](glossary.md) has the other terms.
 
 **Problem.** When fast links dropped to 0.2 Mbit/s, nothing was saved for a minute.
 [The last fix](link-width.md#paths-below-1-mbits) offered an idle link one round trip's worth at 500 MB/s. That constant

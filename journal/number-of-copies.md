@@ -18,7 +18,7 @@ number would be simpler.
 A cell holds seeds 7101 / 7102 / 7103, and "link bytes" is link payload per delivered byte. Every run is here, and all
 messages were saved in each. The honest round trip is 24 to 25 ms on `calm` and 27 to 29.5 ms on the others. "s" is the
 length of a run, and "control" the share of the traffic that is not payload. `corvane` is the main attack, and `hunter`
-adds an adversary who takes over the busiest relays ([glossary](../docs/glossary.md#tests-and-workloads)).
+adds an adversary who takes over the busiest relays ([glossary](glossary.md#tests-and-workloads)).
 
 | workload | s | variant | p50 ms | p99 ms | p99.9 ms | link bytes | control % | CPU s |
 |---|---|---|---|---|---|---|---|---|

@@ -5,7 +5,7 @@ so became slower still. It now works in short turns, and behind a backlog it sen
 
 A *turn* is one pass of the sender's event loop. *Crossings* count how often a byte crossed a link for each byte
 delivered. `calm` has no faults, `corvane` is the main attack, and `ceiling` offers 400,000 messages a second
-([glossary](../docs/glossary.md#tests-and-workloads)).
+([glossary](glossary.md#tests-and-workloads)).
 
 **Since then.** The connections have [a thread of their own](mesh-thread.md) at all times, and the guess in the last
 section was wrong.

@@ -23,7 +23,7 @@ acknowledged.
 
 The last objection turned out to concern only statements about the stream's end. Once a sender has agreed with the log,
 every message in it is final, which readers with `allow_behind` already relied on. A reader that follows gets the same
-messages in the same order either way. So a restarted receiver now passes [two marks](../docs/stream.md#the-handshake).
+messages in the same order either way. So a restarted receiver now passes [two marks](../crates/stream/README.md#the-handshake).
 At the first it has all that was saved, and messages flow. Only at the second, where it has all that was accepted, does
 the receiver end a read, call a position too high, or report itself healthy. With a kept disk the first is met as the
 session opens.

@@ -1,7 +1,7 @@
 # A second copy of the unsaved batches
 
 **Summary.** The sender keeps each unsaved batch in its anchor too. The ring decides nothing: the anchor's note has the mark of the
-last commit, and the hash chain picks the batches out of the ring and the log. [The stream layer](../docs/stream.md#the-ring) has the rules.
+last commit, and the hash chain picks the batches out of the ring and the log. [The stream layer](../crates/stream/FORMATS.md#the-anchor) has the rules.
 
 ## The problem
 

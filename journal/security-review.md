@@ -4,12 +4,12 @@
 fifteen faults, from a retired key that could still forge messages to ways of wasting a node's CPU, and all were fixed.
 The second looked for checks that speed-ups had left out. The third found that one held-back packet could stop the
 stream for good, and two ways to shut an honest link; all three are fixed. None found a way to convict an honest relay. The review
-before these is in [testing.md](../docs/testing.md#bugs-that-fuzzing-and-a-hostile-review-found), and
+before these is in [testing.md](what-the-rigs-found.md#bugs-that-fuzzing-and-a-hostile-review-found), and
 [security.md](../docs/security.md) has the present state.
 
 A *note* is what travels back along a packet's way, such as a relay's report, and each packet brings a *budget* of bytes
 for them. A *turn* is one pass of a node's event loop, and a *life* one run of a process.
-[The glossary](../docs/glossary.md) has the other terms.
+[The glossary](glossary.md) has the other terms.
 
 The code was read by somebody who had not written it, with four questions: what can be replayed, what repeats after a
 rollback, what harms an honest relay, and what a neighbour can make a node spend. Each finding got a test before its

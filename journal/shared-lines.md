@@ -48,4 +48,4 @@ to QUIC 245 and 694. So the lab's figures need a quiet machine before they are c
 crossings instead of 7, and the sender's copies queue on its own line. The simulator is kinder behind 600 Mbit/s, where the real clients shared the sender's line.
 
 In the run that gave 667 and 1,529, the audit also reported a dead node, though the injector had seen none end. The details were not kept. It was most likely [the audit's own race](gang.md#nodes-that-seemed-to-die).
-[The yardstick](../docs/benchmarks.md#the-yardstick) has the figures of a quiet machine.
+[The yardstick](earlier-benchmarks.md#the-yardstick) has the figures of a quiet machine.

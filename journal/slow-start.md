@@ -7,7 +7,7 @@ slowly as traps have lately been common. One rule on the way there collapsed the
 A *lane* is a route that the stream depends on, and its *first credit* is how much may be under way on it before
 anything has come back. A *famine* is a time in which less is delivered than is offered. The sender is *strained* while
 it is short of CPU. A *novice* is a relay that has not carried a lane lately.
-[The glossary](../docs/glossary.md#tests-and-workloads) describes the workloads.
+[The glossary](glossary.md#tests-and-workloads) describes the workloads.
 
 **Problem.** On a lone path among throttles, real processes on a busy machine got as little as 51% of its capacity,
 against a promise of 50%. The simulator gave 80 to 94%, so I had put the difference down to the machine.

@@ -3,7 +3,7 @@
 **In short.** Under the main attack the sender's best route was 5 ms slower than the best that existed, and its second
 and third were 8 ms slower. It knew the fast links, but its news of them was seconds old, so it did not dare use them.
 Empty packets now check the fastest ways about 85 times a second. The simulated p99 fell from 44 to 39 ms, for no
-payload bandwidth. [The benchmarks](../docs/benchmarks.md) have the real figures.
+payload bandwidth. [The benchmarks](earlier-benchmarks.md) have the real figures.
 
 Figures are simulated, with [cheap signatures](README.md#how-to-read-the-figures), as geometric means over the seeds.
 Waits and round trips are in ms. A *lane* is a route that the stream depends on, and a *scout* is a spare copy of a packet that tries another.

@@ -8,7 +8,7 @@ it has no index to load at a start.
 The second sync that the last section avoids came after all, [at the receiver](second-sync.md).
 
 The log is a row of files, called *segments*. A *commit* is one write and its sync, and a *checkpoint* is a saved
-summary from which a start can carry on. [stream.md](../docs/stream.md#the-data-folder) has the format.
+summary from which a start can carry on. [stream.md](../crates/stream/FORMATS.md#the-data-folder) has the format.
 
 ## Pre-written or growing files
 

@@ -8,8 +8,8 @@ built. They were then attacked with the fault simulation in `testing/trial`, whi
 
 In the handshake a sender bids a *ballot*: an *epoch*, which is a counter, and its *life*, a random number for this run
 of the process. The receiver *promises* to heed no lower ballot, and the two then *agree* on where the log stands. A
-sender that has been outbid is *fenced*, and stops for good. [stream.md](../docs/stream.md#the-handshake) has the steps,
-and [the glossary](../docs/glossary.md) the other terms.
+sender that has been outbid is *fenced*, and stops for good. [stream.md](../crates/stream/README.md#the-handshake) has the steps,
+and [the glossary](glossary.md) the other terms.
 
 ## The choices
 

@@ -5,7 +5,7 @@ alternative, in which they keep their reports until the sender asks. It saved un
 the p99 under attack, so it was removed and reports still stream.
 
 A *lane* is a route that the stream depends on, and a *scout* is a spare copy that tries out another.
-[The glossary](../docs/glossary.md) has the other terms.
+[The glossary](glossary.md) has the other terms.
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 **In short.** We had to decide where the line runs between the code that keeps the promises and the code that finds
 routes. The routing layer, the *mesh*, offers only a run of bytes from one endpoint to the other, and the *stream* layer
-above it trusts none of that. So routing can be rewritten without touching safety. [The glossary](../docs/glossary.md)
+above it trusts none of that. So routing can be rewritten without touching safety. [The glossary](glossary.md)
 explains the terms.
 
 **Problem.** Safety has to hold with every relay corrupt. *Refill*, by which an endpoint that has lost its disk gets the

@@ -8,7 +8,7 @@ cost of a packet no longer grows with the mesh. Waits are longer there than at 6
 
 A *lane* is a route that the stream depends on, and a *scout* a spare copy that tries another. A relay is *proven* if it
 delivered what it was last given. A *flood* is the last resort, a packet that relays pass to many neighbours. All
-figures are simulated. [protocol.md](../docs/protocol.md#the-fast-router) has its successor, and [scale.md](../docs/scale.md)
+figures are simulated. [protocol.md](../crates/mesh/README.md#the-fast-router) has its successor, and [scale.md](first-router-at-scale.md)
 later results.
 
 ## The problem

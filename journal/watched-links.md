@@ -9,7 +9,7 @@ everything had 43.
 
 A *lane* is a route that the stream depends on, and a *scout* a spare copy that tries another. A relay is *proven* if it
 delivered what it was last given. Blame is *circumstantial* if it falls on a relay that was only near a loss.
-[The glossary](../docs/glossary.md) has the other terms.
+[The glossary](glossary.md) has the other terms.
 
 **Problem.** On `corvane` the best honest round trip is 31 ms, and the simulated wait was 42 ms at the median and 55 to
 99 at the 99th percentile. I did not know whether the gap was ignorance of delays, of outages, or the way that blame was

@@ -3,7 +3,7 @@
 **In short.** We wanted a check that shares no code with the product. The *witness* is a set of clients that record all
 that they send and get, and a judge of that record. Its *drills* start real meshes and harm them. It found no lost or
 wrong message, but it did find stalls, and it was itself wrong in four ways.
-[testing.md](../docs/testing.md#from-outside-the-witness) lists the drills and the checks.
+[testing.md](../testing/README.md#the-witness) lists the drills and the checks.
 
 **Problem.** The simulators and the lab's checker were written with the product, and could share its blind spots. None
 of them ran two senders at once on real sockets, or filled a real file system.
@@ -29,7 +29,7 @@ Ending the fenced sender's mesh loop took a dozen lines, after which the two dri
 - It took a fixed count of refilled bytes to mean that two harmed files were mended, but files differ in size. Twice it
   waited for bytes that were never due. Twice it wiped the other end too early, before the background check of the log
   had reached the file that was cut short, while the status said that there were two copies. That limit is now in
-  [stream.md](../docs/stream.md#limits).
+  [stream.md](../crates/stream/README.md#limits).
 
 **The second round** drilled what the operations guide promises, by following its commands from a folder that stands for
 the operator's offline machine. Six of the seven new drills passed at once. The seventh hung: `scree read` with a

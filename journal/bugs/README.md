@@ -1,7 +1,7 @@
 # The bugs
 
 One file for each bug that was known at 96a3072 or has been found since: how it showed, its cause, the fix, the test and the cost. A line that begins "Attacked" says how somebody
-who did not write the fix tried to break it. [The promises](../../docs/promises.md) have the latest check, and [changed tests](../changed-tests.md) the verdict on each test that was changed.
+who did not write the fix tried to break it. [Checking the promises](../checking-the-promises.md) has the latest check, and [changed tests](../changed-tests.md) the verdict on each test that was changed.
 
 ## Open
 
@@ -36,7 +36,7 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [G9](g9-extreme-links.md) | ten slow links that pass only floods, which the promise does not cover | `the_answer_to_a_flood_counts...` | |
 | [T1](t1-starved-cores.md) | some tests fail when many more run at once than there are cores | **none**: it depends on the machine | |
 
-Paths that [carry nothing](../../docs/protocol.md#known-weaknesses), such as a link of 20 kbit/s, have no test.
+Paths that [carry nothing](../../crates/mesh/DEFENCES.md#known-weaknesses), such as a link of 20 kbit/s, have no test.
 
 **Tests that hold by a thin margin:** a change to the mesh draws their runs anew. `among_scapegoats` and `calm_on_a_real_network` miss on some seeds, `a_path_with_a_round_trip_of_half_a_minute_is_used` did on 6 of 12, `live_messages_pass_a_refill...over_the_real_transports` has missed on a nearby build, and `a_slow_refill_ends` has about two seconds to spare. After one such change in eight, `among_scapegoats_on_every_seed` will find no seed that fails.
 

@@ -16,7 +16,7 @@ buffer of its longest request for as long as a call lasted, and a reader held a 
 ## Fix
 
 Connections, calls, windows and long requests are leased from fixed quotas (`endpoint/service/budget.rs`), of which one certificate never
-gets all (`access/quota.rs`). [security.md](../../docs/security.md#what-a-client-can-take) has the numbers.
+gets all (`access/quota.rs`). [security.md](../../crates/endpoint/README.md) has the numbers.
 
 The endpoint now drives HTTP/2 itself, and hands gRPC whole requests. That lets it look at the rights and the length before it gathers a
 request, size each connection's window, and count a call until its last answer is written. Frames are copied as they come, since a short one

@@ -16,7 +16,7 @@ got one period. Its bytes counted in any order, and twice after a change of turn
 
 The guarantee owes half of the router's recent rate, and loses the turn once it is 16 s in debt. That rate is a mean over both layers' turns, so a burst buys little, and it stands still in an outage.
 The router is then held to what was owed. Its bytes count once, and only when they are in order. A first turn that an outage may have brought on lasts 30 s, and the router keeps the periods that it had left.
-It is not judged during the far end's turn, or the two ends could hand each other the turn for ever. [The protocol](../../docs/protocol.md#turns) has the rules. They have [since changed](#two-relatives).
+It is not judged during the far end's turn, or the two ends could hand each other the turn for ever. [The protocol](../../crates/mesh/PROOF.md#turns) has the rules. They have [since changed](#two-relatives).
 
 A first version let the router keep its turn at the cut ladder's own rate. One good period would then have bought 160 s of a trickle.
 

@@ -40,7 +40,7 @@ With real processes, the tester's case of 3.6 s saved 66%, with a gap of 18 s. T
 - **Protocol.** A note is a new kind of frame. A relay that does not know it drops the connection, every 2.5 s while chunks queue, and is called again. Floors have eight more bytes, which an older origin ignores.
 - **Memory.** A relay before the narrowest link now comes to hold the whole window, within its 16 MiB. Links before it carry chunks that are then dropped.
 - **Time.** On a slow path each turn starts a round trip later. Where spreading is of no use, trials take an eighth of the time, unless the stream moves at 110 Mbit/s.
-- A gang that lends floors still makes the warm-up long on a path of over 5 s: [from 5 to 80 minutes](../../docs/protocol.md#what-the-turns-cost).
+- A gang that lends floors still makes the warm-up long on a path of over 5 s: [from 5 to 80 minutes](../../crates/mesh/PROOF.md#what-the-turns-cost).
   `a_path_of_twelve_seconds_is_soon_used_behind_a_lent_floor` is expected to fail. It saves 1% from 150 s after the healing, and 82% if no floor is lent. In a longer run the path had over 60% after ten minutes.
 
 ## Sequel: relays of an earlier version

@@ -13,8 +13,8 @@ Keys for each life, vouched for hop by hop, would not do: the first corrupt rela
 
 ## Fix
 
-A third layer, [spreading](../../docs/protocol.md#spreading), picks no path. Each relay passes the origin's signed chunks, in order, to every neighbour that lacks them, and the far end's signed floor comes back the same way.
-It has its turn only after the router and the ladder have both fallen behind, and they are then [held to its rate](../../docs/protocol.md#turns).
+A third layer, [spreading](../../crates/mesh/PROOF.md#reliable-flooding), picks no path. Each relay passes the origin's signed chunks, in order, to every neighbour that lacks them, and the far end's signed floor comes back the same way.
+It has its turn only after the router and the ladder have both fallen behind, and they are then [held to its rate](../../crates/mesh/PROOF.md#turns).
 
 An endpoint now also passes on the far end's beacons. It follows them into spreading, and was never told if one was a replay.
 

@@ -5,7 +5,7 @@
 ## How it showed
 
 The drill `twins-on-shared-links` waited in vain for the twin to lose its neighbours, in 2 of 20 plays. With the data in memory and cores to spare, the twin starts sooner, and most plays failed. No answer was wrong.
-One relay had accepted the sender's call and the twin's within 0.1 s. After 30 s both were still open, although [the protocol](../../docs/protocol.md#links) has it inquire when cookies conflict.
+One relay had accepted the sender's call and the twin's within 0.1 s. After 30 s both were still open, although [the protocol](../../crates/mesh/README.md#links) has it inquire when cookies conflict.
 
 ## Cause
 

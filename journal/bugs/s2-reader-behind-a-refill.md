@@ -25,7 +25,7 @@ What was on its way is sent again later, and the live items in the port at once.
 ## The pause of 202 s
 
 A tester of spreading restored or wiped the receiver six times under attack, on a mesh that carried less than was offered. Saves went on, but nothing was output from the first restore to the end of the load.
-That case gives the same 202 s with this fix. By its counts the receiver never got as far as the sender's backlog, of 11 MB and more, before it was wiped again. And [P21](../../docs/promises.md) has a receiver on an old or empty disk
+That case gives the same 202 s with this fix. By its counts the receiver never got as far as the sender's backlog, of 11 MB and more, before it was wiped again. And [P21](../promises-by-number.md) has a receiver on an old or empty disk
 hold its readers until then. `a_receiver_that_is_seen_to_have_gone_back_holds_readers_until_it_has_the_backlog_too` demands that, so it is left as it is.
 
 **Attacked.** Readers jumped about in three refills at 300 KB/s beside live messages, and all that they read was right. A reader still waited up to 20 s.

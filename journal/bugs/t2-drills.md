@@ -34,7 +34,7 @@ While data waits they now keep what it has overslept, up to a sixteenth of the r
 
 ## Test
 
-The drills; [the promises](../../docs/promises.md) have their latest results. `a_link_that_becomes_twice_as_long_is_filled_again` in `sim/tests/narrowing.rs`, and
+The drills; [the promises](../promises-by-number.md) have their latest results. `a_link_that_becomes_twice_as_long_is_filled_again` in `sim/tests/narrowing.rs`, and
 `a_long_wide_link_takes_what_fills_it` in `lab/src/wire/tests.rs`. Both failed without their fix.
 
 ## Cost

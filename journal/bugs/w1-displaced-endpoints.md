@@ -14,7 +14,7 @@ All that an end knew of a takeover was in its data folder, and was lost with it.
 ## Fix
 
 - Each session is a generation. The data folders note it, and so does each end's anchor, in a folder of its own. If both folders are behind an anchor the stream stops, until a current one turns up or an operator runs `scree reinstate --overrule`.
-  [The stream layer](../../docs/stream.md#generations-and-anchors) has the order of the writes.
+  [The stream layer](../../crates/stream/README.md#generations-and-anchors) has the order of the writes.
 - Each anchor notes how far its log goes in each commit. That shows up a backup from the same generation.
 - The receiver's anchor also has its ballots, so an emptied receiver still fences a displaced sender.
 - The sender stays with its last receiver while that answers, and fences the other once there are two whole copies. If the last is silent for 5 s, the other is taken back like an old disk.

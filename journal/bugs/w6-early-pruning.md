@@ -20,7 +20,7 @@ The size counted the unsaved backlog. The rewind was older than the second sync,
 Only whole segments of saved messages count, and overlaps once. A rewind drops only a write that nothing vouches for, and not even that if it is in the sender's chain; the model does the same as to the first.
 While the receiver lacks saved messages, the sender keeps all that the receiver's limits would. Neither end prunes while readers are held for a catch-up, and the receiver
 then waits as long again, up to a minute, unless its disk fails. A new stop, `OnlyCopyDamaged`, says to keep the folder.
-[stream.md](../../docs/stream.md#what-deletes) lists all that deletes.
+[stream.md](../../crates/stream/README.md#what-deletes) lists all that deletes.
 
 An unvouched commit from before the sender's saved mark is kept [if the seams vouch for it](w6-unvouched-commit.md).
 

@@ -1,4 +1,4 @@
-//! Slide routing, custody and blame, without IO. `docs/protocol.md` gives the reasoning.
+//! Slide routing, custody and blame, without IO. `crates/mesh/README.md` gives the reasoning.
 //!
 //! A packet's way: a [`Port`] cuts it from its outbox, has the [`router`] plan a corridor, and signs both. Each [`Relay`]
 //! verifies it, signs custody and lets it [`slide`] to a lower neighbour. The far port acknowledges it. That report, or

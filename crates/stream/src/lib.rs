@@ -2,7 +2,7 @@
 //!
 //! [`Sender`] and [`Receiver`] hold all of Scree's safety. They stay safe whatever the mesh between them loses,
 //! repeats, reorders or replays. Neither touches a disk: each hands out [`Job`]s for its [`Store`] to run, and lets no
-//! answer, batch or receipt out until the job behind it is [`Done`]. `docs/stream.md` has the formats and the argument.
+//! answer, batch or receipt out until the job behind it is [`Done`]. `crates/stream/README.md` has the rules.
 #![forbid(unsafe_code)]
 
 mod backfill;

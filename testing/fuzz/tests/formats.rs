@@ -6,7 +6,7 @@ use scree_mesh::limits::STATUS_BYTES_MAX;
 use scree_stream::wire::{ReceiverStatus, SenderStatus, Verdict};
 use scree_stream::{Mark, Stop, StreamId};
 
-/// If one of these has to change, so does the version of that format. `docs/operations.md` says where each is.
+/// If one of these has to change, so does the version of that format. `crates/mesh/FORMATS.md` says where each is.
 const DIGESTS: [(&str, &str); 3] =
     [("connection", "4bfb23f81afd0ebe"), ("frame", "40552647672dc484"), ("stream", "afe828026e191272")];
 

@@ -1,4 +1,4 @@
-//! What is stored of the consumer groups. These types are a format: see `docs/stream.md`.
+//! What is stored of the consumer groups. These types are a format: see `crates/stream/FORMATS.md`.
 
 use std::collections::BTreeMap;
 

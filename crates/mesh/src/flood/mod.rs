@@ -1,4 +1,4 @@
-//! Flooding in order, the last resort. `docs/protocol.md` argues why it keeps promise 4.
+//! Flooding in order, the last resort. `crates/mesh/PROOF.md` argues why it keeps promise 4.
 //!
 //! The origin's [`Source`] cuts the stream into numbered chunks. Every node's [`Spreader`] keeps those above the far
 //! end's signed *floor*, and hands each neighbour, in order, what that lacks. Nothing is searched for and no relay signs

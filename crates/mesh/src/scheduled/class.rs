@@ -203,7 +203,7 @@ mod tests {
     };
     use super::*;
 
-    /// The sums of step 1 of the proof in `docs/protocol.md`, for the longest path that the first ceiling admits.
+    /// The sums of step 1 of the proof in `crates/mesh/PROOF.md`, for the longest path that the first ceiling admits.
     #[test]
     fn a_relay_has_room_for_classes_that_carry_over_a_third_of_the_full_stream() {
         let ends = [NodeId::SENDER, NodeId::RECEIVER];

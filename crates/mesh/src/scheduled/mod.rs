@@ -1,4 +1,4 @@
-//! The layer that keeps promise 4. `docs/protocol.md` has its theorem and the proof.
+//! The layer that keeps promise 4. `crates/mesh/PROOF.md` has its theorem and the proof.
 //!
 //! It sleeps while the fast router keeps up, and [`crate::mode::Turns`] says when it takes over. The origin's [`Ladder`] then sends
 //! at fixed rates, in classes of falling priority. Each packet follows one signed path and timetable, which every

@@ -73,7 +73,7 @@ one of them, 250 Mbit/s a link, is below the top load.
 
 ## Scree's wait until saved, in the same runs
 
-This adds the receipt's way back. [The journal](../journal/tcp-or-quic.md) explains why the kernel's BBR hurts once a single
+This adds the receipt's way back. [The journal](tcp-or-quic.md) explains why the kernel's BBR hurts once a single
 path is left.
 
 | offered | links | calm, p99 ms | droppers, p99 ms |

@@ -1,9 +1,11 @@
-# Scale
+# The first router at scale
 
-A relay knows only its own links. An endpoint knows all, but plans within [a working set](protocol.md#the-fast-router) of 1,024 nodes.
+**Summary.** It held the full rate among 59,400 relays on 297 machines, and among 200,000 in the simulator. It did not hold it across four sites with loss.
+
+A relay knows only its own links. An endpoint knows all, but plans within [a working set](../crates/mesh/README.md#the-fast-router) of 1,024 nodes.
 So what grows with the mesh is the endpoints' charter (51 MB at 200,000 relays) and their tables, and how hard honest routes are to find.
 
-**All figures on this page were measured with the earlier router,** which [corridors](../journal/corridors.md) have replaced.
+**All figures on this page were measured with the earlier router,** which [corridors](corridors.md) have replaced.
 
 ## One machine
 
@@ -39,7 +41,7 @@ Seeds 11 and 12 are in each cell, at commit fb7ea0e. Every message was saved, an
 
 - The sender's cost doubles once, where the mesh outgrows the working set. The further third at 200,000 is probably cache misses in a simulator of 7 GB.
 - The tail grows because paths in a large random mesh seldom cross, so a link that fails takes a whole route with it
-  ([journal](../journal/valley.md)). If every corrupt relay is a blackhole, p99 at 200,000 is 0.6 to 0.8 s.
+  ([journal](valley.md)). If every corrupt relay is a blackhole, p99 at 200,000 is 0.6 to 0.8 s.
 - The heap of 9,990 KiB is more than a relay's buffer. It includes what the attack code left behind, and was not traced.
 - The simulator's time goes to the 7,400 relays that flood their neighbours.
 
@@ -84,9 +86,9 @@ one run for each figure, with the mesh on 14 cores.
 | all its 599 neighbours flood it with 1 Mbit/s each | 10.8, and **97% of a core** | 32 |
 
 `cargo test -p scree --test plain mob` is harsher, in a debug build. The neighbours redial without pause, stall handshakes and frames,
-and never read, while two honest ones have to get in and carry 20,000 messages. The tests allow the relay 16 MiB with 30 of them, where it [peaks at 13 to 14](../journal/bugs/t1-mob-memory.md), and 32
+and never read, while two honest ones have to get in and carry 20,000 messages. The tests allow the relay 16 MiB with 30 of them, where it [peaks at 13 to 14](bugs/t1-mob-memory.md), and 32
 with 597. That is over TCP. Over QUIC, where neighbours can tie up 7 MiB, it peaked at 20 MiB with 30
-([journal](../journal/relay-memory.md)).
+([journal](relay-memory.md)).
 
 ### A dense mesh
 
@@ -102,7 +104,7 @@ simulator gives 21 ms for the second of them, which points to the machine.
 
 ## Throughput
 
-On an idle 32-core virtual machine, in the audit's figures. No run had a violation. [The benchmarks](benchmarks.md) have the rated load.
+On an idle 32-core virtual machine, in the audit's figures. No run had a violation. [The benchmarks](earlier-benchmarks.md) have the rated load.
 
 | workload | measured | target |
 |---|---|---|
@@ -112,7 +114,7 @@ On an idle 32-core virtual machine, in the audit's figures. No run had a violati
 | `corvane --rate 120000`, two seeds | the full rate, with p99 88 and 97 ms, on 18 to 20 cores. An honest relay took **17.5 and 16.6 MiB** | 16 MiB |
 
 At ten times the load the first second leaves a backlog, which often outlasts the audit's 3 s of warm-up. The busiest thread is the sender's mesh thread
-([journal](../journal/mesh-thread.md)). Another entry has [the wait step by step](../journal/fixed-costs.md).
+([journal](mesh-thread.md)). Another entry has [the wait step by step](fixed-costs.md).
 
 ## Many machines
 
@@ -128,14 +130,14 @@ most, one sends 1,600 in all, a round trip takes 1 to 3 ms, and speed differs up
 machine in the mesh of 3, 4 or 6 in that of 10, and 2 in the others. The sender (8 cores), the receiver and the injector each had a machine besides.
 Beyond 256 machines the tunnels close when idle, so each host sent its peers a datagram every 5 s.
 
-To repeat one on any [host list](lab.md#across-hosts), with a `corvane` folder in place of `job` for three machines:
+To repeat one on any [host list](../testing/lab/README.md#across-hosts), with a `corvane` folder in place of `job` for three machines:
 
     scree-lab draw --machines 297 --seed 9401 --seconds 60 --out job
     sed -i '/"do":"shape"/d' job/faults.jsonl                          # for the network's own delay alone
     both="--hosts hosts --secret secret --keep-bytes 1000000000"
     scree-lab host $both --topology job/topology.json --index N --dir mesh     # on each host
     scree-lab conduct $both --workload job --json figures.json
-    bench/sizes add COMMIT figures.json >>bench/sizes.csv && bench/sizes draw <bench/sizes.csv >docs/sizes.svg
+    bench/sizes add COMMIT figures.json >>bench/sizes.csv && bench/sizes draw <bench/sizes.csv >journal/sizes.svg
 
 ### By size
 
@@ -153,8 +155,8 @@ To repeat one on any [host list](lab.md#across-hosts), with a `corvane` folder i
 | 10, at fe9953d | | 40 | added | **38,302** | 115 | **1,768** | 0.42 | 1,768 |
 | 10, at 1cd5ef9 | | 40 | added | 39,992 | 80 | 247 | 0.30 | 1,873 |
 
-The runs on 10 machines are from before the search was [mended for long hunts](../journal/long-hunts.md), and were not repeated.
-[The journal](../journal/many-machines.md#a-third-round) has the other sizes as they were then.
+The runs on 10 machines are from before the search was [mended for long hunts](long-hunts.md), and were not repeated.
+[The journal](many-machines.md#a-third-round) has the other sizes as they were then.
 
 The plot has the runs with the network's own delay, and those on [three machines](#three-machines) with default settings. Its lines join the worst run of each size.
 
@@ -184,7 +186,7 @@ hosts. An endpoint's memory follows its backlog and the size of the mesh.
 A run's p99 is decided by episodes of 10 to 20 s in which the stream is up to 2.5 s behind. Between them, most seconds have one of 60 to 250 ms. Here all copies of the stream
 cross the same three machines, which are about 60% busy as a rule and over 80% in an episode. What starts one was not found.
 
-While one of the machines lost a third of its time to other tenants, **seed 9102 saved 31,075 a second with a p99 of 24 s** ([journal](../journal/many-machines.md#a-third-round)).
+While one of the machines lost a third of its time to other tenants, **seed 9102 saved 31,075 a second with a p99 of 24 s** ([journal](many-machines.md#a-third-round)).
 
 ### Losing the routes in use
 

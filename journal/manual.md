@@ -1,0 +1,33 @@
+# A manual that can be read
+
+**Summary.** The README and `docs/` had grown to 73,000 words, with a glossary of well over a hundred terms. They were written anew in about 16,000, in the field's own words.
+Rules, formats and the proof moved beside the code, and past runs moved here.
+
+## The problem
+
+Each bug's fix had added a sentence to a page, and each page had then been kept short by compressing its sentences. The result was exact, and unreadable without the glossary: "A start cuts a floor that lies beyond the checkpoint."
+The README took 1,500 words to reach its first command. Three pages measured routers that were gone, and the list of promises was mostly a record of runs.
+
+## The options
+
+| option | outcome |
+|---|---|
+| Cut each page in place | Not tried. Cutting words is how the riddles arose, and the pages had too many facts, not too many words for each |
+| One set of pages for users and contributors | The formats and the proof alone take 7,000 words, and an operator needs none of them |
+| Put the rules in module comments | Most rules span several modules, and tables of bytes read badly there. The router's heuristics were already in its modules, so the manual's second copy was dropped |
+| **A manual for users, and a reference in each crate** | Chosen |
+
+## Where things went
+
+| was | is |
+|---|---|
+| The rules and formats in `stream.md` | [The stream's rules](../crates/stream/README.md) and [formats](../crates/stream/FORMATS.md) |
+| The same in `protocol.md`, and its proof | [The mesh's rules](../crates/mesh/README.md), [formats](../crates/mesh/FORMATS.md) and [proof](../crates/mesh/PROOF.md) |
+| The tables of `security.md` | [Defences](../crates/mesh/DEFENCES.md), and [the endpoint's budgets](../crates/endpoint/README.md) |
+| How a transport is chosen; how clients retry | [`net`](../crates/net/README.md); [`api`](../crates/api/README.md) |
+| `lab.md`, and the methods of `testing.md` | [The lab's guide](../testing/lab/README.md) and [the rigs'](../testing/README.md) |
+| Past runs | [Benchmarks](earlier-benchmarks.md), [scale](first-router-at-scale.md), [Spines](spines.md), [the rigs' campaigns](what-the-rigs-found.md) and [the promises by number](promises-by-number.md) |
+| The glossary | [The journal's words](glossary.md) |
+
+The lists of drills and of causes of a stop were dropped, since the code has each with its description. So were the heuristics' constants, which changed faster than the page did.
+The page gave the endpoints' protocol version as 10, when it was 12.
