@@ -211,4 +211,4 @@ N44 still shows at 0645954, now and then. The mended drill waits for the twin to
 | N51 | A Python reader that confirms for two names repeats only one. After a kill of a full receiver, nothing is saved |
 | N52 | After a rollback and the guide's remedy, the example consumer can fail at every start, on a command that it sets aside at a position where it once set aside another |
 
-The scripts of N45 to N52 pass at d33223a, and so does the drill of N44. What is left of N49 is [in the journal](bugs/w2-history-of-the-ties.md#what-is-left).
+The scripts of N45 to N52 pass at d33223a, and so does the drill of N44. What is left of N49 is [in the journal](bugs/w2-history-of-the-ties.md).
