@@ -31,3 +31,13 @@ The README took 1,500 words to reach its first command. Three pages measured rou
 
 The lists of drills and of causes of a stop were dropped, since the code has each with its description. So were the heuristics' constants, which changed faster than the page did.
 The page gave the endpoints' protocol version as 10, when it was 12.
+
+## Following it as a new user
+
+I ran the pages' own command blocks from an empty folder, in a network namespace. That covered the quick start, Kafka, both Python programs, groups and TLS. It also covered re-keying, rotation, growth, a replaced member, a lost disk, two restored ends, and an evacuation both ways.
+Signals stood in for `systemctl`, and Ansible was not run. Every procedure worked, but four things surprised me, and the pages now say them:
+
+- Both endpoints greet a first start with an `ERROR` line, for `catching_up`.
+- The confirming pipeline fails with an empty `$last`, and needs 0.
+- `publish` waits in vain for new members, which the guide starts only afterwards.
+- Kafka's sample config, if pasted as it stood, would have advertised a host that does not exist.
