@@ -3,6 +3,11 @@
    other builds the libraries' files also have it, with the generic code that they have instantiated. */
 SECTIONS {
   .text.services : {
+    /* A relay sorts a few long lists, so these come next to its own code. */
+    *(.text.*sort*6stable* .text.*sort*8unstable* .text.*smallsort*[0-9]sort[0-9]* .text.*smallsort*small_sort* .text.*sort*5pivot*)
+    *(.text.*mpmc*4zero* .text.*clap_builder*6output* .text.*clap_builder*5error* .text.*..fmt..Debug*)
+    *(.text.*5scree3cli[4-9][a-mo-z]* .text.*5scree4init* .text.*5scree4plan* .text.*scree_node*publisher*)
+    *(.text.*scree_mesh..port* .text.*scree_mesh..router* .text.*scree_mesh*4mode* .text.*scree_mesh*6outbox*)
     *(.text.*tokio* .text.*tonic* .text.*hyper* .text.*axum* .text.*tower* .text.*2h2* .text.*h2..* .text.*http*)
     *(.text.*prost* .text.*futures_util* .text.*prometheus* .text.*hdrhistogram* .text.*matchit* .text.*ureq* .text.*serde_json*)
     *(.text.*rcgen* .text.*x509* .text.*asn1* .text.*yasna* .text.*der_parser* .text.*data_encoding*)

@@ -55,9 +55,10 @@ impl Flow {
         ensure!(net::connect(&writer, &listener.local_addr()?).is_ok(), "{from} cannot reach {to}");
         let (connect_ms, (reader, _)) = (1e3 * began.elapsed().as_secs_f64(), listener.accept()?);
         writer.set_write_timeout(None)?;
+        let began = Instant::now();
         let mbit_s = std::thread::scope(|scope| {
             scope.spawn(|| io::copy(&mut io::BufReader::with_capacity(1 << 18, io::repeat(0)), &mut &writer));
-            let mbit_s = read_for(reader, time);
+            let mbit_s = read_for(reader, began, time);
             writer.shutdown(Shutdown::Both).ok();
             mbit_s
         })?;
@@ -65,11 +66,11 @@ impl Flow {
     }
 }
 
-/// Returns the rate in Mbit/s.
-fn read_for(mut reader: TcpStream, time: Duration) -> io::Result<f64> {
+/// Returns the rate in Mbit/s. It goes on until something has come, since a machine may have a queue of seconds.
+fn read_for(mut reader: TcpStream, began: Instant, time: Duration) -> io::Result<f64> {
     reader.set_read_timeout(Some(READ_WAIT_MAX))?;
-    let (began, mut buffer, mut bytes) = (Instant::now(), vec![0; 1 << 18], 0);
-    while began.elapsed() < time {
+    let (mut buffer, mut bytes) = (vec![0; 1 << 18], 0);
+    while began.elapsed() < if bytes == 0 { time + CONNECT_WAIT_MAX } else { time } {
         match reader.read(&mut buffer) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {}
             outcome => bytes += outcome?,

@@ -18,6 +18,8 @@ use crate::mesh::{Mesh, lines, wait_until};
 const HUB: NodeId = NodeId::relay(0);
 const FIRST_RIOTER: u32 = 3;
 const PAUSE: Duration = Duration::from_millis(100);
+/// What a relay of the release build maps of its program and libraries. See journal/bugs/t1-mob-memory.md.
+const PROGRAM_KIB: usize = 10 << 10;
 
 #[test]
 fn thirty_hostile_neighbours_leave_a_relay_working_within_16_mib() {
@@ -55,8 +57,11 @@ fn carry_through_mob(rioters: u32, links: &'static str, riot: fn(Identity, Arc<A
     assert!(mesh.succeed("read", "") == sent);
 
     let status = fs::read_to_string(format!("/proc/{}/status", mesh.process("r0").id())).unwrap();
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")).unwrap();
-    peak.trim().parse().unwrap()
+    let kib = |name| -> usize {
+        status.lines().find_map(|line| line.strip_prefix(name)?.strip_suffix("kB")).unwrap().trim().parse().unwrap()
+    };
+    // How much of the larger debug program is mapped depends on the kernel's cache of files, and not on the mob.
+    kib("VmHWM:") - kib("RssFile:") - kib("RssShmem:") + PROGRAM_KIB
 }
 
 fn star(rioters: u32, links: &'static str) -> Mesh {
