@@ -47,6 +47,8 @@ const IDLE_PROBE_GAP: Duration = Duration::from_secs(60);
 const UNSENT_BYTES_MAX: u32 = 64 << 10;
 /// Then a connection lets its calls use up what it has read, and the other connections have their turn.
 const TURN_BYTES: usize = 32 << 10;
+/// This much takes the thread about a millisecond.
+const LONG_TURN_BYTES_MAX: usize = 512 << 10;
 /// Anybody who can reach the port can earn a refusal, and must not be able to fill the log.
 pub(crate) const WARNING_GAP: Duration = Duration::from_secs(1);
 
@@ -79,7 +81,8 @@ pub(crate) struct Client {
     pub is_heard: Arc<AtomicBool>,
     /// The most that TLS holds for it.
     pub tls_bytes: usize,
-    turn_bytes: usize,
+    /// What it has read in this turn, and may.
+    turn: (usize, usize),
     /// `None` if it is let in only to be told that there is none. It then has a `refusal`.
     seat: Option<Lease>,
     refusal: Option<Lease>,
@@ -217,8 +220,14 @@ impl Client {
     /// It needs no seat, since it has no socket. It is served on the caller's thread.
     pub fn in_memory(pipe: DuplexStream, from: SocketAddr, rights: Rights, holder: Holder) -> Client {
         let (stream, refusals, (is_heard, refusal)) = (Box::pin(pipe), Quota::new(0), Default::default());
-        let (seat, thread) = (Some(refusals.empty_lease(&holder)), Handle::current());
-        Client { stream, rights, holder, from, thread, is_heard, tls_bytes: 0, turn_bytes: 0, seat, refusal, refusals }
+        let (seat, thread, turn) = (Some(refusals.empty_lease(&holder)), Handle::current(), (0, TURN_BYTES));
+        Client { stream, rights, holder, from, thread, is_heard, tls_bytes: 0, turn, seat, refusal, refusals }
+    }
+
+    /// Many light producers fill a thread with their requests and answers long before its bytes do. A busy one among
+    /// them gets only one turn in each of their rounds, so that has to hold all that it sends meanwhile.
+    pub fn lengthen_turns(&mut self, bytes: usize) {
+        self.turn.1 = bytes.clamp(TURN_BYTES, LONG_TURN_BYTES_MAX);
     }
 
     pub fn has_seat(&self) -> bool {
@@ -257,8 +266,8 @@ impl Client {
         let (seat, refusals) = (guests.connections.take(&holder, 1), guests.refusals);
         let refusal =
             seat.is_none().then(|| refusals.take(&holder, 1).context("too many connections are already open"));
-        let (refusal, is_heard) = (refusal.transpose()?, Arc::default());
-        Ok(Client { stream, from, rights, holder, thread, is_heard, tls_bytes, turn_bytes: 0, seat, refusal, refusals })
+        let (refusal, is_heard, turn) = (refusal.transpose()?, Arc::default(), (0, TURN_BYTES));
+        Ok(Client { stream, from, rights, holder, thread, is_heard, tls_bytes, turn, seat, refusal, refusals })
     }
 
     /// Once its pass is withdrawn, not another byte goes either way.
@@ -275,14 +284,14 @@ impl Client {
 
 impl AsyncRead for Client {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        if self.turn_bytes >= TURN_BYTES {
-            self.turn_bytes = 0;
+        if self.turn.0 >= self.turn.1 {
+            self.turn.0 = 0;
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
         let before = buffer.filled().len();
         let read = self.stream(context)?.poll_read(context, buffer);
-        self.turn_bytes += buffer.filled().len() - before;
+        self.turn.0 += buffer.filled().len() - before;
         self.is_heard.fetch_or(read.is_ready(), Ordering::Relaxed);
         read
     }

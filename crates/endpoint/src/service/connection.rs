@@ -32,7 +32,7 @@ const FRAME_BYTES_MIN: u32 = 16 << 10;
 const FRAMES_PER_WINDOW_MIN: u32 = 16;
 
 /// Ends when the client leaves, falls silent or asks for more than its allowance.
-pub async fn serve(client: Client, api: Routes, allowance: Allowance, pace: Pace) -> Option<()> {
+pub async fn serve(mut client: Client, api: Routes, allowance: Allowance, pace: Pace) -> Option<()> {
     if !client.has_seat() {
         return Box::pin(turn_away(client, "too many connections are open for the endpoint's limit on files")).await;
     }
@@ -43,6 +43,7 @@ pub async fn serve(client: Client, api: Routes, allowance: Allowance, pace: Pace
     let window = allowance.window();
     let (rights, is_heard) = (client.rights.clone(), client.is_heard.clone());
     let window_bytes = (WINDOW_BYTES_MIN + window.as_ref().map_or(0, Lease::amount)) as u32;
+    client.lengthen_turns((window_bytes / CALLS_PER_WINDOW) as usize);
     let (reader, writer) = tokio::io::split(client);
     let (toll, mut tickets) = Toll::new(reader, allowance.clone(), pace);
     let handshake = h2::server::Builder::new()

@@ -29,6 +29,8 @@ const BUFFER_BYTES_MIN: usize = 8 << 10;
 const BUFFER_FRAMES_MAX: usize = 4;
 /// In one read, which is paid for only afterwards. An honest client has a few such frames under way at most.
 const VISITS_MAX: usize = 25 * CALLS_MAX;
+/// So many end a turn, however few bytes they have, since HTTP/2 queues only so many short ones.
+const TURN_FRAMES_MAX: usize = 512;
 
 const PREFACE_BYTES: usize = 24;
 const HEADERS: u8 = 1;
@@ -51,6 +53,7 @@ pub struct Toll<R> {
     /// For the frames of the read in hand.
     time: Duration,
     visits: usize,
+    turn_frames: usize,
     pause: Option<Pin<Box<Sleep>>>,
     /// Of the next frame, which begins after `skip_bytes`.
     head: Vec<u8>,
@@ -96,6 +99,7 @@ impl<R> Toll<R> {
             pace,
             time: Duration::ZERO,
             visits: 0,
+            turn_frames: 0,
             pause: None,
             head: Vec::new(),
             skip_bytes: PREFACE_BYTES,
@@ -134,6 +138,7 @@ impl<R> Toll<R> {
 
     fn charge(&mut self, head: &Head) -> Option<()> {
         self.time += TIME_PER_FRAME;
+        self.turn_frames += 1;
         self.charge_length(head.bytes)?;
         match (head.kind, self.table) {
             (SETTINGS, Table::Allowed) if head.flags & ACK != 0 => self.table = Table::Forbidden,
@@ -214,6 +219,11 @@ impl<R: AsyncRead + Unpin> AsyncRead for Toll<R> {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         if let Some(pause) = &mut self.pause {
             ready!(pause.as_mut().poll(context));
+        }
+        if self.turn_frames >= TURN_FRAMES_MAX {
+            self.turn_frames = 0;
+            context.waker().wake_by_ref();
+            return Poll::Pending;
         }
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.client).poll_read(context, buffer))?;
