@@ -100,3 +100,37 @@ async fn keep_alive(mut pings: PingPong, is_heard: Arc<AtomicBool>) -> Option<()
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tokio::io::AsyncWriteExt;
+
+    use super::super::pace::Paces;
+    use super::*;
+    use crate::access::{Holder, Rights};
+
+    const PIPE_BYTES: usize = 1 << 20;
+
+    /// What a lone connection reads in one turn from a full pipe. The frames are of a kind that HTTP/2 skips.
+    async fn turn_bytes(frame_bytes: u16) -> usize {
+        let ((mut far, near), holder) = (tokio::io::duplex(PIPE_BYTES), Holder::Anybody);
+        let frame = [&[0][..], &frame_bytes.to_be_bytes(), &[99, 0, 0, 0, 0, 0], &vec![0; frame_bytes.into()]].concat();
+        let opening = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+        let sent = Vec::from_iter(opening.iter().chain(frame.iter().cycle()).take(PIPE_BYTES).copied());
+        far.write_all(&sent).await.unwrap();
+
+        let client = Client::in_memory(near, ([127, 0, 0, 1], 1).into(), Rights::All, holder.clone());
+        let (pace, (budget, parked_bytes)) = (Paces::default().of(&holder), Default::default());
+        let serving = serve(client, Routes::default(), Allowance { budget, holder, parked_bytes }, pace);
+        let mut serving = std::pin::pin!(serving);
+        assert!(serving.as_mut().now_or_never().is_none());
+        far.write(&sent).await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_turn_holds_a_busy_producers_long_frames_and_few_short_ones() {
+        let [long, short] = [turn_bytes(16 << 10).await, turn_bytes(20).await];
+        assert!((256 << 10..PIPE_BYTES).contains(&long) && short <= 32 << 10, "{long} and {short}");
+    }
+}
