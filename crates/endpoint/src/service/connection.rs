@@ -32,7 +32,7 @@ const FRAME_BYTES_MIN: u32 = 16 << 10;
 const FRAMES_PER_WINDOW_MIN: u32 = 16;
 
 /// Ends when the client leaves, falls silent or asks for more than its allowance.
-pub async fn serve(client: Client, api: Routes, allowance: Allowance, pace: Pace) -> Option<()> {
+pub async fn serve(mut client: Client, api: Routes, allowance: Allowance, pace: Pace) -> Option<()> {
     if !client.has_seat() {
         return Box::pin(turn_away(client, "too many connections are open for the endpoint's limit on files")).await;
     }
@@ -43,6 +43,7 @@ pub async fn serve(client: Client, api: Routes, allowance: Allowance, pace: Pace
     let window = allowance.window();
     let (rights, is_heard) = (client.rights.clone(), client.is_heard.clone());
     let window_bytes = (WINDOW_BYTES_MIN + window.as_ref().map_or(0, Lease::amount)) as u32;
+    client.lengthen_turns((window_bytes / CALLS_PER_WINDOW) as usize);
     let (reader, writer) = tokio::io::split(client);
     let (toll, mut tickets) = Toll::new(reader, allowance.clone(), pace);
     let handshake = h2::server::Builder::new()
@@ -97,5 +98,39 @@ async fn keep_alive(mut pings: PingPong, is_heard: Arc<AtomicBool>) -> Option<()
         if !is_heard.swap(false, Ordering::Relaxed) {
             timeout(PING_GAP, pings.ping(Ping::opaque())).await.ok()?.ok()?;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tokio::io::AsyncWriteExt;
+
+    use super::super::pace::Paces;
+    use super::*;
+    use crate::access::{Holder, Rights};
+
+    const PIPE_BYTES: usize = 1 << 20;
+
+    /// What a lone connection reads in one turn from a full pipe. The frames are of a kind that HTTP/2 skips.
+    async fn turn_bytes(frame_bytes: u16) -> usize {
+        let ((mut far, near), holder) = (tokio::io::duplex(PIPE_BYTES), Holder::Anybody);
+        let frame = [&[0][..], &frame_bytes.to_be_bytes(), &[99, 0, 0, 0, 0, 0], &vec![0; frame_bytes.into()]].concat();
+        let opening = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+        let sent = Vec::from_iter(opening.iter().chain(frame.iter().cycle()).take(PIPE_BYTES).copied());
+        far.write_all(&sent).await.unwrap();
+
+        let client = Client::in_memory(near, ([127, 0, 0, 1], 1).into(), Rights::All, holder.clone());
+        let (pace, (budget, parked_bytes)) = (Paces::default().of(&holder), Default::default());
+        let serving = serve(client, Routes::default(), Allowance { budget, holder, parked_bytes }, pace);
+        let mut serving = std::pin::pin!(serving);
+        assert!(serving.as_mut().now_or_never().is_none());
+        far.write(&sent).await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_turn_holds_a_busy_producers_long_frames_and_few_short_ones() {
+        let [long, short] = [turn_bytes(16 << 10).await, turn_bytes(20).await];
+        assert!((256 << 10..PIPE_BYTES).contains(&long) && short <= 32 << 10, "{long} and {short}");
     }
 }
