@@ -1,0 +1,11 @@
+# Tests that changed because they failed now and then
+
+[The hunt](../flaky-tests.md) has the runs.
+
+| test | why | successor |
+|---|---|---|
+| `no_damage_to_datagrams_changes_or_reorders_frames` | waits for a core passed for jitter, and it could run out of its minute | the same damage, seed, frames and checks, on a virtual clock that moves by 1 to 99 µs a turn. Its minute is now on that clock |
+| the three `mob` tests | their peak counted the pages of the debug program, which depend on the kernel's cache of files | the same mobs and limits. The relay's own peak counts as before, and the program as 10 MiB, which is more than the release maps. **Kinder** by the 1.4 to 2.4 MiB that the debug program had beyond that, and the growth of the program no longer shows. When the limit was set, that program had 10.2 MiB |
+| the plain flows in `test_kernel_network.py` | one read nothing in its 2 s, on machines that were built to be short of CPU | unchanged. The lab's flow now waits up to 10 s more for its first byte, and that time counts in the rate |
+| the line with `--confirm-as` in `storage.rs` | the option, which only printed a hint, is gone | it demands that the option is refused as unknown |
+| `recovery/standbys.rs` | it had 1,255 lines | the same tests, in `standbys/{senders,old_copies,fences}.rs` |
