@@ -59,7 +59,6 @@ class Mesh:
         eventually(addresses.exists)
         vars(self).update(json.loads(addresses.read_text()))
         self._stack = stack
-        self.await_findings()
 
     def send(self, *payloads):
         with scree.Producer(self.sender_api, scree.dated_name("plant")) as producer:
@@ -163,7 +162,12 @@ def stack(folder):
 
 @pytest.fixture
 def make_mesh(stack, folder):
-    return lambda routes=TWO_ROUTES, window=200_000: Mesh(stack, folder, routes, window)
+    def make(routes=TWO_ROUTES, window=200_000):
+        mesh = Mesh(stack, folder, routes, window)
+        mesh.await_findings()
+        return mesh
+
+    return make
 
 
 @pytest.fixture

@@ -7,7 +7,7 @@ import urllib.error
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import PROGRAMS, TWO_ROUTES, fetch, write_topology
+from conftest import PROGRAMS, TWO_ROUTES, Mesh, fetch, write_topology
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the kernel network needs root")
 
@@ -73,11 +73,13 @@ def test_a_workload_outlasts_every_kind_of_fault(folder, links, options):
 
 
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 3, reason="three machines need three cores")
-def test_nodes_keep_to_their_machines_which_pay_for_each_packet(make_mesh, monkeypatch):
+def test_nodes_keep_to_their_machines_which_pay_for_each_packet(stack, folder, monkeypatch):
     monkeypatch.setenv("SCREE_LAB_NETWORK", "kernel --machines 1 --endpoint-cores 1 --packet-us 1000")
-    mesh = make_mesh()
+    mesh = Mesh(stack, folder, TWO_ROUTES, window=1000)
     cores = [os.sched_getaffinity(mesh.pid(node)) for node in ["sender", "receiver", "r0"]]
     assert cores == [{core} for core in sorted(os.sched_getaffinity(0))[:3]]
+    # On a shared core, the nodes' own packets could leave the flow nothing.
+    mesh.inject("pause", nodes=["sender", "receiver", "r0", "r1", "r2", "r3"])
     # A thousand packets a second are 12 Mbit/s.
     assert 0 < flow(mesh)["mbit_s"] < 12
     assert json.loads(fetch(f"{mesh.injector}/network"))["bottleneck"] == "machines"

@@ -142,7 +142,9 @@ def test_each_of_the_senders_threads_for_clients_is_missed_when_it_hangs_alone(s
     mesh.start(stack, "sender")
     eventually(lambda: "serving" in mesh.path("sender", "log").read_text())
     admin, pid = f"http://{mesh.sender_admin}", mesh.processes["sender"].pid
-    eventually(lambda: len(threads(pid, name)) > 1)
+    # Each has answered before the first sample. One that hangs while it starts could hold a lock that all others need.
+    eventually(lambda: json.loads(fetch(f"{admin}/history")))
+    assert len(threads(pid, name)) > 1
     for thread in threads(pid, name):
         with tampering(stack, "all:delay_enter=100s", "-p", thread):
             eventually(lambda: "thread for the clients has not answered" in fetch(f"{admin}/status"))
