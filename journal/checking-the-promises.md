@@ -3,6 +3,41 @@
 What each independent check of [the promises](../docs/promises.md) found, from 96a3072 on. That of 67ab14d was the first whole one of the code across paths, the links that start on QUIC, and groups.
 It found no loss. Its failures were all slow refills or trickles on crowded cores.
 
+## The check of 5ae2a42
+
+By somebody who had written none of the code. **It found no loss and no wrong answer.** All but the first row shared the machine with compilers, at a load average of 140 to 320.
+The storms' data was in memory. The trial with groups and the planted bugs had [the stricter checker](changed-tests/stricter-checkers.md).
+
+| check | result |
+|---|---|
+| 600 relays at the full rate, seed 80000 | 4 of 4. A minute after the receiver's pause the p99 was 155 ms, and 114 ms under `scapegoat`, which had a gap of 2 s |
+| the drills | **37 of 42.** The other five passed at a second play, on quiet cores, in 11 to 36 s |
+| the four sieges and `shown-not-saved` again, with no excuse for lost accepted messages | 5 of 5 |
+| storms with three members, seeds 80000 to 80029 | 30 of 30, with 641,787 messages and 1,508 faults. Seed 80006 was void, and held with a longer peace. The longest gap was 18.1 s |
+| storms with five members, 80100 to 80109, and with lone ends, 80200 to 80209 | 20 of 20, with 429,641 messages and 1,106 faults |
+| promise 4 in the simulator, seed 80000; `healed-path` | 28 of 28; 82 of 200 Mbit/s |
+| the scripts of the known bugs; the early bugs; Kafka's clients | 54 of 54, with five outdated ones left out; all; 15 of 15 |
+| the scripts of promises | **30 of 32.** Mended copies of the other two pass |
+| the trial, from seed 800,000: lone ends; groups; a group alone | 3,000 of 3,000 each, and 2,000 more with groups from 830,000 |
+| `chaos --whole`, from seed 800,000 | 200 of 200, both with and without aimed attacks |
+| planted bugs: lone ends; groups; a group alone | **15 of 16;** 16 of 16; 27 of 27 |
+| the models | The short cases hold, and so do three of the seven long ones. The others were ended without a verdict |
+| 30 s of each fuzz target | 26 of 27 were played, and found nothing. For the slow ones that is little more than their corpus |
+| [the fleet's calls, with 400 relays' keys](attacking-the-fleet.md) | **Two stoppages,** since mended |
+| each thread for clients, hung alone | **Nothing watched those for Kafka's clients,** so the status showed nothing. Since mended |
+
+| what failed | why |
+|---|---|
+| `old-disks`, `bit-rot`, `reader-ahead`, `twins-on-own-paths` | Crowded cores. Each ran out of its 90 s in a refill of 2 to 3.5 GB, of which over two thirds had come. Their records were clean. The load goes on meanwhile, so one slow refill makes the next larger |
+| `cut-off` | Crowded cores, on which the window stayed full. The judge called 22,000 unread messages lost, and the receiver's folder had each at the position that its producer was told. The drill was also outdated, since after half a minute a true warning of `few_paths` kept it from ever passing. Mended, it passed ten times, in too little time for that warning. It still needs a machine that carries over 10,000 messages a second |
+| accepted messages that neither the log nor the ring has | The script expected `unsaved_lost`, and the sender named the same positions as `rolled_back`. That is [a cost of credit](saved-on-credit.md#credit). Its log then said that both data folders had gone back, which was untrue |
+| publishing amid kills | The script's office writes into the nodes' folders. A member was killed before it had stored a change, and started on the new charter, whose keys no relay used yet. The script awaited health before it published again |
+| the planted bug `credit-is-forgotten` | No seed of 200 catches it. One story does |
+
+To try the narrower excuse, the sender was made to demand bookmarks without a cold election. That failed 4 of 600 seeds.
+
+Not played: the long log, and storms of machines. Later commits were not checked.
+
 ## The check of c98b925
 
 A part of the check, by somebody who wrote none of the code. **It found no loss and no wrong answer.** Each case was played once. Real processes had five crowded cores, and the storms' data was in memory.
