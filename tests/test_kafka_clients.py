@@ -44,13 +44,12 @@ def follow_with_confluent(site, count):
             consumer.commit()
 
 
-def follow_with_kafka_python(site, count):
+def follow_with_kafka_python(site, count, excused):
     options = {"auto_offset_reset": "earliest", "auto_commit_interval_ms": 100, "reconnect_backoff_max_ms": 200}
     brokers = site.addresses("receiver", KAFKA).split(",")
     consumer = kafka.KafkaConsumer(TOPIC, bootstrap_servers=brokers, group_id="python", **options)
     while count:
-        # It lets this through if it looks for the coordinator while no broker runs.
-        with suppress(kafka.errors.KafkaConnectionError):
+        with suppress(*excused):
             it = next(consumer)
             yield it.offset, it.key, it.value, own(it.headers)
             count -= 1
@@ -71,7 +70,9 @@ def test_each_record_arrives_once_at_the_offset_that_was_told_through_a_crash(st
     await_leader(site, "sender")
     # Not waited for, so that a consumer which hangs fails the test.
     pool = ThreadPoolExecutor()
-    follows = [follow(site, 2 * rounds) for follow in [follow_with_confluent, follow_with_kafka_python]]
+    # kafka-python lets this through if it looks for the coordinator while no broker runs.
+    excused = [kafka.errors.KafkaConnectionError] if (members, end) == (1, "receiver") else []
+    follows = [follow_with_confluent(site, 2 * rounds), follow_with_kafka_python(site, 2 * rounds, excused)]
     jobs = [pool.submit(records.extend, follow) for records, follow in zip(got, follows, strict=True)]
     brokers = site.addresses("sender", KAFKA).split(",")
     # With such small batches, five are in flight.

@@ -257,8 +257,7 @@ def test_a_named_group_holds_back_pruning_and_one_that_is_overtaken_is_refused(s
     first = eventually(lambda: fill(site, 10, size=1000) or receiver.offset_at(EARLIEST)[1])
     assert 5 < first <= 150
     assert receiver.fetch(150)[2].startswith((150).to_bytes(8))
-    # The files go a moment after the floor has risen.
-    eventually(lambda: receiver.fetch(5)[0] == KafkaError.OFFSET_OUT_OF_RANGE)
+    assert receiver.fetch(5)[0] == KafkaError.OFFSET_OUT_OF_RANGE
     assert [receiver.committed("slow"), receiver.committed("scada")] == [REFUSED, (0, 150)]
     assert '"slow": offset 5, members 0, REFUSED' in site.offsets()
     assert '"slow"' not in site.offsets("--forget", "slow")

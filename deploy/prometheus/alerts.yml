@@ -62,7 +62,7 @@ groups:
         expr: scree_rolled_back_messages > 0
         labels: {severity: page}
         annotations:
-          summary: "Both data folders went back. {{ $value }} positions that may have been read go to other messages."
+          summary: "Neither data folder has {{ $value }} positions that may have been read. They go to other messages."
 
       - alert: ScreeUnsavedLost
         expr: scree_unsaved_lost_messages > 0

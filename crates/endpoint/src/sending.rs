@@ -91,8 +91,8 @@ fn log_loss(sender: &Sender) -> bool {
     for span in report.rolled_back.iter() {
         tracing::warn!(
             reason = "rolled_back",
-            "Both data folders have gone back, and positions {span} will go to other messages. \
-             What they held may have been saved and read."
+            "Neither data folder has positions {span} any more, and they will go to other messages. \
+             What they held may have been saved and read. Producers must resend what was only accepted there."
         );
     }
     for span in report.unsaved_lost.iter() {

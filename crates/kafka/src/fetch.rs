@@ -40,6 +40,10 @@ impl Connection {
         let offset = u64::try_from(partition.fetch_offset).map_err(|_| ResponseError::OffsetOutOfRange)?;
         let mut cursor = match kept.take().filter(|cursor| cursor.offset == offset) {
             Some(cursor) => cursor,
+            // Its file may be there a moment longer, but ListOffsets already gives a later start.
+            None if self.front_end.host.extent().is_some_and(|it| it.is_serving && offset < it.start) => {
+                return Err(self.spare_groups(offset, ResponseError::OffsetOutOfRange.into()));
+            }
             None => {
                 let room = self.caller.reserve(CURSOR_BYTES).ok_or(ResponseError::KafkaStorageError)?;
                 Cursor::open(self.api.clone(), offset, room)

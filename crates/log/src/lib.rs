@@ -32,7 +32,7 @@ mod spare;
 mod syncing;
 mod versions;
 
-pub use appender::Appender;
+pub use appender::{Appender, is_undone};
 pub use archive::{Archive, Archived};
 pub use cursor::Cursor;
 pub use disk::{Disk, File};

@@ -477,11 +477,10 @@ fn a_refill_leaves_room_for_a_commit_that_has_failed() -> Outcome {
     begin_a_session_after_a_failed_commit(5000)
 }
 
-/// Known issue. The room is four segments, which a commit outgrows only if they are far smaller than the default.
+/// The room is four segments, so this commit has to be undone.
 #[test]
-#[should_panic(expected = "waiting for a new session")]
-fn so_it_does_for_one_of_many_segments() {
-    begin_a_session_after_a_failed_commit(20_000).unwrap();
+fn so_it_does_for_one_of_many_segments() -> Outcome {
+    begin_a_session_after_a_failed_commit(20_000)
 }
 
 fn begin_a_session_after_a_failed_commit(bytes: usize) -> Outcome {
