@@ -17,6 +17,7 @@ mod pruning;
 mod readers;
 mod refills;
 mod requests;
+mod revisions;
 mod scrubbing;
 mod standbys;
 mod upgrades;
