@@ -21,7 +21,6 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [paced shards](../paced-shards.md#tests-that-fail) | hoarders hold the fast router to 3 Mbit/s; a gap of 31 s at 32 kbit/s over TCP | `so_it_does_among_hoarders`, `links_of_32_kbit_s_are_used_over_tcp` | not traced |
 | [paced shards](../paced-shards.md#tests-that-fail) | slow to resume after the receiver's pause, and after a sweep; copies share the last relay | `the_stream_goes_on_within_a_second_of_the_receivers_return`, `a_sweep_through_all_relays...`, `the_receivers_last_two_neighbours_are_found...` | not traced |
 | [G7](../false-pleas.md) | a dropper that picks idle links is sometimes named late; in `corvane` with real processes, busy honest relays are shown as avoided too | `a_dropper_that_picks_packets...`; none for the second | tried, and partly mended |
-| [S1](s1-reader-that-seldom-confirms.md) | with small segments, a failed commit outgrows the room that a full receiver can lend it | `so_it_does_for_one_of_many_segments` | not tried |
 | [N17](n17-old-sender-fences-the-only-copy.md) | a stray sender with a copy of the current anchor, or another stream's folder, shows its stop at the receiver for 5 s | `nor_does_that_of_one_with_a_copy_of_the_anchor` | mended for every other stray |
 | [N40](n40-receiver-off-the-ladder.md) | without the fast router a second receiver is not heard | `a_second_receiver_off_the_senders_path_is_heard` | not tried |
 | [S2](s2-gang-slows-a-refill.md) | a gang that delays packets holds a refill to 4 MB/s | `a_refill_is_quick_beside_a_gang_that_delays_it` | not tried |

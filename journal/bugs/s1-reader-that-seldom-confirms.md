@@ -28,6 +28,13 @@ Up to 8 MiB of memory. What a reader got from memory crosses the mesh again, unl
 A disk that cannot hold all that a reader has between two confirmations still stops the stream, as it would without a hole.
 
 **Attacked.** The first cases pass, and so do four earlier ones of the refill's room. Of 14 storms with readers that give marks and seldom confirm, monitors, replaced disks, rot, kills and pauses, none gave a wrong message, and one stalled.
-That is left: the room is four segments, but a failed commit may have 4 MiB. With segments of 256 or 512 KiB, a restart of the sender at a full receiver with a hole leaves no session, until the receiver is restarted too. It was so before this fix. Segments of 1, 2, 4 and 64 MiB passed.
+The room is four segments, but a failed commit may have 4 MiB. With segments of 256 or 512 KiB, a restart of the sender at a full receiver with a hole leaves no session, until the receiver is restarted too. It was so before this fix. Segments of 1, 2, 4 and 64 MiB passed.
 
-**Open:** that stall with small segments. `so_it_does_for_one_of_many_segments` in `recovery/pruning.rs` is expected to fail. No fix was built: a smaller commit would not help with one long request, and more room would no longer follow the segments' size.
+## Sequel: small segments
+
+**Cause.** No session could begin until the failed commit was written, since what it had left in the file might turn up at a start, under positions that another sender had used.
+
+**Fix.** If the records themselves find no room, the appender cuts the file back and syncs that. Nothing vouches for them by then, so to a backup this is a torn write. The receiver then drops them, and the next session sends them again.
+A commit that fails later needs only a few bytes more, and is lent those as before. A smaller commit would not have helped with one long request, and more room would no longer have followed the segments' size.
+
+**Test.** `so_it_does_for_one_of_many_segments` in `recovery/pruning.rs`, which was expected to fail.

@@ -1,6 +1,9 @@
-# Tests changed for the offsets' revisions
+# Tests changed for Kafka's offsets and a full receiver
 
 | test | why | successor |
 |---|---|---|
 | `test_no_old_offset_comes_from_a_backup_of_the_present_session` | the bug is [mended](../offset-revisions.md) | the same, no longer expected to fail |
 | `each_version_is_written_as_it_always_was` | the sender's status has the revision | the same, with the new digest of `stream` |
+| `so_it_does_for_one_of_many_segments` | the stall is [mended](../bugs/s1-reader-that-seldom-confirms.md#sequel-small-segments) | the same, no longer expected to fail |
+| `test_a_named_group_holds_back_pruning...` | it had come to wait for the files to go. A fetch now goes by the first offset that is told | stricter: the first fetch must be refused |
+| `follow_with_kafka_python` | it excused a `KafkaConnectionError` at any time | stricter: only where the lone receiver is killed, so that no broker runs |
