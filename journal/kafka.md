@@ -53,13 +53,17 @@ The signs were next the sender's first verdict in a session, and a group's adopt
 
 A Fetch names no group, so pruning that overtakes a live member would have it reset by itself. While any group with members is in that state, a pruned offset gets an error at which no client resets.
 
+**Two librdkafka consumers that started together both read the stream,** in 2 of about 600 plays on crowded cores. The first had the partition alone for 0.2 s, and lost it while it asked for the earliest offset.
+Its own log shows the outdated answer restarting the stopped partition (`stopped -> offset-query`). It later gave records from 0, although it was told 7. Kafka hides that by delaying a group's first generation, and so does the front end now, for a second.
+A consumer that joins just as that second ends can still meet the client's bug, unless the group has an offset.
+
 ## Failovers
 
 The five stock clients ran against groups of three while each end's leader was killed, paused and isolated. Java's 25,000 records were all right. The run with the other four never reached its final check, since each time some client stalled:
 
 - An isolated member said that there is no leader, and librdkafka asked it again for 45 s. It now hangs up, and all four went on within 5 s.
 - A paused leader is left only at the client's own timeout. kafkajs asks for metadata on a connection that it has, and so can stay for good.
-- While its only broker is down, kafka-python's consumer can raise `KafkaConnectionError` from a poll. The test polls again, as a program must.
+- While a broker is down, kafka-python's consumer can raise `KafkaConnectionError` from a poll. The test polls again, as a program must.
 - After a kill, a kafkajs consumer starts again as a new member, and waits out its old session.
 
 Four librdkafka producers with batches of 3 MB went through 40 power cuts and emptied disks. Each of 160,000 records was there once, at the offset that it was told.
@@ -80,3 +84,29 @@ Java has five requests in flight, so it stalls unless five lingers cover a wait.
 
 librdkafka has one, so a batch's time is T = T0 + 40,000 × T × c, where c is what a record takes on the batch's way. With T0 = 50 ms and the API's 4 MiB, holding the rate needs c under 12 µs, and the target of twice gRPC's p99 plus 15 ms about 5.
 Here it was 10 to 15, of which the front end is at most 2. The rest is hashing, syncing and a burst of 4 MB through the mesh, one after the other.
+
+### Where a batch's time goes
+
+`perf` followed the system calls of both ends at 5ae2a426, with one librdkafka producer on 16 cores of a crowded machine. One batch of 4 MB took 183 ms:
+
+| stage | ms |
+|---|---|
+| the front end, the API and the sender's hashing | 20 |
+| the sender's writes and syncs | 7 |
+| **from the first packet to the last resend** | **104** |
+| until the receiver has all | 22 |
+| its syncs | 5 |
+| the receipt's way, and the client's next batch | 25 |
+
+I first blamed the front end, and then the router's gain. Neither is the cause. The router's gauge takes the relays' wait for a core, during a burst, for a full line. It then takes the mean rate, lull included, for that line's width.
+So later bursts left at 33 to 45 MB/s, where the simulator sends the same load at 300 to 500. That is the router's to mend. Calling the sessions directly would save at most a third of the first row.
+
+**There are still no quiet figures.** On a machine of its own, `bench/kafka --seed 80111 --seconds 12 grpc librdkafka java` met a host that withheld 6 to 10 cores:
+
+| seeds 80111 / 80112 / 80113, at b0365649 | saved a second | p99, ms |
+|---|---|---|
+| gRPC | 39,800 / 40,300 / 40,000 | 332 / 314 / 143 |
+| Java | 27,700 / 44,000 / 37,700 | 8,918 / 2,426 / 1,658 |
+| librdkafka | 11,200 / 14,800 / 18,000 | falls behind |
+
+Java's five batches of 1 MB cover a wait of 120 ms at the full rate, and it falls behind wherever the wait is longer.

@@ -70,8 +70,8 @@ def test_each_record_arrives_once_at_the_offset_that_was_told_through_a_crash(st
     await_leader(site, "sender")
     # Not waited for, so that a consumer which hangs fails the test.
     pool = ThreadPoolExecutor()
-    # kafka-python lets this through if it looks for the coordinator while no broker runs.
-    excused = [kafka.errors.KafkaConnectionError] if (members, end) == (1, "receiver") else []
+    # kafka-python lets this through if it asks a dead broker for the coordinator.
+    excused = [kafka.errors.KafkaConnectionError] if end == "receiver" else []
     follows = [follow_with_confluent(site, 2 * rounds), follow_with_kafka_python(site, 2 * rounds, excused)]
     jobs = [pool.submit(records.extend, follow) for records, follow in zip(got, follows, strict=True)]
     brokers = site.addresses("sender", KAFKA).split(",")

@@ -107,7 +107,13 @@ impl Connection {
         let join = |state: &mut State| {
             check_offset(state, &name)?;
             check_room(state, &name, request.member_id.is_empty())?;
-            Ok(state.with_group(&name, |group, now| group.handle_join(now, request, room))?)
+            let has_offset = state.table.commits.contains_key(name.as_str());
+            Ok(state.with_group(&name, |group, now| {
+                if !has_offset {
+                    group.gather_if_empty(now);
+                }
+                group.handle_join(now, request, room)
+            })?)
         };
         let (joined, _) = coordinator.visit(join).await?;
         Ok(joined.await.map_err(|_| ResponseError::RebalanceInProgress)?)

@@ -324,8 +324,8 @@ impl State {
     }
 
     fn expire(&mut self, now: Instant) {
-        let shrunk = self.groups.iter_mut().filter_map(|(name, it)| it.handle_timeout(now).then(|| name.clone()));
-        Vec::from_iter(shrunk).iter().for_each(|name| self.with_group(name, |_, _| ()));
+        let changed = self.groups.iter_mut().filter_map(|(name, it)| it.handle_timeout(now).then(|| name.clone()));
+        Vec::from_iter(changed).iter().for_each(|name| self.with_group(name, |_, _| ()));
     }
 
     fn obey(&mut self, order: Order) -> Result<()> {

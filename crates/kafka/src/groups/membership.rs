@@ -1,7 +1,7 @@
 //! One consumer group's members, by Kafka's classic protocol: all join, the first assigns, and all sync. It does no IO.
 
 use std::ops::RangeInclusive;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
@@ -18,11 +18,14 @@ use crate::limits::{MEMBERS_MAX, NAME_BYTES_MAX, PROTOCOLS_MAX};
 
 /// The longest is Kafka's.
 const SESSION_TIMEOUTS_MS: RangeInclusive<i32> = 1000..=30 * 60 * 1000;
+/// Like Kafka's `group.initial.rebalance.delay.ms`.
+const GATHERING_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Group {
     generation: i32,
     phase: Phase,
+    gathers_until: Option<Instant>,
     /// The first leads.
     members: Vec<Member>,
 }
@@ -58,7 +61,7 @@ pub struct Claim<'a> {
 impl Group {
     pub fn restore(now: Instant, Roster { generation, is_stable, members }: Roster) -> Group {
         let members = members.into_iter().map(|profile| Member::new(now, profile)).collect();
-        let mut group = Group { generation, phase: Phase::Stable, members };
+        let mut group = Group { generation, members, ..Group::default() };
         if !is_stable {
             group.rebalance(now);
         }
@@ -70,6 +73,14 @@ impl Group {
         let members = Vec::from_iter(self.members.iter().map(|member| member.profile.clone()));
         let is_stable = self.phase == Phase::Stable;
         (!members.is_empty()).then_some(Roster { generation: self.generation, is_stable, members })
+    }
+
+    /// Has consumers that start together share the first generation. It is for a group without an offset: if librdkafka
+    /// loses the partition while it looks up where to begin, it goes on to read it all the same (`journal/kafka.md`).
+    pub fn gather_if_empty(&mut self, now: Instant) {
+        if self.members.is_empty() {
+            self.gathers_until = Some(now + GATHERING_TIME);
+        }
     }
 
     /// The answer comes once all have joined. If it is dropped, the member is to join again.
@@ -147,7 +158,7 @@ impl Group {
         if matches!(self.phase, Phase::Syncing(_)) { Err(ResponseError::RebalanceInProgress) } else { Ok(()) }
     }
 
-    /// Says whether any member has been removed.
+    /// Says whether the roster may have changed.
     pub fn handle_timeout(&mut self, now: Instant) -> bool {
         let is_overdue = matches!(self.phase, Phase::Joining(deadline) | Phase::Syncing(deadline) if now >= deadline);
         let count = self.members.len();
@@ -157,11 +168,11 @@ impl Group {
             }
             member.is_waiting() || (!is_overdue && now < member.heard_at + millis(member.profile.session_timeout_ms))
         });
-        let has_shrunk = self.members.len() < count;
-        if has_shrunk {
+        let is_due = self.gathers_until.take_if(|until| now >= *until).is_some() || self.members.len() < count;
+        if is_due {
             self.rebalance(now);
         }
-        has_shrunk
+        is_due
     }
 
     /// Begins one, unless it has begun, and goes on to its second phase if all have joined.
@@ -171,7 +182,8 @@ impl Group {
             self.phase = Phase::Joining(deadline);
             self.members.iter_mut().for_each(|member| (member.assignment, member.syncing) = (None, None));
         }
-        let Some(leader) = self.members.first().filter(|_| self.members.iter().all(Member::is_waiting)) else { return };
+        let have_all_joined = self.gathers_until.is_none() && self.members.iter().all(Member::is_waiting);
+        let Some(leader) = self.members.first().filter(|_| have_all_joined) else { return };
         let protocol = common_protocol(&leader.protocols, self.members.iter()).expect("each join has checked that");
         self.generation = self.generation.checked_add(1).unwrap_or(1);
         self.phase = Phase::Syncing(deadline);
@@ -270,8 +282,6 @@ fn common_protocol<'a>(
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     const SESSION: Duration = Duration::from_secs(10);
@@ -299,6 +309,18 @@ mod tests {
         let joined = join(&mut group, now, "", "a").try_recv().unwrap();
         sync(&mut group, now, &joined);
         (group, joined)
+    }
+
+    #[test]
+    fn members_that_start_together_share_the_first_generation() {
+        let (start, mut group) = (Instant::now(), Group::default());
+        let answers = [(start, "a"), (start + GATHERING_TIME / 2, "b")].map(|(now, instance)| {
+            group.handle_timeout(now);
+            group.gather_if_empty(now);
+            join(&mut group, now, "", instance)
+        });
+        assert!(group.handle_timeout(start + GATHERING_TIME));
+        assert_eq!(answers.map(|mut answer| answer.try_recv().unwrap().generation_id), [1, 1]);
     }
 
     #[test]
