@@ -1,6 +1,6 @@
 # Tests that failed now and then
 
-**In short.** One chance failure fails a whole run of CI. So the tests that use real time or real processes were read, and repeated on crowded cores. Four were at fault.
+**In short.** One chance failure fails a whole run of CI. So the tests that use real time or real processes were read, and repeated on crowded cores. Four were at fault, and a fifth showed a bug in the Python client.
 [The changes](changed-tests/flakes.md) are listed apart.
 
 | test | how often | cause | cure |
@@ -11,3 +11,14 @@
 | `test_each_of_the_senders_threads_for_clients_is_missed_when_it_hangs_alone` | once, and not in 160 further runs | inferred: it stopped a thread 0.3 s after the start, which may have held a lock that others need | it first waits until each thread has answered |
 
 Reading found none of them. The first had hidden because builds were kept in memory, where Linux maps a program in smaller pieces than on a disk.
+
+## A hang at exit
+
+`test_messages_out_of_order_are_not_yielded` once timed out after its program had printed its last words. With Python switching threads every microsecond, 35 of 525 such programs hung, all in the same place:
+grpcio frees a call under that call's lock, and Python had stopped grpcio's thread while it held that. Any program could meet this if an exception still referred to a call.
+
+| cure | |
+|---|---|
+| drop the call before raising | grpcio's own errors are the call, and programs keep them |
+| have `close` wait for grpcio's thread | it needs private fields, and not every program closes |
+| **never free the calls that are left at exit** | none of 508 hung. `test_a_program_exits_although...` holds the lock on purpose, and hung before |

@@ -1,9 +1,12 @@
 """What both clients make of replies that no sound endpoint gives."""
 
+import subprocess
+import sys
+
 import grpc
 import pytest
 import scree
-from conftest import eventually
+from conftest import PATIENCE_S, eventually
 from either import assert_fails, both_clients, cases
 from scree.scree_pb2 import ConfirmRequest, ReadRequest, ReadResponse, Refusal
 from scripted import STREAM, Scripted, data, go_away, head, message, page, reset, saved, status, trailers
@@ -130,3 +133,21 @@ def test_a_reader_that_began_before_its_mark_confirms_with_that_mark(stack):
         reader.confirm("scada", 3)
         eventually(lambda: len(marks()) > 1)
     assert marks()[:2] == [mark, mark]
+
+
+def test_a_program_exits_although_a_thread_of_grpcs_was_at_work_on_its_failed_call(stack):
+    address = Scripted(stack, Read=[[head(), message(ReadResponse(messages=STREAM[1:]))]]).address
+    program = f"""
+import gc, grpc, scree, threading
+try:
+    with scree.Reader("{address}") as reader:
+        next(reader)
+except scree.Refused as error:
+    kept = error
+for call in [it for it in gc.get_objects() if isinstance(it, grpc.Call)]:
+    thread = threading.Thread(target=call._state.condition.acquire)
+    thread.start()
+    thread.join()
+    print("locked")
+"""
+    assert b"locked" in subprocess.check_output([sys.executable, "-c", program], timeout=PATIENCE_S)

@@ -14,6 +14,7 @@ from urllib.parse import urlsplit
 import grpc
 
 from ._errors import Error, Refused, Unreachable
+from ._exit import spare_at_exit
 from ._leader import AnyCall, Leadership, await_connection, health_check
 from ._tls import Tls, load_credentials
 
@@ -108,7 +109,7 @@ class Connection:
 
     def call(self, start: Callable[[grpc.Channel], AnyCall]) -> AnyCall:
         """Starts a call at the leader. It is cancelled once another member leads."""
-        return self._leadership.call(lambda member: start(self._members[member][self._wait_s]))
+        return spare_at_exit(self._leadership.call(lambda member: start(self._members[member][self._wait_s])))
 
     def explain(self, error: grpc.RpcError) -> str:
         return self._leadership.vacancy() or error.details() or ""
@@ -140,7 +141,7 @@ class Connection:
 def _find_outage(channels: list[grpc.Channel], tries: int = 3) -> grpc.Call | None:
     """`None` as soon as any of them answers."""
     done: SimpleQueue[Any] = SimpleQueue()
-    calls = [health_check(channel).future(b"", _FIRST_CALL_WAIT_MAX_S) for channel in channels]
+    calls = [spare_at_exit(health_check(channel).future(b"", _FIRST_CALL_WAIT_MAX_S)) for channel in channels]
     for call in calls:
         call.add_done_callback(done.put)
     # A proxy may refuse this call and pass the others.
