@@ -22,6 +22,8 @@ use crate::kafka::{self, Brokers};
 use crate::kernel;
 use crate::tether::Tether;
 
+const SEGMENT_BYTES_MIN: u64 = 4 << 20;
+
 /// A running mesh. It ends when this is dropped, or when the thread that started it ends.
 pub struct Mesh {
     pub addresses: Addresses,
@@ -168,6 +170,9 @@ impl Retention {
             nodes.map(|node| Ok((node, address_of(node, service)?))).collect::<Result<_>>()
         };
         let Retention { window: window_messages, keep_bytes } = *self;
+        let usual = scree_stream::Settings::default();
+        // Only whole segments are pruned, and each member begins by filling two with zeros.
+        let segment_bytes = keep_bytes.unwrap_or(u64::MAX).clamp(SEGMENT_BYTES_MIN, usual.segment_bytes);
         Ok(scree::Plan {
             topology: topology.clone(),
             labels: Default::default(),
@@ -175,7 +180,7 @@ impl Retention {
             apis: addresses(Service::Api)?,
             admins: addresses(Service::Admin)?,
             peer_addresses: addresses(Service::Peers)?,
-            stream: scree_stream::Settings { window_messages, keep_bytes, ..Default::default() },
+            stream: scree_stream::Settings { window_messages, keep_bytes, segment_bytes, ..usual },
             mesh: Default::default(),
         })
     }
