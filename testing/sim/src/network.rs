@@ -1,12 +1,12 @@
 //! What carries the frames: the product's own transports, or a quick model of them.
 
-use std::iter::Sum;
 use std::time::Duration;
 
 use clap::ValueEnum;
 use scree_base::NodeId;
 use scree_net::Carrier;
 
+use crate::Traffic;
 use crate::model::Model;
 use crate::sockets::Sockets;
 use crate::wires::Wires;
@@ -26,14 +26,6 @@ pub enum Links {
 pub enum Network {
     Model(Model),
     Real(Sockets),
-}
-
-/// What a node has written to its links.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Traffic {
-    pub bytes: u64,
-    pub payload_bytes: u64,
-    pub frames: u64,
 }
 
 impl Links {
@@ -90,15 +82,5 @@ impl Network {
             Network::Model(model) => model.traffic(node),
             Network::Real(sockets) => sockets.traffic(node),
         }
-    }
-}
-
-impl Sum for Traffic {
-    fn sum<I: Iterator<Item = Traffic>>(nodes: I) -> Traffic {
-        nodes.fold(Traffic::default(), |all, node| Traffic {
-            bytes: all.bytes + node.bytes,
-            payload_bytes: all.payload_bytes + node.payload_bytes,
-            frames: all.frames + node.frames,
-        })
     }
 }
