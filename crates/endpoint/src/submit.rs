@@ -11,8 +11,8 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::BoxStream;
 use scree_stream::{
-    Answer, Attributes, Bookmark, Content, Locator, Placement, ProducerId, Reason, Refusal, Resend, Sender, Store,
-    Verification, Verifier,
+    Answer, Attributes, Bookmark, Content, Hashed, Locator, Placement, ProducerId, Reason, Refusal, Resend, Sender,
+    Store, Verification, Verifier,
 };
 use tokio::sync::Semaphore;
 use tokio::time::{Sleep, sleep};
@@ -29,6 +29,8 @@ use crate::access::{Lease, Right, Rights};
 
 /// A call keeps no more of a name. That is still too long, so it is refused all the same.
 const NAME_BYTES_KEPT: usize = 1024;
+/// Messages of one request, whose hashes are held meanwhile.
+const HASHED_AHEAD_MAX: usize = 16_384;
 /// Before each step of a lookup. Most calls go on sending meanwhile, and then need none.
 const LOOKUP_GAP: Duration = Duration::from_millis(50);
 /// Before each step of a search for positions.
@@ -268,7 +270,7 @@ impl Call {
             if self.resend(&mut resend, last_seq)?.is_pending() {
                 self.held = Some(Held { _room: self.allowance.hold(resend.bytes())?, resend, last_seq });
             }
-        } else if self.submit(first_seq, &payloads)? {
+        } else if self.hash_and_submit(first_seq, &payloads)? {
             last_seq.into_iter().for_each(|last_seq| self.note_passed(last_seq));
         }
         Ok(())
@@ -297,8 +299,16 @@ impl Call {
         Ok(())
     }
 
+    /// Hashes before it takes the sender's lock, unless the request is likely to be refused.
+    fn hash_and_submit(&mut self, first_seq: u64, payloads: &[Submitted]) -> Result<bool, CallError> {
+        if self.is_behind_refusal || payloads.len() > HASHED_AHEAD_MAX {
+            return self.submit(first_seq, payloads);
+        }
+        self.submit(first_seq, &Vec::from_iter(payloads.iter().map(Hashed::new)))
+    }
+
     /// Says whether it got past without a refusal.
-    fn submit(&mut self, first_seq: u64, payloads: &[Submitted]) -> Result<bool, CallError> {
+    fn submit(&mut self, first_seq: u64, payloads: &[impl Content]) -> Result<bool, CallError> {
         let producer = self.producer.as_deref().expect("the call has begun");
         self.driver.drive(|sending, now| {
             let sender = sender_now(sending, &self.term, &self.intake)?;
@@ -337,7 +347,7 @@ impl Call {
             self.held = self.resend(&mut held.resend, held.last_seq)?.is_pending().then_some(held);
         } else if let Some(verifier) = &mut self.verifier {
             read_log(&self.driver, || verifier.look_up(&self.store))?;
-            self.submit(1, &[])?;
+            self.hash_and_submit(1, &[])?;
         }
         Poll::Ready(Ok(()))
     }

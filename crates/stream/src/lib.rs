@@ -42,7 +42,7 @@ pub use limits::{
 pub use mark::{Digest, Mark, ShortDigest, StreamId};
 pub use message::{Attributes, Content, Draft, Message};
 pub use outbox::PortCall;
-pub use producers::{Count, ProducerId};
+pub use producers::{Count, Hashed, ProducerId};
 pub use reader::{Horizon, NeedsMark, Question, ReadError, Reader, Seen};
 pub use receipt::{BadReceipt, Receipt, verify_receipt};
 pub use receiver::{ConfirmError, Receiver};

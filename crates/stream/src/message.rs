@@ -42,6 +42,11 @@ pub trait Content {
     fn attributes(&self) -> Option<&Attributes> {
         None
     }
+
+    /// What it adds to its producer's checksum, if that has been worked out ahead.
+    fn known_key(&self) -> Option<[u8; 32]> {
+        None
+    }
 }
 
 /// A message that has no position yet.

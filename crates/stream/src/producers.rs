@@ -61,13 +61,39 @@ impl Lifetime {
     }
 }
 
+/// Hashing is the dearest part of taking a message. With this, threads that share a sender do that side by side.
+pub struct Hashed<'a, C> {
+    content: &'a C,
+    key: [u8; 32],
+}
+
+impl<'a, C: Content> Hashed<'a, C> {
+    pub fn new(content: &'a C) -> Hashed<'a, C> {
+        Hashed { content, key: key_of(content) }
+    }
+}
+
+impl<C: Content> Content for Hashed<'_, C> {
+    fn payload(&self) -> &[u8] {
+        self.content.payload()
+    }
+
+    fn attributes(&self) -> Option<&Attributes> {
+        self.content.attributes()
+    }
+
+    fn known_key(&self) -> Option<[u8; 32]> {
+        Some(self.key)
+    }
+}
+
 /// Tells a resend from another message, even one that was made to pass for it.
 ///
 /// This is Rabin's hash (1978): each message is the key that encrypts the checksum so far. Unlike a chain of hashes it
 /// can be undone, and unlike a sum of hashes it cannot be steered by many messages together.
 pub fn checksum_after(before: u128, content: &(impl Content + ?Sized)) -> u128 {
     let mut block = before.to_le_bytes().into();
-    Aes256Enc::new(&key_of(content).into()).encrypt_block(&mut block);
+    Aes256Enc::new(&content.known_key().unwrap_or_else(|| key_of(content)).into()).encrypt_block(&mut block);
     u128::from_le_bytes(block.into())
 }
 
