@@ -106,8 +106,12 @@ mod tests {
     use scree_base::{Authority, Seat, SecretKey, Topology};
 
     use super::*;
+    use crate::erasure::Shard;
     use crate::limits::{WARM_LINKS_MAX, WORKING_NODES_MAX};
-    use crate::wire::Frame;
+    use crate::port::Sealed;
+    use crate::router::Plan;
+    use crate::wire::label::Label;
+    use crate::wire::{Course, Flood, Frame, Outcome};
     use crate::{Connection, Input, Machine, Output, Settings};
 
     const NOW: Instant = Instant::START;
@@ -126,6 +130,31 @@ mod tests {
     fn outputs(port: &mut Port, now: Instant) -> Vec<Output> {
         port.handle_timeout(now);
         std::iter::from_fn(|| port.poll_output(now)).collect()
+    }
+
+    #[test]
+    fn packets_are_sealed_in_any_order_under_nonces_of_their_own_and_leave_only_in_their_term() {
+        let mut port = sender_in_a_large_mesh();
+        port.lead(NOW, 1);
+        let plan = || Plan { pieces: Vec::new(), first: Shard::PLAIN, courses: vec![Course::Flood(Flood::default())] };
+        let [first, second] = [(); 2].map(|()| port.prepare(NOW, vec![plan(), plan()]));
+        let [second, first] = [second.run(), first.run()];
+        let numbers = first
+            .0
+            .iter()
+            .chain(&second.0)
+            .map(|packet| (packet.serial, Label::deserialize(&mut &packet.packet().body[..]).unwrap().nonce[0]));
+        assert_eq!(numbers.collect_vec(), [(1, 1), (2, 2), (3, 3), (4, 4)]);
+
+        let is_held = |port: &mut Port, sealed: Sealed| {
+            let packet = sealed.0[0].id();
+            port.handle_sealed(NOW, sealed);
+            port.slide.report(NOW, packet, Outcome::Stalled { is_stuck: true });
+            port.slide.poll_returned().is_some()
+        };
+        assert!(is_held(&mut port, second));
+        port.lead(NOW, 2);
+        assert!(!is_held(&mut port, first));
     }
 
     #[test]
