@@ -29,6 +29,7 @@ struct Lane {
 impl Lanes {
     /// Drops those that have failed or are filling up, and replaces those that have become too dear.
     pub fn review(&mut self, map: &Map, planner: &mut Planner) {
+        crate::xc::count(5);
         let since = map.now - (2.0 * map.rtt).max(8.0 * SURVEY_INTERVAL);
         self.lanes.retain(|lane| lane.route.path.iter().all(|&edge| map.reputation.is_up(edge) && map.has_spare(edge)));
         let oldest = self.lanes.iter().position_min_by_key(|lane| lane.compared_at.to_bits());
