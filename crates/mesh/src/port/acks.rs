@@ -43,7 +43,7 @@ pub struct Acks {
 impl Acks {
     pub fn handle_packet(&mut self, way: WayBack, completed_items: bool) {
         if completed_items {
-            self.hold_until.get_or_insert(way.arrived_at + STATUS_WAIT);
+            self.hold_until.get_or_insert(way.arrived_at + STATUS_WAIT.mul_f64(crate::xc!("X_HOLD", 1.0)));
         }
         self.owed.push_back(way);
         self.recent.retain(|(recent, _)| recent.giver != way.giver);
@@ -56,8 +56,9 @@ impl Acks {
 
     pub fn handle_status_change(&mut self) {
         self.hold_until = None;
+        let ways = if crate::xc!("X_WAYS", 0.0) > 1.0 || crate::xc!("X_WAYS", 0.0) > 0.0 && !self.owed.is_empty() { 1 } else { STATUS_WAYS };
         let usable = self.recent.iter_mut().filter(|(_, acks)| *acks < ACKS_PER_PACKET_MAX);
-        for (way, acks) in usable.sorted_by_key(|(way, _)| way.rtt.unwrap_or(Duration::MAX)).take(STATUS_WAYS) {
+        for (way, acks) in usable.sorted_by_key(|(way, _)| way.rtt.unwrap_or(Duration::MAX)).take(ways) {
             if self.owed.iter().all(|owed| owed.packet != way.packet) {
                 self.owed.push_front(*way);
                 *acks += 1;

@@ -15,15 +15,15 @@ pub struct Congestion {
 
 impl Congestion {
     pub fn window(&self, round_trip: f64) -> f64 {
-        (REDUNDANCY_MAX * FULL_LOAD * round_trip).max(BUFFER_BYTES_MAX as f64) + self.extra_bytes
+        (crate::xc!("X_FLOOR", 1.0) * REDUNDANCY_MAX * FULL_LOAD * round_trip).max(BUFFER_BYTES_MAX as f64) + self.extra_bytes
     }
 
     /// Call it only while the window is in use.
     pub fn handle_delivered(&mut self, bytes: f64) {
-        self.extra_bytes += LOSS_BEARABLE * bytes;
+        self.extra_bytes += crate::xc!("X_BEAR", LOSS_BEARABLE) * bytes;
     }
 
     pub fn handle_lost(&mut self, bytes: f64) {
-        self.extra_bytes = (self.extra_bytes - (1.0 - LOSS_BEARABLE) * bytes).max(0.0);
+        self.extra_bytes = (self.extra_bytes - (1.0 - crate::xc!("X_BEAR", LOSS_BEARABLE)) * bytes).max(0.0);
     }
 }

@@ -35,6 +35,10 @@ impl Router {
         // What came at once is cut evenly, and leaves at once.
         let mut is_cutting = false;
         while self.is_open() {
+            if self.map.is_rushed && self.plans.len() as f64 >= crate::xc!("X_TURN", 1e9) {
+                self.wake_at = now + 0.001;
+                return;
+            }
             let lost = outbox.lost_bytes() as f64;
             let (is_resend, waiting) = (lost > 0.0, outbox.unsent_bytes(4 * self.budget.window() as usize) as f64);
             let is_idle = waiting == 0.0 && !self.has_news;

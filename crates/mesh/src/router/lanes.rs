@@ -12,6 +12,8 @@ use super::tuning::*;
 pub struct Lanes {
     /// The cheapest first, as of the last review.
     lanes: Vec<Lane>,
+    resting: Vec<Lane>,
+    searched_at: f64,
     /// A path that would be better than one of them, if it is up. It is to be probed.
     pub candidate: Option<Vec<Edge>>,
 }
@@ -31,16 +33,19 @@ impl Lanes {
     pub fn review(&mut self, map: &Map, planner: &mut Planner) {
         crate::xc::count(5);
         let since = map.now - (2.0 * map.rtt).max(8.0 * SURVEY_INTERVAL);
-        self.lanes.retain(|lane| lane.route.path.iter().all(|&edge| map.reputation.is_up(edge) && map.has_spare(edge)));
+        self.resting.extend(self.lanes.extract_if(.., |lane| !lane.has_room(map)));
+        self.resting.retain(|lane| map.is_rushed && lane.route.path.iter().all(|&edge| map.reputation.is_up(edge)));
+        self.resting.drain(..self.resting.len().saturating_sub(crate::xc!("X_POOL", 0.0) as usize));
         let oldest = self.lanes.iter().position_min_by_key(|lane| lane.compared_at.to_bits());
         for index in 0..self.lanes.len() {
             // Receipts come back on the first, so the others make way for it.
             let (others, margin) = (if index == 0 { Vec::new() } else { self.others(index) }, MOVE_PRICE * map.rtt);
+            let margin = if self.may_search(map) { margin } else { OVERLAP_PRICE * map.rtt.max(crate::xc!("X_MM", 30.0)) };
             let lane = &mut self.lanes[index];
             let price = path_price(map, &others, &lane.route.path);
             let is_due = Some(index) == oldest && lane.compared_at < since;
             if is_due || price > lane.price + margin {
-                (lane.compared_at, lane.price) = (map.now, price);
+                (lane.compared_at, lane.price, self.searched_at) = (map.now, price, map.now);
                 if let Some(rival) = Lane::plan(map, planner, &others).filter(|rival| rival.price + margin < price) {
                     *lane = rival;
                 } else if is_due {
@@ -55,7 +60,12 @@ impl Lanes {
     /// The lane with this index is planned if it is the first that is missing.
     pub fn path(&mut self, map: &Map, planner: &mut Planner, index: usize) -> Option<Vec<Edge>> {
         if index == self.lanes.len() {
-            self.lanes.extend(Lane::plan(map, planner, &self.others(index)));
+            let others = self.others(index);
+            let lane = self.wake(map, &others).or_else(|| {
+                self.searched_at = map.now;
+                Lane::plan(map, planner, &others)
+            });
+            self.lanes.extend(lane);
         }
         Some(self.lanes.get(index)?.route.path.clone())
     }
@@ -79,19 +89,37 @@ impl Lanes {
     }
 
     pub fn truncate(&mut self, count: usize) {
-        self.lanes.truncate(count);
+        self.resting.extend(self.lanes.drain(count.min(self.lanes.len())..));
     }
 
     /// With detours of about so many bytes. Those are kept too, since relays dial and ping each new spare exit.
     pub fn route(&mut self, map: &Map, planner: &Planner, index: usize, detour_bytes: f64) -> Route {
+        let detour_bytes = if map.is_rushed && crate::xc!("X_DET", 0.0) > 0.0 { crate::xc!("X_DET", 0.0) } else { detour_bytes };
         let Lane { route, laid: (laid_at, bytes), .. } = &self.lanes[index];
         let is_broken = route.exits.iter().any(|&(edge, _)| map.reputation.has_failed_since(edge, *laid_at));
+        let is_broken = is_broken && !(map.is_rushed && map.now < laid_at + crate::xc!("X_LAY", 0.0));
         let is_old = map.now > laid_at + UPTIME_PRIOR;
         if is_broken || is_old || !(0.5..2.0).contains(&(bytes / detour_bytes)) {
             self.lanes[index].route = planner.route(map, &route.path, &self.others(index), detour_bytes);
             self.lanes[index].laid = (map.now, detour_bytes);
         }
         self.lanes[index].route.clone()
+    }
+
+    fn may_search(&self, map: &Map) -> bool {
+        !map.is_rushed || map.now >= self.searched_at + crate::xc!("X_REV", 0.0)
+    }
+
+    fn wake(&mut self, map: &Map, others: &[Edge]) -> Option<Lane> {
+        if self.may_search(map) {
+            return None;
+        }
+        let taken = map.graph.relays(others);
+        let is_apart = |lane: &Lane| map.graph.relays(&lane.route.path).iter().all(|relay| !taken.contains(relay));
+        let fit = self.resting.iter().enumerate().filter(|(_, lane)| lane.has_room(map) && is_apart(lane));
+        let (price, index) = fit.map(|(index, lane)| (path_price(map, others, &lane.route.path).to_bits(), index)).min()?;
+        crate::xc::count(6);
+        Some(Lane { price: f64::from_bits(price), ..self.resting.remove(index) })
     }
 
     /// The edges of all lanes but this one.
@@ -102,6 +130,10 @@ impl Lanes {
 }
 
 impl Lane {
+    fn has_room(&self, map: &Map) -> bool {
+        self.route.path.iter().all(|&edge| map.reputation.is_up(edge) && map.has_spare(edge))
+    }
+
     fn plan(map: &Map, planner: &mut Planner, others: &[Edge]) -> Option<Lane> {
         let path = planner.path(map, others, false)?;
         Some(Lane {

@@ -21,6 +21,8 @@ pub struct Map {
     /// Whether the stream keeps up just now, and has lately lost little. Otherwise rare losses are not worth a detour, and drops
     /// may be forged or of its own making.
     pub is_at_ease: bool,
+    /// Packets are nearly full, so they come faster than the budget for frames means them to.
+    pub is_rushed: bool,
 }
 
 impl Map {

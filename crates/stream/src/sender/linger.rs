@@ -13,13 +13,25 @@ pub struct Linger {
     gap: Duration,
     next_at: Instant,
     is_holding: bool,
+    /// Packets are too far apart to wait for.
+    are_packets_rare: bool,
+    /// Since the last commit.
+    requests: usize,
 }
 
 impl Linger {
-    /// The gap is a little longer, so that the port catches up after a slow commit. If that is too long there is none,
-    /// since a shorter one would only add to the wait in the port.
+    /// The gap is a little longer, so that the port catches up after a slow commit. Where that is too long, a wait here
+    /// adds to the one in the port, so it is a small part of that.
     pub fn set_packet_gap(&mut self, gap: Duration) {
-        self.gap = Some(gap.saturating_add(gap / 8)).filter(|&gap| gap <= LINGER_MAX).unwrap_or_default();
+        let whole = gap.saturating_add(gap / 8);
+        self.are_packets_rare = whole > LINGER_MAX;
+        self.gap = if self.are_packets_rare { LINGER_MAX.min(gap / 3) } else { whole };
+        static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X_LINGER").is_err());
+        if *X && self.are_packets_rare { self.gap = Duration::ZERO }
+    }
+
+    pub fn note_request(&mut self) {
+        self.requests += 1;
     }
 
     /// Whether a batch that `is_partial` is to wait for more. One that follows a lull does not.
@@ -28,8 +40,10 @@ impl Linger {
         self.is_holding
     }
 
+    /// A producer that awaits each answer has nobody to share a commit with, and a light load does not slow it down.
     pub fn note_append(&mut self, now: Instant) {
-        self.next_at = now + self.gap;
+        let was_alone = std::mem::take(&mut self.requests) <= 1;
+        self.next_at = if was_alone && self.are_packets_rare { now } else { now + self.gap };
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
