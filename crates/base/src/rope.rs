@@ -1,6 +1,7 @@
 //! Bytes that lie in several places, so that a busy thread can pass them on without copying.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use bytes::Bytes;
 
@@ -21,6 +22,16 @@ impl Rope {
 
     pub fn strands(&self) -> impl Iterator<Item = &[u8]> {
         self.strands.iter().map(AsRef::as_ref)
+    }
+
+    /// The parts of its strands that lie in the range, which may reach beyond its end.
+    pub fn within(&self, range: Range<usize>) -> impl Iterator<Item = Bytes> {
+        let mut end = 0;
+        self.strands.iter().map(move |strand| {
+            let start = end;
+            end += strand.len();
+            strand.slice(range.start.clamp(start, end) - start..range.end.clamp(start, end) - start)
+        })
     }
 
     pub fn push(&mut self, strand: Bytes) {

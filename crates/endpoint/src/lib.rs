@@ -43,6 +43,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::FutureExt;
 use scree_base::{Charter, NodeId, SecretKey, Verified};
 use scree_log::Disk;
+use scree_mesh::port::Sealing;
 use scree_mesh::{Event, Port};
 use scree_net::{Apart, EventLoop, Handle, Identity, Network};
 use scree_node::courier::Courier;
@@ -67,6 +68,8 @@ use crate::access::{Guests, for_admins};
 
 /// How long a fenced endpoint may go on troubling its successor in the mesh.
 const STATE_CHECK_GAP: Duration = Duration::from_millis(500);
+/// That wait for the sealer, which takes about a millisecond for them. The mesh thread does any others itself.
+const SEALINGS_MAX: usize = 4;
 
 /// Runs the endpoint that `config` describes, with its mesh loop on the calling thread. `on_ready` is called once it
 /// has recovered its log and listens on all its addresses.
@@ -136,7 +139,10 @@ fn serve<R: Role>(
     let (endpoint, Identity { charter, key, .. }) = (config.endpoint()?, identity.clone());
     let papers = Papers::new(config, charter.clone(), disk.clone(), anchor.clone())?;
     let port = Port::new(charter.clone(), key.clone(), endpoint.mesh.clone(), rand::random());
-    let mesh = EventLoop::new(port.with_guarantee_bytes(config.guarantee_bytes), Apart(network), identity.clone());
+    let (sealer, sealings) = std::sync::mpsc::sync_channel(SEALINGS_MAX);
+    let port = port.with_guarantee_bytes(config.guarantee_bytes).with_sealer(sealer);
+    let mesh = EventLoop::new(port, Apart(network), identity.clone());
+    start_sealer(sealings.into_iter(), mesh.handle())?;
     let peers = joining.as_ref().map(|joining| joining.peers.clone());
     let exclusions = Exclusions::start(disk.clone(), mesh.handle(), peers.clone(), papers.labels.subscribe())?;
     let roster = config.group(&charter)?;
@@ -198,6 +204,16 @@ fn serve<R: Role>(
     loop {
         std::thread::park();
     }
+}
+
+/// Its thread ends with the port.
+fn start_sealer(sealings: impl Iterator<Item = Box<Sealing>> + Send + 'static, port: Handle<Port>) -> Result<()> {
+    std::thread::Builder::new().name("sealer".into()).spawn(move || {
+        for sealed in sealings.map(|sealing| sealing.run()) {
+            port.call(|port, now| port.handle_sealed(now, sealed));
+        }
+    })?;
+    Ok(())
 }
 
 /// Hands the stream all the events of one turn together, so that they share a commit.

@@ -74,7 +74,7 @@ impl Port {
         }
         let (charter, key) = (self.slide.charter.clone(), self.slide.key.clone());
         let mut follower = Port::new(charter, key, self.settings.clone(), self.rng.random());
-        follower.is_member = true;
+        (follower.is_member, follower.sealer) = (true, self.sealer.take());
         follower.slide.follow_after(now, &mut self.slide);
         follower.import_routes(now, self.export_routes(now));
         *self = follower;
