@@ -115,6 +115,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 ## Evidence and keys
 
 - [Relays pay for waking up](cold-relays.md). The profile of a real mesh, and eleven cures of which most failed.
+- [The top rate was lost at the door](top-rate.md). A starved producer, hashing under a lock, a thread for sealing, and seven things that gained too little.
 - [What limits each figure](roofline.md). Cores by thread, the hardware's limits, and the speed of the commands and clients.
 - [One signature check for each hand-over](shared-signatures.md). Custody for several packets, checked late; a Merkle root for packets; the hop's roofline.
 - [A review of shards and shared signatures](reviewing-shards.md). Nine attempts by the holder of the relays' keys, and why each fails.

@@ -1,41 +1,57 @@
 # What limits each figure
 
 **Summary.** No target for CPU or the top rate is met. The endpoints alone take more than `calm` may have in all, and on `corvane` the relays pay for their wake-ups and not for the bytes.
-The sender's mesh thread limits the top rate. These figures are from before the router kept its paths and paced its shards.
+At the top rate three parts of the sender are nearly full together: its clients, its commits and its mesh thread.
 
-    bench/threads --seconds 3.5 bench/audit --seed 70421 'corvane --seconds 8 --warmup 3'
+    bench/threads --after 3.5 --seconds 2 bench/audit --seed 80102 'corvane --seconds 7 --warmup 3'
 
-That ran on a quiet 32-core virtual machine, without link-time optimisation. `calm` and `corvane` are medians of three seeds at ac7b6de4, and `ceiling --rate 600000` at 3dfbff18.
-The others are single runs near ac7b6de4. The host took time from that at 200,000.
+That ran on a quiet 32-core virtual machine, without link-time optimisation. The last two columns are medians of three seeds at 12141ad4, where `ceiling` was offered 500,000, and `corvane` is one run there.
+`calm` is the median of three seeds at the earlier ac7b6de4, and the light load one run near that. A run of it at 971d6cdc took 4.5 cores.
 
 | cores | `calm` | `corvane` | at 4,000 a second | at 200,000 | `ceiling` |
 |---|---|---|---|---|---|
-| saved a second | 40,000 | 40,000 | 4,000 | 174,000 | 321,000 |
-| busy relays, and their number | 1.79 (6) | 5.69 (91) | 1.89 (52) | 11.0 (127) | 9.66 (102) |
-| other relays | 0.64 | 1.78 | 1.38 | 1.35 | 1.01 |
-| the sender's clients, on two threads | 1.10 | 1.10 | 0.38 | 1.25 | 1.26 |
-| its commits and syncs | 0.58 | 0.46 | 0.66 | 0.57 | 0.69 |
-| its mesh thread | 0.36 | 0.56 | 0.29 | **0.90** | **0.93** |
-| the links of both ends | 0.47 | 0.73 | 0.32 | 1.12 | 1.17 |
-| the receiver's mesh thread, commits and reader | 0.73 | 0.71 | 0.26 | 1.50 | 1.61 |
-| **all, with the rest** | 5.9 | 11.3 | 5.3 | 18.0 | 16.7 |
+| saved a second | 40,000 | 40,000 | 4,000 | 201,000 | 382,000 |
+| busy relays, and their number | 1.79 (6) | 4.92 (80) | 1.89 (52) | 11.2 (121) | 9.06 (94) |
+| other relays | 0.64 | 1.11 | 1.38 | 1.65 | 0.82 |
+| the sender's clients, on two threads | 1.10 | 1.13 | 0.38 | 1.53 | **1.62** |
+| its commits and syncs | 0.58 | 0.48 | 0.66 | 0.65 | **0.74** |
+| its mesh thread | 0.36 | 0.43 | 0.29 | 0.57 | **0.84** |
+| its sealer | | | | 0.39 | |
+| the links of both ends | 0.47 | 0.65 | 0.32 | 1.31 | 1.14 |
+| the receiver's mesh thread, commits and reader | 0.73 | 0.68 | 0.26 | 1.63 | 1.63 |
+| **all, with the rest** | 5.9 | 9.6 | 5.3 | 19.2 | 16.3 |
 | the target | 3.5 | 6 | 3 | | |
 
-The audit's own figure is up to 2 cores higher on such short runs of `corvane`, since it counts the first seconds.
+The audit's own figure is up to 2 cores higher on such short runs of `corvane`, since it counts the first seconds. At ac7b6de4, before the router kept its paths, that column had 11.3.
 
 | figure | the hardware's limit | now | what is between them |
 |---|---|---|---|
 | A hop at 41 MB/s | [0.13 cores](shared-signatures.md#the-roofline-now), over TCP | 0.35 in the lab, over QUIC | Three frames for each packet, each with a turn of its own, and six copies of the body, of which two are the lab's. Checking the packet is an eighth |
-| `corvane`'s relays | 1.7 cores, for 13 such hops | 7.5 | 48,000 wake-ups a second at 150 µs each, [with cold caches](cold-relays.md). Only fewer packets, reports, pings and relays in use change that |
+| `corvane`'s relays | 1.7 cores, for 13 such hops | 6.0 to 6.6 | Some 40,000 wake-ups a second at 150 µs each, [with cold caches](cold-relays.md). Only fewer packets and fewer relays in use change that: [fewer reports and pings](top-rate.md#tried-and-not-kept) gave 0.3 at most |
 | The sender's clients | 0.35 cores in the kernel, for a read of each request and a write of each answer | 1.1 | HTTP/2, tonic and tokio take two fifths, with no function over 4%. One thread takes 0.8, since it gathers more in each turn, but lengthens the wait |
 | Commits at a light load | one for each packet | back to back | [The sender gathers nothing](commit-path.md) if packets are over 5 ms apart |
-| The top rate | about 500,000 a second, from three synced copies on a disk of 1.5 GB/s | 321,000 | The sender's mesh thread: planning is two fifths of it, and sealing, hashing and signing three tenths. By proportion its commit thread and the receiver's links fill at about 500,000 |
-| `ceiling` on 12 cores | | 136,000 of 150,000 offered, and 130,000 of 400,000 | The cores. Overload costs 5%, if the first is its best |
+| `calm`'s median | [7.6 ms](saved-on-credit.md#what-limits-it-now) over the round trip, in this rig and on this disk | 11 to 14 | Gathering for a commit and again for a packet, and the hand-offs between threads |
+| The p99 at 200,000 | 53 ms, as at the rated load | 88 to 104, and once 417 | The median is 20 ms longer, and was not split into stages. The start leaves a backlog of up to half a second |
+| The top rate | about 500,000 a second, from three synced copies on a disk of 1.5 GB/s. Three writers had 0.7 GB/s on a fresh machine, and 2.6 later | 361,000 to 421,000 | The clients' threads still copy and hash batches under one lock. The commit thread writes the ring and then the log, and waits for the disk in the rest of its time. The mesh thread seals by itself where the path is this short |
+| `ceiling` on 12 cores, at 3dfbff18 | | 136,000 of 150,000 offered, and 130,000 of 400,000 | The cores. Overload costs 5%, if the first is its best. **Twice the present top rate has not been measured** |
+| `field` on 12 cores, with the audit | | the full rate on 9.5 cores, with a median of 71 ms and a p99 of 118 | On 32 it takes 12.1 cores, with 63 and 74. Each is one run, at bfa494aa |
+
+## What each change gained
+
+| change | by itself |
+|---|---|
+| [Fewer syncs, commits and zeros](commit-path.md) | 2 ms and 0.6 cores on `calm` |
+| [Saved on credit](saved-on-credit.md) | 0.9 ms |
+| [One check for each hand-over](shared-signatures.md) | a sixth of a hop |
+| [Sessions that outlive outages, and late acknowledgements](cheap-outages.md) | 2.8 cores on `field`, simulated, together with parity from the start |
+| [Longer turns for a busy producer](top-rate.md) | the p99 at 200,000, from 0.5-3.1 s to 152-182 ms |
+| [A thread for sealing](top-rate.md) | the same, on to 110-136 ms, for 0.17 cores |
+| [Hashing before the sender's lock](top-rate.md) | about 30,000 a second at the top, and 100,000 with the longer turns |
 
 ## What to do next
 
-1. Survey the mesh less often where the round trip is short, and then seal on a second thread. [That failed once](mesh-thread.md#ceiling), under a router that took the receiver's queue for a narrow link.
-2. Halve the reports: let an acknowledgement wait for as long as commits really take, or send receipts on one way only.
+1. Write the ring and the log side by side, and keep the rule that a commit which either disk refuses is not found later.
+2. Time a packet from when it is sealed. The sealer could then serve short paths too. [Resting lanes](top-rate.md#tried-and-not-kept) would spare that thread another tenth of a core.
 3. Let an endpoint's mesh thread run its links while it has time to spare. By reckoning that saves 0.2 cores and half a millisecond on `calm`.
 4. `calm` needs half as many packets, or a server of our own for `Submit`, to come near 3.5 cores. The first adds most of a millisecond.
 
@@ -59,7 +75,10 @@ The worst is sending in Python, at over twice the rated load. None of these was 
 
 ## The demo on two cores
 
-**It was not seen to keep up.** These runs had two hyperthreads of a crowded machine, and none had a quiet one. The newer router is a draft of the one that keeps its paths and paces its shards.
+**On two cores of a quiet machine it keeps up, with little to spare.** In four runs of 9 s the median wait was 91 to 126 ms, and the longest 0.3 to 1.0 s, with both failovers. Each took 15 s of CPU.
+On two crowded ones the median was 215 and 241 ms, and one of those two runs fell 1.7 s behind at a failover. Since then the lab's segments are no larger than what it keeps. Zeroing them was most likely what the members' background threads spent up to 0.2 cores on, but the quiet runs show no gain.
+
+The earlier runs below had two hyperthreads of a crowded machine. The newer router is a draft of the one that keeps its paths and paces its shards.
 
 | relays, messages a second | the furthest behind, with the older router | with the newer |
 |---|---|---|
