@@ -46,7 +46,7 @@ The audit's own figure is up to 2 cores higher on such short runs of `corvane`, 
 | [Sessions that outlive outages, and late acknowledgements](cheap-outages.md) | 2.8 cores on `field`, simulated, together with parity from the start |
 | [Longer turns for a busy producer](top-rate.md) | the p99 at 200,000, from 0.5-3.1 s to 152-182 ms |
 | [A thread for sealing](top-rate.md) | the same, on to 110-136 ms, for 0.17 cores |
-| [Hashing before the sender's lock](top-rate.md) | about 30,000 a second at the top, and 100,000 with the longer turns |
+| [Hashing before the sender's lock](top-rate.md) | about 25,000 a second at the top, judged across seeds; 70,000 to 120,000 with the longer turns |
 
 ## What to do next
 

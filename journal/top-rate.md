@@ -22,7 +22,7 @@ The first three rows are single runs on seed 80001, and each has the one above i
 
 | | `corvane --rate 200000`: saved, and p99 in ms | the sender's mesh thread | `ceiling`: saved |
 |---|---|---|---|
-| before, in six runs of which five had switches from the next table | 180,000-195,000; 484-3,110 | 0.68-0.83 | 323,000-352,000 in four |
+| before, in five runs of which four had switches from the next table | 180,000-195,000; 484-3,110 | 0.68-0.83 | 323,000-352,000 in four |
 | **A turn is a quarter of the connection's window,** up to 512 KiB or 512 frames | 200,000, 194,000; 152, 182 | 0.81, 0.84 | 357,000 |
 | **Sealing on a second thread** above 80 MB/s | 200,000, 200,000; 136, 110 | 0.61, 0.57 | 315,000 |
 
