@@ -41,3 +41,5 @@ Waiting for the first receipt was timed by itself once, with six handovers: the 
 
 On the last two seeds, `corvane` with three members had medians of 54.2 and 53.6 ms, against a lone pair's 48.5 and 46.6. It took 3.8 and 4.3 cores more. **The target of 3 ms is missed.**
 [By the stages](saved-on-credit.md#where-the-wait-goes), half of the difference is the members' syncs, with six logs on one disk. A voucher also waits for the job before it, so a worker of its own might save a millisecond. That was not built.
+
+At 84b04d17, seeds 80121 to 80123 had longest waits of 12,321, 303 and 602 ms around four handovers. The host withheld 12, 5 and 8 cores, so those runs say nothing of the target.

@@ -109,4 +109,12 @@ So later bursts left at 33 to 45 MB/s, where the simulator sends the same load a
 | Java | 27,700 / 44,000 / 37,700 | 8,918 / 2,426 / 1,658 |
 | librdkafka | 11,200 / 14,800 / 18,000 | falls behind |
 
-Java's five batches of 1 MB cover a wait of 120 ms at the full rate, and it falls behind wherever the wait is longer.
+A second try, of 11 s each, lost 3 to 8 cores:
+
+| seeds 80121 / 80122 / 80123, at 84b04d17 | saved a second | p99, ms |
+|---|---|---|
+| gRPC | 40,000 / 39,900 / 37,100 | 101 / 114 / 997 |
+| Java | 36,200 / 40,000 / 30,900 | 1,255 / **68** / 6,102 |
+| librdkafka | 26,000 / 28,800 / 19,000 | falls behind |
+
+So Java met its target in one run of six, and librdkafka in none. Java's five batches of 1 MB cover a wait of 120 ms at the full rate, and it falls behind wherever the wait is longer.

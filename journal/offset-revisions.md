@@ -34,7 +34,7 @@ Asking for an offset takes a revision too. Otherwise a receiver that was displac
 ## What it costs
 
 - A commit takes the mesh's round trip, and one small commit at the sender. One revision is under way at a time, and covers all groups.
-- While the sender is away, a group can neither commit nor learn its offset. Its members go on fetching.
+- While the sender is away, a group can neither commit nor learn its offset. Its members go on fetching. A commit of librdkafka's waited out an absence of 12 s. In one of 60 s it failed after 24, and nothing was replayed.
 - A sender that has lost its anchor, or all of its group's disks, is given the revision again in its first session.
 
 The mark `kafka-groups.old`, the register's discarding and the receiver's signs of a setback are gone.
