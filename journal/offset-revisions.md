@@ -33,11 +33,26 @@ Asking for an offset takes a revision too. Otherwise a receiver that was displac
 
 ## What it costs
 
-- A commit takes the mesh's round trip, and one small commit at the sender. One revision is under way at a time, and covers all groups.
-- While the sender is away, a group can neither commit nor learn its offset. Its members go on fetching. A commit of librdkafka's waited out an absence of 12 s. In one of 60 s it failed after 24, and nothing was replayed.
+- A commit takes the mesh's round trip, and one small commit at each end. One revision is under way at a time, and covers all groups.
+- While the sender is away, a group can neither commit nor learn its offset. Its members go on fetching.
 - A sender that has lost its anchor, or all of its group's disks, is given the revision again in its first session.
 
 The mark `kafka-groups.old`, the register's discarding and the receiver's signs of a setback are gone.
+
+## What an attack on it found
+
+Somebody who had not written it got five wrong answers from the first version. Four were new.
+
+| case | cause | fix |
+|---|---|---|
+| The sender pauses for 10 s, and librdkafka commits 10 and then 100. The group is told 10 | After 8 s the first was told to try again, and its retry came last | A commit is applied when it comes, and its answer waits for up to ten minutes |
+| A client closes a connection with 200 commits on it, and commits on a new one | Those that lay unread were applied afterwards | Each has a time before which it cannot have come. That stands still for good once reading has been held up. A commit that may be older than the group's last ends its connection |
+| The sender's site is emptied while no coordinator serves, and the receiver's is restored later | Only the coordinator gave a new sender the revision | The receiver stores it too, and sends it to any sender that has less |
+| The sender's anchor is lost, the receiver is restored, and an operator overrules | Nobody knows the last revision | The sender first stores one that outdates all earlier ones. So such an overrule has groups refused even if their offsets were current |
+| `--start-over`, and then the sender's site is emptied | The dropped table passed for that of a new stream | Only a table without a revision can |
+
+I had proved the rule for tables, and not looked at what a long wait does to the order of requests. A client that retries at its own timeout can still reorder its asynchronous commits, as with Kafka.
+The tests are in `tests/test_kafka_protocol.py`.
 
 ## Why confirmations do not wait too
 

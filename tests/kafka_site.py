@@ -120,9 +120,12 @@ class Bare:
         self.send(2, 1, struct.pack(">i", -1) + partition(struct.pack(">q", unix_ms)))
         return self.about_partition(0, ">h8xq")[:2]
 
-    def commit(self, group, offset):
+    def offer_commit(self, group, offset):
         outsider = text(group) + struct.pack(">i", -1) + text("") + struct.pack(">q", -1)
         self.send(8, 2, outsider + partition(struct.pack(">q", offset) + text("")))
+
+    def commit(self, group, offset):
+        self.offer_commit(group, offset)
         return self.about_partition(0, ">h")[0]
 
     def committed(self, group):

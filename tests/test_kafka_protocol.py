@@ -1,9 +1,13 @@
 """What the Kafka front end answers in cases that stock clients reach only by chance."""
 
 import re
+import select
 import shutil
+import signal
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
 from pathlib import Path
 
 import cramjam
@@ -200,6 +204,8 @@ def test_nor_once_the_senders_leader_has_died_with_its_disk(stack, folder, membe
     for node in (victims := [sender, *site.members["receiver"]]):
         site.kill(node)
     shutil.rmtree(folder / sender / "data")
+    for path in folder.glob("receiver/config.anchor/revision.*"):
+        path.unlink()
     for path in folder.rglob("kafka-groups.[01]"):
         path.write_bytes(backup.get(path, b""))
     for node in victims:
@@ -218,6 +224,69 @@ def test_a_commit_waits_for_the_sender(stack, folder):
     assert not wait([commit], 0.3).done
     site.start("sender")
     assert [commit.result(), receiver.committed("scada")] == [[0], (0, 10)]
+
+
+def test_commits_on_a_closed_connection_do_not_undo_a_later_one(stack, folder):
+    site = Site(stack, folder)
+    fill(site, 100)
+    old, new = site.bare("receiver"), site.bare("receiver")
+    assert old.commit("scada", 0) == 0
+    site.processes["sender"].send_signal(signal.SIGSTOP)
+    for offset in range(1, 41):
+        old.offer_commit("scada", offset)
+    # One is being answered, 16 are queued, and the rest stay unread.
+    eventually(lambda: "offset 17" in site.offsets())
+    old.connection.shutdown(socket.SHUT_WR)
+    new.offer_commit("scada", 100)
+    eventually(lambda: "offset 100" in site.offsets())
+    # For longer than a question waits. librdkafka would retry a refused commit behind its next.
+    assert select.select([old.connection, new.connection], [], [], 8.5)[0] == []
+    site.processes["sender"].send_signal(signal.SIGCONT)
+    assert new.about_partition(0, ">h")[0] == 0
+    with suppress(ConnectionResetError):
+        old.answers.read()
+    assert settled(new.committed, "scada") == (0, 100)
+
+
+def empty_senders_site(site):
+    site.kill("sender")
+    for name in ["data", "config.anchor"]:
+        shutil.rmtree(site.folder / "sender" / name)
+    run_scree("reinstate", "--overrule", "--config", site.folder / "sender/config.toml").check_returncode()
+    site.start("sender")
+
+
+@pytest.mark.parametrize("has_met_new_sender", [True, False])
+def test_no_old_offset_comes_back_after_the_senders_site_was_emptied(stack, folder, has_met_new_sender):
+    site, config = Site(stack, folder), folder / "receiver/config.toml"
+    fill(site, 10)
+    assert site.bare("receiver").commit("scada", 3) == 0
+    files = [path for name in ["kafka-groups", "revision"] for path in (folder / "receiver").rglob(f"{name}.[01]")]
+    backup = {path: path.read_bytes() for path in [config, *files]}
+    assert site.bare("receiver").commit("scada", 10) == 0
+    site.kill("receiver")
+    if has_met_new_sender:
+        config.write_text(config.read_text().partition("[endpoint.kafka]")[0])
+        site.start("receiver")
+        fill(site, 1)
+    empty_senders_site(site)
+    if has_met_new_sender:
+        eventually((folder / "sender/config.anchor/revision.1").exists)
+        site.kill("receiver")
+    for path, content in backup.items():
+        path.write_bytes(content)
+    site.start("receiver")
+    assert settled(site.bare("receiver").committed, "scada") == REFUSED
+
+
+def test_offsets_that_were_given_up_stay_refused_beside_an_emptied_sender(stack, folder):
+    site = Site(stack, folder)
+    fill(site, 10)
+    assert site.bare("receiver").commit("scada", 3) == 0
+    site.offsets("--start-over")
+    empty_senders_site(site)
+    fill(site, 1)
+    assert settled(site.bare("receiver").committed, "scada") == REFUSED
 
 
 def test_a_commit_outlasts_its_leader_and_that_leaders_disk(stack, folder):

@@ -1,13 +1,18 @@
-//! One client's connection. Records are passed on as they come, and all else is done in the order of the answers.
+//! One client's connection. Records and commits are passed on as they come, and all else is done in the order of the answers.
 
 use std::future::ready;
 use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use bytes::{BufMut, Bytes};
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, MaybeDone, maybe_done};
 use hyper_util::rt::TokioIo;
 use kafka_protocol::ResponseError;
+use kafka_protocol::messages::OffsetCommitResponse;
 use scree_api::FRAME_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, duplex, split};
 use tokio::sync::mpsc;
@@ -15,7 +20,7 @@ use tokio::time::timeout;
 use tonic::transport::{Channel, Endpoint};
 use tower::service_fn;
 
-use crate::connection::{Connection, retry_for};
+use crate::connection::{Arrival, Connection, retry_for};
 use crate::cursor::Cursor;
 use crate::limits::{
     CONNECTION_BYTES, PIPE_BYTES, READ_AHEAD_BYTES, REQUESTS_UNANSWERED_MAX, ROOM_WAIT_MAX, TRANSFER_TIME_MAX,
@@ -24,7 +29,8 @@ use crate::produce::Produced;
 use crate::request::{self, Call, Reply, Request};
 use crate::{Caller, FrontEnd, Refusal, Room, metadata, produce};
 
-enum Unanswered {
+enum Unanswered<'a> {
+    Committed(MaybeDone<BoxFuture<'a, Result<OffsetCommitResponse>>>),
     Produced(Produced),
     Other(Box<Call>),
 }
@@ -51,28 +57,44 @@ impl Connection {
         }
     }
 
-    async fn take_requests(
-        &self,
+    async fn take_requests<'a>(
+        &'a self,
         mut socket: impl AsyncRead + Unpin,
-        queue: mpsc::Sender<(Reply, Unanswered, Arc<Room>)>,
+        queue: mpsc::Sender<(Reply, Unanswered<'a>, Arc<Room>)>,
     ) -> Result<()> {
         let mut pipeline = None;
+        // Once reading has been held up, there is no telling how long a request has lain in the socket.
+        let (mut arrival, mut was_held) = (Arrival { at: Instant::now(), number: 0 }, false);
         loop {
+            was_held |= queue.capacity() == 0;
             let place = queue.reserve().await?;
-            let (frame, room) = self.read_frame(&mut socket).await?;
+            let (frame, room) = self.read_frame(&mut socket, &mut was_held).await?;
+            arrival = Arrival { at: if was_held { arrival.at } else { Instant::now() }, number: arrival.number + 1 };
             let Request { reply, client_id, call } = Request::decode(frame)?;
             let unanswered = match call {
                 Call::Produce(it) => Unanswered::Produced(self.produce(it, &client_id, &room, &mut pipeline)),
+                Call::OffsetCommit(request) => {
+                    let mut commit = maybe_done(self.offset_commit(request, arrival).boxed());
+                    (&mut commit).now_or_never();
+                    Unanswered::Committed(commit)
+                }
                 call => Unanswered::Other(call.into()),
             };
             place.send((reply, unanswered, room));
         }
     }
 
-    async fn read_frame(&self, socket: &mut (impl AsyncRead + Unpin)) -> Result<(Bytes, Arc<Room>)> {
+    async fn read_frame(
+        &self,
+        socket: &mut (impl AsyncRead + Unpin),
+        was_held: &mut bool,
+    ) -> Result<(Bytes, Arc<Room>)> {
         let (length, key) = (socket.read_u32().await? as usize, socket.read_i16().await?);
         let bytes = request::memory_bytes(length, key)?;
-        let room = retry_for(ROOM_WAIT_MAX, || self.caller.reserve(bytes)).await;
+        let mut room = self.caller.reserve(bytes);
+        if room.is_none() {
+            (room, *was_held) = (retry_for(ROOM_WAIT_MAX, || self.caller.reserve(bytes)).await, true);
+        }
         let room = room.context("there is no memory for another request")?;
         let mut frame = Vec::with_capacity(length);
         frame.put_i16(key);
@@ -87,7 +109,7 @@ impl Connection {
     async fn give_answers(
         &self,
         mut socket: impl AsyncWrite + Unpin,
-        mut unanswered: mpsc::Receiver<(Reply, Unanswered, Arc<Room>)>,
+        mut unanswered: mpsc::Receiver<(Reply, Unanswered<'_>, Arc<Room>)>,
     ) -> Result<()> {
         let mut cursor = None;
         while let Some((reply, request, _room)) = unanswered.recv().await {
@@ -96,6 +118,10 @@ impl Connection {
                     Some(response) => reply.frame(&response)?,
                     None => continue,
                 },
+                Unanswered::Committed(mut commit) => {
+                    (&mut commit).await;
+                    reply.frame(&Pin::new(&mut commit).take_output().expect("it is done")?)?
+                }
                 Unanswered::Other(call) => self.answer(reply, *call, &mut cursor).await?,
             };
             let write = async {
@@ -119,9 +145,8 @@ impl Connection {
             Call::SyncGroup(request) => reply.frame(&self.sync_group(request).await),
             Call::Heartbeat(request) => reply.frame(&self.heartbeat(request).await),
             Call::LeaveGroup(request) => reply.frame(&self.leave_group(request).await),
-            Call::OffsetCommit(request) => reply.frame(&self.offset_commit(request).await),
             Call::OffsetFetch(request) => reply.frame(&self.offset_fetch(request).await),
-            Call::Produce(_) => unreachable!("it was passed on when it came"),
+            Call::Produce(_) | Call::OffsetCommit(_) => unreachable!("it was passed on when it came"),
         }
     }
 }

@@ -28,6 +28,8 @@ pub struct Revisions {
     pub base: Revision,
     /// The last that the sender has synced.
     pub kept: Option<Revision>,
+    /// The last that either end knew of then.
+    pub known: Option<Revision>,
 }
 
 impl Revision {
@@ -45,7 +47,7 @@ impl Revision {
 impl Revisions {
     /// Whether state that has `stored` may lack a change that was answered.
     pub fn outdate(self, stored: Option<Revision>) -> bool {
-        stored.is_some_and(|it| it.stream != self.base.stream) || self.own(stored).is_none() && stored < self.kept
+        stored.is_some_and(|it| it.stream != self.base.stream) || self.own(stored).is_none() && stored < self.known
     }
 
     /// For a change to state that has `stored`, and is not outdated.
@@ -53,14 +55,14 @@ impl Revisions {
         Revision { count: self.own(stored).unwrap_or(self.base).count + 1, ..self.base }
     }
 
-    /// Whether the sender has that revision, or a later one that this receiver has given out.
+    /// Whether the sender has that revision or a later one, from this receiver in this session.
     pub fn include(self, revision: Revision) -> bool {
-        self.kept == Some(revision) || self.own(self.kept) >= Some(revision)
+        self.own(self.kept) >= Some(revision)
     }
 
-    /// The sender lacks it and will not take it, since another machine may have had a session in between.
+    /// It is of an earlier session, and another machine may have had one in between.
     pub fn need_anew(self, revision: Revision) -> bool {
-        !self.include(revision) && !revision.covers(self.base)
+        !revision.covers(self.base)
     }
 
     fn own(self, revision: Option<Revision>) -> Option<Revision> {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::offset_commit_request::OffsetCommitRequestPartition;
@@ -16,17 +17,19 @@ use scree_api::v1::ConfirmRequest;
 use scree_api::v1::receiver_client::ReceiverClient;
 use tokio::time::timeout;
 
-use super::coordinator::{Coordinator, State};
+use super::coordinator::{Coordinator, SENDER_WAIT_MAX, State};
 use super::membership::Claim;
 use super::table::Commit;
 use crate::Refusal;
-use crate::connection::Connection;
+use crate::connection::{Arrival, Connection};
 use crate::limits::{METADATA_BYTES_MAX, NAME_BYTES_MAX, REQUEST_BYTES_MAX, TABLE_BYTES_MAX};
 use crate::metadata::no_groups_here;
 use crate::refusal::error_code;
 
 /// A confirmation that fails is made again with the next heartbeat.
 const CONFIRM_WAIT_MAX: Duration = Duration::from_millis(500);
+/// Beyond any client's patience. One that is told to try again may do so behind its next commit.
+const COMMIT_WAIT_MAX: Duration = Duration::from_secs(600);
 
 impl Connection {
     pub async fn join_group(&self, request: JoinGroupRequest) -> JoinGroupResponse {
@@ -56,27 +59,32 @@ impl Connection {
         LeaveGroupResponse::default().with_error_code(error_code(&outcome))
     }
 
-    pub async fn offset_commit(&self, request: OffsetCommitRequest) -> OffsetCommitResponse {
+    /// The first poll applies it. It fails if it may be from a connection that the client has since given up.
+    pub async fn offset_commit(&self, request: OffsetCommitRequest, arrival: Arrival) -> Result<OffsetCommitResponse> {
         let (name, instance) = (request.group_id.as_str(), request.group_instance_id.as_deref());
         let claim = Claim { id: &request.member_id, instance, generation: request.generation_id_or_member_epoch };
         let mut response = OffsetCommitResponse::default();
         for topic in &request.topics {
             let mut answers = OffsetCommitResponseTopic::default().with_name(topic.name.clone());
             for partition in &topic.partitions {
-                let outcome = self.commit(name, claim, &topic.name, partition).await;
+                let outcome = self.commit(name, claim, &topic.name, partition, arrival).await;
+                ensure!(
+                    !matches!(outcome, Ok(false)),
+                    "a later commit of the group {name:?} may have overtaken this one"
+                );
                 let answer = OffsetCommitResponsePartition::default().with_partition_index(partition.partition_index);
                 answers.partitions.push(answer.with_error_code(error_code(&outcome)));
             }
             response.topics.push(answers);
         }
         self.confirm(name).await;
-        response
+        Ok(response)
     }
 
     pub async fn offset_fetch(&self, request: OffsetFetchRequest) -> OffsetFetchResponse {
         let name = request.group_id.as_str();
         let look_up = |state: &mut State| check_offset(state, name).map(|()| state.table.commits.get(name).cloned());
-        let outcome = async { self.coordinator(name)?.revise(look_up).await }.await;
+        let outcome = async { self.coordinator(name)?.revise(SENDER_WAIT_MAX, look_up).await }.await;
         let (error_code, mut commit) = (error_code(&outcome), outcome.ok().flatten());
         let asked = match request.topics {
             Some(topics) => topics.into_iter().map(|topic| (topic.name, topic.partition_indexes)).collect(),
@@ -128,13 +136,15 @@ impl Connection {
         coordinator.change(|state| state.check_term(term).map(|()| assignment)).await
     }
 
+    /// Gives false if it has been overtaken.
     async fn commit(
         &self,
         name: &str,
         claim: Claim<'_>,
         topic: &str,
         partition: &OffsetCommitRequestPartition,
-    ) -> Result<(), Refusal> {
+        arrival: Arrival,
+    ) -> Result<bool, Refusal> {
         self.front_end.check_name(topic, partition.partition_index)?;
         let offset = u64::try_from(partition.committed_offset).map_err(|_| ResponseError::OffsetOutOfRange)?;
         let metadata = partition.committed_metadata.as_deref().unwrap_or_default().to_owned();
@@ -153,10 +163,13 @@ impl Connection {
                 let reason = format!("the group {name:?} commits offset {offset}, and the stream ends at {end}");
                 return Err(Refusal::new(ResponseError::OffsetOutOfRange, reason));
             }
-            state.table.commits.insert(name.to_owned(), Commit { offset, metadata });
-            Ok(())
+            let is_latest = state.note_arrival(name, arrival);
+            if is_latest {
+                state.table.commits.insert(name.to_owned(), Commit { offset, metadata });
+            }
+            Ok(is_latest)
         };
-        self.coordinator(name)?.revise(commit).await
+        self.coordinator(name)?.revise(COMMIT_WAIT_MAX, commit).await
     }
 
     /// Lets the stream be pruned as far as a named reader's group has committed. The receiver may forget that.

@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 use super::membership::Group;
 use super::replica::{Replica, Version, Versioned};
 use super::table::{Commit, Table};
-use crate::connection::retry_for;
+use crate::connection::{Arrival, retry_for};
 use crate::limits::NAME_BYTES_MAX;
 use crate::{Extent, Host, Refusal};
 
@@ -32,7 +32,7 @@ const STORAGE_RETRY_GAP: Duration = Duration::from_secs(1);
 /// For a new leader to hear from the others, or for a change to be synced. Then the client looks for the coordinator.
 const WAIT_MAX: Duration = Duration::from_secs(3);
 /// For the sender to keep a revision. Then the client asks again. Its heartbeats wait meanwhile, and must not run out.
-const SENDER_WAIT_MAX: Duration = Duration::from_secs(8);
+pub(super) const SENDER_WAIT_MAX: Duration = Duration::from_secs(8);
 
 pub struct Coordinator {
     host: Arc<dyn Host>,
@@ -72,6 +72,10 @@ pub(super) struct State {
     sent: Option<Revision>,
     /// How often the table has been dropped. No change from before may be acknowledged.
     drops: u64,
+    /// Of each group's last commit.
+    arrivals: BTreeMap<String, Arrival>,
+    /// When another member was last seen to lead.
+    followed_at: Option<Instant>,
 }
 
 /// The first byte of the file, which leaves room for other formats.
@@ -93,7 +97,9 @@ impl Coordinator {
         let replica = Replica::new(host.seat(), rand::random(), stored.unwrap_or_default());
         decode(replica.value())?;
         let (term, table, groups, extent, has_work, progress) = Default::default();
-        let state = State { replica, term, table, groups, extent, revisions: None, unsent: None, sent: None, drops: 0 };
+        let (revisions, unsent, sent, drops, arrivals, followed_at) = Default::default();
+        let state =
+            State { replica, term, table, groups, extent, revisions, unsent, sent, drops, arrivals, followed_at };
         Ok(Coordinator { host, register: Mutex::new(register), state: Mutex::new(state), has_work, progress })
     }
 
@@ -156,8 +162,13 @@ impl Coordinator {
             state.replica.serving_term().context("this member does not lead, or is catching up")?;
             state.drop_table();
         }
-        let unserved = |_| anyhow!("this member does not lead, waits for others or for the sender, or cannot write");
-        self.revise(|state| Ok(state.obey(order))).await.map_err(unserved)?
+        let unserved = |refusal: Refusal| match refusal.error {
+            ResponseError::CoordinatorLoadInProgress => {
+                anyhow!("it is stored here, and takes effect once the sender is back")
+            }
+            _ => anyhow!("this member does not lead, waits for others or for the sender, or cannot write"),
+        };
+        self.revise(SENDER_WAIT_MAX, |state| Ok(state.obey(order))).await.map_err(unserved)?
     }
 
     /// Why a group that has members, and may be the one to fetch from `offset`, cannot go on.
@@ -189,14 +200,18 @@ impl Coordinator {
     }
 
     /// A change that returns once no table from before it can be served again, whatever is put back at this site.
-    pub(super) async fn revise<T>(&self, change: impl FnOnce(&mut State) -> Result<T, Refusal>) -> Result<T, Refusal> {
+    pub(super) async fn revise<T>(
+        &self,
+        wait: Duration,
+        change: impl FnOnce(&mut State) -> Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
         let revise = |state: &mut State| Ok((change(state)?, state.raise_revision(), (state.term, state.drops)));
         let (outcome, revision, table) = self.change(revise).await?;
         let is_kept = |state: &State| match (state.term, state.drops) == table {
             true => Ok(state.revisions.is_some_and(|revisions| revisions.include(revision))),
             false => Err(ResponseError::NotCoordinator.into()),
         };
-        let is_kept = self.wait_until(SENDER_WAIT_MAX, is_kept).await?;
+        let is_kept = self.wait_until(wait, is_kept).await?;
         is_kept.then_some(outcome).ok_or(ResponseError::CoordinatorLoadInProgress.into())
     }
 
@@ -232,6 +247,9 @@ impl Coordinator {
         let (mut seat, extent) = (self.host.seat(), self.host.extent());
         let is_serving = extent.is_some_and(|extent| extent.is_serving);
         let revisions = self.host.revisions().filter(|revisions| is_serving && revisions.base.term == seat.term);
+        if seat.leader.is_some() && !seat.leads() {
+            state.followed_at = Some(Instant::now());
+        }
         seat.leader.take_if(|_| revisions.is_none());
         state.replica.handle_seat(seat);
         (state.extent, state.revisions) = (extent, revisions);
@@ -258,6 +276,13 @@ impl State {
             self.replica.propose(encode(&self.table));
         }
         outcome
+    }
+
+    /// Says whether no commit of the group can have come later.
+    pub fn note_arrival(&mut self, group: &str, arrival: Arrival) -> bool {
+        let is_latest = self.followed_at < Some(arrival.at) && self.arrivals.get(group) <= Some(&arrival);
+        self.arrivals.extend(is_latest.then(|| (group.to_owned(), arrival)));
+        is_latest
     }
 
     pub fn check_term(&self, term: u64) -> Result<(), Refusal> {
@@ -293,7 +318,8 @@ impl State {
             self.raise_revision();
             self.replica.propose(encode(&self.table));
         }
-        let is_unused = revisions.kept.is_none() && self.extent.is_some_and(|extent| extent.began_empty);
+        let is_unused =
+            revisions.known.or(self.table.revision).is_none() && self.extent.is_some_and(|extent| extent.began_empty);
         if is_unused && !std::mem::replace(&mut self.table.is_complete, true) {
             self.replica.propose(encode(&self.table));
         }
@@ -336,11 +362,13 @@ impl State {
                 ensure!(!extent.lacks(offset), "a group can go on from offset {} to {end}", extent.start);
                 self.with_group(&group, |members, _| *members = Group::default());
                 tracing::warn!(group, offset, "an operator has set a consumer group's offset");
+                self.note_arrival(&group, Arrival { at: Instant::now(), number: 0 });
                 self.table.commits.insert(group, Commit { offset, metadata: String::new() });
             }
             Order::Forget { group } => {
                 ensure!(!self.groups.contains_key(&group), "that group has members");
                 self.table.commits.remove(&group).context("no such group is known")?;
+                self.arrivals.remove(&group);
             }
             Order::AllowNewGroups => self.table.is_complete = true,
             Order::StartOver => tracing::warn!("an operator has given up the consumer groups' offsets"),

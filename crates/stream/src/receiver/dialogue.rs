@@ -14,7 +14,7 @@ use crate::wire::{
     Claim, Echo, Extent, Grant, Holder, Item, Kind, Lineage, Partial, Session, Speaker, Standing, Testimony, Tip,
     Verdict,
 };
-use crate::{Mark, Revision, Revisions, Stop};
+use crate::{Mark, Revision, Stop};
 
 /// One session.
 pub struct Dialogue {
@@ -89,7 +89,7 @@ impl Receiver {
                     }
                     let (generation, term) = (standing.generation, self.tenure.as_ref().map_or(0, |it| it.term));
                     let base = stream.map(|stream| Revision { stream, generation, term, count: 0 });
-                    self.revisions.heard = base.map(|base| Revisions { base, kept: standing.revision });
+                    base.into_iter().for_each(|base| self.revisions.handle_heard(base, standing.revision));
                     self.readers.answered = self.readers.answered.max(standing.echo.receivers);
                     self.judge_earlier_claims();
                 }

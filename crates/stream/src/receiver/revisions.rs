@@ -1,39 +1,51 @@
-//! Passes [revisions](crate::Revision) to the sender.
+//! Stores [revisions](crate::Revision), and passes them to the sender. So a sender that has forgotten is told again, even
+//! while the state's owner does not run.
 
 use bytes::Bytes;
 
-use super::Receiver;
 use crate::outbox::Outbox;
+use crate::revision::{Revision, Revisions};
 use crate::wire::{Kind, Session};
-use crate::{Revision, Revisions};
 
 #[derive(Default)]
 pub struct RevisionSync {
     pub heard: Option<Revisions>,
-    due: Option<Revision>,
+    latest: Option<Revision>,
+    pub synced: Option<Revision>,
     sent: Option<(Session, Revision)>,
 }
 
-impl Receiver {
-    /// `None` until this life or term has heard the sender.
-    pub fn revisions(&self) -> Option<Revisions> {
-        self.revisions.heard
-    }
-
-    /// Has the sender keep it. The state with that revision must be synced first, or a crash would make it look old.
-    pub fn handle_revision(&mut self, revision: Revision) {
-        self.revisions.due = Some(revision);
-    }
-}
-
 impl RevisionSync {
+    pub fn new(stored: Option<Revision>) -> RevisionSync {
+        RevisionSync { latest: stored, synced: stored, ..RevisionSync::default() }
+    }
+
+    pub fn handle_heard(&mut self, base: Revision, kept: Option<Revision>) {
+        if !self.latest.is_some_and(|latest| latest.covers(base)) {
+            self.latest = self.latest.filter(|latest| latest.stream == base.stream).max(kept);
+        }
+        self.heard = Some(Revisions { base, kept, known: self.latest });
+        self.sent.take_if(|(_, sent)| Some(*sent) == kept);
+    }
+
+    pub fn handle_new(&mut self, revision: Revision) {
+        if self.heard.is_some_and(|heard| revision.covers(heard.base)) {
+            self.latest = Some(revision);
+        }
+    }
+
     /// Only one is under way, so that their syncs cannot crowd out the stream's.
+    pub fn unsynced(&self) -> Option<Revision> {
+        self.latest.filter(|_| self.latest != self.synced && self.sent.is_none())
+    }
+
     pub fn send_if_due(&mut self, session: Session, outbox: &mut Outbox) {
-        let Some((heard, due)) = self.heard.zip(self.due) else { return };
-        let is_under_way = self.sent.is_some_and(|(sent_in, sent)| sent_in == session && !heard.include(sent));
-        if due.covers(heard.base) && !heard.include(due) && !is_under_way {
-            outbox.send(session, Kind::Revision(due), Bytes::new(), 0);
-            self.sent = Some((session, due));
+        self.sent.take_if(|(sent_in, _)| *sent_in != session);
+        let Some((heard, synced)) = self.heard.zip(self.synced) else { return };
+        let is_news = heard.kept != self.synced && (synced.covers(heard.base) || self.synced == self.latest);
+        if is_news && self.sent.is_none() {
+            outbox.send(session, Kind::Revision(synced), Bytes::new(), 0);
+            self.sent = Some((session, synced));
         }
     }
 }

@@ -171,7 +171,7 @@ impl Meeting {
     }
 
     /// Beside an anchor that has forgotten, the other may have been put back too. Only a running process rules that out.
-    fn is_vouched_for(&self) -> bool {
+    pub fn is_vouched_for(&self) -> bool {
         match (self.has_sender_forgotten(), self.has_receiver_forgotten()) {
             (false, false) => true,
             (true, false) => self.receiver.has_caught_up,

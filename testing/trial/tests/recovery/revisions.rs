@@ -25,6 +25,8 @@ fn only_state_that_was_put_back_is_outdated_and_all_that_lacks_an_answer_is() ->
                 2 => {
                     let age = world.dice.random_range(0..backups.len().min(4));
                     (state, is_restored) = (backups[backups.len() - 1 - age].clone(), true);
+                    world.receiver.kill();
+                    scree_log::Register::discard(&world.receiver.anchor, "revision").unwrap();
                     world.start_receiver().unwrap();
                 }
                 3..6 => backups.push(state.clone()),
