@@ -57,6 +57,8 @@ A Fetch names no group, so pruning that overtakes a live member would have it re
 Its own log shows the outdated answer restarting the stopped partition (`stopped -> offset-query`). It later gave records from 0, although it was told 7. Kafka hides that by delaying a group's first generation, and so does the front end now, for a second.
 A consumer that joins just as that second ends can still meet the client's bug, unless the group has an offset.
 
+A newcomer that hung up during its first JoinGroup held up the rebalance for its session timeout. It has no id to come back with, and is now dropped at once.
+
 ## Failovers
 
 The five stock clients ran against groups of three while each end's leader was killed, paused and isolated. Java's 25,000 records were all right. The run with the other four never reached its final check, since each time some client stalled:

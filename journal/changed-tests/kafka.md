@@ -7,3 +7,4 @@
 | `so_it_does_for_one_of_many_segments` | the stall is [mended](../bugs/s1-reader-that-seldom-confirms.md#sequel-small-segments) | the same, no longer expected to fail |
 | `test_a_named_group_holds_back_pruning...` | it had come to wait for the files to go. A fetch now goes by the first offset that is told | stricter: the first fetch must be refused |
 | `follow_with_kafka_python` | it excused a `KafkaConnectionError` at any time | stricter: only where one of its own brokers is killed. It raised that in 1 run of 10 even with two others alive |
+| `only_state_that_was_put_back...`, `test_nor_once_the_senders_leader...` | the receiver now stores the revision too | the same, with a lone receiver's copy removed, so that only the sender can tell |

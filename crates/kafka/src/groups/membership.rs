@@ -42,6 +42,8 @@ enum Phase {
 struct Member {
     profile: Profile,
     heard_at: Instant,
+    /// Without that it can neither come back nor leave.
+    knows_id: bool,
     /// Empty until it has joined at this coordinator.
     protocols: Vec<JoinGroupRequestProtocol>,
     assignment: Option<Bytes>,
@@ -103,6 +105,7 @@ impl Group {
         common_protocol(&request.protocols, others).ok_or(ResponseError::InconsistentGroupProtocol)?;
         let ((answer, answered), mut member) = (oneshot::channel(), Member::new(now, profile));
         (member.protocols, member.joining, member.room) = (request.protocols, Some(answer), Some(room));
+        member.knows_id = !is_new;
         match self.members.get_mut(index) {
             Some(former) => *former = member,
             None => self.members.push(member),
@@ -166,7 +169,8 @@ impl Group {
             if member.is_waiting() {
                 member.heard_at = now;
             }
-            member.is_waiting() || (!is_overdue && now < member.heard_at + millis(member.profile.session_timeout_ms))
+            let is_in_session = now < member.heard_at + millis(member.profile.session_timeout_ms);
+            member.is_waiting() || (member.knows_id && !is_overdue && is_in_session)
         });
         let is_due = self.gathers_until.take_if(|until| now >= *until).is_some() || self.members.len() < count;
         if is_due {
@@ -192,10 +196,10 @@ impl Group {
             .with_generation_id(self.generation)
             .with_leader(leader.profile.id.clone().into())
             .with_protocol_name(Some(protocol));
-        for Member { profile, joining, heard_at, .. } in &mut self.members {
+        for Member { profile, joining, heard_at, knows_id, .. } in &mut self.members {
             let own = joined.clone().with_member_id(profile.id.clone().into());
             joining.take().and_then(|answer| answer.send(own.with_members(std::mem::take(&mut for_leader))).ok());
-            *heard_at = now;
+            (*heard_at, *knows_id) = (now, true);
         }
     }
 
@@ -230,7 +234,7 @@ impl Group {
 impl Member {
     fn new(now: Instant, profile: Profile) -> Member {
         let (protocols, assignment, joining, syncing, room) = Default::default();
-        Member { profile, heard_at: now, protocols, assignment, joining, syncing, room }
+        Member { profile, heard_at: now, knows_id: true, protocols, assignment, joining, syncing, room }
     }
 
     /// It sends no heartbeats meanwhile.
@@ -309,6 +313,16 @@ mod tests {
         let joined = join(&mut group, now, "", "a").try_recv().unwrap();
         sync(&mut group, now, &joined);
         (group, joined)
+    }
+
+    #[test]
+    fn a_newcomer_that_hangs_up_is_not_waited_for() {
+        let now = Instant::now();
+        let (mut group, first) = with_one_member(now);
+        drop(join(&mut group, now, "", "b"));
+        let mut again = join(&mut group, now, &first.member_id, "a");
+        assert!(group.handle_timeout(now));
+        assert_eq!(again.try_recv().unwrap().members.len(), 1);
     }
 
     #[test]
