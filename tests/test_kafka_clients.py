@@ -11,9 +11,16 @@ import pytest
 import scree
 from confluent_kafka import KafkaError
 from conftest import PATIENCE_S, eventually, issue, run_scree
+from kafka.protocol.api_header import ResponseClassRegistry
 from kafka_site import ADMIN, API, KAFKA, TOPIC, Site
 
 HEADERS = [("tag", b"2"), ("tag", b"1"), ("empty", b"")]
+
+# kafka-python makes a class for each version of a response at its first use. If two clients' threads do that at once, it
+# can keep a dead reference, and then decodes no such response again.
+for response in list(ResponseClassRegistry._response_class_registry.values()):
+    for version in range(response.min_version, response.max_version + 1):
+        response[version]
 
 
 def send(producer, *values):

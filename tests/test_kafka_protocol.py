@@ -279,6 +279,27 @@ def test_no_old_offset_comes_back_after_the_senders_site_was_emptied(stack, fold
     assert settled(site.bare("receiver").committed, "scada") == REFUSED
 
 
+def test_nor_after_the_senders_revision_has_rotted(stack, folder):
+    site = Site(stack, folder)
+    fill(site, 10)
+    assert site.bare("receiver").commit("scada", 3) == 0
+    site.kill("receiver")
+    shutil.copytree(folder / "receiver", folder / "backup")
+    site.start("receiver")
+    fill(site, 10)
+    assert site.bare("receiver").commit("scada", 10) == 0
+    for node in ["sender", "receiver"]:
+        site.kill(node)
+    for copy in "01":
+        (folder / f"sender/config.anchor/revision.{copy}").write_bytes(b"rot" * 20)
+    shutil.rmtree(folder / "receiver")
+    shutil.copytree(folder / "backup", folder / "receiver")
+    run_scree("reinstate", "--overrule", "--config", folder / "sender/config.toml").check_returncode()
+    for node in ["sender", "receiver"]:
+        site.start(node)
+    assert settled(site.bare("receiver").committed, "scada") == REFUSED
+
+
 def test_offsets_that_were_given_up_stay_refused_beside_an_emptied_sender(stack, folder):
     site = Site(stack, folder)
     fill(site, 10)
