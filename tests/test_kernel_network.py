@@ -10,6 +10,7 @@ import pytest
 from conftest import PROGRAMS, TWO_ROUTES, Mesh, fetch, write_topology
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the kernel network needs root")
+needs_three_cores = pytest.mark.skipif(len(os.sched_getaffinity(0)) < 3, reason="three machines need three cores")
 
 
 @pytest.fixture(autouse=True)
@@ -72,7 +73,13 @@ def test_a_workload_outlasts_every_kind_of_fault(folder, links, options):
     assert figures["network"]["sent_packets"] > figures["network"]["delivered_packets"] > 4000
 
 
-@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 3, reason="three machines need three cores")
+@needs_three_cores
+def test_a_mesh_on_machines_becomes_healthy(make_mesh, monkeypatch):
+    monkeypatch.setenv("SCREE_LAB_NETWORK", "kernel --machines 1 --endpoint-cores 1")
+    make_mesh().send(b"open 17")
+
+
+@needs_three_cores
 def test_nodes_keep_to_their_machines_which_pay_for_each_packet(stack, folder, monkeypatch):
     monkeypatch.setenv("SCREE_LAB_NETWORK", "kernel --machines 1 --endpoint-cores 1 --packet-us 1000")
     mesh = Mesh(stack, folder, TWO_ROUTES, window=1000)

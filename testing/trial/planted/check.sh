@@ -1,6 +1,6 @@
 #!/bin/sh
-# Plants each bug in a scratch copy of HEAD, and fails unless the simulation catches it, or else a story.
-# With --groups, those are the bugs in groups/ and some of the consensus core's.
+# Plants each bug in a scratch copy of HEAD, and fails unless the simulation catches it.
+# With --groups, those are the bugs in groups/ and some of the consensus core's, and a story may catch them too.
 set -eu
 here=$(cd "$(dirname "$0")" && pwd)
 mode=
@@ -27,7 +27,8 @@ is_caught() {
     # A bug can keep some seeds from ending.
     timeout "$((60 + seeds / 2))" target/debug/scree-trial ${mode:+"$mode"} --seeds "$seeds" > outcome 2>&1
     [ -z "$mode" ] || timeout 300 cargo test --package scree-trial --test groups -- --skip seeds:: >> outcome 2>&1
-    [ -n "$mode" ] || grep -q '^seed [0-9]*: ' outcome || timeout 600 cargo test --package scree-trial --test recovery >> outcome 2>&1
+    # No seed reaches this one, so its stories must. See journal/changed-tests/fourth-review.md.
+    [ "$1" != credit-is-forgotten ] || timeout 600 cargo test --package scree-trial --test recovery credit:: >> outcome 2>&1
     echo "$1: $(grep -c '^seed [0-9]*: ' outcome) of $seeds seeds and $(grep -c '\.\.\. FAILED$' outcome) stories" \
         "failed. $(grep -m 1 '^seed' outcome | cut -c -120)"
     grep -q -e '^seed [0-9]*: ' -e '\.\.\. FAILED$' outcome

@@ -60,6 +60,9 @@ fn carry_through_mob(rioters: u32, links: &'static str, riot: fn(Identity, Arc<A
     let kib = |name| -> usize {
         status.lines().find_map(|line| line.strip_prefix(name)?.strip_suffix("kB")).unwrap().trim().parse().unwrap()
     };
+    if !cfg!(debug_assertions) {
+        return kib("VmHWM:");
+    }
     // How much of the larger debug program is mapped depends on the kernel's cache of files, and not on the mob.
     kib("VmHWM:") - kib("RssFile:") - kib("RssShmem:") + PROGRAM_KIB
 }
