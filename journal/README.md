@@ -128,6 +128,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [From an inventory to a running mesh](deploying.md). Names, proposed links, packages, and a unit that could not start.
 - [The mesh carries its own membership](membership-log.md). A signed log over plain calls, new volumes for forks, and a roll call.
 - [Attacking the fleet's calls](attacking-the-fleet.md). What 400 keys can do to the log and the roll call, and two stoppages that were mended.
+- [Attacking Kafka's offsets](attacking-the-offsets.md). Six wrong answers and a stoppage, all mended, and what held.
 - [A second review, as the holder of 400 keys](security-review.md). What three readers found, and what held.
 
 ## Links
@@ -199,7 +200,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Attacking leases, credit and the Kafka front end](attacking-the-control-room.md). A standby that repeated everything, a token that came late, and what held.
 - [When a session opens](admission.md). Three rules in place of standbys, and what the model found in them.
 - [Backlogs on narrow paths](backlogs-on-narrow-paths.md). A status in every packet, and a trickle that kept its turn.
-- [Tests that were changed](changed-tests.md). Each change to a fault test, and whether it is as strict. [Those since 5d7c667](changed-tests/review.md) had a review of their own, as had [those since c790ce3](changed-tests/second-review.md) and [those since 67ab14d](changed-tests/third-review.md).
+- [Tests that were changed](changed-tests.md). Each change to a fault test, and whether it is as strict. [Those since 5d7c667](changed-tests/review.md) had a review of their own, as had [those since c790ce3](changed-tests/second-review.md) and [those since 67ab14d](changed-tests/third-review.md). [A fourth](changed-tests/fourth-review.md) covers those since 5ae2a426.
 - [Tests that failed now and then](flaky-tests.md). Four tests, and a Python client that could hang at exit.
 - [Benchmarks from this repository alone, and beside NATS](benchmarks.md). What makes that comparison fair.
 - [Circles of imports, and the field's words](layout.md). Eighteen circles, and what was left as it is.
