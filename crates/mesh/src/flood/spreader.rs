@@ -169,7 +169,8 @@ impl Spreader {
         }
     }
 
-    pub fn handle_timeout(&mut self, now: Instant, charter: &Charter) {
+    /// A connection is kept while it `is_moving` with the last turn's packets, behind which a feed has to wait.
+    pub fn handle_timeout(&mut self, now: Instant, charter: &Charter, is_moving: impl Fn(NodeId) -> bool) {
         if self.tick_at.take_if(|at| *at <= now).is_none() {
             return;
         }
@@ -184,10 +185,11 @@ impl Spreader {
         self.outputs.extend(self.rota.turn(now, hub(charter), &self.dialled).into_iter().map(Output::Dial));
         for &peer in charter.links().iter().filter(|&&peer| self.rota.serves(hub(charter), peer)) {
             let connection = Connection::dialled(peer);
+            let is_stuck = |lane: &Lane| lane.feeds.get(&peer).is_some_and(|feed| feed.is_stuck(now));
             self.outputs.extend(keeps.then_some(Output::Keep(connection)));
             if !self.dialled.contains(&peer) {
                 self.outputs.extend(dials.then_some(Output::Dial(peer)));
-            } else if self.lanes.iter().any(|lane| lane.feeds.get(&peer).is_some_and(|feed| feed.is_stuck(now))) {
+            } else if self.lanes.iter().any(is_stuck) && !is_moving(peer) {
                 self.outputs.push_back(Output::Close(connection));
             } else {
                 self.lanes.iter_mut().for_each(|lane| lane.write(now, [charter.node.end(), peer], &mut self.outputs));

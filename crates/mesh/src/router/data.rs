@@ -114,7 +114,7 @@ impl Router {
     /// The open block's next data shard, or all its copies, of so many bytes that are due. `None` if there is no path.
     fn send_piece(&mut self, outbox: &mut Outbox, due: f64) -> Option<()> {
         let block = self.open_block.as_mut()?;
-        self.lanes.mend(&self.map, &mut self.planner, block.code.shards.into())?;
+        self.lanes.mend(&self.map, &mut self.planner, self.stripes)?;
         let shard = Shard { code: block.code, index: block.pieces.len() as u8 };
         let count = (due / block.shard_bytes).round().max((due / PACKET_MAX).ceil()).max(1.0);
         let bytes = (due / count).ceil() as usize;
@@ -139,7 +139,7 @@ impl Router {
         if let Some(OpenBlock { pieces, code: Code { needed, shards }, .. }) = &self.open_block
             && let pieces = Pieces::from_iter(pieces.iter().filter(|it| it.start >= outbox.floor()).cloned())
             && let count @ 1.. = pieces.len() as u8
-            && self.lanes.mend(&self.map, &mut self.planner, (*shards).into()).is_some()
+            && self.lanes.mend(&self.map, &mut self.planner, self.stripes).is_some()
         {
             let spare = (shards - needed).min(((shards - needed) * (count + 1)).div_ceil(*needed));
             self.deal(pieces, Shard { code: Code { needed: count, shards: count + spare }, index: count }, spare);
@@ -154,7 +154,10 @@ impl Router {
         for (index, serial) in (first.index..first.index + count).zip(self.next_serial..) {
             let is_data = index < first.code.needed;
             let is_early = is_data && first.code.needed > 1;
-            let lane = self.lanes.choose(block.code.shards.into(), &block.used, is_early);
+            let lane = match block.code {
+                Code::PLAIN => self.lanes.next(self.stripes),
+                code => self.lanes.choose(code.shards.into(), &block.used, is_early),
+            };
             let route = self.lanes.route(&self.map, &self.planner, lane, detour_bytes);
             block.used.extend(&route.path);
             routes.push(route);
@@ -180,14 +183,31 @@ impl Router {
             prospects.push(self.prospect(&path, &used));
             paths.push(path);
         }
-        self.lanes.truncate(paths.len());
         let code = demand.code(&prospects, 0);
+        self.stripes = self.count_stripes(&paths[..code.shards.into()]);
+        self.lanes.truncate(paths.len().max(self.stripes));
         self.is_cramped |= prospects.iter().any(|it| it.crowd > 1);
         paths.truncate(code.shards.into());
         for path in &paths {
             self.risk += (self.path_risk(path) - self.risk) / LOSS_MEMORY;
         }
         (code, paths)
+    }
+
+    /// The lanes that blocks without parity take in turn: those of these paths, and any more that are nearly as good.
+    fn count_stripes(&mut self, paths: &[Vec<Edge>]) -> usize {
+        let (mut count, mut used) = (paths.len(), paths.concat());
+        let time_max = self.map.delays.path_time(&paths[0]) + self.map.rtt / 2.0;
+        while count < self.budget.stripes()
+            && let Some(path) = self.lanes.path(&self.map, &mut self.planner, count)
+            && path.iter().any(|edge| !used.contains(edge))
+            && self.chance_of_loss(&path) < 2.0 * LOSS_BEARABLE
+            && self.map.delays.path_time(&path) < time_max
+        {
+            used.extend(path);
+            count += 1;
+        }
+        count
     }
 
     /// For a shard whose block has others on the edges in `used`.

@@ -15,10 +15,12 @@ pub struct Gauge {
     peak: f64,
     /// When that last was.
     full_at: f64,
-    /// What passed as it last became full, and that time. It limits only the parity.
+    /// What passed as it last became full, or has since, and that time.
     width: Option<(f64, f64)>,
     /// For how many rounds it has been full.
     full_rounds: u32,
+    /// The share of the peak that the last round held back.
+    cut: f64,
     /// The part of the wait that sending less does not cure: the links have become slower, or the cores busy.
     standing: f64,
 }
@@ -76,16 +78,22 @@ impl Gauge {
             1 => Some((passed.max(self.width.map_or(RATE_MIN, |(width, _)| SPARE_SHARE * width).max(RATE_MIN)), now)),
             _ => self.width.filter(|&(width, _)| passed < TRIAL_GAIN * width),
         };
+        if let Some((width, _)) = &mut self.width {
+            *width += SMOOTHING * (passed - *width).max(0.0);
+        }
 
         // Limits are left slowly at first, and have doubled by the time that the line may have changed.
         let growth = |since: f64, time_to_double: f64| ((now - since) / time_to_double).powi(3).exp2();
         let time_to_double =
             f64::from(LIMIT_ROUNDS) * length.min(if self.width.is_some() { ROUND_MAX } else { IDLE_INTERVAL });
+        // The last round's cut has yet to show in the queue.
+        let left = (queue - self.cut * length).max(queue / 4.0);
+        self.cut = if cut_rounds > 0 { CUT_MAX * (left / tolerance / 4.0).min(1.0) } else { 0.0 };
         let rate = self.peak
             * match cut_rounds {
                 0 => LINE_GAIN * growth(self.full_at, time_to_double),
                 rounds if rounds % LIMIT_ROUNDS >= LIMIT_ROUNDS - 2 => TRIAL_GAIN,
-                _ => 1.0 - CUT_MAX * (queue / tolerance / 4.0).min(1.0),
+                _ => 1.0 - self.cut,
             };
         let width = self.width.map_or(f64::INFINITY, |(width, at)| width * growth(at, LONG_MEMORY));
         let [rate, spare_rate] = [rate, rate.min(SPARE_SHARE * width)].map(|it| it.clamp(RATE_MIN, RATE_MAX) as f32);

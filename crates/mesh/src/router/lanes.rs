@@ -12,6 +12,7 @@ use super::tuning::*;
 pub struct Lanes {
     /// The cheapest first, as of the last review.
     lanes: Vec<Lane>,
+    turn: usize,
     /// A path that would be better than one of them, if it is up. It is to be probed.
     pub candidate: Option<Vec<Edge>>,
 }
@@ -75,6 +76,12 @@ impl Lanes {
         (0..count.min(self.lanes.len()))
             .min_by_key(|&index| (shared(index) / self.lanes[index].route.path.len(), rank(index)))
             .unwrap_or(0)
+    }
+
+    /// The first so many take turns.
+    pub fn next(&mut self, count: usize) -> usize {
+        self.turn = (self.turn + 1) % count.clamp(1, self.lanes.len());
+        self.turn
     }
 
     pub fn truncate(&mut self, count: usize) {

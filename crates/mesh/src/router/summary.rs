@@ -75,6 +75,7 @@ impl Router {
             let relays = GOAL + 1..self.map.graph.names.len();
             relays.for_each(|vertex| self.map.reputation.set_beliefs(vertex, Relay::default().beliefs()));
             self.import(now, &summary, Duration::ZERO);
+            self.budget.forget_wait(self.map.now);
         }
     }
 

@@ -87,6 +87,11 @@ impl Exits {
         self.exits.get(&Way::On(peer)).is_some_and(|exit| !exit.waiting.is_empty() || exit.window.is_queued(now))
     }
 
+    /// Whether the neighbour has lately confirmed a packet.
+    pub fn is_moving(&self, now: Instant, peer: NodeId) -> bool {
+        self.exits.get(&Way::On(peer)).is_some_and(|exit| exit.window.is_moving(now))
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.held_bytes
     }

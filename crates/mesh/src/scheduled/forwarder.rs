@@ -124,6 +124,10 @@ impl Forwarder {
         self.exits.is_busy(now, peer)
     }
 
+    pub fn is_moving(&self, now: Instant, peer: NodeId) -> bool {
+        self.exits.is_moving(now, peer)
+    }
+
     /// Whether the node's books are in balance as far as this layer goes.
     pub fn is_booked(&self) -> bool {
         self.unbooked.is_empty()

@@ -156,6 +156,10 @@ impl<T> Window<T> {
         self.idle_rtt.and(Some(self.confirmed_at))
     }
 
+    pub fn is_moving(&self, now: Instant) -> bool {
+        self.confirmed_at().is_some_and(|at| now - at < SILENCE_MAX)
+    }
+
     pub fn is_stuck(&self, now: Instant) -> bool {
         self.is_clogged()
             || self.unconfirmed.front().is_some_and(|oldest| {

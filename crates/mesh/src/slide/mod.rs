@@ -43,6 +43,10 @@ pub struct Slide {
     pub spreader: Spreader,
     /// What neighbours have taken, until the owner resets it.
     pub signed_bytes: usize,
+    /// The same for what has gone to a further exit, after the first had stalled.
+    pub repeated_bytes: usize,
+    /// Beyond this a packet stays at its stalled exit. The origin's router then sends its data again, at the line's pace.
+    pub repeated_bytes_max: usize,
     /// From the latest corridor.
     is_bulk: bool,
     /// Oldest first.
@@ -95,6 +99,8 @@ impl Slide {
             forwarder: Forwarder::default(),
             spreader: Spreader::default(),
             signed_bytes: 0,
+            repeated_bytes: 0,
+            repeated_bytes_max: usize::MAX,
             is_bulk: false,
             buffer: VecDeque::new(),
             transits: Transits::default(),
@@ -181,7 +187,7 @@ impl Slide {
         }
         let mut custodian = Custodian { charter: &self.charter, ledger: &mut self.ledger };
         self.forwarder.handle_timeout(now, &mut custodian);
-        self.spreader.handle_timeout(now, &self.charter);
+        self.spreader.handle_timeout(now, &self.charter, |peer| self.forwarder.is_moving(now, peer));
         self.forwarder.lend(&mut custodian, self.spreader.held_bytes());
     }
 

@@ -85,6 +85,17 @@ fn a_backlog_does_not_swamp_the_honest_relays() {
     });
 }
 
+/// Every link flaps, so data keeps taking detours. The headers below the mesh take a twentieth of a line.
+#[test]
+fn a_backlog_gets_most_of_a_line() {
+    let mut case = Case::new(1000.0, 4.0).siege(4, 18, &[Attack::Sinkhole]);
+    case.options.links = scree_sim::Links::Auto;
+    let lines = Fault::Line { nodes: case.workload.topology.nodes().collect(), mbit_s: Some(1000.0) };
+    let share = saved(&mut case.at(0.0, lines).simulation(), 2, 4) as f64 * 1024.0 * 8e-6 / 2.0 / 1000.0;
+    println!("share {share}");
+    assert!(share > 0.7, "only {share:.2} of the line is saved");
+}
+
 /// A round trip's worth is as much as a relay can hold for a link.
 #[test]
 fn a_long_wide_path_is_filled_without_overflowing_a_relay() {
