@@ -1,7 +1,7 @@
 # The bugs
 
 One file for each bug that was known at 96a3072 or has been found since: how it showed, its cause, the fix, the test and the cost. A line that begins "Attacked" says how somebody
-who did not write the fix tried to break it. [The promises](../../docs/promises.md) have the latest check, and [changed tests](../changed-tests.md) the verdict on each test that was changed.
+who did not write the fix tried to break it. [Checking the promises](../checking-the-promises.md) has the latest check, and [changed tests](../changed-tests.md) the verdict on each test that was changed.
 
 ## Open
 
@@ -9,7 +9,6 @@ Worst first. Each test that is named runs, and is expected to fail.
 
 | bug | what is left | test | next |
 |---|---|---|---|
-| [Kafka](../kafka.md) | **a wrong answer:** a receiver's site that is restored with nothing saved since its backup can give consumer groups their old offsets | `test_no_old_offset_comes_from_a_backup...` | the sender could keep the table's version, as it does [confirmations](w18-standby-repeats.md) |
 | [G8](../brake.md) | lines of under 1 Mbit/s with short queues, and links with both much jitter and loss, stay under a third | `the_narrowest_lines_are_used_over_the_real_transports`, `links_with_jitter_and_loss_are_used_over_the_real_transports` | wider lines are mended; what helps one of these harms the other |
 | [G4](g4-stolen-keys.md) | stolen keys and leeches, on shared lines | `lines_of_healed_relays_among_leeches_are_used` | tried: 13 to 17%, and worse elsewhere |
 | [G10](g10-gaps-in-the-proof.md) | a flooded line; the proof's bounds | `a_line_that_corrupt_neighbours_flood_is_used` | no node can order what comes in |
@@ -20,7 +19,6 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [G3](../truthful-simulator.md#what-it-found) | the search's handshakes stop 600 relays on two cores for 5 s or more | `sinkholes_hold_the_stream_up_only_briefly...` | not tried |
 | [G9](g9-jitter.md) | 200 ms of jitter can hold a path under a third for minutes | `a_path_with_much_jitter_is_soon_used` | not tried |
 | [paced shards](../paced-shards.md#tests-that-fail) | hoarders hold the fast router to 3 Mbit/s; a gap of 31 s at 32 kbit/s over TCP | `so_it_does_among_hoarders`, `links_of_32_kbit_s_are_used_over_tcp` | not traced |
-| [paced shards](../paced-shards.md#tests-that-fail) | a dropper that cooks its books is not convicted | `so_is_one_that_cooks_its_books` | its statements and records arrive, so look at the rules of evidence |
 | [paced shards](../paced-shards.md#tests-that-fail) | slow to resume after the receiver's pause, and after a sweep; copies share the last relay | `the_stream_goes_on_within_a_second_of_the_receivers_return`, `a_sweep_through_all_relays...`, `the_receivers_last_two_neighbours_are_found...` | not traced |
 | [G7](../false-pleas.md) | a dropper that picks idle links is sometimes named late; in `corvane` with real processes, busy honest relays are shown as avoided too | `a_dropper_that_picks_packets...`; none for the second | tried, and partly mended |
 | [S1](s1-reader-that-seldom-confirms.md) | with small segments, a failed commit outgrows the room that a full receiver can lend it | `so_it_does_for_one_of_many_segments` | not tried |
@@ -36,7 +34,7 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [G9](g9-extreme-links.md) | ten slow links that pass only floods, which the promise does not cover | `the_answer_to_a_flood_counts...` | |
 | [T1](t1-starved-cores.md) | some tests fail when many more run at once than there are cores | **none**: it depends on the machine | |
 
-Paths that [carry nothing](../../docs/protocol.md#known-weaknesses), such as a link of 20 kbit/s, have no test.
+Paths that [carry nothing](../../crates/mesh/DEFENCES.md#known-weaknesses), such as a link of 20 kbit/s, have no test.
 
 **Tests that hold by a thin margin:** a change to the mesh draws their runs anew. `among_scapegoats` and `calm_on_a_real_network` miss on some seeds, `a_path_with_a_round_trip_of_half_a_minute_is_used` did on 6 of 12, `live_messages_pass_a_refill...over_the_real_transports` has missed on a nearby build, and `a_slow_refill_ends` has about two seconds to spare. After one such change in eight, `among_scapegoats_on_every_seed` will find no seed that fails.
 

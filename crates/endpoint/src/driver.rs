@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::thread;
 use std::time::Duration;
 
+use anyhow::Context;
 use scree_base::Instant;
 use scree_mesh::{Event, Port};
 use scree_net::{Clock, Handle};
@@ -43,13 +44,13 @@ pub trait Role: Driven {
         None
     }
 
-    /// Has a receiver call `note` at each setback, before it goes on with the session that would hide it.
-    fn on_setback(&mut self, _note: Box<dyn Fn() + Send>) {}
-
-    /// The term in which a receiver has found its disks to be new or old. It is given once.
-    fn take_setback(&mut self) -> Option<u64> {
+    /// The machine, if this is a receiver that leads.
+    fn receiver(&mut self) -> Option<&mut scree_stream::Receiver> {
         None
     }
+
+    /// Has a receiver call `wake` whenever the sender keeps another revision.
+    fn on_revision(&mut self, _wake: Box<dyn Fn() + Send>) {}
 
     /// Only the sender has a window to gauge.
     fn gauge(&mut self) -> Option<&mut Gauge> {
@@ -238,3 +239,8 @@ fn apply(call: PortCall, port: &mut Port, now: Instant) {
 
 #[cfg(test)]
 pub(super) mod tests;
+
+/// Feeds the member, or fails at a lone end.
+pub fn order<T>(driver: &Driver<impl Role>, feed: impl FnOnce(&mut scree_group::Member) -> T) -> anyhow::Result<T> {
+    driver.drive(|role, now| role.leadership().seated.with_member(now, feed)).context("this endpoint is in no group")
+}

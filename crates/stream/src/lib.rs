@@ -2,7 +2,7 @@
 //!
 //! [`Sender`] and [`Receiver`] hold all of Scree's safety. They stay safe whatever the mesh between them loses,
 //! repeats, reorders or replays. Neither touches a disk: each hands out [`Job`]s for its [`Store`] to run, and lets no
-//! answer, batch or receipt out until the job behind it is [`Done`]. `docs/stream.md` has the formats and the argument.
+//! answer, batch or receipt out until the job behind it is [`Done`]. `crates/stream/README.md` has the rules.
 #![forbid(unsafe_code)]
 
 mod backfill;
@@ -23,21 +23,25 @@ mod receiver;
 mod recovery;
 mod report;
 mod retention;
+mod revision;
 mod seated;
 mod sender;
 mod settings;
 mod store;
+mod transfer;
 pub mod wire;
 
+pub use backfill::PeerMessage;
 pub use batch::Batch;
 pub use checkpoint::Checkpoint;
-pub use endpoint::{Endpoint, Machine, PortCall};
+pub use endpoint::{Endpoint, Machine};
 pub use job::{Done, Job, Worker};
 pub use limits::{
     ATTRIBUTES_BYTES_MAX, DATED_PRODUCERS_MAX, PAYLOAD_BYTES_MAX, PRODUCER_NAME_BYTES_MAX, PRODUCERS_MAX, SEAMS_MAX,
 };
 pub use mark::{Digest, Mark, ShortDigest, StreamId};
 pub use message::{Attributes, Content, Draft, Message};
+pub use outbox::PortCall;
 pub use producers::{Count, ProducerId};
 pub use reader::{Horizon, NeedsMark, Question, ReadError, Reader, Seen};
 pub use receipt::{BadReceipt, Receipt, verify_receipt};
@@ -45,6 +49,7 @@ pub use receiver::{ConfirmError, Receiver};
 pub use recovery::admission::Meeting;
 pub use report::{Report, State, Stop};
 pub use retention::Overreach;
+pub use revision::{Revision, Revisions};
 pub use seated::{ReadIndex, Seated};
 pub use sender::{Answer, Bookmark, Fill, Locator, Placement, Reason, Refusal, Resend, Sender, Verification, Verifier};
 pub use settings::Settings;
