@@ -1,5 +1,70 @@
 # When the sender's line is narrow
 
-**The question for machines, written before the runs.** The mesh saves messages in order, so all that are accepted together wait equally long. Yet in the capped runs on 23 machines, single producers waited
+**In short.** The seconds that were measured on 23 capped machines were mostly spent before the mesh, and did not come back: the same code had a p99 of 92 and 101 ms.
+But the router did handle a full line badly. It sent whole queues twice, outside its pace, and put a backlog on one lane. Both are mended.
+
+Rates are in MB/s. *Simulated* is with the real QUIC code, and on a line of 600 Mbit/s with `--machines host32` too. Each figure is one run, and a p99 there varies by half between runs of nearly the same code.
+
+## The machines
+
+**The question, written before the runs.** The mesh saves messages in order, so all that are accepted together wait equally long. Yet in [the capped runs](new-path-on-machines.md#with-paced-shards), single producers waited
 for seconds while the median of the same tenth of a second was 0.2 s, under 5d7c667 too. Does a sender that fills its cap make its clients' connections lose packets, and where?
 A few machines can show how the cap treats other traffic. Only the 23 can show what the router does behind it.
+
+| of the earlier runs | 5d7c667 | c98b9259 |
+|---|---|---|
+| p99, ms | 322 / 665 / 1,136 | 165 / 718 / 4,354 |
+| tenths of a second, of 160, in which a message waited 120 ms longer than their median | 3 / 54 / 97 | 0 / 37 / 160 |
+
+**My guess was wrong: the cap does not touch the clients.** On four machines it was a queue of 50 ms that drops at its tail, like the rigs' lines. At 1.5 Gbit/s it lost 46% of small datagrams, and those to the client's machine lost none.
+
+On 23 fresh machines, capped, 5ae2a426 then had 71 / 92 ms on the seed that had 277 / 4,354, and 69 / 101 on the one that had 84 / 718. The path's round trip was 43 ms.
+The sender's machine passed about 100,000 packets a second, of which the sender's datagrams were under 3,000. Nearly all others were the 100 producers' and their answers, through one tunnel.
+So the likely cause is that tunnel, on a machine that had become slower, and TCP's backoff on single connections. **That is inferred, and was not reproduced.**
+
+## What traces of a full line showed
+
+I printed the router's state ten times a second, with the bytes that it planned and those that were really offered to neighbours.
+
+| cause | seen | mend |
+|---|---|---|
+| The origin's own links seem stalled once the line overflows, and each one's whole queue slides to another exit | 38 planned and 105 offered, on a line of 70 (real); 72 and 143 (simulated) | Near the line's width such repeats are charged to the pace, and stop at 8 ms of it. The router resends the rest if parity cannot stand in |
+| The window grows with the queue and the losses that it causes | 11 MB, where the path holds 3.5 | At most 1.6 round trips of the known width |
+| Without parity, data takes one lane | a failure lost 40 packets of 71, and filled the line of the relay on the detour | Up to five lanes take turns |
+| Packets on a detour are sent again | 15% of a backlog's packets | Behind a backlog there is no hopeful resend, and up to one round trip more of patience |
+| Large packets meet 8 to 14 ms on a line that has room, which passed for a full one | pace 55 to 60 while pings met 1 to 6 ms (real) | The data's gauge tolerates twice the pings' queue |
+| A cut is repeated before it can show, and a width that was measured too low stays | 30% less for 200 ms, to drain 26 | The last cut is taken off the queue, and the width follows what passes |
+
+## What each gained
+
+`field`, offered 140,000 messages a second, simulated. The stream's bytes are 3% more than the payload, and the line passes about 117.
+
+| each with those above it | acknowledged | resends a second |
+|---|---|---|
+| before | 87 | 128 |
+| several lanes | 94 | 147 |
+| patience | 101 | 55 |
+| the data's gauge at three times the queue, and a width that follows | 108 | 49 |
+| not kept: no parity for the oldest resend, and steps of 4 to 6% beyond the width | 98 to 103 | 52 to 59 |
+
+`field --line 600`, simulated, on two seeds. The start is a backlog on a line that is not known yet.
+
+| | worst second of the start, p99 in ms | median from 4.5 s on | p99 |
+|---|---|---|---|
+| before | 387, 778 | 85, 104 | 209, 189 |
+| the four changes above | **1,204, 1,417** | 120, 107 | 342, 340 |
+| and steps of 4% | **1,581, 1,294** | 200, 75 | 444, 154 |
+| and bounded repeats, the window, the cut, and steps that grow with the backlog | 385, 469 | 73, 76 | 210, 196 |
+| that, with the data's gauge at twice the queue (kept) | 385, 469 | 78, 69 | 177, 154 |
+| that, with the gauge as it was | 385, 469 | 71, 72 | 114, 223 |
+
+So the looser gauge and the patience alone made it worse: the strict gauge had been hiding the repeats. The last four changes were not measured apart. The last three rows do not differ beyond chance, and I chose by the real trace.
+
+## Two tests
+
+**32 kbit/s over TCP.** The ladder left 6 s of packets on the link. Spreading's feed waited behind them, took that for silence, and closed a connection that was confirming packets all the while. Now it keeps one that does, and the gap is 24 s for 31.
+
+**The receiver's return.** Data that had waited out a pause of 30 s counted as 30 s of failure. That cut the rate that is hoped for to a twentieth, and the search to its floor. Its age now starts again with the return, and one case of twelve still failed.
+
+**A line of 0.25 Mbit/s that is not stated** is traced, and not mended. The router's search offers 12 s of the line in its first second. The ladder offers a little more than the line for 16 s, and spreading then needs 15 s to start.
+Keeping the ladder from closing connections during a round gained nothing.
