@@ -33,3 +33,4 @@ pub use machine::{Connection, Input, Machine, Output, Side, Transmit};
 pub use port::{Event, Port, Routes, Settings, Survey};
 pub use relay::Relay;
 pub use router::{RelaySurvey, Standing, Traffic};
+pub mod x; // X

@@ -3,7 +3,7 @@
 use rand::Rng;
 
 use super::gauge::LineState;
-use super::graph::GOAL;
+use super::graph::{Edge, GOAL};
 use super::map::Map;
 use super::tuning::*;
 use crate::limits::FLOOD_LINKS_MAX;
@@ -22,6 +22,9 @@ pub struct Floods {
     answered_at: f64,
     /// When the latest of those had left. Later ones may still be answered.
     pub answered_as_of: f64,
+    /// When the latest left whose answer showed a path, and that path until data has tried it.
+    traced_as_of: f64,
+    pub found: Option<Vec<Edge>>,
     /// Nothing else is known to get through, until data does.
     pub are_urgent: bool,
 }
@@ -49,6 +52,14 @@ impl Floods {
 
     pub fn handle_answer(&mut self, now: f64, sent_at: f64) {
         (self.answered_at, self.answered_as_of) = (now, self.answered_as_of.max(sent_at));
+    }
+
+    /// An answer has come back over this path.
+    pub fn handle_path(&mut self, now: f64, sent_at: f64, path: &[Edge]) {
+        self.handle_answer(now, sent_at);
+        if sent_at > self.traced_as_of {
+            (self.traced_as_of, self.found) = (sent_at, Some(path.to_vec()));
+        }
     }
 
     /// Each costs the mesh about as much as a flood, so they take half of what was saved up.
@@ -84,6 +95,10 @@ impl Floods {
         let mut flood = Flood { dials: self.dials as _, ..Flood::default() };
         if self.streak.is_multiple_of(2) {
             bar_known(map, &mut flood, rng);
+        }
+        if self.streak % 8 != 1 && crate::k!(BAR, 1.0) > 0.0 {
+            let losing = map.reputation.losing(map.now - need.silence.min(crate::k!(LM, SHORT_MEMORY) + RECENT_RTTS * map.rtt)).take(FLOOD_LINKS_MAX - flood.barred_links.len());
+            flood.barred_links.extend(losing.map(|edge| map.graph.ends(edge)).map(|[a, b]| (a.min(b), a.max(b))));
         }
         Some(flood)
     }
