@@ -183,7 +183,7 @@ impl Router {
             prospects.push(self.prospect(&path, &used));
             paths.push(path);
         }
-        self.lanes.truncate(paths.len() + crate::k!(KEEP, 0.0) as usize);
+        self.lanes.truncate(paths.len());
         let code = demand.code(&prospects, 0);
         self.is_cramped |= prospects.iter().any(|it| it.crowd > 1);
         paths.truncate(code.shards.into());

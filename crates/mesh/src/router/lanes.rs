@@ -34,19 +34,14 @@ impl Lanes {
         let oldest = self.lanes.iter().position_min_by_key(|lane| lane.compared_at.to_bits());
         for index in 0..self.lanes.len() {
             // Receipts come back on the first, so the others make way for it.
-            let (others, margin) = (if index == 0 && crate::k!(FIRST, 1.0) > 0.0 { Vec::new() } else { self.others(index) }, crate::k!(MOVE_PRICE, MOVE_PRICE) * map.rtt);
+            let (others, margin) = (if index == 0 { Vec::new() } else { self.others(index) }, crate::k!(MOVE_PRICE, MOVE_PRICE) * map.rtt);
             let lane = &mut self.lanes[index];
             let price = path_price(map, &others, &lane.route.path);
             let is_due = Some(index) == oldest && lane.compared_at < since;
             if is_due || price > lane.price + margin {
                 (lane.compared_at, lane.price) = (map.now, price);
                 if let Some(rival) = Lane::plan(map, planner, &others).filter(|rival| rival.price + margin < price) {
-                    let is_fresh = |&edge: &Edge| map.now - map.reputation.heard_at(edge) < 2.0 * RECENT_RTTS * map.rtt;
-                    if !map.is_at_ease || rival.price + crate::k!(MBB, 0.0) * map.rtt < price || rival.route.path.iter().all(is_fresh) {
-                        *lane = rival;
-                    } else {
-                        self.candidate = Some(rival.route.path);
-                    }
+                    *lane = rival;
                 } else if is_due {
                     self.candidate = planner.path(map, &others, true).filter(|path| *path != lane.route.path);
                 }
