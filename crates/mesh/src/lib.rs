@@ -33,4 +33,3 @@ pub use machine::{Connection, Input, Machine, Output, Side, Transmit};
 pub use port::{Event, Port, Routes, Settings, Survey};
 pub use relay::Relay;
 pub use router::{RelaySurvey, Standing, Traffic};
-pub mod x; // X

@@ -47,9 +47,7 @@ fn a_lone_honest_path_is_found_wherever_it_lies() {
     assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
 }
 
-/// Known issue.
 #[test]
-#[should_panic(expected = "the copies were apart at")]
 fn the_receivers_last_two_neighbours_are_found_and_get_one_copy_each() {
     assert_last_two_neighbours_get_a_copy_each(1);
 }

@@ -56,13 +56,13 @@ impl Demand {
         // One relay's failure is the block's if it has more than the spare shards.
         let crowded = paths.iter().filter(|it| needed > 1 && it.crowd > paths.len() - needed).map(|it| it.miss / 4.0);
         let miss = chance_of_fewer(needed, paths.iter().map(|it| it.miss)) + crowded.fold(0.0, f64::max);
-        let slowest = paths[..if needed > 1 && crate::k!(SLOW, 0.0) > 0.0 { paths.len() } else { needed }].iter().map(|it| it.time).fold(0.0, f64::max);
+        let slowest = paths[..needed].iter().map(|it| it.time).fold(0.0, f64::max);
         let (shard_bytes, header) =
             ((self.block_bytes(code) / needed as f64).min(self.shard_bytes_max), HEADER_BYTES + DETOUR_BYTES);
         let redundancy = shards * (shard_bytes + header) / (needed as f64 * shard_bytes + header);
         self.miss_price * miss / (1.0 - miss).max(CHANCE_MIN) / (self.shard_price * shards.max(1.5))
             + slowest / 2.0
-            + crate::k!(COPY_PRICE, COPY_PRICE) * redundancy
+            + COPY_PRICE * redundancy
             + self.shard_price * shards
     }
 }

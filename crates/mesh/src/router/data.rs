@@ -40,7 +40,7 @@ impl Router {
             let is_idle = waiting == 0.0 && !self.has_news;
             let due_at = self.sent_at + if is_idle { self.budget.idle_pause() } else { self.budget.pause(waiting) };
             // Scraps that are sent again one by one would multiply the headers with each round trip of a stall.
-            let is_urgent = is_resend && waiting >= crate::k!(SCRAP, PACKET_MIN / 2.0);
+            let is_urgent = is_resend && waiting >= PACKET_MIN / 2.0;
             if !(is_urgent || is_cutting && waiting > 0.0 || now >= due_at) {
                 self.wake_at = self.wake_at.min(due_at);
                 break;
@@ -51,7 +51,10 @@ impl Router {
                 Some(block) if block.is_resend != is_resend => self.send_parity(outbox),
                 _ => {}
             }
-            self.open_block = self.open_block.take().or_else(|| self.open(outbox, if is_resend && !is_urgent { waiting } else { lost }, waiting));
+            self.open_block = self
+                .open_block
+                .take()
+                .or_else(|| self.open(outbox, if is_resend && !is_urgent { waiting } else { lost }, waiting));
             if self.send_piece(outbox, if is_urgent { lost } else { waiting }).is_none() {
                 self.budget.data_bytes.0 = -self.budget.pace() * self.budget.shard_gap() / 2.0;
                 self.seal_block(outbox);
@@ -96,7 +99,6 @@ impl Router {
             shard_price: self.budget.interval() / self.map.rtt,
         };
         let (code, paths) = self.spread(path, &demand);
-        let code = if crate::k!(DUP, 0.0) > 0.0 && is_resend && self.is_cramped && code == Code::PLAIN && demand.room >= 2.0 && self.budget.miss > 0.05 { Code { needed: 1, shards: 2 } } else { code };
         self.code = code;
         self.paths = paths.iter().map(|path| self.map.graph.relays(path)).collect();
         self.traffic.resends += u64::from(is_resend);
@@ -156,7 +158,7 @@ impl Router {
         let (detour_bytes, mut routes) = (DETOUR_BYTES + DETOUR_SHARE * first.bytes(&pieces) as f64, Vec::new());
         for (index, serial) in (first.index..first.index + count).zip(self.next_serial..) {
             let is_data = index < first.code.needed;
-            let is_early = crate::k!(EARLY, 1.0) > 0.0 && is_data && first.code.needed > 1;
+            let is_early = is_data && first.code.needed > 1;
             let lane = self.lanes.choose(block.code.shards.into(), &block.used, is_early);
             let route = self.lanes.route(&self.map, &self.planner, lane, detour_bytes);
             block.used.extend(&route.path);
@@ -200,8 +202,9 @@ impl Router {
         let others = relays.map(|relay| used.iter().filter(|&&edge| head[edge] == relay).count()).max();
         let time = self.map.delays.path_time(path) / self.map.rtt;
         let miss = self.chance_of_loss(path) * if used.is_empty() { 1.0 } else { MISS_CORRELATION };
+        // On a link that it shares, it only meets the same outage or the same queue.
         let shared = path.iter().filter(|edge| used.contains(edge)).count() as f64 / path.len() as f64;
-        let miss = miss + (1.0 - miss) * shared * crate::k!(SHARED, 1.0);
+        let miss = miss + (1.0 - miss) * shared;
         Prospect { miss, time, crowd: 1 + others.unwrap_or(0) }
     }
 

@@ -1,6 +1,7 @@
 //! When to flood. A flood needs no beliefs, so it finds links that work however much has changed.
 
 use rand::Rng;
+use scree_base::NodeId;
 
 use super::gauge::LineState;
 use super::graph::{Edge, GOAL};
@@ -31,8 +32,9 @@ pub struct Floods {
 
 /// How the stream is doing.
 pub struct Need {
-    /// How long no data has been acknowledged.
+    /// How long no more than a trickle has been acknowledged, and how long the oldest data has waited.
     pub silence: f64,
+    pub age: f64,
     /// Of the narrower endpoint.
     pub line: LineState,
     /// When this endpoint last saw its line without a queue.
@@ -84,10 +86,11 @@ impl Floods {
         if !is_due || need.line.is_full || is_digesting || paid_at > map.now || need.silence <= STALLED_RTTS * map.rtt {
             return None;
         }
-        let is_same_stall = map.now - self.flooded_at < need.silence;
+        let (is_same_stall, is_answered) =
+            (map.now - self.flooded_at < need.silence, self.answered_at >= self.flooded_at);
         self.streak = if is_same_stall { self.streak + 1 } else { 1 };
         // Dials are most of the cost, so there are more only while no flood is answered.
-        self.dials = match is_same_stall && self.answered_at < self.flooded_at {
+        self.dials = match is_same_stall && !is_answered {
             true => (FLOOD_WIDENING * self.dials).clamp(FLOOD_WIDENING * FLOOD_DIALS_MIN, FLOOD_LINKS_MAX),
             false => (FLOOD_DIALS_MIN as f64 * need.effort).round() as usize,
         };
@@ -96,9 +99,11 @@ impl Floods {
         if self.streak.is_multiple_of(2) {
             bar_known(map, &mut flood, rng);
         }
-        if self.streak % 8 != 1 && crate::k!(BAR, 1.0) > 0.0 {
-            let losing = map.reputation.losing(map.now - need.silence.min(crate::k!(LM, SHORT_MEMORY) + RECENT_RTTS * map.rtt)).take(FLOOD_LINKS_MAX - flood.barred_links.len());
-            flood.barred_links.extend(losing.map(|edge| map.graph.ends(edge)).map(|[a, b]| (a.min(b), a.max(b))));
+        // Those links may be the only ones, and pass floods.
+        if self.streak.is_multiple_of(2) || is_answered {
+            let losing = map.reputation.losing(map.now - need.age.min(need.silence));
+            let losing = losing.take(FLOOD_LINKS_MAX - flood.barred_links.len());
+            flood.barred_links.extend(losing.map(|edge| link(map, edge)));
         }
         Some(flood)
     }
@@ -114,14 +119,18 @@ fn bar_known(map: &Map, flood: &mut Flood, rng: &mut impl Rng) {
         }
     }
     let full = (0..map.graph.head.len()).filter(|&edge| map.delays.fill(edge) > SPARE_FILL).take(FLOOD_LINKS_MAX);
-    flood.barred_links = full.map(|edge| map.graph.ends(edge)).map(|[a, b]| (a.min(b), a.max(b))).collect();
+    flood.barred_links = full.map(|edge| link(map, edge)).collect();
+}
+
+fn link(map: &Map, edge: Edge) -> (NodeId, NodeId) {
+    let [one, other] = map.graph.ends(edge);
+    (one.min(other), one.max(other))
 }
 
 #[cfg(test)]
 mod tests {
     use rand::SeedableRng;
     use rand_chacha::ChaCha8Rng;
-    use scree_base::NodeId;
 
     use super::super::Router;
     use super::*;
@@ -136,7 +145,7 @@ mod tests {
         let poll = |ms: u32| {
             map.now = LONG_MEMORY + f64::from(ms);
             let clear_at = if is_line_clear { map.now } else { 0.0 };
-            let need = Need { silence: ms.into(), line, clear_at, effort: 1.0, frames };
+            let need = Need { silence: ms.into(), age: ms.into(), line, clear_at, effort: 1.0, frames };
             Some((ms, floods.poll(&map, need, &mut rng)?.dials))
         };
         (0..100_000).step_by(10).filter_map(poll).collect()

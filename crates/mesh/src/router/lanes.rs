@@ -34,7 +34,7 @@ impl Lanes {
         let oldest = self.lanes.iter().position_min_by_key(|lane| lane.compared_at.to_bits());
         for index in 0..self.lanes.len() {
             // Receipts come back on the first, so the others make way for it.
-            let (others, margin) = (if index == 0 { Vec::new() } else { self.others(index) }, crate::k!(MOVE_PRICE, MOVE_PRICE) * map.rtt);
+            let (others, margin) = (if index == 0 { Vec::new() } else { self.others(index) }, MOVE_PRICE * map.rtt);
             let lane = &mut self.lanes[index];
             let price = path_price(map, &others, &lane.route.path);
             let is_due = Some(index) == oldest && lane.compared_at < since;

@@ -31,8 +31,8 @@ impl Map {
 
     pub fn price_if_up(&self, edge: Edge) -> f64 {
         let excluded = if self.is_excluded(edge) { EXCLUDED_PRICE * self.rtt } else { 0.0 };
-        let strikes = crate::k!(STRIKE_PRICE, STRIKE_PRICE) * self.rtt * self.reputation.relay(self.graph.head[edge]).strikes.min(1.0);
-        let suspect = if self.is_shunned(edge) { crate::k!(SUSPECT_PRICE, SUSPECT_PRICE) * self.rtt } else { 0.0 };
+        let strikes = STRIKE_PRICE * self.rtt * self.reputation.relay(self.graph.head[edge]).strikes.min(1.0);
+        let suspect = if self.is_shunned(edge) { SUSPECT_PRICE * self.rtt } else { 0.0 };
         self.delays.length(edge) + self.risk_price(self.reputation.taker_risk(edge)) + excluded + strikes + suspect
     }
 
