@@ -80,9 +80,7 @@ fn the_search_comes_back_to_an_honest_link_that_it_has_blamed() {
     [6, 14].into_par_iter().for_each(|seed| assert_found_among_100_relays(seed, Attack::Gate));
 }
 
-/// Known issue.
 #[test]
-#[should_panic(expected = "violations: []")]
 fn so_it_does_among_hoarders() {
     assert_found_among_100_relays(5, Attack::Hoard);
 }

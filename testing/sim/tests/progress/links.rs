@@ -116,9 +116,7 @@ fn a_path_of_200_relays_is_used_over_the_real_transports() {
     case.assert_holds();
 }
 
-/// Known issue.
 #[test]
-#[should_panic(expected = "nothing was output for")]
 fn links_of_32_kbit_s_are_used_over_tcp() {
     let mut case = Case::new(0.032, 400.0).message_bytes(256).chain(2, 5.0).share_from(150.0);
     case.options.links = scree_sim::Links::Tcp;
