@@ -83,6 +83,8 @@ What those need to know:
 - [Corridors](corridors.md). The fast router that replaced the first, and what sliding is worth.
 - [A code across paths](code-across-paths.md). Shards in place of copies, a price on the stake, and less work for a light load.
 - [Where the wait goes](paced-shards.md). Shards that leave one by one, kept lanes, fewer probes, and parity that makes no queue.
+- [The way out of a stall](out-of-a-stall.md). Why drawn workloads fell seconds behind.
+- [What is left of the wait on `field`](wandering-lanes.md). The account, and six mends that gained nothing.
 - [The trickle on crowded cores](trickle.md). Four limits that wound themselves down, overload taken for theft, and an end that says it is back.
 - [One interface for the layers](arbiter.md). The arbiter, and why the router keeps its own trials.
 - [Telling a full line from busy cores](line-gauge.md). Gauges that collapsed, and one that cuts from the peak.

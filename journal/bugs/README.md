@@ -18,8 +18,7 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [G8](g8-search-fills-a-line.md), [G9](g9-slow-first-message.md), [G9](g9-extreme-links.md) | gaps of 33 to 37 s on a narrow line, a slow path or 200 relays, and of 48 to 57 s where a round trip takes 30. The narrow line also gets only 27% | `a_narrow_line_that_is_not_stated_is_used`, `the_first_message_crosses_four_links...`, `a_path_of_200_relays_is_used`, `such_a_path_has_no_long_gap...` | tried, and partly mended |
 | [G3](../truthful-simulator.md#what-it-found) | the search's handshakes stop 600 relays on two cores for 5 s or more | `sinkholes_hold_the_stream_up_only_briefly...` | not tried |
 | [G9](g9-jitter.md) | 200 ms of jitter can hold a path under a third for minutes | `a_path_with_much_jitter_is_soon_used` | not tried |
-| [paced shards](../paced-shards.md#tests-that-fail) | hoarders hold the fast router to 3 Mbit/s; a gap of 31 s at 32 kbit/s over TCP | `so_it_does_among_hoarders`, `links_of_32_kbit_s_are_used_over_tcp` | not traced |
-| [paced shards](../paced-shards.md#tests-that-fail) | slow to resume after the receiver's pause, and after a sweep; copies share the last relay | `the_stream_goes_on_within_a_second_of_the_receivers_return`, `a_sweep_through_all_relays...`, `the_receivers_last_two_neighbours_are_found...` | not traced |
+| [paced shards](../paced-shards.md#tests-that-fail) | slow to resume after the receiver's pause | `the_stream_goes_on_within_a_second_of_the_receivers_return` | not traced |
 | [G7](../false-pleas.md) | a dropper that picks idle links is sometimes named late; in `corvane` with real processes, busy honest relays are shown as avoided too | `a_dropper_that_picks_packets...`; none for the second | tried, and partly mended |
 | [S1](s1-reader-that-seldom-confirms.md) | with small segments, a failed commit outgrows the room that a full receiver can lend it | `so_it_does_for_one_of_many_segments` | not tried |
 | [N17](n17-old-sender-fences-the-only-copy.md) | a stray sender with a copy of the current anchor, or another stream's folder, shows its stop at the receiver for 5 s | `nor_does_that_of_one_with_a_copy_of_the_anchor` | mended for every other stray |
@@ -190,6 +189,7 @@ A bug is fixed unless it is [listed above](#open).
 - [G4: a link that narrowed while the stream was spread stopped it for up to a minute](g4-clogged-feed.md)
 - [G4: two relays with many links on the honest path left spreading 1 to 5% of it (open against neighbours that race)](g4-hubs.md)
 - [G3: on crowded cores a backlog or a refill trickled for minutes, and hoarders or a longer path slowed the router](../trickle.md)
+- [G3: the router was slow among hoarders, at 32 kbit/s and after a sweep, and one drop cost a copy](../out-of-a-stall.md)
 - [G3: among scapegoats the guarantee lost its path for a minute](g3-lost-path.md)
 - [G4: one lent chunk held spreading back on a slow path](g4-lent-floor.md)
 - [G4: a gang with the keys of healed relays held the only honest path at next to nothing](g4-stolen-keys.md)
