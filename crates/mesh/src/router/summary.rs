@@ -65,15 +65,20 @@ impl Router {
 
     pub(super) fn note_stall(&mut self) {
         if self.before_stall.is_none() {
-            self.before_stall = Some(self.export());
+            self.before_stall = Some((self.map.now, self.export()));
         }
     }
 
     /// Goes back to what was known before it. The relays that carried the stream best have since been blamed most.
     pub(super) fn forget_stall(&mut self, now: Instant) {
-        if let Some(summary) = self.before_stall.take() {
-            let relays = GOAL + 1..self.map.graph.names.len();
-            relays.for_each(|vertex| self.map.reputation.set_beliefs(vertex, Relay::default().beliefs()));
+        if let Some((since, mut summary)) = self.before_stall.take() {
+            let (relays, priors) = (GOAL + 1..self.map.graph.names.len(), Relay::default().beliefs());
+            relays.for_each(|vertex| self.map.reputation.set_beliefs(vertex, priors));
+            // Relays have gone on changing sides.
+            let kept = 1.0 / (1.0 + (self.map.now - since) / (2.0 * LONG_MEMORY));
+            for (belief, prior) in summary.relays.iter_mut().flat_map(|(_, beliefs)| beliefs.iter_mut().zip(priors)) {
+                *belief = (prior + kept * (f64::from(*belief) - prior)).into();
+            }
             self.import(now, &summary, Duration::ZERO);
             self.budget.forget_wait(self.map.now);
         }

@@ -59,7 +59,7 @@ fn the_search_leaves_room_on_a_line_that_is_not_stated() {
 }
 
 #[test]
-#[should_panic(expected = "a long gap")]
+#[should_panic(expected = "nothing was output for")]
 fn a_narrow_line_that_is_not_stated_is_used() {
     unstated_line(0.25, 5).assert_holds();
 }

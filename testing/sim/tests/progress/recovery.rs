@@ -92,8 +92,7 @@ fn a_backlog_gets_most_of_a_line() {
     case.options.links = scree_sim::Links::Auto;
     let lines = Fault::Line { nodes: case.workload.topology.nodes().collect(), mbit_s: Some(1000.0) };
     let share = saved(&mut case.at(0.0, lines).simulation(), 2, 4) as f64 * 1024.0 * 8e-6 / 2.0 / 1000.0;
-    println!("share {share}");
-    assert!(share > 0.7, "only {share:.2} of the line is saved");
+    assert!(share > 0.8, "only {share:.2} of the line is saved");
 }
 
 /// A round trip's worth is as much as a relay can hold for a link.
@@ -122,10 +121,7 @@ fn the_stream_goes_on_at_its_usual_rate_after_a_pause_of_the_sender() {
 }
 
 /// It comes back in a turn of the ladder, of spreading or of the router. In the next second, more is saved than is offered.
-///
-/// Known issue.
 #[test]
-#[should_panic(expected = "are saved after 35 s")]
 fn the_stream_goes_on_within_a_second_of_the_receivers_return() {
     let cases = SEEDS.map(|seed| [(seed, 20, true), (seed, 35, true), (seed, 60, true), (seed, 20, false)]).concat();
     cases.into_par_iter().for_each(|(seed, back_s, is_pause)| {
