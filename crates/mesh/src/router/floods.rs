@@ -32,7 +32,7 @@ pub struct Floods {
 
 /// How the stream is doing.
 pub struct Need {
-    /// How long no more than a trickle has been acknowledged, and how long the oldest data has waited.
+    /// How long no data has been acknowledged, and how long the oldest data has waited.
     pub silence: f64,
     pub age: f64,
     /// Of the narrower endpoint.

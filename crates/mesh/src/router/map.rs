@@ -33,7 +33,8 @@ impl Map {
         let excluded = if self.is_excluded(edge) { EXCLUDED_PRICE * self.rtt } else { 0.0 };
         let strikes = STRIKE_PRICE * self.rtt * self.reputation.relay(self.graph.head[edge]).strikes.min(1.0);
         let suspect = if self.is_shunned(edge) { SUSPECT_PRICE * self.rtt } else { 0.0 };
-        self.delays.length(edge) + self.risk_price(self.reputation.taker_risk(edge)) + excluded + strikes + suspect
+        // An exclusion covers the other two. Where a gang has framed all relays of a cut, the quickest are then taken.
+        self.delays.length(edge) + self.risk_price(self.reputation.taker_risk(edge)) + excluded.max(strikes + suspect)
     }
 
     pub fn risk_price(&self, risk: f64) -> f64 {
