@@ -86,6 +86,7 @@ What those need to know:
 - [The way out of a stall](out-of-a-stall.md). Why drawn workloads fell seconds behind.
 - [What is left of the wait on `field`](wandering-lanes.md). The account, and six mends that gained nothing.
 - [The trickle on crowded cores](trickle.md). Four limits that wound themselves down, overload taken for theft, and an end that says it is back.
+- [When the sender's line is narrow](narrow-sender-line.md). Waits that were the clients', queues that were sent twice, and a backlog on several lanes.
 - [One interface for the layers](arbiter.md). The arbiter, and why the router keeps its own trials.
 - [Telling a full line from busy cores](line-gauge.md). Gauges that collapsed, and one that cuts from the peak.
 

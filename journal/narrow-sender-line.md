@@ -60,11 +60,21 @@ I printed the router's state ten times a second, with the bytes that it planned 
 
 So the looser gauge and the patience alone made it worse: the strict gauge had been hiding the repeats. The last four changes were not measured apart. The last three rows do not differ beyond chance, and I chose by the real trace.
 
-## Two tests
+## Three tests
 
 **32 kbit/s over TCP.** The ladder left 6 s of packets on the link. Spreading's feed waited behind them, took that for silence, and closed a connection that was confirming packets all the while. Now it keeps one that does, and the gap is 24 s for 31.
 
 **The receiver's return.** Data that had waited out a pause of 30 s counted as 30 s of failure. That cut the rate that is hoped for to a twentieth, and the search to its floor. Its age now starts again with the return, and one case of twelve still failed.
+The router went back to all that it had believed, though the relays had gone on changing sides. These are twelve other seeds, after a pause of 30 s:
 
-**A line of 0.25 Mbit/s that is not stated** is traced, and not mended. The router's search offers 12 s of the line in its first second. The ladder offers a little more than the line for 16 s, and spreading then needs 15 s to start.
+| | seeds that save more than is offered in the next second |
+|---|---|
+| the age starts again | 10 |
+| and the search starts at once | 11 |
+| or a flood does | 10 |
+| **or beliefs count for less, the longer the absence** (a half at 30 s) | 12 |
+
+Two of those twelve only just pass, so other seeds will fail. Four times the probes made five of the test's cases fail for one.
+
+**A line of 0.25 Mbit/s that is not stated** gets 42% with [the lower floor of the pace](out-of-a-stall.md). Its gap of 34 s is traced, and not mended. The router's search offers 12 s of the line in its first second. The ladder offers a little more than the line for 16 s, and spreading then needs 15 s to start.
 Keeping the ladder from closing connections during a round gained nothing.

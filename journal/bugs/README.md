@@ -15,7 +15,7 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [G4](g4-hubs.md) | over 56 live neighbours that race a hub's successor | `a_successor_keeps_its_seat...` | |
 | [G4](g4-lent-floor.md), [G4](g4-stretched-turns.md) | long warm-ups: a lent floor beside a path of over 5 s, or a gang that carries 100 Mbit/s beside a wider path | `a_path_of_twelve_seconds_is_soon_used...`, `a_wide_path_is_soon_used...` | tried, and partly mended |
 | [G9](g9-a-fifth-lost.md) | a link of 600 ms that loses 20% is just under a third for minutes | **none**: 40 seeds of `a_long_link_that_loses_a_fifth_is_used` hold on the quick model | over the real transports the ninth seed still misses |
-| [G8](g8-search-fills-a-line.md), [G9](g9-slow-first-message.md), [G9](g9-extreme-links.md) | gaps of 33 to 37 s on a narrow line, a slow path or 200 relays, and of 48 to 57 s where a round trip takes 30. The narrow line also gets only 27% | `a_narrow_line_that_is_not_stated_is_used`, `the_first_message_crosses_four_links...`, `a_path_of_200_relays_is_used`, `such_a_path_has_no_long_gap...` | tried, and partly mended |
+| [G8](g8-search-fills-a-line.md), [G9](g9-slow-first-message.md), [G9](g9-extreme-links.md) | gaps of 33 to 37 s on a narrow line, a slow path or 200 relays, and of 48 to 57 s where a round trip takes 30 | `a_narrow_line_that_is_not_stated_is_used`, `the_first_message_crosses_four_links...`, `a_path_of_200_relays_is_used`, `such_a_path_has_no_long_gap...` | tried, and partly mended |
 | [G3](../truthful-simulator.md#what-it-found) | the search's handshakes stop 600 relays on two cores for 5 s or more | `sinkholes_hold_the_stream_up_only_briefly...` | not tried |
 | [G9](g9-jitter.md) | 200 ms of jitter can hold a path under a third for minutes | `a_path_with_much_jitter_is_soon_used` | not tried |
 | [paced shards](../paced-shards.md#tests-that-fail) | slow to resume after the receiver's pause | `the_stream_goes_on_within_a_second_of_the_receivers_return` | not traced |

@@ -1,0 +1,6 @@
+# Tests changed with the work on full lines
+
+| test | change |
+|---|---|
+| `the_stream_goes_on_within_a_second_of_the_receivers_return` | has to pass again. Its seeds and limits are as they were |
+| `a_narrow_line_that_is_not_stated_is_used` | demands a third again, and is still expected to fail by its gap |
