@@ -33,7 +33,7 @@ I printed the router's state ten times a second, with the bytes that it planned 
 | Without parity, data takes one lane | a failure lost 40 packets of 71, and filled the line of the relay on the detour | Up to five lanes take turns |
 | Packets on a detour are sent again | 15% of a backlog's packets | Behind a backlog there is no hopeful resend, and up to one round trip more of patience |
 | Large packets meet 8 to 14 ms on a line that has room, which passed for a full one | pace 55 to 60 while pings met 1 to 6 ms (real) | The data's gauge tolerates twice the pings' queue |
-| A cut is repeated before it can show, and a width that was measured too low stays | 30% less for 200 ms, to drain 26 | The last cut is taken off the queue, and the width follows what passes |
+| A cut is repeated before it can show, and a width that was measured too low stays | 30% less for 200 ms, to drain 26 | The width follows what passes. Taking the last cut off the queue (c8dbf2d3) is in the figures below, but was not kept: a suspected dropper then carried 52% of a test's stream for 37%, where 50 are allowed |
 
 ## What each gained
 
@@ -74,7 +74,7 @@ The router went back to all that it had believed, though the relays had gone on 
 | or a flood does | 10 |
 | **or beliefs count for less, the longer the absence** (a half at 30 s) | 12 |
 
-Two of those twelve only just pass, so other seeds will fail. Four times the probes made five of the test's cases fail for one.
+Two of those twelve only just pass, so other seeds will fail, and one of the test's still does after 55 s. Four times the probes made five of the test's cases fail for one.
 
 **A line of 0.25 Mbit/s that is not stated** gets 42% with [the lower floor of the pace](out-of-a-stall.md). Its gap of 34 s is traced, and not mended. The router's search offers 12 s of the line in its first second. The ladder offers a little more than the line for 16 s, and spreading then needs 15 s to start.
 Keeping the ladder from closing connections during a round gained nothing.

@@ -199,13 +199,13 @@ impl Router {
         (code, paths)
     }
 
-    /// The lanes that blocks without parity take in turn: those of these paths, and any more that are nearly as good.
+    /// The lanes that blocks without parity take in turn: those of these paths, and any beside them that are nearly as good.
     fn count_stripes(&mut self, paths: &[Vec<Edge>]) -> usize {
         let (mut count, mut used) = (paths.len(), paths.concat());
         let time_max = self.map.delays.path_time(&paths[0]) + self.map.rtt / 2.0;
         while count < self.budget.stripes()
             && let Some(path) = self.lanes.path(&self.map, &mut self.planner, count)
-            && path.iter().any(|edge| !used.contains(edge))
+            && path.iter().all(|&edge| !used.contains(&edge) && !self.map.is_shunned(edge))
             && self.chance_of_loss(&path) < 2.0 * LOSS_BEARABLE
             && self.map.delays.path_time(&path) < time_max
         {

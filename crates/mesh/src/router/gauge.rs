@@ -19,8 +19,6 @@ pub struct Gauge {
     width: Option<(f64, f64)>,
     /// For how many rounds it has been full.
     full_rounds: u32,
-    /// The share of the peak that the last round held back.
-    cut: f64,
     /// The part of the wait that sending less does not cure: the links have become slower, or the cores busy.
     standing: f64,
 }
@@ -86,14 +84,11 @@ impl Gauge {
         let growth = |since: f64, time_to_double: f64| ((now - since) / time_to_double).powi(3).exp2();
         let time_to_double =
             f64::from(LIMIT_ROUNDS) * length.min(if self.width.is_some() { ROUND_MAX } else { IDLE_INTERVAL });
-        // The last round's cut has yet to show in the queue.
-        let left = (queue - self.cut * length).max(queue / 4.0);
-        self.cut = if cut_rounds > 0 { CUT_MAX * (left / tolerance / 4.0).min(1.0) } else { 0.0 };
         let rate = self.peak
             * match cut_rounds {
                 0 => LINE_GAIN * growth(self.full_at, time_to_double),
                 rounds if rounds % LIMIT_ROUNDS >= LIMIT_ROUNDS - 2 => TRIAL_GAIN,
-                _ => 1.0 - self.cut,
+                _ => 1.0 - CUT_MAX * (queue / tolerance / 4.0).min(1.0),
             };
         let width = self.width.map_or(f64::INFINITY, |(width, at)| width * growth(at, LONG_MEMORY));
         let [rate, spare_rate] = [rate, rate.min(SPARE_SHARE * width)].map(|it| it.clamp(RATE_MIN, RATE_MAX) as f32);
