@@ -89,7 +89,7 @@ impl Router {
             room: self
                 .budget
                 .room(if is_oldest { 0.0 } else { waiting }, urgency)
-                .min(f64::from(is_resend) * RESEND_ROOM + self.line.headroom.room(self.map.now, self.budget.offer)),
+                .min(crate::k!(RMAX, 4.0)).min(crate::k!(HR, 0.0) + f64::from(is_resend) * RESEND_ROOM + self.line.headroom.room(self.map.now, self.budget.offer)),
             miss_price: urgency * MISS_PRICE,
             shard_price: self.budget.interval() / self.map.rtt,
         };
@@ -154,7 +154,7 @@ impl Router {
         for (index, serial) in (first.index..first.index + count).zip(self.next_serial..) {
             let is_data = index < first.code.needed;
             let is_early = is_data && first.code.needed > 1;
-            let lane = self.lanes.choose(block.code.shards.into(), &block.used, is_early);
+            let lane = self.lanes.choose(&self.map, block.code.shards.into(), &block.used, is_early);
             let route = self.lanes.route(&self.map, &self.planner, lane, detour_bytes);
             block.used.extend(&route.path);
             routes.push(route);
@@ -180,7 +180,9 @@ impl Router {
             prospects.push(self.prospect(&path, &used));
             paths.push(path);
         }
-        self.lanes.truncate(paths.len());
+        let width = paths.len().max(crate::k!(W, 0.0) as usize);
+        (paths.len()..width).for_each(|index| drop(self.lanes.path(&self.map, &mut self.planner, index)));
+        self.lanes.truncate(width);
         let code = demand.code(&prospects, 0);
         self.is_cramped |= prospects.iter().any(|it| it.crowd > 1);
         paths.truncate(code.shards.into());

@@ -3,7 +3,7 @@
 
 use itertools::Itertools;
 
-use super::graph::Edge;
+use super::graph::{Edge, Renumbering};
 use super::map::Map;
 use super::planner::{Planner, Route, price};
 use super::tuning::*;
@@ -27,6 +27,15 @@ struct Lane {
 }
 
 impl Lanes {
+    /// Keeps those whose paths are in the new working set. Their detours are laid again.
+    pub fn renumber(&mut self, later: &Renumbering) {
+        self.candidate = None;
+        self.lanes.retain_mut(|lane| {
+            let path: Option<Vec<_>> = lane.route.path.iter().map(|&edge| later.edge(edge)).collect();
+            path.map(|path| (lane.route, lane.laid) = (Route::fixed(path), (0.0, 0.0))).is_some()
+        });
+    }
+
     /// Drops those that have failed or are filling up, and replaces those that have become too dear.
     pub fn review(&mut self, map: &Map, planner: &mut Planner) {
         let since = map.now - (2.0 * map.rtt).max(8.0 * SURVEY_INTERVAL);
@@ -69,8 +78,18 @@ impl Lanes {
 
     /// Of the first so many, one that has had fewest of the shards that took the edges in `used`: the cheapest,
     /// or the dearest for an early shard.
-    pub fn choose(&self, count: usize, used: &[Edge], is_early: bool) -> usize {
+    pub fn choose(&self, map: &Map, count: usize, used: &[Edge], is_early: bool) -> usize {
         let shared = |index: usize| used.iter().filter(|edge| self.lanes[index].route.path.contains(edge)).count();
+        if crate::k!(W, 0.0) > 0.0 {
+            let head = &map.graph.head;
+            let key = |lane: &&Lane| {
+                let path = &lane.route.path;
+                let meets = path[..path.len() - 1].iter().map(|&e| used.iter().filter(|&&u| head[u] == head[e]).count()).max();
+                let load = path.iter().map(|&edge| map.delays.flying_bytes(edge)).fold(0.0, f64::max);
+                (meets, ((load + crate::k!(L0, 100e3)) * path_price(map, &[], path)).to_bits())
+            };
+            return self.lanes.iter().position_min_by_key(key).unwrap_or(0);
+        }
         let rank = |index| if is_early { count - index } else { index };
         (0..count.min(self.lanes.len()))
             .min_by_key(|&index| (shared(index) / self.lanes[index].route.path.len(), rank(index)))

@@ -1,8 +1,9 @@
 //! Looks for a path while the stream is behind. It believes nothing about relays, and counts only what became of its
 //! own trials, so a gang that has spoilt the reputations has not spoilt this.
 
+use itertools::Itertools;
 use rand::Rng;
-use scree_base::Meter;
+use scree_base::{Meter, NodeId};
 
 use super::graph::{Edge, GOAL, ORIGIN, Renumbering, Tree};
 use super::map::Map;
@@ -36,6 +37,8 @@ struct Record {
     carried_bytes: Meter,
     /// Under way.
     trials: f64,
+    /// A trial is said to have got beyond it.
+    was_crossed: bool,
 }
 
 /// A path whose last trial was served. It earns more, so every path ends as a failure or full.
@@ -100,6 +103,14 @@ impl Search {
         ready.max_by(|a, b| a.delivered_bytes.total_cmp(&b.delivered_bytes)).cloned()
     }
 
+    /// The relays that trials have got to, over the lightest links first.
+    pub fn reached(&self, map: &Map) -> Vec<NodeId> {
+        let weight = |record: &Record| if record.was_crossed { record.weight } else { f64::INFINITY };
+        let distance = map.graph.tree(ORIGIN, None, |edge| weight(&self.records[edge & !1])).distance;
+        let relays = (GOAL + 1..distance.len()).filter(|&vertex| distance[vertex].is_finite());
+        relays.sorted_by_key(|&vertex| distance[vertex].to_bits()).map(|vertex| map.graph.names[vertex]).collect()
+    }
+
     /// Scores outlive a pause, and candidates do not.
     pub fn rest(&mut self) {
         self.candidates.clear();
@@ -140,6 +151,7 @@ impl Search {
     pub fn handle_failed(&mut self, now: f64, sent_at: f64, path: &[Edge], place: usize) {
         self.count(path, -1);
         self.candidates.retain(|it| !it.path.contains(&path[place]));
+        path[..place].iter().for_each(|edge| self.records[edge & !1].was_crossed = true);
         let record = &mut self.records[path[place] & !1];
         if sent_at >= record.blamed_at && record.score <= self.level + SCORE_HEIGHT {
             record.blamed_at = now;

@@ -1,13 +1,13 @@
 //! The whole signed topology. Of a large one, plans use a working set that moves to where the good paths are.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use itertools::Itertools;
+use itertools::{Itertools, chain};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use scree_base::NodeId;
 
-use super::graph::Graph;
+use super::graph::{GOAL, Graph};
 use super::tuning::*;
 use crate::limits::{FLOOD_LINKS_MAX, WORKING_LINKS_MAX, WORKING_NODES_MAX};
 
@@ -21,6 +21,26 @@ pub struct Topology {
     link_count: usize,
     /// What a flood through all of it costs.
     pub flood_frames: f64,
+    /// The relays that the last draw has added.
+    newest: Vec<NodeId>,
+    /// How often each relay that the search has reached has had its neighbours drawn.
+    expansions: BTreeMap<NodeId, u32>,
+}
+
+/// What a draw is to keep, the best first.
+pub struct Known {
+    pub relays: Vec<NodeId>,
+    pub links: Vec<(NodeId, NodeId)>,
+    /// Where the search's trials have got to, while it is on.
+    pub reached: Vec<NodeId>,
+}
+
+/// A working set as it grows.
+struct Draft {
+    nodes: Vec<NodeId>,
+    /// By [`NodeId::index`].
+    is_in: Vec<bool>,
+    links: Vec<(NodeId, NodeId)>,
 }
 
 impl Topology {
@@ -32,6 +52,8 @@ impl Topology {
             link_count: topology.links.len(),
             flood_frames: neighbours.iter().map(|peers| peers.len().min(FLOOD_LINKS_MAX) as f64).sum(),
             neighbours,
+            newest: Vec::new(),
+            expansions: BTreeMap::new(),
         }
     }
 
@@ -44,38 +66,43 @@ impl Topology {
         self.ends[..1].iter().chain(nodes).tuple_windows().all(|(&from, &to)| self.are_linked(from, to))
     }
 
-    /// `relays` and `links` are those that are worth keeping, the best first.
-    pub fn draw(&self, relays: &[NodeId], links: &[(NodeId, NodeId)], rng: &mut impl Rng) -> Graph {
+    pub fn draw(&mut self, Known { relays, links, reached }: &Known, rng: &mut impl Rng) -> Graph {
         if !self.is_large() {
             let nodes = (0..self.neighbours.len()).map(NodeId::from_index);
             return Graph::new(self.ends, nodes.flat_map(|node| self.peers(node).map(move |peer| (node, peer))));
         }
-        let kept = relays.iter().take((KEPT_SHARE * WORKING_NODES_MAX as f64) as usize);
-        let mut nodes =
-            self.ends.iter().chain(kept).copied().filter(|node| node.index() < self.neighbours.len()).collect_vec();
-        let mut is_in = vec![false; self.neighbours.len()];
-        nodes.iter().for_each(|node| is_in[node.index()] = true);
-        let is_kept = |&(a, b): &(NodeId, NodeId)| {
-            is_in.get(a.index()) == Some(&true) && self.are_linked(a, b) && is_in[b.index()]
-        };
-        let mut links = links.iter().copied().filter(is_kept).take(WORKING_LINKS_MAX / 4).collect_vec();
+        let exists = |node: &NodeId| node.index() < self.neighbours.len();
+        let reached = reached.iter().copied().filter(exists).take(REACHED_MAX).collect_vec();
+        // Every path passes the endpoints' neighbours, so a bad one that was left out would soon be back, with a clean record.
+        let at_ends = self.ends.into_iter().flat_map(|end| self.peers(end).take(crate::k!(DOORS, 48.0) as usize));
+        // The search's trials of the last draw's relays may still be under way.
+        let on_trial = self.newest.iter().copied().filter(|_| !reached.is_empty());
+        let kept = chain!(self.ends, at_ends, reached.iter().copied(), on_trial, relays.iter().copied().filter(exists));
+        let mut draft = Draft { nodes: Vec::new(), is_in: vec![false; self.neighbours.len()], links: Vec::new() };
+        kept.unique().take(WORKING_NODES_MAX - NEW_NODES).for_each(|node| _ = draft.add(node));
+        let is_kept = |&(a, b): &(NodeId, NodeId)| exists(&a) && self.are_linked(a, b) && draft.has(a) && draft.has(b);
+        draft.links = links.iter().copied().filter(is_kept).take(WORKING_LINKS_MAX / 4).collect();
 
-        // Each walk takes one step anywhere, so that every path can be reached in the end, and then heads for an endpoint.
-        for walk in 0..WORKING_NODES_MAX {
-            let (side, mut from) = (walk % 2, nodes[(rng.random::<f64>().powi(3) * nodes.len() as f64) as usize]);
-            let mut next = self.peers(from).filter(|peer| !is_in[peer.index()]).choose(rng);
-            while let Some(to) = next {
-                links.push((from, to));
-                if std::mem::replace(&mut is_in[to.index()], true) {
-                    break;
-                }
-                nodes.push(to);
-                (from, next) = (to, self.peers(to).filter(|&peer| self.is_nearer(side, peer, to)).choose(rng));
+        let kept_count = draft.nodes.len();
+        for relay in self.frontier(&reached) {
+            for peer in self.peers(relay).choose_multiple(rng, FLOOD_LINKS_MAX) {
+                self.walk(&mut draft, (relay, peer), GOAL, rng);
             }
-            if nodes.len() >= WORKING_NODES_MAX {
+        }
+        // Each walk takes one step anywhere, so that every path can be reached in the end.
+        for walk in 0..WORKING_NODES_MAX {
+            let from = draft.nodes[(rng.random::<f64>().powf(crate::k!(POW, 3.0)) * draft.nodes.len() as f64) as usize];
+            let side = walk % 2;
+            let steps = self.peers(from).filter(|&peer| !draft.has(peer)).choose_multiple(rng, if walk % 8 < 2 { 1 } else { crate::k!(BEST, 1.0) as usize });
+            if let Some(to) = steps.into_iter().min_by_key(|peer| self.hops[side][peer.index()]) {
+                self.walk(&mut draft, (from, to), side, rng);
+            }
+            if draft.is_full() {
                 break;
             }
         }
+        let Draft { nodes, is_in, mut links } = draft;
+        self.newest = nodes[kept_count..].iter().copied().take(NEW_NODES).collect();
         for (&node, side) in nodes.iter().cartesian_product([0, 1]) {
             let peers = self.peers(node).filter(|peer| is_in[peer.index()]);
             let count = if node.is_relay() { DRAWN_LINKS } else { FLOOD_LINKS_MAX };
@@ -84,6 +111,26 @@ impl Topology {
             links.extend(nearest.map(|(.., peer)| (node, peer)));
         }
         Graph::new(self.ends, links)
+    }
+
+    /// Those of the relays that have least often had their neighbours drawn. A lone path goes on from the last one reached.
+    fn frontier(&mut self, reached: &[NodeId]) -> Vec<NodeId> {
+        self.expansions.retain(|relay, _| reached.contains(relay));
+        let relays = reached.iter().copied().sorted_by_key(|relay| self.expansions.get(relay).copied());
+        let relays = relays.take(FRONTIER_RELAYS).collect_vec();
+        relays.iter().for_each(|&relay| *self.expansions.entry(relay).or_default() += 1);
+        relays
+    }
+
+    /// Adds the link, and from there a shortest way toward one endpoint until that meets the draft.
+    fn walk(&self, draft: &mut Draft, link: (NodeId, NodeId), side: usize, rng: &mut impl Rng) {
+        let mut next = Some(link).filter(|_| !draft.is_full());
+        while let Some(link @ (_, to)) = next.take() {
+            draft.links.push(link);
+            if draft.add(to) {
+                next = self.peers(to).filter(|&peer| self.is_nearer(side, peer, to)).choose(rng).map(|peer| (to, peer));
+            }
+        }
     }
 
     fn peers(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
@@ -96,6 +143,23 @@ impl Topology {
 
     fn is_nearer(&self, side: usize, one: NodeId, other: NodeId) -> bool {
         self.hops[side][one.index()] < self.hops[side][other.index()]
+    }
+}
+
+impl Draft {
+    fn has(&self, node: NodeId) -> bool {
+        self.is_in[node.index()]
+    }
+
+    fn is_full(&self) -> bool {
+        self.nodes.len() >= WORKING_NODES_MAX
+    }
+
+    /// Returns whether it is new.
+    fn add(&mut self, node: NodeId) -> bool {
+        let is_new = !std::mem::replace(&mut self.is_in[node.index()], true);
+        self.nodes.extend(is_new.then_some(node));
+        is_new
     }
 }
 

@@ -36,7 +36,7 @@ impl Background {
             (placement.machine(NodeId::RECEIVER), Work::Stream, at_load(RECEIVER_GRPC)),
         ];
         programs.extend((!placement.is_rented()).then_some((0, Work::OtherPrograms, at_load(LOAD_CLIENTS))));
-        programs.extend((0..placement.count).map(|machine| (machine, Work::OtherPrograms, other_cores)));
+        programs.extend((0..placement.count).map(|machine| (machine, Work::OtherPrograms, other_cores + if machine > 1 { scree_mesh::k!(BG, 0.0) } else { 0.0 })));
         let mut all = Vec::new();
         for (machine, work, cores) in programs {
             let threads = (cores / CORES_PER_THREAD_MAX).ceil();
@@ -52,7 +52,7 @@ impl Background {
     pub fn take_turn(&mut self, now: Duration, rng: &mut impl Rng) -> Duration {
         let work = (now - std::mem::replace(&mut self.last_turn_at, now)).mul_f64(self.cores).min(TURN_MAX);
         Price(self.work, work.as_nanos() as f64).charge(1);
-        now + Duration::from_micros(rng.random_range(PERIOD_US))
+        now + Duration::from_micros(rng.random_range(if self.work == Work::OtherPrograms { 2000..18000 } else { PERIOD_US }))
     }
 }
 
