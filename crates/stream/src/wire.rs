@@ -2,17 +2,15 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use scree_base::{Lane, Life, Malformed, PerLane, Rope, Signed};
+use scree_base::{Lane, Life, Malformed, PerLane, Rope, Signable, Signed};
 pub use scree_group::{Incarnation, Introduction};
 
-pub use crate::backfill::PeerMessage;
-use crate::checkpoint::Seal;
 pub use crate::recovery::admission::{Reused, Testimony, Tip};
 pub use crate::recovery::anchored::{Holder, Predecessor};
 pub use crate::recovery::lineage::{Generation, Lineage};
 use crate::recovery::seams::Seam;
 pub use crate::retention::{Floors, Limits};
-use crate::{Digest, Mark, Receipt, ShortDigest, Stop, StreamId};
+use crate::{Digest, Mark, Receipt, Revision, ShortDigest, Stop, StreamId};
 
 /// A sender's bid for the stream. The receiver serves only the highest that it has seen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -92,6 +90,8 @@ pub struct Standing {
     pub is_anchored: bool,
     /// The session begins with a [`Kind::Confirmations`].
     pub offers_confirmations: bool,
+    /// The last that it has synced.
+    pub revision: Option<Revision>,
     /// For a receiver's group that has started cold.
     pub incarnation: Option<Incarnation>,
     pub echo: Echo,
@@ -269,12 +269,25 @@ pub enum Kind {
     Withdrawn,
     /// The body says how far each named reader has confirmed.
     Confirmations,
+    /// Has no body. The sender is to keep this.
+    Revision(Revision),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Piece {
     pub seal: Signed<Seal>,
     pub offset: u64,
+}
+
+/// What an endpoint signs when it hands over a checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seal {
+    pub(crate) bytes: u64,
+    pub(crate) digest: Digest,
+}
+
+impl Signable for Seal {
+    const TAG: &'static str = "scree 1 checkpoint";
 }
 
 /// Answers for the positions from `first` to `last` of one want.
