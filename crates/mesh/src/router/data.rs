@@ -39,7 +39,9 @@ impl Router {
             let (is_resend, waiting) = (lost > 0.0, outbox.unsent_bytes(4 * self.budget.window() as usize) as f64);
             let is_idle = waiting == 0.0 && !self.has_news;
             let due_at = self.sent_at + if is_idle { self.budget.idle_pause() } else { self.budget.pause(waiting) };
-            if !(is_resend || is_cutting && waiting > 0.0 || now >= due_at) {
+            // Scraps that are sent again one by one would multiply the headers with each round trip of a stall.
+            let is_urgent = is_resend && waiting >= PACKET_MIN / 2.0;
+            if !(is_urgent || is_cutting && waiting > 0.0 || now >= due_at) {
                 self.wake_at = self.wake_at.min(due_at);
                 break;
             }
@@ -49,12 +51,15 @@ impl Router {
                 Some(block) if block.is_resend != is_resend => self.send_parity(outbox),
                 _ => {}
             }
-            self.open_block = self.open_block.take().or_else(|| self.open(outbox, lost, waiting));
-            if self.send_piece(outbox, if is_resend { lost } else { waiting }).is_none() {
+            self.open_block = self
+                .open_block
+                .take()
+                .or_else(|| self.open(outbox, if is_resend && !is_urgent { waiting } else { lost }, waiting));
+            if self.send_piece(outbox, if is_urgent { lost } else { waiting }).is_none() {
                 self.budget.data_bytes.0 = -self.budget.pace() * self.budget.shard_gap() / 2.0;
                 self.seal_block(outbox);
             }
-            if !is_resend {
+            if !is_urgent {
                 // Batches come about one gap apart. One that is late must not make the next wait.
                 let gap = self.budget.shard_gap();
                 self.sent_at = (self.sent_at + gap).clamp(now - gap.min(RTT_FLOOR), now);
@@ -89,7 +94,7 @@ impl Router {
             room: self
                 .budget
                 .room(if is_oldest { 0.0 } else { waiting }, urgency)
-                .min(crate::k!(RMAX, 4.0)).min(crate::k!(HR, 0.0) + f64::from(is_resend) * RESEND_ROOM + self.line.headroom.room(self.map.now, self.budget.offer)),
+                .min(f64::from(is_resend) * RESEND_ROOM + self.line.headroom.room(self.map.now, self.budget.offer)),
             miss_price: urgency * MISS_PRICE,
             shard_price: self.budget.interval() / self.map.rtt,
         };
@@ -154,7 +159,7 @@ impl Router {
         for (index, serial) in (first.index..first.index + count).zip(self.next_serial..) {
             let is_data = index < first.code.needed;
             let is_early = is_data && first.code.needed > 1;
-            let lane = self.lanes.choose(&self.map, block.code.shards.into(), &block.used, is_early);
+            let lane = self.lanes.choose(block.code.shards.into(), &block.used, is_early);
             let route = self.lanes.route(&self.map, &self.planner, lane, detour_bytes);
             block.used.extend(&route.path);
             routes.push(route);
@@ -180,9 +185,7 @@ impl Router {
             prospects.push(self.prospect(&path, &used));
             paths.push(path);
         }
-        let width = paths.len().max(crate::k!(W, 0.0) as usize);
-        (paths.len()..width).for_each(|index| drop(self.lanes.path(&self.map, &mut self.planner, index)));
-        self.lanes.truncate(width);
+        self.lanes.truncate(paths.len());
         let code = demand.code(&prospects, 0);
         self.is_cramped |= prospects.iter().any(|it| it.crowd > 1);
         paths.truncate(code.shards.into());
@@ -199,6 +202,9 @@ impl Router {
         let others = relays.map(|relay| used.iter().filter(|&&edge| head[edge] == relay).count()).max();
         let time = self.map.delays.path_time(path) / self.map.rtt;
         let miss = self.chance_of_loss(path) * if used.is_empty() { 1.0 } else { MISS_CORRELATION };
+        // On a link that it shares, it only meets the same outage or the same queue.
+        let shared = path.iter().filter(|edge| used.contains(edge)).count() as f64 / path.len() as f64;
+        let miss = miss + (1.0 - miss) * shared;
         Prospect { miss, time, crowd: 1 + others.unwrap_or(0) }
     }
 

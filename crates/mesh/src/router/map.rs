@@ -21,6 +21,8 @@ pub struct Map {
     /// Whether the stream keeps up just now, and has lately lost little. Otherwise rare losses are not worth a detour, and drops
     /// may be forged or of its own making.
     pub is_at_ease: bool,
+    /// The mesh has more relays than the graph can hold.
+    pub is_vast: bool,
 }
 
 impl Map {
@@ -43,7 +45,7 @@ impl Map {
     /// What a link costs on top of its price as its window fills, and as more is staked on its taker than that has proved.
     /// Risks cost more while much is lost, and a full link has to keep up with them.
     pub fn crowding(&self, edge: Edge) -> f64 {
-        self.reputation.caution * FULL_PRICE * self.rtt * self.delays.fill(edge).min(1.0).powi(6)
+        self.reputation.caution * FULL_PRICE * self.rtt * self.load(edge).min(1.0).powi(6)
             + self.risk_price(self.stake_scale * self.reputation.exposure(edge))
     }
 
@@ -58,6 +60,14 @@ impl Map {
 
     /// Whether it may take more than first shards.
     pub fn has_spare(&self, edge: Edge) -> bool {
-        self.delays.fill(edge) < SPARE_FILL && !self.is_excluded(edge)
+        self.load(edge) < SPARE_FILL && !self.is_excluded(edge)
+    }
+
+    /// How full a link counts as when paths are chosen. A vast mesh has paths to spare, and its relays share small machines,
+    /// which stall long before a steady queue shows a link's width. So there the stream is spread from the start.
+    /// A lone path still gets all that its window allows.
+    fn load(&self, edge: Edge) -> f64 {
+        let share_bytes = if self.is_vast { VAST_LINK_RATE * self.rtt } else { f64::INFINITY };
+        self.delays.fill(edge).max(self.delays.flying_bytes(edge) / share_bytes)
     }
 }

@@ -37,7 +37,7 @@ struct Record {
     carried_bytes: Meter,
     /// Under way.
     trials: f64,
-    /// A trial is said to have got beyond it.
+    /// Its taker has passed a trial on, as the next relay has confirmed.
     was_crossed: bool,
 }
 
@@ -151,7 +151,7 @@ impl Search {
     pub fn handle_failed(&mut self, now: f64, sent_at: f64, path: &[Edge], place: usize) {
         self.count(path, -1);
         self.candidates.retain(|it| !it.path.contains(&path[place]));
-        path[..place].iter().for_each(|edge| self.records[edge & !1].was_crossed = true);
+        path[..place.saturating_sub(1)].iter().for_each(|edge| self.records[edge & !1].was_crossed = true);
         let record = &mut self.records[path[place] & !1];
         if sent_at >= record.blamed_at && record.score <= self.level + SCORE_HEIGHT {
             record.blamed_at = now;

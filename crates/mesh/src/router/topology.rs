@@ -57,8 +57,13 @@ impl Topology {
         }
     }
 
+    pub fn is_vast(&self) -> bool {
+        self.neighbours.len() > WORKING_NODES_MAX
+    }
+
+    /// A dense one can be, too.
     pub fn is_large(&self) -> bool {
-        self.neighbours.len() > WORKING_NODES_MAX || self.link_count > WORKING_LINKS_MAX
+        self.is_vast() || self.link_count > WORKING_LINKS_MAX
     }
 
     /// Whether these nodes follow each other from the origin on.
@@ -74,7 +79,7 @@ impl Topology {
         let exists = |node: &NodeId| node.index() < self.neighbours.len();
         let reached = reached.iter().copied().filter(exists).take(REACHED_MAX).collect_vec();
         // Every path passes the endpoints' neighbours, so a bad one that was left out would soon be back, with a clean record.
-        let at_ends = self.ends.into_iter().flat_map(|end| self.peers(end).take(crate::k!(DOORS, 48.0) as usize));
+        let at_ends = self.ends.into_iter().flat_map(|end| self.peers(end).take(FLOOD_LINKS_MAX));
         // The search's trials of the last draw's relays may still be under way.
         let on_trial = self.newest.iter().copied().filter(|_| !reached.is_empty());
         let kept = chain!(self.ends, at_ends, reached.iter().copied(), on_trial, relays.iter().copied().filter(exists));
@@ -91,7 +96,7 @@ impl Topology {
         }
         // Each walk takes one step anywhere, so that every path can be reached in the end.
         for walk in 0..WORKING_NODES_MAX {
-            let from = draft.nodes[(rng.random::<f64>().powf(crate::k!(POW, 3.0)) * draft.nodes.len() as f64) as usize];
+            let from = draft.nodes[(rng.random::<f64>().powi(3) * draft.nodes.len() as f64) as usize];
             let side = walk % 2;
             let steps = self.peers(from).filter(|&peer| !draft.has(peer)).choose_multiple(rng, if walk % 8 < 2 { 1 } else { crate::k!(BEST, 1.0) as usize });
             if let Some(to) = steps.into_iter().min_by_key(|peer| self.hops[side][peer.index()]) {
