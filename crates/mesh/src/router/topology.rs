@@ -94,11 +94,10 @@ impl Topology {
                 self.walk(&mut draft, (relay, peer), GOAL, rng);
             }
         }
-        // Each walk takes one step anywhere, so that every path can be reached in the end.
         for walk in 0..WORKING_NODES_MAX {
             let from = draft.nodes[(rng.random::<f64>().powi(3) * draft.nodes.len() as f64) as usize];
-            let side = walk % 2;
-            let steps = self.peers(from).filter(|&peer| !draft.has(peer)).choose_multiple(rng, if walk % 8 < 2 { 1 } else { crate::k!(BEST, 1.0) as usize });
+            let (side, choices) = (walk % 2, if rng.random_bool(BLIND_WALKS) { 1 } else { WALK_CHOICES });
+            let steps = self.peers(from).filter(|&peer| !draft.has(peer)).choose_multiple(rng, choices);
             if let Some(to) = steps.into_iter().min_by_key(|peer| self.hops[side][peer.index()]) {
                 self.walk(&mut draft, (from, to), side, rng);
             }
