@@ -18,6 +18,9 @@ use crate::roll_call::{self, Name, ROLL_TIME, unix_ms};
 const GAP: Duration = Duration::from_secs(30);
 const GAP_PER_NAME: Duration = Duration::from_millis(500);
 const GAP_PER_LINK: Duration = Duration::from_secs(1);
+/// A larger mesh is called only when an operator asks. One round of it would take hours, and each call would cost every
+/// relay the checking of a thousand replies at the same moment, which stalls machines that run hundreds of them.
+const ROUTINE_NAMES_MAX: usize = 4 * ROLL_NAMES_MAX;
 
 /// Its methods block.
 pub struct Census {
@@ -67,7 +70,8 @@ impl Census {
         let gap = GAP + GAP_PER_NAME * charter.certificates.len().min(ROLL_NAMES_MAX) as u32;
         let age = self.latest.1.elapsed();
         let is_due = || age > gap && age > gap + GAP_PER_LINK * most_links(charter);
-        if self.is_urgent && age > ROLL_TIME || calls_by_routine && is_due() {
+        let is_routine = calls_by_routine && charter.certificates.len() <= ROUTINE_NAMES_MAX;
+        if self.is_urgent && age > ROLL_TIME || is_routine && is_due() {
             self.call_next(charter)?;
         }
         let silent = self.contacts.values().filter(|contact| contact.silent).count();

@@ -48,6 +48,29 @@ fn a_lone_honest_path_is_found_wherever_it_lies() {
 }
 
 #[test]
+fn the_router_finds_a_lone_path_without_waking_the_mesh() {
+    let spread = Spread { relays: 8000, machines: 40 };
+    let mut simulation =
+        simulate(Recipe::across(1, spread, Load::steady(4.0, 200.0)).lone_path(10.0, &[Attack::Sinkhole]));
+    let figures = simulation.run(1.0);
+    assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
+    let awake = simulation.nodes().filter(|&node| simulation.traffic(node).bytes > 0).count();
+    assert!(awake < WORKING_NODES_MAX, "{awake} relays woke");
+}
+
+#[test]
+fn the_full_stream_is_spread_so_that_no_relay_carries_all_of_it() {
+    let spread = Spread { relays: RELAYS, machines: 15 };
+    let mut simulation = simulate(Recipe::across(1, spread, Load::steady(2.0, 40_000.0)));
+    let figures = simulation.run(1.0);
+    assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
+    let relays = simulation.nodes().filter(|node| node.is_relay());
+    let busiest = relays.map(|relay| simulation.traffic(relay).bytes).max().unwrap();
+    let share = busiest as f64 / simulation.traffic(NodeId::SENDER).bytes as f64;
+    assert!(share < 0.6, "one relay carried {share:.2} of the stream");
+}
+
+#[test]
 fn the_receivers_last_two_neighbours_are_found_and_get_one_copy_each() {
     assert_last_two_neighbours_get_a_copy_each(1);
 }

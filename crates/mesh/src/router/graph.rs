@@ -1,7 +1,7 @@
 //! The part of the mesh that plans are made from, and shortest paths in it.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BinaryHeap;
 use std::iter::successors;
 
 use itertools::Itertools;
@@ -21,7 +21,8 @@ pub struct Graph {
     pub exits: Vec<Vec<Edge>>,
     /// By edge.
     pub head: Vec<Vertex>,
-    vertices: BTreeMap<NodeId, Vertex>,
+    /// By [`NodeId::index`].
+    vertices: Vec<Option<u32>>,
 }
 
 /// For each vertex and edge of one graph, the same in another.
@@ -60,7 +61,7 @@ impl Graph {
     }
 
     pub fn vertex(&self, name: NodeId) -> Option<Vertex> {
-        self.vertices.get(&name).copied()
+        self.vertices.get(name.index())?.map(|vertex| vertex as Vertex)
     }
 
     /// Exits are in order of the neighbour's name.
@@ -120,11 +121,13 @@ impl Graph {
     }
 
     fn add(&mut self, name: NodeId) -> Vertex {
-        *self.vertices.entry(name).or_insert_with(|| {
+        self.vertices.resize(self.vertices.len().max(name.index() + 1), None);
+        let vertex = self.vertices[name.index()].get_or_insert_with(|| {
             self.names.push(name);
             self.exits.push(Vec::new());
-            self.names.len() - 1
-        })
+            self.names.len() as u32 - 1
+        });
+        *vertex as Vertex
     }
 }
 

@@ -1,10 +1,11 @@
 //! The whole signed topology. Of a large one, plans use a working set that moves to where the good paths are.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::iter::repeat_with;
 
 use itertools::{Itertools, chain};
 use rand::Rng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use scree_base::NodeId;
 
 use super::graph::{GOAL, Graph};
@@ -97,8 +98,8 @@ impl Topology {
         for walk in 0..WORKING_NODES_MAX {
             let from = draft.nodes[(rng.random::<f64>().powi(3) * draft.nodes.len() as f64) as usize];
             let (side, choices) = (walk % 2, if rng.random_bool(BLIND_WALKS) { 1 } else { WALK_CHOICES });
-            let steps = self.peers(from).filter(|&peer| !draft.has(peer)).choose_multiple(rng, choices);
-            if let Some(to) = steps.into_iter().min_by_key(|peer| self.hops[side][peer.index()]) {
+            let steps = repeat_with(|| self.neighbours[from.index()].choose(rng)).take(choices).flatten().copied();
+            if let Some(to) = steps.filter(|&peer| !draft.has(peer)).min_by_key(|peer| self.hops[side][peer.index()]) {
                 self.walk(&mut draft, (from, to), side, rng);
             }
             if draft.is_full() {
@@ -107,12 +108,17 @@ impl Topology {
         }
         let Draft { nodes, is_in, mut links } = draft;
         self.newest = nodes[kept_count..].iter().copied().take(NEW_NODES).collect();
-        for (&node, side) in nodes.iter().cartesian_product([0, 1]) {
-            let peers = self.peers(node).filter(|peer| is_in[peer.index()]);
+        for &node in &nodes {
+            let peers = self.peers(node).filter(|peer| is_in[peer.index()]).collect_vec();
             let count = if node.is_relay() { DRAWN_LINKS } else { FLOOD_LINKS_MAX };
-            let nearest =
-                peers.map(|peer| (self.hops[side][peer.index()], rng.random::<u16>(), peer)).k_smallest(count);
-            links.extend(nearest.map(|(.., peer)| (node, peer)));
+            if peers.len() <= count {
+                links.extend(peers.into_iter().map(|peer| (node, peer)));
+                continue;
+            }
+            for hops in &self.hops {
+                let ranked = peers.iter().map(|&peer| (hops[peer.index()], rng.random::<u16>(), peer));
+                links.extend(ranked.k_smallest(count).map(|(.., peer)| (node, peer)));
+            }
         }
         Graph::new(self.ends, links)
     }
