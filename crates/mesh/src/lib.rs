@@ -33,6 +33,3 @@ pub use machine::{Connection, Input, Machine, Output, Side, Transmit};
 pub use port::{Event, Port, Routes, Settings, Survey};
 pub use relay::Relay;
 pub use router::{RelaySurvey, Standing, Traffic};
-#[macro_export]
-macro_rules! k { ($n:ident, $d:expr) => {{ static V: std::sync::LazyLock<Option<f64>> = std::sync::LazyLock::new(|| std::env::var(concat!("K_", stringify!($n))).ok().map(|it| it.parse().unwrap())); V.unwrap_or($d) }} } // X
-pub fn xl(s: String) { use std::io::Write; static F: std::sync::LazyLock<std::sync::Mutex<std::io::BufWriter<std::fs::File>>> = std::sync::LazyLock::new(|| std::io::BufWriter::new(std::fs::File::create(std::env::var("XL").unwrap()).unwrap()).into()); writeln!(F.lock().unwrap(), "{s}").unwrap(); } // X

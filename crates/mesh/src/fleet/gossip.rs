@@ -295,7 +295,7 @@ impl Gossip {
     /// A node that has nothing to give goes round once, to let its neighbours know.
     fn rota_due_at(&self) -> Option<Instant> {
         let turns = if self.log.bytes() > 0 { 0 } else { self.rota_turns };
-        (turns < self.neighbours.len() && crate::k!(GREET, 1.0) > 0.0).then_some(self.rota_at)
+        (turns < self.neighbours.len()).then_some(self.rota_at)
     }
 
     /// The neighbour that has waited the longest.

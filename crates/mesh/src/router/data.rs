@@ -94,8 +94,8 @@ impl Router {
             room: self
                 .budget
                 .room(if is_oldest { 0.0 } else { waiting }, urgency)
-                .min(crate::k!(HR, 0.0) + f64::from(is_resend) * RESEND_ROOM + self.line.headroom.room(self.map.now, self.budget.offer)),
-            miss_price: urgency * MISS_PRICE * crate::k!(MP, 1.0),
+                .min(f64::from(is_resend) * RESEND_ROOM + self.line.headroom.room(self.map.now, self.budget.offer)),
+            miss_price: urgency * MISS_PRICE,
             shard_price: self.budget.interval() / self.map.rtt,
         };
         let (code, paths) = self.spread(path, &demand);

@@ -61,14 +61,14 @@ impl Map {
 
     /// Whether it may take more than first shards.
     pub fn has_spare(&self, edge: Edge) -> bool {
-        self.delays.fill(edge) < SPARE_FILL && self.load(edge) < crate::k!(SP, SPARE_FILL) && !self.is_excluded(edge)
+        self.load(edge) < SPARE_FILL && !self.is_excluded(edge)
     }
 
     /// How full a link counts as when paths are chosen. A vast mesh has paths to spare, and its relays share small machines,
     /// which stall long before a steady queue shows a link's width. So there the stream is spread from the start.
     /// A lone path still gets all that its window allows.
     fn load(&self, edge: Edge) -> f64 {
-        let share_bytes = if self.is_vast { crate::k!(LR, VAST_LINK_RATE) * self.rtt.min(crate::k!(LRT, 1e9)) } else { f64::INFINITY };
+        let share_bytes = if self.is_vast { VAST_LINK_RATE * self.rtt } else { f64::INFINITY };
         self.delays.fill(edge).max(self.delays.flying_bytes(edge) / share_bytes)
     }
 }

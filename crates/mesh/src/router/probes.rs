@@ -70,7 +70,7 @@ impl Probes {
             overlaps[vertex] =
                 map.rtt * if shared.contains(relay) || overlaps[vertex] > 0.0 { OVERLAP_PRICE } else { MOVE_PRICE };
         }
-        let caution = if map.is_at_ease { PROBE_CAUTION } else { 1.0 } * crate::k!(PC, 1.0);
+        let caution = if map.is_at_ease { PROBE_CAUTION } else { 1.0 };
         let quote = |edge: Edge| {
             let best_price = map.price_if_up(edge) + overlaps[graph.head[edge]];
             let outage = map.risk_price(caution * map.reputation.outage_risk(edge));

@@ -80,7 +80,7 @@ impl Topology {
         let exists = |node: &NodeId| node.index() < self.neighbours.len();
         let reached = reached.iter().copied().filter(exists).take(REACHED_MAX).collect_vec();
         // Every path passes the endpoints' neighbours, so a bad one that was left out would soon be back, with a clean record.
-        let at_ends = self.ends.into_iter().flat_map(|end| self.peers(end).take(crate::k!(DOORS, 48.0) as usize));
+        let at_ends = self.ends.into_iter().flat_map(|end| self.peers(end).take(FLOOD_LINKS_MAX));
         // The search's trials of the last draw's relays may still be under way.
         let on_trial = self.newest.iter().copied().filter(|_| !reached.is_empty());
         let kept = chain!(self.ends, at_ends, reached.iter().copied(), on_trial, relays.iter().copied().filter(exists));
@@ -95,9 +95,10 @@ impl Topology {
                 self.walk(&mut draft, (relay, peer), GOAL, rng);
             }
         }
+        let choices = (self.neighbours.len() / NODES_PER_CHOICE).clamp(1, WALK_CHOICES_MAX);
         for walk in 0..WORKING_NODES_MAX {
             let from = draft.nodes[(rng.random::<f64>().powi(3) * draft.nodes.len() as f64) as usize];
-            let (side, choices) = (walk % 2, if rng.random_bool(BLIND_WALKS) { 1 } else { crate::k!(BEST, 8.0) as usize });
+            let (side, choices) = (walk % 2, if rng.random_bool(BLIND_WALKS) { 1 } else { choices });
             let steps = repeat_with(|| self.neighbours[from.index()].choose(rng)).take(choices).flatten().copied();
             if let Some(to) = steps.filter(|&peer| !draft.has(peer)).min_by_key(|peer| self.hops[side][peer.index()]) {
                 self.walk(&mut draft, (from, to), side, rng);
