@@ -33,7 +33,7 @@ I printed the router's state ten times a second, with the bytes that it planned 
 | Without parity, data takes one lane | a failure lost 40 packets of 71, and filled the line of the relay on the detour | Up to five lanes take turns |
 | Packets on a detour are sent again | 15% of a backlog's packets | Behind a backlog there is no hopeful resend, and up to one round trip more of patience |
 | Large packets meet 8 to 14 ms on a line that has room, which passed for a full one | pace 55 to 60 while pings met 1 to 6 ms (real) | The data's gauge tolerates twice the pings' queue |
-| A cut is repeated before it can show, and a width that was measured too low stays | 30% less for 200 ms, to drain 26 | The last cut is taken off the queue, and the width follows what passes |
+| A cut is repeated before it can show, and a width that was measured too low stays | 30% less for 200 ms, to drain 26 | The width follows what passes. Taking the last cut off the queue (c8dbf2d3) is in the figures below, but was not kept: a suspected dropper then carried 52% of a test's stream for 37%, where 50 are allowed |
 
 ## What each gained
 
@@ -60,11 +60,21 @@ I printed the router's state ten times a second, with the bytes that it planned 
 
 So the looser gauge and the patience alone made it worse: the strict gauge had been hiding the repeats. The last four changes were not measured apart. The last three rows do not differ beyond chance, and I chose by the real trace.
 
-## Two tests
+## Three tests
 
 **32 kbit/s over TCP.** The ladder left 6 s of packets on the link. Spreading's feed waited behind them, took that for silence, and closed a connection that was confirming packets all the while. Now it keeps one that does, and the gap is 24 s for 31.
 
 **The receiver's return.** Data that had waited out a pause of 30 s counted as 30 s of failure. That cut the rate that is hoped for to a twentieth, and the search to its floor. Its age now starts again with the return, and one case of twelve still failed.
+The router went back to all that it had believed, though the relays had gone on changing sides. These are twelve other seeds, after a pause of 30 s:
 
-**A line of 0.25 Mbit/s that is not stated** is traced, and not mended. The router's search offers 12 s of the line in its first second. The ladder offers a little more than the line for 16 s, and spreading then needs 15 s to start.
+| | seeds that save more than is offered in the next second |
+|---|---|
+| the age starts again | 10 |
+| and the search starts at once | 11 |
+| or a flood does | 10 |
+| **or beliefs count for less, the longer the absence** (a half at 30 s) | 12 |
+
+Two of those twelve only just pass, so other seeds will fail, and one of the test's still does after 55 s. Four times the probes made five of the test's cases fail for one.
+
+**A line of 0.25 Mbit/s that is not stated** gets 42% with [the lower floor of the pace](out-of-a-stall.md). Its gap of 34 s is traced, and not mended. The router's search offers 12 s of the line in its first second. The ladder offers a little more than the line for 16 s, and spreading then needs 15 s to start.
 Keeping the ladder from closing connections during a round gained nothing.
