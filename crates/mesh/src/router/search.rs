@@ -116,13 +116,6 @@ impl Search {
         self.candidates.clear();
     }
 
-    /// Every trial has failed because the far end was away.
-    pub fn forget_scores(&mut self) {
-        self.records.iter_mut().for_each(|record| record.score = self.level);
-        self.draws = 0;
-        self.reweigh();
-    }
-
     /// The path has worked for somebody else.
     pub fn hint(&mut self, path: &[Edge]) {
         self.enter(path);

@@ -80,15 +80,7 @@ impl Router {
                 *belief = (prior + kept * (f64::from(*belief) - prior)).into();
             }
             self.import(now, &summary, Duration::ZERO);
-            let (now, rtt) = (self.map.now, self.budget.rtt());
-            if std::mem::take(&mut self.was_far_end_away) {
-                // The known links have all flapped since, so neither a flood nor the search waits for them to fail.
-                self.budget.forget_wait(now - SEARCH_AFTER_RTTS * rtt);
-                (self.resumed_at, self.moved_at) = (0.0, now - STALLED_RTTS * rtt);
-                self.search.forget_scores();
-            } else {
-                self.budget.forget_wait(now);
-            }
+            self.budget.forget_wait(self.map.now);
         }
     }
 
