@@ -30,7 +30,7 @@ I printed the router's state ten times a second, with the bytes that it planned 
 |---|---|---|
 | The origin's own links seem stalled once the line overflows, and each one's whole queue slides to another exit | 38 planned and 105 offered, on a line of 70 (real); 72 and 143 (simulated) | Near the line's width such repeats are charged to the pace, and stop at 8 ms of it. The router resends the rest if parity cannot stand in |
 | The window grows with the queue and the losses that it causes | 11 MB, where the path holds 3.5 | At most 1.6 round trips of the known width |
-| Without parity, data takes one lane | a failure lost 40 packets of 71, and filled the line of the relay on the detour | Up to five lanes take turns |
+| Without parity, data takes one lane | a failure lost 40 packets of 71, and filled the line of the relay on the detour | Behind a full line, up to five lanes take turns. Doing so behind any backlog kept a rare dropper from standing out |
 | Packets on a detour are sent again | 15% of a backlog's packets | Behind a backlog there is no hopeful resend, and up to one round trip more of patience |
 | Large packets meet 8 to 14 ms on a line that has room, which passed for a full one | pace 55 to 60 while pings met 1 to 6 ms (real) | The data's gauge tolerates twice the pings' queue |
 | A cut is repeated before it can show, and a width that was measured too low stays | 30% less for 200 ms, to drain 26 | The width follows what passes. Taking the last cut off the queue (c8dbf2d3) is in the figures below, but was not kept: a suspected dropper then carried 52% of a test's stream for 37%, where 50 are allowed |
@@ -74,7 +74,8 @@ The router went back to all that it had believed, though the relays had gone on 
 | or a flood does | 10 |
 | **or beliefs count for less, the longer the absence** (a half at 30 s) | 12 |
 
-Two of those twelve only just pass, so other seeds will fail, and one of the test's still does after 55 s. Four times the probes made five of the test's cases fail for one.
+**Twelve seeds were too few.** With both changes 58 of 70 further seeds pass, so the fading has no shown gain. A flood and a search at once, with the search's scores forgotten (de1ebbe6), passed the 30 seeds that I chose it on.
+It then passed 35 of the next 40, for 33, and was taken out. Four times the probes made five of the test's cases fail for one. So the long pauses are still expected to fail.
 
-**A line of 0.25 Mbit/s that is not stated** gets 42% with [the lower floor of the pace](out-of-a-stall.md). Its gap of 34 s is traced, and not mended. The router's search offers 12 s of the line in its first second. The ladder offers a little more than the line for 16 s, and spreading then needs 15 s to start.
+**A line of 0.25 Mbit/s that is not stated** gets 43% with [the changes for stalls](out-of-a-stall.md). Its gap of 36 s is traced, and not mended. The router's search offers 12 s of the line in its first second. The ladder offers a little more than the line for 16 s, and spreading then needs 15 s to start.
 Keeping the ladder from closing connections during a round gained nothing.
