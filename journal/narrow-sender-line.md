@@ -1,7 +1,7 @@
 # When the sender's line is narrow
 
-**In short.** The seconds that were measured on 23 capped machines were mostly spent before the mesh, and did not come back: the same code had a p99 of 92 and 101 ms.
-But the router did handle a full line badly. It sent whole queues twice, outside its pace, and put a backlog on one lane. Both are mended.
+**In short.** The seconds that were measured on 23 capped machines were single producers', so spent outside the mesh, and did not come back: the same code had a p99 of 92 and 101 ms.
+But the router did handle a full line badly. It sent whole queues twice, outside its pace, and put a backlog on one lane. Both are mended, **and the targets for a line of 600 Mbit/s and for pauses are still missed.**
 
 Rates are in MB/s. *Simulated* is with the real QUIC code, and on a line of 600 Mbit/s with `--machines host32` too. Each figure is one run, and a p99 there varies by half between runs of nearly the same code.
 
@@ -79,3 +79,37 @@ It then passed 35 of the next 40, for 33, and was taken out. Four times the prob
 
 **A line of 0.25 Mbit/s that is not stated** gets 43% with [the changes for stalls](out-of-a-stall.md). Its gap of 36 s is traced, and not mended. The router's search offers 12 s of the line in its first second. The ladder offers a little more than the line for 16 s, and spreading then needs 15 s to start.
 Keeping the ladder from closing connections during a round gained nothing.
+
+## Figures
+
+These are of 09411495, without link-time optimisation. It also has [the changes for stalls](out-of-a-stall.md), and still dealt every backlog over several lanes.
+
+**23 machines, capped at 1 Gbit/s,** in turn, for 26 s on the three seeds of the earlier runs. The path's round trip was 43 ms. Every run that began had the full rate, and no violation.
+
+| | median, ms | p99, ms | crossings |
+|---|---|---|---|
+| 5d7c667 | 119 / 127 / 101 | 323 / 317 / 447 | 16.4 / 16.1 / 16.0 |
+| 09411495 | none / 78 / 74 | none / **110 / 129** | none / 12.0 / 13.8 |
+| the same over TCP, third seed | 73 | 106 | 15.5 |
+
+**On the first seed the load never began.** The sender was serving, and the lab's conductor sent nothing after its first second. The cause is not known.
+5ae2a426 had 101 and 92 on other machines, so these runs show no gain from this work.
+
+**One crowded host,** on 16 cores, with the lab as the judge.
+
+| | 5ae2a426 | 09411495 | target |
+|---|---|---|---|
+| `field --line 600`, median / p99 in ms, an hour apart | 208 / 419 | 101 / 263 | a p99 of 126 |
+| `bench/recovery`, seed 82011: Mbit/s from the backlog on `field`, after the sender's and the receiver's pause | 520 in earlier runs | 748, 678 | 800 |
+| the same, seconds until a new message is saved | | 3.5, 2.1 | |
+| those seconds among scapegoats, after the sender's pause | | 2.6 | 1 |
+| and after the receiver's | 2.06, 3.11 | **8.61,** 2.19 | 1 |
+
+All three targets are missed.
+
+## What is left
+
+- At 600 Mbit/s the stream has room for two thirds more. One failed lane still costs a resend and a short backlog, which is the tail.
+- A line's first overflow comes before its width is known.
+- A bursty producer can set a width that is too low, since a round's lulls count toward it. Narrow first links can pass for a line too.
+- Promise 4's other cases were not tried. For stolen keys on shared lines I found no way round [the argument](bugs/g4-stolen-keys.md#still-open-shared-lines) that no choice of neighbours works.
