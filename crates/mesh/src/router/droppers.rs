@@ -45,7 +45,8 @@ struct Relay {
     /// Packets of data: lately, and since the last judgement.
     delivered: f64,
     unjudged: f64,
-    is_possible: bool,
+    /// That it drops any.
+    chance: f64,
     is_suspect: bool,
 }
 
@@ -77,7 +78,7 @@ impl Droppers {
 
     /// Whether recent drops may well be its own, if only because nothing tells it from its neighbour.
     pub fn is_possible(&self, vertex: Vertex) -> bool {
-        self.relays[vertex].is_possible
+        self.relays[vertex].chance > POSSIBLE_CHANCE
     }
 
     /// Whether it leads to a suspect, or has had so many drops that it does not matter whose they were.
@@ -188,10 +189,8 @@ impl Droppers {
             }
         }
         for (relay, belief) in self.relays.iter_mut().zip(beliefs) {
-            let chance = 1.0 - chances(belief)[0];
-            relay.is_suspect = chance > if relay.is_suspect { POSSIBLE_CHANCE } else { SUSPECT_CHANCE };
-            // Each delivery lowers the chance a little, which must not take the name away again at once.
-            relay.is_possible = chance > if relay.is_possible { POSSIBLE_CHANCE / 2.0 } else { POSSIBLE_CHANCE };
+            relay.chance = 1.0 - chances(belief)[0];
+            relay.is_suspect = relay.chance > if relay.is_suspect { POSSIBLE_CHANCE } else { SUSPECT_CHANCE };
         }
     }
 
