@@ -78,7 +78,7 @@ impl Droppers {
 
     /// Whether recent drops may well be its own, if only because nothing tells it from its neighbour.
     pub fn is_possible(&self, vertex: Vertex) -> bool {
-        self.relays[vertex].chance > POSSIBLE_CHANCE
+        self.relays[vertex].chance > SHOWN_CHANCE
     }
 
     /// Whether it leads to a suspect, or has had so many drops that it does not matter whose they were.
