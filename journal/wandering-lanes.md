@@ -1,6 +1,6 @@
 # What is left of the wait on `field`
 
-**In short.** On a quiet machine the median is 62 to 66 ms and the p99 72 to 79, on round trips of 34 to 38. **The target of 63 is missed.** About 5 ms are the router's choice of paths,
+**In short.** On a quiet machine the median is 62 to 66 ms and the p99 mostly 72 to 79, but 110 and 114 in two runs of nine, on round trips of 34 to 38. **The target of 63 is missed.** About 5 ms are the router's choice of paths,
 and the rest is the time of large shards in lines and relays, and the endpoints. Nothing that was tried here shortened the p99, and none of it is kept. Commit 525e09a1 has the switches.
 
 ## The account
@@ -47,3 +47,16 @@ A star marks runs from a batch in which the host took 40 s of CPU or more, so th
 
 Simulated with transports and CPU, all six took the new paths from 45 a second to 34, and left the waits at 62 and 70. So wandering is more a sign of a crowded host than a cause of the wait.
 Smaller shards gain up to 3 ms at the median for one more core, and did not shorten the tail.
+
+## The merged router
+
+`bench/audit --seed 80211 'field --seconds 18' 'corvane --seconds 12'` and the next two seeds, in turn on a quiet machine, without link-time optimisation. No run had a violation.
+
+| | median | p99 | p99.9 | cores |
+|---|---|---|---|---|
+| `field`, 5ae2a426 | 64 / 64 / 62 | 78 / 110 / 72 | 86 / 168 / 78 | 13.7 / 12.5 / 11.6 |
+| `field`, 6967e945 | 64 / 65 / 64 | 78 / 79 / 114 | 95 / 137 / 153 | 13.8 / 12.9 / 12.3 |
+| `corvane`, 5ae2a426 | 48 / 47 / 44 | 55 / 55 / 53 | 58 / 58 / 62 | 13.2 / 11.9 / 10.7 |
+| `corvane`, 6967e945 | 48 / 47 / 44 | 55 / 56 / 52 | 83 / 60 / 55 | 13.1 / 10.7 / 11.5 |
+
+So there is no gain, and `field`'s p99.9 may be worse. In so short a run, two or three blocks that have to be sent again would explain a p99 of 110. Those runs were not traced.

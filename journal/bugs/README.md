@@ -31,6 +31,8 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [T3](t3-lucky-router.md) | the wait among scapegoats, which no promise bounds | `among_scapegoats_on_every_seed` | tried, and partly mended |
 | [G9](g9-extreme-links.md) | ten slow links that pass only floods, which the promise does not cover | `the_answer_to_a_flood_counts...` | |
 | [T1](t1-starved-cores.md) | some tests fail when many more run at once than there are cores | **none**: it depends on the machine | |
+| [stalls](../out-of-a-stall.md#what-is-left) | waits stay long after a sweep | `a_sweep_through_all_relays_leaves_the_mesh_as_it_was` | a healed suspect gets no data that would clear it |
+| [stalls](../out-of-a-stall.md#what-is-left) | the second of the receiver's last two neighbours can go unused | none; `the_receivers_last_two_neighbours...` shows it on 1 to 3 seeds of 20 | with one lane no relay counts as shared, so the other is not probed first |
 
 Paths that [carry nothing](../../crates/mesh/DEFENCES.md#known-weaknesses), such as a link of 20 kbit/s, have no test.
 
@@ -188,7 +190,7 @@ A bug is fixed unless it is [listed above](#open).
 - [G4: a link that narrowed while the stream was spread stopped it for up to a minute](g4-clogged-feed.md)
 - [G4: two relays with many links on the honest path left spreading 1 to 5% of it (open against neighbours that race)](g4-hubs.md)
 - [G3: on crowded cores a backlog or a refill trickled for minutes, and hoarders or a longer path slowed the router](../trickle.md)
-- [G3: the router was slow among hoarders, at 32 kbit/s and after a sweep, and one drop cost a copy](../out-of-a-stall.md)
+- [G3: the router was slow among hoarders and at 32 kbit/s, and one drop cost a copy](../out-of-a-stall.md)
 - [G3: among scapegoats the guarantee lost its path for a minute](g3-lost-path.md)
 - [G4: one lent chunk held spreading back on a slow path](g4-lent-floor.md)
 - [G4: a gang with the keys of healed relays held the only honest path at next to nothing](g4-stolen-keys.md)

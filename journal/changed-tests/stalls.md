@@ -2,4 +2,4 @@
 
 | test | change |
 |---|---|
-| `so_it_does_among_hoarders`, `links_of_32_kbit_s_are_used_over_tcp`, `a_sweep_through_all_relays_leaves_the_mesh_as_it_was`, `the_receivers_last_two_neighbours_are_found_and_get_one_copy_each` | no longer expected to fail. Seeds and limits are as they were |
+| `so_it_does_among_hoarders`, `links_of_32_kbit_s_are_used_over_tcp`, `the_receivers_last_two_neighbours_are_found_and_get_one_copy_each` | no longer expected to fail. Seeds and limits are as they were |
