@@ -19,6 +19,7 @@ and `X_LOG`, which records each packet's way. Every cause below was read from su
 | moving 1 and 5 | A relay with stolen keys called one link after another stuck. Each was believed once in 4 s, so on a long path some link always seemed down | False hints renew a link's muting. Three in a row mute the relays that they came through |
 | moving 6, plenty 3 | A stream of 0.2 Mbit/s sent 3 to 4.6 into links as narrow as 1.3. The pace made up for losses from a peak that had been measured without any | Only the present rate is scaled up |
 | moving 6, tight 2 | Three or four copies took the same narrow link | A shard gains nothing on the links that it shares, and parity gives way to queues on links |
+| the start among scapegoats, seed 20 | The oldest data was sent again three times on the dearest lane, while the only one that worked got its parity | A resend's data takes the best lanes |
 | the receiver's last two neighbours | One drop marked a link as down although later packets had crossed it, so the next blocks had one copy | Such a link stays up |
 | the sweep through all relays | Three whole layers were excluded, and their strikes still chose among them | An exclusion covers the price of strikes and suspicion. That gained 2 ms of 28 |
 
@@ -58,5 +59,4 @@ Without the price of links that carry no data, the third row had 3.4 on *moving 
   A healed suspect gets no data that would clear it, and its price is reckoned in an RTT of 47 ms, of which 14 are an allowance for wires that are not narrow.
 - The tests of rare droppers have little margin too. On one seed `sidestep` dropped only twice in a minute, and was named for 9 s of the 10 that are asked: three relays answer for such a plea, and its chance sank from 0.30 to 0.29 at once.
   A relay is now shown from 0.25, **which was chosen with that run in view,** and changes no route. Keeping a name until its chance had halved was tried first, and named an honest relay before the dropper.
-- The start among scapegoats is as weak as it was. Seed 20 has a first gap of 0.46 s, where 0.4 are allowed. Later data got through for 90 ms of it, and the oldest did not. Letting younger data follow a flood did not mend that.
 - With one lane no relay counts as shared, so the second of two last neighbours can go unprobed.
