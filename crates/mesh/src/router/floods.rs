@@ -1,9 +1,10 @@
 //! When to flood. A flood needs no beliefs, so it finds links that work however much has changed.
 
 use rand::Rng;
+use scree_base::NodeId;
 
 use super::gauge::LineState;
-use super::graph::GOAL;
+use super::graph::{Edge, GOAL};
 use super::map::Map;
 use super::tuning::*;
 use crate::limits::FLOOD_LINKS_MAX;
@@ -22,14 +23,18 @@ pub struct Floods {
     answered_at: f64,
     /// When the latest of those had left. Later ones may still be answered.
     pub answered_as_of: f64,
+    /// When the latest left whose answer showed a path, and that path until data has tried it.
+    traced_as_of: f64,
+    pub found: Option<Vec<Edge>>,
     /// Nothing else is known to get through, until data does.
     pub are_urgent: bool,
 }
 
 /// How the stream is doing.
 pub struct Need {
-    /// How long no data has been acknowledged.
+    /// How long no data has been acknowledged, and how long the oldest data has waited.
     pub silence: f64,
+    pub age: f64,
     /// Of the narrower endpoint.
     pub line: LineState,
     /// When this endpoint last saw its line without a queue.
@@ -49,6 +54,14 @@ impl Floods {
 
     pub fn handle_answer(&mut self, now: f64, sent_at: f64) {
         (self.answered_at, self.answered_as_of) = (now, self.answered_as_of.max(sent_at));
+    }
+
+    /// An answer has come back over this path.
+    pub fn handle_path(&mut self, now: f64, sent_at: f64, path: &[Edge]) {
+        self.handle_answer(now, sent_at);
+        if sent_at > self.traced_as_of {
+            (self.traced_as_of, self.found) = (sent_at, Some(path.to_vec()));
+        }
     }
 
     /// Each costs the mesh about as much as a flood, so they take half of what was saved up.
@@ -73,10 +86,11 @@ impl Floods {
         if !is_due || need.line.is_full || is_digesting || paid_at > map.now || need.silence <= STALLED_RTTS * map.rtt {
             return None;
         }
-        let is_same_stall = map.now - self.flooded_at < need.silence;
+        let (is_same_stall, is_answered) =
+            (map.now - self.flooded_at < need.silence, self.answered_at >= self.flooded_at);
         self.streak = if is_same_stall { self.streak + 1 } else { 1 };
         // Dials are most of the cost, so there are more only while no flood is answered.
-        self.dials = match is_same_stall && self.answered_at < self.flooded_at {
+        self.dials = match is_same_stall && !is_answered {
             true => (FLOOD_WIDENING * self.dials).clamp(FLOOD_WIDENING * FLOOD_DIALS_MIN, FLOOD_LINKS_MAX),
             false => (FLOOD_DIALS_MIN as f64 * need.effort).round() as usize,
         };
@@ -84,6 +98,12 @@ impl Floods {
         let mut flood = Flood { dials: self.dials as _, ..Flood::default() };
         if self.streak.is_multiple_of(2) {
             bar_known(map, &mut flood, rng);
+        }
+        // Those links may be the only ones, and pass floods.
+        if self.streak.is_multiple_of(2) || is_answered {
+            let losing = map.reputation.losing(map.now - need.age.min(need.silence));
+            let losing = losing.take(FLOOD_LINKS_MAX - flood.barred_links.len());
+            flood.barred_links.extend(losing.map(|edge| link(map, edge)));
         }
         Some(flood)
     }
@@ -99,14 +119,18 @@ fn bar_known(map: &Map, flood: &mut Flood, rng: &mut impl Rng) {
         }
     }
     let full = (0..map.graph.head.len()).filter(|&edge| map.delays.fill(edge) > SPARE_FILL).take(FLOOD_LINKS_MAX);
-    flood.barred_links = full.map(|edge| map.graph.ends(edge)).map(|[a, b]| (a.min(b), a.max(b))).collect();
+    flood.barred_links = full.map(|edge| link(map, edge)).collect();
+}
+
+fn link(map: &Map, edge: Edge) -> (NodeId, NodeId) {
+    let [one, other] = map.graph.ends(edge);
+    (one.min(other), one.max(other))
 }
 
 #[cfg(test)]
 mod tests {
     use rand::SeedableRng;
     use rand_chacha::ChaCha8Rng;
-    use scree_base::NodeId;
 
     use super::super::Router;
     use super::*;
@@ -121,7 +145,7 @@ mod tests {
         let poll = |ms: u32| {
             map.now = LONG_MEMORY + f64::from(ms);
             let clear_at = if is_line_clear { map.now } else { 0.0 };
-            let need = Need { silence: ms.into(), line, clear_at, effort: 1.0, frames };
+            let need = Need { silence: ms.into(), age: ms.into(), line, clear_at, effort: 1.0, frames };
             Some((ms, floods.poll(&map, need, &mut rng)?.dials))
         };
         (0..100_000).step_by(10).filter_map(poll).collect()

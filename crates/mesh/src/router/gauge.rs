@@ -15,7 +15,7 @@ pub struct Gauge {
     peak: f64,
     /// When that last was.
     full_at: f64,
-    /// What passed as it last became full, and that time. It limits only the parity.
+    /// What passed as it last became full, or has since, and that time.
     width: Option<(f64, f64)>,
     /// For how many rounds it has been full.
     full_rounds: u32,
@@ -76,6 +76,9 @@ impl Gauge {
             1 => Some((passed.max(self.width.map_or(RATE_MIN, |(width, _)| SPARE_SHARE * width).max(RATE_MIN)), now)),
             _ => self.width.filter(|&(width, _)| passed < TRIAL_GAIN * width),
         };
+        if let Some((width, _)) = &mut self.width {
+            *width += SMOOTHING * (passed - *width).max(0.0);
+        }
 
         // Limits are left slowly at first, and have doubled by the time that the line may have changed.
         let growth = |since: f64, time_to_double: f64| ((now - since) / time_to_double).powi(3).exp2();

@@ -3,7 +3,7 @@
 
 use itertools::Itertools;
 
-use super::graph::Edge;
+use super::graph::{Edge, Renumbering};
 use super::map::Map;
 use super::planner::{Planner, Route, price};
 use super::tuning::*;
@@ -12,6 +12,7 @@ use super::tuning::*;
 pub struct Lanes {
     /// The cheapest first, as of the last review.
     lanes: Vec<Lane>,
+    turn: usize,
     /// A path that would be better than one of them, if it is up. It is to be probed.
     pub candidate: Option<Vec<Edge>>,
 }
@@ -27,6 +28,15 @@ struct Lane {
 }
 
 impl Lanes {
+    /// Keeps those whose paths are in the new working set. Their detours are laid again.
+    pub fn renumber(&mut self, later: &Renumbering) {
+        self.candidate = None;
+        self.lanes.retain_mut(|lane| {
+            let path: Option<Vec<_>> = lane.route.path.iter().map(|&edge| later.edge(edge)).collect();
+            path.map(|path| (lane.route, lane.laid) = (Route::fixed(path), (0.0, 0.0))).is_some()
+        });
+    }
+
     /// Drops those that have failed or are filling up, and replaces those that have become too dear.
     pub fn review(&mut self, map: &Map, planner: &mut Planner) {
         let since = map.now - (2.0 * map.rtt).max(8.0 * SURVEY_INTERVAL);
@@ -75,6 +85,12 @@ impl Lanes {
         (0..count.min(self.lanes.len()))
             .min_by_key(|&index| (shared(index) / self.lanes[index].route.path.len(), rank(index)))
             .unwrap_or(0)
+    }
+
+    /// The first so many take turns.
+    pub fn next(&mut self, count: usize) -> usize {
+        self.turn = (self.turn + 1) % count.clamp(1, self.lanes.len());
+        self.turn
     }
 
     pub fn truncate(&mut self, count: usize) {

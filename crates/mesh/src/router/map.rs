@@ -21,6 +21,8 @@ pub struct Map {
     /// Whether the stream keeps up just now, and has lately lost little. Otherwise rare losses are not worth a detour, and drops
     /// may be forged or of its own making.
     pub is_at_ease: bool,
+    /// The mesh has more relays than the graph can hold.
+    pub is_vast: bool,
 }
 
 impl Map {
@@ -33,7 +35,8 @@ impl Map {
         let excluded = if self.is_excluded(edge) { EXCLUDED_PRICE * self.rtt } else { 0.0 };
         let strikes = STRIKE_PRICE * self.rtt * self.reputation.relay(self.graph.head[edge]).strikes.min(1.0);
         let suspect = if self.is_shunned(edge) { SUSPECT_PRICE * self.rtt } else { 0.0 };
-        self.delays.length(edge) + self.risk_price(self.reputation.taker_risk(edge)) + excluded + strikes + suspect
+        // An exclusion covers the other two. Where a gang has framed all relays of a cut, the quickest are then taken.
+        self.delays.length(edge) + self.risk_price(self.reputation.taker_risk(edge)) + excluded.max(strikes + suspect)
     }
 
     pub fn risk_price(&self, risk: f64) -> f64 {
@@ -43,7 +46,7 @@ impl Map {
     /// What a link costs on top of its price as its window fills, and as more is staked on its taker than that has proved.
     /// Risks cost more while much is lost, and a full link has to keep up with them.
     pub fn crowding(&self, edge: Edge) -> f64 {
-        self.reputation.caution * FULL_PRICE * self.rtt * self.delays.fill(edge).min(1.0).powi(6)
+        self.reputation.caution * FULL_PRICE * self.rtt * self.load(edge).min(1.0).powi(6)
             + self.risk_price(self.stake_scale * self.reputation.exposure(edge))
     }
 
@@ -58,6 +61,14 @@ impl Map {
 
     /// Whether it may take more than first shards.
     pub fn has_spare(&self, edge: Edge) -> bool {
-        self.delays.fill(edge) < SPARE_FILL && !self.is_excluded(edge)
+        self.load(edge) < SPARE_FILL && !self.is_excluded(edge)
+    }
+
+    /// How full a link counts as when paths are chosen. A vast mesh has paths to spare, and its relays share small machines,
+    /// which stall long before a steady queue shows a link's width. So there the stream is spread from the start.
+    /// A lone path still gets all that its window allows.
+    fn load(&self, edge: Edge) -> f64 {
+        let share_bytes = if self.is_vast { VAST_LINK_RATE * self.rtt } else { f64::INFINITY };
+        self.delays.fill(edge).max(self.delays.flying_bytes(edge) / share_bytes)
     }
 }
