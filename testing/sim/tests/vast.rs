@@ -1,5 +1,7 @@
 //! Meshes with more relays than an endpoint plans with.
 
+use std::time::Duration;
+
 use scree_base::NodeId;
 use scree_faults::{Attack, Fault, Load, Recipe, Spread, Unsynced};
 use scree_mesh::limits::WORKING_NODES_MAX;
@@ -59,9 +61,11 @@ fn the_router_finds_a_lone_path_without_waking_the_mesh() {
 }
 
 #[test]
-fn the_full_stream_is_spread_so_that_no_relay_carries_all_of_it() {
+fn where_relays_wait_for_their_cores_none_carries_the_whole_stream() {
     let spread = Spread { relays: RELAYS, machines: 15 };
-    let mut simulation = simulate(Recipe::across(1, spread, Load::steady(2.0, 40_000.0)));
+    let options = Options { jitter: Duration::from_millis(3), ..Options::new(1) };
+    let mut simulation =
+        Simulation::<Ports>::new(Recipe::across(1, spread, Load::steady(2.0, 40_000.0)).build(), options);
     let figures = simulation.run(1.0);
     assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
     let relays = simulation.nodes().filter(|node| node.is_relay());

@@ -64,11 +64,12 @@ impl Map {
         self.load(edge) < SPARE_FILL && !self.is_excluded(edge)
     }
 
-    /// How full a link counts as when paths are chosen. A vast mesh has paths to spare, and its relays share small machines,
-    /// which stall long before a steady queue shows a link's width. So there the stream is spread from the start.
+    /// How full a link counts as when paths are chosen. A vast mesh's relays may share small machines, which stall long
+    /// before a steady queue shows a link's width. So there the stream is spread, the more the less steady its delays are.
     /// A lone path still gets all that its window allows.
     fn load(&self, edge: Edge) -> f64 {
-        let share_bytes = if self.is_vast { VAST_LINK_RATE * self.rtt } else { f64::INFINITY };
+        let unsteadiness = (self.delays.deviation / STALLING_DEVIATION).min(1.0);
+        let share_bytes = if self.is_vast { VAST_LINK_RATE * self.rtt / unsteadiness } else { f64::INFINITY };
         self.delays.fill(edge).max(self.delays.flying_bytes(edge) / share_bytes)
     }
 }
