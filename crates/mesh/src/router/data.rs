@@ -158,9 +158,8 @@ impl Router {
         let (detour_bytes, mut routes) = (DETOUR_BYTES + DETOUR_SHARE * first.bytes(&pieces) as f64, Vec::new());
         for (index, serial) in (first.index..first.index + count).zip(self.next_serial..) {
             let is_data = index < first.code.needed;
-            // Of data that is overdue, nothing is early. And in a stall the best lane may be the only one that works.
-            let is_overdue = block.is_resend && self.budget.age > 2.0 * self.map.rtt;
-            let is_early = is_data && first.code.needed > 1 && !is_overdue;
+            // A resend leaves all at once, and the best lane may be the only one that works.
+            let is_early = is_data && first.code.needed > 1 && !block.is_resend;
             let lane = match block.code {
                 Code::PLAIN => self.lanes.next(self.stripes),
                 code => self.lanes.choose(code.shards.into(), &block.used, is_early),
