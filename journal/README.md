@@ -201,7 +201,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [When a session opens](admission.md). Three rules in place of standbys, and what the model found in them.
 - [Backlogs on narrow paths](backlogs-on-narrow-paths.md). A status in every packet, and a trickle that kept its turn.
 - [Tests that were changed](changed-tests.md). Each change to a fault test, and whether it is as strict. [Those since 5d7c667](changed-tests/review.md) had a review of their own, as had [those since c790ce3](changed-tests/second-review.md) and [those since 67ab14d](changed-tests/third-review.md). [A fourth](changed-tests/fourth-review.md) covers those since 5ae2a426.
-- [Tests that failed now and then](flaky-tests.md). Four tests, and a Python client that could hang at exit.
+- [Tests that failed now and then](flaky-tests.md). Five tests, and a Python client that could hang at exit.
 - [Benchmarks from this repository alone, and beside NATS](benchmarks.md). What makes that comparison fair.
 - [Circles of imports, and the field's words](layout.md). Eighteen circles, and what was left as it is.
 - [Fuzzing code that is mostly signatures](fuzzing.md). Real keys, and inputs that say what to sign.

@@ -87,9 +87,13 @@ async fn a_confirmation_that_the_receiver_has_forgotten_is_repeated() {
     mesh.succeed("send", "close 17\n");
     // Not by the command, which does not show when it has its answer. Until then it rightly asks again.
     let mut bare = Reader::new(channel(&mesh, "receiver").await, ReadRequest::default());
+    // The sender would keep a copy, and remind the receiver. A first confirmation shows that it is no longer needed.
+    bare.confirm("scada", 0).await.unwrap();
+    mesh.kill("sender");
     bare.confirm("scada", 2).await.unwrap();
     wait_until("that is confirmed", || mesh.status("receiver")["confirmed_through"] == 2);
     crate::storage::replace_disk(&mut mesh, "receiver");
+    mesh.start("sender");
     std::thread::sleep(std::time::Duration::from_secs(7));
     assert_eq!(mesh.status("receiver")["confirmed_through"], 0);
 

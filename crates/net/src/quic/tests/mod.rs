@@ -35,9 +35,14 @@ fn no_damage_to_datagrams_changes_or_reorders_frames() {
     let (clock, mut rng, mut tape) = (lines::Clock::new(), StdRng::seed_from_u64(1), Vec::new());
     let mut pair = Pair::on(&System::simulated(clock.clone()));
     let frame = |number: u32| Bytes::from(number.to_le_bytes().repeat(1 + number as usize % 3000));
-    let (mut sent, mut expected, mut intact) = (0, None, 0);
+    let (mut sent, mut expected, mut intact, mut heard_at) = (0, None, 0, clock.now());
     while intact < 2000 {
         clock.set(clock.now() + Duration::from_micros(rng.random_range(1..100)));
+        // Connections have no timeout of their own, since the mesh replaces one that is silent.
+        if clock.now() - heard_at > Duration::from_secs(2) {
+            pair.peers[0].hang_up(scree_mesh::Connection::dialled(FAR));
+            heard_at = clock.now();
+        }
         pair.near.dial(&mut pair.peers[0], clock.now(), FAR);
         if pair.near.held.values().map(Held::bytes).sum::<usize>() < 100_000 {
             pair.send(frame(sent));
@@ -49,7 +54,7 @@ fn no_damage_to_datagrams_changes_or_reorders_frames() {
                 Input::Frame(_, bytes) => {
                     let number = expected.unwrap_or_else(|| u32::from_le_bytes(*bytes.first_chunk().unwrap()));
                     assert_eq!(bytes, frame(number));
-                    intact += 1;
+                    (intact, heard_at) = (intact + 1, clock.now());
                     Some(number + 1)
                 }
                 _ => None,
