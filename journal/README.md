@@ -83,7 +83,10 @@ What those need to know:
 - [Corridors](corridors.md). The fast router that replaced the first, and what sliding is worth.
 - [A code across paths](code-across-paths.md). Shards in place of copies, a price on the stake, and less work for a light load.
 - [Where the wait goes](paced-shards.md). Shards that leave one by one, kept lanes, fewer probes, and parity that makes no queue.
+- [The way out of a stall](out-of-a-stall.md). Why drawn workloads fell seconds behind.
+- [What is left of the wait on `field`](wandering-lanes.md). The account, and six mends that gained nothing.
 - [The trickle on crowded cores](trickle.md). Four limits that wound themselves down, overload taken for theft, and an end that says it is back.
+- [When the sender's line is narrow](narrow-sender-line.md). Waits that were the clients', queues that were sent twice, and a backlog on several lanes.
 - [One interface for the layers](arbiter.md). The arbiter, and why the router keeps its own trials.
 - [Telling a full line from busy cores](line-gauge.md). Gauges that collapsed, and one that cuts from the peak.
 
@@ -128,6 +131,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [From an inventory to a running mesh](deploying.md). Names, proposed links, packages, and a unit that could not start.
 - [The mesh carries its own membership](membership-log.md). A signed log over plain calls, new volumes for forks, and a roll call.
 - [Attacking the fleet's calls](attacking-the-fleet.md). What 400 keys can do to the log and the roll call, and two stoppages that were mended.
+- [Attacking Kafka's offsets](attacking-the-offsets.md). Six wrong answers and a stoppage, all mended, and what held.
 - [A second review, as the holder of 400 keys](security-review.md). What three readers found, and what held.
 
 ## Links
@@ -199,8 +203,8 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Attacking leases, credit and the Kafka front end](attacking-the-control-room.md). A standby that repeated everything, a token that came late, and what held.
 - [When a session opens](admission.md). Three rules in place of standbys, and what the model found in them.
 - [Backlogs on narrow paths](backlogs-on-narrow-paths.md). A status in every packet, and a trickle that kept its turn.
-- [Tests that were changed](changed-tests.md). Each change to a fault test, and whether it is as strict. [Those since 5d7c667](changed-tests/review.md) had a review of their own, as had [those since c790ce3](changed-tests/second-review.md) and [those since 67ab14d](changed-tests/third-review.md).
-- [Tests that failed now and then](flaky-tests.md). Four tests, and a Python client that could hang at exit.
+- [Tests that were changed](changed-tests.md). Each change to a fault test, and whether it is as strict. [Those since 5d7c667](changed-tests/review.md) had a review of their own, as had [those since c790ce3](changed-tests/second-review.md) and [those since 67ab14d](changed-tests/third-review.md). [A fourth](changed-tests/fourth-review.md) covers those since 5ae2a426.
+- [Tests that failed now and then](flaky-tests.md). Five tests, and a Python client that could hang at exit.
 - [Benchmarks from this repository alone, and beside NATS](benchmarks.md). What makes that comparison fair.
 - [Circles of imports, and the field's words](layout.md). Eighteen circles, and what was left as it is.
 - [Fuzzing code that is mostly signatures](fuzzing.md). Real keys, and inputs that say what to sign.

@@ -39,7 +39,9 @@ impl Router {
             let (is_resend, waiting) = (lost > 0.0, outbox.unsent_bytes(4 * self.budget.window() as usize) as f64);
             let is_idle = waiting == 0.0 && !self.has_news;
             let due_at = self.sent_at + if is_idle { self.budget.idle_pause() } else { self.budget.pause(waiting) };
-            if !(is_resend || is_cutting && waiting > 0.0 || now >= due_at) {
+            // Scraps that are sent again one by one would multiply the headers with each round trip of a stall.
+            let is_urgent = is_resend && waiting >= PACKET_MIN / 2.0;
+            if !(is_urgent || is_cutting && waiting > 0.0 || now >= due_at) {
                 self.wake_at = self.wake_at.min(due_at);
                 break;
             }
@@ -49,12 +51,15 @@ impl Router {
                 Some(block) if block.is_resend != is_resend => self.send_parity(outbox),
                 _ => {}
             }
-            self.open_block = self.open_block.take().or_else(|| self.open(outbox, lost, waiting));
-            if self.send_piece(outbox, if is_resend { lost } else { waiting }).is_none() {
+            self.open_block = self
+                .open_block
+                .take()
+                .or_else(|| self.open(outbox, if is_resend && !is_urgent { waiting } else { lost }, waiting));
+            if self.send_piece(outbox, if is_urgent { lost } else { waiting }).is_none() {
                 self.budget.data_bytes.0 = -self.budget.pace() * self.budget.shard_gap() / 2.0;
                 self.seal_block(outbox);
             }
-            if !is_resend {
+            if !is_urgent {
                 // Batches come about one gap apart. One that is late must not make the next wait.
                 let gap = self.budget.shard_gap();
                 self.sent_at = (self.sent_at + gap).clamp(now - gap.min(RTT_FLOOR), now);
@@ -114,7 +119,7 @@ impl Router {
     /// The open block's next data shard, or all its copies, of so many bytes that are due. `None` if there is no path.
     fn send_piece(&mut self, outbox: &mut Outbox, due: f64) -> Option<()> {
         let block = self.open_block.as_mut()?;
-        self.lanes.mend(&self.map, &mut self.planner, block.code.shards.into())?;
+        self.lanes.mend(&self.map, &mut self.planner, self.stripes)?;
         let shard = Shard { code: block.code, index: block.pieces.len() as u8 };
         let count = (due / block.shard_bytes).round().max((due / PACKET_MAX).ceil()).max(1.0);
         let bytes = (due / count).ceil() as usize;
@@ -139,7 +144,7 @@ impl Router {
         if let Some(OpenBlock { pieces, code: Code { needed, shards }, .. }) = &self.open_block
             && let pieces = Pieces::from_iter(pieces.iter().filter(|it| it.start >= outbox.floor()).cloned())
             && let count @ 1.. = pieces.len() as u8
-            && self.lanes.mend(&self.map, &mut self.planner, (*shards).into()).is_some()
+            && self.lanes.mend(&self.map, &mut self.planner, self.stripes).is_some()
         {
             let spare = (shards - needed).min(((shards - needed) * (count + 1)).div_ceil(*needed));
             self.deal(pieces, Shard { code: Code { needed: count, shards: count + spare }, index: count }, spare);
@@ -153,8 +158,12 @@ impl Router {
         let (detour_bytes, mut routes) = (DETOUR_BYTES + DETOUR_SHARE * first.bytes(&pieces) as f64, Vec::new());
         for (index, serial) in (first.index..first.index + count).zip(self.next_serial..) {
             let is_data = index < first.code.needed;
-            let is_early = is_data && first.code.needed > 1;
-            let lane = self.lanes.choose(block.code.shards.into(), &block.used, is_early);
+            // A resend leaves all at once, and the best lane may be the only one that works.
+            let is_early = is_data && first.code.needed > 1 && !block.is_resend;
+            let lane = match block.code {
+                Code::PLAIN => self.lanes.next(self.stripes),
+                code => self.lanes.choose(code.shards.into(), &block.used, is_early),
+            };
             let route = self.lanes.route(&self.map, &self.planner, lane, detour_bytes);
             block.used.extend(&route.path);
             routes.push(route);
@@ -180,14 +189,31 @@ impl Router {
             prospects.push(self.prospect(&path, &used));
             paths.push(path);
         }
-        self.lanes.truncate(paths.len());
         let code = demand.code(&prospects, 0);
+        self.stripes = self.count_stripes(&paths[..code.shards.into()]);
+        self.lanes.truncate(paths.len().max(self.stripes));
         self.is_cramped |= prospects.iter().any(|it| it.crowd > 1);
         paths.truncate(code.shards.into());
         for path in &paths {
             self.risk += (self.path_risk(path) - self.risk) / LOSS_MEMORY;
         }
         (code, paths)
+    }
+
+    /// The lanes that blocks without parity take in turn: those of these paths, and any beside them that are nearly as good.
+    fn count_stripes(&mut self, paths: &[Vec<Edge>]) -> usize {
+        let (mut count, mut used) = (paths.len(), paths.concat());
+        let time_max = self.map.delays.path_time(&paths[0]) + self.map.rtt / 2.0;
+        while count < self.budget.stripes()
+            && let Some(path) = self.lanes.path(&self.map, &mut self.planner, count)
+            && path.iter().all(|&edge| !used.contains(&edge) && !self.map.is_shunned(edge))
+            && self.chance_of_loss(&path) < 2.0 * LOSS_BEARABLE
+            && self.map.delays.path_time(&path) < time_max
+        {
+            used.extend(path);
+            count += 1;
+        }
+        count
     }
 
     /// For a shard whose block has others on the edges in `used`.
@@ -197,6 +223,9 @@ impl Router {
         let others = relays.map(|relay| used.iter().filter(|&&edge| head[edge] == relay).count()).max();
         let time = self.map.delays.path_time(path) / self.map.rtt;
         let miss = self.chance_of_loss(path) * if used.is_empty() { 1.0 } else { MISS_CORRELATION };
+        // On a link that it shares, it only meets the same outage or the same queue.
+        let shared = path.iter().filter(|edge| used.contains(edge)).count() as f64 / path.len() as f64;
+        let miss = miss + (1.0 - miss) * shared;
         Prospect { miss, time, crowd: 1 + others.unwrap_or(0) }
     }
 
