@@ -5,7 +5,7 @@ weaknesses of the mesh, and three changes there restore the rates. Nothing chang
 
 ## A slow refill
 
-`a_slow_refill_ends` has until 100 s for 4.6 MB over 0.5 Mbit/s. The first guess was the time in each batch, but the refill was no larger.
+`a_slow_backfill_ends` has until 100 s for 4.6 MB over 0.5 Mbit/s. The first guess was the time in each batch, but the refill was no larger.
 The sender's status was, and it went with each packet of 4,000 bytes. And a probe, which waited behind the refill, now had that recalled, so 60 KB went twice.
 
 | | end of the refill on 12 seeds, in s | late |

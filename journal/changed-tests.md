@@ -172,7 +172,7 @@ By somebody who wrote neither the router nor those changes. Verdicts above that 
 | `smear` | It doubles the times of honest links, where it claimed a queue of 300 ms | **Milder** on paper. The large lie is still played, by `inflate` on all links and by `slander` |
 | The other attacks, `sliding.rs`, the fuzz targets, the lab's ghost, the digests | No bound or assertion was lost but with its feature. The digests changed with their versions | As strict |
 | The old router's unit tests | Most went without a successor | These have one again: the pace of floods, a link's width, a stranger's reports, and in `corridors.rs` those on copies, exclusion, a link's return and a stale round trip. The shortest report is fuzzed, and `busy.rs` has the trickle and the strain. The rest tested stripes, lifelines and tables |
-| `trickle.rs` | Two of the three that failed now pass as first written: 1 MB by floods in 384 s of 600, and the restarts of the receiver in 113 s of 115 | The links of 500 ms still **fail**, with 227 s for 200. The margins are thin: with a queue's part in an allowance capped (b1fd052), the restarts and `a_slow_refill_ends` miss their times |
+| `trickle.rs` | Two of the three that failed now pass as first written: 1 MB by floods in 384 s of 600, and the restarts of the receiver in 113 s of 115 | The links of 500 ms still **fail**, with 227 s for 200. The margins are thin: with a queue's part in an allowance capped (b1fd052), the restarts and `a_slow_backfill_ends` miss their times |
 | `full_rate.rs` | Its bounds were the old router's | Tighter, but for the wait of a siege on a real network. On eight seeds that is from 190 to 1,346 ms. With every key stolen, one seed of eight waits 2.5 s, and three more stall for 1.8 s. That case failed between 7f6b036 and b1fd052, with a first delivery after 4.9 s |
 
 ## Tests that failed now and then
@@ -182,7 +182,7 @@ Each failure was traced to its cause.
 | test | cause | change | verdict |
 |---|---|---|---|
 | `a_port_in_use` (f3a2637) | A forked child held a closed socket | Fresh ports for each round | As strict: the same three addresses and the same message |
-| `a_hole_in_both_logs_is_a_loss_and_no_refill_is_promised` (f9b1c44) | It could delete a file that lay past the checkpoint, where the stream rightly stops | It waits for the checkpoints | As strict: no assertion or limit changed |
+| `a_hole_in_both_logs_is_a_loss_and_no_backfill_is_promised` (f9b1c44) | It could delete a file that lay past the checkpoint, where the stream rightly stops | It waits for the checkpoints | As strict: no assertion or limit changed |
 | `junk_is_harmless_and_crowds_out_nobody_else` (c5f4e2a) | It wanted the table of groups full at the end, and in 3 runs of 80 the last junk had just completed a group | The table must reach its bound and never pass it | Stricter: the bound is checked after every datagram |
 | `a_disk_that_takes_no_writes_is_named_from_either_end` (1693a36) | Another run's mesh called its ports, and **a warning that could not be written ended the receiver** | The product was fixed, and port ranges are reserved | As strict. The strangers that came by chance now have a test of their own |
 | `a_new_root_key_takes_over_the_stream_and_the_old_one_is_shut_out` | In 5 runs of 400 the old mesh's relay called the old sender first, which then had no need to dial | That relay is stopped first; 400 of 400 pass | As strict: the new relay must still turn the sender away |
@@ -206,7 +206,7 @@ Each failure was traced to its cause.
 
 | test | the change | verdict |
 |---|---|---|
-| `a_slow_refill_is_sent_once` (8827179) | It demanded that the port's queue never grow, and now counts the bytes that the port gets | The test was wrong: it demanded the whole history in the queue at once, which was the bug. The deadline and the range of bytes left are the same. It allows 1% of the history for longer envelopes, so **a repeat of under 40 KB would pass** |
+| `a_slow_backfill_is_sent_once` (8827179) | It demanded that the port's queue never grow, and now counts the bytes that the port gets | The test was wrong: it demanded the whole history in the queue at once, which was the bug. The deadline and the range of bytes left are the same. It allows 1% of the history for longer envelopes, so **a repeat of under 40 KB would pass** |
 | The model's rewind (e110a44) | It drops only what was never shown, and a start doubts only that | Truer: the product changed in the same way. No property or fault was removed. The model has no seams, and so drops a tail that the product may keep |
 | `lossy-siege` and `choked-siege` (68c6951) | They look for the words that links log now | The tests were wrong, and could not pass. The same counts are demanded |
 | `a_refill_gets_a_fixed_share...` | Before it was first committed, its window was 4,000 messages and not 1,000 | The draft's backlog was as long as the whole refill, and not the 20 s that it meant. That case takes 386 s, against a limit of 352 s and over 600 s without the fix, since the first round is spent at the least window. The limit is unchanged |
@@ -333,7 +333,7 @@ These are the changes under `net`, `lab` and `faults` from c69c06f to 9c99fd2. T
 | `the_history_of_two_machines_that_were_put_back_whole...` | An expected failure that now passes | Stricter: three lengths for one, a damaged batch, and a stop is demanded |
 | `a_senders_dead_branch_that_follows_on...` | An expected failure that now passes | As strict, by reading: the first of its three cases is the old story, with the open files copied too |
 | `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. A second reader agrees: the queue charges that item, so the old bounds were off centre by its size. They are as narrow as before. Another saw it fail with a weight of 1 or 3, with turns saved up by either lane, and with items counted for bytes |
-| `live_messages_pass_a_refill_on_a_wide_link_that_narrows` | The link narrows when half of the history is back, for at 22 s | Since [refills start at once](bugs/s2-refill-starts-slowly.md), this one was over by then, and the test saw none. Without the recall a message waits 17 s, and it fails. A second reader finds the old one wrong for that reason, and the new one as strict, by reading: half of the history is still to come, and it also fails if the refill is late |
+| `live_messages_pass_a_backfill_on_a_wide_link_that_narrows` | The link narrows when half of the history is back, for at 22 s | Since [refills start at once](bugs/s2-refill-starts-slowly.md), this one was over by then, and the test saw none. Without the recall a message waits 17 s, and it fails. A second reader finds the old one wrong for that reason, and the new one as strict, by reading: half of the history is still to come, and it also fails if the refill is late |
 
 ## The stream's and the clients' tests since c69c06f, checked by a second reader
 
@@ -342,8 +342,8 @@ None of these had been listed. They were judged by reading, and not run.
 | test | the change | verdict |
 |---|---|---|
 | The trial's channel | Items wait in two lanes for a line with a rate, and `Clear` drops those that wait | A **kinder** model. It is a perfect port, with nothing under way when a line narrows. The product changed, so the old one was wrong. The seeds set no rate, and meet no difference |
-| `..._if_the_path_narrows_in_the_midst_of_a_refill`, `..._behind_a_backlog_of_its_own_size` | Expected failures that now pass, with the same limits | They pass on that model, and so say nothing of the port. `sim/tests/progress/refills.rs` has the real one, with **looser** bounds: 8 s for 5, and a fifth of the path for a quarter. Those are now 5 s and a quarter, after a change to the port |
-| The three tests of `keeper/pace.rs` | Removed with that file | Two have successors in `recovery/refills.rs`. The third filled five paths, one with a round trip of 5 s, and had none: **looser**. A real refill [was slow on such a path](bugs/n37-refill-on-a-long-path.md), and `live_messages_do_not_slow_a_refill_on_a_long_path` now plays it, with half of the credit demanded in each round trip |
+| `..._if_the_path_narrows_in_the_midst_of_a_backfill`, `..._behind_a_backlog_of_its_own_size` | Expected failures that now pass, with the same limits | They pass on that model, and so say nothing of the port. `sim/tests/progress/backfills.rs` has the real one, with **looser** bounds: 8 s for 5, and a fifth of the path for a quarter. Those are now 5 s and a quarter, after a change to the port |
+| The three tests of `keeper/pace.rs` | Removed with that file | Two have successors in `recovery/backfills.rs`. The third filled five paths, one with a round trip of 5 s, and had none: **looser**. A real refill [was slow on such a path](bugs/n37-refill-on-a-long-path.md), and `live_messages_do_not_slow_a_backfill_on_a_long_path` now plays it, with half of the credit demanded in each round trip |
 | The two expected failures of `seams.rs` | One test, that a life is remembered or known to be forgotten | They demanded what no bounded list can give. The two stories `..._after_more_starts_than_are_remembered` demand the outcome |
 | The trial's `restored_gaps` | A sender may stop as damaged at a gap that its backup had | The trial was wrong: that folder has lost accepted messages. The excuse is tied to those positions, and ends with the recovery |
 | The trial's restores over a sender's folder | A backup without a tag counts as damage | Right for that stop, but **looser** than it had to be. `has_damaged` is never cleared, so it also excuses later reports of damage and failed starts at an impaired end, whether or not a segment was blanked |
@@ -365,7 +365,7 @@ None of these had been listed. They were judged by reading, and not run.
 | `among_scapegoats` | Seeds 1 to 7, for 1 and 2. Each must keep every bound but that of 40 ms on the wait. The median must keep that, two seeds 25 ms, and all 160 ms | **Looser,** and a second reader does not agree that the test was wrong. The router misses 40 ms on [one seed in five](bugs/t3-lucky-router.md#what-is-open), and the test said so. Three seeds of seven may now wait four times as long, the two old ones among them, and a router that missed twice as often would mostly pass. It is stricter about gaps, crossings and the usual wait. `among_scapegoats_on_every_seed` keeps the old bound as an expected failure, so this is an open defect and not a mended test. No promise bounds that wait. **So the old demand is back** for seeds 1, 2 and 4, beside the new ones |
 | The trial's excuse for a backup without a tag | It covers only the positions that the restore has taken, and only until that recovery is complete | Stricter, a second reader agrees by reading: the old excuse was too wide, since it covered any report of damage for the rest of the run, and a failed start too. Both ends of a reported range must now be among positions that a restore took |
 | `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. A second reader finds it as strict: the band is as wide, the old count was short by the turn that the queue rightly charges for that item, and it fails with a weight of 1 or 3, with turns saved up by either lane, and with items counted for bytes |
-| `live_messages_pass_a_refill_on_a_wide_link_that_narrows` | The link narrows when half of the history is back, for at 22 s. The bounds are the same | The test was wrong: since [refills start at once](bugs/s2-refill-starts-slowly.md), this one was over by then. A second reader finds it stricter: half of the refill must be left, and the wait may be 5 s, for 8. Its author saw 17 s without the recall |
+| `live_messages_pass_a_backfill_on_a_wide_link_that_narrows` | The link narrows when half of the history is back, for at 22 s. The bounds are the same | The test was wrong: since [refills start at once](bugs/s2-refill-starts-slowly.md), this one was over by then. A second reader finds it stricter: half of the refill must be left, and the wait may be 5 s, for 8. Its author saw 17 s without the recall |
 
 ## With spreading
 
@@ -385,10 +385,10 @@ The stories of the trial were also run. The rest were judged by reading.
 | test | the change | verdict |
 |---|---|---|
 | `a_standby_receiver_gives_no_unsaved_positions...` | Replaced by `..._no_positions_that_were_output...`, with three cases | The old one was not wrong. All three new cases carry a backlog from an earlier generation, so none played messages that were written in the last. That was **looser**, and the old test is back beside the new. It passes |
-| `an_old_sender_does_not_fence_one_that_is_paused_in_a_refill` | A fourth case, and assertions at each step | Stricter: the same three cases and the same time. The old demand holds for the last 3 s, and the receiver may neither stop nor go on warning. No case gives the old sender [a backlog](bugs/n17-old-sender-fences-the-only-copy.md) |
+| `an_old_sender_does_not_fence_one_that_is_paused_in_a_backfill` | A fourth case, and assertions at each step | Stricter: the same three cases and the same time. The old demand holds for the last 3 s, and the receiver may neither stop nor go on warning. No case gives the old sender [a backlog](bugs/n17-old-sender-fences-the-only-copy.md) |
 | `an_old_sender_takes_over_from_one_that_has_died_in_a_refill...` | It demands `Stranding`, for `Outdated` | As strict: that stop has a new name, and is demanded exactly |
 | `the_offer_doubles_while_all_is_taken...` in `bulk.rs` | It begins with a recall | The old one demanded [the slow start](bugs/s2-refill-starts-slowly.md). As strict: the same widths and offers, and a new test covers the time before a recall |
-| The bounds of `sim/tests/progress/refills.rs` | A wait of 5 s for 8, and a quarter of the path for a fifth | Stricter |
+| The bounds of `sim/tests/progress/backfills.rs` | A wait of 5 s for 8, and a quarter of the path for a fifth | Stricter |
 | The digest of the format `stream` | New, within version 8. A grant has `is_borrowed`, and zeros for no holes | As strict: the same check, and the longest status must still fit. Version 8 began after c69c06f |
 | The fuzz target `ladder` | Spreading is off | As strict: it plays the ladder alone, as before |
 | The beacons of the fuzz targets `frame`, `timed` and `ladder` | A mode, for a flag | As strict: the same two values. These steps never make the third |
@@ -413,7 +413,7 @@ None of these had been listed. They were judged by reading, and not run.
 | `a_hinting_dropper_of_one_in_2000_is_told...`, an expected failure | Replaced by `a_dropper_of_one_in_2000_is_told...whatever_it_pleads` | The old mesh spared no path, so the test may well have been wrong. That was not checked. The factor of two is the same, for four kinds, and they must be used less. But the workload is **kinder:** 12 relays for 36, two light droppers for 24 sinkholes, and 30 s to learn. Despite its name, `alibi`, `cook` and `substitute` are not among the kinds. The old test was then run again: its relay is left after 796 packets, too few to drop one in 2,000, and is never named. So it shows nothing either way |
 | `the_receivers_last_two_neighbours...` | The copies must be apart at 31 of 50 moments, for at the last one. A third seed | The test was wrong: one moment was a draw. Stricter about a router that is apart by luck. **Looser** than it need be, since 43 is the least that was measured |
 | `a_sniper_doubles_the_strikes_on_other_seeds`, an expected failure | Its seeds are now among those of `a_sniper_is_silent...` | As strict, with the median gain that is demanded there |
-| `a_turn_outlasts_a_pause_that_follows_its_start`, an expected failure | Replaced by `a_gang_that_has_every_turn_of_the_ladder_cut_short_gains_little` | The same gang, and the outcome is demanded. The turns are still cut short, and the model gives spreading its full rate from the first moment. So it is **looser** for shared lines, where only the ladder gets a third |
+| `a_turn_outlasts_a_pause_that_follows_its_start`, an expected failure | Replaced by `a_gang_that_has_every_turn_of_the_scheduled_mode_cut_short_gains_little` | The same gang, and the outcome is demanded. The turns are still cut short, and the model gives spreading its full rate from the first moment. So it is **looser** for shared lines, where only the ladder gets a third |
 | Seven more expected failures in `progress/links.rs`, and `narrow_links_are_used_both_ways` | They must pass | The same workloads and limits |
 | The simulator's bound on a connection's queue | 16 MiB, for 8 | It follows the product's. **Kinder** than that, which is for all connections together. The wide links and the restart with a backlog pass under it, and no simulation shows who is cut off when several fill |
 | `lines_of_healed_relays_among_leeches_are_used`, an expected failure | All links are wide, but for the lines | Harsher, and still expected to fail |
@@ -471,15 +471,15 @@ None of these had been listed. They were judged by reading, and not run.
 | `nor_does_it_beside_one_that_is_slow_to_claim` | It was expected to fail, and looked at the status after a pause of 6 s. It now reads and confirms through a pause of a minute | The readers are [mended](bugs/n17-old-sender-fences-the-only-copy.md). Its demand on the status is kept, and still expected to fail, as `nor_does_the_receivers_status_show_its_stop`. A second reader found the pair as strict: the status is looked at after the same 3 s, and readers now at every step of 90 s. It asks `check_running`, and makes no whole confirmation |
 | `world_after_a_rollback`, a helper of `recovery/mixtures.rs` | It starts the receiver on a copy of the backup, and gives the backup too | A second reader found it as strict: the same files, steps and demands |
 | `a_sender_that_comes_back_keeps_the_last_copy...` | Its steps have become a helper, which a second test shares | A second reader found it as strict: the same faults and waits but for one more pause, and it now reads all six messages after each start |
-| `a_refill_leaves_room_for_a_commit_that_has_failed`, and its helper | The last message's length is an argument, which a new expected failure shares | The same 5,000 bytes and demands. Before that, its failed commit had gained a first batch of one byte. A second reader found both changes as strict: the same rot, outage and demand, for a slightly larger commit |
+| `a_backfill_leaves_room_for_a_commit_that_has_failed`, and its helper | The last message's length is an argument, which a new expected failure shares | The same 5,000 bytes and demands. Before that, its failed commit had gained a first batch of one byte. A second reader found both changes as strict: the same rot, outage and demand, for a slightly larger commit |
 | `world_after_a_rollback` again | The reader confirms the stream's end before the backup | Its two tests of confirmations demanded that a dead one counts up to the checkpoint, which is [unsound](bugs/w2-history-of-the-ties.md). The demands are unchanged. A second reader agrees, and found them as strict on what matters: the dead confirmation is still in the backup, and must count for nothing beyond the end. They cannot tell whether it counts up to there, which `no_small_file_of_an_abandoned_history...` shows. Another reader agrees, also for the test of a floor that shares the helper |
 | `a_longer_version_of_a_file_from_before_the_upgrade...`, and the trial's list of registers | The first removes `ties.history` along with `ties`, and the second has it too | An earlier version's folder has neither. A second reader found the first as strict, with the same steps and demand, and the list stricter. Another agrees |
 | `a_sender_that_is_cut_off_compares...` | A difference from an unsaved message must give `CatchingUp`, where it had to give `Conflict` | It demanded a [wrong answer](bugs/w11-displaced-senders-counts.md). A second reader found it as strict: the same three requests, each with one exact refusal, and the true one must still be taken |
 | `a_new_relay_takes_over...`, `a_resend_is_told_from_a_twin...` and `a_plain_call_that_begins_with_other_messages...` | Each has more steps | A second reader found them stricter: all earlier steps and demands are there, and the new ones add no message before them |
 | `a_beacon_under_one_key_of_a_rotation...` | Its charter comes from a helper, and it passes a new argument that allows each check | A second reader found it as strict: the same keys, beacons and demands |
-| `a_path_of_twelve_seconds_is_soon_used_behind_a_lent_floor` | The expected failure must also say that there was no long gap | A second reader found it stricter |
+| `a_path_of_twelve_seconds_is_soon_used_behind_a_lent_cumulative_ack` | The expected failure must also say that there was no long gap | A second reader found it stricter |
 | `read_errors_that_pass_during_a_start_leave_an_archive` | The unreadable head is the second copy's, where it was the first's. A new case has no second copy | A second reader found the same demands. But the first case is the mirror of the old one, which is **no longer played** |
 | `nor_is_one_that_is_copied_under_an_end_that_was_displaced_unawares` | Four files come one by one before the whole folder, and each must be left alone | A second reader found more demands, and the old one kept. But the whole folder now comes to an end that has seen a part of it, so its coming all at once is **no longer played** here |
-| `a_plain_resend_from_a_hole_does_not_wait_for_a_read_of_all_before_it` | Replaced by `a_lookup_goes_on_below_a_hole_until_that_is_refilled_and_no_longer` | It demanded a bound that gave a [wrong answer](bugs/w11-displaced-senders-counts.md). A second reader agrees that it was wrong. The new one is stricter on answers, and demands one step after the refill. It is **looser** on the wait before that, and a name with no message before the hole is **no longer played** |
-| `late_ties_of_the_true_history_vouch_for_a_last_copy_beyond_a_gap` | Its last steps have become a helper, which three new tests share | A second reader found it as strict: the same steps, wait and demand |
+| `a_plain_resend_from_a_hole_does_not_wait_for_a_read_of_all_before_it` | Replaced by `a_lookup_goes_on_below_a_hole_until_that_is_backfilled_and_no_longer` | It demanded a bound that gave a [wrong answer](bugs/w11-displaced-senders-counts.md). A second reader agrees that it was wrong. The new one is stricter on answers, and demands one step after the refill. It is **looser** on the wait before that, and a name with no message before the hole is **no longer played** |
+| `late_verified_extents_of_the_true_history_vouch_for_a_last_copy_beyond_a_gap` | Its last steps have become a helper, which three new tests share | A second reader found it as strict: the same steps, wait and demand |
 | Fuzz `spread` | Its honest neighbour answers one dial, if the relay has closed that connection as the round began | It was [wrong](bugs/t1-unanswered-dial.md), and was changed after it had failed. The same demand and deadline. A second reader agreed, but found a first form kinder: that answered any redial, and ended the thief's call. This form does neither, and was not read again |

@@ -44,7 +44,7 @@ The term is the upper half of the life. Packets, beacons, rounds and seals all c
 | A follower lost power, and the relay's connection to it is dead without notice | heartbeats |
 | A replaced member goes on reading with the key that it had unwrapped | that key follows from all members' keys. For a lone end it follows from the first alone |
 
-Each has a test, in `testing/fuzz/src/group/tests.rs` or `port/seal.rs`. The six in the middle were also run with their rules taken out.
+Each has a test, in `testing/fuzz/src/group/tests.rs` or `endpoint/seal.rs`. The six in the middle were also run with their rules taken out.
 Two then still passed, and were mended: one's thief was cut off at its first frame, and in the other no epoch ever rose.
 
 Wrapping an acknowledgement's key for ten keys would have outgrown what relays allow for it, and the guarantee's memory proof with that.

@@ -1,4 +1,4 @@
-# The first run installs Scree and gathers the public keys. Once the office has signed them, the second starts the nodes.
+# The first run installs Scree and gathers the public keys. Once the offline CA has signed them, the second starts the nodes.
 # It leaves the files of a running node as they are.
 - name: Deploy Scree
   hosts: scree

@@ -22,7 +22,7 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [G7](../false-pleas.md) | a dropper that picks idle links is sometimes named late; in `corvane` with real processes, busy honest relays are shown as avoided too | `a_dropper_that_picks_packets...`; none for the second | tried, and partly mended |
 | [N17](n17-old-sender-fences-the-only-copy.md) | a stray sender with a copy of the current anchor, or another stream's folder, shows its stop at the receiver for 5 s | `nor_does_that_of_one_with_a_copy_of_the_anchor` | mended for every other stray |
 | [N40](n40-receiver-off-the-ladder.md) | without the fast router a second receiver is not heard | `a_second_receiver_off_the_senders_path_is_heard` | not tried |
-| [S2](s2-gang-slows-a-refill.md) | a gang that delays packets holds a refill to 4 MB/s | `a_refill_is_quick_beside_a_gang_that_delays_it` | not tried |
+| [S2](s2-gang-slows-a-refill.md) | a gang that delays packets holds a refill to 4 MB/s | `a_backfill_is_quick_beside_a_gang_that_delays_it` | not tried |
 | [S2](s2-refill-holds-up-stream.md) | live messages wait beside a refill on a link that narrows: [over QUIC](../changed-tests/second-review.md#what-the-quick-model-hid) 14 s under the guarantee | `..._narrows_under_the_guarantee` | mended from 24 s in the simulator, but not over the kernel's TCP |
 | [S4](s4-backup-with-a-gap.md) | a standby, or a sender that has lost its anchor, on a backup with a gap stops as damaged | `a_standby_goes_on_from_a_backup_with_a_gap...` | it is just like a damaged disk that was moved |
 | [S4](s4-restore-over-a-long-log.md) | with no sound milestone, a restore over a long log has it read into memory | `..._both_copies_of_the_milestone_are_damaged` | four ways were weighed, and none was sound |
@@ -36,7 +36,7 @@ Worst first. Each test that is named runs, and is expected to fail.
 
 Paths that [carry nothing](../../crates/mesh/DEFENCES.md#known-weaknesses), such as a link of 20 kbit/s, have no test.
 
-**Tests that hold by a thin margin:** a change to the mesh draws their runs anew. `among_scapegoats` and `calm_on_a_real_network` miss on some seeds, `a_path_with_a_round_trip_of_half_a_minute_is_used` did on 6 of 12, `live_messages_pass_a_refill...over_the_real_transports` has missed on a nearby build, and `a_slow_refill_ends` has about two seconds to spare. After one such change in eight, `among_scapegoats_on_every_seed` will find no seed that fails.
+**Tests that hold by a thin margin:** a change to the mesh draws their runs anew. `among_scapegoats` and `calm_on_a_real_network` miss on some seeds, `a_path_with_a_round_trip_of_half_a_minute_is_used` did on 6 of 12, `live_messages_pass_a_refill...over_the_real_transports` has missed on a nearby build, and `a_slow_backfill_ends` has about two seconds to spare. After one such change in eight, `among_scapegoats_on_every_seed` will find no seed that fails.
 
 **Suspected, and not shown,** so without a test:
 

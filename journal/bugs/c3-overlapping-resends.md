@@ -8,7 +8,7 @@
 
 **Fix.** Only bytes that have not come before are kept. They are copied out unless the whole packet is new.
 
-**Test.** `resends_that_are_cut_at_other_offsets_are_kept_once` and `a_new_piece_does_not_keep_the_repeats_beside_it`, in `crates/mesh/src/port/inbox.rs`. Both weigh the heap.
+**Test.** `resends_that_are_cut_at_other_offsets_are_kept_once` and `a_new_piece_does_not_keep_the_repeats_beside_it`, in `crates/mesh/src/endpoint/inbox.rs`. Both weigh the heap.
 
 **Cost.** One copy of the new part of a packet that is partly a repeat.
 

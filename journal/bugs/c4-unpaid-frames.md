@@ -15,7 +15,7 @@ HPACK's table, holds on to the whole buffer that it came in.
 
 ## Fix
 
-A toll (`endpoint/service/toll.rs`) reads each frame's head first, and charges for calls, for the most that were open at once, and for the buffers
+A toll (`endpoint/service/admission.rs`) reads each frame's head first, and charges for calls, for the most that were open at once, and for the buffers
 that the table can hold until the client has emptied it, as the endpoint's settings now ask. A call keeps a copy of its path and two headers. The
 kernel takes no more once 64 KiB are unsent. Headers may have 16 KiB again.
 

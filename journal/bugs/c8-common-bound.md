@@ -27,7 +27,7 @@ Neighbours can still have a long link cut off if they fill the rest of a bound w
 
 `hoarders_that_leave_the_stream_too_little_are_over_their_share` in `hoard.rs`, `junk_that_turns_over_faster_than_a_long_link_does_not_have_it_cut_off` in `quic/tests/hostile.rs`, and
 `kept_neighbours_that_read_slowly_are_not_cut_off_for_what_they_were_sent` in `loopback.rs`. Each failed without its fix.
-`kept_neighbours_share_one_bound_over_both_carriers` and `what_waits_behind_the_gaps_of_kept_neighbours_is_bounded` show that the new bounds hold.
+`kept_neighbours_share_one_bound_over_both_transports` and `what_waits_behind_the_gaps_of_kept_neighbours_is_bounded` show that the new bounds hold.
 
 ## Cost
 

@@ -37,7 +37,7 @@ Where the fast router itself got only about a third, the ladder's turns took the
 while the router kept 160 s at class 0's rate. In both, each layer was held only to the other, and the gang could spoil both.
 
 Now both are held to [spreading](g4-stolen-keys.md), whose rate it cannot lower, and the schedule is one of credit instead of periods. `a_thin_siege_leaves_a_third...` is a plain test, and gets 46%.
-`a_gang_that_has_every_turn_of_the_ladder_cut_short_gains_little` in `guarantee/turns/tests.rs` plays the model. The ladder's turns are still cut short there, but the stream gets over 70% of spreading's rate.
+`a_gang_that_has_every_turn_of_the_scheduled_mode_cut_short_gains_little` in `guarantee/turns/tests.rs` plays the model. The ladder's turns are still cut short there, but the stream gets over 70% of spreading's rate.
 
 The router now has 8 s of credit, where it had a period of 10 s. With 600 real relays under `scapegoat`, on a machine that other work crowded, it needed more than that after a pause, and a first version then spread for most of a minute at 2% of the rate.
 So the router gets 22 s where the others are of no use, a round drains before it ends, and spreading's rate counts only its own chunks.

@@ -21,4 +21,4 @@ A failure of a flow that has carried a load is no longer pooled, and a run of fu
 
 ## Test
 
-`nor_do_they_among_scapegoats_on_any_seed` in `testing/sim/tests/guarantee.rs`.
+`nor_do_they_among_scapegoats_on_any_seed` in `testing/sim/tests/scheduled.rs`.

@@ -41,4 +41,4 @@ With 30 ms of jitter on every write it recovered in some runs only. None of it w
 **Attacked.** Jitter of 30 and 100 ms and flapping links did no worse than on 96a3072 by promise 4. But case 1 was only partly mended. Over 48 rises of delay, the router twice stayed at 3 to 5% of the load for 25 s or more,
 which is about the 67 messages a second that a drill once showed. Packets that come back one by one each look like a high rate, so the window stayed near eight packets, and never reached the floor at which the link's round trip is measured again.
 Now what is under way bounds that rate, once a round trip of three times a full path's has lasted for four of them. The worst of the 48 then gets 60% from 30 s on. `sparse_packets_do_not_keep...` in `router/delays.rs` tests it.
-A factor of 1.5 cured all 48, but `a_slow_refill_ends` failed with it.
+A factor of 1.5 cured all 48, but `a_slow_backfill_ends` failed with it.

@@ -14,7 +14,7 @@ A connection with over 64 KiB unanswered, the oldest for 8 s, is replaced, and i
 
 ## Test
 
-`a_link_that_narrows_while_the_stream_is_spread_is_used` in `sim/tests/progress/links.rs`: a gap of 42 s without the fix, and 11 s with it. The tester's case, run once more, had a gap of 21 s.
+`a_link_that_narrows_while_the_stream_is_flooded_is_used` in `sim/tests/progress/links.rs`: a gap of 42 s without the fix, and 11 s with it. The tester's case, run once more, had a gap of 21 s.
 
 ## Cost
 

@@ -29,9 +29,9 @@ The change brought out four weaknesses of the feeds, which larger chunks and a s
 
 ## Test
 
-The attack `lend` plays it in the simulator and the lab, and can also pass for a narrow path. In `sim/tests/progress/gangs.rs`, `a_slow_path_is_used_although_the_gang_lends_a_quick_floor` (4.5 s) saved 5% without the fix,
+The attack `lend` plays it in the simulator and the lab, and can also pass for a narrow path. In `sim/tests/progress/gangs.rs`, `a_slow_path_is_used_although_the_gang_lends_a_quick_cumulative_ack` (4.5 s) saved 5% without the fix,
 and `or_passes_for_a_narrow_path` (6 s) 4%. Both save over 60% with it. `nor_does_it_on_a_path_of_six_seconds` is now a plain test.
-`a_slow_path_behind_a_lent_floor_is_found_and_kept` in `guarantee/turns/tests.rs` gets 2% without the trials, and `the_ends_see_each_other_past_a_long_queue` fails without the notes.
+`a_slow_path_behind_a_lent_cumulative_ack_is_found_and_kept` in `guarantee/turns/tests.rs` gets 2% without the trials, and `the_ends_see_each_other_past_a_long_queue` fails without the notes.
 
 With real processes, the tester's case of 3.6 s saved 66%, with a gap of 18 s. The gang was `lend`.
 
@@ -41,7 +41,7 @@ With real processes, the tester's case of 3.6 s saved 66%, with a gap of 18 s. T
 - **Memory.** A relay before the narrowest link now comes to hold the whole window, within its 16 MiB. Links before it carry chunks that are then dropped.
 - **Time.** On a slow path each turn starts a round trip later. Where spreading is of no use, trials take an eighth of the time, unless the stream moves at 110 Mbit/s.
 - A gang that lends floors still makes the warm-up long on a path of over 5 s: [from 5 to 80 minutes](../../crates/mesh/PROOF.md#what-the-turns-cost).
-  `a_path_of_twelve_seconds_is_soon_used_behind_a_lent_floor` is expected to fail. It saves 1% from 150 s after the healing, and 82% if no floor is lent. In a longer run the path had over 60% after ten minutes.
+  `a_path_of_twelve_seconds_is_soon_used_behind_a_lent_cumulative_ack` is expected to fail. It saves 1% from 150 s after the healing, and 82% if no floor is lent. In a longer run the path had over 60% after ten minutes.
 
 ## Sequel: relays of an earlier version
 

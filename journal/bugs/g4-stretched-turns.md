@@ -16,7 +16,7 @@ On a slow path, spreading that has not been the fastest lasts four round trips i
 
 ## Test
 
-In `guarantee/turns/tests.rs`, `no_trickle_puts_spreading_off_for_over_two_and_a_half_minutes` waits for 976 s without the limit, and `nor_does_a_backlog_that_shrinks_slowly` for 1,861 s.
+In `guarantee/turns/tests.rs`, `no_trickle_puts_flooding_off_for_over_two_and_a_half_minutes` waits for 976 s without the limit, and `nor_does_a_backlog_that_shrinks_slowly` for 1,861 s.
 
 With real processes, under a gang that spread four chunks a second, a path that was healed at 300 s had 58% from 170 s later on.
 
@@ -27,7 +27,7 @@ Found by a tester of promise 4, by reading. Neither was played in the simulator.
 | what | fix | test |
 |---|---|---|
 | A far end whose ladder has data on and off gave this end fresh credit at each change. In the model nothing was output until the limit | once the far end has cut a turn short, both layers have 24 s together | `the_far_ends_short_turns_do_not_renew_the_credit_for_ever` |
-| Quicker relays can spoil the honest answer to a flood, and send a late one. That raised the quickest round trip, and had the ladder skipped | it is never above spreading's | `a_late_answer_to_a_flood_does_not_lift_it_above_spreadings` |
+| Quicker relays can spoil the honest answer to a flood, and send a late one. That raised the quickest round trip, and had the ladder skipped | it is never above spreading's | `a_late_answer_to_a_flood_does_not_lift_it_above_floodings` |
 
 ## Cost
 

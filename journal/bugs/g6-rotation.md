@@ -16,7 +16,7 @@ A node keeps one clock for each accepted key of an origin, and compares only bea
 
 ## Test
 
-`the_guarantee_uses_relays_that_have_not_retired_the_senders_old_key` in `mesh/tests/rekeyed`, which failed without the fix, and a unit test in `forwarder.rs` for both orders.
+`the_scheduled_mode_uses_relays_that_have_not_retired_the_senders_old_key` in `mesh/tests/rekeyed`, which failed without the fix, and a unit test in `forwarder.rs` for both orders.
 
 ## Cost
 

@@ -36,7 +36,7 @@ Where links flap:
 
 ## Test
 
-`a_dropper_that_loses_its_share_in_runs_is_routed_round_in_a_calm_mesh` and `..._is_named_in_a_siege` in `testing/sim/tests/corridors.rs`. Without the fix it keeps 99% of the stream, and is named for 8 s of 180.
+`a_dropper_that_loses_its_share_in_runs_is_routed_round_in_a_calm_mesh` and `..._is_named_in_a_siege` in `testing/sim/tests/forwarding_graphs.rs`. Without the fix it keeps 99% of the stream, and is named for 8 s of 180.
 `a_dropper_that_pleads_a_detour_to_an_accomplice...` passes, and `a_dropper_that_picks_packets_for_idle_links...` is expected to fail.
 
 ## Cost

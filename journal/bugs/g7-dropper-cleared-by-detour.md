@@ -15,7 +15,7 @@ Drops give way to the relay's next 12,000 packets, and by time alone only over f
 
 ## Test
 
-`a_careful_dropper_of_one_in_2000_is_routed_round_in_a_calm_mesh` in `testing/sim/tests/corridors.rs` allows it a tenth. Without the fix 15 of 16 seeds have more. With it the worst has 4%.
+`a_careful_dropper_of_one_in_2000_is_routed_round_in_a_calm_mesh` in `testing/sim/tests/forwarding_graphs.rs` allows it a tenth. Without the fix 15 of 16 seeds have more. With it the worst has 4%.
 With real processes its share was 6% after the first 20 s, and none in the last minute. On cores that were overloaded, so that the stream was often behind, it was 12% in the last minute, and 26% beside slower paths.
 
 ## Cost

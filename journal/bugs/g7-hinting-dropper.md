@@ -11,7 +11,7 @@ Blaming every loss after a hint was tried too: where links flap it gave strikes 
 
 A dropper that feigns a whole outage for each loss does just what an honest relay does whose link flaps, so nobody can name it. Its link is priced for the outages, like any other.
 
-**Test.** `a_dropper_of_one_in_2000_is_avoided_although_it_hints_at_a_stall_before_each_loss` in `testing/sim/tests/corridors.rs`. A test in `attacks.rs` demanded that the hint works,
+**Test.** `a_dropper_of_one_in_2000_is_avoided_although_it_hints_at_a_stall_before_each_loss` in `testing/sim/tests/forwarding_graphs.rs`. A test in `attacks.rs` demanded that the hint works,
 at a loss of 1 in 25. It now demands that it does not.
 
 **Cost.** None measured. In a flapping mesh of 60 with 30 corrupt, as many honest relays were avoided as before.

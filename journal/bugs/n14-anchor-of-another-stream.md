@@ -16,7 +16,7 @@ The reason and [the remedy](../../docs/operations.md#disasters) name it.
 
 ## Test
 
-`the_anchor_of_another_stream_is_named_when_it_stops_a_refill` in `recovery/standbys.rs`.
+`the_anchor_of_another_stream_is_named_when_it_stops_a_backfill` in `recovery/standbys.rs`.
 
 ## Cost
 

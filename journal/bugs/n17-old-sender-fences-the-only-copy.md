@@ -33,7 +33,7 @@ A tester of the fixes paused either end in the refill, or gave it links on which
 No wait tells a pause from a death, so the takeover must not depend on one. The grant now names the first and the last position that the receiver lacks. A sender that lacks any of that, and sees that another machine has served since,
 stops and says so. The other takes the stream back when it is heard again.
 
-`an_old_sender_does_not_fence_one_that_is_paused_in_a_refill` failed without that, and the tester's three cases pass.
+`an_old_sender_does_not_fence_one_that_is_paused_in_a_backfill` failed without that, and the tester's three cases pass.
 
 It costs 16 bytes in a grant. If the newer machine is really gone, and the receiver's holes with it, the live stream now waits for `scree reinstate --overrule`. A standby that can fill the holes needs none,
 nor does the machine that served last if it has lost its folder. A copy of that machine's anchor passes for it, and damage that the receiver has yet to find cannot count. The last sequel mends both.

@@ -19,8 +19,8 @@ It now keeps the last 255 lives that have bid, in a register of its own.
 
 ## Test
 
-`the_only_sender_is_not_overtaken_by_its_own_life_that_was_killed_in_a_handshake` in `recovery/standbys.rs` failed without the fix. The tester's script passes.
-`nor_is_it_if_the_next_life_is_killed_just_after_its_bid`, with up to 20 such kills, was expected to fail before the second part.
+`the_only_sender_is_not_overtaken_by_its_own_incarnation_that_was_killed_in_a_handshake` in `recovery/standbys.rs` failed without the fix. The tester's script passes.
+`nor_is_it_if_the_next_incarnation_is_killed_just_after_its_bid`, with up to 20 such kills, was expected to fail before the second part.
 
 ## Cost
 

@@ -17,7 +17,7 @@ The try counts only once that receiver has been asked for all that is missing, a
 
 ## Test
 
-`a_receiver_that_is_paused_twice_still_refills_the_sender` in `recovery/standbys.rs`, which failed without the fix.
+`a_receiver_that_is_paused_twice_still_backfills_the_sender` in `recovery/standbys.rs`, which failed without the fix.
 
 ## Cost
 

@@ -16,7 +16,7 @@ The port counts in round trips where those are longer than its half second (`Nar
 
 ## Test
 
-`live_messages_do_not_slow_a_refill_on_a_long_path` in `sim/tests/progress/refills.rs`, with a round trip of 5 s. In eight of those it got under 1 MB without the fix, and 38 MB with it.
+`live_messages_do_not_slow_a_backfill_on_a_long_path` in `sim/tests/progress/backfills.rs`, with a round trip of 5 s. In eight of those it got under 1 MB without the fix, and 38 MB with it.
 The tester's case now refills all 101 MB in about 70 s.
 
 ## Cost
@@ -26,7 +26,7 @@ Where a long path does narrow, the recall takes three round trips. Relays that l
 **Attacked.** The tester's case passes, with 101 MB. But where the round trip grew to 3.2 s while the sender kept running, the refill got under 5 MB in its first 100 s (3 of 3), and only then picked up. Without live messages it had all 101 MB in 80 s.
 The round trip that the recall counted in was the turns', which only an answer to a flood raises.
 
-It now has its own. Any answer lowers that, and one to a packet that left before any bulk was under way sets it. `live_messages_do_not_slow_a_refill_on_a_path_that_has_become_long` got 1.5 MB in the refill's first 40 s without that, and demands 20.
+It now has its own. Any answer lowers that, and one to a packet that left before any bulk was under way sets it. `live_messages_do_not_slow_a_backfill_on_a_path_that_has_become_long` got 1.5 MB in the refill's first 40 s without that, and demands 20.
 The tester's second case now has all 101 MB after 90 s.
 A path that becomes long in the midst of a refill still costs one recall.
 

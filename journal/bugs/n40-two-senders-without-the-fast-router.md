@@ -20,7 +20,7 @@ There were six. Only the second needs the ladder or spreading, which take turns 
 
 ## Fix
 
-- Each status names its session. A life of the far end that is seen to run beside the one in the session is a *twin* (`port/lives.rs`). Statuses pass both ways, but its answers acknowledge nothing,
+- Each status names its session. A life of the far end that is seen to run beside the one in the session is a *twin* (`endpoint/incarnations.rs`). Statuses pass both ways, but its answers acknowledge nothing,
   count against the last link while items wait, and it signs no floor. The buffer of the one in the session never makes way.
 - An earlier life's beacon is outbid at once, as before. A life that bids again is left the relays for a second or three round trips, or eight times as long if this one has no news (`guarantee/rivalry.rs`).
 - The receiver remembers 16 lives that have lost the promise (`receiver/losers.rs`). One that had stopped is barred. Any other rests before it can win again: 5 s if it was outbid, 15 s if its promise was withdrawn, and twice as long each time.
@@ -29,7 +29,7 @@ There were six. Only the second needs the ladder or spreading, which take turns 
 
 In `sim/tests/meddling/twins.rs`, `items_go_to_the_sender_that_has_the_session` and `..._receiver_...` got none of 200 items without the first fix, and `two_senders_take_turns_at_the_relays_clocks` none without the second.
 In `trial/tests/recovery/standbys.rs`, `two_new_senders_do_not_outbid_each_other_for_ever`, `a_sender_that_cannot_get_through_its_handshake...` and `two_senders_that_have_stopped...` saved nothing without the third.
-`newcomers_do_not_displace_the_partner` is in `port/inbox.rs`. The storm's seed failed in 4 of 8 plays with only the first two fixes, and in none of 16 with all.
+`newcomers_do_not_displace_the_partner` is in `endpoint/inbox.rs`. The storm's seed failed in 4 of 8 plays with only the first two fixes, and in none of 16 with all.
 
 **Attacked.** A tester of the fixes found that the 62nd start of a standby that cannot go on aborted the receiver. The working sender's patience doubled each time that it was outbid, until it overflowed.
 A time now doubles only once it has been spent. `a_sender_outlasts_any_number_of_starts_that_cannot_go_on` failed without that.

@@ -17,7 +17,7 @@ No refill comes without a session, so batches that keep the next from beginning 
 
 ## Test
 
-`a_full_receiver_refills_the_hole_that_its_reader_waits_at` in `recovery/pruning.rs`, with restarts of either end. It failed without the fix. The finder's case passes with real processes.
+`a_full_receiver_backfills_the_hole_that_its_reader_waits_at` in `recovery/pruning.rs`, with restarts of either end. It failed without the fix. The finder's case passes with real processes.
 
 ## Cost
 
@@ -29,11 +29,11 @@ A tester of the fix added a second reader, further on in the hole. The refill tu
 and once the disk has been full the refill keeps to that hole. The same test has that reader, and failed without this. Other readers in the hole waited meanwhile.
 
 The same tester gave the sender a backlog of three quarters of that disk. Readers were held for it, and the refill took its room. Where a named reader has a hole ahead, the refill now begins only after that backlog,
-unless a reader waits or the disk is full already. So saved messages stay on one disk for that much longer. `a_refill_does_not_take_the_room_of_the_backlog` failed without this.
+unless a reader waits or the disk is full already. So saved messages stay on one disk for that much longer. `a_backfill_does_not_take_the_room_of_the_backlog` failed without this.
 
 **Attacked.** Before the sequels, the finder's cases passed with an empty disk, a backup and rot, and with default segments the hole was refilled and the stream kept moving. A consumer that confirms less often than every 16 MiB was not tried.
 
-A second tester let an early segment rot while the refill was stuck further on. A refill that is not at the slowest reader's hole is now always given up, and the room is spent only once a reader has got to the hole (`a_full_receiver_mends_rot_behind_its_refill`, which failed before).
+A second tester let an early segment rot while the refill was stuck further on. A refill that is not at the slowest reader's hole is now always given up, and the room is spent only once a reader has got to the hole (`a_full_receiver_mends_rot_behind_its_backfill`, which failed before).
 
 The room came back only with a confirmation, so [a reader that confirmed seldom still waited](s1-reader-that-seldom-confirms.md).
 

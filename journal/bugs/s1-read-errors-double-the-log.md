@@ -30,7 +30,7 @@ A tester of the fix moved the files away until they were refilled, and put them 
 **Attacked.** Before the sequel, the finder's cases passed at both ends, and after two storms of read errors, removed files and kills, one disk alone gave every message. Power cuts were not tried.
 
 A second tester let the reads fail for 20 s while a reader followed. Each refill failed to be read too, and was repeated: 5 MB became 37 MiB. Repeats now rest for 4 s, doubling to 64 (`keeper/repeats.rs`).
-`a_disk_whose_reads_fail_is_not_refilled_again_and_again` failed without that. A few copies still stay until they are pruned, and files that have gone count in `log_bytes` until then.
+`a_disk_whose_reads_fail_is_not_backfilled_again_and_again` failed without that. A few copies still stay until they are pruned, and files that have gone count in `log_bytes` until then.
 
 **Attacked.** At 68a8419, in 140 emulated power cuts at either end, 138 of them at the deletion of a segment, nothing was lost, also when that disk then stood alone. Files that were put back are pruned.
 

@@ -16,7 +16,7 @@ After each tending the refill goes first for as long as the tending took, whethe
 
 ## Test
 
-`a_refill_advances_although_each_chore_outlasts_the_tending_period` in `recovery/refills.rs`, which failed without the fix.
+`a_backfill_advances_although_each_chore_outlasts_the_tending_period` in `recovery/backfills.rs`, which failed without the fix.
 
 ## Cost
 

@@ -14,4 +14,4 @@ Not traced. The rate fits the suspicion: a refill has at most 8 MiB under way, a
 
 ## Test
 
-`a_refill_is_quick_beside_a_gang_that_delays_it` in `sim/tests/progress/refills.rs` is expected to fail.
+`a_backfill_is_quick_beside_a_gang_that_delays_it` in `sim/tests/progress/backfills.rs` is expected to fail.

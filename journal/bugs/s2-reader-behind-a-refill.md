@@ -16,7 +16,7 @@ If the refill has not reached the reader in 3 s, the taker makes a new want that
 
 ## Test
 
-`a_reader_does_not_wait_behind_the_refill_that_was_under_way_when_it_came` in `trial/tests/recovery/refills.rs`. The reader waited 38 s without the fix, where 6 are allowed.
+`a_reader_does_not_wait_behind_the_backfill_that_was_under_way_when_it_came` in `trial/tests/recovery/backfills.rs`. The reader waited 38 s without the fix, where 6 are allowed.
 
 ## Cost
 

@@ -23,24 +23,24 @@ A first fix had the receiver size its window by delay. That could not help a pat
 
 ## Test
 
-In `recovery/refills.rs`, `live_messages_do_not_wait_long_behind_a_refill_on_a_narrow_path` failed before any fix. `..._if_the_path_narrows_in_the_midst_of_a_refill` and
-`a_refill_gets_that_share_behind_a_backlog_of_its_own_size` failed with the first. The trial only stands in for the port, so `sim/tests/progress/refills.rs` plays those cases with the real one.
+In `recovery/backfills.rs`, `live_messages_do_not_wait_long_behind_a_backfill_on_a_narrow_path` failed before any fix. `..._if_the_path_narrows_in_the_midst_of_a_backfill` and
+`a_backfill_gets_that_share_behind_a_backlog_of_its_own_size` failed with the first. The trial only stands in for the port, so `sim/tests/progress/backfills.rs` plays those cases with the real one.
 Where 40 Mbit/s narrow to 1, a live message waited 44 s with the first fix, 23 s with the lanes alone, and now waits 4.1 s. From 400 Mbit/s it waited 41 s until places were given up, and now 2.2 s.
-`a_refill_is_not_slowed_by_a_delay_that_varies_by_seconds` failed with the first fix too.
+`a_backfill_is_not_slowed_by_a_delay_that_varies_by_seconds` failed with the first fix too.
 
 **Under the guarantee,** a link that narrowed from 100 to 1 Mbit/s delivered nothing for 10 to 30 s. Its connection held megabytes, and was never replaced since confirmations kept coming.
 One is now replaced if it has confirmed late for half a second or eight round trips, and has over 128 KiB and three times as much still to go (`guarantee/window.rs`). That gap is now 3 s.
-`a_link_that_narrows_under_the_guarantee_is_soon_used_again` saved nothing without it.
+`a_link_that_narrows_under_the_scheduled_mode_is_soon_used_again` saved nothing without it.
 
 **Open.** Live messages there still wait up to 7 s, again and again, where the test allows 5. Probably classes that are too fast for the link claim data, and fail only after seconds.
-`live_messages_pass_a_refill_on_a_link_that_narrows_under_the_guarantee` is expected to fail.
+`live_messages_pass_a_backfill_on_a_link_that_narrows_under_the_scheduled_mode` is expected to fail.
 
 **The model of a link was wrong.** In the simulator, a refill of the sender that filled 80 Mbit/s and 600 ms held up the live stream, which runs the other way, for 9 to 26 s.
 `faults/pipe.rs` gave a connection with a backlog the whole wire, and another one write each time that it was polled. With real processes and the kernel's TCP, over three links that delay and drop IP packets
-and queue a round trip's worth, the live stream kept its rate. So on long, wide links a write now waits behind another connection only for as long as the link's queue is, and `live_messages_keep_up_beside_a_fast_refill_of_the_sender` passes unchanged.
+and queue a round trip's worth, the live stream kept its rate. So on long, wide links a write now waits behind another connection only for as long as the link's queue is, and `live_messages_keep_up_beside_a_fast_backfill_of_the_sender` passes unchanged.
 Other links keep the old model. With the new one on those too, `a_path_with_a_round_trip_of_half_a_minute_is_used` has a gap of 30 to 36 s on 11 seeds of 12. It has one on 6 of 12 as it is.
 
-`a_slow_refill_is_sent_once` demanded that the port get all 4 MB at once. It now counts the bytes that the port gets, with the same deadline.
+`a_slow_backfill_is_sent_once` demanded that the port get all 4 MB at once. It now counts the bytes that the port gets, with the same deadline.
 
 ## Cost
 

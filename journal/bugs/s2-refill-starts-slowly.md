@@ -18,14 +18,14 @@ The simulator shows it once nodes wait for a core, 10 ms on average. On eight se
 
 The routers are offered all of a refill. The window applies only from a recall, which shows that live messages wait, until that refill has arrived.
 
-A whole refill is a backlog, so after a minute the router lost its turn, however well it did, and `a_slow_refill_ends` missed its time by 2 s. A router that works off a backlog keeps its turn,
+A whole refill is a backlog, so after a minute the router lost its turn, however well it did, and `a_slow_backfill_ends` missed its time by 2 s. A router that works off a backlog keeps its turn,
 but that was measured from the turn's start, when there was none. It is now measured from when the stream fell behind.
 
 Two other ways were tried. Letting the window follow the most that was taken changed little. Sizing it by what the path had lately carried helped only beside a busy stream.
 
 ## Test
 
-`a_short_refill_takes_few_round_trips` in `sim/tests/progress/refills.rs`, for both ends. It counted 9 and 8 round trips, and now 6 and 2.
+`a_short_backfill_takes_few_round_trips` in `sim/tests/progress/backfills.rs`, for both ends. It counted 9 and 8 round trips, and now 6 and 2.
 
 With real processes on a crowded machine, the sender's refill in that workload took 3.3 s once the ends had agreed (one run), and now 0.8 to 1.6 s (three seeds).
 Starting and agreeing took another 1 to 2.4 s there. A machine that is crowded enough can still lose that race, and no protocol keeps what both disks have lost.

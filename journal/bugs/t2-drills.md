@@ -30,7 +30,7 @@ It then still failed now and then, by [a bug in the relays](n44-dropped-inquiry.
 
 `shown-not-saved` also failed on crowded cores, in the refill of the sender, at about 2 MB/s. The router's buckets kept only two packets' time, so a node that woke late lost its pace.
 While data waits they now keep what it has overslept, up to a sixteenth of the round trip (`router/budget.rs`).
-`a_refill_of_the_sender_gets_a_third_of_a_long_path_although_nodes_wait_for_a_core` in `sim/tests/progress/refills.rs` has waits of 20 ms, and failed without that.
+`a_backfill_of_the_sender_gets_a_third_of_a_long_path_although_nodes_wait_for_a_core` in `sim/tests/progress/backfills.rs` has waits of 20 ms, and failed without that.
 
 ## Test
 

@@ -25,7 +25,7 @@ in just the state of a stream that never had a takeover. Anchors do not change t
 
 ## Test
 
-`testing/trial/tests/recovery/standbys.rs`, and `an_empty_receiver_is_refilled_from_an_outdated_sender_only_on_purpose` in `crates/scree/tests/plain/storage.rs`. The trial now starts standby receivers, crashes inside the anchor,
+`testing/trial/tests/recovery/standbys.rs`, and `an_empty_receiver_is_backfilled_from_an_outdated_sender_only_on_purpose` in `crates/scree/tests/plain/storage.rs`. The trial now starts standby receivers, crashes inside the anchor,
 and brings displaced machines back just as the far end loses its disk. `tests/model/anchors.rs` checks the order of the writes.
 
 ## Cost

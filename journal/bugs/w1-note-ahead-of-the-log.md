@@ -18,7 +18,7 @@ The note is a commit's last step. It still fails the commit if it fails.
 
 ## Test
 
-`a_commit_that_finds_no_room_for_its_voucher_is_not_noted` in the log's tests, and the two seeds. All failed without the fix.
+`a_commit_that_finds_no_room_for_its_commit_marker_is_not_noted` in the log's tests, and the two seeds. All failed without the fix.
 
 ## Cost
 

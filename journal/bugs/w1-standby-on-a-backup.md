@@ -15,7 +15,7 @@ since a current receiver may lack the rest. A receiver whose folder has joined i
 
 ## Test
 
-`a_standby_on_a_backup_from_the_last_generation_refills_no_empty_or_old_end` and `a_standby_receiver_gives_no_positions_that_were_output...` in `recovery/standbys.rs`. Both failed without the fix, and the tester's cases pass.
+`a_standby_on_a_backup_from_the_last_generation_backfills_no_empty_or_old_end` and `a_standby_receiver_gives_no_positions_that_were_output...` in `recovery/standbys.rs`. Both failed without the fix, and the tester's cases pass.
 
 ## Cost
 

@@ -68,7 +68,7 @@ A first fix gave up 32 MiB below a hole.
 **Attacked.** The bound of 32 MiB brings the wrong answer back. With the default segments and two or more of them between a name's message and a hole, another message under that number was called saved, although the sender's log had the true one.
 The hole was that of a restored sender that was cut off in its refill (2 of 2), or one rotten byte in a segment's last batch (2 of 2). Without a hole, and before the bound, both cases got `ALREADY_EXISTS`.
 So the bound is gone. The lookup goes on below a hole, and turns back to it once it is refilled. Such a call waits for the refill or for a read of the older log, whichever is shorter: 3.6 s in the slow case, which is the **cost**.
-Both of the tester's cases are refused again. `a_lookup_goes_on_below_a_hole_until_that_is_refilled_and_no_longer` fails with the bound, and without the turning back.
+Both of the tester's cases are refused again. `a_lookup_goes_on_below_a_hole_until_that_is_backfilled_and_no_longer` fails with the bound, and without the turning back.
 
 **Attacked.** Both cases are refused on real processes, and the slow one took 1.3 s. But the turning back gives a new wrong answer. During a restored sender's refill, a plain call repeats message 2 from the hole and adds a 3, while another call saves another 3.
 Both are told that 3 is saved (7 and 5 of 240 names in two runs; none without a hole, and none in either of two earlier programs). By reading, the first lookup's hole outlives it, and sends the second lookup back past the other message.

@@ -7,7 +7,7 @@ at the receiver still exited 0. Kept acknowledgements did the same for a dead re
 
 **Cause.** Anything that the far end had ever sealed counted as a sign of life when it arrived.
 
-**Fix.** A sign must show that the far end had something of ours from the last 8 s ([`presence.rs`](../../crates/mesh/src/port/presence.rs)). An acknowledgement does so by the packet that
+**Fix.** A sign must show that the far end had something of ours from the last 8 s ([`presence.rs`](../../crates/mesh/src/endpoint/presence.rs)). An acknowledgement does so by the packet that
 it is for. It carries its writer's clock, and each packet echoes the latest. So even a gang that holds every path can hide a death for 8 s at most.
 
 **Test.** `survey::a_hoard_does_not_keep_a_dead_sender_alive`, and the three after it, in `testing/sim/tests/meddling`.

@@ -20,7 +20,7 @@ number behind another refusal on the same call is counted and not shown. `fallba
 ## Test
 
 `the_receivers_disk_is_not_blamed_while_a_receipt_may_be_under_way` in `watch/findings.rs`;
-`status::a_producer_is_not_blamed_for_the_requests_behind_a_refused_one` and `status::a_guarantee_layer_that_was_chosen_is_no_fallback` in
+`status::a_producer_is_not_blamed_for_the_requests_behind_a_refused_one` and `status::a_scheduled_mode_that_was_chosen_is_no_fallback` in
 `crates/scree/tests/plain`.
 
 ## Cost

@@ -15,7 +15,7 @@ A start trusted every file below the checkpoint by its name, and took whichever 
 ## Fix
 
 Each start writes one chain, and its files share half of their salt. The register `ties` says for each start how far its files lead to a signed mark
-(`store/ties.rs`). That stays true in any copy [of the same history](w2-history-of-the-ties.md). What the register does not cover is read at the start, and is tied
+(`store/extents.rs`). That stays true in any copy [of the same history](w2-history-of-the-ties.md). What the register does not cover is read at the start, and is tied
 as soon as one of its marks is a checkpoint's, or is in a tied batch. If the checkpoint passes it first, it is hidden, and refilled like any hole. No file is deleted
 for that. Where branches past the checkpoint differ, the start takes one, and the handshake judges it.
 

@@ -20,11 +20,11 @@ Ties from beyond the checkpoint are kept, also through restarts, and count once 
 
 ## Test
 
-In `recovery/mixtures.rs`, these failed without the fix: `nor_do_early_ones`, `late_ties_of_the_true_history_vouch_for_a_last_copy_beyond_a_gap` and
+In `recovery/mixtures.rs`, these failed without the fix: `nor_do_early_ones`, `late_verified_extents_of_the_true_history_vouch_for_a_last_copy_beyond_a_gap` and
 `no_small_file_of_an_abandoned_history_takes_a_message_from_a_named_reader`. The finder's cases pass with real processes, and so do those of the two earlier fixes.
 
 The trial's seed 19200337 broke the first draft, which stamped a floor that was learnt from the far end only after it was written. A crash between the two turned pruned positions into a hole.
-`a_floor_that_was_learnt_from_the_sender_outlasts_a_crash` failed on that draft.
+`a_low_watermark_that_was_learnt_from_the_sender_outlasts_a_crash` failed on that draft.
 
 ## Cost
 

@@ -17,7 +17,7 @@ A start cuts the ties to the checkpoint, at both ends. All beyond is read anyway
 
 ## Test
 
-`late_ties_vouch_for_no_file_of_an_abandoned_history` in `recovery/mixtures.rs` failed without the fix. The finder's four cases pass.
+`late_verified_extents_vouch_for_no_file_of_an_abandoned_history` in `recovery/mixtures.rs` failed without the fix. The finder's four cases pass.
 
 ## Cost
 

@@ -13,7 +13,7 @@ A start seals such a write, and kept its doubt in a register alone. The second c
 
 ## Fix
 
-The doubt is also the name of an empty file, `POSITION.doubt`, which a copy leaves alone (`store/doubt.rs`).
+The doubt is also the name of an empty file, `POSITION.doubt`, which a copy leaves alone (`store/unconfirmed_tail.rs`).
 
 A sealed file that was taken out of a folder in doubt, and put into another without that name, still passed for vouched, and a reader got the dead message. So a start now leaves such a file unsealed,
 as `SALT.unread`, until the doubt ends (`a_dead_branch_stays_in_doubt_if_its_file_is_moved_to_another_folder`, which failed before). A segment that was sealed by an earlier version says nothing of the kind.

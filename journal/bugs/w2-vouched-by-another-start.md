@@ -17,7 +17,7 @@ Only files of the same start vouch for a write. Otherwise it is in doubt until a
 
 ## Test
 
-`a_dead_branch_is_in_doubt_also_if_the_backup_is_copied_over_the_folder` in `recovery/backups.rs`, which failed without the fix.
+`a_dead_branch_is_unconfirmed_also_if_the_backup_is_copied_over_the_folder` in `recovery/backups.rs`, which failed without the fix.
 
 ## Cost
 

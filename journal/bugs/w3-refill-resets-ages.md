@@ -16,7 +16,7 @@ An end that gives a refill sends its ages first, once in a session. The other ta
 
 ## Test
 
-`a_refill_brings_the_ages_along` in `recovery/pruning.rs`, which failed without the fix. The finder's cases pass at either end, with no gap.
+`a_backfill_brings_the_ages_along` in `recovery/pruning.rs`, which failed without the fix. The finder's cases pass at either end, with no gap.
 
 ## Cost
 

@@ -17,7 +17,7 @@ No floor is ever written beyond the checkpoint, so a start cuts one that is. If 
 
 ## Test
 
-`a_floor_beyond_a_rollback_hides_no_new_message` in `recovery/mixtures.rs`, which failed without the fix.
+`a_low_watermark_beyond_a_rollback_hides_no_new_message` in `recovery/mixtures.rs`, which failed without the fix.
 
 ## Cost
 

@@ -8,7 +8,7 @@ The trial's overrule also allows plain clients, since its producers give no book
 | test | successor |
 |---|---|
 | `two_displaced_machines_do_not_go_on_with_each_other` | The same name, for either order, with new keys and with overrules. The old faults, both standbys at once, end in a stop in `two_standbys_at_once_do_not_go_on_with_each_other` |
-| `a_displaced_sender_refills_no_receiver_that_has_lost_its_anchor_too` | Passes, under the old key and a new one |
+| `a_displaced_sender_backfills_no_receiver_that_has_lost_its_anchor_too` | Passes, under the old key and a new one |
 | `a_displaced_sender_gives_a_plain_producer_no_old_count`, in `clones.rs` | The old count is a limit of any system. `a_message_that_is_numbered_from_an_old_count_never_passes_for_saved` demands the successor's refusal |
 | `a_refusal_outlasts_the_receivers_disk_although...`, in `readers.rs`; `nor_does_the_receivers_status_show_its_stop`, in `histories.rs` | Pass unchanged. What is left of the second has a new expected failure |
 
@@ -29,7 +29,7 @@ The trial's overrule also allows plain clients, since its producers give no book
 | test | now |
 |---|---|
 | `a_displaced_sender_refills_no_empty...`, `a_displaced_receiver_refills...`, `a_sender_that_has_stopped...`, `an_old_sender_takes_over_from...`, `an_old_sender_with_a_backlog...`, `a_standby_sender_that_has_holes...`, both `a_standby_receiver_gives...`, `of_two_receivers...`; `a_fenced_sender_stays_fenced...`; `a_stray_sender_of...`; in `plain`, `a_sender_is_fenced_once...` | The same faults end in a refusal of that machine, where they ended in another stop |
-| `an_old_sender_takes_over_only_once_the_receiver_has_been_refilled` | `an_old_sender_is_refused_while_the_receiver_is_refilled`: it never does |
+| `an_old_sender_takes_over_only_once_the_receiver_has_been_refilled` | `an_old_sender_is_refused_while_the_receiver_is_backfilled`: it never does |
 | `an_old_sender_does_not_fence_one_that_is_paused...` | **Weaker in one case:** a replaced receiver that hears the old sender first may show `Unvouched` in its status. No reader is sent away, as before |
 | Both `a_fenced_sender_takes_the_stream_back...`, `a_sender_with_a_copy_of_the_last_ones_anchor...`, `a_receiver_that_has_what_its_standby_lacks...`; in `plain`, `a_fenced_sender_with_the_only_copy_starts_again...` | **Withdrawn:** no fence lifts itself. Both `a_fenced_sender_that_is_overruled...`, `a_sender_that_a_copy_of_its_anchor...`, the same name, and `..._mends_the_loss_once_it_is_restarted` demand that the loss is reported, and is mended after an overrule or a restart |
 | `a_fenced_sender_with_the_only_copy_is_reinstated...`, in `clones.rs` | One overrule, where it took `reinstate` and then an overrule |

@@ -5,7 +5,7 @@
 | test | now |
 |---|---|
 | `so_it_does_among_hoarders`, split from `the_search_comes_back…` | 0.5 Mbit/s of a path of 8, where 4 are required |
-| `live_messages_do_not_slow_a_refill_on_a_path_that_has_become_long` | 11 MB, where 20 are required |
+| `live_messages_do_not_slow_a_backfill_on_a_path_that_has_become_long` | 11 MB, where 20 are required |
 
 Three builds of the router were run through all of the simulator's tests.
 

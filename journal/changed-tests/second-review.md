@@ -67,8 +67,8 @@ I then ran 36 cases, 25 of them new, with all of `refills.rs` and nearly all of 
 
 | case | over QUIC | bound |
 |---|---|---|
-| `live_messages_pass_a_refill_on_a_link_that_narrows` | a wait of 5.0 to 6.1 s in three builds. It now has an expected failure | 5 s |
-| `a_link_that_narrows_under_the_guarantee_is_soon_used_again` | 1 of 180 saved in 9 s. An earlier build passed | 100 |
+| `live_messages_pass_a_backfill_on_a_link_that_narrows` | a wait of 5.0 to 6.1 s in three builds. It now has an expected failure | 5 s |
+| `a_link_that_narrows_under_the_scheduled_mode_is_soon_used_again` | 1 of 180 saved in 9 s. An earlier build passed | 100 |
 
 Both passed with `--links tcp` in that earlier build. I guessed that my mend was the cause, which at first applied to all links. They fail just the same where it does not apply.
 `gangs.rs`, most of `lines.rs` and the simulator's other files were not run over the real transports.

@@ -15,4 +15,4 @@ These changed with the new rules of admission and the ring. [The causes](../back
 |---|---|---|
 | `a_sender_that_loses_its_disk_among_scapegoats_goes_on` | it took the share from producers' answers. The backlog now outlasts the disk, and a sender gives none until that is saved | the same run, window and bounds, by what is output. Producers must also hear of all that was accepted by the time that a third of the path carries it. The old check is `its_producers_hear_what_is_saved_before_the_backlog_is_through`, which is **expected to fail**. So this is **not as strict**, and marks a regression |
 | `the_handshake_takes_one_flood_for_each_step` | a stream's first session has a fourth step | exactly four then, and exactly three after both ends restart |
-| `a_path_of_twelve_seconds_is_soon_used_behind_a_lent_floor`, an expected failure | seed 1 now gets 74%, and seeds 2 to 12 still get 1 to 2% | the same on seeds 1 to 4, all of which must hold |
+| `a_path_of_twelve_seconds_is_soon_used_behind_a_lent_cumulative_ack`, an expected failure | seed 1 now gets 74%, and seeds 2 to 12 still get 1 to 2% | the same on seeds 1 to 4, all of which must hold |

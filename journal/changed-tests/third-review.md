@@ -45,7 +45,7 @@ Each of these followed a failure.
 | test or rig | verdict |
 |---|---|
 | `test_groups_are_refused_once_the_whole_site_is_put_back` | Stricter: its offsets no longer lie beyond the backup's end, which gave the restore away, and the operator's must outlast a restart |
-| The memory bound in `peer/hoard.rs` | Stricter, since it counts parity too |
+| The memory bound in `peer/buffer_budget.rs` | Stricter, since it counts parity too |
 | `chance_losses_bring_one_check...` | The same figures, which are no longer those that a link starts with |
 | The lab's disk | It keeps the same bytes for a power cut to put back |
 | The lab's nodes share their code's addresses | No check changes. **It is kinder to figures of CPU,** by a twelfth, which is no gain of the product's |

@@ -34,7 +34,7 @@ The quick model, under most of the simulator's tests, is now QUIC from the first
 | old | why | successor |
 |---|---|---|
 | `what_links_never_use_is_refused` | [Links now use](../cheap-outages.md) STOP_SENDING | The same name, with a DATAGRAM frame in its place. `quic/tests/outages.rs` has the new rules |
-| `live_messages_pass_a_refill_on_a_link_that_narrows_over_the_real_transports` | It passes on all eight seeds | The same, no longer expected to fail |
+| `live_messages_pass_a_backfill_on_a_link_that_narrows_over_the_real_transports` | It passes on all eight seeds | The same, no longer expected to fail |
 | `a_huge_mtu_puts_tcp_first_until_it_is_hampered_or_long_unanswered` | That rule is gone. So the tests with plain processes on loopback now run over QUIC | `a_link_that_has_worked_over_quic_waits_out_an_outage_and_then_dials_tcp_too` |
 | `links_of_32_kbit_s_are_used_over_the_real_transports` | [Mended](../brake.md#queues-of-seconds) | The same, no longer expected to fail |
 | `the_losses_of_a_full_queue_bring_no_parity` | Alone, a link no longer overflows the queue | The same line and assertions, beside a TCP flow. `a_link_that_has_a_line_to_itself_fills_it_without_loss` has the lone link |

@@ -68,7 +68,7 @@ impl Change {
         Change { members: self.members, links: self.links, labels: self.labels, ..later }
     }
 
-    /// The charter that the office has issued to the holder of `old` along with this change.
+    /// The charter that the offline CA has issued to the holder of `old` along with this change.
     pub(crate) fn apply(&self, old: &Charter) -> Charter {
         let (node, ends) = (old.node, Vec::from_iter(self.members.iter().filter(|(node, _)| !node.is_relay())));
         let certificate = |node| self.members.get(&node).map(|it| &it.certificate).or_else(|| old.certificate(node));

@@ -130,28 +130,28 @@ impl From<NodeId> for String {
 
 /// One start of a node. It is drawn at random and never stored, so no disk can bring an old one back.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Life(u128);
+pub struct Incarnation(u128);
 
-impl Life {
+impl Incarnation {
     /// Lies between the term and 48 random bits.
     const TERM_MARK: u16 = 0x7e63;
 
-    pub fn draw(rng: &mut impl Rng) -> Life {
-        Life(rng.random())
+    pub fn draw(rng: &mut impl Rng) -> Incarnation {
+        Incarnation(rng.random())
     }
 
     /// One term of a group's leader. So all that the leader signs names its term.
-    pub fn draw_in_term(term: u64, rng: &mut impl Rng) -> Life {
-        Life(u128::from(term) << 64 | u128::from(Self::TERM_MARK) << 48 | u128::from(rng.random::<u64>() >> 16))
+    pub fn draw_in_term(term: u64, rng: &mut impl Rng) -> Incarnation {
+        Incarnation(u128::from(term) << 64 | u128::from(Self::TERM_MARK) << 48 | u128::from(rng.random::<u64>() >> 16))
     }
 
-    /// Only speed may depend on it, since one in 65,536 of a lone end's lives seems to have one too.
+    /// Only speed may depend on it, since one in 65,536 of a lone end's incarnations seems to have one too.
     pub fn term(self) -> Option<u64> {
         ((self.0 >> 48) as u16 == Self::TERM_MARK).then_some((self.0 >> 64) as u64)
     }
 }
 
-impl fmt::Debug for Life {
+impl fmt::Debug for Incarnation {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{:032x}", self.0)
     }

@@ -20,7 +20,7 @@ pub struct CaseId([u8; 12], u32);
 
 pub struct CaseExchange {
     /// Names this start, since the disk may have gone back before it.
-    life: u64,
+    incarnation: u64,
     /// In the order in which they were stored.
     stored: Vec<(CaseId, Archived)>,
     known: HashSet<CaseId>,
@@ -32,7 +32,7 @@ pub struct CaseExchange {
 
 #[derive(Default)]
 struct Peer {
-    life: u64,
+    incarnation: u64,
     has: HashSet<CaseId>,
     /// How far this member has read the peer's list, of how many, and how far the peer has read this member's.
     read: usize,
@@ -45,9 +45,9 @@ struct Peer {
 /// Each says all that its addressee is not known to have, so any may be lost.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Update {
-    life: u64,
+    incarnation: u64,
     total: usize,
-    /// How far the author has read the list of that life of the addressee.
+    /// How far the author has read the list of that incarnation of the addressee.
     read: (u64, usize),
     /// A stretch of the author's list, from that index on.
     ids: (usize, Vec<CaseId>),
@@ -62,9 +62,9 @@ impl CaseId {
 }
 
 impl CaseExchange {
-    pub fn new(life: u64) -> CaseExchange {
+    pub fn new(incarnation: u64) -> CaseExchange {
         let (stored, known, unshared, peers) = Default::default();
-        CaseExchange { life, stored, known, unshared, peers }
+        CaseExchange { incarnation, stored, known, unshared, peers }
     }
 
     pub fn has(&self, id: CaseId) -> bool {
@@ -84,12 +84,12 @@ impl CaseExchange {
 
     /// Returns the cases in it, which may be here already.
     pub fn handle_update(&mut self, from: PublicKey, update: Update) -> Vec<Vec<u8>> {
-        let Update { life, total, read: (read_life, has_read), ids: (first, ids), cases } = update;
+        let Update { incarnation, total, read: (read_incarnation, has_read), ids: (first, ids), cases } = update;
         let peer = self.peers.entry(from.0).or_default();
-        if peer.life != life {
-            *peer = Peer { life, ..Peer::default() };
+        if peer.incarnation != incarnation {
+            *peer = Peer { incarnation, ..Peer::default() };
         }
-        (peer.total, peer.has_read) = (total, if read_life == self.life { has_read } else { 0 });
+        (peer.total, peer.has_read) = (total, if read_incarnation == self.incarnation { has_read } else { 0 });
         if first <= peer.read {
             peer.read = peer.read.max(first + ids.len());
             peer.has.extend(ids);
@@ -109,7 +109,7 @@ impl CaseExchange {
     pub fn update_for(&mut self, key: PublicKey) -> Update {
         let peer = self.peers.entry(key.0).or_default();
         peer.settled += self.stored[peer.settled..].iter().take_while(|(id, _)| peer.has.contains(id)).count();
-        let is_known = peer.life != 0 && peer.read == peer.total;
+        let is_known = peer.incarnation != 0 && peer.read == peer.total;
         let lacking =
             self.stored[peer.settled..].iter().take_while(|_| is_known).filter(|it| !peer.has.contains(&it.0));
         let mut bytes = 0;
@@ -120,10 +120,10 @@ impl CaseExchange {
             has_room
         });
         let ids = self.stored.iter().skip(peer.has_read).take(IDS_MAX).map(|&(id, _)| id).collect();
-        let (read, ids, cases) = ((peer.life, peer.read), (peer.has_read, ids), cases.collect());
+        let (read, ids, cases) = ((peer.incarnation, peer.read), (peer.has_read, ids), cases.collect());
         // Until it answers, so that nothing is read for a member that is down.
         peer.total = usize::MAX;
-        Update { life: self.life, total: self.stored.len(), read, ids, cases }
+        Update { incarnation: self.incarnation, total: self.stored.len(), read, ids, cases }
     }
 }
 
@@ -145,9 +145,9 @@ mod tests {
     }
 
     impl Member {
-        fn start(life: u64, disk: impl Iterator<Item = CaseId>) -> Member {
+        fn start(incarnation: u64, disk: impl Iterator<Item = CaseId>) -> Member {
             let archive = Archive::open(Arc::new(SimDisk::default()), "cases", |_, _| Ok(())).unwrap();
-            let mut member = Member { exchange: CaseExchange::new(life), archive };
+            let mut member = Member { exchange: CaseExchange::new(incarnation), archive };
             disk.for_each(|id| member.store(id));
             member
         }

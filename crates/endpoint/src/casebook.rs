@@ -146,7 +146,7 @@ pub fn decode_case(value: &[u8]) -> io::Result<Case> {
 
 #[cfg(test)]
 mod tests {
-    use scree_base::{Certificate, Life, NodeId, SecretKey};
+    use scree_base::{Certificate, Incarnation, NodeId, SecretKey};
     use scree_log::Folder;
     use scree_mesh::account::{Ledger, Proof};
 
@@ -154,7 +154,7 @@ mod tests {
 
     fn case(since_unix_s: u64, term_s: u64) -> Case {
         let (relay, key) = (NodeId::relay(0), SecretKey::from_seed([1; 32]));
-        let record = Ledger::new(relay, Life::draw(&mut rand::rng())).record(key.public().signing);
+        let record = Ledger::new(relay, Incarnation::draw(&mut rand::rng())).record(key.public().signing);
         let accused = key.sign(Certificate { node: relay, keys: key.public() });
         let (until_unix_s, offence_id) = (since_unix_s + term_s, rand::random());
         let exclusion = Exclusion { relay, key: key.public().signing, since_unix_s, until_unix_s, offence_id };

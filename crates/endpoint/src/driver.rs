@@ -1,4 +1,4 @@
-//! Gives a stream machine its disk, its port and its clock.
+//! Gives a stream machine its disk, its mesh endpoint and its clock.
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use scree_base::Instant;
-use scree_mesh::{Event, Port};
+use scree_mesh::{Event, MeshEndpoint};
 use scree_net::{Clock, Handle};
-use scree_stream::{Endpoint, Job, Machine, PortCall, Report, Settings, Store, Worker};
+use scree_stream::{Endpoint, Job, Machine, MeshCall, Report, Settings, Store, Worker};
 use tokio::sync::oneshot;
 
 use super::leadership::Leadership;
@@ -20,7 +20,7 @@ use super::watch::Gauge;
 pub trait Driven: Send + 'static {
     fn machine(&mut self) -> &mut impl Endpoint;
 
-    /// See [`Port::packet_gap`]. Only the sender goes by it.
+    /// See [`MeshEndpoint::packet_gap`]. Only the sender goes by it.
     fn set_packet_gap(&mut self, _gap: Duration) {}
 
     /// Passes on to clients and to the other members what has changed.
@@ -64,7 +64,7 @@ pub struct Driver<R> {
     workers: [(Worker, mpsc::Sender<Job>); 2],
     /// What the far end has under way bounds this queue. An empty list only has the timer set again.
     news: mpsc::Sender<Vec<Event>>,
-    port: Handle<Port>,
+    mesh_endpoint: Handle<MeshEndpoint>,
     packet_gap_us: AtomicU64,
     clock: Clock,
     /// When each of the clients' reads that are under way began, oldest first.
@@ -83,13 +83,18 @@ struct State<R> {
 
 impl<R: Driven> Driver<R> {
     /// Its threads last as long as the process.
-    pub fn start(role: R, store: &Store, port: Handle<Port>, clock: Clock) -> io::Result<Arc<Driver<R>>> {
+    pub fn start(
+        role: R,
+        store: &Store,
+        mesh_endpoint: Handle<MeshEndpoint>,
+        clock: Clock,
+    ) -> io::Result<Arc<Driver<R>>> {
         let ((commit, commit_jobs), (background, background_jobs)) = (mpsc::channel(), mpsc::channel());
         let (news, arrivals) = mpsc::channel();
         let workers = [(Worker::Commit, commit), (Worker::Background, background)];
         let state = Mutex::new(State { role, timer_due: None, jobs_since: [None; 2], echo: None });
         let (packet_gap_us, reads_since) = Default::default();
-        let driver = Arc::new(Driver { state, workers, news, port, packet_gap_us, clock, reads_since });
+        let driver = Arc::new(Driver { state, workers, news, mesh_endpoint, packet_gap_us, clock, reads_since });
         for (index, (name, jobs)) in [("commit", commit_jobs), ("background", background_jobs)].into_iter().enumerate()
         {
             let (driver, store) = (driver.clone(), store.clone());
@@ -106,7 +111,7 @@ impl<R: Driven> Driver<R> {
         let now = self.clock.now();
         let result = feed(&mut state.role, now);
         self.start_jobs(&mut state, now);
-        self.call_port(state.role.machine());
+        self.call_mesh(state.role.machine());
         state.role.publish(now);
         if let Some(deadline) = state.role.machine().poll_timeout()
             && state.timer_due.is_none_or(|due| deadline < due)
@@ -169,11 +174,12 @@ impl<R: Driven> Driver<R> {
         }
     }
 
-    /// Under the lock, so that calls reach the port in the order that the machine made them.
-    fn call_port(&self, machine: &mut impl Endpoint) {
-        let calls: Vec<PortCall> = std::iter::from_fn(|| machine.poll_port()).collect();
+    /// Under the lock, so that calls reach the mesh endpoint in the order that the machine made them.
+    fn call_mesh(&self, machine: &mut impl Endpoint) {
+        let calls: Vec<MeshCall> = std::iter::from_fn(|| machine.poll_mesh()).collect();
         if !calls.is_empty() {
-            self.port.call(|port, now| calls.into_iter().for_each(|call| apply(call, port, now)));
+            self.mesh_endpoint
+                .call(|mesh_endpoint, now| calls.into_iter().for_each(|call| apply(call, mesh_endpoint, now)));
         }
     }
 
@@ -185,7 +191,7 @@ impl<R: Driven> Driver<R> {
         }
     }
 
-    /// Feeds the machine the port's events and the passing of time. Events that wait together share a commit.
+    /// Feeds the machine the mesh endpoint's events and the passing of time. Events that wait together share a commit.
     fn run_news(&self, arrivals: &mpsc::Receiver<Vec<Event>>) {
         let mut first = None;
         loop {
@@ -224,16 +230,16 @@ fn feed(event: Event, machine: &mut impl Endpoint, now: Instant) {
     }
 }
 
-fn apply(call: PortCall, port: &mut Port, now: Instant) {
+fn apply(call: MeshCall, mesh_endpoint: &mut MeshEndpoint, now: Instant) {
     match call {
-        PortCall::Send { lane, item, payload_bytes } => port.send_in(lane, item, payload_bytes),
-        PortCall::SendIfIdle(lane, item) => port.send_if_idle(lane, item),
-        PortCall::Clear => port.clear(),
-        PortCall::ClearBulk => port.clear_bulk(),
-        PortCall::Join(session) => port.join(session),
-        PortCall::SetStatus(status) => port.set_status(status),
-        PortCall::Lead(term) => port.lead(now, term),
-        PortCall::Follow => port.follow(now),
+        MeshCall::Send { lane, item, payload_bytes } => mesh_endpoint.send_in(lane, item, payload_bytes),
+        MeshCall::SendIfIdle(lane, item) => mesh_endpoint.send_if_idle(lane, item),
+        MeshCall::Clear => mesh_endpoint.clear(),
+        MeshCall::ClearBulk => mesh_endpoint.clear_bulk(),
+        MeshCall::Join(session) => mesh_endpoint.join(session),
+        MeshCall::SetStatus(status) => mesh_endpoint.set_status(status),
+        MeshCall::Lead(term) => mesh_endpoint.lead(now, term),
+        MeshCall::Follow => mesh_endpoint.follow(now),
     }
 }
 

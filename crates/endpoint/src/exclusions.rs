@@ -1,4 +1,4 @@
-//! Turns the port's convictions into terms that outlast a restart. The evidence is kept on disk alone.
+//! Turns the mesh endpoint's convictions into terms that outlast a restart. The evidence is kept on disk alone.
 
 use std::collections::HashSet;
 use std::sync::{Arc, mpsc};
@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use itertools::Itertools;
 use scree_base::{Labels, PublicKey};
 use scree_log::Disk;
-use scree_mesh::{Conviction, Docket, Evidence, Exclusion, Port};
+use scree_mesh::{Conviction, Docket, Evidence, Exclusion, MeshEndpoint};
 use scree_net::Handle;
 use scree_node::expiry::unix_s;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
@@ -48,7 +48,7 @@ enum Input {
 pub struct Exclusions {
     inputs: mpsc::SyncSender<Input>,
     update_room: Arc<Semaphore>,
-    port: Handle<Port>,
+    mesh_endpoint: Handle<MeshEndpoint>,
     stored: watch::Receiver<Stored>,
     /// Held while the disk is read, so that any number of viewers cost the memory of one volume.
     reading: Arc<Mutex<()>>,
@@ -58,23 +58,23 @@ impl Exclusions {
     /// A member of a group shares them with its `peers`.
     pub fn start(
         disk: Arc<dyn Disk>,
-        port: Handle<Port>,
+        mesh_endpoint: Handle<MeshEndpoint>,
         peers: Option<Arc<Peers>>,
         labels: watch::Receiver<Arc<Labels>>,
     ) -> Result<Exclusions> {
-        let clerk = Clerk::open(disk, port.clone(), peers, labels)
+        let clerk = Clerk::open(disk, mesh_endpoint.clone(), peers, labels)
             .context("cannot load the exclusions; to do without, delete the files exclusions*")?;
         let ((inputs, queue), stored) = (mpsc::sync_channel(CONVICTIONS_QUEUED_MAX), clerk.publish.subscribe());
         thread::Builder::new().name("exclusions".into()).spawn(move || clerk.run(&queue))?;
         let update_room = Arc::new(Semaphore::new(UPDATES_QUEUED_MAX));
-        let exclusions = Exclusions { inputs, update_room, port, stored, reading: Arc::default() };
+        let exclusions = Exclusions { inputs, update_room, mesh_endpoint, stored, reading: Arc::default() };
         exclusions.enforce_all();
         Ok(exclusions)
     }
 
-    /// A port forgets them when it steps down.
+    /// A mesh endpoint forgets them when it steps down.
     pub fn enforce_all(&self) {
-        at_hand(&self.stored.borrow().index).for_each(|exclusion| enforce(&self.port, &exclusion));
+        at_hand(&self.stored.borrow().index).for_each(|exclusion| enforce(&self.mesh_endpoint, &exclusion));
     }
 
     /// Does not block.
@@ -133,7 +133,7 @@ struct Clerk {
     unstored: Vec<Case>,
     casebook: Casebook,
     publish: watch::Sender<Stored>,
-    port: Handle<Port>,
+    mesh_endpoint: Handle<MeshEndpoint>,
     group: Option<(Arc<Peers>, CaseExchange)>,
     labels: watch::Receiver<Arc<Labels>>,
 }
@@ -141,7 +141,7 @@ struct Clerk {
 impl Clerk {
     fn open(
         disk: Arc<dyn Disk>,
-        port: Handle<Port>,
+        mesh_endpoint: Handle<MeshEndpoint>,
         peers: Option<Arc<Peers>>,
         labels: watch::Receiver<Arc<Labels>>,
     ) -> io::Result<Clerk> {
@@ -154,7 +154,7 @@ impl Clerk {
         }
         let (docket, count) = (at_hand(&index).collect(), at_hand(&index).count());
         let publish = watch::Sender::new(Stored { index, count, unshared });
-        Ok(Clerk { docket, unstored: Vec::new(), casebook, publish, port, group, labels })
+        Ok(Clerk { docket, unstored: Vec::new(), casebook, publish, mesh_endpoint, group, labels })
     }
 
     fn run(mut self, queue: &mpsc::Receiver<Input>) {
@@ -189,7 +189,7 @@ impl Clerk {
         let cases = exchange.handle_update(from, update).into_iter().filter_map(|case| decode_case(&case).ok());
         for case in cases.filter(|(exclusion, _)| !exchange.has(CaseId::of(exclusion))).collect_vec() {
             if self.has_room() && self.unstored.iter().all(|other| CaseId::of(&other.0) != CaseId::of(&case.0)) {
-                enforce(&self.port, &case.0);
+                enforce(&self.mesh_endpoint, &case.0);
                 self.unstored.push(case);
             }
         }
@@ -209,7 +209,7 @@ impl Clerk {
             let (relay, term_s) = (exclusion.relay, exclusion.remaining_s(unix_s()));
             let name = self.labels.borrow().0.get(&relay).map(|label| label.name.clone());
             tracing::warn!(%relay, term_s, evidence = exclusion.id(), name, "excluded a relay");
-            enforce(&self.port, &exclusion);
+            enforce(&self.mesh_endpoint, &exclusion);
             self.unstored.push((exclusion, conviction.evidence));
         }
     }
@@ -242,12 +242,12 @@ fn at_hand(index: &Index) -> impl Iterator<Item = Exclusion> {
     index.at_hand().map(|&(exclusion, _)| exclusion)
 }
 
-fn enforce(port: &Handle<Port>, exclusion: &Exclusion) {
+fn enforce(mesh_endpoint: &Handle<MeshEndpoint>, exclusion: &Exclusion) {
     let (Exclusion { relay, key, .. }, remaining) = (*exclusion, Duration::from_secs(exclusion.remaining_s(unix_s())));
     if !remaining.is_zero() {
-        port.call(move |port, now| {
-            if port.charter().keys(relay).is_some_and(|keys| keys.signing == key) {
-                port.exclude(relay, now + remaining);
+        mesh_endpoint.call(move |mesh_endpoint, now| {
+            if mesh_endpoint.charter().keys(relay).is_some_and(|keys| keys.signing == key) {
+                mesh_endpoint.exclude(relay, now + remaining);
             }
         });
     }

@@ -17,7 +17,7 @@ impl History {
         History { store, places: Mutex::default() }
     }
 
-    /// Blocks on the disk. `false` if the answer has to wait for a refill.
+    /// Blocks on the disk. `false` if the answer has to wait for a backfill.
     pub fn check(&self, name: &str, seen: Seen, horizon: &Horizon) -> Result<bool, ReadError> {
         // What a reader that may be behind has had can be confirmed too, which may be the only cure for a full disk.
         let mut place = self.places().remove(name).unwrap_or_else(|| self.store.reader(seen.position, true));

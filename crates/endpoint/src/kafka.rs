@@ -1,4 +1,4 @@
-//! Runs the Kafka front end behind a door of its own, and lets it in at the API with each client's rights.
+//! Runs the Kafka front end behind a listener of its own, and lets it in at the API with each client's rights.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use scree_stream::{Revision, Revisions};
 use tokio::io::DuplexStream;
 use tokio::sync::mpsc;
 
-use super::access::{Access, Client, Door, Guests, Holder, Quota, Right, Rights, Threads};
+use super::access::{Access, Client, GuardedListener, Guests, Holder, Quota, Right, Rights, Threads};
 use super::driver::{Driver, Role};
 use super::peers::{Gossip, Peers};
 use super::service;
@@ -70,18 +70,20 @@ impl Kafka {
         self.front_end.coordinator().cloned()
     }
 
-    pub fn start(self, door: (Option<Arc<Access>>, Guests), api: mpsc::Sender<Client>) -> Result<Threads> {
-        service::start(self.listen, ("Kafka clients", THREADS), door, |door| serve(door, self.front_end, api))
+    pub fn start(self, listener: (Option<Arc<Access>>, Guests), api: mpsc::Sender<Client>) -> Result<Threads> {
+        service::start(self.listen, ("Kafka clients", THREADS), listener, |listener| {
+            serve(listener, self.front_end, api)
+        })
     }
 }
 
-async fn serve(mut door: Door, front_end: Arc<FrontEnd>, api: mpsc::Sender<Client>) {
+async fn serve(mut listener: GuardedListener, front_end: Arc<FrontEnd>, api: mpsc::Sender<Client>) {
     if let Some(coordinator) = front_end.coordinator() {
         tokio::spawn(coordinator.clone().run());
     }
     let memory = Quota::new(MEMORY_BYTES_MAX);
     loop {
-        let client = door.next().await;
+        let client = listener.next().await;
         let (from, rights, holder) = (client.from, client.rights.clone(), client.holder.clone());
         let visitor = Arc::new(Visitor { from, rights, holder, memory: memory.clone(), api: api.clone() });
         if client.has_seat() {

@@ -11,7 +11,7 @@ use super::call_error::{CallError, Cause};
 
 pub const STANDBY_CHECK_GAP: Duration = Duration::from_millis(25);
 
-/// Those of one term of a leader, or one life of a lone receiver.
+/// Those of one term of a leader, or one incarnation of a lone receiver.
 #[derive(Default)]
 pub struct Leases {
     grants: u64,

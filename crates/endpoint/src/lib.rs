@@ -43,8 +43,8 @@ use anyhow::{Context, Result, ensure};
 use futures_util::FutureExt;
 use scree_base::{Charter, NodeId, SecretKey, Verified};
 use scree_log::Disk;
-use scree_mesh::port::Sealing;
-use scree_mesh::{Event, Port};
+use scree_mesh::endpoint::Sealing;
+use scree_mesh::{Event, MeshEndpoint};
 use scree_net::{Apart, EventLoop, Handle, Identity, Network};
 use scree_node::courier::Courier;
 use scree_node::{Config, config, reload};
@@ -138,10 +138,10 @@ fn serve<R: Role>(
 ) -> Result<()> {
     let (endpoint, Identity { charter, key, .. }) = (config.endpoint()?, identity.clone());
     let papers = Papers::new(config, charter.clone(), disk.clone(), anchor.clone())?;
-    let port = Port::new(charter.clone(), key.clone(), endpoint.mesh.clone(), rand::random());
+    let mesh_endpoint = MeshEndpoint::new(charter.clone(), key.clone(), endpoint.mesh.clone(), rand::random());
     let (sealer, sealings) = std::sync::mpsc::sync_channel(SEALINGS_MAX);
-    let port = port.with_guarantee_bytes(config.guarantee_bytes).with_sealer(sealer);
-    let mesh = EventLoop::new(port, Apart(network), identity.clone());
+    let mesh_endpoint = mesh_endpoint.with_guarantee_bytes(config.guarantee_bytes).with_sealer(sealer);
+    let mesh = EventLoop::new(mesh_endpoint, Apart(network), identity.clone());
     start_sealer(sealings.into_iter(), mesh.handle())?;
     let peers = joining.as_ref().map(|joining| joining.peers.clone());
     let exclusions = Exclusions::start(disk.clone(), mesh.handle(), peers.clone(), papers.labels.subscribe())?;
@@ -167,9 +167,9 @@ fn serve<R: Role>(
     let kafka = Kafka::open(config, driver.clone(), peers, lasting_disk)?;
     let coordinator = kafka.as_ref().and_then(Kafka::coordinator);
 
-    let (reloaded, stream, port) = (papers.clone(), driver.clone(), mesh.handle());
+    let (reloaded, stream, mesh_endpoint) = (papers.clone(), driver.clone(), mesh.handle());
     let reloader = reload::start(config, identity, courier, move |config, identity| {
-        reloaded.reload(config, identity, &stream, &port)
+        reloaded.reload(config, identity, &stream, &mesh_endpoint)
     })?;
     let watch = Watch::new(papers.clone(), driver.clone(), exclusions.clone(), reloader.clone(), config)?;
     let (node, config, access) = (config.node, config.endpoint()?, papers.access.clone());
@@ -178,15 +178,15 @@ fn serve<R: Role>(
     let (for_clients, for_operators) =
         ((access.clone(), Guests::of_api(node.end())), (access.clone(), Guests::of_admin()));
     let (mut entrance, for_kafka) = (None, for_clients.clone());
-    let clients = service::start(config.api, ("clients", R::CLIENT_THREADS), for_clients, |door| {
-        entrance = Some(door.admitted.clone());
-        service::grpc(door, api)
+    let clients = service::start(config.api, ("clients", R::CLIENT_THREADS), for_clients, |listener| {
+        entrance = Some(listener.admitted.clone());
+        service::grpc(listener, api)
     })?;
     let kafka_clients = kafka.zip(entrance).map(|(kafka, api)| kafka.start(for_kafka, api)).transpose()?;
     let first_contact = || member::await_first_contact(driver.clone());
-    let operators = service::start(config.admin, ("operators", 1), for_operators, |door| {
+    let operators = service::start(config.admin, ("operators", 1), for_operators, |listener| {
         let routes = admin.routes(reloader, coordinator.clone());
-        first_contact().then(|()| for_admins(door, routes))
+        first_contact().then(|()| for_admins(listener, routes))
     })?;
     let serving = kafka_clients.iter().chain([&clients]).flat_map(|threads| threads.handles().0.to_vec());
     let watching = watch.clone().run(mesh.handle(), Handles(serving.collect()));
@@ -194,8 +194,9 @@ fn serve<R: Role>(
     operators.first().spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
     operators.first().spawn(watch.clone().follow_readers(store));
     if let Some(joining) = joining {
-        let (driver, exclusions, port) = (driver.clone(), exclusions.clone(), mesh.handle());
-        joining.join(Parts { node, driver, port, exclusions, watch, coordinator }, operators.first().clone())?;
+        let (driver, exclusions, mesh_endpoint) = (driver.clone(), exclusions.clone(), mesh.handle());
+        joining
+            .join(Parts { node, driver, mesh_endpoint, exclusions, watch, coordinator }, operators.first().clone())?;
     }
     let scheme = if access.is_some() { "https" } else { "http" };
     tracing::info!(api = %config.api, admin = %format_args!("{scheme}://{}", config.admin), "serving");
@@ -207,28 +208,35 @@ fn serve<R: Role>(
     }
 }
 
-/// Its thread ends with the port.
-fn start_sealer(sealings: impl Iterator<Item = Box<Sealing>> + Send + 'static, port: Handle<Port>) -> Result<()> {
+/// Its thread ends with the mesh endpoint.
+fn start_sealer(
+    sealings: impl Iterator<Item = Box<Sealing>> + Send + 'static,
+    mesh_endpoint: Handle<MeshEndpoint>,
+) -> Result<()> {
     std::thread::Builder::new().name("sealer".into()).spawn(move || {
         for sealed in sealings.map(|sealing| sealing.run()) {
-            port.call(|port, now| port.handle_sealed(now, sealed));
+            mesh_endpoint.call(|mesh_endpoint, now| mesh_endpoint.handle_sealed(now, sealed));
         }
     })?;
     Ok(())
 }
 
 /// Hands the stream all the events of one turn together, so that they share a commit.
-fn run_mesh(mesh: EventLoop<Port, impl Network>, driver: &Driver<impl Role>, exclusions: &Exclusions) -> Result<()> {
+fn run_mesh(
+    mesh: EventLoop<MeshEndpoint, impl Network>,
+    driver: &Driver<impl Role>,
+    exclusions: &Exclusions,
+) -> Result<()> {
     let mut events = Vec::new();
-    mesh.run(|port, _| {
-        while let Some(event) = port.poll_event() {
+    mesh.run(|mesh_endpoint, _| {
+        while let Some(event) = mesh_endpoint.poll_event() {
             match event {
                 Event::Convicted(conviction) => exclusions.record(conviction),
                 event => events.push(event),
             }
         }
         if !events.is_empty() {
-            driver.set_packet_gap(port.packet_gap());
+            driver.set_packet_gap(mesh_endpoint.packet_gap());
             driver.handle_events(std::mem::take(&mut events));
         }
     })
@@ -237,12 +245,12 @@ fn run_mesh(mesh: EventLoop<Port, impl Network>, driver: &Driver<impl Role>, exc
 
 /// Relays cannot tell a fenced endpoint from its successor, whose links and packets it would otherwise go on taking.
 /// A member leaves only for this term, since an operator may overrule the stop while it runs.
-async fn leave_mesh_once_fenced<R: Role>(driver: Arc<Driver<R>>, mesh: Handle<Port>) {
+async fn leave_mesh_once_fenced<R: Role>(driver: Arc<Driver<R>>, mesh: Handle<MeshEndpoint>) {
     loop {
         // Under the lock, so that this cannot come after the start of the next term.
         driver.inspect(|role, _| match role.leadership() {
             it if !it.report().stop.is_some_and(Stop::is_dismissal) => {}
-            it if it.seated.member().is_some() => mesh.call(Port::follow),
+            it if it.seated.member().is_some() => mesh.call(MeshEndpoint::follow),
             _ => mesh.stop(),
         });
         tokio::time::sleep(STATE_CHECK_GAP).await;

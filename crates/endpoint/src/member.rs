@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 use scree_base::{NodeId, SecretKey, decode};
 use scree_group::{Member, Refusal, Report, Seat};
 use scree_group_net::Arrival;
-use scree_mesh::{Port, Routes};
+use scree_mesh::{MeshEndpoint, Routes};
 use scree_net::Handle;
 use scree_node::process;
 use tokio::runtime;
@@ -40,7 +40,7 @@ pub struct Joining {
 pub struct Parts<R> {
     pub node: NodeId,
     pub driver: Arc<Driver<R>>,
-    pub port: Handle<Port>,
+    pub mesh_endpoint: Handle<MeshEndpoint>,
     pub exclusions: Exclusions,
     pub watch: Arc<Watch<R>>,
     pub coordinator: Option<Arc<scree_kafka::Coordinator>>,
@@ -115,8 +115,8 @@ impl<R: Role> Parts<R> {
             }
             Arrival::Hangup(from) => drop(order(&self.driver, |member| member.handle_hangup(&from))),
             Arrival::Gossip(from, frame) => match decode(&frame) {
-                Ok(Gossip::Routes(routes)) => self.port.call(move |port, now| {
-                    Routes::from_bytes(&routes).into_iter().for_each(|routes| port.import_routes(now, routes));
+                Ok(Gossip::Routes(routes)) => self.mesh_endpoint.call(move |mesh_endpoint, now| {
+                    Routes::from_bytes(&routes).into_iter().for_each(|routes| mesh_endpoint.import_routes(now, routes));
                 }),
                 Ok(Gossip::Cases(update)) => self.exclusions.handle_update(from, update),
                 Ok(Gossip::Profile(member, profile)) => self.watch.note_profile(member, profile),
@@ -131,8 +131,13 @@ impl<R: Role> Parts<R> {
         loop {
             sleep(GOSSIP_GAP).await;
             let (reply, answer) = oneshot::channel();
-            self.port.call(|port, now| {
-                reply.send((port.hears_neighbours(now), port.is_leading().then(|| port.export_routes(now)))).ok();
+            self.mesh_endpoint.call(|mesh_endpoint, now| {
+                reply
+                    .send((
+                        mesh_endpoint.hears_neighbours(now),
+                        mesh_endpoint.is_leading().then(|| mesh_endpoint.export_routes(now)),
+                    ))
+                    .ok();
             });
             let (hears_mesh, routes) = answer.await.unwrap_or_default();
             let profile = self.watch.own_profile(hears_mesh);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use scree_base::{Charter, Labels, Verified};
 use scree_log::Disk;
-use scree_mesh::Port;
+use scree_mesh::MeshEndpoint;
 use scree_net::{Handle, Identity};
 use scree_node::expiry::Expiry;
 use scree_node::{Config, labels};
@@ -71,7 +71,7 @@ impl Papers {
         config: &Config,
         identity: Identity,
         driver: &Driver<impl Role>,
-        port: &Handle<Port>,
+        mesh_endpoint: &Handle<MeshEndpoint>,
     ) -> Result<()> {
         let labels = labels::load(config, &identity.charter);
         let (roster, config) = (config.group(&identity.charter).transpose(), config.endpoint()?);
@@ -86,9 +86,9 @@ impl Papers {
         }
         self.labels.send_replace(labels.into());
         self.charter.send_replace(identity.charter.clone().into());
-        // The stream first, so that it knows the key of whatever the port lets in.
+        // The stream first, so that it knows the key of whatever the mesh endpoint lets in.
         driver.drive(|role, _| role.machine().reload(&identity.charter, identity.key.clone()));
-        port.reload(identity, Port::reload);
+        mesh_endpoint.reload(identity, MeshEndpoint::reload);
         if let Some(roster) = roster {
             let take = |roster| Ok(super::driver::order(driver, |member| member.handle_roster(roster))??);
             match roster.and_then(take) {

@@ -35,7 +35,7 @@ pub enum Gossip {
 pub struct Profile {
     /// The named readers in its config.
     pub readers: BTreeSet<String>,
-    /// Saved ones that are yet to be refilled.
+    /// Saved ones that are yet to be backfilled.
     pub missing_messages: u64,
     pub hears_mesh: bool,
 }

@@ -24,8 +24,8 @@ const FIRST_RESPONSE_BYTES_MAX: usize = 4 << 10;
 const FRAMING_BYTES_MAX: usize = 72;
 /// A reader that holds more while it takes a batch, as one of very many short messages, needs room for it.
 const BATCH_BYTES_FREE: usize = 3 << 19;
-/// A reader that may be behind does not count on a sender. It waits at a hole only while refills come this often.
-const REFILL_WAIT_MAX: Duration = Duration::from_secs(10);
+/// A reader that may be behind does not count on a sender. It waits at a hole only while backfills come this often.
+const BACKFILL_WAIT_MAX: Duration = Duration::from_secs(10);
 const VERDICT_WAIT_MAX: Duration = Duration::from_secs(5);
 const HEARTBEAT_GAP_MIN: Duration = Duration::from_millis(50);
 
@@ -268,7 +268,7 @@ struct Stuck {
 impl Stuck {
     fn at(hole: Span, refilled_bytes: u64, before: Option<Stuck>) -> Stuck {
         let same = before.filter(|before| (before.hole.first, before.refilled_bytes) == (hole.first, refilled_bytes));
-        let until = same.map_or(tokio::time::Instant::now() + REFILL_WAIT_MAX, |same| same.until);
+        let until = same.map_or(tokio::time::Instant::now() + BACKFILL_WAIT_MAX, |same| same.until);
         Stuck { hole, refilled_bytes, until }
     }
 }
@@ -278,7 +278,7 @@ async fn await_change(horizons: &mut watch::Receiver<Horizon>, stuck: Option<Stu
     let Some(Stuck { hole, until, .. }) = stuck else { return change.await };
     tokio::time::timeout_at(until, change).await.map_err(|_| {
         Cause::Refused.with(format!(
-            "positions {hole} are missing or damaged here, and no sender has refilled them for {REFILL_WAIT_MAX:?}; \
+            "positions {hole} are missing or damaged here, and no sender has backfilled them for {BACKFILL_WAIT_MAX:?}; \
              the stream can be read on from {}",
             hole.last + 1
         ))

@@ -2,10 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use scree_base::Life;
+use scree_base::Incarnation;
 use scree_log::{RECORD_BYTES_MAX, Span};
 
-use crate::limits::{ENTRY_OVERHEAD_BYTES, INCARNATION_MAX, NOTE_BYTES_MAX, NUMBER_MAX, STATE_BYTES_MAX};
+use crate::limits::{ENTRY_OVERHEAD_BYTES, NOTE_BYTES_MAX, NUMBER_MAX, RECOVERY_EPOCH_MAX, STATE_BYTES_MAX};
 
 /// The log as it stands after an entry. Two logs with one point are equal up to there, which index and term alone
 /// do not show: after a majority has lost its disks, a term can be won twice.
@@ -15,7 +15,7 @@ pub struct Point {
     pub term: u64,
     /// Of the stream's last message.
     pub position: u64,
-    /// The incarnation that was granted after the last cold election, or 0.
+    /// The recovery epoch that was granted after the last cold election, or 0.
     pub granted: u32,
     /// Of all entries so far. It guards against accidents, and not against a member that lies.
     pub digest: u64,
@@ -39,10 +39,11 @@ pub enum Kind {
     Adopt { position: u64 },
     /// The first of each term. Its random `id` sets the digest apart from that of any other winner's.
     Elected { term: u64, id: u64, is_cold: bool },
-    /// It was proposed after this life began. So a life that holds it has all that its seat ever helped to commit.
-    Join(Life),
+    /// It was proposed after this incarnation began. So an incarnation that holds it has all that its seat ever helped
+    /// to commit.
+    Join(Incarnation),
     /// The far end has granted this number.
-    Incarnation(u32),
+    RecoveryEpoch(u32),
 }
 
 /// The application's state at a committed point.
@@ -52,7 +53,7 @@ pub struct Snapshot {
     pub state: Bytes,
 }
 
-pub fn incarnation_of(term: u64) -> u32 {
+pub fn recovery_epoch_of(term: u64) -> u32 {
     (term >> 32) as u32
 }
 
@@ -75,9 +76,9 @@ impl Point {
                 term > self.term && body.is_empty()
             }
             Kind::Join(_) => body.is_empty(),
-            Kind::Incarnation(number) => {
+            Kind::RecoveryEpoch(number) => {
                 point.granted = number;
-                number > incarnation_of(self.term).max(self.granted) && body.is_empty()
+                number > recovery_epoch_of(self.term).max(self.granted) && body.is_empty()
             }
         };
         // A CRC of the body is many times faster than a hash of it.
@@ -89,13 +90,13 @@ impl Point {
 
     pub(crate) fn is_valid(self) -> bool {
         self.index.max(self.term).max(self.position) <= NUMBER_MAX
-            && self.granted <= INCARNATION_MAX
+            && self.granted <= RECOVERY_EPOCH_MAX
             && (self.index.min(self.term) > 0 || self == Point::default())
     }
 
-    /// Its term is of an incarnation that was granted after the last cold election.
+    /// Its term is of a recovery epoch that was granted after the last cold election.
     pub(crate) fn is_renewed(self) -> bool {
-        (1..=incarnation_of(self.term)).contains(&self.granted)
+        (1..=recovery_epoch_of(self.term)).contains(&self.granted)
     }
 }
 

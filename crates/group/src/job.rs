@@ -25,7 +25,7 @@ pub struct Job {
     /// Those that are left. A job that fails is run again before any other of its worker.
     pub(crate) steps: VecDeque<Step>,
     /// It is synced side by side with the steps.
-    pub(crate) voucher: Option<Point>,
+    pub(crate) commit_marker: Option<Point>,
     /// Where the stored log ends afterwards.
     pub(crate) end: Point,
     /// An election or a note waits for its batches.

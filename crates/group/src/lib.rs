@@ -5,13 +5,14 @@
 //!
 //! Raft assumes that a disk keeps what it has synced. Here no member trusts its disk after a start:
 //!
-//! 1. Each start, a *life*, begins as *recovering*. It is *current* once it has synced a committed entry that names it.
+//! 1. Each start, an *incarnation*, begins as *recovering*. It is *current* once it has synced a committed entry that
+//!    names it.
 //! 2. A current candidate wins with a majority of current members. Any candidate wins with all members, which is a
 //!    *cold* election.
 //! 3. A recovering member's acknowledgements count only for a leader that it has helped to elect in a cold election.
-//! 4. Each message is for one life, and a member grants only a vote that raises its term.
-//! 5. After a cold election the group takes no batch before it has elected a leader in a new *incarnation*, the upper
-//!    half of the term. The number comes from outside, since all of the group's disks may be old.
+//! 4. Each message is for one incarnation, and a member grants only a vote that raises its term.
+//! 5. After a cold election the group takes no batch before it has elected a leader in a new *recovery epoch*, the
+//!    upper half of the term. The number comes from outside, since all of the group's disks may be old.
 //! 6. Members work together only under the same [`Roster`], and pass on the newest. That retires a key at once. A new
 //!    key counts only for a member whose config has it, and a cold election needs that of every voter.
 //! 7. The far end keeps a [`Witness`], and gives no session to a roster that it has seen replaced.
@@ -35,4 +36,4 @@ pub use limits::{DIRECT_BYTES_MAX, FRAME_BYTES_MAX, NOTE_BYTES_MAX, SOFT_STATE_B
 pub use member::{BadFrame, Config, Event, Member, MemberReport, Read, Refusal, Report, Standing, Transmit, Wait};
 pub use roster::{BadRoster, Holder, Roster, Seat};
 pub use store::{Hooks, OnDamage, OpenError, Recovered, Store, found, found_with_batches, is_founded};
-pub use witness::{Incarnation, Introduction, Superseded, Witness};
+pub use witness::{Introduction, RecoveryEpoch, Superseded, Witness};

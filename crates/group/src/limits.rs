@@ -58,4 +58,4 @@ pub const DIRECTS_QUEUED_MAX: usize = 64;
 
 /// No term, index or position on the wire is higher, so none overflows.
 pub const NUMBER_MAX: u64 = 1 << 62;
-pub const INCARNATION_MAX: u32 = (NUMBER_MAX >> 32) as u32 - 1;
+pub const RECOVERY_EPOCH_MAX: u32 = (NUMBER_MAX >> 32) as u32 - 1;

@@ -4,7 +4,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use scree_base::{Lane, Life, Malformed, Rope, Signed};
+use scree_base::{Incarnation, Lane, Malformed, Rope, Signed};
 
 use crate::entry::{Kind, Point};
 use crate::limits::{APPEND_ENTRIES_MAX, DIRECT_BYTES_MAX, NUMBER_MAX, SOFT_STATE_BYTES_MAX, STATE_BYTES_MAX};
@@ -22,17 +22,17 @@ pub struct Message {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Header {
     pub roster: RosterId,
-    pub life: Life,
+    pub incarnation: Incarnation,
     pub is_current: bool,
     /// In a pre-vote and its grant, the term that the candidate would have.
     pub term: u64,
-    /// Any other life takes only a status or a roster.
-    pub to: Option<Life>,
+    /// Any other incarnation takes only a status or a roster.
+    pub to: Option<Incarnation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Body {
-    /// From each member to each other, as often as heartbeats and for each voucher. The blob is its soft state.
+    /// From each member to each other, as often as heartbeats and for each commit marker. The blob is its soft state.
     Status(Status),
     /// For a member that has an older one.
     Roster(Signed<Roster>),
@@ -94,10 +94,10 @@ pub enum Campaign {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Status {
-    /// Orders the statuses of one life.
+    /// Orders the statuses of one incarnation.
     pub number: u64,
     pub synced: Point,
-    /// The voucher that the author has synced, and the one that it asks for as the leader.
+    /// The commit marker that the author has synced, and the one that it asks for as the leader.
     pub vouched: Point,
     pub to_vouch: Option<Point>,
     pub is_stalled: bool,

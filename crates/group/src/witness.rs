@@ -13,13 +13,14 @@ pub struct Introduction {
     /// Its serial.
     pub roster: u64,
     /// The highest that the leader knows of.
-    pub incarnation: u32,
-    pub needs_incarnation: bool,
+    pub recovery_epoch: u32,
+    pub needs_recovery_epoch: bool,
 }
 
-/// The far end's answer to a group that needs one, for [`Member::propose_incarnation`](crate::Member::propose_incarnation).
+/// The far end's answer to a group that needs one, for
+/// [`Member::propose_recovery_epoch`](crate::Member::propose_incarnation).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Incarnation {
+pub struct RecoveryEpoch {
     pub number: u32,
     /// The serial of the roster that it was granted to.
     pub roster: u64,
@@ -30,7 +31,7 @@ pub struct Incarnation {
 pub struct Witness {
     root: [u8; 4],
     roster: u64,
-    incarnation: u32,
+    recovery_epoch: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -43,27 +44,27 @@ pub struct Superseded {
 }
 
 impl Introduction {
-    /// Of a group that has yet to be granted any incarnation.
+    /// Of a group that has yet to be granted any recovery epoch.
     pub fn first(roster: &Verified<Roster>) -> Introduction {
         let root = *roster.signer().0.first_chunk().expect("it has 32");
-        Introduction { root, roster: roster.serial, incarnation: 0, needs_incarnation: true }
+        Introduction { root, roster: roster.serial, recovery_epoch: 0, needs_recovery_epoch: true }
     }
 }
 
 impl Witness {
     /// Once for each session, which is refused if this fails. **The witness must be committed before any answer leaves.**
-    pub fn admit(&mut self, far: Introduction) -> Result<Option<Incarnation>, Superseded> {
-        let Introduction { root, roster, incarnation, needs_incarnation } = far;
+    pub fn admit(&mut self, far: Introduction) -> Result<Option<RecoveryEpoch>, Superseded> {
+        let Introduction { root, roster, recovery_epoch, needs_recovery_epoch } = far;
         if root == self.root && roster < self.roster {
             return Err(Superseded { offered: roster, known: self.roster });
         }
-        let number = self.incarnation.max(incarnation).saturating_add(needs_incarnation.into());
-        *self = Witness { root, roster, incarnation: number };
-        Ok(needs_incarnation.then_some(Incarnation { number, roster }))
+        let number = self.recovery_epoch.max(recovery_epoch).saturating_add(needs_recovery_epoch.into());
+        *self = Witness { root, roster, recovery_epoch: number };
+        Ok(needs_recovery_epoch.then_some(RecoveryEpoch { number, roster }))
     }
 
     /// The highest that it has granted or been told of.
-    pub fn incarnation(&self) -> u32 {
-        self.incarnation
+    pub fn recovery_epoch(&self) -> u32 {
+        self.recovery_epoch
     }
 }

@@ -1,7 +1,7 @@
 //! A checksummed, segmented log over a real or a simulated disk.
 //!
 //! A [`Log`] holds records, each of which covers a [`Span`] of positions. It may have holes: a restored backup, a
-//! flipped bit, a bad sector and a refill in progress all look the same, as positions that are not [held](Log::held).
+//! flipped bit, a bad sector and a backfill in progress all look the same, as positions that are not [held](Log::held).
 //! An [`Appender`] writes and any number of [`Cursor`]s read. Beside the log, a [`Register`] keeps a small value,
 //! a [`Slate`] one that changes with each commit, an [`Archive`] a list that is never pruned, and a [`Ring`] a second
 //! copy of the newest records.

@@ -25,7 +25,7 @@ struct Shared {
     spares: Spares,
     has_unreadable_end: bool,
     unread_through: u64,
-    /// Those that the start could read. If one is aside, then only for a doubt.
+    /// Those that the start could read. If one is aside, then only for an unconfirmed tail.
     doubted: Vec<SegmentId>,
     /// Segments that their appenders have left, waiting to be sealed.
     finished: Mutex<VecDeque<SegmentId>>,
@@ -35,24 +35,31 @@ impl Log {
     /// Reads only the files that were still being written. All that is held afterwards is synced.
     /// `seed` must be fresh at each start.
     pub fn open(disk: Arc<dyn Disk>, segment_bytes: u64, seed: [u8; 32]) -> io::Result<Log> {
-        Log::open_doubting(disk.clone(), Files::list(&*disk)?, segment_bytes, seed, Origin::Tentative, |_, _| false)
+        Log::open_with_unconfirmed(
+            disk.clone(),
+            Files::list(&*disk)?,
+            segment_bytes,
+            seed,
+            Origin::Tentative,
+            |_, _| false,
+        )
     }
 
-    /// The same, but leaves a file unsealed if it `is_in_doubt`, given its salt and the positions that nothing in it
+    /// The same, but leaves a file unsealed if it `is_unconfirmed`, given its salt and the positions that nothing in it
     /// vouches for. A sealed name would vouch for all, in any folder that the file is moved to.
     /// `origin` is that of the files which this start makes.
-    pub fn open_doubting(
+    pub fn open_with_unconfirmed(
         disk: Arc<dyn Disk>,
         Files { sealed: mut segments, unsealed }: Files,
         segment_bytes: u64,
         seed: [u8; 32],
         origin: Origin,
-        is_in_doubt: impl Fn(u64, Span) -> bool,
+        is_unconfirmed: impl Fn(u64, Span) -> bool,
     ) -> io::Result<Log> {
         let (mut index, mut has_unreadable_end, mut doubted) = (Index::default(), false, Vec::new());
         let mut unread_through = 0;
         for (name, salt) in unsealed {
-            let recovery = recover(&*disk, &name, salt, |unvouched| is_in_doubt(salt, unvouched))?;
+            let recovery = recover(&*disk, &name, salt, |unvouched| is_unconfirmed(salt, unvouched))?;
             has_unreadable_end |= recovery.has_unreadable_end;
             let last = recovery.segment.as_ref().filter(|_| recovery.has_read_errors).map_or(0, |it| it.last);
             unread_through = if recovery.may_go_further { u64::MAX } else { unread_through.max(last) };
@@ -192,8 +199,8 @@ impl Log {
         self.cut_each(position, |_| Ok(Some(position)))
     }
 
-    /// Seals the files that the start has left for a doubt.
-    pub fn end_doubt(&self) -> io::Result<()> {
+    /// Seals the files that the start has left as unconfirmed.
+    pub fn confirm_tail(&self) -> io::Result<()> {
         let doubted = self.0.doubted.iter().filter_map(|&id| self.index().get(id).cloned());
         doubted.filter(|segment| segment.is_aside).try_for_each(|segment| {
             let sealed = Segment { is_aside: false, ..segment.clone() };

@@ -36,8 +36,8 @@ impl Origin {
         let (mut next, mut records_end) = (segment.id.first, 0);
         while let Some(entry) = scanner.next(segment.bytes)? {
             let (span, headers) = (entry.record.span, |count: u64| records_end + count * HEADER_BYTES as u64);
-            let is_second_voucher = span.is_empty() && records_end > 0 && entry.offset == headers(1);
-            if span.first == next && (is_second_voucher || !span.is_empty() && entry.offset == headers(2)) {
+            let is_second_commit_marker = span.is_empty() && records_end > 0 && entry.offset == headers(1);
+            if span.first == next && (is_second_commit_marker || !span.is_empty() && entry.offset == headers(2)) {
                 return Ok(Origin::Final);
             }
             if !span.is_empty() && span.first == next && entry.offset == headers(1) {

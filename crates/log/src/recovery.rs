@@ -68,12 +68,12 @@ pub(crate) struct Recovery {
 ///
 /// A bad record that was synced stays inside the segment's span, so that it shows as damage. Only a tail that no
 /// later entry vouches for is cut. A read error may pass, so a file that has one is only set aside for the next start.
-/// So is one that `is_in_doubt`, given what nothing in it vouches for.
+/// So is one that `is_unconfirmed`, given what nothing in it vouches for.
 pub(crate) fn recover(
     disk: &dyn Disk,
     name: &str,
     salt: u64,
-    is_in_doubt: impl Fn(Span) -> bool,
+    is_unconfirmed: impl Fn(Span) -> bool,
 ) -> io::Result<Recovery> {
     let (scan, file) = (scan(disk.open(name)?, salt)?, disk.open(name)?);
     let (extent, has_read_errors, version) = (Extent::of(&scan.traces), scan.bad_until > 0, split_version(name).0);
@@ -84,7 +84,7 @@ pub(crate) fn recover(
         if is_needless { disk.remove(name) } else { disk.rename(name, &aside_name(salt, version)) }?;
         return Ok(Recovery { segment: None, has_unreadable_end, has_read_errors, may_go_further });
     };
-    let is_aside = has_read_errors || is_in_doubt(Span::new(extent.synced + 1, extent.span.last));
+    let is_aside = has_read_errors || is_unconfirmed(Span::new(extent.synced + 1, extent.span.last));
     extent.unsynced.into_iter().try_for_each(|range| write_again(&*file, range))?;
     file.sync()?;
     let id = SegmentId { first: extent.span.first, salt, version };
@@ -174,8 +174,8 @@ impl Extent {
             }
             extent.span.last = extent.span.last.max(trace.span.last);
             // A second entry that vouches for the same records shows the file's origin.
-            let is_second_voucher = trace.offset == extent.bytes && trace.synced_through == extent.span.last;
-            if !is_past_synced || !trace.span.is_empty() || is_second_voucher {
+            let is_second_commit_marker = trace.offset == extent.bytes && trace.synced_through == extent.span.last;
+            if !is_past_synced || !trace.span.is_empty() || is_second_commit_marker {
                 extent.bytes = trace.end;
             }
             is_past_synced |= trace.synced_through == synced;
@@ -185,7 +185,7 @@ impl Extent {
     }
 }
 
-/// If the last life's final sync failed, its bytes may be in the page cache alone, and marked as clean.
+/// If the last incarnation's final sync failed, its bytes may be in the page cache alone, and marked as clean.
 ///
 /// A record is intact in spite of a bad sector if it had only zeros there. That sector is not cached, and is left alone.
 fn write_again(file: &dyn File, Range { start, end }: Range<u64>) -> io::Result<()> {

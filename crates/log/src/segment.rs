@@ -34,11 +34,11 @@ pub(crate) struct Segment {
     pub last: u64,
     pub bytes: u64,
     pub sealed: bool,
-    /// The start could not read all of the file, or was in doubt about it, and left it as it was.
+    /// The start could not read all of the file, or found it unconfirmed, and left it as it was.
     pub is_aside: bool,
     /// Its file has gone, and may be put back. So it keeps its place, and is pruned by name.
     pub is_away: bool,
-    /// Found by readers in this life of the process.
+    /// Found by readers in this run of the process.
     pub damaged: Spans,
     /// What follows is not held, and yet no damage.
     pub shown_through: u64,

@@ -18,8 +18,8 @@ fn records(range: std::ops::RangeInclusive<u64>) -> Vec<Record> {
     range.map(record).collect()
 }
 
-fn open(disk: &SimDisk, life: u8) -> Log {
-    Log::open(Arc::new(disk.clone()), SEGMENT_BYTES, [life; 32]).unwrap()
+fn open(disk: &SimDisk, incarnation: u8) -> Log {
+    Log::open(Arc::new(disk.clone()), SEGMENT_BYTES, [incarnation; 32]).unwrap()
 }
 
 fn read_from(log: &Log, position: u64) -> Vec<Record> {
@@ -83,9 +83,9 @@ fn a_commit_that_failed_in_one_file_and_was_vouched_for_in_another_is_not_in_dou
 #[test]
 fn what_a_backup_vouches_for_is_all_that_was_acknowledged_and_outlasts_a_power_cut_in_the_original() {
     let vouched = |disk: &SimDisk| {
-        let doubtful_from =
+        let unconfirmed_from =
             scree_log::unvouched(disk, &Files::list(disk).unwrap()).unwrap().into_iter().min().unwrap_or(u64::MAX);
-        read_from(&open(&disk.snapshot(), 1), 1).iter().filter(|record| record.span.first < doubtful_from).count()
+        read_from(&open(&disk.snapshot(), 1), 1).iter().filter(|record| record.span.first < unconfirmed_from).count()
     };
     for (changes, seed) in (0..90).flat_map(|changes| (0..20).map(move |seed| (changes, seed))) {
         let disk = SimDisk::default();
@@ -109,7 +109,7 @@ fn a_file_that_was_in_doubt_takes_no_more_room_than_is_counted() {
         let log = Log::open(Arc::new(disk.clone()), 10_000, [0; 32]).unwrap();
         while log.tend().unwrap() {}
         Appender::urgent(&log).vouching().append(&records(1..=3)).unwrap();
-        let log = Log::open_doubting(
+        let log = Log::open_with_unconfirmed(
             Arc::new(disk.clone()),
             Files::list(&disk).unwrap(),
             10_000,
@@ -118,7 +118,7 @@ fn a_file_that_was_in_doubt_takes_no_more_room_than_is_counted() {
             |_, _| true,
         )
         .unwrap();
-        if is_cut { log.cut_after(2) } else { log.end_doubt() }.unwrap();
+        if is_cut { log.cut_after(2) } else { log.confirm_tail() }.unwrap();
         assert_eq!(disk.used_bytes(), log.bytes());
     }
 }
@@ -258,7 +258,7 @@ fn a_backup_unpacked_over_a_newer_folder_is_refused() {
 
 /// The retry may go to another file, and the first is then dropped.
 #[test]
-fn a_commit_that_finds_no_room_for_its_voucher_is_not_noted() {
+fn a_commit_that_finds_no_room_for_its_commit_marker_is_not_noted() {
     for room in 0..300 {
         let (disk, mut is_noted) = (SimDisk::default(), false);
         let mut appender = Appender::urgent(&open(&disk, 0)).vouching();

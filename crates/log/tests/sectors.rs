@@ -10,8 +10,8 @@ fn record(position: u64) -> Record {
     Record { span: Span::new(position, position), body: vec![position as u8; 100].into() }
 }
 
-fn open(disk: &SimDisk, life: u8) -> Log {
-    Log::open(Arc::new(disk.clone()), 4000, [life; 32]).unwrap()
+fn open(disk: &SimDisk, incarnation: u8) -> Log {
+    Log::open(Arc::new(disk.clone()), 4000, [incarnation; 32]).unwrap()
 }
 
 /// One commit for each record, all in the file that is named.

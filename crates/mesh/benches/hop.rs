@@ -11,7 +11,7 @@ use itertools::Itertools;
 use scree_base::{Authority, Instant, NodeId, SecretKey, Topology, decode};
 use scree_mesh::limits::TRANSITS_MAX;
 use scree_mesh::slide::{Arrival, Slide};
-use scree_mesh::wire::{Corridor, Course, Exit, Header, Micros, Outcome, Proof, VerifiedPacket};
+use scree_mesh::wire::{Course, ForwardingGraph, Header, Micros, NextHop, Outcome, Proof, VerifiedPacket};
 use scree_mesh::{Connection, Input, Output, Side};
 
 const RELAYS: u32 = 5;
@@ -26,7 +26,7 @@ const ROUND_PACKETS: u64 = 20;
 struct Chain {
     now: Instant,
     nodes: Vec<Slide>,
-    exits: Vec<Exit>,
+    next_hops: Vec<NextHop>,
     under_way: VecDeque<(Instant, NodeId, Input)>,
     spent: Duration,
     acknowledged: u64,
@@ -51,11 +51,11 @@ impl Chain {
             let charter = authority.charter(node).verify(&root.public().signing).unwrap();
             Slide::new(charter, key(node), decode(&[node.index() as u8; 16]).unwrap())
         };
-        let exit = |&(from, to): &_| Exit { from, to, allowance: Micros(6000), elevation: Micros(0) };
+        let next_hop = |&(from, to): &_| NextHop { from, to, allowance: Micros(6000), elevation: Micros(0) };
         Chain {
             now: Instant::START,
             nodes: topology.nodes().map(slide).collect(),
-            exits: topology.links.iter().map(exit).collect(),
+            next_hops: topology.links.iter().map(next_hop).collect(),
             under_way: VecDeque::new(),
             spent: Duration::ZERO,
             acknowledged: 0,
@@ -80,11 +80,20 @@ impl Chain {
     }
 
     fn launch(&mut self, serial: u64, body: Bytes) {
-        let (rtt, slack, margin, exits) = (Micros(28_000), Micros(1000), Micros(5000), self.exits.clone());
-        let course = Course::Corridor(Corridor { goal: NodeId::RECEIVER, rtt, slack, margin, is_bulk: false, exits });
+        let (rtt, slack, margin, next_hops) = (Micros(28_000), Micros(1000), Micros(5000), self.next_hops.clone());
+        let course = Course::ForwardingGraph(ForwardingGraph {
+            goal: NodeId::RECEIVER,
+            rtt,
+            slack,
+            margin,
+            is_bulk: false,
+            next_hops,
+        });
         let sender = &mut self.nodes[NodeId::SENDER.index()];
-        let (life, body_hash, proof_hash) = (sender.ledger.life(), blake3::hash(&body).into(), Proof::default().hash());
-        let header = Header { origin: NodeId::SENDER, life, serial, course, body_hash, proof_hash, payload_bytes: 0 };
+        let (incarnation, body_hash, proof_hash) =
+            (sender.ledger.incarnation(), blake3::hash(&body).into(), Proof::default().hash());
+        let header =
+            Header { origin: NodeId::SENDER, incarnation, serial, course, body_hash, proof_hash, payload_bytes: 0 };
         sender.hold(self.now, VerifiedPacket::sign(&sender.key, header, body), None);
     }
 
@@ -106,9 +115,9 @@ impl Chain {
     fn turn(&mut self, node: NodeId, input: Option<Input>) {
         let (now, slide, mut outputs) = (self.now, &mut self.nodes[node.index()], Vec::with_capacity(8));
         let began = std::time::Instant::now();
-        if let Some(Arrival::Packet { giver, packet }) = input.and_then(|input| slide.handle_input(now, input)) {
+        if let Some(Arrival::Packet { upstream, packet }) = input.and_then(|input| slide.handle_input(now, input)) {
             let id = packet.id();
-            slide.hold(now, packet, Some(giver));
+            slide.hold(now, packet, Some(upstream));
             if node == NodeId::RECEIVER {
                 slide.report(now, id, Outcome::Delivered { proof: Proof::default(), ack: vec![0; 400].into() });
             }

@@ -1,16 +1,18 @@
 //! Slide routing, custody and blame, without IO. `crates/mesh/README.md` gives the reasoning.
 //!
-//! A packet's way: a [`Port`] cuts it from its outbox, has the [`router`] plan a corridor, and signs both. Each [`Relay`]
-//! verifies it, signs custody and lets it [`slide`] to a lower neighbour. The far port acknowledges it. That report, or
-//! one of a timeout, climbs back the way it came, and the router learns whom to trust. Where packets go missing the port
-//! asks for the suspect's [`account`], and a false one is [`Evidence`]. If the router falls behind, the [`scheduled`]
-//! layer takes over, and if that does too, every relay has to [`flood`] the stream.
+//! A packet's way: a [`MeshEndpoint`] cuts it from its outbox, has the [`router`] plan a forwarding graph, and signs
+//! both. Each [`Relay`] verifies it, signs custody and lets it [`slide`] to a lower neighbour. The far endpoint
+//! acknowledges it. That report, or one of a timeout, climbs back the way it came, and the router learns whom to trust.
+//! Where packets go missing the endpoint asks for the suspect's [`account`], and a false one is [`Evidence`]. If the
+//! router falls behind, the [`scheduled`] layer takes over, and if that does too, every relay has to [`flood`] the
+//! stream.
 //!
 //! Nothing here bears on safety. The stream above stays right if this crate loses or repeats what it is given.
 #![forbid(unsafe_code)]
 
 pub mod account;
 mod bulk;
+pub mod endpoint;
 mod erasure;
 pub mod fleet;
 pub mod flood;
@@ -19,7 +21,6 @@ pub mod link_tuning;
 mod machine;
 pub mod mode;
 mod outbox;
-pub mod port;
 pub mod relay;
 pub mod router;
 pub mod scheduled;
@@ -28,8 +29,8 @@ pub mod trace;
 pub mod wire;
 
 pub use account::{BadEvidence, Conviction, Docket, Evidence, Exclusion, Verdict};
+pub use endpoint::{Event, MeshEndpoint, Routes, Settings, Survey};
 pub use limits::FRAME_BYTES_MAX;
 pub use machine::{Connection, Input, Machine, Output, Side, Transmit};
-pub use port::{Event, Port, Routes, Settings, Survey};
 pub use relay::Relay;
 pub use router::{RelaySurvey, Standing, Traffic};

@@ -27,7 +27,7 @@ pub const STALL_RTTS: f64 = 0.16;
 pub const PAUSE_MEMORY: f64 = 128.0;
 /// The most that one link's queue excuses on the others. A shared line holds no more.
 pub const LAG_MAX: Duration = Duration::from_millis(50);
-/// RTTs between pings of an exit that corridors offer and packets do not take.
+/// RTTs between pings of a next hop that forwarding graphs offer and packets do not take.
 pub const PING_RTTS: f64 = 2.0;
 /// How long a flood waits for a link that is being dialled.
 pub const FLOOD_LINGER: Duration = Duration::from_secs(2);
@@ -35,7 +35,7 @@ pub const FLOOD_LINGER: Duration = Duration::from_secs(2);
 pub const FLOOD_INTERVAL: f64 = 200.0;
 /// RTTs by which a detour lies above the plan at most.
 pub const ELEVATION_RTTS_MAX: f64 = 3.0;
-/// RTTs that a giver may add to a deadline, to make up for repairs.
+/// RTTs that an upstream node may add to a deadline, to make up for repairs.
 pub const REPAIR_RTTS: f64 = 0.75;
 /// Between heartbeats on a link that is kept up for a group.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(600);

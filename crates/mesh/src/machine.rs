@@ -7,7 +7,7 @@ use scree_base::{Instant, NodeId};
 
 use crate::limits::CONNECTION_BYTES_MAX;
 
-/// A relay, or an endpoint's port.
+/// A relay, or an endpoint's part of the mesh.
 ///
 /// Feed it with `handle_*`. Then call `poll_output` until it is dry, and sleep until `poll_timeout` or the next input.
 /// Hand over the inputs that are waiting before a timeout, or a pause of this node looks like silence of its peers.

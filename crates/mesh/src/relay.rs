@@ -2,13 +2,13 @@
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
-use scree_base::{Charter, Instant, Life, SecretKey, Verified};
+use scree_base::{Charter, Incarnation, Instant, SecretKey, Verified};
 
 use crate::slide::{Arrival, Slide};
 use crate::wire::{Outcome, PacketId};
 use crate::{Input, Machine, Output};
 
-/// It keeps nothing on disk: each start is a new life with empty books.
+/// It keeps nothing on disk: each start is a new incarnation with empty books.
 pub struct Relay {
     slide: Slide,
     /// The newest request for a record, until it is answered.
@@ -16,9 +16,9 @@ pub struct Relay {
 }
 
 impl Relay {
-    /// `seed` must be fresh at every start, or two lives could be taken for one.
+    /// `seed` must be fresh at every start, or two incarnations could be taken for one.
     pub fn new(charter: Verified<Charter>, key: SecretKey, seed: [u8; 32]) -> Relay {
-        Relay { slide: Slide::new(charter, key, Life::draw(&mut ChaCha20Rng::from_seed(seed))), audit: None }
+        Relay { slide: Slide::new(charter, key, Incarnation::draw(&mut ChaCha20Rng::from_seed(seed))), audit: None }
     }
 
     /// `charter` must be of the same node and root, and accept `key`.
@@ -31,15 +31,15 @@ impl Relay {
     }
 
     pub fn handle_arrival(&mut self, now: Instant, arrival: Arrival) {
-        let Arrival::Packet { giver, packet } = arrival else { return };
+        let Arrival::Packet { upstream, packet } = arrival else { return };
         if packet.timetable().is_some() {
             let key = self.slide.report_key(packet.signer()).clone();
-            return self.slide.forward(now, &packet, Some(giver.call), Some(key));
+            return self.slide.forward(now, &packet, Some(upstream.call), Some(key));
         }
-        if packet.corridor().is_some_and(|corridor| corridor.goal == self.slide.charter.node) {
+        if packet.forwarding_graph().is_some_and(|forwarding_graph| forwarding_graph.goal == self.slide.charter.node) {
             self.audit = Some(packet.id());
         }
-        self.slide.hold(now, packet, Some(giver));
+        self.slide.hold(now, packet, Some(upstream));
     }
 }
 

@@ -18,16 +18,16 @@ pub enum Decision {
     Send { serial: u64, offset: u64, bytes: u64, path: Vec<NodeId>, reason: String },
     /// An endpoint holds a link to blame for a packet that it sent `age` ago.
     Charge { link: [NodeId; 2], age: Duration, reason: &'static str },
-    /// The guarantee layer strikes a link for a packet that it sent `age` ago. `mbit_s` is the rate of the packet's class
-    /// and all below it. A strike `closes` the link if no path with it stays within the class's ceiling.
+    /// The scheduled mode strikes a link for a packet that it sent `age` ago. `mbit_s` is the rate of the packet's
+    /// class and all below it. A strike `closes` the link if no path with it stays within the class's ceiling.
     Strike { link: [NodeId; 2], age: Duration, mbit_s: f64, allowed: Duration, closes: bool },
     /// A node offers a packet to a neighbour.
-    HandOver { exit: ExitChoice },
+    HandOver { next_hop: NextHopChoice },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum ExitChoice {
+pub enum NextHopChoice {
     /// The one that the packet's origin put first.
     Planned,
     /// The best that is left, as those before it are down or have had the packet.

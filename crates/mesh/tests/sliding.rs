@@ -1,4 +1,5 @@
-//! Relays slide by their own decisions. The corridor is frozen, nothing is resent, and no endpoint reacts to anything.
+//! Relays slide by their own decisions. The forwarding graph is frozen, nothing is resent, and no endpoint reacts to
+//! anything.
 //!
 //! ```text
 //! sender - r0 - r1 - r2 - receiver
@@ -14,14 +15,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
-use scree_base::{Authority, Charter, Instant, Life, NodeId, SecretKey, Topology, Verified};
+use scree_base::{Authority, Charter, Incarnation, Instant, NodeId, SecretKey, Topology, Verified};
 use scree_mesh::slide::{Arrival, Slide};
-use scree_mesh::wire::{Corridor, Course, Exit, Frame, Header, Micros, VerifiedPacket};
+use scree_mesh::wire::{Course, ForwardingGraph, Frame, Header, Micros, NextHop, VerifiedPacket};
 use scree_mesh::{Connection, Input, Machine, Output, Relay, Side};
 
 const R: [NodeId; 4] = [NodeId::relay(0), NodeId::relay(1), NodeId::relay(2), NodeId::relay(3)];
-/// From, to, and elevation above the planned exit in milliseconds.
-const EXITS: [(NodeId, NodeId, u32); 6] = [
+/// From, to, and elevation above the planned next hop in milliseconds.
+const NEXT_HOPS: [(NodeId, NodeId, u32); 6] = [
     (NodeId::SENDER, R[0], 0),
     (R[0], R[1], 0),
     (R[1], R[2], 0),
@@ -63,14 +64,14 @@ impl Bench {
     fn new() -> Bench {
         let key = |node: NodeId| SecretKey::from_seed([node.index() as u8; 32]);
         let root = SecretKey::from_seed([255; 32]);
-        let topology = Topology { relays: 4, links: EXITS.iter().map(|&(from, to, _)| (from, to)).collect() };
+        let topology = Topology { relays: 4, links: NEXT_HOPS.iter().map(|&(from, to, _)| (from, to)).collect() };
         let authority = Authority::new(root.clone(), topology, |node| key(node).public()).unwrap();
         let charter = |node| -> Verified<Charter> { authority.charter(node).verify(&root.public().signing).unwrap() };
         let mut rng = ChaCha20Rng::seed_from_u64(1);
         Bench {
             now: Instant::START,
             ends: [NodeId::SENDER, NodeId::RECEIVER]
-                .map(|end| Slide::new(charter(end), key(end), Life::draw(&mut rng))),
+                .map(|end| Slide::new(charter(end), key(end), Incarnation::draw(&mut rng))),
             relays: R.iter().map(|&relay| Relay::new(charter(relay), key(relay), [relay.index() as u8; 32])).collect(),
             under_way: BTreeMap::new(),
             sent: 0,
@@ -98,15 +99,29 @@ impl Bench {
     }
 
     fn inject(&mut self, serial: u64) {
-        let exit =
-            |(from, to, ms): (_, _, u32)| Exit { from, to, allowance: Micros(5000), elevation: Micros(ms * 1000) };
+        let next_hop =
+            |(from, to, ms): (_, _, u32)| NextHop { from, to, allowance: Micros(5000), elevation: Micros(ms * 1000) };
         let (rtt, slack, margin) = (Micros(16_000), Micros(1000), Micros(200_000));
-        let corridor =
-            Corridor { goal: NodeId::RECEIVER, rtt, slack, margin, is_bulk: false, exits: EXITS.map(exit).into() };
+        let forwarding_graph = ForwardingGraph {
+            goal: NodeId::RECEIVER,
+            rtt,
+            slack,
+            margin,
+            is_bulk: false,
+            next_hops: NEXT_HOPS.map(next_hop).into(),
+        };
         let (sender, body) = (&mut self.ends[0], Bytes::from(vec![0; BODY_BYTES]));
-        let (life, course, body_hash) = (sender.ledger.life(), Course::Corridor(corridor), blake3::hash(&body).into());
-        let header =
-            Header { origin: NodeId::SENDER, life, serial, course, body_hash, proof_hash: [0; 16], payload_bytes: 1 };
+        let (incarnation, course, body_hash) =
+            (sender.ledger.incarnation(), Course::ForwardingGraph(forwarding_graph), blake3::hash(&body).into());
+        let header = Header {
+            origin: NodeId::SENDER,
+            incarnation,
+            serial,
+            course,
+            body_hash,
+            proof_hash: [0; 16],
+            payload_bytes: 1,
+        };
         let packet = VerifiedPacket::sign(&sender.key, header, body);
         sender.hold(self.now, packet, None);
     }

@@ -16,7 +16,7 @@ pub use peer::cookie::Cookie;
 pub use peer::identity::Identity;
 pub use peer::peers::{Peers, RELAY_NEIGHBOURS_MAX};
 pub use peer::preamble::{PREAMBLE_BYTES, Preambles, Stranger};
-pub use peer::sockets::Carrier;
+pub use peer::sockets::TransportKind;
 pub use peer::tls::Tls;
 pub use quic::udp::{Batch, Datagrams, Remote, Udp};
 pub use runtime::apart::Apart;

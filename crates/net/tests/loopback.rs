@@ -13,8 +13,8 @@ use scree_base::{Authority, Instant, NodeId, SecretKey, Topology};
 use scree_mesh::limits::CONNECTION_BYTES_MAX;
 use scree_mesh::{Connection, FRAME_BYTES_MAX, Input, Machine, Output, Transmit};
 use scree_net::{
-    Batch, Carrier, Cookie, Datagrams, Dual, EventLoop, Handle, Identity, Network, Preambles, Ready, Remote, SocketId,
-    Tcp, Tls, Udp, Wire,
+    Batch, Cookie, Datagrams, Dual, EventLoop, Handle, Identity, Network, Preambles, Ready, Remote, SocketId, Tcp, Tls,
+    TransportKind, Udp, Wire,
 };
 
 const HUB: NodeId = NodeId::relay(0);
@@ -272,9 +272,9 @@ fn kept_neighbours_that_read_slowly_are_not_cut_off_for_what_they_were_sent() {
     }
 }
 
-/// Those on either carrier would fit by themselves.
+/// Those on either transport would fit by themselves.
 #[test]
-fn kept_neighbours_share_one_bound_over_both_carriers() {
+fn kept_neighbours_share_one_bound_over_both_transports() {
     let (hub, _stalled) = stall_kept(4);
     for (number, _) in (1..=4).flat_map(|number| (0..80).map(move |frame| (number, frame))) {
         hub.send(NodeId::relay(number), vec![0; FRAME_BYTES_MAX].into());
@@ -340,10 +340,10 @@ fn what_is_encrypted_ahead_counts_on_kept_connections() {
 /// Every other one calls over QUIC.
 fn stall_kept(spokes: u32) -> (Node, Vec<(Node, mpsc::Sender<()>)>) {
     let star = Star::new(1 + spokes);
-    let start = |node, carrier| Node::start_dual(&star, star.identity(node), Some(carrier), |tcp| tcp);
-    let hub = start(HUB, Carrier::Tcp);
-    let spokes = (1..=spokes).map(NodeId::relay).zip([Carrier::Tcp, Carrier::Quic].into_iter().cycle());
-    let stalled = spokes.map(|(node, carrier)| stall((&hub, HUB), start(node, carrier))).collect();
+    let start = |node, transport| Node::start_dual(&star, star.identity(node), Some(transport), |tcp| tcp);
+    let hub = start(HUB, TransportKind::Tcp);
+    let spokes = (1..=spokes).map(NodeId::relay).zip([TransportKind::Tcp, TransportKind::Quic].into_iter().cycle());
+    let stalled = spokes.map(|(node, transport)| stall((&hub, HUB), start(node, transport))).collect();
     hub.connections.borrow().iter().for_each(|&connection| hub.output(Output::Keep(connection)));
     (hub, stalled)
 }
@@ -361,7 +361,7 @@ fn stall((hub, centre): (&Node, NodeId), spoke: Node) -> (Node, mpsc::Sender<()>
 fn a_restarted_neighbour_replaces_its_old_connection() {
     let star = Star::new(2);
     // The old process no longer answers at the address, and the hub has not heard that it is gone.
-    let (hub, old) = (star.start(HUB), star.start_elsewhere(SPOKE, Carrier::Tcp));
+    let (hub, old) = (star.start(HUB), star.start_elsewhere(SPOKE, TransportKind::Tcp));
     old.output(Output::Dial(HUB));
     assert!(matches!(hub.next(), Input::Connected(_)));
     let new = star.start(SPOKE);
@@ -379,21 +379,21 @@ fn a_restarted_neighbour_replaces_its_old_connection() {
 
 #[test]
 fn thieves_neither_keep_a_neighbour_out_nor_end_its_connections_over_tcp() {
-    check_thieves(Carrier::Tcp);
+    check_thieves(TransportKind::Tcp);
 }
 
 #[test]
 fn thieves_neither_keep_a_neighbour_out_nor_end_its_connections_over_quic() {
-    check_thieves(Carrier::Quic);
+    check_thieves(TransportKind::Quic);
 }
 
-/// Each end's key is used against the other, over both carriers, from before the two have met.
-fn check_thieves(carrier: Carrier) {
+/// Each end's key is used against the other, over both transports, from before the two have met.
+fn check_thieves(transport: TransportKind) {
     let (star, has_voucher) = (Star::new(2), Arc::<AtomicBool>::default());
-    let hub = Node::start_dual(&star, star.identity(HUB), Some(carrier), |tcp| {
+    let hub = Node::start_dual(&star, star.identity(HUB), Some(transport), |tcp| {
         Inquirer(tcp, Vec::new(), has_voucher.clone())
     });
-    let spoke = Node::start_dual(&star, star.identity(SPOKE), Some(carrier), |tcp| tcp);
+    let spoke = Node::start_dual(&star, star.identity(SPOKE), Some(transport), |tcp| tcp);
     let (calls, is_over) = (AtomicUsize::new(0), AtomicBool::new(false));
     let deadline = std::time::Instant::now() + PATIENCE;
     let await_calls = |count| {
@@ -403,9 +403,9 @@ fn check_thieves(carrier: Carrier) {
             std::thread::sleep(Duration::from_millis(1));
         }
     };
-    let steal = |name, victim, carrier| {
+    let steal = |name, victim, transport| {
         while !is_over.load(Relaxed) && std::time::Instant::now() < deadline {
-            let thief = star.start_elsewhere(name, carrier);
+            let thief = star.start_elsewhere(name, transport);
             thief.output(Output::Dial(victim));
             calls.fetch_add(1, Relaxed);
             std::thread::sleep(Duration::from_millis(10));
@@ -413,9 +413,9 @@ fn check_thieves(carrier: Carrier) {
         }
     };
     std::thread::scope(|scope| {
-        for carrier in [Carrier::Tcp, Carrier::Quic, Carrier::Tcp, Carrier::Quic] {
-            scope.spawn(move || steal(SPOKE, HUB, carrier));
-            scope.spawn(move || steal(HUB, SPOKE, carrier));
+        for transport in [TransportKind::Tcp, TransportKind::Quic, TransportKind::Tcp, TransportKind::Quic] {
+            scope.spawn(move || steal(SPOKE, HUB, transport));
+            scope.spawn(move || steal(HUB, SPOKE, transport));
         }
         for _reconnection in 0..3 {
             await_calls(200);
@@ -537,7 +537,7 @@ impl Star {
     }
 
     /// With the node's key, at an address that is not in the charter.
-    fn start_elsewhere(&self, node: NodeId, only: Carrier) -> Node {
+    fn start_elsewhere(&self, node: NodeId, only: TransportKind) -> Node {
         let identity = self.identity(node);
         loop {
             let wire = Tcp::new(TcpListener::bind("127.0.0.2:0").unwrap(), &identity).unwrap();
@@ -598,10 +598,10 @@ impl Node {
     }
 
     fn start_quic(star: &Star, identity: Identity) -> Node {
-        Node::start_dual(star, identity, Some(Carrier::Quic), |tcp| tcp)
+        Node::start_dual(star, identity, Some(TransportKind::Quic), |tcp| tcp)
     }
 
-    fn start_dual<W>(star: &Star, identity: Identity, only: Option<Carrier>, wrap: impl FnOnce(Tcp) -> W) -> Node
+    fn start_dual<W>(star: &Star, identity: Identity, only: Option<TransportKind>, wrap: impl FnOnce(Tcp) -> W) -> Node
     where
         W: Wire + Send + 'static,
     {

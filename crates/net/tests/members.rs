@@ -7,28 +7,29 @@ use std::thread;
 use std::time::Duration;
 
 use scree_base::{Authority, NodeId, Seat, SecretKey, Topology};
-use scree_mesh::{Event, Port, Relay, Settings};
-use scree_net::{Carrier, Dual, EventLoop, Handle, Identity, Tcp, Udp};
+use scree_mesh::{Event, MeshEndpoint, Relay, Settings};
+use scree_net::{Dual, EventLoop, Handle, Identity, Tcp, TransportKind, Udp};
 
 const RELAY: NodeId = NodeId::relay(0);
 const ENDS: [NodeId; 2] = [NodeId::SENDER, NodeId::RECEIVER];
 const PATIENCE: Duration = Duration::from_secs(60);
 
 #[test]
-fn items_cross_between_the_leaders_of_each_term_over_either_carrier() {
-    for carrier in [Carrier::Tcp, Carrier::Quic] {
-        let mut networks = std::iter::repeat_with(|| bind(carrier)).flatten().next().unwrap();
+fn items_cross_between_the_leaders_of_each_term_over_either_transport() {
+    for transport in [TransportKind::Tcp, TransportKind::Quic] {
+        let mut networks = std::iter::repeat_with(|| bind(transport)).flatten().next().unwrap();
         let (network, identity) = networks.remove(&RELAY).unwrap();
         let relay = EventLoop::new(Relay::new(identity.charter.clone(), key(RELAY), seed(RELAY)), network, identity);
         let (relay_handle, (items, arrivals)) = (relay.handle(), mpsc::channel());
         thread::spawn(|| relay.run(|_, _| {}));
-        let ports: BTreeMap<_, _> = networks.into_iter().map(|(node, it)| (node, start(it, items.clone()))).collect();
+        let endpoints: BTreeMap<_, _> =
+            networks.into_iter().map(|(node, it)| (node, start(it, items.clone()))).collect();
         for seat in 0..3 {
             let [sender, receiver] = ENDS.map(|end| end.member(seat).unwrap());
-            let leaders = [&ports[&sender], &ports[&receiver]];
-            leaders.iter().for_each(|leader| leader.call(move |port, now| port.lead(now, u64::from(seat) + 1)));
-            ports[&sender].call(move |port, _| port.send(vec![seat; 300_000].into(), 0));
-            assert!(arrivals.recv_timeout(PATIENCE) == Ok((receiver, vec![seat; 300_000])), "{carrier:?}, {sender}");
+            let leaders = [&endpoints[&sender], &endpoints[&receiver]];
+            leaders.iter().for_each(|leader| leader.call(move |endpoint, now| endpoint.lead(now, u64::from(seat) + 1)));
+            endpoints[&sender].call(move |endpoint, _| endpoint.send(vec![seat; 300_000].into(), 0));
+            assert!(arrivals.recv_timeout(PATIENCE) == Ok((receiver, vec![seat; 300_000])), "{transport:?}, {sender}");
             leaders.into_iter().for_each(Handle::stop);
         }
         relay_handle.stop();
@@ -38,7 +39,7 @@ fn items_cross_between_the_leaders_of_each_term_over_either_carrier() {
 type Node = (Dual<Tcp, Udp>, Identity);
 
 /// `None` if the UDP port beside one of the listeners is taken.
-fn bind(carrier: Carrier) -> Option<BTreeMap<NodeId, Node>> {
+fn bind(transport: TransportKind) -> Option<BTreeMap<NodeId, Node>> {
     let nodes = ENDS.into_iter().flat_map(|end| end.seats().take(3)).chain([RELAY]);
     let listeners: BTreeMap<_, _> = nodes.map(|node| (node, TcpListener::bind("127.0.0.1:0").unwrap())).collect();
     let address = |node| listeners[&node].local_addr().unwrap();
@@ -56,18 +57,18 @@ fn bind(carrier: Carrier) -> Option<BTreeMap<NodeId, Node>> {
         let addresses = charter.neighbours.iter().copied().zip(charter.addresses.iter().copied()).collect();
         let identity = Identity { charter, key: key(node), addresses };
         let wire = Tcp::new(listener, &identity).unwrap();
-        Some((node, (Dual { datagrams: Udp::beside(&wire).ok()?, wire, only: Some(carrier) }, identity)))
+        Some((node, (Dual { datagrams: Udp::beside(&wire).ok()?, wire, only: Some(transport) }, identity)))
     };
     listeners.into_iter().map(connect).collect()
 }
 
-fn start((network, identity): Node, items: mpsc::Sender<(NodeId, Vec<u8>)>) -> Handle<Port> {
+fn start((network, identity): Node, items: mpsc::Sender<(NodeId, Vec<u8>)>) -> Handle<MeshEndpoint> {
     let node = identity.charter.node;
-    let port = Port::new(identity.charter.clone(), key(node), Settings::default(), seed(node));
-    let event_loop = EventLoop::new(port, network, identity);
+    let endpoint = MeshEndpoint::new(identity.charter.clone(), key(node), Settings::default(), seed(node));
+    let event_loop = EventLoop::new(endpoint, network, identity);
     let handle = event_loop.handle();
-    let tend = move |port: &mut Port, _| {
-        while let Some(event) = port.poll_event() {
+    let tend = move |endpoint: &mut MeshEndpoint, _| {
+        while let Some(event) = endpoint.poll_event() {
             if let Event::Item(item) = event {
                 _ = items.send((node, item.join().to_vec()));
             }

@@ -30,7 +30,7 @@ pub struct Config {
     pub key: PathBuf,
     pub charter: PathBuf,
     pub root_key: PathBuf,
-    /// What a relay may hold for the guarantee layer, in place of 48 MiB. Any node's link may have a quarter under way.
+    /// What a relay may hold for the scheduled mode, in place of 48 MiB. Any node's link may have a quarter under way.
     pub guarantee_bytes: Option<usize>,
     /// Present for the sender and the receiver.
     pub endpoint: Option<EndpointConfig>,

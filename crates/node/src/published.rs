@@ -50,7 +50,7 @@ pub fn load(config: &Config, charter: &Verified<Charter>) -> Result<ChangeLog> {
     }
     match failure {
         Some(error) if newest.serial() == 0 && !config.node.is_relay() => {
-            return Err(error.context("cannot read any copy of the membership log, for which the office's will do"));
+            return Err(error.context("cannot read any copy of the membership log, for which the offline CA's will do"));
         }
         Some(error) => tracing::warn!("{error:#}"),
         None => {}

@@ -152,6 +152,6 @@ impl Publisher {
 }
 
 fn check_succession(log: &ChangeLog, next: &ChangeLog) -> Result<()> {
-    let advice = "If the office has come from a backup, see `scree member restate --help`";
+    let advice = "If the offline CA has come from a backup, see `scree member restate --help`";
     log.check_succession(next).map_err(|refusal| anyhow!("{refusal}. {advice}"))
 }

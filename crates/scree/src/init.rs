@@ -10,7 +10,7 @@ use scree_node::expiry::{self, VALID_DAYS};
 use scree_node::layout::{
     CHARTER, DATA, ROOT_PUBLIC, ROOT_SECRET, ROSTER, config_path, data_path, key_path, root_key_path,
 };
-use scree_node::membership::{CharterFiles, Member, Office, Roster, write_public_files};
+use scree_node::membership::{CharterFiles, Member, OfflineCa, Roster, write_public_files};
 use scree_node::{Config, EndpointConfig, folder, key_file, output};
 
 use crate::Plan;
@@ -52,7 +52,7 @@ pub fn enrol(dir: &Path, plan: &Plan, keys: Vec<PublicKeys>) -> Result<Roster> {
     output::create_folder(dir)?;
     key_file::write_secret(&dir.join(ROOT_SECRET), &root)?;
     key_file::write_public(&root_key_path(dir), &root.public().signing)?;
-    Office::found(dir, &roster)?;
+    OfflineCa::found(dir, &roster)?;
     Founding { dir, plan, root, authority }.write_nodes(plan.nodes())?;
     found_stream(dir, rand::random())?;
     Ok(roster)

@@ -10,7 +10,7 @@ use scree_log::{Record, Span};
 use crate::limits::{BATCH_BYTES_MAX, BATCH_BYTES_TARGET, COMMIT_BYTES_MAX};
 use crate::message::{Attributes, Content, Message};
 use crate::producers::{Count, Lifetime, checksum_after};
-use crate::recovery::seams::Seam;
+use crate::recovery::writer_epochs::WriterEpoch;
 use crate::{Digest, Mark, ProducerId};
 
 const MARK_BYTES: usize = 8 + 32;
@@ -23,7 +23,7 @@ const LENGTH_BYTES: usize = 4;
 const HAS_ATTRIBUTES: u32 = 1 << 31;
 /// A sign has the shape of a run without a name or messages: its value stands for the first seq, and its kind for the count.
 const SIGN_BYTES: usize = 1 + 8 + 4;
-const SEAM: u32 = 0;
+const WRITER_EPOCH: u32 = 0;
 /// The time of acceptance of the messages that follow. No batch has room for so many, so other kinds are malformed.
 const TIME: u32 = 1 << 30;
 /// Requests share a time while the clock has moved less, so that small ones do not each pay for a sign.
@@ -44,19 +44,19 @@ pub struct Batch {
     pub counts: Arc<[(ProducerId, Count)]>,
     /// It ends inside a request, and counts for nothing without the rest of that.
     pub is_continued: bool,
-    /// It is the first of a sender's life.
-    pub seam: Option<Seam>,
+    /// It is the first of a sender's incarnation.
+    pub writer_epoch: Option<WriterEpoch>,
 }
 
 impl Batch {
     pub fn parse(bytes: Bytes) -> Result<Batch, Malformed> {
         let (mut counts, mut payload_bytes) = (Vec::new(), 0);
-        let Frame { before, seam, is_continued } = walk(&bytes, |seen| {
+        let Frame { before, writer_epoch, is_continued } = walk(&bytes, |seen| {
             counts.extend(seen.count.map(|count| (ProducerId::of(seen.producer), count)));
             payload_bytes += seen.payload.len() as u32;
         })?;
         let end = Mark { position: counts.last().ok_or(Malformed)?.1.position, digest: Digest::of(&bytes) };
-        Ok(Batch { before, end, bytes, payload_bytes, counts: counts.into(), is_continued, seam })
+        Ok(Batch { before, end, bytes, payload_bytes, counts: counts.into(), is_continued, writer_epoch })
     }
 
     pub fn span(&self) -> Span {
@@ -148,7 +148,7 @@ impl Content for Seen<'_> {
 /// What a batch says besides its messages.
 struct Frame {
     before: Mark,
-    seam: Option<Seam>,
+    writer_epoch: Option<WriterEpoch>,
     is_continued: bool,
 }
 
@@ -158,14 +158,14 @@ fn walk<'a>(mut bytes: &'a [u8], mut visit: impl FnMut(Seen<'a>)) -> Result<Fram
         return Err(Malformed);
     }
     let before: Mark = scree_base::decode(take(&mut bytes, MARK_BYTES)?)?;
-    let (mut position, mut seam, mut accepted_unix_us) = (before.position, None, None);
+    let (mut position, mut writer_epoch, mut accepted_unix_us) = (before.position, None, None);
     while bytes != CONTINUED
         && let Some(&name_bytes) = bytes.split_off_first()
     {
         let producer = str::from_utf8(take(&mut bytes, name_bytes.into())?).map_err(|_| Malformed)?;
         let (first_seq, count) = (take(&mut bytes, 8)?.get_u64_le(), take(&mut bytes, 4)?.get_u32_le());
-        if producer.is_empty() && count == SEAM {
-            seam = Some(u32::try_from(first_seq).ok().and_then(Seam::new).ok_or(Malformed)?);
+        if producer.is_empty() && count == WRITER_EPOCH {
+            writer_epoch = Some(u32::try_from(first_seq).ok().and_then(WriterEpoch::new).ok_or(Malformed)?);
             continue;
         }
         if producer.is_empty() && count == TIME {
@@ -192,7 +192,7 @@ fn walk<'a>(mut bytes: &'a [u8], mut visit: impl FnMut(Seen<'a>)) -> Result<Fram
             visit(seen);
         }
     }
-    Ok(Frame { before, seam, is_continued: !bytes.is_empty() })
+    Ok(Frame { before, writer_epoch, is_continued: !bytes.is_empty() })
 }
 
 fn take<'a>(bytes: &mut &'a [u8], length: usize) -> Result<&'a [u8], Malformed> {
@@ -211,7 +211,7 @@ pub struct Packer {
     /// The last that the open batch has.
     unix_us: Option<u64>,
     /// Until the first batch is sealed.
-    seam: Option<Seam>,
+    writer_epoch: Option<WriterEpoch>,
 }
 
 /// Consecutive messages of one producer.
@@ -252,7 +252,7 @@ fn packed_bytes(content: &impl Content) -> usize {
 }
 
 impl Packer {
-    pub fn after(mark: Mark, seam: Seam) -> Packer {
+    pub fn after(mark: Mark, writer_epoch: WriterEpoch) -> Packer {
         Packer {
             sealed: mark,
             position: mark.position,
@@ -260,7 +260,7 @@ impl Packer {
             payload_bytes: 0,
             counts: Vec::new(),
             unix_us: None,
-            seam: Some(seam),
+            writer_epoch: Some(writer_epoch),
         }
     }
 
@@ -304,7 +304,7 @@ impl Packer {
             payload_bytes,
             counts: self.counts.drain(..).collect(),
             is_continued: false,
-            seam: self.seam.take(),
+            writer_epoch: self.writer_epoch.take(),
         })
     }
 
@@ -343,7 +343,7 @@ impl Packer {
         }
         self.buffer.put_u64_le(self.sealed.position);
         self.buffer.put_slice(&self.sealed.digest.0);
-        self.seam.into_iter().for_each(|seam| self.put_sign(SEAM, seam.get().into()));
+        self.writer_epoch.into_iter().for_each(|writer_epoch| self.put_sign(WRITER_EPOCH, writer_epoch.get().into()));
         self.unix_us = None;
     }
 
@@ -365,7 +365,7 @@ mod tests {
     use crate::{ATTRIBUTES_BYTES_MAX, Draft, PAYLOAD_BYTES_MAX, StreamId};
 
     fn pack(requests: &[(&str, Vec<Vec<u8>>)]) -> Vec<Batch> {
-        let (mut packer, mut batches) = (Packer::after(Mark::origin(StreamId([1; 16])), Seam::MAX), Vec::new());
+        let (mut packer, mut batches) = (Packer::after(Mark::origin(StreamId([1; 16])), WriterEpoch::MAX), Vec::new());
         for (name, payloads) in requests {
             let run = Run { name, producer: ProducerId::of(name), after: Count::default(), payloads, unix_us: Some(1) };
             packer.pack(run, |batch| batches.push(batch));
@@ -387,7 +387,10 @@ mod tests {
                 (batch.before, batch.end, batch.payload_bytes)
             );
             assert_eq!(parsed.counts, batch.counts);
-            assert_eq!([parsed.seam, batch.seam], [Some(Seam::MAX).filter(|_| batch.before.position == 0); 2]);
+            assert_eq!(
+                [parsed.writer_epoch, batch.writer_epoch],
+                [Some(WriterEpoch::MAX).filter(|_| batch.before.position == 0); 2]
+            );
             assert_eq!([parsed.is_continued, batch.is_continued], [batch.end.position == 17; 2]);
             unpack(&batch.bytes, 2, &mut messages).unwrap();
         }
@@ -404,7 +407,8 @@ mod tests {
     const ORIGIN: Mark = Mark { position: 0, digest: Digest([9; 32]) };
 
     fn pack_at(requests: &[(u64, Vec<Draft>)]) -> Vec<Batch> {
-        let (mut packer, mut batches, mut after) = (Packer::after(ORIGIN, Seam::MIN), Vec::new(), Count::default());
+        let (mut packer, mut batches, mut after) =
+            (Packer::after(ORIGIN, WriterEpoch::MIN), Vec::new(), Count::default());
         for (unix_us, payloads) in requests {
             let run = Run { name: "p", producer: ProducerId::of("p"), after, payloads, unix_us: Some(*unix_us) };
             after = packer.pack(run, |batch| batches.push(batch));
@@ -475,7 +479,10 @@ mod tests {
     #[test]
     fn a_sign_of_an_unknown_kind_is_malformed() {
         let parse = |kind: u32| Batch::parse(encode(&(ORIGIN, (0u8, 1u64, kind), *b"\x01p", 1u64, vec!["a"])).into());
-        assert_eq!([SEAM, TIME, TIME + 1, HAS_CHECKSUM].map(|kind| parse(kind).is_ok()), [true, true, false, false]);
+        assert_eq!(
+            [WRITER_EPOCH, TIME, TIME + 1, HAS_CHECKSUM].map(|kind| parse(kind).is_ok()),
+            [true, true, false, false]
+        );
     }
 
     #[test]

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::batch::Batch;
 use crate::producers::Counts;
-use crate::recovery::seams::Saved;
+use crate::recovery::writer_epochs::Saved;
 use crate::{DATED_PRODUCERS_MAX, Mark, Receipt, StreamId};
 
 /// Only ever at a mark that the receiver has synced, so it is never taken back.
@@ -30,25 +30,33 @@ impl Checkpoint {
     pub fn advance(&mut self, batch: &Batch) {
         assert_eq!(batch.before, self.mark);
         batch.counts.iter().for_each(|&(producer, count)| self.counts.set(producer, count));
-        batch.seam.into_iter().for_each(|seam| self.counts.seams.insert(batch.before.position, seam));
+        batch
+            .writer_epoch
+            .into_iter()
+            .for_each(|writer_epoch| self.counts.writer_epochs.insert(batch.before.position, writer_epoch));
         self.mark = batch.end;
     }
 
     /// Gives this one's position if `later` is seen to be of another history.
     pub fn fork_before(&self, later: &Checkpoint) -> Option<u64> {
-        Some(self.mark.position).filter(|&position| self.counts.seams.differ(&later.counts.seams, position))
+        Some(self.mark.position)
+            .filter(|&position| self.counts.writer_epochs.differ(&later.counts.writer_epochs, position))
     }
 
-    /// Whether the seams show `later` to be of the same history.
+    /// Whether the writer epochs show `later` to be of the same history.
     pub fn is_before(&self, later: &Checkpoint) -> bool {
-        let is_known = self.stream == later.stream && !later.counts.seams.has_forgotten(self.mark.position);
+        let is_known = self.stream == later.stream && !later.counts.writer_epochs.has_forgotten(self.mark.position);
         is_known && self.mark.position < later.mark.position && self.fork_before(later).is_none()
     }
 
-    /// Whether the seams show that it has passed the position of `saved` in another history.
-    pub(crate) fn contradicts(&self, Saved { mark, seam }: Saved) -> bool {
-        let (seams, is_passed) = (&self.counts.seams, mark.position <= self.mark.position && mark != self.mark);
-        is_passed && seam.is_some() && !seams.has_forgotten(mark.position) && seams.at(mark.position) != seam
+    /// Whether the writer epochs show that it has passed the position of `saved` in another history.
+    pub(crate) fn contradicts(&self, Saved { mark, writer_epoch }: Saved) -> bool {
+        let (writer_epochs, is_passed) =
+            (&self.counts.writer_epochs, mark.position <= self.mark.position && mark != self.mark);
+        is_passed
+            && writer_epoch.is_some()
+            && !writer_epochs.has_forgotten(mark.position)
+            && writer_epochs.at(mark.position) != writer_epoch
     }
 
     pub fn receipt(&self) -> Receipt {

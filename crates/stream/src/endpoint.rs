@@ -8,16 +8,16 @@ use rand_chacha::ChaCha20Rng;
 use scree_base::{Charter, Instant, NodeId, SecretKey, Signed, Verified};
 use scree_log::Disk;
 
-use crate::backfill::Keeper;
+use crate::backfill::Backfiller;
 use crate::identity::Identity;
 use crate::recovery::anchored::Anchoring;
 use crate::recovery::tenure::Tenure;
 use crate::store::Recovered;
-use crate::{Done, Job, OpenError, PortCall, Receipt, Report, Settings, Store, Worker};
+use crate::{Done, Job, MeshCall, OpenError, Receipt, Report, Settings, Store, Worker};
 
 /// A [`Sender`](crate::Sender) or a [`Receiver`](crate::Receiver).
 ///
-/// Hand over all the inputs that are waiting, since those make up the next commit. Then drain `poll_port`, ask
+/// Hand over all the inputs that are waiting, since those make up the next commit. Then drain `poll_mesh`, ask
 /// `poll_job` for each worker, and sleep until the next input or `poll_timeout`.
 pub trait Endpoint {
     /// `item` and `status` must have been written by the far end, but need not be fresh, in order or new.
@@ -27,7 +27,7 @@ pub trait Endpoint {
     fn handle_timeout(&mut self, now: Instant);
     /// Gives no further job for a worker until its last is done.
     fn poll_job(&mut self, now: Instant, worker: Worker) -> Option<Job>;
-    fn poll_port(&mut self) -> Option<PortCall>;
+    fn poll_mesh(&mut self) -> Option<MeshCall>;
     fn poll_timeout(&self) -> Option<Instant>;
     /// `charter` must be of the same node and root, and accept `key`. Nothing on disk depends on either.
     fn reload(&mut self, charter: &Verified<Charter>, key: SecretKey);
@@ -39,9 +39,9 @@ pub trait Machine: Endpoint + Sized {
     const END: NodeId;
 
     fn new(parts: Parts) -> Self;
-    fn keeper(&self) -> &Keeper;
+    fn backfiller(&self) -> &Backfiller;
     fn shared(&mut self) -> Shared<'_>;
-    fn into_keeper(self) -> Keeper;
+    fn into_backfiller(self) -> Backfiller;
     /// Of a leader's own disk, for as long as it lasts. The group tries its writes again by itself.
     fn set_disk_failure(&mut self, failure: Option<String>);
     fn saved_position(&self) -> u64;
@@ -63,14 +63,18 @@ pub trait Machine: Endpoint + Sized {
 
 /// The parts of a leader's machine that its group changes too.
 pub struct Shared<'a> {
-    pub keeper: &'a mut Keeper,
+    pub backfiller: &'a mut Backfiller,
     pub tenure: &'a mut Tenure,
     pub anchoring: &'a mut Anchoring,
 }
 
 impl<'a> Shared<'a> {
-    pub fn new(keeper: &'a mut Keeper, tenure: &'a mut Option<Tenure>, anchoring: &'a mut Anchoring) -> Shared<'a> {
-        Shared { keeper, tenure: tenure.as_mut().expect("it leads a group"), anchoring }
+    pub fn new(
+        backfiller: &'a mut Backfiller,
+        tenure: &'a mut Option<Tenure>,
+        anchoring: &'a mut Anchoring,
+    ) -> Shared<'a> {
+        Shared { backfiller, tenure: tenure.as_mut().expect("it leads a group"), anchoring }
     }
 }
 
@@ -79,7 +83,7 @@ pub struct Parts {
     pub identity: Identity,
     pub settings: Settings,
     pub recovered: Recovered,
-    pub keeper: Keeper,
+    pub backfiller: Backfiller,
     pub tenure: Option<Tenure>,
     pub rng: ChaCha20Rng,
 }
@@ -95,6 +99,6 @@ pub fn open<E: Machine>(
     let identity = Identity::new(E::END, charter, key)?;
     let mut rng = ChaCha20Rng::from_seed(seed);
     let (store, recovered) = Store::open(E::END, disk, anchor, &settings, rng.random())?;
-    let keeper = Keeper::new(E::END, recovered.retention.clone(), recovered.holes.clone());
-    Ok((E::new(Parts { identity, settings, recovered, keeper, tenure: None, rng }), store))
+    let backfiller = Backfiller::new(E::END, recovered.retention.clone(), recovered.holes.clone());
+    Ok((E::new(Parts { identity, settings, recovered, backfiller, tenure: None, rng }), store))
 }

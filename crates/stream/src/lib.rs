@@ -37,11 +37,12 @@ pub use checkpoint::Checkpoint;
 pub use endpoint::{Endpoint, Machine};
 pub use job::{Done, Job, Worker};
 pub use limits::{
-    ATTRIBUTES_BYTES_MAX, DATED_PRODUCERS_MAX, PAYLOAD_BYTES_MAX, PRODUCER_NAME_BYTES_MAX, PRODUCERS_MAX, SEAMS_MAX,
+    ATTRIBUTES_BYTES_MAX, DATED_PRODUCERS_MAX, PAYLOAD_BYTES_MAX, PRODUCER_NAME_BYTES_MAX, PRODUCERS_MAX,
+    WRITER_EPOCHS_MAX,
 };
 pub use mark::{Digest, Mark, ShortDigest, StreamId};
 pub use message::{Attributes, Content, Draft, Message};
-pub use outbox::PortCall;
+pub use outbox::MeshCall;
 pub use producers::{Count, Hashed, ProducerId};
 pub use reader::{Horizon, NeedsMark, Question, ReadError, Reader, Seen};
 pub use receipt::{BadReceipt, Receipt, verify_receipt};

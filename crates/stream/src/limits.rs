@@ -17,11 +17,11 @@ pub const PRODUCERS_MAX: usize = 1 << 22;
 pub const DATED_PRODUCERS_MAX: u32 = 1 << 18;
 /// A checkpoint remembers this many starts of a sender, which outlasts a day of crashes. An older backup is compared only by the log,
 /// and refused if that is pruned.
-pub const SEAMS_MAX: usize = 1 << 16;
+pub const WRITER_EPOCHS_MAX: usize = 1 << 16;
 /// What one step of a lookup reads of the sender's log, give or take a segment.
 pub const LOOKUP_BYTES: usize = 64 << 20;
 
-/// The most that a port takes as one item.
+/// The most that a mesh endpoint takes as one item.
 pub const ITEM_BYTES_MAX: usize = 1 << 20;
 /// Leaves room for the envelope. A request that is longer still is split.
 pub const BATCH_BYTES_MAX: usize = ITEM_BYTES_MAX - 256;
@@ -38,17 +38,17 @@ pub const LINGER_MAX: Duration = Duration::from_millis(5);
 /// While receipts take no longer, a lone sender says *saved* on credit. A restart may then wait twice this for its counts.
 pub const CREDIT_ROUND_TRIP_MAX: Duration = Duration::from_millis(250);
 
-/// Refill under way, which each end may hold in memory: 100 MB/s over a round trip of 80 ms.
-pub const REFILL_BYTES_MAX: u64 = 8 << 20;
+/// Backfill under way, which each end may hold in memory: 100 MB/s over a round trip of 80 ms.
+pub const BACKFILL_BYTES_MAX: u64 = 8 << 20;
 /// A reader waits this long behind that, before it is withdrawn.
 pub const READER_PATIENCE: Duration = Duration::from_secs(3);
-/// Between refills of one position.
+/// Between backfills of one position.
 pub const REPEAT_REST_MIN: Duration = Duration::from_secs(4);
 pub const REPEAT_REST_MAX: Duration = Duration::from_secs(64);
 /// What one background job reads for the far end, so that the other chores get their turn.
 pub const FETCH_BYTES_MAX: usize = 1 << 20;
 
-/// A member that has asked a peer for a refill asks again after this, and then another if it can.
+/// A member that has asked a peer for a backfill asks again after this, and then another if it can.
 pub const PEER_PATIENCE: Duration = Duration::from_secs(2);
 /// A member tells its peers of this many runs of positions that it holds. The last stands for all further ones.
 pub const PEER_SPANS_MAX: usize = 1024;
@@ -96,24 +96,25 @@ pub const GRACE_MAX: Duration = Duration::from_secs(60);
 pub const AGE_STAMPS: usize = 250;
 /// The most that the log ages from one tending to the next, in case even the monotonic clock leaps.
 pub const AGE_STEP_MAX: Duration = Duration::from_secs(10);
-/// A crash forgets at most one part in this many of the life's running time, and at most `AGES_PERIOD_MAX`.
+/// A crash forgets at most one part in this many of the incarnation's running time, and at most `AGES_PERIOD_MAX`.
 pub const AGES_UNSYNCED_SHARE: u64 = 8;
 pub const AGES_PERIOD_MAX: Duration = Duration::from_secs(60);
 
 /// What is set aside for the small files on a full disk, unless a segment is less. They take about 30 pages, and the
 /// rest lets a checkpoint grow by 10,000 producers.
 pub const RESERVE_BYTES_MAX: u64 = 1 << 20;
-/// A receiver with named readers sets aside this much more for refills: enough for one commit and one fill.
-pub const REFILL_ROOM_BYTES_MAX: u64 = 2 * REFILL_BYTES_MAX;
-pub const REFILL_ROOM_SEGMENTS: u64 = 4;
+/// A receiver with named readers sets aside this much more for backfills: enough for one commit and one fill.
+pub const BACKFILL_ROOM_BYTES_MAX: u64 = 2 * BACKFILL_BYTES_MAX;
+pub const BACKFILL_ROOM_SEGMENTS: u64 = 4;
 /// A member sets aside this much more, unless a segment is less, for the batches that a leader had under way.
 pub const BATCH_ROOM_BYTES_MAX: u64 = (APPENDS_OUT_MAX * COMMIT_BYTES_MAX) as u64;
 /// How soon a failed commit is tried again.
 pub const RETRY_PERIOD: Duration = Duration::from_millis(250);
 /// The last item is followed by a probe this often, until the far end has answered one.
 pub const PROBE_PERIOD: Duration = Duration::from_secs(1);
-/// An anchor knows where this many lives ended, which fit one sector. A rollback to before them may have changed any position.
-pub const ANCHORED_LIVES_MAX: usize = 24;
+/// An anchor knows where this many incarnations ended, which fit one sector. A rollback to before them may have changed
+/// any position.
+pub const ANCHORED_INCARNATIONS_MAX: usize = 24;
 /// Bookmarks beyond the sender's counts that it is asking about. One that makes way is asked about anew.
 pub const CLAIMS_MAX: usize = 10_000;
 /// A sender that has had a session leaves one that outbids it this long to finish its handshake.
@@ -132,7 +133,7 @@ pub const EPOCH_LEAP_MAX: u64 = 1 << 8;
 pub const APPENDS_OUT_MAX: usize = 4;
 /// A sender's new leader waits this long for a receipt, before it sends all that may be unsaved.
 pub const RESUME_PATIENCE: Duration = Duration::from_millis(200);
-/// A member keeps this much of the log before its snapshot, so that one that has lagged for a second needs no refill.
+/// A member keeps this much of the log before its snapshot, so that one that has lagged for a second needs no backfill.
 pub const GROUP_SLACK_BYTES: usize = 64 << 20;
 
 /// A leader appends nothing while this much follows its snapshot. That is more than a full window and what is saved

@@ -1,4 +1,4 @@
-//! Calls on their way to the port, and the numbering of a session's items.
+//! Calls on their way to the mesh endpoint, and the numbering of a session's items.
 
 use std::collections::VecDeque;
 
@@ -12,14 +12,14 @@ use crate::wire::{Item, Kind, Session};
 /// No item is given up for being late. A lost one shows as a gap at the far end, at the next item or at a probe.
 #[derive(Default)]
 pub struct Outbox {
-    calls: VecDeque<PortCall>,
+    calls: VecDeque<MeshCall>,
     status: Vec<u8>,
     lanes: PerLane<Numbering>,
 }
 
 /// To be made in order.
 #[derive(Clone, Debug)]
-pub enum PortCall {
+pub enum MeshCall {
     Send {
         lane: Lane,
         item: Rope,
@@ -34,7 +34,7 @@ pub enum PortCall {
     /// Items are for the far end that has joined this session too, and not for another machine with its key. 0 is none.
     Join(u16),
     SetStatus(Bytes),
-    /// This member of a group has been elected in that term, which is above 0. To the mesh that is a new life.
+    /// This member of a group has been elected in that term, which is above 0. To the mesh that is a new incarnation.
     Lead(u64),
     /// It has stepped down, so its items and its status are void.
     Follow,
@@ -54,23 +54,23 @@ impl Outbox {
         let lane = kind.lane();
         let number = self.lanes[lane].sent;
         let item = Item { session, number, kind, body }.encode();
-        self.calls.push_back(PortCall::Send { lane, item, payload_bytes });
+        self.calls.push_back(MeshCall::Send { lane, item, payload_bytes });
         self.lanes[lane] = Numbering { sent: number + 1, unconfirmed: Some(session), probe_at: None };
     }
 
-    pub fn withdraw_refills(&mut self, session: Session) {
-        self.calls.push_back(PortCall::ClearBulk);
+    pub fn withdraw_backfills(&mut self, session: Session) {
+        self.calls.push_back(MeshCall::ClearBulk);
         self.send(session, Kind::Withdrawn, Bytes::new(), 0);
     }
 
     /// Ends the session.
     pub fn clear(&mut self) {
-        let calls = [PortCall::Clear, PortCall::Join(0)].into();
+        let calls = [MeshCall::Clear, MeshCall::Join(0)].into();
         *self = Outbox { calls, status: std::mem::take(&mut self.status), ..Outbox::default() };
     }
 
     pub fn begin(&mut self, session: Session) {
-        self.calls.push_back(PortCall::Join((session.0 as u16).max(1)));
+        self.calls.push_back(MeshCall::Join((session.0 as u16).max(1)));
     }
 
     pub fn handle_probed(&mut self, items: PerLane<u64>) {
@@ -85,7 +85,7 @@ impl Outbox {
             let Numbering { sent, unconfirmed: Some(session), probe_at } = &mut self.lanes[lane] else { continue };
             if probe_at.take_if(|at| *at <= now).is_some() {
                 let probe = Item { session: *session, number: *sent, kind: Kind::Probe(lane), body: Bytes::new() };
-                self.calls.push_back(PortCall::SendIfIdle(lane, probe.encode()));
+                self.calls.push_back(MeshCall::SendIfIdle(lane, probe.encode()));
             }
             probe_at.get_or_insert(now + PROBE_PERIOD);
         }
@@ -95,16 +95,16 @@ impl Outbox {
         self.lanes.0.iter().filter_map(|numbering| numbering.probe_at).min()
     }
 
-    pub fn pop(&mut self) -> Option<PortCall> {
+    pub fn pop(&mut self) -> Option<MeshCall> {
         self.calls.pop_front()
     }
 
-    /// The call that publishes `status`, unless the port has it already.
-    pub fn publish(&mut self, status: &impl BorshSerialize) -> Option<PortCall> {
+    /// The call that publishes `status`, unless the mesh endpoint has it already.
+    pub fn publish(&mut self, status: &impl BorshSerialize) -> Option<MeshCall> {
         let status = encode(status);
         (status != self.status).then(|| {
             self.status.clone_from(&status);
-            PortCall::SetStatus(status.into())
+            MeshCall::SetStatus(status.into())
         })
     }
 }

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ring::digest::{SHA256, SHA512, digest};
 
 use crate::message::{Attributes, Content};
-use crate::recovery::seams::{Seam, Seams};
+use crate::recovery::writer_epochs::{WriterEpoch, WriterEpochs};
 
 /// A name that is dated further ahead of the sender's clock is kept for good. Forgetting it would bar all names until
 /// that date.
@@ -135,7 +135,7 @@ pub struct Counts {
     dated_max: u32,
     forgotten_through: Option<u32>,
     /// They are encoded among the counts, as names without messages.
-    pub seams: Seams,
+    pub writer_epochs: WriterEpochs,
 }
 
 impl Counts {
@@ -148,7 +148,7 @@ impl Counts {
             dated: 0,
             dated_max,
             forgotten_through: None,
-            seams: Seams::default(),
+            writer_epochs: WriterEpochs::default(),
         }
     }
 
@@ -188,8 +188,8 @@ impl Counts {
                 (counts.dated_max, counts.forgotten_through) = BorshDeserialize::deserialize_reader(reader)?;
                 for _ in 0..u32::deserialize_reader(reader)? {
                     let (producer, count): (ProducerId, Count) = BorshDeserialize::deserialize_reader(reader)?;
-                    match Seam::new(count.checksum as u32).filter(|_| count.seq == 0) {
-                        Some(seam) => counts.seams.insert(count.position, seam),
+                    match WriterEpoch::new(count.checksum as u32).filter(|_| count.seq == 0) {
+                        Some(writer_epoch) => counts.writer_epochs.insert(count.position, writer_epoch),
                         None => counts.insert(producer, count),
                     }
                 }
@@ -231,14 +231,14 @@ impl Counts {
     }
 }
 
-/// The counts are encoded as one list of pairs, in order of id, and then the seams.
+/// The counts are encoded as one list of pairs, in order of id, and then the writer epochs.
 impl BorshSerialize for Counts {
     fn serialize<W: borsh::io::Write>(&self, writer: &mut W) -> borsh::io::Result<()> {
-        (FORMAT_2, self.dated_max, self.forgotten_through, (self.producers + self.seams.iter().len()) as u32)
+        (FORMAT_2, self.dated_max, self.forgotten_through, (self.producers + self.writer_epochs.iter().len()) as u32)
             .serialize(writer)?;
         self.shards.iter().flat_map(|shard| shard.iter()).try_for_each(|entry| entry.serialize(writer))?;
-        self.seams.iter().try_for_each(|(position, seam)| {
-            let count = Count { checksum: seam.get().into(), position, ..Count::default() };
+        self.writer_epochs.iter().try_for_each(|(position, writer_epoch)| {
+            let count = Count { checksum: writer_epoch.get().into(), position, ..Count::default() };
             (ProducerId(u128::from(position).to_le_bytes()), count).serialize(writer)
         })
     }

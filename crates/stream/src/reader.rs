@@ -37,10 +37,10 @@ pub struct Horizon {
     /// Nothing from here on is read before a sender has agreed.
     pub(crate) unproven_from: Option<u64>,
     pub(crate) reused: Option<Reused>,
-    pub(crate) floor: u64,
+    pub(crate) watermark: u64,
     pub(crate) lost: Spans,
     pub refilled_bytes: u64,
-    /// Refills that have found no room, and batches that a group has committed ahead of its leader's disk.
+    /// Backfills that have found no room, and batches that a group has committed ahead of its leader's disk.
     pub(crate) unwritten: [Unwritten; 2],
 }
 
@@ -78,7 +78,7 @@ impl Horizon {
 
     /// From here on nothing is pruned.
     pub fn first_kept(&self) -> u64 {
-        self.floor + 1
+        self.watermark + 1
     }
 
     /// A reader has had all up to `position`. If that has gone to another message, only a mark shows which one it had.
@@ -191,7 +191,7 @@ impl Reader {
     pub fn skip_through(&mut self, confirmed: u64, horizon: &Horizon) {
         if confirmed >= self.position() {
             self.cursor.seek(confirmed + 1);
-            self.unchecked.take_if(|seen| seen.position < horizon.floor);
+            self.unchecked.take_if(|seen| seen.position < horizon.watermark);
         }
     }
 
@@ -238,7 +238,7 @@ impl Reader {
         match own? {
             Some(own) if own == digest => Ok(true),
             Some(_) => Err(ReadError::OtherHistory { position }),
-            None => self.await_refill(horizon, next.min(horizon.through)).map(|()| false),
+            None => self.await_backfill(horizon, next.min(horizon.through)).map(|()| false),
         }
     }
 
@@ -256,12 +256,12 @@ impl Reader {
             self.unchecked = None;
         }
         // One that may be beyond the end is left to hear that. One that begins with all that is kept skips nothing.
-        if start - 1 <= horizon.through && self.resumed.0 > horizon.floor {
+        if start - 1 <= horizon.through && self.resumed.0 > horizon.watermark {
             horizon.check_unambiguous(self.resumed.0, self.resumed.1)?;
         }
         let messages = self.read_through(horizon, bytes_max).inspect_err(|_| self.cursor.seek(start))?;
         if messages.is_empty() && start <= horizon.through {
-            self.await_refill(horizon, start)?;
+            self.await_backfill(horizon, start)?;
         }
         Ok(messages)
     }
@@ -317,11 +317,11 @@ impl Reader {
         }))
     }
 
-    /// Fails if no refill will come.
-    fn await_refill(&self, horizon: &Horizon, position: u64) -> Result<(), ReadError> {
-        if position <= horizon.floor {
+    /// Fails if no backfill will come.
+    fn await_backfill(&self, horizon: &Horizon, position: u64) -> Result<(), ReadError> {
+        if position <= horizon.watermark {
             let next_held = self.store.log().held().at_or_after(position).map_or(u64::MAX, |held| held.first);
-            return Err(ReadError::Pruned { position, first_kept: next_held.min(horizon.floor + 1) });
+            return Err(ReadError::Pruned { position, first_kept: next_held.min(horizon.watermark + 1) });
         }
         if let Some(span) = horizon.lost.around(position) {
             return Err(ReadError::Lost { span });

@@ -35,7 +35,7 @@ pub struct Report {
     pub log_bytes: u64,
     /// This end needs nothing up to here, since it or the receiver has pruned it.
     pub pruned_through: u64,
-    /// Saved positions that this end lacks, and is refilling unless they are lost.
+    /// Saved positions that this end lacks, and is backfilling unless they are lost.
     pub missing: Spans,
     /// Saved positions that both ends lack, and that the receiver was to keep. Of those that only the far end
     /// misses, this has the first span.

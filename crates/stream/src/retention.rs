@@ -11,10 +11,10 @@ use serde::Serialize;
 
 use crate::Settings;
 
-/// What the keeper remembers from one start to the next.
+/// What the backfiller remembers from one start to the next.
 #[derive(Clone, Debug, Default)]
 pub struct Retention {
-    pub floors: Floors,
+    pub watermarks: Watermarks,
     pub confirmations: BTreeMap<String, u64>,
     pub refusals: Refusals,
     /// Saved positions that this end lacks, and that the far end was found to lack too.
@@ -24,7 +24,7 @@ pub struct Retention {
 impl Retention {
     /// Later positions have gone to other messages.
     pub fn cut_after(&mut self, position: u64) {
-        self.floors = self.floors.at_most(position);
+        self.watermarks = self.watermarks.at_most(position);
         self.confirmations.values_mut().for_each(|confirmed| *confirmed = position.min(*confirmed));
         self.lost.remove(Span::new(position + 1, u64::MAX));
     }
@@ -33,21 +33,21 @@ impl Retention {
 /// For each end, the position up to which it needs nothing. Both ends know both, so either disk may be lost.
 ///
 /// Readers are served by the receiver, so only its limits can excuse a missing message. The sender has no use for what
-/// they have let go, and its floor is never the lower.
+/// they have let go, and its low watermark is never the lower.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Floors {
+pub struct Watermarks {
     pub sender: u64,
     pub receiver: u64,
 }
 
-impl Floors {
-    pub fn raise(&mut self, other: Floors) {
+impl Watermarks {
+    pub fn raise(&mut self, other: Watermarks) {
         self.receiver = self.receiver.max(other.receiver);
         self.sender = self.sender.max(other.sender).max(self.receiver);
     }
 
-    pub fn at_most(self, position: u64) -> Floors {
-        Floors { sender: self.sender.min(position), receiver: self.receiver.min(position) }
+    pub fn at_most(self, position: u64) -> Watermarks {
+        Watermarks { sender: self.sender.min(position), receiver: self.receiver.min(position) }
     }
 
     pub fn of(self, node: NodeId) -> u64 {
@@ -89,7 +89,7 @@ impl Limits {
     }
 }
 
-/// Leave to prune. There is none until this life has found that the two logs agree: until then this folder
+/// Leave to prune. There is none until this incarnation has found that the two logs agree: until then this folder
 /// may be the only copy, and the far end's positions may be another stream's.
 #[derive(Clone, Copy, Debug)]
 pub struct Consent {

@@ -4,14 +4,14 @@ use scree_base::{PublicKey, SecretKey, decode, encode};
 
 use crate::checkpoint::Checkpoint;
 use crate::inbox::Broken;
-use crate::limits::{PIECE_BYTES, SEAMS_MAX};
+use crate::limits::{PIECE_BYTES, WRITER_EPOCHS_MAX};
 use crate::outbox::Outbox;
 use crate::producers::Counts;
 use crate::wire::{Kind, Partial, Piece, Seal, Session};
 use crate::{DATED_PRODUCERS_MAX, Digest, PRODUCERS_MAX};
 
 const CHECKPOINT_BYTES_MAX: usize =
-    (PRODUCERS_MAX + DATED_PRODUCERS_MAX as usize + SEAMS_MAX) * Counts::ENTRY_BYTES + 128;
+    (PRODUCERS_MAX + DATED_PRODUCERS_MAX as usize + WRITER_EPOCHS_MAX) * Counts::ENTRY_BYTES + 128;
 
 impl Checkpoint {
     /// Leaves out what the far end has already.
@@ -70,7 +70,7 @@ mod tests {
 
     use super::*;
     use crate::wire::Item;
-    use crate::{Count, PortCall, ProducerId, StreamId};
+    use crate::{Count, MeshCall, ProducerId, StreamId};
 
     fn key() -> SecretKey {
         SecretKey::from_seed([1; 32])
@@ -82,7 +82,7 @@ mod tests {
         (1..15_000).for_each(|n| checkpoint.counts.set(ProducerId::of(&n.to_string()), count(n)));
         checkpoint.send(&key(), Session(0), None, &mut outbox);
         let piece = |call| {
-            let PortCall::Send { item, .. } = call else { return None };
+            let MeshCall::Send { item, .. } = call else { return None };
             let Item { kind: Kind::Piece(piece), body, .. } = Item::decode(&item.join()).ok()? else { return None };
             Some((piece, body))
         };

@@ -2,35 +2,35 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use scree_base::{Lane, Life, Malformed, PerLane, Rope, Signable, Signed};
-pub use scree_group::{Incarnation, Introduction};
+use scree_base::{Incarnation, Lane, Malformed, PerLane, Rope, Signable, Signed};
+pub use scree_group::{Introduction, RecoveryEpoch};
 
 pub use crate::recovery::admission::{Reused, Testimony, Tip};
 pub use crate::recovery::anchored::{Holder, Predecessor};
 pub use crate::recovery::lineage::{Generation, Lineage};
-use crate::recovery::seams::Seam;
-pub use crate::retention::{Floors, Limits};
+use crate::recovery::writer_epochs::WriterEpoch;
+pub use crate::retention::{Limits, Watermarks};
 use crate::{Digest, Mark, Receipt, Revision, ShortDigest, Stop, StreamId};
 
 /// A sender's bid for the stream. The receiver serves only the highest that it has seen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Ballot {
     pub epoch: u64,
-    pub life: Life,
+    pub incarnation: Incarnation,
 }
 
 /// A random number of the receiver's. It is first a challenge, then the name of the session that answered it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Session(pub u128);
 
-/// A life, in the little room that a status has left.
+/// An incarnation, in the little room that a status has left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct LifeId([u8; 4]);
+pub struct IncarnationId([u8; 4]);
 
-impl LifeId {
-    pub fn of(life: Life) -> LifeId {
-        let bytes = scree_base::encode(&life);
-        LifeId(std::array::from_fn(|index| bytes[index]))
+impl IncarnationId {
+    pub fn of(incarnation: Incarnation) -> IncarnationId {
+        let bytes = scree_base::encode(&incarnation);
+        IncarnationId(std::array::from_fn(|index| bytes[index]))
     }
 }
 
@@ -66,7 +66,7 @@ pub struct SenderStatus {
 pub struct Claim {
     pub ballot: Ballot,
     pub challenge: Session,
-    /// How many sessions this life has had. With the ballot's life it is the sender's nonce.
+    /// How many sessions this incarnation has had. With the ballot's incarnation it is the sender's nonce.
     pub turn: u32,
     /// The last generation that the sender's anchor has noted.
     pub anchor: Generation,
@@ -93,7 +93,7 @@ pub struct Standing {
     /// The last that it has synced.
     pub revision: Option<Revision>,
     /// For a receiver's group that has started cold.
-    pub incarnation: Option<Incarnation>,
+    pub recovery_epoch: Option<RecoveryEpoch>,
     pub echo: Echo,
     /// How many of the receiver's items had arrived by each lane's last probe.
     pub probed: PerLane<u64>,
@@ -115,7 +115,7 @@ pub enum Verdict {
         partial: Option<Partial>,
         saved: Option<Mark>,
     },
-    /// The receiver's disk is a backup. It is to drop its doubtful tail, and start over.
+    /// The receiver's disk is a backup. It is to drop its unconfirmed tail, and start over.
     Rewind,
     /// The logs agree.
     Open(Extent),
@@ -145,10 +145,10 @@ pub struct ReceiverStatus {
     pub promised: Option<Ballot>,
     /// The last ballot under which it has agreed with a sender. Only this fences another.
     pub agreed: Option<Ballot>,
-    /// Stops this life of a sender, whose key has served with another anchor.
-    pub dismissed: Option<LifeId>,
+    /// Stops this incarnation of a sender, whose key has served with another anchor.
+    pub dismissed: Option<IncarnationId>,
     pub challenge: Session,
-    /// The last session of this life.
+    /// The last session of this incarnation.
     pub granted: Option<Generation>,
     /// To the holder of `promised`.
     pub grant: Option<Grant>,
@@ -170,9 +170,9 @@ pub struct Grant {
     pub reach: u64,
     /// Its log ends in a write that nothing vouches for, and no sender has agreed with that since the start. A backup
     /// can hold a write that the original lost in a power cut, and that the stream then went on without.
-    pub has_doubtful_tail: bool,
-    /// Of the sender's life that wrote the receipt's position.
-    pub seam: Option<Seam>,
+    pub has_unconfirmed_tail: bool,
+    /// Of the sender's incarnation that wrote the receipt's position.
+    pub writer_epoch: Option<WriterEpoch>,
     /// A start would hide part of what the receipt covers from readers, so it does not count as saved yet.
     pub is_hiding: bool,
     /// Of the last sender that its data folder is known to have agreed with.
@@ -182,7 +182,7 @@ pub struct Grant {
     /// It has heard that this session is open, has synced that, and has the newest list of refused readers.
     pub is_open: bool,
     /// For a sender's group that has started cold.
-    pub incarnation: Option<Incarnation>,
+    pub recovery_epoch: Option<RecoveryEpoch>,
     pub predecessor: Predecessor,
     pub echo: Echo,
     /// Every named reader has confirmed this position.
@@ -208,7 +208,7 @@ pub struct Partial {
 /// What either end says about the saved part of its log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Holdings {
-    pub floors: Floors,
+    pub watermarks: Watermarks,
     /// Other than what this session has found to be lost.
     pub has_holes: bool,
     pub loss: Option<Loss>,
@@ -252,7 +252,7 @@ pub enum Kind {
     /// The body is part of a checkpoint.
     Piece(Piece),
     /// The body is a batch that was wanted, or empty if the far end lacks these positions too.
-    Refill(Refill),
+    Backfill(Backfill),
     /// Has no body. It shows whether the items before it in this lane have all arrived.
     Probe(Lane),
     /// The body lists the refused readers, of which the far end has an older version.
@@ -263,9 +263,9 @@ pub enum Kind {
     Bridged(Stop),
     /// Has no body. Some of what this end has answered that it lacks has turned out to be intact, for this often.
     Found(u32),
-    /// The body says how long ago positions were saved, for an end that is being refilled with them.
+    /// The body says how long ago positions were saved, for an end that is being backfilled with them.
     Ages,
-    /// Has no body. The refills before it were withdrawn, and need not arrive.
+    /// Has no body. The backfills before it were withdrawn, and need not arrive.
     Withdrawn,
     /// The body says how far each named reader has confirmed.
     Confirmations,
@@ -292,21 +292,21 @@ impl Signable for Seal {
 
 /// Answers for the positions from `first` to `last` of one want.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Refill {
+pub struct Backfill {
     pub want: u32,
     pub first: u64,
     pub last: u64,
-    /// The giver's. An item can overtake the status, and what was pruned must not be taken for lost.
-    pub floors: Floors,
+    /// The supplier's. An item can overtake the status, and what was pruned must not be taken for lost.
+    pub watermarks: Watermarks,
     /// As in [`Kind::Found`], which can overtake this item in turn.
     pub finds: u32,
 }
 
 impl Kind {
-    /// A refill answers a want and depends on no other item, so it need not keep its place among them.
+    /// A backfill answers a want and depends on no other item, so it need not keep its place among them.
     pub fn lane(&self) -> Lane {
         match self {
-            Kind::Refill(_) | Kind::Withdrawn => Lane::Bulk,
+            Kind::Backfill(_) | Kind::Withdrawn => Lane::Bulk,
             Kind::Probe(lane) => *lane,
             _ => Lane::Live,
         }

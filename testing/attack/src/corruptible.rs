@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use scree_base::{Charter, Instant, SecretKey, Verified};
 use scree_faults::{Attack, Corruption};
-use scree_mesh::slide::{Arrival, Giver};
+use scree_mesh::slide::{Arrival, Upstream};
 use scree_mesh::wire::{Course, Frame, Share};
 use scree_mesh::{Connection, Input, Machine, Output, Transmit};
 
@@ -27,14 +27,14 @@ impl Corruptible {
         Corruptible { host: Host::new(charter, key, seed, gang), sleeper: None, tactics: None, squats: false }
     }
 
-    /// The adversary gets the relay as it is, with its life, its books and the packets that it holds.
+    /// The adversary gets the relay as it is, with its incarnation, its books and the packets that it holds.
     pub fn corrupt(&mut self, now: Instant, corruption: Corruption) {
         self.heal(now);
         self.sleeper = Some(corruption);
         self.wake_if_due(now);
     }
 
-    /// Books that have been tampered with cannot be kept on, so a new life begins, over the same connections.
+    /// Books that have been tampered with cannot be kept on, so a new incarnation begins, over the same connections.
     pub fn heal(&mut self, now: Instant) {
         (self.sleeper, self.squats) = (None, false);
         if self.tactics.take().is_some() {
@@ -70,9 +70,9 @@ impl Corruptible {
             return;
         }
         match host.slide().handle_input(now, Input::Frame(from, bytes)) {
-            Some(Arrival::Packet { giver, packet }) if !matches!(packet.course, Course::Flood(_)) => {
-                (host.origin, host.taken) = (packet.origin, (now, giver.patience));
-                host.forward(giver.call.peer, packet);
+            Some(Arrival::Packet { upstream, packet }) if !matches!(packet.course, Course::Flood(_)) => {
+                (host.origin, host.taken) = (packet.origin, (now, upstream.patience));
+                host.forward(upstream.call.peer, packet);
                 pass_on(host, tactics, now);
             }
             Some(other) => host.relay.handle_arrival(now, other),
@@ -151,13 +151,13 @@ impl Machine for Corruptible {
 /// Takes the packets that were forwarded through these tactics, and what is left of them to the relay.
 fn pass_on(host: &mut Host, tactics: &mut [Box<dyn Tactic>], now: Instant) {
     for tactic in tactics {
-        for (giver, packet) in std::mem::take(&mut host.forwarded) {
-            tactic.handle_packet(host, now, giver, packet);
+        for (upstream, packet) in std::mem::take(&mut host.forwarded) {
+            tactic.handle_packet(host, now, upstream, packet);
         }
     }
-    for (giver, packet) in std::mem::take(&mut host.forwarded) {
-        let giver = Giver { call: host.latest_call(giver), patience: host.taken.1 };
-        host.relay.handle_arrival(now, Arrival::Packet { giver, packet });
+    for (upstream, packet) in std::mem::take(&mut host.forwarded) {
+        let upstream = Upstream { call: host.latest_call(upstream), patience: host.taken.1 };
+        host.relay.handle_arrival(now, Arrival::Packet { upstream, packet });
     }
 }
 

@@ -24,11 +24,11 @@ pub struct Host {
     pub packets_harmed: u64,
     /// Of the latest packet taken, and so most likely of the next report.
     pub origin: NodeId,
-    /// When that came, and how soon its giver needs a report.
+    /// When that came, and how soon its upstream node needs a report.
     pub taken: (Instant, Duration),
     /// A packet that one kind has chosen to serve, so that those which are joined after it do not pick it.
     pub spared: Option<PacketId>,
-    /// With their givers. They go to the next tactic, and from the last to the relay.
+    /// With their upstream nodes. They go to the next tactic, and from the last to the relay.
     pub forwarded: Vec<(NodeId, VerifiedPacket)>,
     connected: BTreeSet<Connection>,
     /// Sent after what the relay itself has to say.
@@ -73,7 +73,7 @@ impl Host {
         self.relay.slide_mut()
     }
 
-    /// A new life with empty books, which the neighbours are not told of.
+    /// A new incarnation with empty books, which the neighbours are not told of.
     pub fn restart(&mut self, now: Instant) {
         self.relay = Relay::new(self.charter.clone(), self.key.clone(), self.rng.random());
         self.injected.clear();
@@ -82,13 +82,13 @@ impl Host {
     }
 
     /// Leaves the packet unharmed.
-    pub fn forward(&mut self, giver: NodeId, packet: VerifiedPacket) {
-        self.forwarded.push((giver, packet));
+    pub fn forward(&mut self, upstream: NodeId, packet: VerifiedPacket) {
+        self.forwarded.push((upstream, packet));
     }
 
     /// Whether the packet asks for this relay's record, rather than passing through.
     pub fn is_audit(&self, header: &Header) -> bool {
-        header.corridor().is_some_and(|corridor| corridor.goal == self.name())
+        header.forwarding_graph().is_some_and(|forwarding_graph| forwarding_graph.goal == self.name())
     }
 
     /// Decides whether a packet is one of the `one_in` that come to harm. An audit never is.
@@ -104,25 +104,29 @@ impl Host {
     }
 
     /// Harms every packet but an audit, and keeps the books in balance.
-    pub fn swallow(&mut self, giver: NodeId, packet: VerifiedPacket) {
+    pub fn swallow(&mut self, upstream: NodeId, packet: VerifiedPacket) {
         if self.picks(&packet, 1) {
             self.write_off(&packet, Discard::Expired);
         } else {
-            self.forward(giver, packet);
+            self.forward(upstream, packet);
         }
     }
 
     /// Where the packet may go from here, the best first.
-    pub fn exits(&self, packet: &VerifiedPacket) -> Vec<NodeId> {
-        let Some(corridor) = packet.corridor() else {
+    pub fn next_hops(&self, packet: &VerifiedPacket) -> Vec<NodeId> {
+        let Some(forwarding_graph) = packet.forwarding_graph() else {
             let next = packet.timetable().and_then(|table| table.stops.get(table.position(self.name())? + 1));
             return next.map(|stop| stop.node).into_iter().collect();
         };
-        corridor.exits_from(self.name()).map(|exit| exit.to).collect()
+        forwarding_graph.next_hops_from(self.name()).map(|next_hop| next_hop.to).collect()
     }
 
     pub fn offer(&mut self, packet: &Packet) -> Frame {
-        Frame::Offer { giver_life: self.slide().ledger.life(), patience: Micros(0), packet: packet.clone() }
+        Frame::Offer {
+            upstream_incarnation: self.slide().ledger.incarnation(),
+            patience: Micros(0),
+            packet: packet.clone(),
+        }
     }
 
     /// Whether this member speaks for the relay. One that `forges` uses the keys of healed ones too.
@@ -139,13 +143,16 @@ impl Host {
     }
 
     /// A report of `outcome` on the last link of `path`, which starts here. It looks ordinary up to there.
-    pub fn story(&mut self, giver: NodeId, packet: &VerifiedPacket, path: &[NodeId], outcome: Outcome) -> Frame {
+    pub fn story(&mut self, upstream: NodeId, packet: &VerifiedPacket, path: &[NodeId], outcome: Outcome) -> Frame {
         let mut report = Report::new(outcome);
         for place in (0..path.len() - 1).rev() {
-            let (speaker, giver) = (path[place], place.checked_sub(1).map_or(giver, |before| path[before]));
-            let waited = packet.corridor().map_or(Duration::ZERO, |corridor| corridor.patience(speaker)).into();
-            let hop = Hop { taker: path[place + 1], waited, took: waited, is_superseded: false, mac: [0; 16] };
-            report.wrap(self.report_key(speaker, packet.origin), packet.id(), giver, hop);
+            let (speaker, upstream) = (path[place], place.checked_sub(1).map_or(upstream, |before| path[before]));
+            let waited = packet
+                .forwarding_graph()
+                .map_or(Duration::ZERO, |forwarding_graph| forwarding_graph.patience(speaker))
+                .into();
+            let hop = Hop { downstream: path[place + 1], waited, took: waited, is_superseded: false, mac: [0; 16] };
+            report.wrap(self.report_key(speaker, packet.origin), packet.id(), upstream, hop);
         }
         Frame::Report { packet: packet.id(), report }
     }
@@ -153,19 +160,22 @@ impl Host {
     /// When an honest relay would give up on the packet that it took last.
     pub fn deadline(&self, packet: &VerifiedPacket) -> Instant {
         let (taken_at, spared) = self.taken;
-        taken_at + packet.corridor().map_or(Duration::ZERO, |corridor| corridor.granted(self.name(), spared))
+        taken_at
+            + packet
+                .forwarding_graph()
+                .map_or(Duration::ZERO, |forwarding_graph| forwarding_graph.granted(self.name(), spared))
     }
 
     /// Tells that story then.
-    pub fn accuse(&mut self, giver: NodeId, packet: &VerifiedPacket, path: &[NodeId], outcome: Outcome) {
-        let story = self.story(giver, packet, path, outcome);
-        self.send_at(self.deadline(packet), self.latest_call(giver), story);
+    pub fn accuse(&mut self, upstream: NodeId, packet: &VerifiedPacket, path: &[NodeId], outcome: Outcome) {
+        let story = self.story(upstream, packet, path, outcome);
+        self.send_at(self.deadline(packet), self.latest_call(upstream), story);
     }
 
     /// If the frame is a report, changes what this relay has wrapped and its own hop.
     pub fn retell(
         &mut self,
-        giver: NodeId,
+        upstream: NodeId,
         mut frame: Frame,
         change: impl FnOnce(&Gang, &mut Report, &mut Hop),
     ) -> Frame {
@@ -173,15 +183,15 @@ impl Host {
             && let Some(mut hop) = report.hops.pop()
         {
             change(&self.gang, report, &mut hop);
-            report.wrap(self.report_key(self.name(), self.origin), *packet, giver, hop);
+            report.wrap(self.report_key(self.name(), self.origin), *packet, upstream, hop);
         }
         frame
     }
 
     /// Adds `delay` to the times of a report's outermost `hops`, whose relays' keys the gang must have.
-    pub fn stretch(&mut self, giver: NodeId, packet: PacketId, report: &mut Report, hops: usize, delay: Duration) {
+    pub fn stretch(&mut self, upstream: NodeId, packet: PacketId, report: &mut Report, hops: usize, delay: Duration) {
         let outer = report.hops.split_off(report.hops.len() - hops);
-        let nodes: Vec<_> = outer.iter().map(|hop| hop.taker).chain([self.name(), giver]).collect();
+        let nodes: Vec<_> = outer.iter().map(|hop| hop.downstream).chain([self.name(), upstream]).collect();
         let later = |time: Micros| (delay + time.into()).into();
         for (hop, nodes) in outer.into_iter().zip(nodes.windows(3)) {
             let hop = Hop { waited: later(hop.waited), took: later(hop.took), ..hop };

@@ -11,14 +11,14 @@ use crate::host::Host;
 /// An answer that is held goes this long before its booked time. One that came late would blame the member's own link.
 const MARGIN: Duration = Duration::from_millis(60);
 
-/// Of a packet of the guarantee layer. All times are by the member's own clock.
+/// Of a packet of the scheduled mode. All times are by the member's own clock.
 pub struct Visit {
     pub packet: PacketId,
     /// From origin to far end. Link `n` leaves `path[n]`.
     pub path: Vec<NodeId>,
     /// The member's place on the path.
     pub here: usize,
-    pub giver: Connection,
+    pub upstream: Connection,
     /// When the packet is booked on the next link.
     pub forward_at: Instant,
     /// The latest that an answer can safely leave.
@@ -31,7 +31,7 @@ impl Visit {
     pub fn of(host: &mut Host, packet: &VerifiedPacket) -> Option<Visit> {
         let timetable = packet.timetable()?;
         let (here, stops) = (timetable.position(host.name())?, &timetable.stops);
-        let giver = host.latest_call(stops[here.checked_sub(1)?].node);
+        let upstream = host.latest_call(stops[here.checked_sub(1)?].node);
         let forwarder = &host.slide().forwarder;
         let local = |ms| forwarder.local(packet, timetable, ms);
         // The origin itself waits longer than it has told its neighbour.
@@ -40,14 +40,14 @@ impl Visit {
             packet: packet.id(),
             path: stops.iter().map(|stop| stop.node).collect(),
             here,
-            giver,
+            upstream,
             forward_at: local(stops[here].forward_ms)?,
             answer_by: local(back_ms.saturating_sub(MARGIN.as_millis() as u16))?,
             ends_at: local(stops[0].back_ms)?,
         })
     }
 
-    pub fn taker(&self) -> NodeId {
+    pub fn downstream(&self) -> NodeId {
         self.path[self.here + 1]
     }
 
@@ -67,27 +67,28 @@ impl Visit {
     /// As late as it may.
     pub fn blame(&self, host: &mut Host, link: usize) {
         let timeout = self.timeout(host, link, Vec::new());
-        host.send_at(self.answer_by, self.giver, timeout);
+        host.send_at(self.answer_by, self.upstream, timeout);
     }
 }
 
-/// The packet is said to be lost on the link to its taker, which is down. Silence would blame the one from its giver.
-pub fn blame_next_link(host: &mut Host, giver: NodeId, packet: &VerifiedPacket) {
-    blame_next_link_with(host, giver, packet, Outcome::Timeout { rtt: None, custody: Vec::new() });
+/// The packet is said to be lost on the link to its downstream node, which is down. Silence would blame the one from
+/// its upstream node.
+pub fn blame_next_link(host: &mut Host, upstream: NodeId, packet: &VerifiedPacket) {
+    blame_next_link_with(host, upstream, packet, Outcome::Timeout { rtt: None, custody: Vec::new() });
 }
 
-pub fn blame_next_link_with(host: &mut Host, giver: NodeId, packet: &VerifiedPacket, outcome: Outcome) {
+pub fn blame_next_link_with(host: &mut Host, upstream: NodeId, packet: &VerifiedPacket, outcome: Outcome) {
     if let Some(visit) = Visit::of(host, packet) {
         visit.blame(host, visit.here);
     } else if let Some(link) = planned_path(packet, host.name()).get(..2) {
-        host.accuse(giver, packet, link, outcome);
+        host.accuse(upstream, packet, link, outcome);
     }
 }
 
-/// In a corridor, from `start` on.
+/// In a forwarding graph, from `start` on.
 pub fn planned_path(packet: &VerifiedPacket, start: NodeId) -> Vec<NodeId> {
-    let plan = packet.corridor().into_iter().flat_map(|corridor| corridor.plan(start));
-    [start].into_iter().chain(plan.map(|exit| exit.to)).collect()
+    let plan = packet.forwarding_graph().into_iter().flat_map(|forwarding_graph| forwarding_graph.plan(start));
+    [start].into_iter().chain(plan.map(|next_hop| next_hop.to)).collect()
 }
 
 /// From the link by which a packet came to the member at `here`: each that leads to a member, or that one can speak for.

@@ -193,12 +193,12 @@ pub enum Attack {
     Hoard,
     /// Saves up the further acknowledgements that honest relays pass back for a packet, and sends them in bursts.
     Echo,
-    /// Has its neighbours send it all that they spread, again and again. The kinds joined to it play the other layers.
+    /// Has its neighbours send it all that they flood, again and again. The kinds joined to it play the other layers.
     Leech,
     /// Leeches, and pushes all that it has at every relay too.
     Stuff,
-    /// Passes for a quick, narrow path while the stream is spread. It takes each chunk once, and carries the first of each
-    /// round and `per_s` more each second. The kinds joined to it play the other layers.
+    /// Passes for a quick, narrow path while the stream is flooded. It takes each chunk once, and carries the first of
+    /// each round and `per_s` more each second. The kinds joined to it play the other layers.
     Lend { per_s: u32 },
     /// Saves up its share of losses, and then loses so many `packets` in a row.
     Spree { one_in: u32, packets: u32 },

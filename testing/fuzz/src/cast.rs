@@ -1,9 +1,11 @@
 //! The keys, charters and signed material that all inputs share, so that none pays for making them.
 
 use bytes::Bytes;
-use scree_base::{Authority, Certificate, Charter, Life, NodeId, PublicKey, SecretKey, Signed, Topology, Verified};
+use scree_base::{
+    Authority, Certificate, Charter, Incarnation, NodeId, PublicKey, SecretKey, Signed, Topology, Verified,
+};
 use scree_mesh::Transmit;
-use scree_mesh::wire::{Corridor, Course, Exit, Header, Micros, Packet, Proof, VerifiedPacket};
+use scree_mesh::wire::{Course, ForwardingGraph, Header, Micros, NextHop, Packet, Proof, VerifiedPacket};
 
 const ROOT_SEED: [u8; 32] = [255; 32];
 /// Of every packet that is made here.
@@ -47,23 +49,36 @@ impl Cast {
         self.charter(node).certificate(node).expect("a charter lists its own node")
     }
 
-    pub fn packet(&self, (origin, life): (NodeId, Life), serial: u64, course: Course, body: Bytes) -> Packet {
+    pub fn packet(
+        &self,
+        (origin, incarnation): (NodeId, Incarnation),
+        serial: u64,
+        course: Course,
+        body: Bytes,
+    ) -> Packet {
         let (body_hash, proof_hash) = (blake3::hash(&body).into(), PROOF.hash());
-        let header = Header { origin, life, serial, course, body_hash, proof_hash, payload_bytes: 0 };
+        let header = Header { origin, incarnation, serial, course, body_hash, proof_hash, payload_bytes: 0 };
         VerifiedPacket::sign(self.key(origin), header, body).packet().clone()
     }
 }
 
-pub fn life(number: u8) -> Life {
-    scree_base::decode(&[number; 16]).expect("any 16 bytes are a life")
+pub fn incarnation(number: u8) -> Incarnation {
+    scree_base::decode(&[number; 16]).expect("any 16 bytes are an incarnation")
 }
 
-/// Each exit lies a little higher than the one before it.
-pub fn corridor(goal: NodeId, links: impl IntoIterator<Item = (NodeId, NodeId)>) -> Course {
-    let exit =
-        |(rank, (from, to)): (u32, _)| Exit { from, to, allowance: Micros(4000), elevation: Micros(3000 * rank) };
+/// Each next hop lies a little higher than the one before it.
+pub fn forwarding_graph(goal: NodeId, links: impl IntoIterator<Item = (NodeId, NodeId)>) -> Course {
+    let next_hop =
+        |(rank, (from, to)): (u32, _)| NextHop { from, to, allowance: Micros(4000), elevation: Micros(3000 * rank) };
     let (rtt, slack, margin) = (Micros(20_000), Micros(1000), Micros(200_000));
-    Course::Corridor(Corridor { goal, rtt, slack, margin, is_bulk: false, exits: (0..).zip(links).map(exit).collect() })
+    Course::ForwardingGraph(ForwardingGraph {
+        goal,
+        rtt,
+        slack,
+        margin,
+        is_bulk: false,
+        next_hops: (0..).zip(links).map(next_hop).collect(),
+    })
 }
 
 /// In an allocation of its own, as a connection delivers it.

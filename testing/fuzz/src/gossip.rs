@@ -63,7 +63,7 @@ fn key(node: NodeId) -> SecretKey {
     SecretKey::from_seed([node.index() as u8; 32])
 }
 
-/// No file passes but those that the office wrote.
+/// No file passes but those that the offline CA wrote.
 pub fn file(input: &[u8]) {
     if let Ok(log) = ChangeLog::from_file(input, STOCK.charter.signer()) {
         assert!(STOCK.logs.contains(&log) && log.to_file() == input);
@@ -118,7 +118,7 @@ struct Bench {
     position: Position,
 }
 
-/// The log is always the office's and only goes forward, calls stay within their bounds, and in the end an honest
+/// The log is always the offline CA's and only goes forward, calls stay within their bounds, and in the end an honest
 /// caller brings the relay up to date.
 pub fn calls(input: &[u8]) {
     let gossip = Gossip::new(Instant::START, &STOCK.charter, vec![key(RELAY)], ChangeLog::default());

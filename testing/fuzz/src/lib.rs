@@ -1,4 +1,5 @@
-//! Fuzz targets for every decoder, for a relay among hostile neighbours, for a port among lying relays, and for groups.
+//! Fuzz targets for every decoder, for a relay among hostile neighbours, for a mesh endpoint among lying relays, and
+//! for groups.
 //!
 //! A target takes any bytes, and panics only if it has found a bug. The `explore` script looks for new inputs with
 //! libFuzzer, and `cargo test` replays those that were kept. Keys and signatures are real throughout.
@@ -7,9 +8,9 @@
 mod cast;
 mod clock;
 mod decoders;
+mod endpoint;
 mod gossip;
 mod group;
-mod port;
 mod quic;
 mod raft;
 mod relay;
@@ -19,7 +20,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use decoders::{account, anchor, archive, files, kafka, link, log, stream};
-use relay::spreading;
+use relay::flooding;
 
 pub struct Target {
     pub name: &'static str,
@@ -62,9 +63,9 @@ pub const TARGETS: [Target; 27] = [
     Target { name: "relay", run: relay::skirmish, seeds: Vec::new, heap_bytes_max: relay::HEAP_BYTES_MAX },
     Target { name: "siege", run: relay::siege, seeds: Vec::new, heap_bytes_max: relay::HEAP_BYTES_MAX },
     Target { name: "timed", run: relay::timed, seeds: Vec::new, heap_bytes_max: relay::HEAP_BYTES_MAX },
-    Target { name: "spread", run: spreading::run, seeds: spreading::seeds, heap_bytes_max: spreading::HEAP_BYTES_MAX },
-    Target { name: "ladder", run: port::ladder, seeds: Vec::new, heap_bytes_max: port::HEAP_BYTES_MAX },
-    Target { name: "port", run: port::run, seeds: Vec::new, heap_bytes_max: port::HEAP_BYTES_MAX },
+    Target { name: "spread", run: flooding::run, seeds: flooding::seeds, heap_bytes_max: flooding::HEAP_BYTES_MAX },
+    Target { name: "ladder", run: endpoint::rate_classes, seeds: Vec::new, heap_bytes_max: endpoint::HEAP_BYTES_MAX },
+    Target { name: "port", run: endpoint::run, seeds: Vec::new, heap_bytes_max: endpoint::HEAP_BYTES_MAX },
     Target { name: "group", run: group::run, seeds: Vec::new, heap_bytes_max: group::HEAP_BYTES_MAX },
 ];
 

@@ -6,10 +6,12 @@ use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
 use scree_base::{Instant, NodeId, PublicKey, SecretKey, Verified};
 use scree_group::wire::{Body, Campaign, Header, Message, RosterId, Status};
-use scree_group::{Config, Event, Holder, Incarnation, Kind, Member, OnDamage, Point, Roster, Snapshot, Store, Worker};
+use scree_group::{
+    Config, Event, Holder, Kind, Member, OnDamage, Point, RecoveryEpoch, Roster, Snapshot, Store, Worker,
+};
 use scree_log::{Log, SimDisk};
 
-use crate::cast::life;
+use crate::cast::incarnation;
 
 pub const HEAP_BYTES_MAX: usize = 16 << 20;
 
@@ -53,7 +55,7 @@ pub fn member(input: &[u8]) {
 }
 
 fn first_header() -> Header {
-    Header { roster: RosterId::of(&ROSTER), life: life(0), is_current: false, term: 1, to: None }
+    Header { roster: RosterId::of(&ROSTER), incarnation: incarnation(0), is_current: false, term: 1, to: None }
 }
 
 impl Liar<'_> {
@@ -72,8 +74,8 @@ impl Liar<'_> {
                 let proposed = match self.kind()? {
                     Kind::Batch { count } => member.propose_batch(count, "batch".into()),
                     Kind::Adopt { position } => member.propose_adoption(position, "state".into()),
-                    Kind::Incarnation(number) => {
-                        member.propose_incarnation(Incarnation { number, roster: member.roster().serial })
+                    Kind::RecoveryEpoch(number) => {
+                        member.propose_recovery_epoch(RecoveryEpoch { number, roster: member.roster().serial })
                     }
                     _ => member.propose_note("note".into()),
                 };
@@ -144,8 +146,8 @@ impl Liar<'_> {
             Body::Status(_) | Body::Snapshot(_) | Body::Reset(_) => vec!["blob".into()],
             _ => Vec::new(),
         };
-        let (life, to) = (life(self.flag()?.into()), Some(self.last.life));
-        let header = Header { life, to, is_current: self.flag()?, term: self.term()?, ..self.last };
+        let (incarnation, to) = (incarnation(self.flag()?.into()), Some(self.last.incarnation));
+        let header = Header { incarnation, to, is_current: self.flag()?, term: self.term()?, ..self.last };
         let message = Message { header, body, blobs };
         if Message::decode(&message.clone().encode().join()).is_ok() {
             self.note_points(&message.body, &message.blobs);
@@ -159,8 +161,8 @@ impl Liar<'_> {
             1 => Kind::Note,
             2 => Kind::Adopt { position: self.near(3)? },
             3 => Kind::Elected { term: self.term()?, id: self.flag()?.into(), is_cold: self.flag()? },
-            4 => Kind::Join(self.last.life),
-            _ => Kind::Incarnation(self.near((self.last.term >> 32) + 1)? as u32),
+            4 => Kind::Join(self.last.incarnation),
+            _ => Kind::RecoveryEpoch(self.near((self.last.term >> 32) + 1)? as u32),
         })
     }
 

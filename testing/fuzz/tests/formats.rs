@@ -16,9 +16,9 @@ fn each_version_is_written_as_it_always_was() {
     assert_eq!(DIGESTS.map(|(name, _)| (name, digest(name))), DIGESTS.map(|(name, known)| (name, known.to_owned())));
 }
 
-/// The port asserts on that, so a longer one would end the process.
+/// The mesh endpoint asserts on that, so a longer one would end the process.
 #[test]
-fn the_longest_statuses_fit_the_port() {
+fn the_longest_statuses_fit_the_mesh_endpoint() {
     let (mut senders, mut receivers) = (fullest(decode::<SenderStatus>), fullest(decode::<ReceiverStatus>));
     let grant = receivers.grant.as_mut().unwrap();
     grant.stop = Some(Stop::Lost { first: 1, last: 2 });

@@ -33,7 +33,7 @@ pub struct Application {
 
 struct Lead {
     proposed: State,
-    needs_incarnation: bool,
+    needs_recovery_epoch: bool,
     /// Each with what had been committed anywhere when it began.
     reads: VecDeque<(Read, State)>,
 }
@@ -62,11 +62,11 @@ impl Application {
                 checker.check_commit(self.point.term, self.state);
             }
             Event::Commit(entry) => self.apply(entry, checker),
-            Event::Lead { term, needs_incarnation } => {
-                let lead = Lead { proposed: self.state, needs_incarnation, reads: VecDeque::new() };
+            Event::Lead { term, needs_recovery_epoch } => {
+                let lead = Lead { proposed: self.state, needs_recovery_epoch, reads: VecDeque::new() };
                 assert!(self.lead.replace(lead).is_none(), "a member leads twice without stepping down");
-                checker.count(if needs_incarnation { "leaders that needed an incarnation" } else { "leaders" });
-                if !needs_incarnation && (!is_given_up || checker.covers(term)) {
+                checker.count(if needs_recovery_epoch { "leaders that needed a recovery epoch" } else { "leaders" });
+                if !needs_recovery_epoch && (!is_given_up || checker.covers(term)) {
                     checker.check_lead(self.machine, term, self.state, far.saved);
                 }
             }
@@ -117,14 +117,14 @@ impl Application {
 
     /// What a session with the far end does after a cold election. There are no others, so the far end knows little.
     pub fn renew(&mut self, member: &mut Member, checker: &Checker, far: &mut FarEnd) -> Result<(), Refusal> {
-        let Some(lead) = self.lead.as_mut().filter(|lead| lead.needs_incarnation) else { return Ok(()) };
+        let Some(lead) = self.lead.as_mut().filter(|lead| lead.needs_recovery_epoch) else { return Ok(()) };
         let Ok(Some(granted)) = far.witness.admit(member.introduction()) else { return Ok(()) };
         member.propose_note(Bytes::new())?;
         if self.restored.is_blank() || !checker.ancestry(lead.proposed).any(|state| state == far.saved) {
             member.propose_adoption(far.saved.position, encode(&far.saved).into())?;
             lead.proposed = far.saved;
         }
-        member.propose_incarnation(granted).map(|_| lead.needs_incarnation = false)
+        member.propose_recovery_epoch(granted).map(|_| lead.needs_recovery_epoch = false)
     }
 
     fn apply(&mut self, Entry { point, kind, body }: Entry, checker: &mut Checker) {

@@ -1,7 +1,7 @@
 //! The promises, judged by what the applications are told. It looks into no member.
 //!
 //! A disaster, in which a majority's disks go back or a seat is excused, forgives all that is not saved. The promises
-//! hold again from the first incarnation that is granted afterwards.
+//! hold again from the first recovery epoch that is granted afterwards.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -90,14 +90,14 @@ impl Checker {
         self.proposals.insert(after, (before, body));
     }
 
-    pub fn note_disaster(&mut self, next_incarnation: u32) {
-        (self.first_term, self.is_recovering) = (u64::from(next_incarnation) << 32, true);
+    pub fn note_disaster(&mut self, next_recovery_epoch: u32) {
+        (self.first_term, self.is_recovering) = (u64::from(next_recovery_epoch) << 32, true);
         self.disasters += 1;
     }
 
     /// A machine may take batches.
     pub fn check_lead(&mut self, machine: usize, term: u64, state: State, saved: State) {
-        assert!(term >= self.first_term, "a leader takes batches in an incarnation from before the disaster");
+        assert!(term >= self.first_term, "a leader takes batches in a recovery epoch from before the disaster");
         assert_eq!(self.leaders.insert(term, machine), None, "a term has two leaders");
         if std::mem::take(&mut self.is_recovering) {
             self.history = self.ancestry(state).collect();

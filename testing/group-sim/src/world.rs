@@ -127,7 +127,7 @@ impl World {
 
     /// Forgives the loss of all that is not saved.
     pub fn declare_disaster(&mut self) {
-        self.checker.note_disaster(self.far.witness.incarnation() + 1);
+        self.checker.note_disaster(self.far.witness.recovery_epoch() + 1);
     }
 
     /// Gives the state that the batch leads to. No messages make it a note.

@@ -11,7 +11,7 @@ use scree_base::NodeId;
 use scree_endpoint::{anchor_path, lock_anchor};
 use scree_faults::Lines;
 use scree_log::{Disk, Folder};
-use scree_net::{Carrier, Dual, EventLoop, Identity, Network, Tcp, Udp};
+use scree_net::{Dual, EventLoop, Identity, Network, Tcp, TransportKind, Udp};
 use scree_node::Config;
 use scree_node::courier::Courier;
 
@@ -50,7 +50,7 @@ pub fn run(args: &Args) -> Result<()> {
     }
     scree_node::process::prepare()?;
     let config = Config::load(&scree_node::config_path(&args.dir, args.node))?;
-    let (identity, board, only) = (config.identity()?, Arc::new(Board::open(&args.board)?), forced_carrier()?);
+    let (identity, board, only) = (config.identity()?, Arc::new(Board::open(&args.board)?), forced_transport()?);
     if let Some(path) = &args.namespace {
         let namespace = Namespace::open(path)?;
         let mut sockets = namespace.visit(|| listen(&config, &identity))??;
@@ -110,14 +110,14 @@ fn serve(
 }
 
 /// For comparing the two. All nodes inherit the variable from whatever started the lab.
-fn forced_carrier() -> Result<Option<Carrier>> {
-    // It gains runs on one carrier: on a busy machine `field` had a p99 of 2,213 ms held to TCP, and 694 held to QUIC.
-    // It is off so that the lab plays the product's default; set it to find out whether a carrier is at fault. See
-    // journal/shared-lines.md.
+fn forced_transport() -> Result<Option<TransportKind>> {
+    // It gains runs on one transport: on a busy machine `field` had a p99 of 2,213 ms held to TCP, and 694 held to
+    // QUIC. It is off so that the lab plays the product's default; set it to find out whether a transport is at fault.
+    // See journal/shared-lines.md.
     match std::env::var("SCREE_LAB_LINKS").ok().as_deref() {
         None => Ok(None),
-        Some("tcp") => Ok(Some(Carrier::Tcp)),
-        Some("quic") => Ok(Some(Carrier::Quic)),
+        Some("tcp") => Ok(Some(TransportKind::Tcp)),
+        Some("quic") => Ok(Some(TransportKind::Quic)),
         Some(other) => bail!("SCREE_LAB_LINKS must be tcp or quic, not {other}"),
     }
 }

@@ -10,7 +10,7 @@ use anyhow::Result;
 use scree_attack::{Gang, Squatter};
 use scree_base::NodeId;
 use scree_faults::Lines;
-use scree_net::{Carrier, Dual, EventLoop, Identity, Network, Tcp, Udp};
+use scree_net::{Dual, EventLoop, Identity, Network, Tcp, TransportKind, Udp};
 use scree_node::Config;
 
 use crate::board::Board;
@@ -20,7 +20,7 @@ use crate::wire::{FaultyDatagrams, FaultyWire};
 /// How long a victim is its own. The last part passes in silence, so that the calls come in bursts.
 const TERM: Duration = Duration::from_secs(4);
 const SILENCE: Duration = Duration::from_millis(1200);
-/// Each run has a new cookie, a new address and the other carrier.
+/// Each run has a new cookie, a new address and the other transport.
 const RUN_TIME: Duration = Duration::from_millis(150);
 
 /// It ends when this is dropped.
@@ -48,24 +48,27 @@ fn besiege(mesh_dir: &Path, gang: &Gang, victim: NodeId, ended: &Receiver<()>) -
     let identity =
         Identity { key: gang.key(victim), ..Config::load(&scree_node::config_path(mesh_dir, victim))?.identity()? };
     let end = Instant::now() + TERM - SILENCE;
-    let goes_on = |_: &Carrier| Instant::now() < end && ended.try_recv() != Err(mpsc::TryRecvError::Disconnected);
-    let mut carriers =
-        [Carrier::Tcp, Carrier::Quic].into_iter().cycle().skip(rand::random_range(0..2)).take_while(goes_on);
-    carriers.try_for_each(|carrier| pose_as(identity.clone(), gang, carrier))
+    let goes_on = |_: &TransportKind| Instant::now() < end && ended.try_recv() != Err(mpsc::TryRecvError::Disconnected);
+    let mut transports = [TransportKind::Tcp, TransportKind::Quic]
+        .into_iter()
+        .cycle()
+        .skip(rand::random_range(0..2))
+        .take_while(goes_on);
+    transports.try_for_each(|transport| pose_as(identity.clone(), gang, transport))
 }
 
 /// In the model, a neighbour takes what it reads for having crossed its link to the victim. The way back has no faults.
-fn pose_as(identity: Identity, gang: &Gang, carrier: Carrier) -> Result<()> {
+fn pose_as(identity: Identity, gang: &Gang, transport: TransportKind) -> Result<()> {
     let charter = &identity.charter;
     let board = Arc::new(Board::create(charter.neighbours.len())?);
     let lines = Lines::new(charter.links().iter().fold(charter.node, |last, &peer| last.max(peer)).index() + 1);
     let tcp = Tcp::new(TcpListener::bind((Ipv4Addr::UNSPECIFIED, 0))?, &identity)?;
     let udp = Udp::beside(&tcp)?;
     if kernel::Settings::from_environment()?.is_some() {
-        return call(identity, gang, kernel::counted((tcp, udp), board, None, Some(carrier)));
+        return call(identity, gang, kernel::counted((tcp, udp), board, None, Some(transport)));
     }
     let datagrams = FaultyDatagrams::new(udp, charter, board.clone(), lines.clone());
-    let network = Dual { wire: FaultyWire::new(tcp, charter, board, lines), datagrams, only: Some(carrier) };
+    let network = Dual { wire: FaultyWire::new(tcp, charter, board, lines), datagrams, only: Some(transport) };
     call(identity, gang, network)
 }
 
@@ -111,7 +114,7 @@ mod tests {
     }
 
     #[test]
-    fn a_neighbour_takes_it_for_a_victim_that_does_not_run_over_both_carriers() {
+    fn a_neighbour_takes_it_for_a_victim_that_does_not_run_over_both_transports() {
         let (dir, victim) = (tempfile::tempdir().unwrap(), NodeId::relay(0));
         let topology = Topology { relays: 1, links: vec![(NodeId::SENDER, victim), (victim, NodeId::RECEIVER)] };
         let listeners = [(); 7].map(|()| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());

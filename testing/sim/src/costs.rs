@@ -14,7 +14,7 @@ const CARRIER_PAYLOAD_BYTES_MIN: u64 = 64 << 10;
 pub struct Costs {
     /// Of this machine's processor, for all that the sender does: planning, sealing, signing and following a packet.
     pub sender_us_per_packet: f64,
-    /// With a corridor.
+    /// With a forwarding graph.
     pub relays_that_carried: usize,
     /// All that those relays and the endpoints wrote beside payload. What attackers do elsewhere is left out.
     pub control_mbit_s: f64,

@@ -1,6 +1,6 @@
 //! What the nodes decided, set against what the injector knows.
 
-use scree_mesh::trace::{Decision, ExitChoice};
+use scree_mesh::trace::{Decision, NextHopChoice};
 use serde::Serialize;
 
 /// Over the whole run, warm-up included.
@@ -15,11 +15,11 @@ pub struct Decisions {
     pub failures_charged: u64,
     /// From when the packet left, the link was up and both its ends were honest and running.
     pub failures_charged_to_sound_links: u64,
-    /// Those of the charges that the guarantee layer made.
+    /// Those of the charges that the scheduled mode made.
     pub strikes: u64,
     /// The link was sound, its ends' keys were never stolen, and it was wide enough for the class.
     pub strikes_on_fitting_links: u64,
-    /// How long the sender's guarantee layer had the turn.
+    /// How long the sender's scheduled mode had the turn.
     pub guarantee_s: f64,
 }
 
@@ -35,10 +35,10 @@ pub struct TraceLine {
 }
 
 impl Decisions {
-    pub(crate) fn count_hand_over(&mut self, exit: ExitChoice) {
+    pub(crate) fn count_hand_over(&mut self, next_hop: NextHopChoice) {
         self.hand_overs += 1;
-        self.hand_overs_round_dead_links += u64::from(exit == ExitChoice::Detour);
-        self.hand_overs_by_height += u64::from(exit == ExitChoice::ByHeight);
+        self.hand_overs_round_dead_links += u64::from(next_hop == NextHopChoice::Detour);
+        self.hand_overs_by_height += u64::from(next_hop == NextHopChoice::ByHeight);
         self.hand_overs_by_height_share = self.hand_overs_by_height as f64 / self.hand_overs as f64;
     }
 

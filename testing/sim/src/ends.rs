@@ -5,7 +5,7 @@ use std::time::Duration;
 use scree_base::{Charter, Instant, NodeId, SecretKey, Verified};
 use scree_faults::{Disk, Due, Fault, Unsynced};
 use scree_group::Roster;
-use scree_mesh::{Conviction, Machine, Port, Settings};
+use scree_mesh::{Conviction, Machine, MeshEndpoint, Settings};
 
 use crate::{Score, Stage};
 
@@ -72,11 +72,17 @@ pub trait Ends {
 
     /// `None` while the node is down.
     fn machine(&mut self, node: NodeId) -> Option<&mut dyn Machine>;
-    fn port(&self, node: NodeId) -> Option<&Port>;
+    fn mesh_endpoint(&self, node: NodeId) -> Option<&MeshEndpoint>;
 }
 
 /// What the daemon does with a conviction, once the score has checked it.
-pub fn exclude(port: &mut Port, conviction: &Conviction, now: Duration, clock: Instant, score: &mut Score) {
+pub fn exclude(
+    mesh_endpoint: &mut MeshEndpoint,
+    conviction: &Conviction,
+    now: Duration,
+    clock: Instant,
+    score: &mut Score,
+) {
     score.note_exclusion(now, conviction.verdict.relay, &conviction.evidence.to_bytes());
-    port.exclude(conviction.verdict.relay, clock + EXCLUSION_TERM);
+    mesh_endpoint.exclude(conviction.verdict.relay, clock + EXCLUSION_TERM);
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use scree_base::NodeId;
-use scree_net::Carrier;
+use scree_net::TransportKind;
 
 use crate::Traffic;
 use crate::model::Model;
@@ -29,11 +29,11 @@ pub enum Network {
 }
 
 impl Links {
-    pub(crate) fn only(self) -> Option<Carrier> {
+    pub(crate) fn only(self) -> Option<TransportKind> {
         match self {
             Links::Model | Links::Auto => None,
-            Links::Tcp => Some(Carrier::Tcp),
-            Links::Quic => Some(Carrier::Quic),
+            Links::Tcp => Some(TransportKind::Tcp),
+            Links::Quic => Some(TransportKind::Quic),
         }
     }
 }

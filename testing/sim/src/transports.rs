@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use scree_base::{Charter, SecretKey, Verified};
 use scree_mesh::{Input, Output};
-use scree_net::{Carrier, Dual, Identity, Network, Simulated, Transport};
+use scree_net::{Dual, Identity, Network, Simulated, Transport, TransportKind};
 
 use crate::sockets::{Kernel, address};
 
@@ -25,7 +25,7 @@ impl Transports {
     pub fn new(
         kernel: Kernel,
         (charter, key): (Verified<Charter>, SecretKey),
-        only: Option<Carrier>,
+        only: Option<TransportKind>,
         connection_bytes: usize,
     ) -> Transports {
         let dual = Dual { wire: kernel.clone(), datagrams: kernel.clone(), only };

@@ -2,7 +2,7 @@
 
 use scree_base::{NodeId, Topology};
 use scree_faults::{Attack, Corruption, Fault, Links, Load, Shape, Workload};
-use scree_sim::{Figures, Options, Ports, Simulation};
+use scree_sim::{Figures, MeshEndpoints, Options, Simulation};
 
 const SECONDS: f64 = 3.0;
 const RATE: f64 = 1000.0;
@@ -12,11 +12,11 @@ const NEXT: NodeId = NodeId::relay(2);
 /// Over four links of 2 ms, and the wait for a packet to fill.
 const CALM_WAIT_MS_MAX: f64 = 19.0;
 
-fn chain(faults: impl IntoIterator<Item = Fault>) -> Simulation<Ports> {
+fn chain(faults: impl IntoIterator<Item = Fault>) -> Simulation<MeshEndpoints> {
     chain_under(Load::steady(SECONDS, RATE), faults)
 }
 
-fn chain_under(load: Load, faults: impl IntoIterator<Item = Fault>) -> Simulation<Ports> {
+fn chain_under(load: Load, faults: impl IntoIterator<Item = Fault>) -> Simulation<MeshEndpoints> {
     let nodes = [NodeId::SENDER, NodeId::relay(0), ATTACKER, NEXT, NodeId::RECEIVER];
     let topology = Topology { relays: 3, links: nodes.windows(2).map(|hop| (hop[0], hop[1])).collect() };
     let mut workload = Workload::new(topology, load);
@@ -35,14 +35,14 @@ fn under(attack: Attack) -> Figures {
     chain([corrupt(ATTACKER, attack)]).figures()
 }
 
-fn excluded(simulation: &Simulation<Ports>) -> Vec<NodeId> {
+fn excluded(simulation: &Simulation<MeshEndpoints>) -> Vec<NodeId> {
     let mut relays: Vec<_> = simulation.score().exclusions().iter().map(|exclusion| exclusion.relay).collect();
     relays.dedup();
     relays
 }
 
 /// How many packets the sender believes that the relay lost, with no excuse.
-fn blamed(simulation: &Simulation<Ports>, relay: NodeId) -> u64 {
+fn blamed(simulation: &Simulation<MeshEndpoints>, relay: NodeId) -> u64 {
     simulation.survey().unwrap().relays.iter().find(|it| it.relay == relay).unwrap().counts.lost
 }
 
@@ -120,7 +120,7 @@ fn altered_and_forged_packets_cost_connections() {
 
 #[test]
 fn replays_and_floods_waste_bandwidth() {
-    let sent = |simulation: Simulation<Ports>| simulation.traffic(ATTACKER);
+    let sent = |simulation: Simulation<MeshEndpoints>| simulation.traffic(ATTACKER);
     let calm = sent(chain([]));
     assert!(sent(chain([corrupt(ATTACKER, Attack::Replay)])).payload_bytes > calm.payload_bytes * 11 / 10);
     let flood = sent(chain([corrupt(ATTACKER, Attack::Flood { mbit_s: 20.0 })]));
@@ -195,7 +195,7 @@ fn a_groomer_serves_only_a_route_that_ends_in_the_gang_and_that_until_a_blackout
 #[test]
 fn scapegoats_lose_packets_beyond_an_honest_relay_and_jammers_load_it_first() {
     let gang = |attack| chain([NodeId::relay(0), NEXT].map(|relay| corrupt(relay, attack)));
-    let sent = |simulation: &Simulation<Ports>, node| simulation.traffic(node).payload_bytes;
+    let sent = |simulation: &Simulation<MeshEndpoints>, node| simulation.traffic(node).payload_bytes;
     let (scapegoat, jam) = (gang(Attack::Scapegoat), gang(Attack::Jam));
     assert!(blamed(&scapegoat, ATTACKER) > blamed(&scapegoat, NodeId::relay(0)) + blamed(&scapegoat, NEXT));
     assert!(sent(&scapegoat, NodeId::relay(0)) <= sent(&scapegoat, NodeId::SENDER));
@@ -257,7 +257,7 @@ fn hoarded_packets_cross_honest_links_long_after_they_were_given_up() {
 
 #[test]
 fn an_honest_relay_passes_back_few_of_the_acknowledgements_that_were_saved_up() {
-    let control = |simulation: &Simulation<Ports>, relay| {
+    let control = |simulation: &Simulation<MeshEndpoints>, relay| {
         let traffic = simulation.traffic(relay);
         traffic.bytes - traffic.payload_bytes
     };

@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 
 use scree_faults::{Attack, Fault, Layout, Load, Recipe, Workload};
-use scree_sim::{Options, Ports, Simulation};
+use scree_sim::{MeshEndpoints, Options, Simulation};
 
 const RATE: f64 = 2000.0;
 const PATH_MBIT_S: f64 = 20.0;
@@ -31,6 +31,6 @@ fn lone_path(seconds: f64, attack: Attack) -> Workload {
     Recipe::new(2, Layout::Layered, 600, Load::steady(seconds, RATE)).lone_path(PATH_MBIT_S, &[attack]).build()
 }
 
-fn on_two_cores(workload: Workload) -> Simulation<Ports> {
+fn on_two_cores(workload: Workload) -> Simulation<MeshEndpoints> {
     Simulation::new(workload, Options { cores: NonZeroUsize::new(2), ..Options::new(1) })
 }

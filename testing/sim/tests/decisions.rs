@@ -4,17 +4,17 @@ use scree_base::{NodeId, Topology};
 use scree_faults::{Attack, Fault, Links, Load, Shape, Workload};
 use scree_mesh::Settings;
 use scree_mesh::trace::Decision;
-use scree_sim::{Options, Ports, Simulation};
+use scree_sim::{MeshEndpoints, Options, Simulation};
 
 const FIRST: NodeId = NodeId::relay(0);
 const FAST: NodeId = NodeId::relay(1);
 const SLOW: NodeId = NodeId::relay(2);
 
-fn after(fault: Fault) -> Simulation<Ports> {
+fn after(fault: Fault) -> Simulation<MeshEndpoints> {
     after_with(Settings::default(), fault)
 }
 
-fn after_with(settings: Settings, fault: Fault) -> Simulation<Ports> {
+fn after_with(settings: Settings, fault: Fault) -> Simulation<MeshEndpoints> {
     let ways = [FAST, SLOW].into_iter().flat_map(|relay| [(FIRST, relay), (relay, NodeId::RECEIVER)]);
     let topology = Topology { relays: 3, links: ways.chain([(NodeId::SENDER, FIRST)]).collect() };
     let mut workload = Workload::new(topology, Load::steady(4.0, 5000.0));

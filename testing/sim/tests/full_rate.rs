@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use rayon::prelude::*;
 use scree_base::NodeId;
 use scree_faults::{Attack, Corruption, Fault, Layout, Load, Recipe, Workload};
-use scree_sim::{Options, Ports, Simulation};
+use scree_sim::{MeshEndpoints, Options, Simulation};
 
 const SEEDS: [u64; 2] = [1, 2];
 const RELAYS: u32 = 600;
@@ -109,7 +109,7 @@ fn play(mesh: fn(Recipe) -> Workload, seed: u64, bounds: &Bounds) -> f64 {
     scree_sim::use_cheap_signatures();
     let load = Load { warmup_s: WARMUP_S, ..Load::steady(SECONDS, RATE) };
     let workload = mesh(Recipe::new(seed, Layout::Layered, RELAYS, load));
-    let figures = Simulation::<Ports>::new(workload, Options::new(seed)).run(DRAIN_S_MAX);
+    let figures = Simulation::<MeshEndpoints>::new(workload, Options::new(seed)).run(DRAIN_S_MAX);
     let wait_ms = figures.wait_p99_ms - figures.honest_rtt_ms.unwrap();
     let holds = figures.violations.is_empty()
         && figures.messages_unsaved == 0

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 use scree_base::{NodeId, Topology};
 use scree_faults::{Attack, Disk, Fault, Layout, Load, Recipe, Shape, Workload};
-use scree_sim::{Ends, Figures, Links, Options, Ports, Simulation, Streams, Usage, Work};
+use scree_sim::{Ends, Figures, Links, MeshEndpoints, Options, Simulation, Streams, Usage, Work};
 
 const REAL: [Links; 3] = [Links::Auto, Links::Tcp, Links::Quic];
 
@@ -13,7 +13,8 @@ const REAL: [Links; 3] = [Links::Auto, Links::Tcp, Links::Quic];
 fn a_seed_replays_a_run_in_which_everything_goes_wrong() {
     let cases = REAL.into_iter().flat_map(|links| [None, Some("host6"), Some("sites")].map(|name| (links, name)));
     Vec::from_iter(cases).into_par_iter().for_each(|(links, machines)| {
-        let [first, again, other] = [1, 1, 2].map(|seed| stormy::<Ports>(Options { seed, ..options(links, machines) }));
+        let [first, again, other] =
+            [1, 1, 2].map(|seed| stormy::<MeshEndpoints>(Options { seed, ..options(links, machines) }));
         assert_eq!(first, again, "{links:?} on {machines:?}");
         assert_ne!(first.0.history, other.0.history, "{links:?} on {machines:?}");
     });
@@ -102,7 +103,7 @@ fn chain(messages_per_s: f64, shape: Option<Shape>) -> Workload {
 }
 
 fn play(workload: Workload, options: Options) -> (Figures, Option<Usage>) {
-    let mut simulation = Simulation::<Ports>::new(workload, options);
+    let mut simulation = Simulation::<MeshEndpoints>::new(workload, options);
     let figures = simulation.run(0.0);
     assert_eq!(figures.violations, [""; 0]);
     (figures, simulation.usage())

@@ -5,9 +5,9 @@ use scree_base::{NodeId, Topology};
 use scree_faults::{Attack, Disk, Fault, Layout, Links, Load, Recipe, Shape, Unsynced, Workload};
 use scree_mesh::Standing;
 use scree_sim::campaign::{aimed_chaos, chaos, droppers, pursue};
-use scree_sim::{Options, Ports, Simulation, Streams};
+use scree_sim::{MeshEndpoints, Options, Simulation, Streams};
 
-fn simulate(workload: Workload) -> Simulation<Ports> {
+fn simulate(workload: Workload) -> Simulation<MeshEndpoints> {
     Simulation::new(workload, Options::new(1))
 }
 
@@ -17,15 +17,15 @@ fn light_load(seconds: f64) -> Load {
 
 #[test]
 fn the_same_seed_gives_the_same_run() {
-    assert_eq!(chaos::<Ports>(3).figures, chaos::<Ports>(3).figures);
+    assert_eq!(chaos::<MeshEndpoints>(3).figures, chaos::<MeshEndpoints>(3).figures);
     assert_eq!(chaos::<Streams>(3).figures, chaos::<Streams>(3).figures);
-    assert_ne!(chaos::<Ports>(3).figures.history, chaos::<Ports>(4).figures.history);
+    assert_ne!(chaos::<MeshEndpoints>(3).figures.history, chaos::<MeshEndpoints>(4).figures.history);
 }
 
 #[test]
 fn chaos_excludes_no_innocent_and_ends_in_delivery() {
     let exclusions = (0..24).into_par_iter().map(|seed| {
-        let figures = chaos::<Ports>(seed).figures;
+        let figures = chaos::<MeshEndpoints>(seed).figures;
         assert_eq!(figures.violations, [""; 0], "seed {seed}");
         figures.exclusions
     });
@@ -96,9 +96,9 @@ fn a_sweep_through_all_relays_leaves_the_mesh_as_it_was() {
 
 #[test]
 fn a_healed_relay_on_the_only_path_carries_everything_while_a_ghost_frames_it() {
-    let [healed, ghost, exit] = [0, 1, 2].map(NodeId::relay);
+    let [healed, ghost, next_hop] = [0, 1, 2].map(NodeId::relay);
     let (sender, receiver) = (NodeId::SENDER, NodeId::RECEIVER);
-    let links = vec![(sender, healed), (healed, exit), (exit, receiver), (sender, ghost), (ghost, healed)];
+    let links = vec![(sender, healed), (healed, next_hop), (next_hop, receiver), (sender, ghost), (ghost, healed)];
     // With the direct link down, all traffic has to pass the ghost first. Afterwards it need not.
     let direct = Links::Pairs(vec![links[0]]);
     let mut workload = Workload::new(Topology { relays: 3, links }, Load::steady(8.0, 1000.0));

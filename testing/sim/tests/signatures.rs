@@ -32,6 +32,6 @@ fn a_program_that_can_replace_signatures_shows_it() {
 #[should_panic(expected = "cannot be replaced")]
 fn the_first_signature_settles_the_kind() {
     let workload = Recipe::new(1, Layout::Layered, 12, Load::steady(1.0, 1.0)).build();
-    scree_sim::Simulation::<scree_sim::Ports>::new(workload, scree_sim::Options::new(1));
+    scree_sim::Simulation::<scree_sim::MeshEndpoints>::new(workload, scree_sim::Options::new(1));
     scree_sim::use_cheap_signatures();
 }

@@ -1,4 +1,4 @@
-//! What each attack does to the guarantee layer alone. The mesh is a chain, and link `n` leads to relay `n`.
+//! What each attack does to the scheduled mode alone. The mesh is a chain, and link `n` leads to relay `n`.
 
 use std::collections::BTreeSet;
 use std::num::NonZeroU32;
@@ -9,12 +9,12 @@ use scree_base::{NodeId, Topology};
 use scree_faults::{Attack, Corruption, Fault, Links, Load, Shape, Workload};
 use scree_mesh::Settings;
 use scree_mesh::trace::Decision;
-use scree_sim::{Figures, Options, Ports, Simulation};
+use scree_sim::{Figures, MeshEndpoints, Options, Simulation};
 
 const R: fn(u32) -> NodeId = NodeId::relay;
 const RELAYS: u32 = 5;
 const RATE: f64 = 200.0;
-/// A short ladder sends few packets.
+/// Few rate classes send few packets.
 const LINE_KBIT_S: u32 = 5000;
 const ONE_IN: u32 = 20;
 /// A calm chain takes 24 ms there and back, and its first timetables over 500.
@@ -23,7 +23,7 @@ const LATE: Duration = Duration::from_millis(400);
 static CHEAP_SIGNATURES: Once = Once::new();
 
 struct Run {
-    simulation: Simulation<Ports>,
+    simulation: Simulation<MeshEndpoints>,
     figures: Figures,
     strikes: Vec<Strike>,
 }
@@ -62,13 +62,13 @@ impl Run {
         let mut workload = Workload::new(topology, load);
         workload.add(0.0, Fault::Shape { links: Links::All, shape: Shape { delay_ms: 2.0, ..Shape::default() } });
         faults.into_iter().chain([corrupt(gang, attacks)]).for_each(|fault| workload.add(1.0, fault));
-        let settings = Settings { fast_router: false, line_kbit_s: NonZeroU32::new(LINE_KBIT_S), spreading: false };
+        let settings = Settings { fast_router: false, line_kbit_s: NonZeroU32::new(LINE_KBIT_S), flooding: false };
         let mut simulation = Simulation::new(workload, Options { settings, trace: true, ..Options::new(seed) });
         let figures = simulation.run(0.0);
         assert_eq!(figures.violations, [""; 0], "{attacks:?}");
         let strike = |decision| {
-            let Decision::Strike { link: [giver, _], age, mbit_s, .. } = decision else { return None };
-            Some(Strike { link: nodes.iter().position(|&node| node == giver)? as u32, age, mbit_s })
+            let Decision::Strike { link: [upstream, _], age, mbit_s, .. } = decision else { return None };
+            Some(Strike { link: nodes.iter().position(|&node| node == upstream)? as u32, age, mbit_s })
         };
         let strikes = simulation.take_trace().into_iter().filter_map(|line| strike(line.decision)).collect();
         Run { simulation, figures, strikes }
@@ -218,7 +218,7 @@ fn a_warp_sets_back_the_clocks_of_the_relays_behind_it() {
 }
 
 #[test]
-fn a_sluggard_carries_the_stream_and_keeps_its_giver_waiting() {
+fn a_sluggard_carries_the_stream_and_keeps_its_upstream_node_waiting() {
     let figures = Run::new(&[1], &[Attack::Sluggard]).figures;
     assert!(figures.saved_per_s > RATE / 2.0 && figures.wait_p99_ms > 2.0 * calm().figures.wait_p99_ms, "{figures:?}");
 }

@@ -100,18 +100,18 @@ fn the_answer_to_a_flood_counts_over_links_of_half_a_second() {
 
 /// 4 MB need 66 s at the links' full rate.
 #[test]
-fn a_slow_refill_ends() {
-    let mut simulation = slow_refill();
+fn a_slow_backfill_ends() {
+    let mut simulation = slow_backfill();
     simulation.run_until(5.0);
     assert!(simulation.drain(95.0));
     assert_eq!(simulation.figures().violations, [""; 0]);
 }
 
-/// The port must get the history once more and nothing else, and carry it at half of the links' rate or better. A
-/// refill's envelope is 8 bytes longer than a batch's.
+/// The mesh endpoint must get the history once more and nothing else, and carry it at half of the links' rate or
+/// better. A backfill's envelope is 8 bytes longer than a batch's.
 #[test]
-fn a_slow_refill_is_sent_once() {
-    let mut simulation = slow_refill();
+fn a_slow_backfill_is_sent_once() {
+    let mut simulation = slow_backfill();
     let sent_bytes = |simulation: &Simulation<Streams>| simulation.ends().sent_bytes() as f64;
     simulation.run_until(3.0);
     let history_bytes = sent_bytes(&simulation);
@@ -128,17 +128,17 @@ fn a_slow_refill_is_sent_once() {
     assert_eq!(simulation.figures().violations, [""; 0]);
 }
 
-fn slow_refill() -> Simulation<Streams> {
+fn slow_backfill() -> Simulation<Streams> {
     let mut workload = lone_path(1, Load { rate: vec![(0.0, 2000.0), (2.0, 0.0)], ..Load::steady(5.0, 0.0) });
     shape(&mut workload, 3.0, 10.0, Some(0.5));
     restart(&mut workload, 4.0, NodeId::RECEIVER, Disk::Empty);
     Simulation::new(workload, Options::new(1))
 }
 
-/// The giver never lives for as long as the checkpoint needs.
-fn assert_carries_on(taker: NodeId, giver: NodeId, checkpoint_bytes: f64, mbit_s: f64) {
-    let (mut workload, crossing_s) = lost_disk(taker, checkpoint_bytes, mbit_s);
-    (1..10).for_each(|turn| restart(&mut workload, 14.0 + 20.0 * f64::from(turn), giver, Disk::Kept));
+/// The supplier never lives for as long as the checkpoint needs.
+fn assert_carries_on(requester: NodeId, supplier: NodeId, checkpoint_bytes: f64, mbit_s: f64) {
+    let (mut workload, crossing_s) = lost_disk(requester, checkpoint_bytes, mbit_s);
+    (1..10).for_each(|turn| restart(&mut workload, 14.0 + 20.0 * f64::from(turn), supplier, Disk::Kept));
     assert_saved_by(workload, 3.0 * crossing_s);
 }
 

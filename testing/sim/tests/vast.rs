@@ -5,7 +5,7 @@ use std::time::Duration;
 use scree_base::NodeId;
 use scree_faults::{Attack, Fault, Load, Recipe, Spread, Unsynced};
 use scree_mesh::limits::WORKING_NODES_MAX;
-use scree_sim::{Options, Ports, Simulation};
+use scree_sim::{MeshEndpoints, Options, Simulation};
 
 const RELAYS: u32 = 3000;
 
@@ -17,7 +17,7 @@ fn seeded_recipe(seed: u64, seconds: f64) -> Recipe {
     Recipe::across(seed, Spread { relays: RELAYS, machines: 15 }, Load::steady(seconds, 200.0))
 }
 
-fn simulate(recipe: Recipe) -> Simulation<Ports> {
+fn simulate(recipe: Recipe) -> Simulation<MeshEndpoints> {
     Simulation::new(recipe.build(), Options::new(1))
 }
 
@@ -65,7 +65,7 @@ fn where_relays_wait_for_their_cores_none_carries_the_whole_stream() {
     let spread = Spread { relays: RELAYS, machines: 15 };
     let options = Options { jitter: Duration::from_millis(3), ..Options::new(1) };
     let mut simulation =
-        Simulation::<Ports>::new(Recipe::across(1, spread, Load::steady(2.0, 40_000.0)).build(), options);
+        Simulation::<MeshEndpoints>::new(Recipe::across(1, spread, Load::steady(2.0, 40_000.0)).build(), options);
     let figures = simulation.run(1.0);
     assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
     let relays = simulation.nodes().filter(|node| node.is_relay());
@@ -87,7 +87,7 @@ fn the_receivers_last_two_neighbours_get_one_copy_each_in_another_mesh() {
 /// Both lose packets, so that each needs a copy. One that has just lost one is rightly left out until it is probed.
 fn assert_last_two_neighbours_get_a_copy_each(seed: u64) {
     let doors = seeded_recipe(seed, 3.0).topology().neighbours().swap_remove(NodeId::RECEIVER.index());
-    let mut simulation = Simulation::<Ports>::new(seeded_recipe(seed, 3.0).build(), Options::new(seed));
+    let mut simulation = Simulation::<MeshEndpoints>::new(seeded_recipe(seed, 3.0).build(), Options::new(seed));
     simulation.apply(&Fault::Kill { nodes: doors[2..].to_vec(), unsynced: Unsynced::Lost });
     simulation.apply(&Fault::Corrupt { relays: doors[..2].to_vec(), corruption: Attack::Alibi { one_in: 20 }.into() });
     let are_apart = |&step: &u32| {

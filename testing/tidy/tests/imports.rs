@@ -30,7 +30,7 @@ fn only_an_endpoints_part_of_the_mesh_imports_the_router() {
     let mut imports = modules.imports();
     imports.retain(|(_, to)| to.starts_with(src.join("router")));
     assert!(!imports.is_empty());
-    imports.retain(|(from, _)| !["lib.rs", "router", "port"].iter().any(|user| from.starts_with(src.join(user))));
+    imports.retain(|(from, _)| !["lib.rs", "router", "endpoint"].iter().any(|user| from.starts_with(src.join(user))));
     assert_eq!(imports, [].into());
 }
 

@@ -1,6 +1,6 @@
 //! Joins the two ends directly, on real disks and threads, to time what the stream layer alone can do.
 //!
-//! A run carries on from what the folder holds, so a second one times the restart, or a refill if one end's
+//! A run carries on from what the folder holds, so a second one times the restart, or a backfill if one end's
 //! subfolder was removed in between.
 
 use std::path::PathBuf;
@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use scree_base::NodeId;
 use scree_log::{Disk, Folder};
-use scree_stream::{Done, Endpoint, Job, PortCall, Receiver, Sender, Settings, State, Store, Worker, found};
+use scree_stream::{Done, Endpoint, Job, MeshCall, Receiver, Sender, Settings, State, Store, Worker, found};
 use scree_trial::Keys;
 
 /// So that commits and receipts get their turn while the load is being submitted.
@@ -33,8 +33,8 @@ struct Args {
 }
 
 enum Input {
-    /// What the other end has asked of its port.
-    Far(PortCall),
+    /// What the other end has asked of its mesh endpoint.
+    Far(MeshCall),
     Done(Done),
 }
 
@@ -118,10 +118,10 @@ impl<E: Endpoint> Runner<E> {
         let now = scree_base::Instant::START + self.start.elapsed();
         for input in first.into_iter().chain(self.inbox.try_iter()) {
             match input {
-                Input::Far(PortCall::Send { item, .. } | PortCall::SendIfIdle(_, item)) => {
+                Input::Far(MeshCall::Send { item, .. } | MeshCall::SendIfIdle(_, item)) => {
                     self.endpoint.handle_item(now, item.join())
                 }
-                Input::Far(PortCall::SetStatus(status)) => self.endpoint.handle_status(now, status),
+                Input::Far(MeshCall::SetStatus(status)) => self.endpoint.handle_status(now, status),
                 Input::Far(_) => {}
                 Input::Done(done) => self.endpoint.handle_done(now, done),
             }
@@ -135,6 +135,6 @@ impl<E: Endpoint> Runner<E> {
         if let Some(job) = self.endpoint.poll_job(now, Worker::Background) {
             self.chores.send(job).ok()?;
         }
-        std::iter::from_fn(|| self.endpoint.poll_port()).try_for_each(|call| self.far.send(Input::Far(call)).ok())
+        std::iter::from_fn(|| self.endpoint.poll_mesh()).try_for_each(|call| self.far.send(Input::Far(call)).ok())
     }
 }

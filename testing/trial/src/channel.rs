@@ -1,4 +1,4 @@
-//! One direction of a stand-in for the mesh, which keeps none of a port's promises unless the weather is fair.
+//! One direction of a stand-in for the mesh, which keeps none of a mesh endpoint's promises unless the weather is fair.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -45,7 +45,7 @@ pub enum Parcel {
 #[derive(Default)]
 pub struct Channel {
     pub weather: Weather,
-    /// Items queue in their lanes for a line of this rate. Statuses pass them, as in a port.
+    /// Items queue in their lanes for a line of this rate. Statuses pass them, as in a mesh endpoint.
     pub bytes_per_s: Option<u64>,
     /// Each with the time that it came.
     waiting: Lanes<(Instant, Bytes)>,

@@ -8,16 +8,16 @@ use rand::Rng;
 use scree_base::{Instant, NodeId};
 use scree_log::{Disk, SimDisk};
 use scree_stream::{
-    Done, Endpoint, Job, Machine, OpenError, PortCall, Receiver, Report, Seated, Sender, Settings, Stop, Store, Worker,
+    Done, Endpoint, Job, Machine, MeshCall, OpenError, Receiver, Report, Seated, Sender, Settings, Stop, Store, Worker,
     allow_plain_clients, overrule,
 };
 
 use crate::clients::Asker;
 use crate::{Channel, Dice, Keys, Parcel};
 
-/// A port repeats its status for ever.
+/// A mesh endpoint repeats its status for ever.
 const STATUS_PERIOD: Duration = Duration::from_millis(100);
-/// What a port takes.
+/// What a mesh endpoint takes.
 const STATUS_BYTES_MAX: usize = 544;
 
 /// The data folder and the anchor.
@@ -68,14 +68,14 @@ pub struct Process<E> {
     pub endpoint: E,
     pub store: Store,
     pub inbox: Vec<Parcel>,
-    /// As last given to the port.
+    /// As last given to the mesh endpoint.
     pub status: Option<Bytes>,
     /// Its jobs get no further.
     pub hung: Option<Worker>,
     /// A receiver's.
     pub(crate) asker: Asker,
     repeat_at: Instant,
-    /// The far end's last status. A port passes on only changes.
+    /// The far end's last status. A mesh endpoint passes on only changes.
     heard: Option<Bytes>,
     workers: [(Worker, Stage); 2],
 }
@@ -178,7 +178,7 @@ impl<E: Role> Host<E> {
         if self.disk.has_crashed() || self.anchor.has_crashed() {
             return if dice.random() { self.kill() } else { self.cut_power(dice) };
         }
-        self.process.iter_mut().for_each(|process| process.call_port(now, out, dice));
+        self.process.iter_mut().for_each(|process| process.call_mesh(now, out, dice));
     }
 }
 
@@ -212,17 +212,17 @@ impl<E: Endpoint> Process<E> {
         }
     }
 
-    fn call_port(&mut self, now: Instant, out: &mut Channel, dice: &mut Dice) {
-        while let Some(call) = self.endpoint.poll_port() {
+    fn call_mesh(&mut self, now: Instant, out: &mut Channel, dice: &mut Dice) {
+        while let Some(call) = self.endpoint.poll_mesh() {
             match call {
-                PortCall::Send { item, .. } | PortCall::SendIfIdle(_, item) => {
+                MeshCall::Send { item, .. } | MeshCall::SendIfIdle(_, item) => {
                     out.send(now, Parcel::Item(item.join()), dice)
                 }
-                PortCall::Clear => out.clear(),
-                PortCall::ClearBulk => out.clear_bulk(),
-                PortCall::Join(_) => {}
-                PortCall::Lead(_) | PortCall::Follow => (self.status, self.heard, self.asker) = Default::default(),
-                PortCall::SetStatus(status) => {
+                MeshCall::Clear => out.clear(),
+                MeshCall::ClearBulk => out.clear_bulk(),
+                MeshCall::Join(_) => {}
+                MeshCall::Lead(_) | MeshCall::Follow => (self.status, self.heard, self.asker) = Default::default(),
+                MeshCall::SetStatus(status) => {
                     assert!(status.len() <= STATUS_BYTES_MAX);
                     out.send(now, Parcel::Status(self.status.insert(status).clone()), dice);
                 }

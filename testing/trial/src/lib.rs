@@ -1,7 +1,7 @@
 //! Seeded fault simulation of the two ends of the stream.
 //!
 //! A [`World`] runs the product's sender and receiver on simulated disks, over a [`Channel`] that is worse than any
-//! port. [`run_trial`] sets every fault on it, then leaves it alone and demands that it finishes.
+//! mesh endpoint. [`run_trial`] sets every fault on it, then leaves it alone and demands that it finishes.
 //! All the while the [`clients`] submit and read, and a checker holds what they are told against the promises.
 //! [`groups`] does the same with several machines at an end.
 #![forbid(unsafe_code)]

@@ -7,7 +7,7 @@ mod clients;
 mod drills;
 mod judge;
 mod lab;
-mod office;
+mod offline_ca;
 mod plain;
 mod record;
 mod system;
@@ -33,12 +33,13 @@ enum Command {
         #[arg(long, default_value_t = 4)]
         jobs: usize,
     },
-    /// Time how fast each endpoint refills an empty disk, on a workload's mesh and under its faults
-    Refill {
+    /// Time how fast each endpoint backfills an empty disk, on a workload's mesh and under its faults
+    #[command(name = "refill")]
+    Backfill {
         /// A folder with topology.json and faults.jsonl
         #[arg(long)]
         workload: PathBuf,
-        /// The history to refill, at about 1 KB each
+        /// The history to backfill, at about 1 KB each
         #[arg(long, default_value_t = 500_000)]
         messages: u64,
     },
@@ -81,8 +82,8 @@ struct Watch {
 fn main() -> Result<ExitCode> {
     let held = match Command::parse() {
         Command::Drill { names, jobs } => drills::run_all(&names, jobs)?,
-        Command::Refill { workload, messages } => {
-            drills::run_one("refill", |scene| drills::refill(scene, &workload, messages))
+        Command::Backfill { workload, messages } => {
+            drills::run_one("refill", |scene| drills::backfill(scene, &workload, messages))
         }
         Command::Watch(watch) => watch.run()?,
         Command::Judge { record } => report(&record::read(&record)?),

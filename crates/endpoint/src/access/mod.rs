@@ -1,6 +1,6 @@
 //! Who may use an endpoint's API and admin address: mutual TLS, with the rights written in the client's certificate.
 
-mod door;
+mod listener;
 mod lobby;
 pub mod mint;
 mod policy;
@@ -13,8 +13,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use anyhow::Result;
-pub(crate) use door::{Client, Door, Guests, WARNING_GAP, for_admins};
 use futures_util::task::AtomicWaker;
+pub(crate) use listener::{Client, GuardedListener, Guests, WARNING_GAP, for_admins};
 pub use policy::Policy;
 pub(crate) use quota::{Holder, Lease, Quota};
 pub use rights::Right;

@@ -35,7 +35,7 @@ fn another_thread_can_bring_the_timer_forward() {
 /// Of a sender that has only just started.
 pub fn fresh_survey() -> scree_mesh::Survey {
     let (charter, key) = sender();
-    Port::new(charter, key, Default::default(), [0; 32]).survey(Instant::START)
+    MeshEndpoint::new(charter, key, Default::default(), [0; 32]).survey(Instant::START)
 }
 
 fn sender() -> (Verified<Charter>, SecretKey) {
@@ -52,10 +52,10 @@ fn start() -> (Arc<Driver<Probe>>, mpsc::Receiver<Fed>) {
     let (_, store) =
         Sender::open(disk, Arc::new(scree_log::SimDisk::default()), &charter, key.clone(), Default::default(), [0; 32])
             .unwrap();
-    let port = Port::new(charter.clone(), key.clone(), Default::default(), [0; 32]);
+    let mesh_endpoint = MeshEndpoint::new(charter.clone(), key.clone(), Default::default(), [0; 32]);
     let identity = Identity { charter, key, addresses: Default::default() };
     let tcp = Tcp::new(TcpListener::bind("127.0.0.1:0").unwrap(), &identity).unwrap();
-    let (mesh, (tell, fed)) = (EventLoop::new(port, tcp, identity), mpsc::channel());
+    let (mesh, (tell, fed)) = (EventLoop::new(mesh_endpoint, tcp, identity), mpsc::channel());
     (Driver::start(Probe { tell, deadline: None }, &store, mesh.handle(), mesh.clock()).unwrap(), fed)
 }
 
@@ -100,7 +100,7 @@ impl Endpoint for Probe {
         None
     }
 
-    fn poll_port(&mut self) -> Option<PortCall> {
+    fn poll_mesh(&mut self) -> Option<MeshCall> {
         None
     }
 

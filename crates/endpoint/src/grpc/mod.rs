@@ -37,7 +37,7 @@ impl From<Status> for CallError {
 }
 
 fn rights<T>(request: &Request<T>) -> Rights {
-    request.extensions().get::<Rights>().expect("every connection comes through a door").clone()
+    request.extensions().get::<Rights>().expect("every connection comes through a listener").clone()
 }
 
 fn caller<T>(request: &Request<T>) -> (Rights, Allowance) {

@@ -10,11 +10,11 @@ use tokio::time::{sleep, timeout};
 use tonic::codegen::http::Request;
 use tonic::service::Routes;
 
+use super::admission::{AdmissionControl, CALLS_MAX, HEADERS_BYTES_MAX};
 use super::budget::{Allowance, WINDOW_BYTES_MIN};
 use super::call::Call;
 use super::pace::Pace;
 use super::refusal::turn_away;
-use super::toll::{CALLS_MAX, HEADERS_BYTES_MAX, Toll};
 use crate::access::{Client, Lease};
 
 /// A client that vanished without closing gives its calls back after three times this at most.
@@ -45,20 +45,20 @@ pub async fn serve(mut client: Client, api: Routes, allowance: Allowance, pace: 
     let window_bytes = (WINDOW_BYTES_MIN + window.as_ref().map_or(0, Lease::amount)) as u32;
     client.lengthen_turns((window_bytes / CALLS_PER_WINDOW) as usize);
     let (reader, writer) = tokio::io::split(client);
-    let (toll, mut tickets) = Toll::new(reader, allowance.clone(), pace);
+    let (admission, mut tickets) = AdmissionControl::new(reader, allowance.clone(), pace);
     let handshake = h2::server::Builder::new()
         .initial_connection_window_size(window_bytes)
         .initial_window_size(window_bytes / CALLS_PER_WINDOW)
         .max_frame_size((window_bytes / FRAMES_PER_WINDOW_MIN).clamp(FRAME_BYTES_MIN, FRAME_BYTES))
         .data_frame_budget(SHORT_FRAMES_BYTES_MAX.max(window_bytes as usize / 2))
         .max_concurrent_streams(CALLS_MAX as u32)
-        // Calls that are cancelled before they are looked at have paid the toll like any others.
+        // Calls that are cancelled before they are looked at have been charged like any others.
         .max_pending_accept_reset_streams(CALLS_MAX)
         .max_header_list_size(HEADERS_BYTES_MAX as u32)
         .header_table_size(0)
         .max_local_error_reset_streams(Some(STRAY_FRAMES_MAX))
         .max_send_buffer_size(UNWRITTEN_BYTES_MAX)
-        .handshake(tokio::io::join(toll, writer));
+        .handshake(tokio::io::join(admission, writer));
     let mut connection = timeout(PING_GAP, handshake).await.ok()?.ok()?;
     let pings = connection.ping_pong()?;
     let mut parked_bytes = allowance.parked_bytes.subscribe();

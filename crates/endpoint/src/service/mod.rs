@@ -1,12 +1,12 @@
-//! Runs the API or the admin address behind its door.
+//! Runs the API or the admin address behind its listener.
 
+mod admission;
 mod budget;
 mod call;
 mod connection;
 mod pace;
 mod refusal;
 mod requests;
-mod toll;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -20,7 +20,7 @@ pub use self::budget::Allowance;
 use self::budget::Budget;
 use self::pace::Paces;
 pub use self::requests::Bypass;
-use crate::access::{Access, Door, Guests, Threads};
+use crate::access::{Access, GuardedListener, Guests, Threads};
 
 /// After a failover all producers call at once. The kernel cuts this to its own limit.
 const BACKLOG: i32 = 1 << 15;
@@ -30,18 +30,23 @@ pub fn start<F: Future<Output: Send> + Send + 'static>(
     address: SocketAddr,
     (callers, threads): (&str, usize),
     (access, guests): (Option<Arc<Access>>, Guests),
-    serve: impl FnOnce(Door) -> F,
+    serve: impl FnOnce(GuardedListener) -> F,
 ) -> Result<Threads> {
     let threads = Threads::start(callers, threads, access.is_some())?;
     let _context = threads.for_handshakes().enter();
     let listener = bind(address, callers)?;
     listener.set_nonblocking(true)?;
     rustix::net::listen(&listener, BACKLOG)?;
-    threads.first().spawn(serve(Door::open(TcpListener::from_std(listener)?, access, guests, threads.handles())?));
+    threads.first().spawn(serve(GuardedListener::open(
+        TcpListener::from_std(listener)?,
+        access,
+        guests,
+        threads.handles(),
+    )?));
     Ok(threads)
 }
 
-pub async fn grpc(mut clients: Door, api: Routes) {
+pub async fn grpc(mut clients: GuardedListener, api: Routes) {
     let (api, budget, mut paces) = (api.prepare(), Arc::<Budget>::default(), Paces::default());
     loop {
         let client = clients.next().await;

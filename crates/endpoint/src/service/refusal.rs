@@ -12,7 +12,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf};
 use tokio::time::timeout;
 use tonic::Status;
 
-use super::toll::HEADERS_BYTES_MAX;
+use super::admission::HEADERS_BYTES_MAX;
 use crate::access::{Client, WARNING_GAP};
 
 const PATIENCE: Duration = Duration::from_secs(5);

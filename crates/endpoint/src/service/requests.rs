@@ -170,15 +170,15 @@ impl Requests {
 
     /// Says whether there is any, or the client has closed its side.
     async fn await_unread(&mut self) -> Result<bool, Status> {
-        while !self.refill_unread()? {
+        while !self.backfill_unread()? {
             if self.bell.recv().await.is_none() {
-                return self.refill_unread();
+                return self.backfill_unread();
             }
         }
         Ok(true)
     }
 
-    fn refill_unread(&mut self) -> Result<bool, Status> {
+    fn backfill_unread(&mut self) -> Result<bool, Status> {
         if self.unread.is_empty() {
             let arrived = &mut *self.arrived.lock().expect("nothing panics under this lock");
             arrived.refusal.take().map_or(Ok(()), Err)?;

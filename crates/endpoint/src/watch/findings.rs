@@ -64,7 +64,7 @@ pub struct Facts<'a> {
     pub has_anchor_moved: bool,
     /// The thread that the next sample waits for.
     pub awaited: &'a str,
-    /// Without it the guarantee layer is no fallback.
+    /// Without it the scheduled mode is no fallback.
     pub has_fast_router: bool,
     pub closed_intake: Option<Finding>,
     pub lagging_readers: Option<Finding>,
@@ -112,7 +112,7 @@ impl Facts<'_> {
             self.refused_reader(),
             self.lagging_readers.clone(),
             self.absent_members(),
-            self.refilling_members(),
+            self.backfilling_members(),
             self.stranded_members(),
             self.other_readers(),
             self.one_copy(),
@@ -148,7 +148,7 @@ impl Facts<'_> {
         (!absent.is_empty()).then(|| warning("member_absent", format!("{absent} {margin}")))
     }
 
-    fn refilling_members(&self) -> Option<Finding> {
+    fn backfilling_members(&self) -> Option<Finding> {
         let names =
             self.members_that(|it| it.state.is_current() && it.missing_messages.is_some_and(|count| count > 0))?;
         Some(warning(
@@ -327,11 +327,11 @@ impl Facts<'_> {
     }
 
     fn one_copy(&self) -> Option<Finding> {
-        let words = "Some saved messages may be on one disk alone. Replace neither disk until the refill has ended.";
+        let words = "Some saved messages may be on one disk alone. Replace neither disk until the backfill has ended.";
         let Report { only_one_copy, state, missing, lost, .. } = self.report;
         // A catch-up implies one copy, and is only worth a second finding if there is a known hole.
-        let is_refilling = *only_one_copy && (*state != State::CatchingUp || !missing.without(lost).is_empty());
-        is_refilling.then(|| warning("one_copy", words.to_owned()))
+        let is_backfilling = *only_one_copy && (*state != State::CatchingUp || !missing.without(lost).is_empty());
+        is_backfilling.then(|| warning("one_copy", words.to_owned()))
     }
 
     fn expiry(&self) -> Option<Finding> {

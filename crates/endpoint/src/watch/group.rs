@@ -30,7 +30,7 @@ pub struct Member {
     pub state: MemberState,
     /// How many committed messages it had yet to sync when it last said. Absent if it never has.
     pub lag_messages: Option<u64>,
-    /// Older messages that it has yet to be refilled with. Absent if it has never said.
+    /// Older messages that it has yet to be backfilled with. Absent if it has never said.
     pub missing_messages: Option<u64>,
     pub silent_s: Option<f64>,
     /// Whether it last said that it hears some neighbour.

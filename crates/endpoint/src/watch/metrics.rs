@@ -103,7 +103,7 @@ impl Families {
         let lags = members().filter_map(|(name, member)| Some((name, member.lag_messages? as f64)));
         self.each("member_lag_messages", "Committed, and not yet on its disk.", "member", lags);
         let missing = members().filter_map(|(name, member)| Some((name, member.missing_messages? as f64)));
-        self.each("member_missing_messages", "Older ones that it has yet to be refilled with.", "member", missing);
+        self.each("member_missing_messages", "Older ones that it has yet to be backfilled with.", "member", missing);
     }
 
     fn add_window(&mut self, window: &Window) {

@@ -23,7 +23,7 @@ use crate::access::Handles;
 use anyhow::Result;
 use scree_api::v1::{DESCRIPTORS, receiver_server, sender_server};
 use scree_base::NodeId;
-use scree_mesh::{Port, Survey};
+use scree_mesh::{MeshEndpoint, Survey};
 use scree_net::Handle;
 use scree_node::census::{Census, Turnout};
 use scree_node::expiry::unix_s;
@@ -153,10 +153,10 @@ impl<R: Role> Watch<R> {
         Ok(api.add_service(health).add_service(reflection().build_v1()?).add_service(reflection().build_v1alpha()?))
     }
 
-    pub async fn run(self: Arc<Self>, port: Handle<Port>, clients: Handles) {
+    pub async fn run(self: Arc<Self>, mesh_endpoint: Handle<MeshEndpoint>, clients: Handles) {
         tokio::spawn(self.clone().take_census());
         if self.node.end() == NodeId::SENDER {
-            tokio::spawn(self.clone().count_paths(port.clone()));
+            tokio::spawn(self.clone().count_paths(mesh_endpoint.clone()));
         }
         let mut ticks = tokio::time::interval(SAMPLE_GAP);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -168,7 +168,7 @@ impl<R: Role> Watch<R> {
         };
         loop {
             ticks.tick().await;
-            let mut round = pin!(self.go_round(&port, &clients));
+            let mut round = pin!(self.go_round(&mesh_endpoint, &clients));
             while timeout(SAMPLE_GAP, &mut round).await.is_err() {
                 announce();
             }
@@ -263,7 +263,7 @@ impl<R: Role> Watch<R> {
     }
 
     /// Takes a sample once each thread has answered, so that the sample's age tells of any that hangs.
-    async fn go_round(&self, port: &Handle<Port>, Handles(clients): &Handles) {
+    async fn go_round(&self, mesh_endpoint: &Handle<MeshEndpoint>, Handles(clients): &Handles) {
         self.samples().awaited = "stream";
         self.driver.echo().await;
         self.samples().awaited = "clients";
@@ -272,7 +272,8 @@ impl<R: Role> Watch<R> {
         }
         self.samples().awaited = "mesh";
         let (reply, survey) = oneshot::channel();
-        port.call(|port, now| drop(reply.send(port.is_leading().then(|| port.survey(now)))));
+        mesh_endpoint
+            .call(|mesh_endpoint, now| drop(reply.send(mesh_endpoint.is_leading().then(|| mesh_endpoint.survey(now)))));
         let survey = survey.await.ok().flatten();
         self.samples().awaited = "watch";
         self.sample(survey);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use scree_mesh::Port;
+use scree_mesh::MeshEndpoint;
 use scree_net::Handle;
 use scree_node::margin::{Margin, PATHS_MAX, PATHS_WANTED};
 use scree_node::membership::Paths;
@@ -27,12 +27,12 @@ pub struct DisjointPaths {
 }
 
 impl<R: Role> Watch<R> {
-    pub(super) async fn count_paths(self: Arc<Self>, port: Handle<Port>) {
+    pub(super) async fn count_paths(self: Arc<Self>, mesh_endpoint: Handle<MeshEndpoint>) {
         let (mut margin, mut round_at, mut wanted) = (Margin::default(), Instant::now(), None);
         loop {
             tokio::time::sleep(SAMPLE_GAP).await;
             let (reply, worked) = oneshot::channel();
-            port.call(|port, _| drop(reply.send(port.take_probed_paths())));
+            mesh_endpoint.call(|mesh_endpoint, _| drop(reply.send(mesh_endpoint.take_probed_paths())));
             let Ok(Some(worked)) = worked.await else {
                 if round_at.elapsed() > ROUND_TIME_MAX {
                     (margin, self.samples().paths) = (Margin::default(), None);
@@ -40,7 +40,7 @@ impl<R: Role> Watch<R> {
                 continue;
             };
             let probes = margin.next_round(worked);
-            port.call(|port, _| port.request_probes(probes));
+            mesh_endpoint.call(|mesh_endpoint, _| mesh_endpoint.request_probes(probes));
             round_at = Instant::now();
 
             // A huge topology takes seconds to count, so that waits until it matters.

@@ -117,10 +117,10 @@ impl Load {
     fn handle_event(&mut self, member: &mut Member, event: Event) -> Result<()> {
         match event {
             // It stands in for the far end, which is sound only while no majority loses its disks.
-            Event::Lead { needs_incarnation: true, .. } => {
+            Event::Lead { needs_recovery_epoch: true, .. } => {
                 member.propose_adoption(member.report().committed.position, Bytes::new())?;
                 let granted = Witness::default().admit(member.introduction())?;
-                member.propose_incarnation(granted.expect("it needs one"))?;
+                member.propose_recovery_epoch(granted.expect("it needs one"))?;
             }
             Event::Commit(entry) => {
                 if let Some((point, proposed)) = self.under_way.pop_front_if(|(point, _)| *point == entry.point) {

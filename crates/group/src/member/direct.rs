@@ -1,7 +1,7 @@
 //! The application's own messages between members, such as for the batches before a snapshot.
 
 use bytes::Bytes;
-use scree_base::Life;
+use scree_base::Incarnation;
 
 use super::Member;
 use crate::limits::DIRECTS_QUEUED_MAX;
@@ -10,26 +10,29 @@ use crate::wire::Body;
 
 impl Member {
     /// That of a peer that is being heard. What an earlier one has said of its disk no longer holds.
-    pub fn life_of(&self, seat: Seat) -> Option<Life> {
-        self.peers[seat].life.filter(|_| self.peers[seat].is_heard(self.tick) && !self.is_retired())
+    pub fn incarnation_of(&self, seat: Seat) -> Option<Incarnation> {
+        self.peers[seat].incarnation.filter(|_| self.peers[seat].is_heard(self.tick) && !self.is_retired())
     }
 
-    /// It is only for the peer's present life. Like any frame it may be lost, repeated or overtaken, and it shares a lane
-    /// with appends. The peer refuses more than [`DIRECT_BYTES_MAX`](crate::DIRECT_BYTES_MAX).
+    /// It is only for the peer's present incarnation. Like any frame it may be lost, repeated or overtaken, and it
+    /// shares a lane with appends. The peer refuses more than [`DIRECT_BYTES_MAX`](crate::DIRECT_BYTES_MAX).
     pub fn send_direct(&mut self, to: Seat, blobs: Vec<Bytes>) {
-        if self.life_of(to).is_some() {
+        if self.incarnation_of(to).is_some() {
             self.send(to, Body::Direct, blobs);
         }
     }
 
     pub fn poll_direct(&mut self) -> Option<(Seat, Vec<Bytes>)> {
-        let is_of_present_life = |(seat, life, _): &(Seat, _, _)| self.peers[*seat].life == *life;
-        std::iter::from_fn(|| self.directs.pop_front()).find(is_of_present_life).map(|(seat, _, blobs)| (seat, blobs))
+        let is_of_present_incarnation =
+            |(seat, incarnation, _): &(Seat, _, _)| self.peers[*seat].incarnation == *incarnation;
+        std::iter::from_fn(|| self.directs.pop_front())
+            .find(is_of_present_incarnation)
+            .map(|(seat, _, blobs)| (seat, blobs))
     }
 
     pub(super) fn handle_direct(&mut self, seat: Seat, blobs: Vec<Bytes>) {
         if self.directs.len() < DIRECTS_QUEUED_MAX {
-            self.directs.push_back((seat, self.peers[seat].life, blobs));
+            self.directs.push_back((seat, self.peers[seat].incarnation, blobs));
         }
     }
 }

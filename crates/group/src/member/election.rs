@@ -118,7 +118,7 @@ impl Member {
                 return;
             }
             Body::VoteRequest { campaign, .. } if campaign != Campaign::Handover && self.has_lease() => return,
-            // An earlier life may have voted in this term, and a restored candidate may have won it before.
+            // An earlier incarnation may have voted in this term, and a restored candidate may have won it before.
             Body::VoteRequest { campaign, .. } if header.term <= self.replica.term() => {
                 let refusal = Body::vote(campaign == Campaign::PreVote, false);
                 return self.send(seat, refusal, Vec::new());

@@ -11,7 +11,7 @@ pub enum Event {
     /// The next entry. A majority has synced it, though perhaps not this member: see [`Member::stored`].
     Commit(Entry),
     /// This member leads, and has handed out all that any earlier leader committed.
-    Lead { term: u64, needs_incarnation: bool },
+    Lead { term: u64, needs_recovery_epoch: bool },
     /// It leads no longer, and its reads will not be confirmed.
     StepDown,
     /// This member still led after this read and all earlier ones began, and has handed out all that was committed.
@@ -62,11 +62,11 @@ impl Member {
             told.index = Some(index + 1);
             return Some(Event::Commit(tail.entry(index + 1).expect("it is committed").clone()));
         }
-        let needs_incarnation = committed.granted == 0;
+        let needs_recovery_epoch = committed.granted == 0;
         let is_established = replica.leads() && replica.is_current() && committed.term == replica.term();
-        if told.lead.is_none() && is_established && (needs_incarnation || committed.is_renewed()) {
+        if told.lead.is_none() && is_established && (needs_recovery_epoch || committed.is_renewed()) {
             told.lead = Some(committed.term);
-            return Some(Event::Lead { term: committed.term, needs_incarnation });
+            return Some(Event::Lead { term: committed.term, needs_recovery_epoch });
         }
         let confirmed = told.reads.confirmed;
         (std::mem::replace(&mut told.reads.told, confirmed) < confirmed).then_some(Event::Read(Read(confirmed)))

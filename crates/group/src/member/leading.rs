@@ -86,7 +86,7 @@ impl Member {
         if !self.replica.is_handing_over() {
             self.propose_joins();
             self.others().for_each(|seat| self.reset_if_diverged(seat));
-            self.enter_incarnation();
+            self.enter_recovery_epoch();
         }
     }
 
@@ -105,12 +105,13 @@ impl Member {
     fn propose_joins(&mut self) {
         let reign = self.reign.as_mut().expect("it leads");
         if !self.replica.is_current() && !std::mem::replace(&mut reign.has_own_join, true) {
-            self.append(Kind::Join(self.replica.life()), Bytes::new()).ok();
+            self.append(Kind::Join(self.replica.incarnation()), Bytes::new()).ok();
         }
         for seat in self.others() {
             let peer = &self.peers[seat];
-            if let Some(life) = peer.life.filter(|_| !peer.is_current && peer.follower.join.is_none()) {
-                self.peers[seat].follower.join = self.append(Kind::Join(life), Bytes::new()).ok().map(|it| it.index);
+            if let Some(incarnation) = peer.incarnation.filter(|_| !peer.is_current && peer.follower.join.is_none()) {
+                self.peers[seat].follower.join =
+                    self.append(Kind::Join(incarnation), Bytes::new()).ok().map(|it| it.index);
             }
         }
     }
@@ -128,7 +129,7 @@ impl Member {
     }
 
     /// Only current members can hold that election, or it would be another cold one.
-    fn enter_incarnation(&mut self) {
+    fn enter_recovery_epoch(&mut self) {
         let end = self.replica.tail().end();
         let is_due = end.granted > 0 && !end.is_renewed() && self.replica.committed() == end;
         let is_ready = self.replica.is_current() && self.replica.writes.is_idle();

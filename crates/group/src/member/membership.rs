@@ -2,7 +2,8 @@
 //!
 //! A replaced machine may only be cut off, and must not form a majority with members that have missed the news. So
 //! members work together only under one roster. Whoever has helped the newcomer to join has that roster, and so has
-//! each life that joins later. The members that still know the old machine are therefore never a current majority.
+//! each incarnation that joins later. The members that still know the old machine are therefore never a current
+//! majority.
 //!
 //! They could still be *all* members of a retired roster, once one that knew better has lost its disk. So a member works
 //! with a new key only if its config has that key, and it then never starts under a roster that lacks it.
@@ -11,7 +12,7 @@ use scree_base::{Signed, Verified};
 
 use super::Member;
 use super::peer::Peer;
-use crate::entry::incarnation_of;
+use crate::entry::recovery_epoch_of;
 use crate::job::Step;
 use crate::roster::{BadRoster, Roster, RosterId, Seat};
 use crate::wire::{Body, Header};
@@ -52,13 +53,13 @@ impl Member {
         self.others().all(|seat| self.has_in_config(seat))
     }
 
-    /// A life from before a change of keys may have joined among retired machines, while the others went on in a later
-    /// incarnation. Its first sight of that one's terms ends it.
-    pub(super) fn check_incarnation(&mut self, term: u64) {
+    /// An incarnation from before a change of keys may have joined among retired machines, while the others went on in
+    /// a later recovery epoch. Its first sight of that one's terms ends it.
+    pub(super) fn check_recovery_epoch(&mut self, term: u64) {
         let end = self.replica.tail().end();
-        let has_missed_one = end.is_renewed() && incarnation_of(term) > incarnation_of(end.term);
-        if has_missed_one && self.carried_over == Some(self.replica.life()) {
-            self.replica.begin_life();
+        let has_missed_one = end.is_renewed() && recovery_epoch_of(term) > recovery_epoch_of(end.term);
+        if has_missed_one && self.carried_over == Some(self.replica.incarnation()) {
+            self.replica.begin_incarnation();
         }
     }
 
@@ -82,11 +83,11 @@ impl Member {
         }
         self.peers.iter_mut().for_each(|peer| peer.grant = None);
         self.others().for_each(|seat| self.send_roster(seat));
-        self.carried_over = if replaced.is_empty() { self.carried_over } else { Some(self.replica.life()) };
+        self.carried_over = if replaced.is_empty() { self.carried_over } else { Some(self.replica.incarnation()) };
         // It may have joined a log that retired machines have kept going, or have elected without the far end's word.
         let may_be_stale = replaced.len() >= earlier.majority() || !self.replica.committed().is_renewed();
         if self.is_retired() || !replaced.is_empty() && may_be_stale {
-            self.replica.begin_life();
+            self.replica.begin_incarnation();
         }
         self.settle();
         Ok(())

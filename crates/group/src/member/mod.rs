@@ -17,7 +17,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
-use scree_base::{Instant, Life, PublicKey, Verified};
+use scree_base::{Incarnation, Instant, PublicKey, Verified};
 
 use self::election::Election;
 use self::events::Told;
@@ -52,8 +52,8 @@ pub struct Member {
     config: Config,
     /// The newest roster that the application has given, and so the one that an emptied folder would start with.
     configured: Verified<Roster>,
-    /// The life that was running at the last change of keys.
-    carried_over: Option<Life>,
+    /// The incarnation that was running at the last change of keys.
+    carried_over: Option<Incarnation>,
     seat: Seat,
     replica: Replica,
     /// By seat. This member's own stays blank.
@@ -64,7 +64,7 @@ pub struct Member {
     outbox: Outbox,
     told: Told,
     soft_state: Bytes,
-    directs: VecDeque<(Seat, Option<Life>, Vec<Bytes>)>,
+    directs: VecDeque<(Seat, Option<Incarnation>, Vec<Bytes>)>,
     statuses_sent: u64,
     tick: u64,
     next_tick_at: Instant,

@@ -75,7 +75,7 @@ impl Member {
         self.send_in(self.replica.term(), seat, body, blobs);
     }
 
-    /// All of a campaign's requests are addressed here at once, so each goes to a life that ran when it began.
+    /// All of a campaign's requests are addressed here at once, so each goes to an incarnation that ran when it began.
     pub(super) fn send_outgoing(&mut self) {
         while let Some(Outgoing { to, term, mut body, blobs }) = self.replica.poll_outgoing() {
             let is_in_use = to == self.id_of(to.seat);
@@ -84,14 +84,14 @@ impl Member {
             match &mut body {
                 Body::Heartbeat { .. } if !is_in_use => continue,
                 Body::Append { .. } | Body::Snapshot(_) if !takes_entries => continue,
-                // It may cover the entry that names the peer's life, which the peer would then never see.
+                // It may cover the entry that names the peer's incarnation, which the peer would then never see.
                 Body::Snapshot(point) => peer.follower.join = peer.follower.join.filter(|&join| join > point.index),
                 Body::Vote { excused, is_configured, .. } => {
                     (*excused, *is_configured) = (self.election.excused(), self.is_configured());
                 }
                 _ => {}
             }
-            if self.peers[to.seat].life.is_some() {
+            if self.peers[to.seat].incarnation.is_some() {
                 self.send_in(term, to.seat, body, blobs);
             }
         }
@@ -101,10 +101,10 @@ impl Member {
     /// counts itself only afterwards. A heartbeat's reply promises nothing of a disk, so a slow one does not look dead.
     fn send_in(&mut self, term: u64, seat: Seat, body: Body, blobs: Vec<Bytes>) {
         let (replica, roster) = (&self.replica, &self.config.roster);
-        let (life, is_current, to) = (replica.life(), replica.is_current(), self.peers[seat].life);
+        let (incarnation, is_current, to) = (replica.incarnation(), replica.is_current(), self.peers[seat].incarnation);
         let must_wait = matches!(body, Body::Vote { .. } | Body::Ack(_) | Body::Reject { .. });
         let message =
-            Message { header: Header { roster: RosterId::of(roster), life, is_current, term, to }, body, blobs };
+            Message { header: Header { roster: RosterId::of(roster), incarnation, is_current, term, to }, body, blobs };
         if must_wait && !replica.writes.is_idle() {
             self.outbox.hold(replica.writes.barrier(), roster.seats[seat].key, message);
         } else {

@@ -1,7 +1,7 @@
-//! What a member knows of another's life. A new life starts with a blank record.
+//! What a member knows of another's incarnation. A new incarnation starts with a blank record.
 
 use bytes::Bytes;
-use scree_base::Life;
+use scree_base::Incarnation;
 
 use crate::limits::SILENCE_TICKS;
 use crate::replica::Round;
@@ -9,7 +9,7 @@ use crate::wire::Status;
 
 #[derive(Clone, Default)]
 pub struct Peer {
-    pub life: Option<Life>,
+    pub incarnation: Option<Incarnation>,
     pub is_current: bool,
     /// The tick of its last message under this member's roster.
     pub heard_at: Option<u64>,
@@ -34,7 +34,7 @@ pub struct Grant {
 
 #[derive(Clone, Copy, Default)]
 pub struct Follower {
-    /// The index of the entry that names its life.
+    /// The index of the entry that names its incarnation.
     pub join: Option<u64>,
     /// The tick of its last answer that counted.
     pub answered_at: Option<u64>,

@@ -7,10 +7,10 @@ use bytes::Bytes;
 use scree_log::Span;
 
 use super::Member;
-use crate::entry::{Kind, Point, Snapshot, incarnation_of};
+use crate::entry::{Kind, Point, Snapshot, recovery_epoch_of};
 use crate::job::{Batches, Step};
 use crate::limits::{NOTES_BEYOND_BYTES_MAX, UNCOMMITTED_BYTES_MAX, WRITE_BYTES};
-use crate::witness::{Incarnation, Introduction};
+use crate::witness::{Introduction, RecoveryEpoch};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
@@ -20,8 +20,8 @@ pub enum Refusal {
     HandingOver,
     #[error("too much is waiting to be committed, synced or compacted")]
     Full,
-    #[error("the group has started cold, and needs a new incarnation from the far end")]
-    NeedsIncarnation,
+    #[error("the group has started cold, and needs a new recovery epoch from the far end")]
+    NeedsRecoveryEpoch,
     #[error("the group has yet to adopt the far end's checkpoint")]
     NeedsState,
     #[error("it is too large, or its number is out of range")]
@@ -42,7 +42,7 @@ impl Member {
         self.takes_proposals()?;
         let tail = self.replica.tail();
         if !tail.end().is_renewed() {
-            Err(Refusal::NeedsIncarnation)
+            Err(Refusal::NeedsRecoveryEpoch)
         } else if tail.snapshot().is_blank() || tail.is_adopting() {
             Err(Refusal::NeedsState)
         } else if self.log_bytes() >= self.config.log_bytes_max {
@@ -63,7 +63,7 @@ impl Member {
         self.propose(Kind::Batch { count }, body)
     }
 
-    /// Notes are taken before a new incarnation too, since getting one needs a session. If the whole site was
+    /// Notes are taken before a new recovery epoch too, since getting one needs a session. If the whole site was
     /// restored, such a note can still be lost to a later backup of one member.
     pub fn propose_note(&mut self, body: Bytes) -> Result<Point, Refusal> {
         self.propose(Kind::Note, body)
@@ -75,21 +75,24 @@ impl Member {
         self.propose(Kind::Adopt { position }, state)
     }
 
-    /// Once it is committed here too, the leader steps down and stands again in that incarnation. One that was granted
-    /// to another roster is invalid, and the leader must ask again.
-    pub fn propose_incarnation(&mut self, Incarnation { number, roster }: Incarnation) -> Result<Point, Refusal> {
+    /// Once it is committed here too, the leader steps down and stands again in that recovery epoch. One that was
+    /// granted to another roster is invalid, and the leader must ask again.
+    pub fn propose_recovery_epoch(
+        &mut self,
+        RecoveryEpoch { number, roster }: RecoveryEpoch,
+    ) -> Result<Point, Refusal> {
         if roster != self.config.roster.serial {
             return Err(Refusal::Invalid);
         }
-        self.propose(Kind::Incarnation(number), Bytes::new())
+        self.propose(Kind::RecoveryEpoch(number), Bytes::new())
     }
 
     /// Each session must bring it to the far end's [`Witness`](crate::Witness).
     pub fn introduction(&self) -> Introduction {
         let (roster, granted) = (&self.config.roster, self.replica.tail().end().granted);
         Introduction {
-            incarnation: incarnation_of(self.replica.term()).max(granted),
-            needs_incarnation: granted == 0,
+            recovery_epoch: recovery_epoch_of(self.replica.term()).max(granted),
+            needs_recovery_epoch: granted == 0,
             ..Introduction::first(roster)
         }
     }

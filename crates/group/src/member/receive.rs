@@ -46,11 +46,11 @@ impl Member {
         if !self.shares_roster(seat, header, &body) || !self.has_in_config(seat) {
             return Ok(());
         }
-        self.check_incarnation(header.term);
+        self.check_recovery_epoch(header.term);
         self.meet(seat, header);
         match body {
             Body::Status(status) => self.handle_status(seat, status, &blobs[0]),
-            _ if header.to != Some(self.replica.life()) => {}
+            _ if header.to != Some(self.replica.incarnation()) => {}
             Body::Direct => self.handle_direct(seat, blobs),
             Body::VoteRequest { .. } | Body::Vote { .. } => self.handle_election(seat, header, &body),
             Body::Ack(_) | Body::Reject { .. } | Body::Diverged | Body::HeartbeatReply { .. } => {
@@ -62,10 +62,10 @@ impl Member {
     }
 
     fn meet(&mut self, seat: Seat, header: Header) {
-        let (id, is_new) = (self.id_of(seat), self.peers[seat].life != Some(header.life));
+        let (id, is_new) = (self.id_of(seat), self.peers[seat].incarnation != Some(header.incarnation));
         let peer = &mut self.peers[seat];
         if is_new {
-            *peer = Peer { life: Some(header.life), ..Peer::default() };
+            *peer = Peer { incarnation: Some(header.incarnation), ..Peer::default() };
         }
         (peer.heard_at, peer.is_current) = (Some(self.tick), peer.is_current || header.is_current);
         self.election.withdraw_excuse(seat);
@@ -88,7 +88,7 @@ impl Member {
         let (id, tail) = (self.id_of(seat), self.replica.tail());
         if self.replica.leads() && header.term == self.replica.term() {
             let peer = &mut self.peers[seat];
-            // What a life has said while it was recovering does not count because it is current now.
+            // What an incarnation has said while it was recovering does not count because it is current now.
             if id.is_voter && !header.is_current && peer.elected_in != Some(header.term) {
                 return;
             }

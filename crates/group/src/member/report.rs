@@ -20,7 +20,7 @@ pub struct Report {
     pub may_fail: usize,
     pub wait: Option<Wait>,
     /// The group has started cold, and takes no batch before the far end has answered.
-    pub needs_incarnation: bool,
+    pub needs_recovery_epoch: bool,
     /// Of this member's own disk.
     pub disk_failure: Option<String>,
     /// Of the entries in this member's memory.
@@ -83,7 +83,7 @@ impl Member {
             members: (0..self.peers.len()).map(member).collect(),
             may_fail: self.sound_members().saturating_sub(self.config.roster.majority()),
             wait: self.wait(),
-            needs_incarnation: self.leader().is_some()
+            needs_recovery_epoch: self.leader().is_some()
                 && committed.term == self.replica.term()
                 && committed.granted == 0,
             disk_failure: self.replica.writes.failure().map(str::to_owned),

@@ -2,7 +2,7 @@
 //!
 //! A cold election commits all that it finds, even an entry that a backup has caught and the group went on without. No
 //! write can say of itself that it will be committed. So the leader names a point afterwards, and each member syncs that
-//! *voucher*, side by side with its next batches.
+//! *commit marker*, side by side with its next batches.
 
 use super::Member;
 use crate::entry::Point;
@@ -18,20 +18,20 @@ impl Member {
         }
     }
 
-    /// The index up to which a majority has synced vouchers.
+    /// The index up to which a majority has synced commit markers.
     pub fn vouched_by_majority(&self) -> u64 {
         let is_backed = |&index: &u64| {
-            self.vouchers().filter(|other| other.index >= index).count() >= self.config.roster.majority()
+            self.commit_markers().filter(|other| other.index >= index).count() >= self.config.roster.majority()
         };
-        self.vouchers().map(|point| point.index).filter(is_backed).max().unwrap_or(0)
+        self.commit_markers().map(|point| point.index).filter(is_backed).max().unwrap_or(0)
     }
 
     /// The last position that any member is known to vouch for. The winner of a cold election has heard from all.
     pub fn vouched_by_any(&self) -> u64 {
-        self.vouchers().map(|point| point.position).max().unwrap_or(0)
+        self.commit_markers().map(|point| point.position).max().unwrap_or(0)
     }
 
-    /// Only in a term that is synced, so that no deposed leader can have a voucher replaced by a lower one.
+    /// Only in a term that is synced, so that no deposed leader can have a commit marker replaced by a lower one.
     pub(super) fn handle_call_to_vouch(&mut self, seat: Seat, point: Point) {
         let is_due = self.leader() == Some(seat) && point.term == self.replica.term();
         if is_due && self.is_term_synced() {
@@ -40,7 +40,7 @@ impl Member {
     }
 
     /// Those that are of this member's log.
-    fn vouchers(&self) -> impl Iterator<Item = Point> {
+    fn commit_markers(&self) -> impl Iterator<Item = Point> {
         let of_peers = self.peers.iter().filter_map(|peer| Some(peer.status?.vouched));
         let named = self.reign.as_ref().and_then(|reign| reign.to_vouch);
         let is_own = move |&point: &Point| self.replica.tail().holds(point) || named == Some(point);

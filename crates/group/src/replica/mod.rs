@@ -11,7 +11,7 @@ use raft::eraftpb::{self, Message, MessageType, MessageType::*};
 use raft::{Raft, StateRole};
 use rand::Rng;
 use rand_chacha::ChaCha20Rng;
-use scree_base::Life;
+use scree_base::Incarnation;
 
 pub use self::library::Id;
 use self::library::View;
@@ -28,8 +28,8 @@ pub struct Replica {
     raft: Raft<View>,
     pub writes: Writes,
     pub rng: ChaCha20Rng,
-    life: Life,
-    /// The index of the first entry that names this life.
+    incarnation: Incarnation,
+    /// The index of the first entry that names this incarnation.
     join: Option<u64>,
     is_current: bool,
     stored_term: u64,
@@ -67,7 +67,7 @@ impl Replica {
         Replica {
             writes: Writes::new(tail.end(), recovered.vouched),
             raft: library::start(seat, seats, term, tail),
-            life: Life::draw(&mut rng),
+            incarnation: Incarnation::draw(&mut rng),
             rng,
             join: None,
             is_current: false,
@@ -77,8 +77,8 @@ impl Replica {
         }
     }
 
-    pub fn life(&self) -> Life {
-        self.life
+    pub fn incarnation(&self) -> Incarnation {
+        self.incarnation
     }
 
     pub fn is_current(&self) -> bool {
@@ -175,9 +175,9 @@ impl Replica {
         self.drive(Cargo::None, |raft| raft.become_follower(raft.term, raft::INVALID_ID));
     }
 
-    /// Has the leader stand for the first term of an incarnation.
-    pub fn campaign_in(&mut self, incarnation: u32) {
-        let term = u64::from(incarnation) << 32;
+    /// Has the leader stand for the first term of a recovery epoch.
+    pub fn campaign_in(&mut self, recovery_epoch: u32) {
+        let term = u64::from(recovery_epoch) << 32;
         assert!(term > self.term() && self.writes.is_idle());
         self.raft.become_follower(term, raft::INVALID_ID);
         self.is_cold = false;
@@ -229,7 +229,7 @@ impl Replica {
         self.writes.compact(snapshot);
     }
 
-    /// Replaces the whole log. Raft has not ordered that loss, so a new life begins.
+    /// Replaces the whole log. Raft has not ordered that loss, so a new incarnation begins.
     pub fn reset(&mut self, term: u64, snapshot: Snapshot) {
         assert!(term >= self.term());
         let (own, seats) =
@@ -238,13 +238,13 @@ impl Replica {
         self.writes.reset(snapshot.clone());
         self.raft = library::start(own.seat, seats, term, Tail::new(snapshot));
         self.stored_term = term;
-        self.begin_life();
+        self.begin_incarnation();
     }
 
     /// It is recovering again, as after a start.
-    pub fn begin_life(&mut self) {
+    pub fn begin_incarnation(&mut self) {
         self.stand_down();
-        (self.life, self.join, self.is_current) = (Life::draw(&mut self.rng), None, false);
+        (self.incarnation, self.join, self.is_current) = (Incarnation::draw(&mut self.rng), None, false);
     }
 
     fn prompt(&mut self, msg_type: MessageType, from: u64) {
@@ -293,7 +293,7 @@ impl Replica {
         self.cut_after(first - 1);
         for entry in offered.into_iter().filter(|entry| entry.point.index >= first) {
             self.adopt_if_committed();
-            self.join = self.join.or((entry.kind == Kind::Join(self.life)).then_some(entry.point.index));
+            self.join = self.join.or((entry.kind == Kind::Join(self.incarnation)).then_some(entry.point.index));
             self.writes.append(&entry);
             self.raft.mut_store().tail.push(entry);
         }

@@ -15,9 +15,9 @@ pub struct Writes {
     begun: Barrier,
     done: Barrier,
     synced: Point,
-    /// The last voucher that was asked for, that a job was given, and that is synced.
-    voucher: Point,
-    begun_voucher: Point,
+    /// The last commit marker that was asked for, that a job was given, and that is synced.
+    commit_marker: Point,
+    begun_commit_marker: Point,
     vouched: Point,
     snapshots: u64,
     /// It may not overtake the writes before it.
@@ -40,11 +40,11 @@ struct Slot {
 
 impl Writes {
     pub fn new(synced: Point, vouched: Point) -> Writes {
-        Writes { synced, voucher: vouched, begun_voucher: vouched, vouched, ..Writes::default() }
+        Writes { synced, commit_marker: vouched, begun_commit_marker: vouched, vouched, ..Writes::default() }
     }
 
     pub fn vouch(&mut self, point: Point) {
-        self.voucher = point;
+        self.commit_marker = point;
     }
 
     pub fn push(&mut self, step: Step) {
@@ -93,11 +93,12 @@ impl Writes {
         if let Some(age) = slot.age {
             return slot.retry.take_if(|(due, _)| *due <= age).map(|(_, job)| job);
         }
-        let voucher = Some(self.voucher).filter(|&point| worker == Worker::Commit && point != self.begun_voucher);
+        let commit_marker =
+            Some(self.commit_marker).filter(|&point| worker == Worker::Commit && point != self.begun_commit_marker);
         let steps = match worker {
-            Worker::Commit if self.steps.is_empty() && voucher.is_none() => return None,
+            Worker::Commit if self.steps.is_empty() && commit_marker.is_none() => return None,
             Worker::Commit => {
-                self.begun_voucher = self.voucher;
+                self.begun_commit_marker = self.commit_marker;
                 self.begun.0 += 1;
                 self.running_bytes = std::mem::take(&mut self.queued_bytes);
                 std::mem::take(&mut self.steps)
@@ -105,7 +106,7 @@ impl Writes {
             Worker::Background => [self.compaction.take_if(|(barrier, _)| *barrier <= self.done)?.1].into(),
         };
         slot.age = Some(0);
-        Some(Job { worker, steps, voucher, end, is_blocking: false })
+        Some(Job { worker, steps, commit_marker, end, is_blocking: false })
     }
 
     /// Gives the end of the log, if this job has synced it.
@@ -119,7 +120,7 @@ impl Writes {
         *slot = Slot::default();
         (job.worker == Worker::Commit).then(|| {
             (self.done, self.running_bytes, self.synced) = (self.begun, 0, job.end);
-            self.vouched = self.begun_voucher;
+            self.vouched = self.begun_commit_marker;
             job.end
         })
     }

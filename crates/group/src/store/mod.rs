@@ -41,7 +41,7 @@ struct Shared {
     head: Mutex<Head>,
     snapshots: Mutex<Snapshots>,
     /// With the last point that was written.
-    voucher: Mutex<(Slate<Point>, Point)>,
+    commit_marker: Mutex<(Slate<Point>, Point)>,
     /// The index of the stored snapshot, which a commit can read while the next is being written.
     compacted: AtomicU64,
     /// A segment cannot be cut while it is being sealed. The cut is the writer, so that it goes ahead of more tending.
@@ -184,7 +184,7 @@ impl Store {
         if snapshot.is_none() && log.reach() > 0 {
             return Err(OpenError::NoSnapshot);
         }
-        let (slate, vouched) = open_voucher(disk.clone())?;
+        let (slate, vouched) = open_commit_marker(disk.clone())?;
         let (head, snapshot) = (Head::open(disk, &log)?, snapshot.unwrap_or_default());
         let recovery::Replay { entries, position, is_damaged, is_unreadable } =
             recovery::replay(&log, snapshot.point, head.entries(), bytes_max)?;
@@ -197,8 +197,9 @@ impl Store {
         recovery::cut_dead_copies(&log, snapshot.point, &entries)?;
         let (index, (term, roster)) = (snapshot.point.index + entries.len() as u64, head.promises());
         let (head, snapshots, compacted) = (head.into(), snapshots.into(), snapshot.point.index.into());
-        let voucher = Mutex::new((slate, vouched));
-        let store = Store(Arc::new(Shared { log, head, snapshots, voucher, compacted, sealing: RwLock::default() }));
+        let commit_marker = Mutex::new((slate, vouched));
+        let store =
+            Store(Arc::new(Shared { log, head, snapshots, commit_marker, compacted, sealing: RwLock::default() }));
         // What is left over would otherwise be counted into the log that grows over it.
         store.take(&Step::Cut { index, position: Some(position) }, &())?;
         lock(&store.0.head).sync(snapshot.point.index)?;
@@ -213,7 +214,7 @@ impl Store {
     }
 
     pub fn run_with(&self, mut job: Job, hooks: &dyn Hooks) -> Done {
-        let result = match job.voucher {
+        let result = match job.commit_marker {
             Some(point) => self.vouch_beside(point, &mut job, hooks),
             None => self.take_all(&mut job, hooks),
         };
@@ -234,7 +235,7 @@ impl Store {
     /// Puts back what another program has removed or replaced. It leaves out whatever is being written.
     pub fn watch(&self) -> io::Result<()> {
         self.0.head.try_lock().map_or(Ok(()), |mut head| head.watch())?;
-        if let Ok((slate, point)) = self.0.voucher.try_lock().as_deref_mut() {
+        if let Ok((slate, point)) = self.0.commit_marker.try_lock().as_deref_mut() {
             slate.put_back_if_removed(*point)?;
         }
         self.0.snapshots.try_lock().map_or(Ok(()), |mut snapshots| snapshots.watch())
@@ -244,7 +245,7 @@ impl Store {
     pub fn mend(&self) -> io::Result<()> {
         lock(&self.0.head).mend()?;
         lock(&self.0.snapshots).mend()?;
-        let (slate, point) = &mut *lock(&self.0.voucher);
+        let (slate, point) = &mut *lock(&self.0.commit_marker);
         slate.mend(*point)
     }
 
@@ -254,18 +255,18 @@ impl Store {
     }
 
     fn vouch_beside(&self, point: Point, job: &mut Job, hooks: &dyn Hooks) -> io::Result<()> {
-        lock(&self.0.voucher).1 = point;
+        lock(&self.0.commit_marker).1 = point;
         let mut taken = None;
         if !job.steps.is_empty() && job.steps.iter().all(|step| matches!(step, Step::Batches(_))) {
             let take = || {
                 taken = Some(self.take_all(job, hooks));
                 Ok(())
             };
-            let is_vouched = lock(&self.0.voucher).0.write_beside(point, take).is_ok();
-            job.voucher.take_if(|_| is_vouched);
+            let is_vouched = lock(&self.0.commit_marker).0.write_beside(point, take).is_ok();
+            job.commit_marker.take_if(|_| is_vouched);
         }
         // By itself it may have the room that is kept for small files.
-        job.voucher.iter().try_for_each(|_| hooks.with_room(&|| lock(&self.0.voucher).0.write(point)))?;
+        job.commit_marker.iter().try_for_each(|_| hooks.with_room(&|| lock(&self.0.commit_marker).0.write(point)))?;
         taken.unwrap_or_else(|| self.take_all(job, hooks))
     }
 
@@ -366,7 +367,7 @@ impl Store {
 }
 
 /// One that is damaged makes an old disk.
-fn open_voucher(disk: Arc<dyn Disk>) -> io::Result<(Slate<Point>, Point)> {
+fn open_commit_marker(disk: Arc<dyn Disk>) -> io::Result<(Slate<Point>, Point)> {
     let mut slate = Slate::new(disk, "vouched", |error| error);
     let found = match slate.read() {
         Err(error) if error.kind() == io::ErrorKind::InvalidData => None,

@@ -57,7 +57,7 @@ fn run(store: &Store, steps: Vec<Step>) -> Done {
     store.run(Job {
         worker: Worker::Commit,
         steps: steps.into(),
-        voucher: None,
+        commit_marker: None,
         end: Point::default(),
         is_blocking: false,
     })

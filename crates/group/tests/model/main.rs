@@ -63,7 +63,7 @@ fn sessions_hold_among_three_leaders_and_three_receivers() {
 }
 
 #[test]
-fn a_restored_site_that_keeps_its_incarnation_loses_to_a_later_backup() {
+fn a_restored_site_that_keeps_its_recovery_epoch_loses_to_a_later_backup() {
     assert_eq!(site(Rule::RenewsOnlyToAdopt, &[OldSite, OldDisk]), Err(LOSS));
 }
 
@@ -83,17 +83,17 @@ fn a_far_end_that_does_not_relearn_grants_a_number_twice() {
 }
 
 #[test]
-fn batches_taken_before_an_election_in_the_new_incarnation_lose_to_a_backup() {
-    assert_eq!(site(Rule::NoElectionInIncarnation, &[OldSite, OldDisk]), Err(LOSS));
+fn batches_taken_before_an_election_in_the_new_recovery_epoch_lose_to_a_backup() {
+    assert_eq!(site(Rule::NoElectionInRecoveryEpoch, &[OldSite, OldDisk]), Err(LOSS));
 }
 
 #[test]
-fn dropping_the_log_on_meeting_a_higher_incarnation_loses_messages() {
+fn dropping_the_log_on_meeting_a_higher_recovery_epoch_loses_messages() {
     assert_eq!(site(Rule::DropsOnMeeting, &[OldDisk, OldDisk]), Err(LOSS));
 }
 
 #[test]
-fn an_excuse_without_a_new_incarnation_loses_to_the_excused() {
+fn an_excuse_without_a_new_recovery_epoch_loses_to_the_excused() {
     assert_eq!(site(Rule::ExcuseIsWarm, &[OldSite, Excuse, OldDisk]), Err(LOSS));
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A log either has all that is accepted or it has not, and one that has wins an election, which `site.rs` checks. An excuse,
 //! or the replacement of a majority, is a disaster. It forgives what was accepted, and all that machines which have not
-//! joined the new log go on to accept among themselves, in the old incarnation.
+//! joined the new log go on to accept among themselves, in the old recovery epoch.
 
 use crate::search::{Model, Outcome};
 use crate::site::LOSS;
@@ -12,7 +12,7 @@ pub enum Rule {
     Whole,
     /// A member works with a newcomer of whom only a peer has told it.
     ConfigIsNotNeeded,
-    /// The far end grants an incarnation to any roster.
+    /// The far end grants a recovery epoch to any roster.
     FarEndForgets,
     /// A member that was elected in cold under one roster stays current under the next.
     StaysCurrent,
@@ -24,7 +24,7 @@ pub struct Rosters {
     /// The machines of each, in the order in which they are issued.
     pub rosters: &'static [[usize; 3]],
     pub emptied_disks: u8,
-    /// A machine can lose its config with its disk, once no life is left from before a disaster.
+    /// A machine can lose its config with its disk, once no incarnation is left from before a disaster.
     pub loses_configs: bool,
 }
 
@@ -34,7 +34,7 @@ struct Machine {
     roster: usize,
     is_current: bool,
     has_all: bool,
-    needs_incarnation: bool,
+    needs_recovery_epoch: bool,
     /// Known only to the checker, like the next.
     is_old: bool,
     is_given_up: bool,
@@ -66,11 +66,12 @@ pub enum Step {
 impl State {
     /// These machines all get the best log of the `voters`.
     fn share_log(&mut self, voters: &[usize], machines: &[usize]) {
-        let best = voters.iter().map(|&voter| self.machines[voter]).max_by_key(|it| (it.has_all, it.needs_incarnation));
-        let Machine { has_all, needs_incarnation, .. } = best.expect("there are voters");
+        let best =
+            voters.iter().map(|&voter| self.machines[voter]).max_by_key(|it| (it.has_all, it.needs_recovery_epoch));
+        let Machine { has_all, needs_recovery_epoch, .. } = best.expect("there are voters");
         for &machine in machines {
             let machine = &mut self.machines[machine];
-            *machine = Machine { is_current: true, has_all, needs_incarnation, ..*machine };
+            *machine = Machine { is_current: true, has_all, needs_recovery_epoch, ..*machine };
             machine.is_old &= !has_all && !self.is_forgiven;
             machine.is_given_up &= !has_all;
         }
@@ -89,7 +90,7 @@ impl Rosters {
 
     fn take_roster(&self, machine: &mut Machine, roster: usize) {
         let kept = self.rosters[roster].iter().filter(|it| self.rosters[machine.roster].contains(it)).count();
-        if roster > machine.roster && (kept < 2 || machine.needs_incarnation) && self.rule != Rule::StaysCurrent {
+        if roster > machine.roster && (kept < 2 || machine.needs_recovery_epoch) && self.rule != Rule::StaysCurrent {
             machine.is_current = false;
         }
         machine.roster = machine.roster.max(roster);
@@ -129,19 +130,19 @@ impl Rosters {
 
     fn accept(&self, state: &mut State, majority: [usize; 2]) -> Outcome<()> {
         state.share_log(&majority, &majority);
-        let Machine { roster, has_all, needs_incarnation, .. } = state.machines[majority[0]];
-        let is_refused = needs_incarnation && roster < state.witnessed && self.rule != Rule::FarEndForgets;
-        let ends_disaster = needs_incarnation && roster == state.issued;
+        let Machine { roster, has_all, needs_recovery_epoch, .. } = state.machines[majority[0]];
+        let is_refused = needs_recovery_epoch && roster < state.witnessed && self.rule != Rule::FarEndForgets;
+        let ends_disaster = needs_recovery_epoch && roster == state.issued;
         let are_given_up = majority.iter().all(|&machine| state.machines[machine].is_given_up);
-        if is_refused || state.is_forgiven && !ends_disaster || !needs_incarnation && are_given_up {
+        if is_refused || state.is_forgiven && !ends_disaster || !needs_recovery_epoch && are_given_up {
             return Ok(());
         }
         (has_all || state.is_forgiven).then_some(()).ok_or(LOSS)?;
-        state.witnessed = if needs_incarnation { roster } else { state.witnessed };
+        state.witnessed = if needs_recovery_epoch { roster } else { state.witnessed };
         let was_forgiven = std::mem::take(&mut state.is_forgiven);
         for (number, machine) in state.machines.iter_mut().enumerate() {
             machine.has_all = majority.contains(&number);
-            machine.needs_incarnation &= !machine.has_all;
+            machine.needs_recovery_epoch &= !machine.has_all;
             machine.is_given_up = !machine.has_all && (machine.is_given_up || was_forgiven);
         }
         Ok(())
@@ -200,7 +201,7 @@ impl Model for Rosters {
                     (state.has_excused, state.is_forgiven) = (true, true);
                 }
                 let voters: Vec<usize> = self.rosters[roster].into_iter().filter(|&it| Some(it) != excused).collect();
-                voters.iter().for_each(|&voter| state.machines[voter].needs_incarnation = true);
+                voters.iter().for_each(|&voter| state.machines[voter].needs_recovery_epoch = true);
                 state.share_log(&voters, &voters);
             }
             Step::Join { majority: majority @ [leader, follower], machine } => {

@@ -12,17 +12,17 @@ pub const MISMATCH: &str = "a member acknowledges a log that it does not hold";
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Rule {
     Whole,
-    /// A site begins a new incarnation only if it has to adopt the far end's checkpoint.
+    /// A site begins a new recovery epoch only if it has to adopt the far end's checkpoint.
     RenewsOnlyToAdopt,
     /// Only the winner of a cold election knows that it was one.
     ColdIsNotLogged,
-    /// The site numbers its next incarnation by itself.
+    /// The site numbers its next recovery epoch by itself.
     NumbersItself,
-    /// A far end that was lost does not note the incarnation that it finds.
+    /// A far end that was lost does not note the recovery epoch that it finds.
     FarEndDoesNotRelearn,
     /// Batches are taken as soon as the number is committed, in the old term.
-    NoElectionInIncarnation,
-    /// A member drops its log when it meets a higher incarnation.
+    NoElectionInRecoveryEpoch,
+    /// A member drops its log when it meets a higher recovery epoch.
     DropsOnMeeting,
     /// An election without an excused seat counts as an ordinary one.
     ExcuseIsWarm,
@@ -51,7 +51,7 @@ pub enum Fault {
     FarSiteLost,
 }
 
-/// The incarnation, and the round within it.
+/// The recovery epoch, and the round within it.
 type Term = (u8, u8);
 /// A set of messages, as bits. They are made in order, so it is also their sequence.
 type History = u8;
@@ -59,7 +59,7 @@ type History = u8;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Payload {
     Elected { id: u8, is_cold: bool },
-    Incarnation(u8),
+    RecoveryEpoch(u8),
     Adopt(History),
     Message(u8),
 }
@@ -78,7 +78,7 @@ struct Member {
     leads: bool,
     disk: Disk,
     is_current: bool,
-    /// This life has helped to elect the leader in a cold election.
+    /// This incarnation has helped to elect the leader in a cold election.
     is_elector: bool,
     /// Known only to the checker.
     is_old: bool,
@@ -149,7 +149,7 @@ impl Step {
 
 impl Disk {
     fn founding() -> Disk {
-        Disk { term: (1, 1), log: vec![((1, 1), Payload::Incarnation(1))], checkpoint: 1 }
+        Disk { term: (1, 1), log: vec![((1, 1), Payload::RecoveryEpoch(1))], checkpoint: 1 }
     }
 
     fn rank(&self) -> (Option<Term>, usize) {
@@ -175,7 +175,7 @@ impl Disk {
     /// The number that was granted after the last cold election.
     fn granted(&self) -> Option<u8> {
         self.log.iter().fold(None, |granted, entry| match entry.1 {
-            Payload::Incarnation(number) => Some(number),
+            Payload::RecoveryEpoch(number) => Some(number),
             Payload::Elected { is_cold: true, .. } => None,
             _ => granted,
         })
@@ -213,7 +213,7 @@ impl Site {
 
     fn serves(&self, state: &State) -> bool {
         let disk = &state.members[LEADER].disk;
-        let is_renewed = |number| disk.term.0 >= number || self.rule == Rule::NoElectionInIncarnation;
+        let is_renewed = |number| disk.term.0 >= number || self.rule == Rule::NoElectionInRecoveryEpoch;
         state.has_session && disk.is_committed() && disk.granted().is_some_and(is_renewed)
     }
 
@@ -308,7 +308,7 @@ impl Site {
         {
             let known = if self.rule == Rule::NumbersItself { 0 } else { state.far_number };
             state.far_number = known.max(disk.term.0) + 1;
-            disk.push(Payload::Incarnation(state.far_number));
+            disk.push(Payload::RecoveryEpoch(state.far_number));
         }
         state.has_session = true;
     }
@@ -319,9 +319,9 @@ impl Model for Site {
     type Step = Step;
 
     fn start(&self) -> State {
-        // The site has a past, so that its founding folder is of an earlier incarnation.
+        // The site has a past, so that its founding folder is of an earlier recovery epoch.
         let mut disk = Disk { term: (2, 9), checkpoint: 2, ..Disk::founding() };
-        disk.push(Payload::Incarnation(2));
+        disk.push(Payload::RecoveryEpoch(2));
         let member = |leads| Member { leads, disk: disk.clone(), is_current: true, ..Member::default() };
         State { members: [false, false, true].map(member), has_session: true, far_number: 2, ..State::default() }
     }

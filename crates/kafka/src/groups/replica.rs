@@ -21,7 +21,7 @@ const SILENCE_MAX: Duration = Duration::from_secs(1);
 pub struct Replica {
     seat: Seat,
     /// Tells this process from earlier ones in the same seat.
-    life: u64,
+    incarnation: u64,
     latest: Versioned,
     synced: Versioned,
     is_current: bool,
@@ -45,20 +45,20 @@ pub struct Versioned {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Status {
     seat: u8,
-    life: u64,
+    incarnation: u64,
     term: u64,
     synced: Version,
     /// Only while some member is known to lack it.
     value: Option<Bytes>,
     is_current: bool,
-    /// A serving leader's: the lives that are current once they have synced as much as it has.
-    vouched_lives: Vec<u64>,
+    /// A serving leader's: the incarnations that are current once they have synced as much as it has.
+    vouched_incarnations: Vec<u64>,
 }
 
 impl Replica {
-    pub fn new(seat: Seat, life: u64, stored: Versioned) -> Replica {
+    pub fn new(seat: Seat, incarnation: u64, stored: Versioned) -> Replica {
         let (latest, peers) = (stored.clone(), BTreeMap::new());
-        Replica { seat, life, latest, synced: stored, is_current: false, is_serving: false, peers }
+        Replica { seat, incarnation, latest, synced: stored, is_current: false, is_serving: false, peers }
     }
 
     pub fn handle_seat(&mut self, seat: Seat) {
@@ -123,12 +123,12 @@ impl Replica {
         let is_lacked = self.peers.values().any(|(at, peer)| peer.synced < *version && now < *at + SILENCE_MAX);
         Status {
             seat: self.seat.own as u8,
-            life: self.life,
+            incarnation: self.incarnation,
             term: self.seat.term,
             synced: *version,
             value: is_lacked.then(|| value.clone()),
             is_current: self.is_current,
-            vouched_lives: self.in_term().filter(|_| self.is_serving).map(|peer| peer.life).collect(),
+            vouched_incarnations: self.in_term().filter(|_| self.is_serving).map(|peer| peer.incarnation).collect(),
         }
     }
 
@@ -137,7 +137,8 @@ impl Replica {
         let has_heard_enough = self.is_majority(current) || self.in_term().count() + 1 == self.seat.members;
         let is_had = |peer: &Status| peer.synced <= self.synced.version;
         let may_serve = self.seat.leads() && has_heard_enough && self.in_term().all(is_had);
-        let is_vouched = self.in_term().any(|peer| is_had(peer) && peer.vouched_lives.contains(&self.life));
+        let is_vouched =
+            self.in_term().any(|peer| is_had(peer) && peer.vouched_incarnations.contains(&self.incarnation));
         self.is_serving |= may_serve;
         self.is_current |= self.is_serving || is_vouched;
     }

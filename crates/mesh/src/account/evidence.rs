@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use scree_base::{Certificate, Life, NodeId, PublicKey, Signed};
+use scree_base::{Certificate, Incarnation, NodeId, PublicKey, Signed};
 
 use super::{LinkAccount, Record, Statement, Tally};
 
@@ -21,7 +21,7 @@ pub struct Evidence {
 pub enum Proof {
     /// A record that is false by itself.
     Record(Box<Signed<Record>>),
-    /// Two statements of one life that cannot both be true, the lower serial first.
+    /// Two statements of one incarnation that cannot both be true, the lower serial first.
     Pair(Box<[Statement; 2]>),
 }
 
@@ -30,7 +30,7 @@ pub struct Verdict {
     pub relay: NodeId,
     /// What is convicted. The relay may have been given another since.
     pub key: PublicKey,
-    pub life: Life,
+    pub incarnation: Incarnation,
     pub offence: Offence,
 }
 
@@ -91,8 +91,8 @@ impl Evidence {
             Proof::Record(record) => Offence::in_record(record.unverified(), root),
             Proof::Pair(pair) => Offence::between(&pair[0], &pair[1]),
         };
-        let (relay, life) = statements[0].signer();
-        Ok(Verdict { relay, key: accused.keys.signing, life, offence: offence.ok_or(BadEvidence::Innocent)? })
+        let (relay, incarnation) = statements[0].signer();
+        Ok(Verdict { relay, key: accused.keys.signing, incarnation, offence: offence.ok_or(BadEvidence::Innocent)? })
     }
 }
 
@@ -107,7 +107,7 @@ impl Offence {
         }
         let mut listed = BTreeSet::new();
         record.links.iter().find_map(|link| {
-            let neighbour = link.custody.unverified().taker;
+            let neighbour = link.custody.unverified().downstream;
             (!listed.insert(neighbour) || !is_vouched(record, link, root)).then_some(Offence::Unvouched { neighbour })
         })
     }
@@ -130,13 +130,17 @@ impl Offence {
 fn growth_of_link(earlier: &Statement, later: &Statement) -> Option<Tally> {
     let (Statement::Custody(earlier), Statement::Custody(later)) = (earlier, later) else { return None };
     let (earlier, later) = (earlier.unverified(), later.unverified());
-    later.link.since(earlier.link).filter(|_| (earlier.giver, earlier.giver_life) == (later.giver, later.giver_life))
+    later
+        .link
+        .since(earlier.link)
+        .filter(|_| (earlier.upstream, earlier.upstream_incarnation) == (later.upstream, later.upstream_incarnation))
 }
 
 fn is_vouched(record: &Record, link: &LinkAccount, root: &PublicKey) -> bool {
     let Ok(neighbour) = link.certificate.clone().verify(root) else { return false };
     let Ok(custody) = link.custody.clone().verify(&neighbour.keys.signing) else { return false };
-    (custody.taker, custody.giver, custody.giver_life) == (neighbour.node, record.relay, record.life)
+    (custody.downstream, custody.upstream, custody.upstream_incarnation)
+        == (neighbour.node, record.relay, record.incarnation)
         && custody.link.covers(link.passed)
 }
 
@@ -159,14 +163,14 @@ impl Verdict {
             Offence::IntakeDenied { .. } | Offence::SerialReused { .. } => Vec::new(),
             other => scree_base::encode(other),
         };
-        blake3::hash(&scree_base::encode(&(self.relay, self.key, self.life, what))).into()
+        blake3::hash(&scree_base::encode(&(self.relay, self.key, self.incarnation, what))).into()
     }
 }
 
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(f, "{}", self.relay)?;
-        write!(f, "Within one run of the relay ({:?}), its key {} signed {}", self.life, self.key, self.offence)
+        write!(f, "Within one run of the relay ({:?}), its key {} signed {}", self.incarnation, self.key, self.offence)
     }
 }
 

@@ -1,9 +1,9 @@
-//! One life's books. Their size is constant for each link.
+//! One incarnation's books. Their size is constant for each link.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use scree_base::{Certificate, Life, NodeId, PublicKey, Signed};
+use scree_base::{Certificate, Incarnation, NodeId, PublicKey, Signed};
 
 use super::{Custody, Discard, Discards, LinkAccount, Record, Tally};
 use crate::limits::RECORD_LINKS_MAX;
@@ -14,20 +14,20 @@ use crate::wire::{Misbehavior, PacketId};
 #[derive(Clone, Debug)]
 pub struct Ledger {
     node: NodeId,
-    life: Life,
+    incarnation: Incarnation,
     serial: u64,
     taken: Tally,
-    taken_from: BTreeMap<NodeId, (Life, Tally)>,
+    taken_from: BTreeMap<NodeId, (Incarnation, Tally)>,
     passed_to: BTreeMap<NodeId, LinkAccount>,
     retired: Tally,
     discards: Discards,
 }
 
 impl Ledger {
-    pub fn new(node: NodeId, life: Life) -> Ledger {
+    pub fn new(node: NodeId, incarnation: Incarnation) -> Ledger {
         Ledger {
             node,
-            life,
+            incarnation,
             serial: 0,
             taken: Tally::EMPTY,
             taken_from: BTreeMap::new(),
@@ -37,18 +37,27 @@ impl Ledger {
         }
     }
 
-    pub fn life(&self) -> Life {
-        self.life
+    pub fn incarnation(&self) -> Incarnation {
+        self.incarnation
     }
 
-    /// Returns a statement for the giver. It covers all earlier ones, which then need not be signed.
-    pub fn take(&mut self, giver: NodeId, giver_life: Life, packet: PacketId) -> Custody {
-        let before = self.taken_from.get(&giver).filter(|(life, _)| *life == giver_life);
+    /// Returns a statement for the upstream node. It covers all earlier ones, which then need not be signed.
+    pub fn take(&mut self, upstream: NodeId, upstream_incarnation: Incarnation, packet: PacketId) -> Custody {
+        let before = self.taken_from.get(&upstream).filter(|(incarnation, _)| *incarnation == upstream_incarnation);
         let link = before.map_or(Tally::EMPTY, |(_, tally)| *tally) + packet.into();
-        self.taken_from.insert(giver, (giver_life, link));
+        self.taken_from.insert(upstream, (upstream_incarnation, link));
         self.taken += packet.into();
         let serial = self.next_serial();
-        Custody { taker: self.node, life: self.life, serial, giver, giver_life, packet, link, taken: self.taken }
+        Custody {
+            downstream: self.node,
+            incarnation: self.incarnation,
+            serial,
+            upstream,
+            upstream_incarnation,
+            packet,
+            link,
+            taken: self.taken,
+        }
     }
 
     /// Books a held packet as passed to the holder of `certificate`, if `custody` is a true signature for it.
@@ -63,27 +72,30 @@ impl Ledger {
         custody: &Signed<Custody>,
         certificate: &Signed<Certificate>,
     ) -> Result<(), Misbehavior> {
-        let (claim, taker) = (custody.unverified(), certificate.unverified());
-        self.check_address(claim, taker.node)?;
+        let (claim, downstream) = (custody.unverified(), certificate.unverified());
+        self.check_address(claim, downstream.node)?;
         claim.link.covers(packets).then_some(()).ok_or(Misbehavior::FalseCustody)?;
-        custody.clone().verify(&taker.keys.signing).map_err(|_| Misbehavior::ForgedCustody)?;
+        custody.clone().verify(&downstream.keys.signing).map_err(|_| Misbehavior::ForgedCustody)?;
 
         let mut passed = packets;
-        if let Some(earlier) = self.passed_to.get(&taker.node) {
-            if earlier.custody.unverified().life == claim.life && claim.link.covers(earlier.passed + packets) {
+        if let Some(earlier) = self.passed_to.get(&downstream.node) {
+            if earlier.custody.unverified().incarnation == claim.incarnation
+                && claim.link.covers(earlier.passed + packets)
+            {
                 passed += earlier.passed;
             } else {
                 self.retired += earlier.passed;
             }
         }
         let account = LinkAccount { passed, custody: custody.clone(), certificate: certificate.clone() };
-        self.passed_to.insert(taker.node, account);
+        self.passed_to.insert(downstream.node, account);
         Ok(())
     }
 
-    /// Whether `claim` says that `taker` has taken a packet from this life.
-    pub fn check_address(&self, claim: &Custody, taker: NodeId) -> Result<(), Misbehavior> {
-        let addressed = (claim.taker, claim.giver, claim.giver_life) == (taker, self.node.end(), self.life);
+    /// Whether `claim` says that `downstream` has taken a packet from this incarnation.
+    pub fn check_address(&self, claim: &Custody, downstream: NodeId) -> Result<(), Misbehavior> {
+        let addressed = (claim.downstream, claim.upstream, claim.upstream_incarnation)
+            == (downstream, self.node.end(), self.incarnation);
         (addressed && claim.link.covers(claim.packet.into())).then_some(()).ok_or(Misbehavior::FalseCustody)
     }
 
@@ -99,7 +111,7 @@ impl Ledger {
         Record {
             root,
             relay: self.node,
-            life: self.life,
+            incarnation: self.incarnation,
             serial: self.next_serial(),
             taken: self.taken,
             links,

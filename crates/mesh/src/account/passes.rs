@@ -6,10 +6,11 @@ use super::{Custody, Discard, Ledger, Tally};
 use crate::limits::UNCHECKED_PACKETS_MAX;
 use crate::wire::{Misbehavior, PacketId};
 
-/// A taker's statements are cumulative, so only the latest has to be checked, and only when a record needs it.
+/// A downstream node's statements are cumulative, so only the latest has to be checked, and only when a record needs
+/// it.
 ///
 /// Nothing here is in the [`Ledger`] yet. Each packet enters it once: as passed under a signature that has been
-/// checked, or else as discarded. So no taker can make a record false.
+/// checked, or else as discarded. So no downstream node can make a record false.
 #[derive(Debug, Default)]
 pub struct Passes {
     unsigned: Tally,
@@ -21,7 +22,7 @@ impl Passes {
         self.unsigned += packet.into();
     }
 
-    /// `custody` is the taker's statement for all packets so far.
+    /// `custody` is the downstream node's statement for all packets so far.
     pub fn cover(
         &mut self,
         ledger: &mut Ledger,
@@ -33,11 +34,11 @@ impl Passes {
             return Ok(());
         }
         let is_continued = |(earlier, custody): &mut (Tally, Signed<Custody>)| {
-            let Custody { taker, life, .. } = *custody.unverified();
-            (taker, life) == (claim.taker, claim.life) && claim.link.covers(*earlier + packets)
+            let Custody { downstream, incarnation, .. } = *custody.unverified();
+            (downstream, incarnation) == (claim.downstream, claim.incarnation) && claim.link.covers(*earlier + packets)
         };
         packets += self.unchecked.take_if(is_continued).map_or(Tally::EMPTY, |(earlier, _)| earlier);
-        // The taker may have been cleaned since it made that one.
+        // The downstream node may have been cleaned since it made that one.
         _ = self.check(ledger, charter);
         self.unchecked = Some((packets, custody));
         if packets.count < UNCHECKED_PACKETS_MAX { Ok(()) } else { self.check(ledger, charter) }
@@ -52,9 +53,9 @@ impl Passes {
     fn check(&mut self, ledger: &mut Ledger, charter: &Charter) -> Result<(), Misbehavior> {
         let Some((packets, custody)) = self.unchecked.take() else { return Ok(()) };
         let claim = custody.unverified();
-        // An honest taker counts afresh after a restart, or after a thief has called in this node's name.
+        // An honest downstream node counts afresh after a restart, or after a thief has called in this node's name.
         let is_covered = claim.link.covers(packets);
-        if is_covered && charter.accepted(claim.taker).any(|key| ledger.pass_all(packets, &custody, key).is_ok()) {
+        if is_covered && charter.accepted(claim.downstream).any(|key| ledger.pass_all(packets, &custody, key).is_ok()) {
             return Ok(());
         }
         ledger.discard(packets, Discard::Expired);

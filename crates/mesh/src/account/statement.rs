@@ -1,7 +1,7 @@
-//! What a relay signs. All statements of one life share one rising serial, and no statement mentions a clock.
+//! What a relay signs. All statements of one incarnation share one rising serial, and no statement mentions a clock.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use scree_base::{BadSignature, Certificate, Life, NodeId, PublicKey, Signable, Signed};
+use scree_base::{BadSignature, Certificate, Incarnation, NodeId, PublicKey, Signable, Signed};
 
 use super::Tally;
 use crate::wire::PacketId;
@@ -9,14 +9,14 @@ use crate::wire::PacketId;
 /// "I have taken this packet from you, and all those before it."
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Custody {
-    /// The relay or member that signs. The giver is a relay or an end.
-    pub taker: NodeId,
-    pub life: Life,
+    /// The relay or member that signs. The upstream node is a relay or an end.
+    pub downstream: NodeId,
+    pub incarnation: Incarnation,
     pub serial: u64,
-    pub giver: NodeId,
-    pub giver_life: Life,
+    pub upstream: NodeId,
+    pub upstream_incarnation: Incarnation,
     pub packet: PacketId,
-    /// All taken from this life of the giver, `packet` included.
+    /// All taken from this incarnation of the upstream node, `packet` included.
     pub link: Tally,
     /// All taken from anybody, `packet` included.
     pub taken: Tally,
@@ -32,7 +32,7 @@ pub struct Record {
     /// The root that certified the neighbours in `links`. Under any other, an honest record would look unvouched.
     pub root: PublicKey,
     pub relay: NodeId,
-    pub life: Life,
+    pub incarnation: Incarnation,
     pub serial: u64,
     pub taken: Tally,
     pub links: Vec<LinkAccount>,
@@ -45,7 +45,7 @@ impl Signable for Record {
     const TAG: &'static str = "scree 1 record";
 }
 
-/// What was passed to one life of one neighbour, with that neighbour's signature for at least as much.
+/// What was passed to one incarnation of one neighbour, with that neighbour's signature for at least as much.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LinkAccount {
     pub passed: Tally,
@@ -57,9 +57,9 @@ pub struct LinkAccount {
 /// Why an honest relay lets go of a packet without passing it on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Discard {
-    /// No exit took it in time, or none has signed for it.
+    /// No next hop took it in time, or none has signed for it.
     Expired,
-    /// Every exit refused it. Only earlier versions book this.
+    /// Every next hop refused it. Only earlier versions book this.
     Refused,
     /// It was meant for this node.
     Arrived,
@@ -100,10 +100,10 @@ pub enum Statement {
 }
 
 impl Statement {
-    pub fn signer(&self) -> (NodeId, Life) {
+    pub fn signer(&self) -> (NodeId, Incarnation) {
         match self {
-            Statement::Custody(custody) => (custody.unverified().taker, custody.unverified().life),
-            Statement::Record(record) => (record.unverified().relay, record.unverified().life),
+            Statement::Custody(custody) => (custody.unverified().downstream, custody.unverified().incarnation),
+            Statement::Record(record) => (record.unverified().relay, record.unverified().incarnation),
         }
     }
 

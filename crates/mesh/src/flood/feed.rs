@@ -25,8 +25,8 @@ pub struct Feed {
     /// After a loss the frames up to this one are waited for, since the neighbour can use none of them.
     lost_serial: u64,
     lost_at: Option<Instant>,
-    /// The latest floor, and when it was sent, until it is answered. Small frames could crowd out the chunks.
-    open_floor: Option<(u64, Instant)>,
+    /// The latest cumulative ACK, and when it was sent, until it is answered. Small frames could crowd out the chunks.
+    open_cumulative_ack: Option<(u64, Instant)>,
     /// What this node had when it sent the latest frame that has been answered.
     answered: Extent,
     /// Of the latest note that was sent. The next makes up for one that is lost.
@@ -86,11 +86,16 @@ impl Feed {
         let confirmed = confirmed.inspect(|mark| self.patience *= u32::from(!mark.is_cargo));
         let Some(mark) = confirmed.last() else { return false };
         self.answered = mark.own;
-        self.open_floor.take_if(|(serial, _)| *serial <= mark.serial);
-        let covers = |has: &Extent| mark.told.is_none_or(|told| has.floor >= told.floor && has.end >= told.end);
+        self.open_cumulative_ack.take_if(|(serial, _)| *serial <= mark.serial);
+        let covers = |has: &Extent| {
+            mark.told.is_none_or(|told| has.cumulative_ack >= told.cumulative_ack && has.end >= told.end)
+        };
         match (self.told, has.filter(covers)) {
             (Some(told), Some(has)) => {
-                self.told = Some(Extent { floor: has.floor.max(told.floor), end: has.end.max(told.end) });
+                self.told = Some(Extent {
+                    cumulative_ack: has.cumulative_ack.max(told.cumulative_ack),
+                    end: has.end.max(told.end),
+                });
             }
             (Some(_), None) => {
                 // One that pleads losses in a row waits for the next question, or a small answer would buy a window.
@@ -103,20 +108,20 @@ impl Feed {
             self.told = has;
             self.window.forget_round_trip();
         }
-        mark.is_cargo && has == mark.told && has.is_some_and(|has| has.end > has.floor)
+        mark.is_cargo && has == mark.told && has.is_some_and(|has| has.end > has.cumulative_ack)
     }
 
     /// `gives_chunks` is false where they would only go back toward the origin.
     pub fn poll_transmit(&mut self, now: Instant, store: &Store, peer: NodeId, gives_chunks: bool) -> Option<Transmit> {
-        // Asking first would cost each link a round trip, and no neighbour has much before the first floor.
+        // Asking first would cost each link a round trip, and no neighbour has much before the first cumulative ACK.
         // A line that is full is spared that.
-        if self.sent_at.is_none() && store.floor().is_none() && self.patience.is_zero() {
+        if self.sent_at.is_none() && store.cumulative_ack().is_none() && self.patience.is_zero() {
             self.told = Some(Extent::default());
         }
         let is_idle = self.sent_at.is_none_or(|at| now - at >= IDLE_ASK_INTERVAL);
         let share = self.next_share(now, store, peer, gives_chunks).or_else(|| is_idle.then_some(Share::Nothing))?;
         (self.serial, self.sent_at) = (self.serial + 1, Some(now));
-        let is_cargo = matches!(share, Share::Chunk(_) | Share::Floor(_));
+        let is_cargo = matches!(share, Share::Chunk(_) | Share::CumulativeAck(_));
         let transmit = Frame::Share { round: store.round, serial: self.serial, share }.encode();
         let mark = Mark { serial: self.serial, told: self.told, own: store.extent(), is_cargo };
         self.window.handle_sent(now, mark, transmit.head.len() + transmit.body.len());
@@ -126,15 +131,18 @@ impl Feed {
     /// What came in the neighbour's name is sent only once an answer shows that it lacks that after all.
     fn next_share(&mut self, now: Instant, store: &Store, peer: NodeId, gives_chunks: bool) -> Option<Share> {
         let (told, own) = (self.told.as_mut()?, store.extent());
-        let floor = store
-            .floor()
-            .filter(|_| told.floor < own.floor && self.open_floor.is_none_or(|(_, at)| now - at >= IDLE_ASK_INTERVAL));
-        if let Some(floor) = floor.filter(|floor| floor.giver != peer || told.floor < self.answered.floor) {
-            *told = Extent { floor: own.floor, end: told.end.max(own.floor) };
-            self.open_floor = Some((self.serial + 1, now));
-            return Some(Share::Floor(floor.item.clone()));
+        let cumulative_ack = store.cumulative_ack().filter(|_| {
+            told.cumulative_ack < own.cumulative_ack
+                && self.open_cumulative_ack.is_none_or(|(_, at)| now - at >= IDLE_ASK_INTERVAL)
+        });
+        if let Some(cumulative_ack) = cumulative_ack.filter(|cumulative_ack| {
+            cumulative_ack.upstream != peer || told.cumulative_ack < self.answered.cumulative_ack
+        }) {
+            *told = Extent { cumulative_ack: own.cumulative_ack, end: told.end.max(own.cumulative_ack) };
+            self.open_cumulative_ack = Some((self.serial + 1, now));
+            return Some(Share::CumulativeAck(cumulative_ack.item.clone()));
         }
-        // Floors have a pace of their own. Their answers may wait behind the chunks that come the other way.
+        // Cumulative ACKs have a pace of their own. Their answers may wait behind the chunks that come the other way.
         if !self.window.has_room(now) {
             return None;
         }
@@ -143,11 +151,11 @@ impl Feed {
             return store.note.clone().map(Share::Note);
         }
         let chunk = store.chunk(told.end).filter(|_| gives_chunks);
-        if let Some(chunk) = chunk.filter(|chunk| chunk.giver != peer || told.end < self.answered.end) {
+        if let Some(chunk) = chunk.filter(|chunk| chunk.upstream != peer || told.end < self.answered.end) {
             told.end += 1;
             return Some(Share::Chunk(chunk.item.clone()));
         }
-        ((floor.is_some() || chunk.is_some()) && self.window.is_empty()).then_some(Share::Nothing)
+        ((cumulative_ack.is_some() || chunk.is_some()) && self.window.is_empty()).then_some(Share::Nothing)
     }
 }
 
@@ -155,7 +163,7 @@ impl Feed {
 mod tests {
     use rand::SeedableRng;
     use rand_chacha::ChaCha8Rng;
-    use scree_base::{Life, SecretKey};
+    use scree_base::{Incarnation, SecretKey};
 
     use super::*;
     use crate::flood::store::Held;
@@ -164,11 +172,11 @@ mod tests {
 
     fn store_with_a_chunk() -> Store {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
-        let round = RoundId { origin: NodeId::SENDER, life: Life::draw(&mut rng), number: 1 };
+        let round = RoundId { origin: NodeId::SENDER, incarnation: Incarnation::draw(&mut rng), number: 1 };
         let header =
             SecretKey::generate(&mut rng).sign(ChunkHeader { round, number: 0, body_hash: [0; 32], payload_bytes: 0 });
         let mut store = Store::new(round);
-        store.push(Held { item: Chunk { header, body: vec![0; 1000].into() }, giver: NodeId::SENDER });
+        store.push(Held { item: Chunk { header, body: vec![0; 1000].into() }, upstream: NodeId::SENDER });
         store
     }
 

@@ -28,7 +28,7 @@ pub type Hub<'a> = Option<&'a [NodeId]>;
 #[derive(Clone, Copy, Debug)]
 pub enum Merit {
     BroughtChunk,
-    BroughtFloor,
+    BroughtCumulativeAck,
     TookChunk,
 }
 
@@ -86,12 +86,14 @@ mod tests {
     use super::*;
     use crate::flood::tuning::TICK;
 
-    /// The share of a minute in which a neighbour is served that brings a floor on each tick. All 400 are connected.
+    /// The share of a minute in which a neighbour is served that brings a cumulative ACK on each tick. All 400 are
+    /// connected.
     fn share_beside(racers: u32) -> f64 {
         let (mut rota, neighbours) = (Rota::default(), Vec::from_iter((1..=400).map(NodeId::relay)));
         let (hub, dialled) = (Some(&neighbours[..]), neighbours.iter().copied().collect());
         let is_served = |tick: &u32| {
-            (0..=racers).for_each(|giver| rota.handle_merit(NodeId::relay(1 + giver), Merit::BroughtFloor));
+            (0..=racers)
+                .for_each(|upstream| rota.handle_merit(NodeId::relay(1 + upstream), Merit::BroughtCumulativeAck));
             rota.turn(Instant::START + TICK * *tick, hub, &dialled);
             assert!(neighbours.iter().filter(|&&peer| rota.serves(hub, peer)).count() <= ROTA_LINKS);
             rota.serves(hub, NodeId::relay(1))
@@ -100,7 +102,7 @@ mod tests {
     }
 
     #[test]
-    fn a_neighbour_that_brings_floors_keeps_its_seat() {
+    fn a_neighbour_that_brings_cumulative_acks_keeps_its_seat() {
         assert_eq!(share_beside(3), 1.0);
     }
 

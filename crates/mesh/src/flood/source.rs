@@ -18,10 +18,10 @@ use crate::outbox::length;
 #[derive(Debug, Default)]
 pub struct Source {
     round: u64,
-    floor: u64,
+    cumulative_ack: u64,
     /// Of the data in the chunks below it.
     confirmed_end: u64,
-    /// From the floor on.
+    /// From the cumulative ACK on.
     unconfirmed: VecDeque<Cut>,
     unconfirmed_bytes: usize,
     cut_at: Option<Instant>,
@@ -31,7 +31,7 @@ pub struct Source {
     rtt_min: Option<Duration>,
     /// While the chunk that was last confirmed was under way.
     rate: f64,
-    spread_bytes: u64,
+    flooded_bytes: u64,
 }
 
 #[derive(Debug)]
@@ -54,30 +54,30 @@ impl Source {
 
     /// All that is under way is given up.
     pub fn begin_round(&mut self) {
-        (self.round, self.floor, self.cut_at) = (self.round + 1, 0, None);
+        (self.round, self.cumulative_ack, self.cut_at) = (self.round + 1, 0, None);
         (self.unconfirmed, self.unconfirmed_bytes, self.confirmed_end) = (VecDeque::new(), 0, 0);
     }
 
     /// The trouble is over, and what was learnt in it may not hold for the next.
     pub fn forget(&mut self) {
-        *self = Source { round: self.round, spread_bytes: self.spread_bytes, ..Source::default() };
+        *self = Source { round: self.round, flooded_bytes: self.flooded_bytes, ..Source::default() };
     }
 
     /// The number of the next chunk.
     pub fn end(&self) -> u64 {
-        self.floor + self.unconfirmed.len() as u64
+        self.cumulative_ack + self.unconfirmed.len() as u64
     }
 
     /// The data in all chunks that were ever confirmed.
-    pub fn spread_bytes(&self) -> u64 {
-        self.spread_bytes
+    pub fn flooded_bytes(&self) -> u64 {
+        self.flooded_bytes
     }
 
     pub fn round(&self) -> u64 {
         self.round
     }
 
-    /// Of this turn. `None` until a floor has come.
+    /// Of this turn. `None` until a cumulative ACK has come.
     pub fn rtt_min(&self) -> Option<Duration> {
         self.rtt_min
     }
@@ -92,7 +92,7 @@ impl Source {
     /// Whether a note is due, since chunks wait too long to be news. It counts as sent.
     pub fn poll_note(&mut self, now: Instant) -> bool {
         let is_due = self.unconfirmed.front().is_some_and(|oldest| now - oldest.at.max(self.noted_at) >= NOTE_INTERVAL);
-        let is_due = is_due && self.floor > 0;
+        let is_due = is_due && self.cumulative_ack > 0;
         self.noted_at = if is_due { now } else { self.noted_at };
         is_due
     }
@@ -112,15 +112,15 @@ impl Source {
         self.end() - 1
     }
 
-    /// Returns when the last chunk below it was cut, unless the floor is not a new one of this round.
-    pub fn handle_floor(&mut self, now: Instant, floor: u64) -> Option<Instant> {
-        let count = usize::try_from(floor.checked_sub(self.floor)?).ok()?;
+    /// Returns when the last chunk below it was cut, unless the cumulative ACK is not a new one of this round.
+    pub fn handle_cumulative_ack(&mut self, now: Instant, cumulative_ack: u64) -> Option<Instant> {
+        let count = usize::try_from(cumulative_ack.checked_sub(self.cumulative_ack)?).ok()?;
         let &Cut { at: cut_at, ahead_bytes, .. } = self.unconfirmed.get(count.checked_sub(1)?)?;
         let was_filled = 2 * self.unconfirmed_bytes >= self.window_bytes();
-        self.spread_bytes += self.unconfirmed.range(..count).map(|cut| cut.data_bytes as u64).sum::<u64>();
+        self.flooded_bytes += self.unconfirmed.range(..count).map(|cut| cut.data_bytes as u64).sum::<u64>();
         self.confirmed_end = self.unconfirmed.range(..count).fold(self.confirmed_end, |end, cut| end.max(cut.data_end));
         let bytes: usize = self.unconfirmed.drain(..count).map(|cut| cut.weight_bytes).sum();
-        (self.floor, self.unconfirmed_bytes) = (floor, self.unconfirmed_bytes - bytes);
+        (self.cumulative_ack, self.unconfirmed_bytes) = (cumulative_ack, self.unconfirmed_bytes - bytes);
         let rate = ahead_bytes as f64 / CHUNK_TIME.max(now - cut_at).as_secs_f64();
         // A round's first window says little of the path.
         self.rate = if ahead_bytes < 2 * WINDOW_BYTES_FIRST { self.rate.max(rate) } else { rate };
@@ -144,9 +144,9 @@ impl Source {
         through < self.confirmed_end
     }
 
-    /// It opens with the round's first floor, which shows that the far end is there, and what it has already.
+    /// It opens with the round's first cumulative ACK, which shows that the far end is there, and what it has already.
     fn window_bytes(&self) -> usize {
-        WINDOW_BYTES_MAX.min(WINDOW_BYTES_FIRST + if self.floor > 0 { self.grown_bytes } else { 0 })
+        WINDOW_BYTES_MAX.min(WINDOW_BYTES_FIRST + if self.cumulative_ack > 0 { self.grown_bytes } else { 0 })
     }
 
     fn chunk_bytes(&self) -> usize {
@@ -160,15 +160,15 @@ mod tests {
     use super::*;
 
     /// The window after a minute on a wide path, when corrupt relays have carried the first chunk at once.
-    fn window_after_a_lent_floor(round_trip: Duration) -> usize {
-        let (mut source, mut floors) = (Source::default(), VecDeque::new());
+    fn window_after_a_lent_cumulative_ack(round_trip: Duration) -> usize {
+        let (mut source, mut cumulative_acks) = (Source::default(), VecDeque::new());
         for now in (0..6000).map(|tick| Instant::START + Duration::from_millis(10 * tick)) {
-            while let Some((_, floor)) = floors.pop_front_if(|(at, _)| *at <= now) {
-                source.handle_floor(now, floor);
+            while let Some((_, cumulative_ack)) = cumulative_acks.pop_front_if(|(at, _)| *at <= now) {
+                source.handle_cumulative_ack(now, cumulative_ack);
             }
             while let Some(bytes) = source.poll_cut(now, usize::MAX) {
                 let number = source.handle_cut(now, &[], bytes);
-                floors.push_back((if number == 0 { now } else { now + round_trip }, number + 1));
+                cumulative_acks.push_back((if number == 0 { now } else { now + round_trip }, number + 1));
             }
         }
         source.window_bytes()
@@ -180,18 +180,24 @@ mod tests {
         for start in (0..100).map(|number| 2000 * number) {
             source.handle_cut(Instant::START, std::slice::from_ref(&(start..start + 2000)), 2000);
         }
-        source.handle_floor(Instant::START + Duration::from_secs(4), 16);
+        source.handle_cumulative_ack(Instant::START + Duration::from_secs(4), 16);
         assert_eq!([32_000, 80_000, 190_000].map(|through| source.is_overtaken(through)), [false, false, true]);
     }
 
     #[test]
-    fn a_lent_floor_does_not_hold_the_window_back() {
-        assert!([1800, 3600].map(Duration::from_millis).map(window_after_a_lent_floor).iter().all(|&it| it > 2 << 20));
+    fn a_lent_cumulative_ack_does_not_hold_the_window_back() {
+        assert!(
+            [1800, 3600]
+                .map(Duration::from_millis)
+                .map(window_after_a_lent_cumulative_ack)
+                .iter()
+                .all(|&it| it > 2 << 20)
+        );
     }
 
     #[test]
     fn nor_does_it_on_a_path_of_six_seconds() {
-        let bytes = window_after_a_lent_floor(Duration::from_secs(6));
+        let bytes = window_after_a_lent_cumulative_ack(Duration::from_secs(6));
         assert!(bytes > 256 << 10, "the window is only {bytes}");
     }
 }

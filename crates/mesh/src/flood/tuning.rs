@@ -1,4 +1,4 @@
-//! Spreading's constants.
+//! Flooding's constants.
 
 use std::time::Duration;
 
@@ -15,24 +15,26 @@ pub const CHUNK_OVERHEAD_BYTES: usize = 512;
 /// Within those bounds, the window takes so many.
 pub const WINDOW_CHUNKS_MIN: usize = 8;
 pub const WINDOW_CHUNKS_MAX: usize = 4096;
-/// With no data it sends an empty chunk this often, whose floor brings the receipt.
+/// With no data it sends an empty chunk this often, whose cumulative ACK brings the receipt.
 pub const EMPTY_INTERVAL: Duration = Duration::from_millis(500);
 /// While chunks wait for longer than this, it sends a note this often. Two, and a round trip, show that it still runs.
 pub const NOTE_INTERVAL: Duration = Duration::from_millis(2500);
 /// A round is begun anew if the far end already has the data of so much of its time. That costs a round trip.
 pub const OVERTAKEN_TIME: Duration = Duration::from_secs(8);
-/// What may be out beyond the floor. It starts small, since all of it crosses every link even if the far end is away.
+/// What may be out beyond the cumulative ACK. It starts small, since all of it crosses every link even if the far end
+/// is away.
 pub const WINDOW_BYTES_FIRST: usize = 16 << 10;
 pub const WINDOW_BYTES_MAX: usize = 14 << 20;
 
 // Every node.
 
-/// All that a relay holds of one round. It is above the window, since the origin may have heard of a floor first.
+/// All that a relay holds of one round. It is above the window, since the origin may have heard of a cumulative ACK
+/// first.
 pub const ROUND_BYTES_MAX: usize = 16 << 20;
 /// A round whose origin has fallen silent is dropped after this long.
 pub const ROUND_LEASE: Duration = Duration::from_secs(20);
-/// The far end signs no more floors than one in this time, since every relay has to check each.
-pub const FLOOR_INTERVAL: Duration = Duration::from_millis(100);
+/// The far end signs no more cumulative ACKs than one in this time, since every relay has to check each.
+pub const CUMULATIVE_ACK_INTERVAL: Duration = Duration::from_millis(100);
 /// How often links are looked after during a round.
 pub const TICK: Duration = Duration::from_millis(100);
 pub const REDIAL_INTERVAL: Duration = Duration::from_millis(200);
@@ -40,7 +42,8 @@ pub const REDIAL_INTERVAL: Duration = Duration::from_millis(200);
 /// and the beacons that renew the round wait behind all of that.
 pub const CLOGGED_BYTES: usize = 64 << 10;
 pub const CLOGGED_TIME: Duration = Duration::from_secs(8);
-/// Once a connection has been replaced, the next has this long to answer a chunk or a floor. It doubles up to the bound.
+/// Once a connection has been replaced, the next has this long to answer a chunk or a cumulative ACK. It doubles up to
+/// the bound.
 pub const BACKOFF_MIN: Duration = Duration::from_secs(10);
 pub const BACKOFF_MAX: Duration = Duration::from_secs(16);
 /// Nor is one replaced for a silence that is shorter than a new window takes to open, up to that bound.

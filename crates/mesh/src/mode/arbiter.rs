@@ -5,11 +5,11 @@ use std::time::Duration;
 use scree_base::Instant;
 
 use super::history::History;
-use super::policy::{Handover, LadderPolicy, Policy, Review, RouterPolicy, SpreadingPolicy};
+use super::policy::{FloodingPolicy, Handover, Policy, Review, RouterPolicy, ScheduledPolicy};
 use super::progress::{Monitor, Step};
 use super::turn::Turn;
 use super::{Layer, Progress};
-use crate::scheduled::tuning::{BEHIND, LADDER_CREDIT, RATE_SHARE_OWED, ROUTER_CREDIT, TRICKLE_RATE};
+use crate::scheduled::tuning::{BEHIND, RATE_SHARE_OWED, ROUTER_CREDIT, SCHEDULED_CREDIT, TRICKLE_RATE};
 
 /// The fast router has the turn while the stream keeps up. While it is behind, the layers go round, and the first two are
 /// held to the rate of the third, which no gang can lower.
@@ -24,8 +24,8 @@ pub struct Arbiter {
 #[derive(Debug, Default)]
 struct Policies {
     router: RouterPolicy,
-    ladder: LadderPolicy,
-    spreading: SpreadingPolicy,
+    scheduled: ScheduledPolicy,
+    flooding: FloodingPolicy,
 }
 
 impl Default for Arbiter {
@@ -51,15 +51,15 @@ impl Arbiter {
         !self.turn.is_following
     }
 
-    /// The rate and the length that a turn of spreading is expected to have.
-    pub fn spreading_outlook(&self) -> (f64, Duration) {
-        (self.history.lessons.spreading_rate.unwrap_or(0.0), self.policies.spreading.expected_length())
+    /// The rate and the length that a turn of flooding is expected to have.
+    pub fn flooding_outlook(&self) -> (f64, Duration) {
+        (self.history.lessons.flooding_rate.unwrap_or(0.0), self.policies.flooding.expected_length())
     }
 
-    /// What the router may have under way, once spreading has measured the mesh. It would take a backlog for a sign of
+    /// What the router may have under way, once flooding has measured the mesh. It would take a backlog for a sign of
     /// a wide path, and leave a narrow one full for longer than its turn lasts.
     pub fn window_bytes(&self) -> Option<f64> {
-        let (rate, rtt) = self.history.lessons.spreading_rate.zip(self.monitor.latest.spreading_rtt)?;
+        let (rate, rtt) = self.history.lessons.flooding_rate.zip(self.monitor.latest.flooding_rtt)?;
         Some(2.0 * rate.max(TRICKLE_RATE) * rtt.max(BEHIND).as_secs_f64() + self.turn.delivered_bytes as f64)
     }
 
@@ -70,7 +70,7 @@ impl Arbiter {
 
     /// Call it many times a second.
     pub fn observe(&mut self, now: Instant, progress: Progress) {
-        let step = self.monitor.step(now, progress, self.history.lessons.spreading_rate.is_none());
+        let step = self.monitor.step(now, progress, self.history.lessons.flooding_rate.is_none());
         self.turn.count(step);
         self.history.count(step, &self.turn);
         if let Some(handover) = self.judge(step, &progress) {
@@ -81,17 +81,17 @@ impl Arbiter {
         self.follow(progress.far_layer);
     }
 
-    /// The ladder has found no honest path.
+    /// The scheduled mode has found no honest path.
     pub fn handle_cut_off(&mut self) {
-        if self.layer() == Layer::Guarantee && self.is_leading() {
-            let handover = self.policies.ladder.end(&self.turn, &mut self.history);
+        if self.layer() == Layer::Scheduled && self.is_leading() {
+            let handover = self.policies.scheduled.end(&self.turn, &mut self.history);
             self.hand_over(handover);
         }
     }
 
     fn judge(&mut self, step: Step, progress: &Progress) -> Option<Handover> {
-        if self.turn.joint_debt >= Some(ROUTER_CREDIT + LADDER_CREDIT) {
-            return Some(Handover::To(Layer::Spreading));
+        if self.turn.joint_debt >= Some(ROUTER_CREDIT + SCHEDULED_CREDIT) {
+            return Some(Handover::To(Layer::Flooding));
         }
         if progress.has_far_end_returned && self.was_needless() {
             return Some(Handover::StandIn { credit: ROUTER_CREDIT, debt: Duration::ZERO });
@@ -109,22 +109,22 @@ impl Arbiter {
     /// The router keeps up.
     fn relax(&mut self, step: Step) {
         self.history.demand.add(step, step.offered_bytes);
-        (self.turn.skips_ladder, self.turn.was_renewed, self.turn.credit) = (false, false, ROUTER_CREDIT);
+        (self.turn.skips_scheduled, self.turn.was_renewed, self.turn.credit) = (false, false, ROUTER_CREDIT);
         if self.history.are_lessons_stale(step.now) {
             (self.history.lessons, self.policies) = Default::default();
             self.turn.bar = RouterPolicy.bar(&self.history);
         }
     }
 
-    /// Both directions share the mesh, so the later layer has it. A ladder that follows is still judged, or corrupt relays
-    /// could starve one direction by serving the other.
+    /// Both directions share the mesh, so the later layer has it. A scheduled turn that follows is still judged, or
+    /// corrupt relays could starve one direction by serving the other.
     fn follow(&mut self, far_layer: Layer) {
         if far_layer > self.turn.layer || self.turn.is_following && far_layer != self.turn.layer {
             match self.turn.layer {
                 _ if !self.turn.time_caught_up.is_zero() => {}
                 Layer::Fast => {}
-                Layer::Guarantee => self.history.lessons.ladder_rate = self.turn.rate.get(),
-                Layer::Spreading => self.history.lessons.spreading_rate = Some(self.turn.rate.get()),
+                Layer::Scheduled => self.history.lessons.scheduled_rate = self.turn.rate.get(),
+                Layer::Flooding => self.history.lessons.flooding_rate = Some(self.turn.rate.get()),
             }
             self.turn.joint_debt.get_or_insert(self.turn.debt);
             self.hand_over(Handover::To(far_layer));
@@ -134,16 +134,16 @@ impl Arbiter {
 
     fn hand_over(&mut self, handover: Handover) {
         let Arbiter { monitor, turn, history, policies } = self;
-        if turn.layer == Layer::Spreading {
+        if turn.layer == Layer::Flooding {
             history.lessons.unspread = Duration::ZERO;
         }
         let next = match handover {
             Handover::To(layer) => Turn { layer, credit: policies.of(layer).credit(history), ..Turn::default() },
-            Handover::StandIn { credit, debt } => Turn { skips_ladder: true, credit, debt, ..Turn::default() },
+            Handover::StandIn { credit, debt } => Turn { skips_scheduled: true, credit, debt, ..Turn::default() },
         };
         *turn = Turn {
             bar: policies.of(next.layer).bar(history),
-            joint_debt: turn.joint_debt.filter(|_| turn.layer.max(next.layer) < Layer::Spreading),
+            joint_debt: turn.joint_debt.filter(|_| turn.layer.max(next.layer) < Layer::Flooding),
             backlog_bytes: monitor.latest.backlog_bytes(),
             record_rate: history.record_rate(),
             ..next
@@ -155,8 +155,8 @@ impl Policies {
     fn of(&mut self, layer: Layer) -> &mut dyn Policy {
         match layer {
             Layer::Fast => &mut self.router,
-            Layer::Guarantee => &mut self.ladder,
-            Layer::Spreading => &mut self.spreading,
+            Layer::Scheduled => &mut self.scheduled,
+            Layer::Flooding => &mut self.flooding,
         }
     }
 }

@@ -27,18 +27,18 @@ pub struct History {
 pub struct Lessons {
     troubled_since: Option<Instant>,
     /// Each in its last turn.
-    pub ladder_rate: f64,
-    pub spreading_rate: Option<f64>,
-    /// How many turns of the router, and of the ladder, have run their whole length.
+    pub scheduled_rate: f64,
+    pub flooding_rate: Option<f64>,
+    /// How many turns of the router, and of the scheduled mode, have run their whole length.
     pub whole_turns: [u32; 2],
-    /// The time behind since spreading's last turn ended, less what the ample rate has paid for.
+    /// The time behind since flooding's last turn ended, less what the ample rate has paid for.
     pub unspread: Duration,
-    /// How long the ladder's last turn was.
-    pub ladder_time: Duration,
-    /// Whether no floor came in spreading's last turn.
+    /// How long the scheduled mode's last turn was.
+    pub scheduled_time: Duration,
+    /// Whether no cumulative ACK came in flooding's last turn.
     pub is_cut_off: bool,
     /// Since that turn.
-    pub has_ladder_sent: bool,
+    pub has_scheduled_mode_sent: bool,
     pub has_delivered: bool,
 }
 
@@ -68,9 +68,9 @@ impl History {
         self.record.rate.latest()
     }
 
-    /// The router has carried nothing, and spreading has had no turn.
+    /// The router has carried nothing, and flooding has had no turn.
     pub fn is_cold(&self) -> bool {
-        self.lessons.spreading_rate.is_none() && self.record_rate() < TRICKLE_RATE
+        self.lessons.flooding_rate.is_none() && self.record_rate() < TRICKLE_RATE
     }
 
     /// Whether the fast router has kept up for longer than the stream was in trouble, from `since` on. That pays for a
@@ -87,7 +87,7 @@ impl History {
 }
 
 impl Lessons {
-    /// Of the router's or the ladder's next.
+    /// Of the router's or the scheduled mode's next.
     pub fn whole_length(&self, layer: Layer) -> Duration {
         TURN_MAX.min(TURN_FIRST * 2u32.saturating_pow(self.whole_turns[layer as usize]))
     }

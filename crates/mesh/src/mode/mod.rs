@@ -24,16 +24,18 @@ pub use round_trip::RoundTrip;
 pub enum Layer {
     #[default]
     Fast,
-    Guarantee,
-    Spreading,
+    #[serde(rename = "guarantee")]
+    Scheduled,
+    #[serde(rename = "spreading")]
+    Flooding,
 }
 
 impl std::fmt::Display for Layer {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         formatter.write_str(match self {
             Layer::Fast => "the fast router",
-            Layer::Guarantee => "the guarantee layer",
-            Layer::Spreading => "spreading",
+            Layer::Scheduled => "the scheduled mode",
+            Layer::Flooding => "reliable flooding",
         })
     }
 }

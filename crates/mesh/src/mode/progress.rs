@@ -14,7 +14,7 @@ pub const MARK_INTERVAL: Duration = Duration::from_millis(250);
 /// All that the turns go by. Only the far end's acknowledgements and beacons move it on.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
-    /// The data up to here has been handed to the port.
+    /// The data up to here has been handed to the endpoint.
     pub end: u64,
     /// All data up to here has arrived, or was given up.
     pub through: u64,
@@ -24,15 +24,15 @@ pub struct Progress {
     pub delivered_bytes: u64,
     /// The age of the latest news of the far end, or the time since any has been expected.
     pub silence: Duration,
-    /// The shortest in spreading's latest turn.
-    pub spreading_rtt: Option<Duration>,
+    /// The shortest in flooding's latest turn.
+    pub flooding_rtt: Option<Duration>,
     /// The quickest there is, and whether the first answer of all may still be on its way. See [`super::RoundTrip`].
     pub round_trip: Duration,
     pub is_awaited: bool,
     /// The quickest of the last few seconds, or zero.
     pub recent_round_trip: Duration,
     /// The data in the chunks that the far end has confirmed.
-    pub spread_bytes: u64,
+    pub flooded_bytes: u64,
     /// The one for which the far end has claimed the mesh.
     pub far_layer: Layer,
     /// It has just said that it was paused or down.
@@ -46,8 +46,8 @@ pub struct Step {
     pub length: Duration,
     pub offered_bytes: u64,
     pub delivered_bytes: u64,
-    pub spread_bytes: u64,
-    /// How far the oldest data has moved on. Until spreading has set a bar only whole items count, since a trickle
+    pub flooded_bytes: u64,
+    /// How far the oldest data has moved on. Until flooding has set a bar only whole items count, since a trickle
     /// within a large one outputs nothing.
     pub advance_bytes: u64,
     pub is_behind: bool,
@@ -84,7 +84,7 @@ impl Monitor {
             length,
             offered_bytes: progress.end - earlier.end,
             delivered_bytes: progress.delivered_bytes - earlier.delivered_bytes,
-            spread_bytes: progress.spread_bytes - earlier.spread_bytes,
+            flooded_bytes: progress.flooded_bytes - earlier.flooded_bytes,
             advance_bytes: through(progress).saturating_sub(through(earlier)),
             is_behind: self.is_behind(now, progress),
             is_back: earlier.silence > SILENT && progress.silence < BEHIND,

@@ -1,7 +1,7 @@
-//! Two machines with one key. Relays follow the clock of only one life, so the two take turns at it.
+//! Two machines with one key. Relays follow the clock of only one incarnation, so the two take turns at it.
 //!
-//! An earlier life is outbid at once. One that bids again still runs, and if each answered the other at once, neither
-//! would keep the relays for a round trip.
+//! An earlier incarnation is outbid at once. One that bids again still runs, and if each answered the other at once,
+//! neither would keep the relays for a round trip.
 //!
 //! In a group the terms decide. A lower one is always outbid at once. A higher one has its turn first, in which a deposed
 //! leader steps down. One that still leads after that belongs to a group that has lost its terms.
@@ -10,19 +10,19 @@ use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use scree_base::{Instant, Life};
+use scree_base::{Incarnation, Instant};
 
-use crate::limits::LIVES_MAX;
+use crate::limits::INCARNATIONS_MAX;
 use crate::scheduled::tuning::{YIELD_IDLE_TIMES, YIELD_MIN, YIELD_RTTS};
 
 #[derive(Debug, Default)]
 pub struct Rivalry {
     /// The latest first.
-    outbid: VecDeque<Life>,
+    outbid: VecDeque<Incarnation>,
     yielded_at: Option<Instant>,
 }
 
-/// What this life wants the mesh for.
+/// What this incarnation wants the mesh for.
 #[derive(Clone, Copy, Debug)]
 pub enum Need {
     Nothing,
@@ -33,11 +33,12 @@ pub enum Need {
 }
 
 impl Rivalry {
-    /// Says whether to outbid `rival` now, which has the newest beacon. `term` compares its term with this life's.
+    /// Says whether to outbid `rival` now, which has the newest beacon. `term` compares its term with this
+    /// incarnation's.
     pub fn poll_bid(
         &mut self,
         now: Instant,
-        (rival, term): (Life, Ordering),
+        (rival, term): (Incarnation, Ordering),
         need: Need,
         round_trip: Duration,
     ) -> bool {
@@ -49,14 +50,14 @@ impl Rivalry {
             Need::News => waited >= turn,
         };
         if is_due {
-            self.outbid.retain(|&life| life != rival);
+            self.outbid.retain(|&incarnation| incarnation != rival);
             self.outbid.push_front(rival);
-            self.outbid.truncate(LIVES_MAX);
+            self.outbid.truncate(INCARNATIONS_MAX);
         }
         is_due
     }
 
-    /// Relays follow this life's clock, as far as it knows.
+    /// Relays follow this incarnation's clock, as far as it knows.
     pub fn handle_lead(&mut self) {
         self.yielded_at = None;
     }

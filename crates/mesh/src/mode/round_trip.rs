@@ -1,7 +1,7 @@
-//! How quickly the far end can answer at best. It says whether a turn of the ladder could deliver anything.
+//! How quickly the far end can answer at best. It says whether a turn of the scheduled mode could deliver anything.
 //!
 //! Any answer can lower it, and only one to a flood can raise it. A flood takes the quickest way there is, but corrupt
-//! relays that are quicker can spoil its answer. So it is never above spreading's, which they cannot make longer than
+//! relays that are quicker can spoil its answer. So it is never above flooding's, which they cannot make longer than
 //! that of an honest path which is up.
 
 use std::time::Duration;
@@ -15,7 +15,7 @@ use crate::scheduled::tuning::{FIRST_ANSWER_WAIT, RECENT_ANSWERS, ROUND_TRIP_MEM
 pub struct RoundTrip {
     /// `None` until anything has been answered.
     least: Option<Duration>,
-    spreading: Option<Duration>,
+    flooding: Option<Duration>,
     /// When an answer was last about as quick.
     seen_at: Instant,
     /// The quickest of late, and when it came.
@@ -26,12 +26,12 @@ pub struct RoundTrip {
 
 impl RoundTrip {
     pub fn least(&self) -> Option<Duration> {
-        self.least.map(|least| self.spreading.map_or(least, |spreading| least.min(spreading)))
+        self.least.map(|least| self.flooding.map_or(least, |flooding| least.min(flooding)))
     }
 
     /// The shortest in its latest turn.
-    pub fn set_spreading(&mut self, round_trip: Option<Duration>) {
-        self.spreading = round_trip;
+    pub fn set_flooding(&mut self, round_trip: Option<Duration>) {
+        self.flooding = round_trip;
     }
 
     /// Unlike the least, relays can make this as long as they like.
@@ -92,10 +92,10 @@ mod tests {
     }
 
     #[test]
-    fn a_late_answer_to_a_flood_does_not_lift_it_above_spreadings() {
+    fn a_late_answer_to_a_flood_does_not_lift_it_above_floodings() {
         let (mut round_trip, at) = (RoundTrip::default(), |s| Instant::START + Duration::from_secs(s));
         round_trip.handle_answer(at(1), at(0), false);
-        round_trip.set_spreading(Some(Duration::from_secs(1)));
+        round_trip.set_flooding(Some(Duration::from_secs(1)));
         round_trip.handle_answer(at(60), at(30), true);
         assert_eq!(round_trip.least(), Some(Duration::from_secs(1)));
     }

@@ -13,14 +13,14 @@ pub struct Turn {
     pub layer: Layer,
     /// It lasts as long as the far end's does.
     pub is_following: bool,
-    /// The router has this turn in the ladder's place, so spreading comes next.
-    pub skips_ladder: bool,
+    /// The router has this turn in the scheduled mode's place, so flooding comes next.
+    pub skips_scheduled: bool,
     pub length: Duration,
     /// The rate at which bytes in order pay for the time behind, and what is unpaid of that, at most `credit`.
     pub bar: f64,
     pub debt: Duration,
     pub credit: Duration,
-    /// The debt of the router and the ladder together, once the far end has cut a turn short.
+    /// The debt of the router and the scheduled mode together, once the far end has cut a turn short.
     pub joint_debt: Option<Duration>,
     /// For the router, time in which the stream keeps up takes away from it.
     pub time_behind: Duration,
@@ -28,9 +28,9 @@ pub struct Turn {
     /// The backlog when it began, or was last renewed, or the router was last not behind.
     pub backlog_bytes: u64,
     pub was_renewed: bool,
-    /// When spreading's first floor came.
+    /// When flooding's first cumulative ACK came.
     pub heard_after: Option<Duration>,
-    pub spread_bytes: u64,
+    pub flooded_bytes: u64,
     /// The fast router's, when it began.
     pub record_rate: f64,
     pub delivered_bytes: u64,
@@ -46,12 +46,12 @@ pub struct Mean {
 }
 
 impl Turn {
-    /// Only bytes in order pay, so the gang cannot serve all but the oldest data. Spreading's rate is of its own chunks,
-    /// since its floors also tell of what the others had carried unacknowledged.
+    /// Only bytes in order pay, so the gang cannot serve all but the oldest data. Flooding's rate is of its own chunks,
+    /// since its cumulative ACKs also tell of what the others had carried unacknowledged.
     pub fn count(&mut self, step: Step) {
         (self.length, self.delivered_bytes) = (self.length + step.length, self.delivered_bytes + step.delivered_bytes);
-        self.spread_bytes += step.spread_bytes;
-        self.rate.add(step, if self.layer == Layer::Spreading { step.spread_bytes } else { step.delivered_bytes });
+        self.flooded_bytes += step.flooded_bytes;
+        self.rate.add(step, if self.layer == Layer::Flooding { step.flooded_bytes } else { step.delivered_bytes });
         if step.is_behind {
             let paid = Duration::from_secs_f64(step.advance_bytes as f64 / self.bar);
             self.debt = (self.debt + step.length).saturating_sub(paid);

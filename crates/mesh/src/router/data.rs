@@ -142,7 +142,7 @@ impl Router {
     /// It covers the pieces that the outbox still has. A block that has fallen short gets less.
     fn send_parity(&mut self, outbox: &mut Outbox) {
         if let Some(OpenBlock { pieces, code: Code { needed, shards }, .. }) = &self.open_block
-            && let pieces = Pieces::from_iter(pieces.iter().filter(|it| it.start >= outbox.floor()).cloned())
+            && let pieces = Pieces::from_iter(pieces.iter().filter(|it| it.start >= outbox.cumulative_ack()).cloned())
             && let count @ 1.. = pieces.len() as u8
             && self.lanes.mend(&self.map, &mut self.planner, self.stripes).is_some()
         {

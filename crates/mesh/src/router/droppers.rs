@@ -89,7 +89,7 @@ impl Droppers {
     pub fn start_afresh(&mut self, graph: &Graph, vertex: Vertex) {
         self.relays[vertex] = Relay::default();
         self.pleas.retain(|relays, _| !relays.contains(&graph.names[vertex]));
-        graph.exits[vertex].iter().flat_map(|&edge| [edge, edge ^ 1]).for_each(|edge| self.links[edge].drops = 0.0);
+        graph.next_hops[vertex].iter().flat_map(|&edge| [edge, edge ^ 1]).for_each(|edge| self.links[edge].drops = 0.0);
     }
 
     /// Only data clears a relay, which could spare whatever is small.
@@ -150,8 +150,8 @@ impl Droppers {
     fn fade(&mut self, elapsed: f64, graph: &Graph) {
         let kept = |relay: &Relay| (-elapsed / DROP_MEMORY - relay.unjudged / DROP_MEMORY_PACKETS).exp();
         for (edge, link) in self.links.iter_mut().enumerate().filter(|(_, link)| link.drops > 0.0) {
-            let [giver, taker] = [graph.tail(edge), graph.head[edge]].map(|end| kept(&self.relays[end]));
-            let kept = if graph.tail(edge) <= GOAL { taker } else { giver.max(taker) };
+            let [upstream, downstream] = [graph.tail(edge), graph.head[edge]].map(|end| kept(&self.relays[end]));
+            let kept = if graph.tail(edge) <= GOAL { downstream } else { upstream.max(downstream) };
             link.drops = if link.drops < DROPS_MIN { 0.0 } else { link.drops * kept };
         }
         self.pleas.retain(|relays, pleas| {

@@ -72,7 +72,7 @@ impl Floods {
     pub fn poll(&mut self, map: &Map, need: Need, rng: &mut impl Rng) -> Option<Flood> {
         // Every neighbour is sent it, and reports.
         let line_interval =
-            3.0 * HEADER_BYTES * map.graph.exits[0].len() as f64 / (FLOOD_SHARE * f64::from(need.line.rate));
+            3.0 * HEADER_BYTES * map.graph.next_hops[0].len() as f64 / (FLOOD_SHARE * f64::from(need.line.rate));
         // Where even the widest go unanswered, a narrow link may be full of them.
         let is_vain = self.dials == FLOOD_LINKS_MAX && self.answered_at < self.flooded_at;
         let backoff = FLOOD_INTERVAL * if is_vain { FLOOD_WIDENING as f64 } else { 1.0 };
@@ -114,7 +114,7 @@ fn bar_known(map: &Map, flood: &mut Flood, rng: &mut impl Rng) {
     let strength = rng.random::<f64>().sqrt();
     for vertex in GOAL + 1..map.graph.names.len() {
         let busy = if map.reputation.is_busy(vertex) { PRIOR } else { -PRIOR };
-        if strength * (map.reputation.relay(vertex).data_doubt + busy) > rng.random() {
+        if strength * (map.reputation.relay(vertex).data_loss_probability + busy) > rng.random() {
             flood.bar(map.graph.names[vertex]);
         }
     }

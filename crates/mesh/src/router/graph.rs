@@ -18,7 +18,7 @@ pub const GOAL: Vertex = 1;
 pub struct Graph {
     /// By vertex.
     pub names: Vec<NodeId>,
-    pub exits: Vec<Vec<Edge>>,
+    pub next_hops: Vec<Vec<Edge>>,
     /// By edge.
     pub head: Vec<Vertex>,
     /// By [`NodeId::index`].
@@ -45,7 +45,7 @@ impl Graph {
         for (one, other) in links.into_iter().map(|(a, b)| (a.min(b), a.max(b))).sorted_unstable().dedup() {
             for (tail, head) in [(one, other), (other, one)] {
                 let (tail, head) = (graph.add(tail), graph.add(head));
-                graph.exits[tail].push(graph.head.len());
+                graph.next_hops[tail].push(graph.head.len());
                 graph.head.push(head);
             }
         }
@@ -64,10 +64,10 @@ impl Graph {
         self.vertices.get(name.index())?.map(|vertex| vertex as Vertex)
     }
 
-    /// Exits are in order of the neighbour's name.
+    /// Next hops are in order of the neighbour's name.
     pub fn edge(&self, from: NodeId, to: NodeId) -> Option<Edge> {
-        let exits = &self.exits[self.vertex(from)?];
-        Some(exits[exits.binary_search_by_key(&to, |&edge| self.names[self.head[edge]]).ok()?])
+        let next_hops = &self.next_hops[self.vertex(from)?];
+        Some(next_hops[next_hops.binary_search_by_key(&to, |&edge| self.names[self.head[edge]]).ok()?])
     }
 
     /// The edges from the origin over these nodes, as far as the graph has them.
@@ -105,7 +105,7 @@ impl Graph {
             if bits != key(vertex, here).to_bits() || vertex == other_end {
                 continue;
             }
-            for &edge in &self.exits[vertex] {
+            for &edge in &self.next_hops[vertex] {
                 let peer = self.head[edge];
                 if tree.distance[peer] > here
                     && key(peer, 0.0).is_finite()
@@ -124,7 +124,7 @@ impl Graph {
         self.vertices.resize(self.vertices.len().max(name.index() + 1), None);
         let vertex = self.vertices[name.index()].get_or_insert_with(|| {
             self.names.push(name);
-            self.exits.push(Vec::new());
+            self.next_hops.push(Vec::new());
             self.names.len() as u32 - 1
         });
         *vertex as Vertex

@@ -97,10 +97,10 @@ impl Lanes {
         self.lanes.truncate(count);
     }
 
-    /// With detours of about so many bytes. Those are kept too, since relays dial and ping each new spare exit.
+    /// With detours of about so many bytes. Those are kept too, since relays dial and ping each new spare next hop.
     pub fn route(&mut self, map: &Map, planner: &Planner, index: usize, detour_bytes: f64) -> Route {
         let Lane { route, laid: (laid_at, bytes), .. } = &self.lanes[index];
-        let is_broken = route.exits.iter().any(|&(edge, _)| map.reputation.has_failed_since(edge, *laid_at));
+        let is_broken = route.next_hops.iter().any(|&(edge, _)| map.reputation.has_failed_since(edge, *laid_at));
         let is_old = map.now > laid_at + UPTIME_PRIOR;
         if is_broken || is_old || !(0.5..2.0).contains(&(bytes / detour_bytes)) {
             self.lanes[index].route = planner.route(map, &route.path, &self.others(index), detour_bytes);

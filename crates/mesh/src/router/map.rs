@@ -16,7 +16,7 @@ pub struct Map {
     pub rtt: f64,
     /// RTTs that a unit of risk costs.
     pub risk_scale: f64,
-    /// The risk of each packet that is staked on a relay, against the doubt about that.
+    /// The risk of each packet that is staked on a relay, against that relay's loss probability.
     pub stake_scale: f64,
     /// Whether the stream keeps up just now, and has lately lost little. Otherwise rare losses are not worth a detour, and drops
     /// may be forged or of its own making.
@@ -36,15 +36,17 @@ impl Map {
         let strikes = STRIKE_PRICE * self.rtt * self.reputation.relay(self.graph.head[edge]).strikes.min(1.0);
         let suspect = if self.is_shunned(edge) { SUSPECT_PRICE * self.rtt } else { 0.0 };
         // An exclusion covers the other two. Where a gang has framed all relays of a cut, the quickest are then taken.
-        self.delays.length(edge) + self.risk_price(self.reputation.taker_risk(edge)) + excluded.max(strikes + suspect)
+        self.delays.length(edge)
+            + self.risk_price(self.reputation.downstream_risk(edge))
+            + excluded.max(strikes + suspect)
     }
 
     pub fn risk_price(&self, risk: f64) -> f64 {
         self.risk_scale * self.rtt * risk
     }
 
-    /// What a link costs on top of its price as its window fills, and as more is staked on its taker than that has proved.
-    /// Risks cost more while much is lost, and a full link has to keep up with them.
+    /// What a link costs on top of its price as its window fills, and as more is staked on its downstream node than
+    /// that has proved. Risks cost more while much is lost, and a full link has to keep up with them.
     pub fn crowding(&self, edge: Edge) -> f64 {
         self.reputation.caution * FULL_PRICE * self.rtt * self.load(edge).min(1.0).powi(6)
             + self.risk_price(self.stake_scale * self.reputation.exposure(edge))
@@ -65,8 +67,8 @@ impl Map {
     }
 
     /// How full a link counts as when paths are chosen. A vast mesh's relays may share small machines, which stall long
-    /// before a steady queue shows a link's width. So there the stream is spread, the more the less steady its delays are.
-    /// A lone path still gets all that its window allows.
+    /// before a steady queue shows a link's width. So there the stream is flooded, the more the less steady its delays
+    /// are. A lone path still gets all that its window allows.
     fn load(&self, edge: Edge) -> f64 {
         let unsteadiness = (self.delays.deviation / STALLING_DEVIATION).min(1.0);
         let share_bytes = if self.is_vast { VAST_LINK_RATE * self.rtt / unsteadiness } else { f64::INFINITY };

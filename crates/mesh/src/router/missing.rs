@@ -1,7 +1,8 @@
 //! Tells a packet that was dropped from one that an outage took, and finds who answers for it.
 //!
-//! An honest giver keeps a packet until it is confirmed, offers it again when the link returns, and sends a hint as soon
-//! as the link is down. It leaves its planned exit when a link on that way has stalled. A dropper's story breaks one of these.
+//! An honest upstream node keeps a packet until it is confirmed, offers it again when the link returns, and sends a
+//! hint as soon as the link is down. It leaves its planned next hop when a link on that way has stalled. A dropper's
+//! story breaks one of these.
 
 use std::iter::successors;
 
@@ -14,15 +15,17 @@ use super::flights::{Fate, Missing, Plea, Purpose};
 use super::graph::{Edge, Graph};
 use super::map::Map;
 use super::tuning::*;
-use crate::wire::Corridor;
+use crate::wire::ForwardingGraph;
 
 impl Router {
     /// The packet is said to be lost on the last edge of `path`. If `is_stranded`, that link was down before it crossed.
     pub(super) fn await_missing(&mut self, serial: u64, path: &[Edge], is_stranded: bool) {
         let (Some(flight), map) = (self.flights.by_serial.get_mut(&serial), &self.map) else { return };
-        let Some((corridor, (&last, before))) = flight.corridor.as_ref().zip(path.split_last()) else { return };
-        let ([giver, taker], since) = (map.graph.ends(last), flight.sent_at - flight.rtt);
-        let Some(planned) = planned_exit(corridor, giver) else { return };
+        let Some((forwarding_graph, (&last, before))) = flight.forwarding_graph.as_ref().zip(path.split_last()) else {
+            return;
+        };
+        let ([upstream, downstream], since) = (map.graph.ends(last), flight.sent_at - flight.rtt);
+        let Some(planned) = planned_next_hop(forwarding_graph, upstream) else { return };
         let unsupported = |place: usize, authors: Vec<NodeId>, links: Vec<(NodeId, NodeId)>| {
             let mut edges = links.iter().filter_map(|&(from, to)| map.graph.edge(from, to));
             let is_supported = edges.any(|edge| map.droppers.has_stalled_since(edge, since));
@@ -30,16 +33,17 @@ impl Router {
             (!is_supported).then(|| Plea { links, authors, messengers: messengers.collect() })
         };
         let needless_detour = |place: usize| {
-            let [giver, taker] = map.graph.ends(path[place]);
-            let planned = planned_exit(corridor, giver).filter(|&planned| planned != taker)?;
-            let way = successors(Some(giver), |&node| planned_exit(corridor, node));
-            // The planned taker may have lied about its height.
-            unsupported(place, vec![giver, planned], way.tuple_windows().collect())
+            let [upstream, downstream] = map.graph.ends(path[place]);
+            let planned = planned_next_hop(forwarding_graph, upstream).filter(|&planned| planned != downstream)?;
+            let way = successors(Some(upstream), |&node| planned_next_hop(forwarding_graph, node));
+            // The planned downstream node may have lied about its height.
+            unsupported(place, vec![upstream, planned], way.tuple_windows().collect())
         };
         flight.missing = Some(Box::new(Missing {
-            link: [giver, planned],
-            is_detour: planned != taker,
-            false_outage: unsupported(before.len(), vec![giver], vec![(giver, taker)]).filter(|_| is_stranded),
+            link: [upstream, planned],
+            is_detour: planned != downstream,
+            false_outage: unsupported(before.len(), vec![upstream], vec![(upstream, downstream)])
+                .filter(|_| is_stranded),
             needless_detour: (1..before.len()).next_back().and_then(needless_detour),
             lost_at: map.now,
         }));
@@ -51,10 +55,10 @@ impl Router {
         let flight = self.flights.by_serial.get_mut(&serial);
         let Some(flight) = flight.filter(|it| it.fate == Some(Fate::Lost)) else { return };
         let Some(missing) = flight.missing.take_if(|it| it.lost_at + OUTAGE_MIN <= *now) else { return };
-        let Missing { link: [giver, taker], is_detour, false_outage, needless_detour, lost_at } = *missing;
-        let Some(edge) = graph.edge(giver, taker) else { return };
+        let Missing { link: [upstream, downstream], is_detour, false_outage, needless_detour, lost_at } = *missing;
+        let Some(edge) = graph.edge(upstream, downstream) else { return };
         let (times, is_data) = ([flight.sent_at, lost_at], flight.purpose == Purpose::Data);
-        // Data that waited for its planned exit would have crossed as soon as any later packet did.
+        // Data that waited for its planned next hop would have crossed as soon as any later packet did.
         let needed_from = if is_data && !is_detour { lost_at } else { flight.sent_at };
         // At the start data meets one gross dropper after another, and honest relays would answer for all of them.
         if false_outage.is_some() && *now < self.started_at + SHORT_MEMORY {
@@ -82,6 +86,6 @@ impl Plea {
     }
 }
 
-fn planned_exit(corridor: &Corridor, node: NodeId) -> Option<NodeId> {
-    corridor.exits_from(node).next().map(|exit| exit.to)
+fn planned_next_hop(forwarding_graph: &ForwardingGraph, node: NodeId) -> Option<NodeId> {
+    forwarding_graph.next_hops_from(node).next().map(|next_hop| next_hop.to)
 }

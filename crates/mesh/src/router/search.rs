@@ -37,7 +37,7 @@ struct Record {
     carried_bytes: Meter,
     /// Under way.
     trials: f64,
-    /// Its taker has passed a trial on, as the next relay has confirmed.
+    /// Its downstream node has passed a trial on, as the next relay has confirmed.
     was_crossed: bool,
 }
 
@@ -225,7 +225,7 @@ fn walk(map: &Map, tree: &Tree, cost: impl Fn(Edge) -> f64, rng: &mut impl Rng) 
     let (mut vertex, mut path) = (ORIGIN, Vec::new());
     while vertex != GOAL {
         let rest = |edge: Edge| tree.distance[map.graph.head[edge]];
-        let downhill = map.graph.exits[vertex].iter().filter(|&&edge| rest(edge) < tree.distance[vertex]);
+        let downhill = map.graph.next_hops[vertex].iter().filter(|&&edge| rest(edge) < tree.distance[vertex]);
         let mut shaken = |edge| cost(edge) * (1.0 + WEIGHT_NOISE * rng.random::<f64>()) + rest(edge);
         let (_, edge) = downhill.map(|&edge| (shaken(edge).to_bits(), edge)).min()?;
         path.push(edge);

@@ -27,7 +27,7 @@ pub struct Summary {
     deviation: Share,
     /// Those that have last brought an acknowledgement, the latest first.
     links: Vec<(NodeId, NodeId, Micros)>,
-    /// Those about which most is known, each with its doubt for small packets and for data, and its strikes.
+    /// Those about which most is known, each with its loss probability for small packets and for data, and its strikes.
     relays: Vec<(NodeId, [Share; 3])>,
 }
 
@@ -36,8 +36,8 @@ pub struct Summary {
 struct Share(u16);
 
 impl Summary {
-    pub fn takers_of(&self, giver: NodeId) -> impl Iterator<Item = NodeId> {
-        self.links.iter().filter(move |&&(from, ..)| from == giver).map(|&(_, to, _)| to)
+    pub fn downstreams_of(&self, upstream: NodeId) -> impl Iterator<Item = NodeId> {
+        self.links.iter().filter(move |&&(from, ..)| from == upstream).map(|&(_, to, _)| to)
     }
 }
 

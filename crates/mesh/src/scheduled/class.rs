@@ -1,4 +1,4 @@
-//! One rung of the ladder: a fixed rate, and the flows that fill it.
+//! One rate class: a fixed rate, and the flows that fill it.
 
 use std::collections::VecDeque;
 use std::time::Duration;

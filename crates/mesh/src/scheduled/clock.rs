@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use scree_base::{Charter, Instant, Life, NodeId, PublicKey, Verified};
+use scree_base::{Charter, Incarnation, Instant, NodeId, PublicKey, Verified};
 
 use super::tuning::{BEACON_INTERVAL, BEACON_LEASE, BEACONS_KEPT};
 use crate::wire::{Beacon, Mode};
@@ -44,7 +44,7 @@ impl Clock {
     /// `beacon` must be newer than [`Clock::newest`].
     pub fn advance(&mut self, now: Instant, beacon: Verified<Beacon>) {
         // The offsets of an earlier turn have drifted, and could put the clock ahead.
-        let is_same_run = beacon.life == self.newest.life && self.is_fresh(now);
+        let is_same_run = beacon.incarnation == self.newest.incarnation && self.is_fresh(now);
         self.offsets.truncate(if is_same_run { BEACONS_KEPT - 1 } else { 0 });
         self.offsets.push_front(offset(now, &beacon));
         (self.newest, self.heard_at) = (beacon, now);
@@ -73,7 +73,7 @@ impl Clock {
     }
 }
 
-/// When an origin sends beacons: while the layer works, when it stops, and to outbid an earlier life.
+/// When an origin sends beacons: while the layer works, when it stops, and to outbid an earlier incarnation.
 #[derive(Debug, Default)]
 pub struct Beacons {
     latest: Option<(Beacon, Instant)>,
@@ -91,11 +91,11 @@ impl Beacons {
     pub fn poll(
         &mut self,
         now: Instant,
-        (origin, life): (NodeId, Life),
+        (origin, incarnation): (NodeId, Incarnation),
         known: Option<&Beacon>,
         (is_working, mode): (bool, Mode),
     ) -> Option<Beacon> {
-        let is_outbid = known.is_some_and(|known| known.life != life);
+        let is_outbid = known.is_some_and(|known| known.incarnation != incarnation);
         let has_changed = is_working != std::mem::replace(&mut self.was_working, is_working)
             || mode == Mode::Returned
             || self.latest.is_some_and(|(it, _)| it.mode != mode && (it.mode, mode) != (Mode::Returned, Mode::Open));
@@ -104,7 +104,7 @@ impl Beacons {
         }
         let epoch = known.map_or(0, |known| known.epoch.saturating_add(is_outbid.into())).max(self.epoch_min);
         let time_us = micros(now).max(self.latest.map_or(0, |(latest, _)| latest.time_us + 1));
-        let beacon = Beacon { origin, epoch, life, time_us, mode };
+        let beacon = Beacon { origin, epoch, incarnation, time_us, mode };
         self.latest = Some((beacon, now));
         Some(beacon)
     }

@@ -1,4 +1,4 @@
-//! Keeps to each packet's timetable, and sees to it that its giver gets an answer. Every node has one.
+//! Keeps to each packet's timetable, and sees to it that its upstream node gets an answer. Every node has one.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -6,7 +6,7 @@ use itertools::Itertools;
 use scree_base::{Charter, Instant, NodeId, Signed, Verified};
 
 use super::clock::{Clock, ClockName};
-use super::exits::{Exits, Slot, Way};
+use super::next_hops::{NextHops, Slot, Way};
 use super::tuning::{
     BEACON_DIALS_MAX, CLOCK_LAG_MAX, HELD_BYTES_MAX, SHED_PACKETS_MAX, SILENCE_MAX, SLACK, TRANSIT_BYTES, WINDOW_ONE_IN,
 };
@@ -23,7 +23,7 @@ use crate::{Connection, Output};
 pub struct Forwarder {
     /// In place of [`HELD_BYTES_MAX`].
     pub held_bytes_max: Option<usize>,
-    /// What spreading holds comes out of that.
+    /// What flooding holds comes out of that.
     lent_bytes: usize,
     /// One for each [`ClockName`].
     clocks: Vec<Clock>,
@@ -36,7 +36,7 @@ pub struct Forwarder {
     unbooked: BTreeSet<PacketId>,
     /// Packets that have made way, the latest and those before. Each replay would cost two signatures.
     shed: [BTreeSet<PacketId>; 2],
-    exits: Exits,
+    next_hops: NextHops,
     /// To this node's own packets.
     answers: VecDeque<(PacketId, Answer)>,
 }
@@ -55,13 +55,14 @@ struct Transit {
     /// Its class, unless it came when it should have been at the next stop. The budget has no room set aside for that.
     rank: u8,
     /// `None` at the origin.
-    giver: Option<NodeId>,
+    upstream: Option<NodeId>,
     /// `None` at the far end.
-    taker: Option<NodeId>,
+    downstream: Option<NodeId>,
     /// Only a relay has one.
     key: Option<ReportKey>,
     relays_beyond: u16,
-    /// Its lateness may be the cause of a timeout, so this node blames nobody. Its giver then blames the link between.
+    /// Its lateness may be the cause of a timeout, so this node blames nobody. Its upstream node then blames the link
+    /// between.
     is_late: bool,
     /// The packet or its answer, which may have left since.
     queued: Option<(Way, Slot)>,
@@ -116,16 +117,16 @@ impl Forwarder {
 
     /// Whether the neighbour has lately taken a packet.
     pub fn is_answering(&self, now: Instant, peer: NodeId) -> bool {
-        self.exits.confirmed_at(peer).is_some_and(|at| now - at < SILENCE_MAX)
+        self.next_hops.confirmed_at(peer).is_some_and(|at| now - at < SILENCE_MAX)
     }
 
     /// Whether a packet for this neighbour would have to wait.
     pub fn is_busy(&self, now: Instant, peer: NodeId) -> bool {
-        self.exits.is_busy(now, peer)
+        self.next_hops.is_busy(now, peer)
     }
 
     pub fn is_moving(&self, now: Instant, peer: NodeId) -> bool {
-        self.exits.is_moving(now, peer)
+        self.next_hops.is_moving(now, peer)
     }
 
     /// Whether the node's books are in balance as far as this layer goes.
@@ -142,9 +143,9 @@ impl Forwarder {
 
     /// A neighbour gets the beacon ahead of any packet.
     pub fn handle_connection(&mut self, now: Instant, connection: Connection, is_open: bool) {
-        self.exits.handle_connection(now, connection, is_open);
+        self.next_hops.handle_connection(now, connection, is_open);
         for clock in self.clocks.iter().filter(|clock| is_open && clock.is_fresh(now)) {
-            self.exits.send_now(connection, Frame::Beacon(clock.newest().signed().clone()).encode());
+            self.next_hops.send_now(connection, Frame::Beacon(clock.newest().signed().clone()).encode());
         }
     }
 
@@ -170,7 +171,7 @@ impl Forwarder {
         let name = ClockName::new(charter, origin, &key);
         if let Some(newest) = self.newest_beacon_under(charter, name).filter(|newest| newest.rank() >= rank) {
             if let Some(from) = from.filter(|_| newest.rank() > rank) {
-                self.exits.send_now(from, Frame::Beacon(newest.signed().clone()).encode());
+                self.next_hops.send_now(from, Frame::Beacon(newest.signed().clone()).encode());
             }
             return Ok(());
         }
@@ -181,20 +182,25 @@ impl Forwarder {
         let frame = Frame::Beacon(beacon).encode();
         // An endpoint passes on the far end's too, so that it is told if that one is a replay.
         for &peer in charter.links().iter().filter(|_| charter.node.end() != origin.end() || from.is_none()) {
-            if self.exits.is_open(Connection::dialled(peer)) {
-                self.exits.send_now(Connection::dialled(peer), frame.clone());
+            if self.next_hops.is_open(Connection::dialled(peer)) {
+                self.next_hops.send_now(Connection::dialled(peer), frame.clone());
             } else if charter.links().len() <= BEACON_DIALS_MAX {
-                self.exits.dial_if_closed(now, Way::On(peer));
+                self.next_hops.dial_if_closed(now, Way::On(peer));
             }
         }
         Ok(())
     }
 
     /// The checks that come before the packet's signature.
-    pub fn wants(&self, now: Instant, (giver, node): (NodeId, NodeId), header: &Header) -> Result<bool, Misbehavior> {
+    pub fn wants(
+        &self,
+        now: Instant,
+        (upstream, node): (NodeId, NodeId),
+        header: &Header,
+    ) -> Result<bool, Misbehavior> {
         let timetable = header.timetable().ok_or(Misbehavior::OffCourse)?;
         let before = timetable.position(node).and_then(|position| timetable.stops.get(position.checked_sub(1)?));
-        if before.is_none_or(|stop| stop.node != giver) {
+        if before.is_none_or(|stop| stop.node != upstream) {
             return Err(Misbehavior::OffCourse);
         }
         let [sent_at, ends_at] = [0, timetable.stops[0].back_ms].map(|ms| self.local(header, timetable, ms));
@@ -210,26 +216,26 @@ impl Forwarder {
         now: Instant,
         custodian: &mut Custodian,
         packet: &VerifiedPacket,
-        (giver, key): (Option<Connection>, Option<ReportKey>),
+        (upstream, key): (Option<Connection>, Option<ReportKey>),
     ) {
         let (id, is_relay) = (packet.id(), key.is_some());
-        let planned = self.plan(now, custodian.charter, packet, (giver, key));
+        let planned = self.plan(now, custodian.charter, packet, (upstream, key));
         let Some((mut transit, slot)) = planned.filter(|_| !self.transits.contains_key(&id)) else {
             return if is_relay {
                 custodian.ledger.discard(id, Discard::Expired)
             };
         };
-        if let Some(taker) = transit.taker.filter(|&taker| custodian.charter.is_neighbour(taker)) {
+        if let Some(downstream) = transit.downstream.filter(|&downstream| custodian.charter.is_neighbour(downstream)) {
             let offer = Frame::Offer {
-                giver_life: custodian.ledger.life(),
+                upstream_incarnation: custodian.ledger.incarnation(),
                 patience: Micros(0),
                 packet: packet.packet().clone(),
             };
-            transit.queued = Some((Way::On(taker), slot));
-            self.exits.limit_window(Way::On(taker), self.connection_bytes_max());
-            self.exits.push(now, Way::On(taker), slot, offer.encode());
+            transit.queued = Some((Way::On(downstream), slot));
+            self.next_hops.limit_window(Way::On(downstream), self.connection_bytes_max());
+            self.next_hops.push(now, Way::On(downstream), slot, offer.encode());
         }
-        giver.into_iter().for_each(|call| self.exits.answer_on(now, call));
+        upstream.into_iter().for_each(|call| self.next_hops.answer_on(now, call));
         self.unbooked.extend(is_relay.then_some(id));
         self.by_rank.insert((transit.rank, id));
         self.timers.insert((transit.timer, id));
@@ -239,7 +245,7 @@ impl Forwarder {
 
     /// The neighbour has signed for a packet, or says that it got a frame. Returns false if that is not this layer's.
     pub fn handle_confirmed(&mut self, now: Instant, from: Connection, packet: PacketId) -> bool {
-        self.exits.handle_confirmed(now, from, packet)
+        self.next_hops.handle_confirmed(now, from, packet)
     }
 
     /// Whether the packet has yet to be booked out. If so, that is now up to the caller.
@@ -254,8 +260,8 @@ impl Forwarder {
         (from, packet): (Connection, PacketId),
         answer: Answer,
     ) -> Result<(), Misbehavior> {
-        self.exits.send_now(from, Frame::Received { packet }.encode());
-        let Some(transit) = self.transits.get(&packet).filter(|transit| transit.taker == Some(from.peer)) else {
+        self.next_hops.send_now(from, Frame::Received { packet }.encode());
+        let Some(transit) = self.transits.get(&packet).filter(|transit| transit.downstream == Some(from.peer)) else {
             return Ok(());
         };
         match answer {
@@ -283,7 +289,7 @@ impl Forwarder {
     }
 
     pub fn handle_timeout(&mut self, now: Instant, custodian: &mut Custodian) {
-        self.exits.handle_timeout(now);
+        self.next_hops.handle_timeout(now);
         while let Some(&(_, packet)) = self.timers.first().filter(|(at, _)| *at <= now) {
             self.timers.pop_first();
             let transit = self.transits.get_mut(&packet).expect("a timer ends with its transit");
@@ -292,14 +298,15 @@ impl Forwarder {
                 continue;
             }
             let mut is_hopeless = now >= transit.answer_at;
-            // A packet that has left is dropped as well, or its taker could have it kept by confirming nothing.
+            // A packet that has left is dropped as well, or its downstream node could have it kept by confirming
+            // nothing.
             if let Some((way, slot)) = transit.queued.take_if(|(way, _)| matches!(way, Way::On(_))) {
-                is_hopeless |= self.exits.is_waiting(way, slot);
-                self.exits.withdraw(way, slot);
+                is_hopeless |= self.next_hops.is_waiting(way, slot);
+                self.next_hops.withdraw(way, slot);
             }
             transit.timer = if is_hopeless { transit.ends_at } else { transit.answer_at };
             self.timers.insert((transit.timer, packet));
-            if is_hopeless && !transit.is_late && transit.taker.is_some() {
+            if is_hopeless && !transit.is_late && transit.downstream.is_some() {
                 self.time_out(now, packet, Vec::new());
             }
         }
@@ -314,11 +321,11 @@ impl Forwarder {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.timers.first().map(|&(at, _)| at).into_iter().chain(self.exits.poll_timeout()).min()
+        self.timers.first().map(|&(at, _)| at).into_iter().chain(self.next_hops.poll_timeout()).min()
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.exits.poll_output()
+        self.next_hops.poll_output()
     }
 
     /// For the origin. A delivery has been verified, and a timeout has not.
@@ -326,10 +333,11 @@ impl Forwarder {
         self.answers.pop_front()
     }
 
-    /// `None` unless the packet is of the life whose clock this node follows.
+    /// `None` unless the packet is of the incarnation whose clock this node follows.
     pub fn local(&self, header: &Header, timetable: &Timetable, ms: u16) -> Option<Instant> {
-        let is_of_life = |clock: &&Clock| (clock.newest().origin, clock.newest().life) == (header.origin, header.life);
-        let clock = self.clocks.iter().filter(is_of_life).max_by_key(|clock| clock.newest().time_us)?;
+        let is_of_incarnation =
+            |clock: &&Clock| (clock.newest().origin, clock.newest().incarnation) == (header.origin, header.incarnation);
+        let clock = self.clocks.iter().filter(is_of_incarnation).max_by_key(|clock| clock.newest().time_us)?;
         Some(clock.local(timetable.sent_us.saturating_add(1000 * u64::from(ms))))
     }
 
@@ -338,20 +346,20 @@ impl Forwarder {
         now: Instant,
         charter: &Charter,
         packet: &VerifiedPacket,
-        (giver, key): (Option<Connection>, Option<ReportKey>),
+        (upstream, key): (Option<Connection>, Option<ReportKey>),
     ) -> Option<(Transit, Slot)> {
         let timetable = packet.timetable()?;
         let (position, local) = (timetable.position(charter.node.end())?, |ms| self.local(packet, timetable, ms));
         let (here, next) = (timetable.stops[position], timetable.stops.get(position + 1));
         let (booked_at, answer_at) = (local(here.forward_ms)?, local(here.back_ms)?);
-        let is_late = giver.is_some() && now > booked_at;
+        let is_late = upstream.is_some() && now > booked_at;
         let next_at = local(next.unwrap_or(&here).forward_ms)?;
         let transit = Transit {
             origin: packet.origin,
             class: timetable.class,
             rank: if now > next_at { u8::MAX } else { timetable.class },
-            giver: giver.map(|call| call.peer),
-            taker: next.map(|stop| stop.node),
+            upstream: upstream.map(|call| call.peer),
+            downstream: next.map(|stop| stop.node),
             key,
             relays_beyond: timetable.stops.len().saturating_sub(position + 2) as u16,
             is_late,
@@ -380,24 +388,24 @@ impl Forwarder {
         let is_owed = std::mem::replace(&mut transit.answered, kind) == Answered::No && !transit.is_late;
         let replaced = transit.queued.take();
         let inherits_priority = replaced.is_some_and(|(way, slot)| {
-            matches!(way, Way::Back(_)) && !slot.is_late && self.exits.is_waiting(way, slot)
+            matches!(way, Way::Back(_)) && !slot.is_late && self.next_hops.is_waiting(way, slot)
         });
         if let Some((to, slot)) = replaced {
-            self.exits.withdraw(to, slot);
+            self.next_hops.withdraw(to, slot);
         }
-        let Some(giver) = transit.giver else { return self.answers.push_back((packet, answer)) };
+        let Some(upstream) = transit.upstream else { return self.answers.push_back((packet, answer)) };
         let is_late = !is_owed && !inherits_priority && now > transit.answer_at;
         let slot = Slot { class: transit.class, is_late, booked_at: transit.answer_at, packet };
-        transit.queued = Some((Way::Back(giver), slot));
-        self.exits.limit_window(Way::Back(giver), self.connection_bytes_max());
-        self.exits.push(now, Way::Back(giver), slot, Frame::Answer { packet, answer }.encode());
+        transit.queued = Some((Way::Back(upstream), slot));
+        self.next_hops.limit_window(Way::Back(upstream), self.connection_bytes_max());
+        self.next_hops.push(now, Way::Back(upstream), slot, Frame::Answer { packet, answer }.encode());
     }
 
     /// An endpoint holds only its own window, and transits that the far end has paced.
     fn keep_within_budget(&mut self, custodian: &mut Custodian) {
         let bytes_max = self.held_bytes_max.unwrap_or(HELD_BYTES_MAX);
         while custodian.charter.node.is_relay()
-            && self.transits.len() * TRANSIT_BYTES + self.exits.held_bytes() + self.lent_bytes > bytes_max
+            && self.transits.len() * TRANSIT_BYTES + self.next_hops.held_bytes() + self.lent_bytes > bytes_max
             && let Some(&(_, packet)) = self.by_rank.last()
         {
             self.forget(custodian, packet);
@@ -413,7 +421,7 @@ impl Forwarder {
         self.by_rank.remove(&(transit.rank, packet));
         self.timers.remove(&(transit.timer, packet));
         if let Some((to, slot)) = transit.queued {
-            self.exits.withdraw(to, slot);
+            self.next_hops.withdraw(to, slot);
         }
         if self.unbooked.remove(&packet) {
             custodian.ledger.discard(packet, Discard::Expired);
@@ -425,7 +433,7 @@ impl Forwarder {
 mod tests {
     use rand::SeedableRng;
     use rand_chacha::ChaCha8Rng;
-    use scree_base::{Authority, Life, SecretKey, Topology};
+    use scree_base::{Authority, Incarnation, SecretKey, Topology};
 
     use super::*;
     use crate::{Input, Machine, Relay, Side};
@@ -444,12 +452,12 @@ mod tests {
     #[test]
     fn during_a_rotation_old_beacons_get_few_checks_and_keep_out_no_news() {
         let [old, new, own] = [2, 3, 6].map(|seed| SecretKey::from_seed([seed; 32]));
-        let (origin, life) = (NodeId::SENDER, Life::draw(&mut ChaCha8Rng::seed_from_u64(0)));
+        let (origin, incarnation) = (NodeId::SENDER, Incarnation::draw(&mut ChaCha8Rng::seed_from_u64(0)));
         let [replayer, honest] = [0, 1].map(|call| Connection { peer: NodeId::RECEIVER, side: Side::Accepted(call) });
         let mut relay = Relay::new(charter_in_a_rotation(), own, [0; 32]);
         [replayer, honest].into_iter().for_each(|call| relay.handle_input(Instant::START, Input::Connected(call)));
         let mut hear = |from, key: &SecretKey, time_us| {
-            let beacon = key.sign(Beacon { origin, epoch: 0, life, time_us, mode: Mode::Open });
+            let beacon = key.sign(Beacon { origin, epoch: 0, incarnation, time_us, mode: Mode::Open });
             relay.handle_input(Instant::START, Input::Frame(from, Frame::Beacon(beacon).encode().head));
             let outputs = std::iter::from_fn(|| relay.poll_output(Instant::START));
             let answers = outputs.filter(|output| matches!(output, Output::Send(to, _) if *to == from)).count();
@@ -473,7 +481,8 @@ mod tests {
             let mut forwarder = Forwarder::default();
             forwarder.handle_connection(Instant::START, call, true);
             for (key, epoch, mode) in [(earlier, 5, Mode::Open), (later, 0, Mode::Exclusive)] {
-                let beacon = key.sign(Beacon { origin, epoch, life: Life::draw(&mut rng), time_us: 0, mode });
+                let beacon =
+                    key.sign(Beacon { origin, epoch, incarnation: Incarnation::draw(&mut rng), time_us: 0, mode });
                 forwarder.handle_beacon(Instant::START, &charter, Some(call), beacon, || true).unwrap();
             }
             assert_eq!(forwarder.claim_of(Instant::START, origin), Some(Mode::Exclusive));

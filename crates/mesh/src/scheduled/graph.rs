@@ -1,4 +1,4 @@
-//! The signed topology, as the ladder walks it.
+//! The signed topology, as the scheduled mode walks it.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;

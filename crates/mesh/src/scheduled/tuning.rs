@@ -1,4 +1,4 @@
-//! The guarantee layer's constants. Rates are in bytes a second.
+//! The scheduled mode's constants. Rates are in bytes a second.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ const fn s(s: u64) -> Duration {
 
 pub const MBIT_S: f64 = 125e3;
 
-// The ladder.
+// The rate classes.
 
 /// The rate of class 0, and so the narrowest path that the promise covers.
 pub const RATE_MIN: f64 = 0.048 * MBIT_S;
@@ -22,7 +22,7 @@ pub const RATE_RATIO: f64 = 4.0 / 3.0;
 pub const LINE_RATE: f64 = 10_000.0 * MBIT_S;
 /// Classes beyond this rate send only data that no other has, or copies alone would earn them a hail of packets.
 pub const COPY_RATE_MAX: f64 = 1000.0 * MBIT_S;
-/// The ladder ends at this share of the line, which leaves room for TCP's headers or QUIC's parity.
+/// The rate classes end at this share of the line, which leaves room for TCP's headers or QUIC's parity.
 pub const LINE_SHARE: f64 = 0.82;
 /// A class sends at this share of the rate that it books, so that bookings seldom wait long for each other.
 pub const FILL: f64 = 0.85;
@@ -101,7 +101,7 @@ pub const HINT_BYTES: usize = 4 * DATA_BYTES_FIRST;
 pub const HINT_SHARE: f64 = 0.75;
 /// Data that has failed once is holding up the stream, and is left to such flows for this long.
 pub const RESEND_RESERVE: Duration = ms(300);
-/// All that the ladder has learnt is dropped after this much sending, then twice as much, and so on.
+/// All that the scheduled mode has learnt is dropped after this much sending, then twice as much, and so on.
 pub const MEMORY_MIN: Duration = s(3600);
 
 // The search. Its costs are in milliseconds, and add to a link's allowance in the class.
@@ -116,7 +116,7 @@ pub const TRIAL_COST: u64 = 10;
 pub const TRIALS_COUNTED_MAX: u32 = 10;
 /// So many may be too much for a narrow link. Each class then has to find out for itself whether the link serves it.
 pub const TRIALS_CROWDED: u32 = 200;
-/// An exit that makes a path this much dearer than it need be is drawn e times less often.
+/// A next hop that makes a path this much dearer than it need be is drawn e times less often.
 pub const DETOUR_COST: f32 = 60.0;
 
 // Beacons.
@@ -191,33 +191,35 @@ pub const ROUND_TRIP_MEMORY: Duration = s(20);
 pub const RECENT_ANSWERS: Duration = s(6);
 /// Until anything has ever been answered, the fast router keeps the turn for this much longer than it has had it before.
 pub const FIRST_ANSWER_WAIT: Duration = s(15);
-/// Where spreading finds no path, the router's credit is at least this many round trips.
+/// Where flooding finds no path, the router's credit is at least this many round trips.
 pub const ROUTER_CREDIT_RTTS: u32 = 3;
-/// What the fast router and the ladder may fall short of their bars by. Together they bound a stall.
+/// What the fast router and the scheduled mode may fall short of their bars by. Together they bound a stall.
 pub const ROUTER_CREDIT: Duration = s(8);
-pub const LADDER_CREDIT: Duration = s(16);
-/// The ladder's in its first turn, if the router has carried nothing. After a restart the ends' greetings take time too.
+pub const SCHEDULED_CREDIT: Duration = s(16);
+/// The scheduled mode's in its first turn, if the router has carried nothing. After a restart the ends' greetings take
+/// time too.
 pub const FIRST_CREDIT: Duration = s(12);
-/// The router's, in a round without the ladder, where the others are of no use.
+/// The router's, in a round without the scheduled mode, where the others are of no use.
 pub const LONG_CREDIT: Duration = s(22);
 /// However well either does, its turn ends once it has been behind for this long. Each such turn doubles the next.
 pub const TURN_FIRST: Duration = s(60);
 pub const TURN_MAX: Duration = s(960);
-/// Only spreading shows that a better path has appeared. So both together have no more than this between its turns, beside
-/// the time that they pay for at a third of the full stream.
+/// Only flooding shows that a better path has appeared. So both together have no more than this between its turns,
+/// beside the time that they pay for at a third of the full stream.
 pub const UNSPREAD_MAX: Duration = s(150);
 pub const AMPLE_RATE: f64 = 110.0 * MBIT_S;
-/// Spreading's turn, from its first floor on. It doubles while spreading is the fastest.
-pub const SPREADING_FIRST: Duration = s(10);
-/// The wait for that floor, which may be behind all that the ladder has left on a line. It doubles while no layer delivers.
+/// Flooding's turn, from its first cumulative ACK on. It doubles while flooding is the fastest.
+pub const FLOODING_FIRST: Duration = s(10);
+/// The wait for that cumulative ACK, which may be behind all that the scheduled mode has left on a line. It doubles
+/// while no layer delivers.
 pub const PATIENCE_FIRST: Duration = s(20);
-pub const SPREADING_MAX: Duration = s(80);
+pub const FLOODING_MAX: Duration = s(80);
 /// On a slow path it lasts this many round trips, and waits for so many, up to the bound. Where it has not been the
 /// fastest it lasts only as many as it waits.
 pub const SLOW_ROUND_TRIP: Duration = s(1);
-pub const SPREADING_RTTS: u32 = 20;
+pub const FLOODING_RTTS: u32 = 20;
 pub const PATIENCE_RTTS: u32 = 4;
-pub const SLOW_SPREADING_MAX: Duration = s(320);
+pub const SLOW_FLOODING_MAX: Duration = s(320);
 /// This part of the time behind goes on trials, which double up to that bound too.
 pub const TRIAL_ONE_IN: u32 = 8;
 /// After this long without trouble, all of that is forgotten.
@@ -226,7 +228,7 @@ pub const RECOVERY: Duration = s(60);
 pub const SILENT: Duration = s(8);
 /// What the layer before has left in the connections' queues is given this long to clear.
 pub const DRAIN_TIME: Duration = s(3);
-/// The ladder owes this share of the fast router's recent rate, which is a mean over about so long.
+/// The scheduled mode owes this share of the fast router's recent rate, which is a mean over about so long.
 pub const RATE_SHARE_OWED: f64 = 0.5;
 pub const RECORD_MEMORY: Duration = s(28);
 /// The other two layers' rates are means over about this much of the end of their last turns.

@@ -1,26 +1,28 @@
-//! Signed custody. A taker confirms each packet at once, and signs for them several at a time.
+//! Signed custody. A downstream node confirms each packet at once, and signs for them several at a time.
 //!
-//! A statement has to reach the giver before that reports a loss, and so does the next, since the sender compares the
-//! two. It travels with a frame that goes that way anyhow, and needs a wake-up of its own only if there is none.
+//! A statement has to reach the upstream node before that reports a loss, and so does the next, since the sender
+//! compares the two. It travels with a frame that goes that way anyhow, and needs a wake-up of its own only if there is
+//! none.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use scree_base::{Instant, NodeId, Signed};
 
-use super::{Giver, Slide};
+use super::{Slide, Upstream};
 use crate::account::{Custody, Passes};
 use crate::limits::UNSIGNED_PACKETS_MAX;
 use crate::wire::{Frame, Misbehavior, PacketId};
 use crate::{Connection, Output};
 
-/// Shares of the giver's patience: between statements on a busy link, and the longest that a packet waits for one.
+/// Shares of the upstream node's patience: between statements on a busy link, and the longest that a packet waits for
+/// one.
 const SIGNING_INTERVAL: f32 = 0.3;
 const SIGNING_DELAY_MAX: f32 = 0.75;
-/// A giver may state any patience.
+/// An upstream node may state any patience.
 const PATIENCE_MAX: Duration = Duration::from_secs(1);
 
-/// The taker's side: statements that have yet to be signed, by the call that they go on.
+/// The downstream node's side: statements that have yet to be signed, by the call that they go on.
 #[derive(Debug, Default)]
 pub(super) struct Owed {
     debts: BTreeMap<Connection, Debt>,
@@ -36,7 +38,7 @@ struct Debt {
     due_at: Instant,
 }
 
-/// The giver's side, for one taker.
+/// The upstream node's side, for one downstream node.
 #[derive(Debug, Default)]
 pub(super) struct Awaited {
     pub passes: Passes,
@@ -46,11 +48,11 @@ pub(super) struct Awaited {
 }
 
 impl Slide {
-    pub(super) fn owe_custody(&mut self, now: Instant, giver: Giver, statement: Custody) {
-        if self.owed.add(now, giver, statement) == UNSIGNED_PACKETS_MAX
-            && let Some(frame) = self.sign_custody(now, giver.call)
+    pub(super) fn owe_custody(&mut self, now: Instant, upstream: Upstream, statement: Custody) {
+        if self.owed.add(now, upstream, statement) == UNSIGNED_PACKETS_MAX
+            && let Some(frame) = self.sign_custody(now, upstream.call)
         {
-            self.links.send(giver.call, &frame);
+            self.links.send(upstream.call, &frame);
         }
     }
 
@@ -60,14 +62,14 @@ impl Slide {
         Some(Output::Send(call, self.sign_custody(now, call)?.encode()))
     }
 
-    /// The taker has confirmed a packet that it was offered. If that `is_unbooked`, this sees to its booking.
+    /// The downstream node has confirmed a packet that it was offered. If that `is_unbooked`, this sees to its booking.
     pub(super) fn await_custody(
         &mut self,
-        taker: NodeId,
+        downstream: NodeId,
         packet: PacketId,
         is_unbooked: bool,
     ) -> Result<(), Misbehavior> {
-        let awaited = self.awaited.entry(taker).or_default();
+        let awaited = self.awaited.entry(downstream).or_default();
         if is_unbooked {
             awaited.passes.add(packet);
         }
@@ -75,19 +77,20 @@ impl Slide {
         (awaited.unsigned.len() <= 2 * UNSIGNED_PACKETS_MAX).then_some(()).ok_or(Misbehavior::NoCustody)
     }
 
-    pub(super) fn handle_custody(&mut self, taker: NodeId, custody: Signed<Custody>) -> Result<(), Misbehavior> {
+    pub(super) fn handle_custody(&mut self, downstream: NodeId, custody: Signed<Custody>) -> Result<(), Misbehavior> {
         let (claim, is_relay) = (custody.unverified(), self.node().is_relay());
-        // Any other may be meant for an earlier life on this connection.
+        // Any other may be meant for an earlier incarnation on this connection.
         let is_expected = |awaited: &&mut Awaited| awaited.unsigned.last() == Some(&claim.packet);
-        let Some(Awaited { passes, unsigned, signed }) = self.awaited.get_mut(&taker).filter(is_expected) else {
+        let Some(Awaited { passes, unsigned, signed }) = self.awaited.get_mut(&downstream).filter(is_expected) else {
             return Ok(());
         };
         // Each member has an account of its own, under its own certificate.
-        self.ledger.check_address(claim, if claim.taker.end() == taker { claim.taker } else { taker })?;
+        self.ledger
+            .check_address(claim, if claim.downstream.end() == downstream { claim.downstream } else { downstream })?;
         for packet in signed.drain(..).chain(unsigned.iter().copied()) {
             if let Some(transit) = self.transits.get_mut(packet)
                 && !transit.is_reported
-                && transit.is_with(taker)
+                && transit.is_with(downstream)
                 && transit.custody.len() < 2
             {
                 transit.custody.reserve_exact(1);
@@ -132,7 +135,7 @@ impl Owed {
     }
 
     /// Returns how many packets now wait for a signature on that call.
-    fn add(&mut self, now: Instant, Giver { call, patience }: Giver, statement: Custody) -> usize {
+    fn add(&mut self, now: Instant, Upstream { call, patience }: Upstream, statement: Custody) -> usize {
         let patience = patience.min(PATIENCE_MAX);
         let ready_at = self.signed_at.get(&call).map_or(now, |&at| at + patience.mul_f32(SIGNING_INTERVAL));
         let due_at = if ready_at <= now { now } else { now + patience.mul_f32(SIGNING_DELAY_MAX) };

@@ -37,7 +37,7 @@ pub struct Allowance {
     keep_again_at: Instant,
 }
 
-/// Hostile takers can save up a packet's later reports, but not its first.
+/// Hostile downstream nodes can save up a packet's later reports, but not its first.
 #[derive(Clone, Copy, Debug)]
 pub enum Rank {
     First,
@@ -46,7 +46,7 @@ pub enum Rank {
 }
 
 impl Links {
-    /// For a new life on the same connections, where pongs to this one's pings may still come.
+    /// For a new incarnation on the same connections, where pongs to this one's pings may still come.
     pub fn successor(&self) -> Links {
         Links { pings: self.pings, ..Links::default() }
     }
@@ -108,7 +108,7 @@ impl Links {
         self.open.range(Connection::calls(peer)).map(|(&call, _)| call).collect()
     }
 
-    /// It stays queued on a link that is down, when the packets have long left by other exits.
+    /// It stays queued on a link that is down, when the packets have long left by other next hops.
     pub fn offered_bytes(&self) -> impl Iterator<Item = (NodeId, usize)> {
         self.watched.iter().map(|&peer| (peer, self.links[&peer].offered_bytes)).filter(|&(_, bytes)| bytes > 0)
     }
@@ -138,13 +138,13 @@ impl Links {
         }
     }
 
-    /// Sends a report on the call that its packet came on. If that has ended, the giver may have called again since. We
-    /// cannot tell which call is the giver's, so then the report goes on each.
-    pub fn send_back(&mut self, now: Instant, giver: Connection, frame: &Frame, rank: Rank) {
-        if self.open.contains_key(&giver) {
-            return self.send_control(now, giver, frame, rank);
+    /// Sends a report on the call that its packet came on. If that has ended, the upstream node may have called again
+    /// since. We cannot tell which call is the upstream node's, so then the report goes on each.
+    pub fn send_back(&mut self, now: Instant, upstream: Connection, frame: &Frame, rank: Rank) {
+        if self.open.contains_key(&upstream) {
+            return self.send_control(now, upstream, frame, rank);
         }
-        self.calls(giver.peer).into_iter().for_each(|call| self.send_control(now, call, frame, rank));
+        self.calls(upstream.peer).into_iter().for_each(|call| self.send_control(now, call, frame, rank));
     }
 
     pub fn close(&mut self, now: Instant, connection: Connection) {

@@ -1,14 +1,14 @@
 //! What relays and endpoints have in common: links, a bounded buffer, signed custody, and handing packets downhill.
 
 mod custody;
-mod giving;
+mod flooding;
+mod forwarding;
 mod link;
 mod links;
+mod receiving;
 mod replay;
 mod reporting;
-mod spreading;
 mod switch;
-mod taking;
 mod timed;
 mod transit;
 
@@ -16,17 +16,17 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use custody::{Awaited, Owed};
-use giving::Held;
+use forwarding::Held;
 use link::Subject;
 pub use links::{Links, Rank};
 pub use replay::Seen;
 pub use reporting::Returned;
-use scree_base::{Charter, Instant, Life, NodeId, PublicKeys, SecretKey, Signed, Verified};
+use scree_base::{Charter, Incarnation, Instant, NodeId, PublicKeys, SecretKey, Signed, Verified};
 use switch::{LONE_TERM, Switch};
 use transit::Transits;
 
 use crate::account::{Discard, Ledger, Record};
-use crate::flood::{News, Spreader};
+use crate::flood::{Flooder, News};
 use crate::limits::{CHATTER_BYTES, MUTE_TIME};
 use crate::scheduled::{Custodian, Forwarder};
 use crate::wire::{Frame, KnownSignatures, Misbehavior, ReportKey, VerifiedPacket};
@@ -40,21 +40,22 @@ pub struct Slide {
     pub links: Links,
     pub seen: Seen,
     pub forwarder: Forwarder,
-    pub spreader: Spreader,
+    pub flooder: Flooder,
     /// What neighbours have taken, until the owner resets it.
     pub signed_bytes: usize,
-    /// The same for what has gone to a further exit, after the first had stalled.
+    /// The same for what has gone to a further next hop, after the first had stalled.
     pub repeated_bytes: usize,
-    /// Beyond this a packet stays at its stalled exit. The origin's router then sends its data again, at the line's pace.
+    /// Beyond this a packet stays at its stalled next hop. The origin's router then sends its data again, at the line's
+    /// pace.
     pub repeated_bytes_max: usize,
-    /// From the latest corridor.
+    /// From the latest forwarding graph.
     is_bulk: bool,
     /// Oldest first.
     buffer: VecDeque<Held>,
     transits: Transits,
     known_signatures: KnownSignatures,
     owed: Owed,
-    /// By taker.
+    /// By downstream node.
     awaited: BTreeMap<NodeId, Awaited>,
     /// By the other side's exchange key.
     report_keys: BTreeMap<[u8; 32], ReportKey>,
@@ -66,7 +67,7 @@ pub struct Slide {
 pub enum Arrival {
     /// Verified, and new here. Unless it is a flood it is in the books, and must be held or booked as discarded.
     Packet {
-        giver: Giver,
+        upstream: Upstream,
         packet: VerifiedPacket,
     },
     Pong {
@@ -75,29 +76,29 @@ pub enum Arrival {
         queue: Option<Duration>,
     },
     /// Only at an endpoint.
-    Spread(News),
+    Flooded(News),
 }
 
 /// Who brought a packet.
 #[derive(Clone, Copy, Debug)]
-pub struct Giver {
+pub struct Upstream {
     pub call: Connection,
     /// How soon it needs a report.
     pub patience: Duration,
 }
 
 impl Slide {
-    pub fn new(charter: Verified<Charter>, key: SecretKey, life: Life) -> Slide {
+    pub fn new(charter: Verified<Charter>, key: SecretKey, incarnation: Incarnation) -> Slide {
         let term = LONE_TERM.filter(|_| !charter.is_group(charter.node));
         Slide {
             switch: (term.is_none() || is_beside_group(&charter)).then(|| Switch::new(&charter, term, [].into_iter())),
-            ledger: Ledger::new(charter.node, life),
+            ledger: Ledger::new(charter.node, incarnation),
             charter,
             key,
             links: Links::default(),
             seen: Seen::default(),
             forwarder: Forwarder::default(),
-            spreader: Spreader::default(),
+            flooder: Flooder::default(),
             signed_bytes: 0,
             repeated_bytes: 0,
             repeated_bytes_max: usize::MAX,
@@ -114,15 +115,15 @@ impl Slide {
 
     /// Keeps the books, the buffer and the links that remain. Returns the charter that it replaces.
     pub fn reload(&mut self, now: Instant, charter: Verified<Charter>, key: SecretKey) -> Verified<Charter> {
-        // The new one may lack the keys under which takers have signed.
+        // The new one may lack the keys under which downstream nodes have signed.
         self.settle_custody();
-        self.awaited.retain(|&taker, _| charter.is_neighbour(taker));
+        self.awaited.retain(|&downstream, _| charter.is_neighbour(downstream));
         let earlier = std::mem::replace(&mut self.charter, charter);
         self.key = key;
         self.report_keys.clear();
         self.known_signatures = KnownSignatures::default();
         self.forwarder.reload(&self.charter);
-        self.spreader.reload(now, &self.charter);
+        self.flooder.reload(now, &self.charter);
         match &mut self.switch {
             Some(switch) => switch.reload(&self.charter),
             None if is_beside_group(&self.charter) => {
@@ -146,8 +147,8 @@ impl Slide {
     }
 
     /// For a follower.
-    pub fn lead(&mut self, now: Instant, term: u64, life: Life) {
-        self.ledger = Ledger::new(self.charter.node, life);
+    pub fn lead(&mut self, now: Instant, term: u64, incarnation: Incarnation) {
+        self.ledger = Ledger::new(self.charter.node, incarnation);
         self.switch.iter_mut().for_each(|switch| switch.set_term(now, Some(term)));
         self.drain_switch(now);
     }
@@ -187,8 +188,8 @@ impl Slide {
         }
         let mut custodian = Custodian { charter: &self.charter, ledger: &mut self.ledger };
         self.forwarder.handle_timeout(now, &mut custodian);
-        self.spreader.handle_timeout(now, &self.charter, |peer| self.forwarder.is_moving(now, peer));
-        self.forwarder.lend(&mut custodian, self.spreader.held_bytes());
+        self.flooder.handle_timeout(now, &self.charter, |peer| self.forwarder.is_moving(now, peer));
+        self.forwarder.lend(&mut custodian, self.flooder.held_bytes());
     }
 
     /// Shared with the node that has these keys.
@@ -197,7 +198,7 @@ impl Slide {
     }
 
     /// A record has no allowance for packets under way. So those that nobody has signed for yet are booked as
-    /// discarded, and travel on. `None` while the guarantee layer has any.
+    /// discarded, and travel on. `None` while the scheduled mode has any.
     pub fn sign_record(&mut self) -> Option<Signed<Record>> {
         self.forwarder.is_booked().then(|| {
             for held in self.buffer.iter_mut().filter(|held| held.is_unbooked) {
@@ -227,7 +228,7 @@ impl Slide {
             self.links.poll_timeout(),
             self.owed.poll_timeout(),
             self.forwarder.poll_timeout(),
-            self.spreader.poll_timeout(),
+            self.flooder.poll_timeout(),
             self.switch.as_ref().and_then(Switch::poll_timeout),
         ]
         .into_iter()
@@ -276,7 +277,7 @@ impl Slide {
             None => match self
                 .forwarder
                 .poll_output()
-                .or_else(|| self.spreader.poll_output())
+                .or_else(|| self.flooder.poll_output())
                 .or_else(|| self.poll_custody(now))?
             {
                 Output::Close(connection) => {
@@ -290,7 +291,7 @@ impl Slide {
             Output::Close(connection) => {
                 self.forget_custody(*connection);
                 self.forwarder.handle_connection(now, *connection, false);
-                self.spreader.handle_connection(now, *connection, false);
+                self.flooder.handle_connection(now, *connection, false);
             }
             Output::Send(to, transmit) => {
                 transmit.is_bulk = self.is_bulk && to.side == Side::Dialled || self.forwarder.is_exclusive(now)
@@ -303,7 +304,7 @@ impl Slide {
     fn handle_connection(&mut self, now: Instant, connection: Connection, connected: bool) {
         self.forget_custody(connection);
         self.forwarder.handle_connection(now, connection, connected);
-        self.spreader.handle_connection(now, connection, connected);
+        self.flooder.handle_connection(now, connection, connected);
         self.links.set_connected(now, connection, connected);
         if connection.side == Side::Dialled {
             self.handle_link_change(now, connection.peer);
@@ -320,8 +321,8 @@ impl Slide {
         }
         let peer = from.peer;
         match frame {
-            Frame::Offer { giver_life, packet, .. } if packet.header.unverified().timetable().is_some() => {
-                return self.handle_timed_offer(now, from, giver_life, packet);
+            Frame::Offer { upstream_incarnation, packet, .. } if packet.header.unverified().timetable().is_some() => {
+                return self.handle_timed_offer(now, from, upstream_incarnation, packet);
             }
             Frame::Taken { packet, .. } if self.forwarder.handle_confirmed(now, from, packet) => {
                 let is_unbooked = self.forwarder.take_unbooked(packet);
@@ -332,12 +333,16 @@ impl Slide {
             Frame::Beacon(beacon) => self.handle_beacon(now, Some(from), beacon)?,
             Frame::Share { round, serial, share } => return self.handle_share(now, from, (round, serial), share),
             Frame::Has { round, serial, has } => {
-                self.spreader.handle_answer(now, [self.node(), peer], (round, serial), has);
+                self.flooder.handle_answer(now, [self.node(), peer], (round, serial), has);
             }
             Frame::Flood(_) if self.forwarder.is_exclusive(now) => {}
 
-            Frame::Offer { giver_life, patience, packet } => {
-                return self.handle_offer(now, (Giver { call: from, patience: patience.into() }, giver_life), packet);
+            Frame::Offer { upstream_incarnation, patience, packet } => {
+                return self.handle_offer(
+                    now,
+                    (Upstream { call: from, patience: patience.into() }, upstream_incarnation),
+                    packet,
+                );
             }
             Frame::Flood(packet) => return self.handle_flood(now, from, packet),
             Frame::Taken { packet, height } => self.handle_taken(now, peer, packet, height)?,

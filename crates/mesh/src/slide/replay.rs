@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use scree_base::Life;
+use scree_base::Incarnation;
 
-use crate::limits::{LIVES_MAX, RETIRED_LIVES_MAX};
+use crate::limits::{INCARNATIONS_MAX, RETIRED_INCARNATIONS_MAX};
 use crate::wire::{Header, VerifiedPacket};
 
 /// Several seconds of packets at the highest rate, which is longer than any is of use.
@@ -14,40 +14,41 @@ const WINDOW_SERIALS: u64 = 16_384;
 #[derive(Debug, Default)]
 pub struct Seen {
     /// The most recently heard first.
-    lives: VecDeque<(Life, SerialWindow)>,
-    /// The highest serial of each life that has lost its window. Nothing up to it counts as new again.
-    retired: BTreeMap<Life, u64>,
+    incarnations: VecDeque<(Incarnation, SerialWindow)>,
+    /// The highest serial of each incarnation that has lost its window. Nothing up to it counts as new again.
+    retired: BTreeMap<Incarnation, u64>,
 }
 
 impl Seen {
     /// Cheap, and so asked before the signature is checked.
     pub fn is_new(&self, header: &Header) -> bool {
-        self.retired.get(&header.life).is_none_or(|&highest| header.serial > highest)
-            && self.window(header.life).is_none_or(|window| window.is_new(header.serial))
+        self.retired.get(&header.incarnation).is_none_or(|&highest| header.serial > highest)
+            && self.window(header.incarnation).is_none_or(|window| window.is_new(header.serial))
     }
 
     pub fn insert(&mut self, packet: &VerifiedPacket) {
-        let known = self.lives.iter().position(|(life, _)| *life == packet.life);
-        let mut entry =
-            known.and_then(|at| self.lives.remove(at)).unwrap_or_else(|| (packet.life, SerialWindow::new()));
+        let known = self.incarnations.iter().position(|(incarnation, _)| *incarnation == packet.incarnation);
+        let mut entry = known
+            .and_then(|at| self.incarnations.remove(at))
+            .unwrap_or_else(|| (packet.incarnation, SerialWindow::new()));
         entry.1.insert(packet.serial);
-        self.lives.push_front(entry);
-        if self.lives.len() > 2 * LIVES_MAX {
+        self.incarnations.push_front(entry);
+        if self.incarnations.len() > 2 * INCARNATIONS_MAX {
             self.retire_last();
         }
     }
 
-    fn window(&self, life: Life) -> Option<&SerialWindow> {
-        self.lives.iter().find(|(known, _)| *known == life).map(|(_, window)| window)
+    fn window(&self, incarnation: Incarnation) -> Option<&SerialWindow> {
+        self.incarnations.iter().find(|(known, _)| *known == incarnation).map(|(_, window)| window)
     }
 
     fn retire_last(&mut self) {
-        let Some((life, window)) = self.lives.pop_back() else { return };
-        if self.retired.len() == RETIRED_LIVES_MAX {
-            // Lives are drawn at random, so the lowest is as good as any.
+        let Some((incarnation, window)) = self.incarnations.pop_back() else { return };
+        if self.retired.len() == RETIRED_INCARNATIONS_MAX {
+            // Incarnations are drawn at random, so the lowest is as good as any.
             self.retired.pop_first();
         }
-        let highest = self.retired.entry(life).or_default();
+        let highest = self.retired.entry(incarnation).or_default();
         *highest = window.highest.max(*highest);
     }
 }

@@ -1,4 +1,4 @@
-//! Every packet is reported on, to all who brought it: when its taker reports, or else at its deadline.
+//! Every packet is reported on, to all who brought it: when its downstream node reports, or else at its deadline.
 
 use scree_base::{Instant, NodeId};
 
@@ -29,70 +29,73 @@ impl Slide {
     pub(super) fn handle_report(
         &mut self,
         now: Instant,
-        taker: NodeId,
+        downstream: NodeId,
         packet: PacketId,
         report: Report,
     ) -> Result<(), Misbehavior> {
-        let Some(transit) = self.transits.get_mut(packet).filter(|transit| transit.has_taker(taker)) else {
+        let Some(transit) = self.transits.get_mut(packet).filter(|transit| transit.has_downstream(downstream)) else {
             return Ok(());
         };
-        if transit.admit(now, taker, &report)? {
-            self.pass_back(now, packet, taker, report);
+        if transit.admit(now, downstream, &report)? {
+            self.pass_back(now, packet, downstream, report);
         }
-        self.links.handle_reply(now, taker, Subject::Packet(packet));
+        self.links.handle_reply(now, downstream, Subject::Packet(packet));
         Ok(())
     }
 
-    pub(super) fn report_own(&mut self, now: Instant, packet: PacketId, taker: NodeId, outcome: Outcome) {
+    pub(super) fn report_own(&mut self, now: Instant, packet: PacketId, downstream: NodeId, outcome: Outcome) {
         let report = Report::new(outcome);
-        if self.transits.get_mut(packet).is_some_and(|transit| transit.admit(now, taker, &report) == Ok(true)) {
-            self.pass_back(now, packet, taker, report);
+        if self.transits.get_mut(packet).is_some_and(|transit| transit.admit(now, downstream, &report) == Ok(true)) {
+            self.pass_back(now, packet, downstream, report);
         }
     }
 
     pub(super) fn handle_deadline(&mut self, now: Instant, packet: PacketId) {
         if let Some(transit) = self.transits.get_mut(packet)
-            && let Some(taker) = transit.takers.last().map(|taker| taker.peer)
+            && let Some(downstream) = transit.downstreams.last().map(|downstream| downstream.peer)
         {
             let (rtt, custody) =
-                (self.links.entry(taker).rtt(now).map(Into::into), std::mem::take(&mut transit.custody));
+                (self.links.entry(downstream).rtt(now).map(Into::into), std::mem::take(&mut transit.custody));
             let rtt = rtt.or(self.find(packet).is_none().then_some(Outcome::DOWN_SINCE_TAKEN));
-            self.report_own(now, packet, taker, Outcome::Timeout { rtt, custody });
+            self.report_own(now, packet, downstream, Outcome::Timeout { rtt, custody });
         }
         self.release(packet);
     }
 
     /// The packet has come again, on another call. An earlier one in the same name may be a thief's, or may have ended.
-    pub(super) fn add_giver(&mut self, now: Instant, packet: PacketId, giver: Connection) {
+    pub(super) fn add_upstream(&mut self, now: Instant, packet: PacketId, upstream: Connection) {
         let Some(transit) = self.transits.get_mut(packet) else { return };
-        if transit.givers.is_empty() || transit.givers.iter().any(|&(call, _)| call == giver) {
+        if transit.upstreams.is_empty() || transit.upstreams.iter().any(|&(call, _)| call == upstream) {
             return;
         }
         // Any neighbour can bring a flood again, however much later.
-        let has_room = transit.givers.len() < FLOOD_LINKS_MAX;
-        transit.givers.retain(|&(call, _)| has_room && call.peer != giver.peer || self.links.allowance(call).is_some());
-        transit.givers.push((giver, now));
+        let has_room = transit.upstreams.len() < FLOOD_LINKS_MAX;
+        transit
+            .upstreams
+            .retain(|&(call, _)| has_room && call.peer != upstream.peer || self.links.allowance(call).is_some());
+        transit.upstreams.push((upstream, now));
         if let Some((report, hop)) = transit.is_reported.then(|| self.transits.latest_report(packet)).flatten() {
-            self.send_to(now, packet, (giver, now), (report, hop), Rank::Spare);
+            self.send_to(now, packet, (upstream, now), (report, hop), Rank::Spare);
         }
     }
 
-    fn pass_back(&mut self, now: Instant, packet: PacketId, taker: NodeId, report: Report) {
+    fn pass_back(&mut self, now: Instant, packet: PacketId, downstream: NodeId, report: Report) {
         let Some(transit) = self.transits.get(packet) else { return };
-        let handed_at = transit.takers.iter().find(|it| it.peer == taker).map_or(now, |taker| taker.since);
+        let handed_at =
+            transit.downstreams.iter().find(|it| it.peer == downstream).map_or(now, |downstream| downstream.since);
         let (waited, took) = ((now - transit.taken_at).into(), (now - handed_at).into());
-        let hop = Hop { taker, waited, took, is_superseded: !transit.is_with(taker), mac: Mac::default() };
+        let hop = Hop { downstream, waited, took, is_superseded: !transit.is_with(downstream), mac: Mac::default() };
         self.send_back(now, packet, report, Some(hop));
     }
 
     fn send_back(&mut self, now: Instant, packet: PacketId, mut report: Report, hop: Option<Hop>) {
         let Some(transit) = self.transits.get_mut(packet) else { return };
-        let (givers, serial, is_flood) = (transit.givers.clone(), transit.serial, transit.is_flood());
+        let (upstreams, serial, is_flood) = (transit.upstreams.clone(), transit.serial, transit.is_flood());
         let is_hint = matches!(report.outcome, Outcome::Stalled { .. });
         let rank = if is_hint || transit.is_reported { Rank::Spare } else { Rank::First };
         if !is_hint {
             (transit.is_reported, transit.custody) = (true, Vec::new());
-            if !givers.is_empty() {
+            if !upstreams.is_empty() {
                 self.transits.keep_report(packet, report.clone(), hop);
             }
             // A flood still waits for the links that are being dialled.
@@ -101,8 +104,8 @@ impl Slide {
                 self.release(packet);
             }
         }
-        givers.iter().for_each(|&giver| self.send_to(now, packet, giver, (report.clone(), hop), rank));
-        if givers.is_empty() {
+        upstreams.iter().for_each(|&upstream| self.send_to(now, packet, upstream, (report.clone(), hop), rank));
+        if upstreams.is_empty() {
             report.hops.extend(hop);
             self.returned.push_back(Returned { packet, serial, report });
         }
@@ -112,14 +115,14 @@ impl Slide {
         &mut self,
         now: Instant,
         packet: PacketId,
-        (giver, since): (Connection, Instant),
+        (upstream, since): (Connection, Instant),
         (mut report, hop): (Report, Option<Hop>),
         rank: Rank,
     ) {
         if let Some((hop, key)) = hop.zip(self.transits.get(packet).and_then(|transit| transit.key.as_ref())) {
-            report.wrap(key, packet, giver.peer, Hop { waited: (now - since).into(), ..hop });
+            report.wrap(key, packet, upstream.peer, Hop { waited: (now - since).into(), ..hop });
         }
-        self.links.send_back(now, giver, &Frame::Report { packet, report }, rank);
-        self.owed.handle_report(now, giver, packet);
+        self.links.send_back(now, upstream, &Frame::Report { packet, report }, rank);
+        self.owed.handle_report(now, upstream, packet);
     }
 }

@@ -1,10 +1,10 @@
-//! The guarantee layer's frames. They share the node's connections and its books, and nothing else.
+//! The scheduled mode's frames. They share the node's connections and its books, and nothing else.
 
 use std::time::Duration;
 
-use scree_base::{Instant, Life, Signed};
+use scree_base::{Incarnation, Instant, Signed};
 
-use super::{Arrival, Giver, Slide};
+use super::{Arrival, Slide, Upstream};
 use crate::Connection;
 use crate::scheduled::Custodian;
 use crate::wire::{Answer, Beacon, Frame, Misbehavior, Packet, PacketId, ReportKey, VerifiedPacket};
@@ -15,11 +15,11 @@ impl Slide {
         &mut self,
         now: Instant,
         packet: &VerifiedPacket,
-        giver: Option<Connection>,
+        upstream: Option<Connection>,
         key: Option<ReportKey>,
     ) {
         let mut custodian = Custodian { charter: &self.charter, ledger: &mut self.ledger };
-        self.forwarder.forward(now, &mut custodian, packet, (giver, key));
+        self.forwarder.forward(now, &mut custodian, packet, (upstream, key));
     }
 
     /// `from` is `None` for the node's own.
@@ -33,7 +33,7 @@ impl Slide {
         let may_check =
             || from.is_none_or(|from| self.links.allowance(from).is_some_and(|it| it.beacons.allow(now, 1)));
         self.forwarder.handle_beacon(now, &self.charter, from, beacon, may_check)?;
-        self.forwarder.beacons().for_each(|newest| self.spreader.handle_beacon(now, &self.charter, newest));
+        self.forwarder.beacons().for_each(|newest| self.flooder.handle_beacon(now, &self.charter, newest));
         if !was_exclusive && self.forwarder.is_exclusive(now) {
             self.make_way(now);
         }
@@ -43,19 +43,19 @@ impl Slide {
     pub(super) fn handle_timed_offer(
         &mut self,
         now: Instant,
-        giver: Connection,
-        giver_life: Life,
+        upstream: Connection,
+        upstream_incarnation: Incarnation,
         packet: Packet,
     ) -> Result<Option<Arrival>, Misbehavior> {
         let header = packet.header.unverified();
-        if !self.forwarder.wants(now, (giver.peer, self.node()), header)? {
-            self.links.send(giver, &Frame::Received { packet: header.id() });
+        if !self.forwarder.wants(now, (upstream.peer, self.node()), header)? {
+            self.links.send(upstream, &Frame::Received { packet: header.id() });
             return Ok(None);
         }
         let packet = packet.verify(&self.charter, &mut self.known_signatures)?;
         // No answer of this layer waits for a statement.
-        self.take(now, (Giver { call: giver, patience: Duration::MAX }, giver_life), &packet, None);
-        Ok(Some(Arrival::Packet { giver: Giver { call: giver, patience: Duration::ZERO }, packet }))
+        self.take(now, (Upstream { call: upstream, patience: Duration::MAX }, upstream_incarnation), &packet, None);
+        Ok(Some(Arrival::Packet { upstream: Upstream { call: upstream, patience: Duration::ZERO }, packet }))
     }
 
     pub(super) fn handle_timed_answer(
@@ -70,7 +70,7 @@ impl Slide {
     }
 
     /// Drops the fast router's packets, also from the connections' queues. With no question left open, none of its
-    /// timers can close a connection during the guarantee's turn.
+    /// timers can close a connection during the scheduled mode's turn.
     fn make_way(&mut self, now: Instant) {
         self.forget_all();
         self.links.asking().into_iter().for_each(|peer| self.links.entry(peer).withdraw_if_slow());

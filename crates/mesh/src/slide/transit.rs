@@ -21,16 +21,16 @@ pub struct Transit {
     proof_hash: [u8; 16],
     /// `None` for a flood.
     goal: Option<NodeId>,
-    /// Each relay allows one more than the next, so what one honest relay passes on, its giver does too.
+    /// Each relay allows one more than the next, so what one honest relay passes on, its upstream node does too.
     hops_max: usize,
     /// Only a relay has one.
     pub key: Option<ReportKey>,
     pub taken_at: Instant,
     pub due_at: Instant,
     /// With when each brought it. The origin has none.
-    pub givers: Vec<(Connection, Instant)>,
-    pub takers: Vec<Taker>,
-    /// The last taker's first statement that covers this packet, and its next.
+    pub upstreams: Vec<(Connection, Instant)>,
+    pub downstreams: Vec<Downstream>,
+    /// The last downstream node's first statement that covers this packet, and its next.
     pub custody: Vec<Signed<Custody>>,
     /// Hints aside.
     pub is_reported: bool,
@@ -41,7 +41,7 @@ pub struct Transit {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct Taker {
+pub struct Downstream {
     pub peer: NodeId,
     /// When it was sent, or else chosen.
     pub since: Instant,
@@ -79,17 +79,19 @@ impl Transit {
         key: Option<ReportKey>,
         due_at: Instant,
     ) -> Transit {
-        let (givers, takers, custody) = Default::default();
+        let (upstreams, downstreams, custody) = Default::default();
         Transit {
             serial: packet.serial,
             proof_hash: packet.proof_hash,
-            goal: packet.corridor().map(|corridor| corridor.goal),
-            hops_max: packet.corridor().map_or(FLOOD_HOPS_MAX, |corridor| corridor.links_max(node)),
+            goal: packet.forwarding_graph().map(|forwarding_graph| forwarding_graph.goal),
+            hops_max: packet
+                .forwarding_graph()
+                .map_or(FLOOD_HOPS_MAX, |forwarding_graph| forwarding_graph.links_max(node)),
             key,
             taken_at: now,
             due_at,
-            givers,
-            takers,
+            upstreams,
+            downstreams,
             custody,
             is_reported: false,
             acks: 0,
@@ -102,25 +104,25 @@ impl Transit {
         self.goal.is_none()
     }
 
-    pub fn add_taker(&mut self, now: Instant, peer: NodeId) {
-        self.takers.push(Taker { peer, since: now, is_sent: false, acks: 0 });
+    pub fn add_downstream(&mut self, now: Instant, peer: NodeId) {
+        self.downstreams.push(Downstream { peer, since: now, is_sent: false, acks: 0 });
         self.custody.clear();
     }
 
-    pub fn has_taker(&self, peer: NodeId) -> bool {
-        self.takers.iter().any(|taker| taker.peer == peer)
+    pub fn has_downstream(&self, peer: NodeId) -> bool {
+        self.downstreams.iter().any(|downstream| downstream.peer == peer)
     }
 
     pub fn is_with(&self, peer: NodeId) -> bool {
-        self.takers.last().is_some_and(|taker| taker.peer == peer)
+        self.downstreams.last().is_some_and(|downstream| downstream.peer == peer)
     }
 
-    /// Whether a report from that taker is to go back. If so, it counts as gone.
+    /// Whether a report from that downstream node is to go back. If so, it counts as gone.
     ///
     /// A timeout can only come first. Acknowledgements can follow, since a late one still counts and a further one has a
-    /// newer status. Further ones must come in time, or a taker could save them up and clog the way back. Of a flood
-    /// the origin wants those of each neighbour, and a relay only those of the fastest.
-    pub fn admit(&mut self, now: Instant, taker: NodeId, report: &Report) -> Result<bool, Misbehavior> {
+    /// newer status. Further ones must come in time, or a downstream node could save them up and clog the way back. Of
+    /// a flood the origin wants those of each neighbour, and a relay only those of the fastest.
+    pub fn admit(&mut self, now: Instant, downstream: NodeId, report: &Report) -> Result<bool, Misbehavior> {
         let is_new = match &report.outcome {
             _ if report.hops.len() >= self.hops_max => false,
             Outcome::Delivered { proof, ack } if proof.hash() != self.proof_hash || ack.len() > ACK_BYTES_MAX => {
@@ -128,10 +130,13 @@ impl Transit {
             }
             Outcome::Delivered { .. } if self.is_flood() => {
                 let is_open = !self.is_reported || self.key.is_none();
-                let taker = self.takers.iter_mut().find(|it| it.peer == taker && (is_open || it.acks > 0));
+                let downstream =
+                    self.downstreams.iter_mut().find(|it| it.peer == downstream && (is_open || it.acks > 0));
                 // After that the next flood would fetch a newer status.
                 let is_fresh = ms((now - *self.acked_at.get_or_insert(now)).into()) <= FLOOD_INTERVAL;
-                taker.is_some_and(|taker| spend(&mut taker.acks, if is_fresh { ACKS_PER_PACKET_MAX } else { 1 }))
+                downstream.is_some_and(|downstream| {
+                    spend(&mut downstream.acks, if is_fresh { ACKS_PER_PACKET_MAX } else { 1 })
+                })
             }
             Outcome::Delivered { .. } if now > self.due_at => spend(&mut self.acks, 1),
             Outcome::Delivered { .. } => spend(&mut self.acks, ACKS_PER_PACKET_MAX),
@@ -141,7 +146,7 @@ impl Transit {
                 let fits = record.unverified().links.len() <= RECORD_LINKS_MAX;
                 is_asked_for && fits && spend(&mut self.acks, 1)
             }
-            Outcome::Timeout { custody, .. } => !self.is_reported && self.is_with(taker) && custody.len() <= 2,
+            Outcome::Timeout { custody, .. } => !self.is_reported && self.is_with(downstream) && custody.len() <= 2,
             Outcome::Stalled { .. } => !self.is_reported && spend(&mut self.stalls, STALLS_PER_PACKET_MAX),
         };
         Ok(is_new)

@@ -11,15 +11,15 @@ use crate::link_tuning::REPAIR_RTTS;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Course {
-    Corridor(Corridor),
+    ForwardingGraph(ForwardingGraph),
     Flood(Flood),
-    /// The guarantee layer's.
+    /// The scheduled mode's.
     Timed(Timetable),
 }
 
 /// A planned path, and the detours on which relays may let the packet slide. It has no loops.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Corridor {
+pub struct ForwardingGraph {
     /// The far end, or a relay that is asked for its record.
     pub goal: NodeId,
     /// Of the planned path, without queues. It is the scale of every wait.
@@ -30,17 +30,17 @@ pub struct Corridor {
     pub margin: Micros,
     /// Bandwidth is short, so lossy links are not to spend much on parity.
     pub is_bulk: bool,
-    /// A node's planned exit comes before its others.
-    pub exits: Vec<Exit>,
+    /// A node's planned next hop comes before its others.
+    pub next_hops: Vec<NextHop>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Exit {
+pub struct NextHop {
     pub from: NodeId,
     pub to: NodeId,
     /// The round trip that the link is allowed.
     pub allowance: Micros,
-    /// How much longer and riskier the way on is than by the planned exit. Like the rest of a height, it is a time.
+    /// How much longer and riskier the way on is than by the planned next hop. Like the rest of a height, it is a time.
     pub elevation: Micros,
 }
 
@@ -55,40 +55,41 @@ pub struct Flood {
     pub barred_links: Vec<(NodeId, NodeId)>,
 }
 
-impl Corridor {
-    pub fn exits_from(&self, node: NodeId) -> impl Iterator<Item = &Exit> {
-        self.exits.iter().filter(move |exit| exit.from == node)
+impl ForwardingGraph {
+    pub fn next_hops_from(&self, node: NodeId) -> impl Iterator<Item = &NextHop> {
+        self.next_hops.iter().filter(move |next_hop| next_hop.from == node)
     }
 
-    pub fn exit(&self, from: NodeId, to: NodeId) -> Option<&Exit> {
-        self.exits_from(from).find(|exit| exit.to == to)
+    pub fn next_hop(&self, from: NodeId, to: NodeId) -> Option<&NextHop> {
+        self.next_hops_from(from).find(|next_hop| next_hop.to == to)
     }
 
     pub fn has_detours(&self) -> bool {
-        self.exits.iter().tuple_windows().any(|(one, next)| one.from == next.from)
+        self.next_hops.iter().tuple_windows().any(|(one, next)| one.from == next.from)
     }
 
-    /// The planned exits from `node` to the goal.
-    pub fn plan(&self, node: NodeId) -> impl Iterator<Item = &Exit> {
-        let next = |exit: &&Exit| self.exits_from(exit.to).next();
-        std::iter::successors(self.exits_from(node).next(), next).take(self.exits.len())
+    /// The planned next hops from `node` to the goal.
+    pub fn plan(&self, node: NodeId) -> impl Iterator<Item = &NextHop> {
+        let next = |next_hop: &&NextHop| self.next_hops_from(next_hop.to).next();
+        std::iter::successors(self.next_hops_from(node).next(), next).take(self.next_hops.len())
     }
 
     /// Of the longest way on from `node`. It is more at every node upstream.
     pub fn links_max(&self, node: NodeId) -> usize {
         let next = |nodes: &Vec<NodeId>| {
-            let heads = self.exits.iter().filter(|exit| nodes.contains(&exit.from)).map(|exit| exit.to);
+            let heads =
+                self.next_hops.iter().filter(|next_hop| nodes.contains(&next_hop.from)).map(|next_hop| next_hop.to);
             Some(heads.sorted_unstable().dedup().collect_vec()).filter(|heads| !heads.is_empty())
         };
-        std::iter::successors(next(&vec![node]), next).take(self.exits.len()).count()
+        std::iter::successors(next(&vec![node]), next).take(self.next_hops.len()).count()
     }
 
     /// The least that `node` waits for a report. It is longer upstream, so a loss falls on the link where it happens.
     pub fn patience(&self, node: NodeId) -> Duration {
-        self.plan(node).map(|exit| exit.allowance).chain([self.margin]).map(Duration::from).sum()
+        self.plan(node).map(|next_hop| next_hop.allowance).chain([self.margin]).map(Duration::from).sum()
     }
 
-    /// How long it waits if its giver can spare so much.
+    /// How long it waits if its upstream node can spare so much.
     pub fn granted(&self, node: NodeId, spared: Duration) -> Duration {
         let least = self.patience(node);
         spared.clamp(least, least + Duration::from(self.rtt).mul_f64(REPAIR_RTTS))

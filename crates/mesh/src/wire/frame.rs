@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use scree_base::{Life, Signed};
+use scree_base::{Incarnation, Signed};
 
 use super::{Answer, Beacon, Extent, Micros, Misbehavior, Packet, PacketId, Report, RoundId, Share};
 use crate::Transmit;
@@ -16,15 +16,15 @@ const KINDS: u8 = 14;
 pub enum Frame {
     /// Answered with `Taken` or `Received`.
     Offer {
-        giver_life: Life,
-        /// How soon the giver needs a report.
+        upstream_incarnation: Incarnation,
+        /// How soon the upstream node needs a report.
         patience: Micros,
         packet: Packet,
     },
-    /// The packet has been verified, and is in the taker's books. A `Custody` will cover it.
+    /// The packet has been verified, and is in the downstream node's books. A `Custody` will cover it.
     Taken {
         packet: PacketId,
-        /// The taker's, for this packet. `None` if it has no exit that works.
+        /// The downstream node's, for this packet. `None` if it has no next hop that works.
         height: Option<Micros>,
     },
     /// An answer has come, or a packet that is too old or was here before.

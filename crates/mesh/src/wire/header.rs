@@ -1,16 +1,16 @@
 //! What the origin says of a packet.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use scree_base::{Life, NodeId};
+use scree_base::{Incarnation, NodeId};
 
-use super::{Corridor, Course, PacketId, Timetable};
+use super::{Course, ForwardingGraph, PacketId, Timetable};
 
 /// Copies of one body have a header each, and count as different packets.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Header {
     /// The member that has signed it. The course names only its end.
     pub origin: NodeId,
-    pub life: Life,
+    pub incarnation: Incarnation,
     pub serial: u64,
     pub course: Course,
     pub body_hash: [u8; 32],
@@ -20,8 +20,8 @@ pub struct Header {
 }
 
 impl Header {
-    pub fn corridor(&self) -> Option<&Corridor> {
-        if let Course::Corridor(corridor) = &self.course { Some(corridor) } else { None }
+    pub fn forwarding_graph(&self) -> Option<&ForwardingGraph> {
+        if let Course::ForwardingGraph(forwarding_graph) = &self.course { Some(forwarding_graph) } else { None }
     }
 
     pub fn timetable(&self) -> Option<&Timetable> {

@@ -4,13 +4,13 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ring::aead::NONCE_LEN;
-use scree_base::{Charter, Life, NodeId};
+use scree_base::{Charter, Incarnation, NodeId};
 
 pub type Secret = [u8; 32];
 
 #[derive(Clone, Debug)]
 pub struct Label {
-    pub life: Life,
+    pub incarnation: Incarnation,
     pub nonce: [u8; NONCE_LEN],
     /// The sealer's. It shares a byte with the kind of `wrapped`.
     pub seat: u8,
@@ -34,7 +34,7 @@ pub fn sealer(charter: &Charter, end: NodeId, mut sealed: &[u8]) -> Option<NodeI
 
 impl BorshSerialize for Label {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let head = |kind: u8| (self.life, self.nonce, self.seat << 4 | kind);
+        let head = |kind: u8| (self.incarnation, self.nonce, self.seat << 4 | kind);
         match &self.wrapped {
             WrappedFor::Nobody => head(0).serialize(writer),
             WrappedFor::Successor(key) => (head(1), key).serialize(writer),
@@ -45,13 +45,13 @@ impl BorshSerialize for Label {
 
 impl BorshDeserialize for Label {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Label> {
-        let (life, nonce, byte) = <(Life, [u8; NONCE_LEN], u8)>::deserialize_reader(reader)?;
+        let (incarnation, nonce, byte) = <(Incarnation, [u8; NONCE_LEN], u8)>::deserialize_reader(reader)?;
         let wrapped = match byte & 15 {
             0 => WrappedFor::Nobody,
             1 => WrappedFor::Successor(Secret::deserialize_reader(reader)?),
             2 => WrappedFor::Group(Vec::deserialize_reader(reader)?),
             _ => return Err(io::ErrorKind::InvalidData.into()),
         };
-        Ok(Label { life, nonce, seat: byte >> 4, wrapped })
+        Ok(Label { incarnation, nonce, seat: byte >> 4, wrapped })
     }
 }

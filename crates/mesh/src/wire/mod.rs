@@ -1,6 +1,7 @@
 //! What crosses a link. Parsing happens here and nowhere else.
 
 mod course;
+mod flooding;
 mod frame;
 mod header;
 mod ids;
@@ -8,13 +9,13 @@ pub(crate) mod label;
 mod packet;
 mod report;
 mod signed_header;
-mod spread;
 mod timetable;
 
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-pub use course::{Corridor, Course, Exit, Flood};
+pub use course::{Course, Flood, ForwardingGraph, NextHop};
+pub use flooding::{Chunk, ChunkHeader, CumulativeAck, Extent, RoundId, Share};
 pub use frame::Frame;
 pub use header::Header;
 pub use ids::{PacketId, Proof};
@@ -22,7 +23,6 @@ pub use packet::{Packet, VerifiedPacket};
 pub use report::{Hop, Mac, Outcome, Report, ReportKey};
 use scree_base::{Charter, NodeId, Signable, Signed, Verified};
 pub use signed_header::{KnownSignatures, SignedHeader};
-pub use spread::{Chunk, ChunkHeader, Extent, Floor, RoundId, Share};
 pub use timetable::{Answer, Beacon, Delivery, Mode, Stop, Timetable};
 
 /// What no neighbour that follows the protocol would send.

@@ -24,30 +24,31 @@ pub enum Outcome {
     Timeout {
         /// That link's round trip, or `None` if it is down and the packet is still waiting for it.
         rtt: Option<Micros>,
-        /// The taker's first statement that covers this packet, and its next. Books that hide a loss differ there.
+        /// The downstream node's first statement that covers this packet, and its next. Books that hide a loss differ
+        /// there.
         custody: Vec<Signed<Custody>>,
     },
-    /// An early hint that the innermost hop's link is down. The packet `is_stuck` if it has no other exit there.
+    /// An early hint that the innermost hop's link is down. The packet `is_stuck` if it has no other next hop there.
     Stalled { is_stuck: bool },
     /// From a relay that was the packet's goal.
     Record(Box<Signed<Record>>),
 }
 
 impl Outcome {
-    /// A timeout's round trip if the link is down, but the giver no longer held the packet and so owed no hint.
+    /// A timeout's round trip if the link is down, but the upstream node no longer held the packet and so owed no hint.
     pub const DOWN_SINCE_TAKEN: Micros = Micros(u32::MAX);
 }
 
 /// One node's part in a report.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Hop {
-    pub taker: NodeId,
+    pub downstream: NodeId,
     /// The time until this report, from taking the packet and from handing it over.
     pub waited: Micros,
     pub took: Micros,
     /// The packet has been handed to another neighbour since.
     pub is_superseded: bool,
-    /// Covers this hop, its giver, and all that is inside.
+    /// Covers this hop, its upstream node, and all that is inside.
     pub mac: Mac,
 }
 
@@ -61,9 +62,9 @@ impl Report {
     }
 
     /// Adds `hop`, under the MAC of the relay that has `key`.
-    pub fn wrap(&mut self, key: &ReportKey, packet: PacketId, giver: NodeId, hop: Hop) {
+    pub fn wrap(&mut self, key: &ReportKey, packet: PacketId, upstream: NodeId, hop: Hop) {
         let inside = self.digests().last().expect("there is one for the outcome");
-        self.hops.push(Hop { mac: key.hop_mac(packet, giver, hop, inside), ..hop });
+        self.hops.push(Hop { mac: key.hop_mac(packet, upstream, hop, inside), ..hop });
     }
 
     /// How many hops hold, counted from the outermost, which is the origin's own.
@@ -74,10 +75,10 @@ impl Report {
         mut key: impl FnMut(NodeId) -> Option<ReportKey>,
     ) -> usize {
         let Some((own, inner)) = self.hops.split_last() else { return 0 };
-        let (mut giver, mut relay) = (origin, own.taker);
+        let (mut upstream, mut relay) = (origin, own.downstream);
         let holds = |&(hop, inside): &(&Hop, blake3::Hash)| {
-            let mac = key(relay).map(|key| key.hop_mac(packet, giver, *hop, inside));
-            (giver, relay) = (relay, hop.taker);
+            let mac = key(relay).map(|key| key.hop_mac(packet, upstream, *hop, inside));
+            (upstream, relay) = (relay, hop.downstream);
             mac.is_some_and(|mac| is_same(mac, hop.mac))
         };
         1 + inner.iter().zip(self.digests()).collect::<Vec<_>>().into_iter().rev().take_while(holds).count()
@@ -102,8 +103,8 @@ impl ReportKey {
         super::first_half(hasher.update(purpose.as_bytes()).update(&packet.0.to_le_bytes()).update(content).finalize())
     }
 
-    fn hop_mac(&self, packet: PacketId, giver: NodeId, hop: Hop, inside: blake3::Hash) -> Mac {
-        self.mac("scree 1 hop", packet, &encode(&(giver, Hop { mac: Mac::default(), ..hop }, inside.as_bytes())))
+    fn hop_mac(&self, packet: PacketId, upstream: NodeId, hop: Hop, inside: blake3::Hash) -> Mac {
+        self.mac("scree 1 hop", packet, &encode(&(upstream, Hop { mac: Mac::default(), ..hop }, inside.as_bytes())))
     }
 }
 
@@ -132,7 +133,8 @@ mod tests {
     /// From the sender over three relays. `meddle` is what the second does before it adds its own hop.
     fn authentic_hops(meddle: impl Fn(&mut Report)) -> usize {
         let path = [NodeId::SENDER, NodeId::relay(0), NodeId::relay(1), NodeId::relay(2), NodeId::RECEIVER];
-        let hop = |taker| Hop { taker, waited: Micros(9), took: Micros(8), is_superseded: false, mac: [0; 16] };
+        let hop =
+            |downstream| Hop { downstream, waited: Micros(9), took: Micros(8), is_superseded: false, mac: [0; 16] };
         let mut report = Report::new(Outcome::Stalled { is_stuck: false });
         for nodes in path.windows(3).rev() {
             if nodes[1] == path[2] {

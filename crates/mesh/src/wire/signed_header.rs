@@ -124,8 +124,8 @@ mod tests {
     /// By the sender.
     fn sign(origins: &[NodeId]) -> Vec<(PacketId, SignedHeader)> {
         let header = |(serial, &origin)| {
-            let (life, course) = (decode(&[0; 16]).unwrap(), Course::Flood(Flood::default()));
-            Header { origin, life, serial, course, body_hash: [0; 32], proof_hash: [0; 16], payload_bytes: 0 }
+            let (incarnation, course) = (decode(&[0; 16]).unwrap(), Course::Flood(Flood::default()));
+            Header { origin, incarnation, serial, course, body_hash: [0; 32], proof_hash: [0; 16], payload_bytes: 0 }
         };
         SignedHeader::sign_all(&key(NodeId::SENDER), (0..).zip(origins).map(header).collect())
     }

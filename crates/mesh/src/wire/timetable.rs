@@ -1,8 +1,8 @@
-//! What the guarantee layer puts on a link: a packet's timetable, its answer, and the origin's clock.
+//! What the scheduled mode puts on a link: a packet's timetable, its answer, and the origin's clock.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use scree_base::{Life, NodeId, Signable, Signed};
+use scree_base::{Incarnation, NodeId, Signable, Signed};
 
 use super::report::is_same;
 use super::{Mac, PacketId, ReportKey, RoundId};
@@ -58,9 +58,9 @@ impl Signable for Delivery {
 pub struct Beacon {
     /// The member that has signed it.
     pub origin: NodeId,
-    /// An origin that hears a beacon of an earlier life outbids it, so that neither needs a disk.
+    /// An origin that hears a beacon of an earlier incarnation outbids it, so that neither needs a disk.
     pub epoch: u64,
-    pub life: Life,
+    pub incarnation: Incarnation,
     pub time_us: u64,
     pub mode: Mode,
 }
@@ -69,10 +69,10 @@ pub struct Beacon {
 pub enum Mode {
     /// The origin has ended its turn, or only follows the far end's.
     Open,
-    /// Its guarantee layer has the turn, and relays are to carry nothing of the fast router's.
+    /// Its scheduled mode has the turn, and relays are to carry nothing of the fast router's.
     Exclusive,
-    /// It spreads this round, in a turn of its own or in the far end's.
-    Spreading { round: u64, is_exclusive: bool },
+    /// It floods this round, in a turn of its own or in the far end's.
+    Flooding { round: u64, is_exclusive: bool },
     /// As `Open`. The origin was paused or down, and runs again.
     Returned,
 }
@@ -84,12 +84,12 @@ impl Beacon {
     }
 
     pub fn is_exclusive(&self) -> bool {
-        matches!(self.mode, Mode::Exclusive | Mode::Spreading { is_exclusive: true, .. })
+        matches!(self.mode, Mode::Exclusive | Mode::Flooding { is_exclusive: true, .. })
     }
 
     pub fn round(&self) -> Option<RoundId> {
-        let Mode::Spreading { round, .. } = self.mode else { return None };
-        Some(RoundId { origin: self.origin.end(), life: self.life, number: round })
+        let Mode::Flooding { round, .. } = self.mode else { return None };
+        Some(RoundId { origin: self.origin.end(), incarnation: self.incarnation, number: round })
     }
 }
 

@@ -2,8 +2,8 @@
 
 pub mod address;
 pub mod bodies;
+pub mod buffer_budget;
 pub mod cookie;
-pub mod hoard;
 pub mod identity;
 pub mod peers;
 pub mod preamble;

@@ -1,4 +1,5 @@
-//! Which sockets a node keeps, over both carriers, and who makes way when more neighbours call than there is room for.
+//! Which sockets a node keeps, over both transports, and who makes way when more neighbours call than there is room
+//! for.
 //!
 //! Traffic earns no place, since a corrupt neighbour can send any amount. Only a place in a packet does, and only an
 //! endpoint can bring that about. The others, *strangers*, take turns: the newest come first, and calls are spaced so
@@ -15,14 +16,14 @@ use scree_mesh::{Connection, Input, Side};
 
 use crate::peer::cookie::Voucher;
 use crate::peer::sockets::{CALLS_MAX, Class, HANDSHAKE_GAP, Peer, Purpose, Socket};
-use crate::{Carrier, Cookie, SocketId, System};
+use crate::{Cookie, SocketId, System, TransportKind};
 
 /// Keeps a relay's memory apart from its degree. Each of them may have a dialled connection, and calls beside it.
 pub const RELAY_NEIGHBOURS_MAX: usize = 64;
 pub(crate) const RELAY_CONNECTIONS_MAX: usize = RELAY_NEIGHBOURS_MAX * (1 + CALLS_MAX);
 /// An endpoint keeps many routes warm, and stays within the usual limit of 1,024 open files.
 pub(crate) const CONNECTIONS_MAX: usize = 640;
-/// Of all neighbours together, on each carrier.
+/// Of all neighbours together, on each transport.
 const HANDSHAKES_MAX: usize = 192;
 /// Between the calls of all strangers together. They can claim a quarter of a core, however many they are.
 const STRANGER_CALL_GAP: Duration = Duration::from_micros(2500);
@@ -35,7 +36,7 @@ fn neighbours_max(node: NodeId) -> usize {
     if node.is_relay() { RELAY_NEIGHBOURS_MAX } else { CONNECTIONS_MAX }
 }
 
-/// It does no IO. A carrier tells it of each socket, and closes those that it no longer wants.
+/// It does no IO. A transport tells it of each socket, and closes those that it no longer wants.
 pub struct Peers {
     system: System,
     node: NodeId,
@@ -108,8 +109,8 @@ impl Peers {
         }
     }
 
-    pub(crate) fn poll_unwanted(&mut self, carrier: Carrier) -> Option<SocketId> {
-        self.unwanted.extract_if(.., |socket| socket.0 == carrier).next().map(|(_, id)| id)
+    pub(crate) fn poll_unwanted(&mut self, transport: TransportKind) -> Option<SocketId> {
+        self.unwanted.extract_if(.., |socket| socket.0 == transport).next().map(|(_, id)| id)
     }
 
     /// A neighbour whose voucher is wanted. Each comes half as often as it may call, which is as often as an honest one dials.
@@ -153,21 +154,21 @@ impl Peers {
     }
 
     /// The cookie to dial with, if a dial is due.
-    pub(crate) fn admit_dial(&mut self, now: Instant, node: NodeId, carrier: Carrier) -> Option<Cookie> {
+    pub(crate) fn admit_dial(&mut self, now: Instant, node: NodeId, transport: TransportKind) -> Option<Cookie> {
         let peer = self.peer(now, node);
-        peer.may_dial(now, carrier).then(|| peer.cookie(now))
+        peer.may_dial(now, transport).then(|| peer.cookie(now))
     }
 
     /// Whether a call gets a handshake. Each stranger has an equal share of them, so one that has kept quiet gets in at
     /// its first try. Calls that the neighbour has vouched for have a share to themselves.
-    pub(crate) fn admit_call(&mut self, now: Instant, node: NodeId, carrier: Carrier, cookie: Cookie) -> bool {
+    pub(crate) fn admit_call(&mut self, now: Instant, node: NodeId, transport: TransportKind, cookie: Cookie) -> bool {
         let peer = self.peer(now, node);
         let (is_vouched, is_contested) = (peer.is_vouched(cookie), peer.rivals(cookie).next().is_some());
         let (is_hasty, is_guarded) = (peer.note_call(now, cookie), Some(now) < peer.guarded_until);
-        let is_admitted = (is_vouched || !is_guarded) && peer.allowance(carrier, is_vouched).is_due(now);
+        let is_admitted = (is_vouched || !is_guarded) && peer.allowance(transport, is_vouched).is_due(now);
         if is_admitted {
             let gap = if is_vouched && now < peer.kept_until { HANDSHAKE_GAP } else { self.take_turn(now, node) };
-            self.peer(now, node).allowance(carrier, is_vouched).spend(now, gap);
+            self.peer(now, node).allowance(transport, is_vouched).spend(now, gap);
         }
         if is_contested || !is_vouched && (!is_admitted || is_hasty || Some(now) < self.wary_until) {
             self.inquire(now, node);
@@ -176,12 +177,18 @@ impl Peers {
     }
 
     /// As `admit_call`, while a flood leaves no room for calls that nobody has vouched for.
-    pub(crate) fn admit_vouched(&mut self, now: Instant, node: NodeId, carrier: Carrier, cookie: Cookie) -> bool {
+    pub(crate) fn admit_vouched(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        transport: TransportKind,
+        cookie: Cookie,
+    ) -> bool {
         if !self.peer(now, node).is_vouched(cookie) {
             self.inquire(now, node);
             return false;
         }
-        self.admit_call(now, node, carrier, cookie)
+        self.admit_call(now, node, transport, cookie)
     }
 
     /// Our answer to an inquiry in this neighbour's name.
@@ -248,7 +255,7 @@ impl Peers {
         }
     }
 
-    /// For a socket that its carrier has closed.
+    /// For a socket that its transport has closed.
     pub(crate) fn forget(&mut self, socket: Socket) {
         self.unwanted.retain(|&unwanted| unwanted != socket);
         let lost = self.connections.remove(&socket);
@@ -299,12 +306,12 @@ impl Peers {
 
     /// Of the neighbour and class with the most, so that one which stalls many loses its own first. It is the newest
     /// of them, since the oldest may be the one that its dialler has just kept.
-    fn weakest_attempt(&self, now: Instant, carrier: Carrier) -> Option<Socket> {
+    fn weakest_attempt(&self, now: Instant, transport: TransportKind) -> Option<Socket> {
         let attempts = self.peers.values().flat_map(|peer| peer.attempts.iter().map(move |attempt| (peer, attempt)));
         let weakest =
-            attempts.rev().filter(|(_, attempt)| attempt.socket.0 == carrier).min_by_key(|(peer, attempt)| {
+            attempts.rev().filter(|(_, attempt)| attempt.socket.0 == transport).min_by_key(|(peer, attempt)| {
                 let is_kept = now < peer.kept_until && attempt.class != Class::Call { is_vouched: false };
-                (is_kept, Reverse(peer.alike(carrier, attempt.class).count()), peer.rank)
+                (is_kept, Reverse(peer.alike(transport, attempt.class).count()), peer.rank)
             });
         weakest.map(|(_, attempt)| attempt.socket)
     }
@@ -316,7 +323,7 @@ impl Peers {
 
 #[cfg(test)]
 mod tests {
-    use super::Carrier::Tcp;
+    use super::TransportKind::Tcp;
     use super::*;
 
     const NEIGHBOUR: NodeId = NodeId::relay(599);

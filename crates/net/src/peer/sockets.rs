@@ -42,12 +42,12 @@ const CALL_GAP_MIN: Duration = Duration::from_secs(1);
 
 /// Where dials over both get through, the greater stays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Carrier {
+pub enum TransportKind {
     Tcp,
     Quic,
 }
 
-pub(crate) type Socket = (Carrier, SocketId);
+pub(crate) type Socket = (TransportKind, SocketId);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Purpose {
@@ -56,7 +56,7 @@ pub(crate) enum Purpose {
     Call(Cookie),
 }
 
-/// Attempts compete only within one class and carrier.
+/// Attempts compete only within one class and transport.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Class {
     Dial,
@@ -81,9 +81,9 @@ pub(crate) struct Peer {
     voucher: Option<Voucher>,
     /// Whether or not it was let in.
     last_call: Option<(Cookie, Instant)>,
-    /// By carrier, and by whether the calls are vouched for.
+    /// By transport, and by whether the calls are vouched for.
     calls: [[RateLimit<Instant>; 2]; 2],
-    /// By carrier.
+    /// By transport.
     dials: [RateLimit<Instant>; 2],
     /// Of our latest dial that got through.
     pub handshake_time: Option<Duration>,
@@ -143,12 +143,12 @@ impl Peer {
 
     /// Only a move from TCP to QUIC replaces a connection that stands. A silent attempt is no reason to wait: after an
     /// outage TCP's back-off keeps it silent for another second.
-    pub fn may_dial(&mut self, now: Instant, carrier: Carrier) -> bool {
-        let progressing = self.alike(carrier, Class::Dial).any(|dial| dial.answer_due.is_some_and(|due| now < due));
+    pub fn may_dial(&mut self, now: Instant, transport: TransportKind) -> bool {
+        let progressing = self.alike(transport, Class::Dial).any(|dial| dial.answer_due.is_some_and(|due| now < due));
         let present = self.connection(Side::Dialled).map(|open| open.socket.0);
         // A call over QUIC and its answer take 1.3 KB each. Ten a second would keep a narrow link too full for any.
-        let is_due = !progressing && (carrier == Carrier::Tcp || self.has_backed_off(now));
-        present < Some(carrier) && is_due && self.dials[carrier as usize].allow(now, 1)
+        let is_due = !progressing && (transport == TransportKind::Tcp || self.has_backed_off(now));
+        present < Some(transport) && is_due && self.dials[transport as usize].allow(now, 1)
     }
 
     pub fn is_quick(&self) -> bool {
@@ -169,8 +169,8 @@ impl Peer {
         self.calls().filter(move |&(_, other)| other != cookie).map(|(socket, _)| socket)
     }
 
-    pub fn allowance(&mut self, carrier: Carrier, is_vouched: bool) -> &mut RateLimit<Instant> {
-        &mut self.calls[carrier as usize][usize::from(is_vouched)]
+    pub fn allowance(&mut self, transport: TransportKind, is_vouched: bool) -> &mut RateLimit<Instant> {
+        &mut self.calls[transport as usize][usize::from(is_vouched)]
     }
 
     /// Returns the sockets that this ends: the inquiries, and the calls that are not the neighbour's.
@@ -184,19 +184,19 @@ impl Peer {
             self.attempts[index].class = self.class(self.attempts[index].purpose);
         }
         let disowned = self.calls().filter(|&(_, cookie)| !self.is_vouched(cookie)).map(|(socket, _)| socket);
-        self.alike(Carrier::Tcp, Class::Inquiry).map(|inquiry| inquiry.socket).chain(disowned).collect()
+        self.alike(TransportKind::Tcp, Class::Inquiry).map(|inquiry| inquiry.socket).chain(disowned).collect()
     }
 
     /// Oldest first.
-    pub fn alike(&self, carrier: Carrier, class: Class) -> impl DoubleEndedIterator<Item = &Attempt> {
-        self.attempts.iter().filter(move |attempt| (attempt.socket.0, attempt.class) == (carrier, class))
+    pub fn alike(&self, transport: TransportKind, class: Class) -> impl DoubleEndedIterator<Item = &Attempt> {
+        self.attempts.iter().filter(move |attempt| (attempt.socket.0, attempt.class) == (transport, class))
     }
 
     /// Returns the attempt that has to make way, if any.
     pub fn begin(&mut self, now: Instant, socket: Socket, purpose: Purpose) -> Option<Socket> {
         if purpose == Purpose::Dial {
             self.rank = self.rank.max(now + DIAL_PRECEDENCE);
-            if socket.0 == Carrier::Quic {
+            if socket.0 == TransportKind::Quic {
                 self.quic_dials = (GAPS_MAX.min(self.quic_dials.0 + 1), now);
             }
         }
@@ -287,15 +287,16 @@ const VOUCHED: Class = Class::Call { is_vouched: true };
 
 impl Attempt {
     fn age_max(&self) -> Duration {
-        let is_answered_dial = (self.socket.0, self.class) == (Carrier::Tcp, Class::Dial) && self.answer_due.is_some();
+        let is_answered_dial =
+            (self.socket.0, self.class) == (TransportKind::Tcp, Class::Dial) && self.answer_due.is_some();
         if is_answered_dial { ANSWERED_DIAL_AGE_MAX } else { ATTEMPT_AGE_MAX }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::Carrier::{Quic, Tcp};
     use super::Purpose::{Call, Dial};
+    use super::TransportKind::{Quic, Tcp};
     use super::*;
 
     fn tcp(number: usize) -> Socket {

@@ -1,4 +1,4 @@
-//! Shares the thread among the connections of one carrier.
+//! Shares the thread among the connections of one transport.
 //!
 //! A bound on bytes is no bound on time, since a peer chooses what its bytes cost. So each connection is charged the
 //! time that it takes, and pays that off with the frames that it brings. Those that owe least go first, and a turn ends

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 
-use crate::peer::hoard::Way;
+use crate::peer::buffer_budget::Way;
 
 /// What a piece costs beyond its bytes, here and in QUIC's own books, so that the bound also holds for tiny ones.
 const PIECE_OVERHEAD_BYTES: usize = 160;

@@ -21,7 +21,7 @@ use super::handshake::{FirstId, REFUSAL};
 use super::streams::StreamError;
 use super::{Cut, Quic};
 use crate::peer::sockets::Purpose;
-use crate::{Carrier, Datagrams, Peers, RELAY_NEIGHBOURS_MAX, Remote, SocketId};
+use crate::{Datagrams, Peers, RELAY_NEIGHBOURS_MAX, Remote, SocketId, TransportKind};
 
 /// The oldest makes way, which costs its link one handshake.
 const PARKED_MAX: usize = RELAY_NEIGHBOURS_MAX;
@@ -29,7 +29,7 @@ const PARKED_MAX: usize = RELAY_NEIGHBOURS_MAX;
 impl<D: Datagrams> Quic<D> {
     /// Ends the connection, and keeps its session for the next.
     pub(crate) fn park(&mut self, peers: &mut Peers, id: SocketId) {
-        peers.forget((Carrier::Quic, id));
+        peers.forget((TransportKind::Quic, id));
         let session = self.sessions.get_mut(&id).expect("a connection has a session");
         // QUIC can stop only a stream that has been opened.
         if session.connection.side().is_client() && !session.streams.is_greeted() {
@@ -53,13 +53,13 @@ impl<D: Datagrams> Quic<D> {
         }
         let is_first = session.knock.is_none();
         if is_first {
-            let Some(cookie) = peers.admit_dial(now, node, Carrier::Quic) else { return Some(false) };
+            let Some(cookie) = peers.admit_dial(now, node, TransportKind::Quic) else { return Some(false) };
             session.knock = Some(self.handshakes.first_id(node, cookie, &self.outlet.system)?);
         }
         let is_due = session.knock_if_due(now);
         self.unflushed.insert(id);
         if is_first {
-            peers.begin(now, node, (Carrier::Quic, id), Purpose::Dial);
+            peers.begin(now, node, (TransportKind::Quic, id), Purpose::Dial);
         }
         Some(is_due)
     }
@@ -73,15 +73,15 @@ impl<D: Datagrams> Quic<D> {
         let (node, knock) = (session.node, session.knock.take());
         if session.connection.side().is_server() {
             let caller = knock.and_then(|id| self.handshakes.caller(&id)).filter(|&(caller, _)| caller == node);
-            let admitted = caller.filter(|&(_, cookie)| peers.admit_call(now, node, Carrier::Quic, cookie));
+            let admitted = caller.filter(|&(_, cookie)| peers.admit_call(now, node, TransportKind::Quic, cookie));
             let Some((_, cookie)) = admitted else { return Ok(()) };
-            peers.begin(now, node, (Carrier::Quic, id), Purpose::Call(cookie));
+            peers.begin(now, node, (TransportKind::Quic, id), Purpose::Call(cookie));
         } else if knock.is_none() {
             return Err(StreamError::Misuse);
         }
         session.resume(now);
         self.parked.retain(|&(_, parked)| parked != id);
-        peers.resume(now, (Carrier::Quic, id));
+        peers.resume(now, (TransportKind::Quic, id));
         Ok(())
     }
 

@@ -10,18 +10,18 @@ use scree_base::NodeId;
 use scree_mesh::{Connection, Input, Output, Side, Transmit};
 
 use crate::peer::bodies::Bodies;
-use crate::peer::hoard::{Bounds, Way};
+use crate::peer::buffer_budget::{Bounds, Way};
 use crate::quic::Quic;
 use crate::runtime::network::Transport;
 use crate::select::fallback::Fallback;
 use crate::tcp::links::Links;
-use crate::{Carrier, Datagrams, Identity, Network, Peers, Wire};
+use crate::{Datagrams, Identity, Network, Peers, TransportKind, Wire};
 
 pub struct Dual<W, D> {
     pub wire: W,
     pub datagrams: D,
     /// Call neighbours over this alone. Calls are answered over both, if there are datagrams.
-    pub only: Option<Carrier>,
+    pub only: Option<TransportKind>,
 }
 
 pub struct DualLinks<W, D> {
@@ -31,7 +31,7 @@ pub struct DualLinks<W, D> {
     bounds: Bounds,
     /// Those on connections that have been kept.
     bodies: Bodies,
-    only: Option<Carrier>,
+    only: Option<TransportKind>,
     /// For each link that has been dialled, unless its transport is set.
     fallbacks: BTreeMap<NodeId, Fallback>,
 }
@@ -57,7 +57,7 @@ impl<W: Wire> Network for W {
     type Links = DualLinks<W, ()>;
 
     fn into_links(self, identity: Identity, connection_bytes: usize) -> DualLinks<W, ()> {
-        Dual { wire: self, datagrams: (), only: Some(Carrier::Tcp) }.into_links(identity, connection_bytes)
+        Dual { wire: self, datagrams: (), only: Some(TransportKind::Tcp) }.into_links(identity, connection_bytes)
     }
 }
 
@@ -73,15 +73,15 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
 
     fn receive(&mut self, now: Instant, mut deliver: impl FnMut(Input)) {
         self.peers.sweep(now);
-        let mut hear = |carrier, input| {
+        let mut hear = |transport, input| {
             if let Input::Connected(Connection { peer, side: Side::Dialled }) = input {
-                self.fallbacks.entry(peer).and_modify(|it| it.handle_connected(now, carrier));
+                self.fallbacks.entry(peer).and_modify(|it| it.handle_connected(now, transport));
             }
             deliver(input);
         };
         self.quic.receive(&mut self.peers, now);
-        std::iter::from_fn(|| self.peers.poll_input()).for_each(|input| hear(Carrier::Quic, input));
-        self.tcp.receive(&mut self.peers, now, |input| hear(Carrier::Tcp, input));
+        std::iter::from_fn(|| self.peers.poll_input()).for_each(|input| hear(TransportKind::Quic, input));
+        self.tcp.receive(&mut self.peers, now, |input| hear(TransportKind::Tcp, input));
     }
 
     fn handle_output(&mut self, now: Instant, output: Output) {
@@ -92,8 +92,8 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
             Output::Close(connection) => {
                 tracing::debug!("gave up a connection to {}", connection.peer);
                 match self.peers.socket(connection) {
-                    Some((Carrier::Tcp, socket)) => self.tcp.reset(socket),
-                    Some((Carrier::Quic, id)) if connection.side == Side::Dialled => {
+                    Some((TransportKind::Tcp, socket)) => self.tcp.reset(socket),
+                    Some((TransportKind::Quic, id)) if connection.side == Side::Dialled => {
                         self.quic.park(&mut self.peers, id)
                     }
                     _ => {}
@@ -132,19 +132,19 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
         }
         let fallback = self.fallbacks.get_mut(&connection.peer).filter(|_| connection.side == Side::Dialled);
         match socket {
-            Some((Carrier::Tcp, socket)) => {
+            Some((TransportKind::Tcp, socket)) => {
                 let bytes = transmit.head.len() + transmit.body.len();
                 self.tcp.send(&mut self.peers, now, socket, transmit);
                 if fallback.is_some_and(|it| it.handle_tcp_send(now, bytes)) {
                     self.quic.dial(&mut self.peers, now, connection.peer);
                 }
             }
-            Some((Carrier::Quic, socket)) => {
+            Some((TransportKind::Quic, socket)) => {
                 let totals = self.quic.totals(socket);
                 if fallback.is_some_and(|it| it.handle_quic_send(now, totals)) {
                     tracing::info!("the link to {} is full over UDP, so TCP is tried", connection.peer);
                     // The machine hears that the connection has ended, and dials again.
-                    return self.peers.close((Carrier::Quic, socket));
+                    return self.peers.close((TransportKind::Quic, socket));
                 }
                 self.quic.send(&mut self.peers, connection, transmit);
             }
@@ -160,8 +160,8 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
         while self.held_bytes(way) > bytes_max(self) {
             let stalest = self.tcp.stalest_holder(&self.peers, way).max(self.quic.stalest_holder(&self.peers, way));
             match stalest.expect("something is held") {
-                (_, (Carrier::Tcp, socket)) => self.tcp.cut_off(&mut self.peers, socket),
-                (_, (Carrier::Quic, socket)) => self.quic.cut_off(&mut self.peers, socket),
+                (_, (TransportKind::Tcp, socket)) => self.tcp.cut_off(&mut self.peers, socket),
+                (_, (TransportKind::Quic, socket)) => self.quic.cut_off(&mut self.peers, socket),
             }
         }
     }
@@ -170,13 +170,13 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
         if self.peers.socket(Connection::dialled(node)).is_some() {
             return;
         }
-        let carriers = match &self.only {
+        let transports = match &self.only {
             Some(only) => std::slice::from_ref(only),
             None => self.fallbacks.entry(node).or_default().dial(now),
         };
         // TCP takes a round trip longer, so after an outage QUIC comes first as long as both start together.
-        let is_due = !carriers.contains(&Carrier::Quic) || self.quic.dial(&mut self.peers, now, node);
-        if (is_due || !self.peers.is_quick(node)) && carriers.contains(&Carrier::Tcp) {
+        let is_due = !transports.contains(&TransportKind::Quic) || self.quic.dial(&mut self.peers, now, node);
+        if (is_due || !self.peers.is_quick(node)) && transports.contains(&TransportKind::Tcp) {
             self.tcp.dial(&mut self.peers, now, node);
         }
     }

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::Carrier;
+use crate::TransportKind;
 use crate::quic::Totals;
 
 /// QUIC may go unanswered for this long before TCP is dialled too. Where both get through, QUIC stays.
@@ -73,7 +73,7 @@ struct Trial {
 
 impl Fallback {
     /// What to dial with, in that order.
-    pub fn dial(&mut self, now: Instant) -> &'static [Carrier] {
+    pub fn dial(&mut self, now: Instant) -> &'static [TransportKind] {
         if std::mem::take(&mut self.is_stalled) {
             self.add_strain(now, STRAIN_OF_CUTS);
         }
@@ -87,16 +87,16 @@ impl Fallback {
         };
         self.state = State::Dialling(both_from);
         match self.trial {
-            _ if now >= both_from => &[Carrier::Quic, Carrier::Tcp],
-            Some(_) => &[Carrier::Tcp],
-            None => &[Carrier::Quic],
+            _ if now >= both_from => &[TransportKind::Quic, TransportKind::Tcp],
+            Some(_) => &[TransportKind::Tcp],
+            None => &[TransportKind::Quic],
         }
     }
 
-    pub fn handle_connected(&mut self, now: Instant, carrier: Carrier) {
-        self.state = match carrier {
-            Carrier::Tcp => State::OnTcp(now, RETRY_PAUSE_MIN),
-            Carrier::Quic => {
+    pub fn handle_connected(&mut self, now: Instant, transport: TransportKind) {
+        self.state = match transport {
+            TransportKind::Tcp => State::OnTcp(now, RETRY_PAUSE_MIN),
+            TransportKind::Quic => {
                 self.trial = None;
                 State::OnQuic(now, Totals::default())
             }
@@ -172,53 +172,53 @@ impl Fallback {
 
 #[cfg(test)]
 mod tests {
-    use super::Carrier::{Quic, Tcp};
+    use super::TransportKind::{Quic, Tcp};
     use super::*;
 
     const SECOND: Duration = Duration::from_secs(1);
 
-    /// The carrier in each second of twenty minutes. QUIC delivers a megabyte in each.
-    fn carriers(cuts_without_queue: u32, queued_rounds: u32, tcp_bytes_per_s: usize) -> Vec<Carrier> {
+    /// The transport in each second of twenty minutes. QUIC delivers a megabyte in each.
+    fn transports(cuts_without_queue: u32, queued_rounds: u32, tcp_bytes_per_s: usize) -> Vec<TransportKind> {
         let (start, mut fallback) = (Instant::now(), Fallback::default());
-        let (mut carrier, mut totals) = (Quic, Totals::default());
-        fallback.handle_connected(start, carrier);
+        let (mut transport, mut totals) = (Quic, Totals::default());
+        fallback.handle_connected(start, transport);
         let play = |second| {
             let now = start + second * SECOND;
             (totals.delivered_bytes, totals.rounds) = (totals.delivered_bytes + 1_000_000, totals.rounds + 10);
             totals.cuts_without_queue += cuts_without_queue;
             totals.queued_rounds += queued_rounds;
-            let next = match carrier {
+            let next = match transport {
                 Quic if fallback.handle_quic_send(now, totals) => fallback.dial(now)[0],
                 Tcp if fallback.handle_tcp_send(now, tcp_bytes_per_s) => Quic,
-                _ => return carrier,
+                _ => return transport,
             };
             fallback.handle_connected(now, next);
             totals = Totals::default();
-            std::mem::replace(&mut carrier, next)
+            std::mem::replace(&mut transport, next)
         };
         (1..=1200).map(play).collect()
     }
 
-    fn seconds_on_tcp(carriers: &[Carrier]) -> usize {
-        carriers.iter().filter(|&&carrier| carrier == Tcp).count()
+    fn seconds_on_tcp(transports: &[TransportKind]) -> usize {
+        transports.iter().filter(|&&transport| transport == Tcp).count()
     }
 
     #[test]
     fn behind_a_policer_a_link_is_soon_and_mostly_on_tcp() {
-        let carriers = carriers(1, 0, 20_000_000);
-        assert!(carriers[4] == Tcp && seconds_on_tcp(&carriers) > 1100, "{}", seconds_on_tcp(&carriers));
+        let transports = transports(1, 0, 20_000_000);
+        assert!(transports[4] == Tcp && seconds_on_tcp(&transports) > 1100, "{}", seconds_on_tcp(&transports));
     }
 
     #[test]
     fn behind_a_shaper_it_takes_longer() {
-        let carriers = carriers(0, 10, 20_000_000);
-        assert!(carriers[64] == Tcp && seconds_on_tcp(&carriers) > 1000, "{}", seconds_on_tcp(&carriers));
+        let transports = transports(0, 10, 20_000_000);
+        assert!(transports[64] == Tcp && seconds_on_tcp(&transports) > 1000, "{}", seconds_on_tcp(&transports));
     }
 
     #[test]
     fn a_line_that_is_as_full_over_tcp_loses_little_to_trials_and_a_free_one_nothing() {
         let seconds =
-            [(1, 0), (0, 10), (0, 3)].map(|(cuts, queued)| seconds_on_tcp(&carriers(cuts, queued, 1_200_000)));
+            [(1, 0), (0, 10), (0, 3)].map(|(cuts, queued)| seconds_on_tcp(&transports(cuts, queued, 1_200_000)));
         assert_eq!(seconds, [52, 16, 0]);
     }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use scree_mesh::Transmit;
 
 use crate::frame::{Deframer, FrameError, Framed, Outbox, goes_alone};
-use crate::peer::hoard::Turnover;
+use crate::peer::buffer_budget::Turnover;
 use crate::tcp::records::Records;
 use crate::{SocketId, Wire};
 

@@ -10,10 +10,10 @@ use std::{io, mem};
 use scree_base::NodeId;
 use scree_mesh::{Input, Transmit};
 
-use crate::Carrier::Tcp;
+use crate::TransportKind::Tcp;
 use crate::frame::{FrameError, OUTBOX_BYTES_MAX};
+use crate::peer::buffer_budget::{SHARES_ONE_IN, Staleness, Turnover, Way, strangers_bytes_max};
 use crate::peer::cookie::Voucher;
-use crate::peer::hoard::{SHARES_ONE_IN, Staleness, Turnover, Way, strangers_bytes_max};
 use crate::peer::peers::RELAY_CONNECTIONS_MAX;
 use crate::peer::sockets::{Purpose, Socket};
 use crate::peer::tls::Tls;

@@ -1,4 +1,4 @@
-//! What the office has signed so far: the membership log, and the rosters of the latest serials.
+//! What the offline CA has signed so far: the membership log, and the rosters of the latest serials.
 
 use std::fs;
 use std::path::{Path, PathBuf};

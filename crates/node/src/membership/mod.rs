@@ -3,7 +3,7 @@
 mod claim;
 mod groups;
 mod history;
-mod office;
+mod offline_ca;
 mod outages;
 mod paths;
 mod recovery;
@@ -13,6 +13,6 @@ pub mod topology_file;
 
 pub use claim::Claim;
 pub use groups::CharterFiles;
-pub use office::{Issued, Office, write_public_files};
+pub use offline_ca::{Issued, OfflineCa, write_public_files};
 pub use paths::{Paths, strength};
 pub use roster::{Member, Roster};

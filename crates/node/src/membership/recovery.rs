@@ -1,4 +1,4 @@
-//! Setting a roster right: after a mistake, or after the office has come back from a backup.
+//! Setting a roster right: after a mistake, or after the offline CA has come back from a backup.
 
 use std::collections::BTreeSet;
 

@@ -209,7 +209,7 @@ impl<'de> Visitor<'de> for Members {
 mod tests {
     use super::*;
     use crate::layout::{ROOT_PUBLIC, ROOT_SECRET, charter_path};
-    use crate::membership::Office;
+    use crate::membership::OfflineCa;
     use crate::{charter_file, key_file};
 
     fn name(name: &str) -> NodeId {
@@ -240,13 +240,13 @@ mod tests {
     }
 
     #[test]
-    fn the_office_gives_each_member_a_charter() {
+    fn the_offline_ca_gives_each_member_a_charter() {
         let dir = tempfile::tempdir().unwrap();
         let (dir, member) = (dir.path(), name("receiver.2"));
         key_file::write_secret(&dir.join(ROOT_SECRET), &root()).unwrap();
         key_file::write_public(&dir.join(ROOT_PUBLIC), &root().public().signing).unwrap();
-        Office::found(dir, &three_receivers()).unwrap();
-        let issued = Office::open(dir).unwrap().issue().unwrap();
+        OfflineCa::found(dir, &three_receivers()).unwrap();
+        let issued = OfflineCa::open(dir).unwrap().issue().unwrap();
         let said: Vec<_> = issued.signed.iter().map(ToString::to_string).collect();
         assert!(said.contains(&"receiver.2 listens for its group at 192.0.2.5:2".into()), "{said:?}");
         assert_eq!(said.iter().filter(|line| line.contains("linked")).count(), 2);

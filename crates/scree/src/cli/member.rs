@@ -10,7 +10,7 @@ use scree_node::expiry::{self, VALID_DAYS};
 use scree_node::folder;
 use scree_node::key_file::read_node_key;
 use scree_node::layout::MEMBERSHIP;
-use scree_node::membership::{Issued, Office, strength};
+use scree_node::membership::{Issued, OfflineCa, strength};
 
 use super::values;
 
@@ -102,9 +102,10 @@ enum Change {
         #[arg(long)]
         restore_keys: bool,
     },
-    /// Sign the whole mesh afresh, as an office must that has come from a backup
+    /// Sign the whole mesh afresh, as an offline CA must that has come from a backup
     Restate {
-        /// What an endpoint's admin address gives at /membership. The office first takes over the changes that it lacks
+        /// What an endpoint's admin address gives at /membership. The offline CA first takes over the changes that it
+        /// lacks
         #[arg(long, value_name = "FILE")]
         published: Option<PathBuf>,
     },
@@ -112,13 +113,13 @@ enum Change {
 
 impl Member {
     pub fn run(self) -> Result<()> {
-        let mut office = Office::open(&self.dir)?;
-        let is_unfinished = office.is_unfinished()?;
-        let outcome = self.change.apply(&mut office).and_then(|added| issue(&self.dir, office, added));
+        let mut offline_ca = OfflineCa::open(&self.dir)?;
+        let is_unfinished = offline_ca.is_unfinished()?;
+        let outcome = self.change.apply(&mut offline_ca).and_then(|added| issue(&self.dir, offline_ca, added));
         match outcome {
             // The same command, run again, may well be refused for what the first run did.
             Err(error) if is_unfinished => {
-                issue(&self.dir, Office::open(&self.dir)?, None)?;
+                issue(&self.dir, OfflineCa::open(&self.dir)?, None)?;
                 Err(error.context("an earlier command had failed and is now finished, but this one is refused"))
             }
             outcome => outcome,
@@ -126,28 +127,28 @@ impl Member {
     }
 }
 
-fn issue(dir: &Path, mut office: Office, added: Option<NodeId>) -> Result<()> {
-    let paths = strength(&office.roster.topology, &office.roster.labels)?;
-    let Issued { nodes, signed, withdrawn } = office.issue()?;
-    let say = |line: String| outln!("{}", office.roster.labels.annotate(&line));
+fn issue(dir: &Path, mut offline_ca: OfflineCa, added: Option<NodeId>) -> Result<()> {
+    let paths = strength(&offline_ca.roster.topology, &offline_ca.roster.labels)?;
+    let Issued { nodes, signed, withdrawn } = offline_ca.issue()?;
+    let say = |line: String| outln!("{}", offline_ca.roster.labels.annotate(&line));
     added.into_iter().try_for_each(|relay| outln!("name: {relay}"))?;
     signed.iter().try_for_each(|claim| say(format!("signed: {claim}")))?;
     withdrawn.iter().try_for_each(|claim| say(format!("withdrawn: {claim}")))?;
-    let all = nodes.len() == office.roster.members.len();
+    let all = nodes.len() == offline_ca.roster.members.len();
     let nodes = if all { "all nodes".to_owned() } else { nodes.iter().join(" ") };
     outln!(
         "{paths}\nserial: {}\nfile to publish, instead of installing: {}",
-        office.roster.serial,
+        offline_ca.roster.serial,
         dir.join(MEMBERSHIP).display()
     )?;
     say(format!("new charters to install: {nodes}"))?;
-    office.finish()
+    offline_ca.finish()
 }
 
 impl Change {
     /// Gives the relay that it has added.
-    fn apply(self, office: &mut Office) -> Result<Option<NodeId>> {
-        let roster = &mut office.roster;
+    fn apply(self, offline_ca: &mut OfflineCa) -> Result<Option<NodeId>> {
+        let roster = &mut offline_ca.roster;
         match self {
             Change::Add { key, address, links, name, region, provider } => {
                 let peers: Vec<_> = links.iter().map(|peer| roster.find(peer)).try_collect()?;
@@ -185,8 +186,8 @@ impl Change {
                 member.address = address.unwrap_or(member.address);
             }
             Change::Renew { days } => roster.expires_unix_s = expiry::in_days(days).as_secs(),
-            Change::Undo { to, restore_keys } => office.undo(to, restore_keys)?,
-            Change::Restate { published } => office.restate(published.as_deref())?,
+            Change::Undo { to, restore_keys } => offline_ca.undo(to, restore_keys)?,
+            Change::Restate { published } => offline_ca.restate(published.as_deref())?,
         }
         Ok(None)
     }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use scree_base::NodeId;
 use scree_mesh::Relay;
-use scree_net::{Carrier, Dual, EventLoop, Identity, Network, Tcp, Udp};
+use scree_net::{Dual, EventLoop, Identity, Network, Tcp, TransportKind, Udp};
 use scree_node::Config;
 use scree_node::courier::{Courier, Direct};
 use scree_node::membership::serials;
@@ -65,8 +65,8 @@ impl Node {
         let datagrams = datagrams.with_context(|| format!("cannot listen for UDP on {}", config.listen))?;
         let only = match self.links {
             Links::Auto => None,
-            Links::Tcp => Some(Carrier::Tcp),
-            Links::Quic => Some(Carrier::Quic),
+            Links::Tcp => Some(TransportKind::Tcp),
+            Links::Quic => Some(TransportKind::Quic),
         };
         Ok((Dual { wire, datagrams, only }, courier))
     }

@@ -17,7 +17,7 @@ const LOOK_GAP: Duration = Duration::from_millis(500);
 #[command(after_help = "Exits 1 if an endpoint has not confirmed. Relays that have not are only named, since a \
                         corrupt one never does. It does no harm to run this again.")]
 pub struct Publish {
-    /// The file `membership` from the office
+    /// The file `membership` from the offline CA
     file: PathBuf,
     /// How long to wait for all nodes to confirm
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]

@@ -63,7 +63,7 @@ impl admin::Status {
         let members = group.members.iter().map(|member| {
             let lag = member.lag_messages.map_or(String::new(), |lag| format!("; {lag} messages behind"));
             let missing = member.missing_messages.filter(|&count| count > 0);
-            let missing = missing.map_or(String::new(), |count| format!(", and {count} older ones to be refilled"));
+            let missing = missing.map_or(String::new(), |count| format!(", and {count} older ones to be backfilled"));
             ("member", format!("{} {}{lag}{missing}", member.name, member.state))
         });
         let margin = format!("{} more of {} may fail, as {node} sees it", group.may_fail, group.members.len());
@@ -93,7 +93,7 @@ impl admin::Status {
         rows
     }
 
-    /// The receiver plans routes only while it refills the sender.
+    /// The receiver plans routes only while it backfills the sender.
     fn mesh_rows(&self) -> Vec<(&str, String)> {
         let Some(routing) = self.summary.routing.as_ref().filter(|_| self.summary.window.is_some()) else {
             return Vec::new();

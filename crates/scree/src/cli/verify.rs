@@ -12,7 +12,8 @@ pub struct Verify {
     /// The mesh's public root key, root.pub
     #[arg(long)]
     root_key: PathBuf,
-    /// An endpoint's charter, in its own folder or the office. Refuses what was signed by a key that has since been replaced
+    /// An endpoint's charter, in its own folder or the offline CA's. Refuses what was signed by a key that has since
+    /// been replaced
     #[arg(long)]
     charter: Option<PathBuf>,
     file: PathBuf,

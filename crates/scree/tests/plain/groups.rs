@@ -242,7 +242,7 @@ fn a_member_is_replaced_under_load_and_its_successor_serves_the_whole_stream() {
 
 #[test]
 fn a_change_that_replaces_the_leader_at_which_it_is_published_is_confirmed_through_another_member() {
-    let mesh = groups_with_an_office();
+    let mesh = groups_with_an_offline_ca();
     let [leader, ..] = mesh.await_whole(SENDERS);
     mesh.succeed(&format!("member --dir office replace {leader} --key {}", mesh.make_key("new")), "");
     let said = mesh.succeed(&format!("publish office/membership --force --wait 15 {}", mesh.at(&SENDERS)), "");
@@ -250,7 +250,7 @@ fn a_change_that_replaces_the_leader_at_which_it_is_published_is_confirmed_throu
     mesh.fail(&format!("publish office/membership {}", mesh.at(&[leader])), "", "an endpoint that keeps its key");
 }
 
-fn groups_with_an_office() -> Mesh {
+fn groups_with_an_offline_ca() -> Mesh {
     let mut mesh = Mesh::init_with_members(3);
     fs::create_dir(mesh.path("office")).unwrap();
     for name in ["root.key", "roster.json", "history"].into_iter().chain(SENDERS).chain(RECEIVERS) {
@@ -262,7 +262,7 @@ fn groups_with_an_office() -> Mesh {
 
 #[test]
 fn a_published_replacement_reaches_followers_too_and_does_not_wait_for_the_successor() {
-    let mut mesh = groups_with_an_office();
+    let mut mesh = groups_with_an_offline_ca();
     let load = Load::start(&mesh, "");
     let [lost, emptied, _] = mesh.await_whole(RECEIVERS);
     mesh.kill(lost);
@@ -288,7 +288,7 @@ fn a_published_replacement_reaches_followers_too_and_does_not_wait_for_the_succe
 
 /// The far end would refuse the group for good, once that had lost its disks and the later roster with them.
 #[test]
-fn an_office_from_a_backup_takes_no_group_back_to_an_earlier_roster() {
+fn an_offline_ca_from_a_backup_takes_no_group_back_to_an_earlier_roster() {
     let mesh = Mesh::init_with_members(3);
     fs::create_dir(mesh.path("backup")).unwrap();
     for name in ["root.key", "roster.json", "history"].into_iter().chain(SENDERS).chain(RECEIVERS) {

@@ -47,7 +47,7 @@ fn start_as_owner(mesh: &Mesh, arguments: &str) -> Process {
     Process(as_owner(mesh, arguments).stdout(std::process::Stdio::null()).spawn().unwrap())
 }
 
-/// `node` is r0's folder on its own machine. The office has enrolled `vault/next.key` for it.
+/// `node` is r0's folder on its own machine. The offline CA has enrolled `vault/next.key` for it.
 fn rekeyed_mesh() -> Mesh {
     let mesh = Mesh::init();
     run(&mesh, "cp -r r0 node; mkdir vault; \"$SCREE\" keygen vault/next.key > next.pub");

@@ -192,7 +192,7 @@ fn no_lost_or_old_folder_revives_a_retired_key() {
 }
 
 #[test]
-fn an_office_from_a_backup_is_refused_until_it_has_restated_the_mesh() {
+fn an_offline_ca_from_a_backup_is_refused_until_it_has_restated_the_mesh() {
     let mut mesh = enrolled_mesh("tcp");
     let load = Load::start(&mesh, "");
     member(&mesh, "renew");

@@ -24,7 +24,7 @@ fn a_folder_that_comes_back_read_only_works() {
     assert!(mesh.succeed("read", "") == lines(1..=100));
     mesh.succeed("send", &lines(101..=110));
     crate::storage::replace_disk(&mut mesh, "sender");
-    wait_until("the sender is refilled", || mesh.status("sender")["only_one_copy"] == false);
+    wait_until("the sender is backfilled", || mesh.status("sender")["only_one_copy"] == false);
     assert_eq!(mesh.status("sender")["lost_messages"], 0);
 }
 

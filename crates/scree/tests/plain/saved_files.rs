@@ -45,7 +45,7 @@ fn text_is_read_alike_however_it_was_saved() {
 }
 
 #[test]
-fn the_office_signs_the_same_key_however_it_and_the_roster_were_saved() {
+fn the_offline_ca_signs_the_same_key_however_it_and_the_roster_were_saved() {
     let mesh = Mesh::init();
     for index in 0..as_saved("").len() {
         let roster = fs::read_to_string(mesh.path("roster.json")).unwrap();

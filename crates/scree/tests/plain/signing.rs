@@ -124,7 +124,7 @@ fn a_change_of_members_shows_all_that_it_signs_and_withdraws() {
 }
 
 #[test]
-fn an_office_whose_files_do_not_belong_together_signs_nothing() {
+fn an_offline_ca_whose_files_do_not_belong_together_signs_nothing() {
     let (mesh, other) = (Mesh::init(), Mesh::init());
     let backup = fs::read(mesh.path("roster.json")).unwrap();
     mesh.succeed("member remove r0", "");

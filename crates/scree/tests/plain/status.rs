@@ -103,7 +103,7 @@ async fn a_producer_that_is_refused_for_its_own_mistake_is_a_warning() {
 }
 
 #[test]
-fn a_hole_in_both_logs_is_a_loss_and_no_refill_is_promised() {
+fn a_hole_in_both_logs_is_a_loss_and_no_backfill_is_promised() {
     let mut mesh = Mesh::init();
     mesh.configure_stream(|stream| stream.segment_bytes = 1 << 20);
     mesh.start_all();
@@ -193,7 +193,7 @@ fn a_window_that_takes_nothing_is_refused() {
 }
 
 #[test]
-fn a_guarantee_layer_that_was_chosen_is_no_fallback() {
+fn a_scheduled_mode_that_was_chosen_is_no_fallback() {
     let mut mesh = Mesh::init();
     for node in ["sender", "receiver"] {
         mesh.configure(node, |config| config.endpoint.as_mut().unwrap().mesh.fast_router = false);

@@ -27,17 +27,18 @@ pub fn fail_writes(mesh: &mut Mesh, node: &str, fail: bool) {
 }
 
 #[test]
-fn each_endpoint_refills_the_empty_disk_of_the_other() {
+fn each_endpoint_backfills_the_empty_disk_of_the_other() {
     let mut mesh = Mesh::running();
     mesh.succeed("send", &lines(1..=3000));
     replace_disk(&mut mesh, "sender");
     mesh.succeed("send", &lines(3001..=4000));
-    wait_until("the sender is refilled", || mesh.status("sender")["only_one_copy"] == false);
+    wait_until("the sender is backfilled", || mesh.status("sender")["only_one_copy"] == false);
     replace_disk(&mut mesh, "receiver");
     assert!(mesh.succeed("read", "") == lines(1..=4000));
 }
 
-/// A link stands in for the mount. Only that disk has the first message, and only its ties can vouch for that.
+/// A link stands in for the mount. Only that disk has the first message, and only its verified extents can vouch for
+/// that.
 #[test]
 fn an_endpoint_starts_again_on_a_disk_that_is_mounted_late() {
     let mut mesh = Mesh::init();
@@ -246,7 +247,7 @@ fn a_fenced_sender_with_the_only_copy_mends_the_loss_once_it_is_restarted() {
 }
 
 #[test]
-fn an_empty_receiver_is_refilled_from_an_outdated_sender_only_on_purpose() {
+fn an_empty_receiver_is_backfilled_from_an_outdated_sender_only_on_purpose() {
     let mut mesh = Mesh::running();
     mesh.succeed("send", "first\n");
     mesh.kill("sender");

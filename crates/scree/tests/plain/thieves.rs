@@ -11,13 +11,13 @@ use rustix::process::{Pid, Signal, kill_process};
 use scree_base::{Instant, NodeId};
 use scree_mesh::wire::Frame;
 use scree_mesh::{Input, Machine, Output, Transmit};
-use scree_net::{Carrier, Dual, EventLoop, Identity, Tcp, Udp};
+use scree_net::{Dual, EventLoop, Identity, Tcp, TransportKind, Udp};
 
 use crate::mesh::{Mesh, lines, wait_until};
 
 const CHAIN: &str = r#"{"relays": 2, "links": [["sender", "r0"], ["r0", "r1"], ["r1", "receiver"]]}"#;
 const NODES: [&str; 4] = ["r0", "r1", "receiver", "sender"];
-/// Together they call twice as often, over each carrier, as a neighbour may.
+/// Together they call twice as often, over each transport, as a neighbour may.
 const THIEVES_PER_KEY: usize = 4;
 const THIEF_LIFE: Duration = Duration::from_millis(50);
 
@@ -66,7 +66,7 @@ struct Loot {
 }
 
 fn steal(identity: Identity, number: usize, loot: Arc<Loot>) {
-    let only = Some([Carrier::Tcp, Carrier::Quic][number % 2]);
+    let only = Some([TransportKind::Tcp, TransportKind::Quic][number % 2]);
     while !loot.is_over.load(Relaxed) {
         let wire = Tcp::new(TcpListener::bind("127.0.0.1:0").unwrap(), &identity).unwrap();
         let Ok(datagrams) = Udp::beside(&wire) else { continue };

@@ -103,7 +103,7 @@ fn folders_of_format_3_open_whole_and_outlast_the_loss_of_either() {
     for node in ["receiver", "sender"] {
         mesh.fail("read --as rash", "", "claimed position 99");
         replace_disk(&mut mesh, node);
-        wait_until("it is refilled", || mesh.status(node)["only_one_copy"] == false);
+        wait_until("it is backfilled", || mesh.status(node)["only_one_copy"] == false);
         assert!(mesh.succeed("read", "") == lines(1..=30));
     }
 }

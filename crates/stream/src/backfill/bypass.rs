@@ -1,4 +1,4 @@
-//! Gives readers, from memory, the refills that a full disk has no room for.
+//! Gives readers, from memory, the backfills that a full disk has no room for.
 //!
 //! Room comes only with a confirmation, which a reader may give only further on. These messages are saved, and the far
 //! end keeps them as before: they still count as a hole here.
@@ -13,16 +13,17 @@ use crate::batch::Batch;
 pub struct Bypass {
     /// How things stood when a fill last found no room.
     blocked_at: Option<Blockage>,
-    /// Where the refill has turned to, for the hindmost reader that waits.
+    /// Where the backfill has turned to, for the hindmost reader that waits.
     position: Option<u64>,
     is_due: bool,
     pub unwritten: Unwritten,
 }
 
-/// The first hole that pruning waits for, and the floor. Once either has moved, there may be room for that hole.
+/// The first hole that pruning waits for, and the low watermark. Once either has moved, there may be room for that
+/// hole.
 pub type Blockage = (u64, u64);
 
-/// Consecutive batches, no more than a refill has under way, or than a member's disk may lag.
+/// Consecutive batches, no more than a backfill has under way, or than a member's disk may lag.
 #[derive(Clone, Debug, Default)]
 pub struct Unwritten {
     batches: Arc<[Batch]>,
@@ -46,7 +47,7 @@ impl Bypass {
         self.unwritten.round += u64::from(self.blocked_at.is_some());
     }
 
-    /// Where the refill is to be, if that is among the `holes` that can be had.
+    /// Where the backfill is to be, if that is among the `holes` that can be had.
     pub fn choose(&mut self, holes: &Spans) -> Option<u64> {
         self.position.take_if(|position| holes.around(*position).is_none());
         self.position

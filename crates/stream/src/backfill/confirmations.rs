@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use scree_base::{decode, encode};
 
-use super::{Exchange, Keeper};
+use super::{Backfiller, Exchange};
 use crate::inbox::Broken;
 use crate::outbox::Outbox;
 use crate::wire::Kind;
@@ -25,7 +25,7 @@ pub struct Recall {
     awaits_answer: bool,
 }
 
-impl Keeper {
+impl Backfiller {
     /// At the sender: whether it had any when this session began. They then go ahead of its backlog.
     pub fn offers_confirmations(&self) -> bool {
         self.exchange.as_ref().is_some_and(|exchange| exchange.offers_confirmations)

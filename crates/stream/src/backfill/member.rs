@@ -1,8 +1,9 @@
-//! What the keeper does only at a member of a group. It lasts as long as the process, and a leader's machine borrows it.
+//! What the backfiller does only at a member of a group. It lasts as long as the process, and a leader's machine
+//! borrows it.
 //!
-//! Up to the stored snapshot, holes are refilled from the peers. The leader asks the far end for what no peer offers, and
-//! takes nothing for lost, or says that this end lacks it, before every peer has denied it. Beyond the snapshot all is
-//! in memory, and damage is written again from there.
+//! Up to the stored snapshot, holes are backfilled from the peers. The leader asks the far end for what no peer offers,
+//! and takes nothing for lost, or says that this end lacks it, before every peer has denied it. Beyond the snapshot all
+//! is in memory, and damage is written again from there.
 
 use std::io;
 use std::sync::Arc;
@@ -12,14 +13,14 @@ use scree_base::{Instant, NodeId};
 use scree_group::{Member, Seat};
 use scree_log::{Span, Spans};
 
-use super::Keeper;
+use super::Backfiller;
 use super::peers::{PeerJob, Peers};
 use crate::checkpoint::Checkpoint;
 use crate::job::{Inventory, Replacement, Yield};
 use crate::limits::{PEER_PATIENCE, REWRITE_REST};
 use crate::recovery::base::Base;
 use crate::retention::{Consent, Limits, Refusals, Retention};
-use crate::wire::Refill;
+use crate::wire::Backfill;
 
 pub struct InGroup {
     pub peers: Peers,
@@ -40,8 +41,8 @@ pub struct InGroup {
     is_overdue: bool,
 }
 
-impl Keeper {
-    pub fn of_member(node: NodeId, retention: Retention, held: Spans, base: Arc<Base>) -> Keeper {
+impl Backfiller {
+    pub fn of_member(node: NodeId, retention: Retention, held: Spans, base: Arc<Base>) -> Backfiller {
         let restored = base.mark.position;
         let group = InGroup {
             restored,
@@ -56,10 +57,11 @@ impl Keeper {
             undecided_since: None,
             is_overdue: false,
         };
-        let mut keeper = Keeper { group: Some(group.into()), ..Keeper::new(node, retention, Spans::default()) };
-        keeper.inventory.held = held;
-        keeper.note_adopted(restored, None);
-        keeper
+        let mut backfiller =
+            Backfiller { group: Some(group.into()), ..Backfiller::new(node, retention, Spans::default()) };
+        backfiller.inventory.held = held;
+        backfiller.note_adopted(restored, None);
+        backfiller
     }
 
     /// Precedes its use by a new machine.
@@ -70,7 +72,7 @@ impl Keeper {
 
     /// Forgets the machine, and all that the far end has said.
     pub fn follow(&mut self) {
-        let new = Keeper::new(self.node, Retention::default(), Spans::default());
+        let new = Backfiller::new(self.node, Retention::default(), Spans::default());
         let old = std::mem::replace(self, new);
         (self.retention, self.inventory, self.holes, self.group) = (old.retention, old.inventory, old.holes, old.group);
         (self.job, self.schedule, self.repeats, self.failure) = (old.job, old.schedule, old.repeats, old.failure);
@@ -94,7 +96,7 @@ impl Keeper {
 
     /// Ends every input.
     pub fn exchange_with_peers(&mut self, now: Instant, member: &mut Member) {
-        let (floor, is_far_pulled) = (self.floor(), self.pull().is_some());
+        let (watermark, is_far_pulled) = (self.watermark(), self.pull().is_some());
         let group = self.group.as_deref_mut().expect("it is a member's");
         group.stored = member.stored().map_or(0, |point| point.position);
         group.peers.receive(now, self.node, member, &mut self.retention);
@@ -103,7 +105,7 @@ impl Keeper {
         group.is_overdue = group.undecided_since.is_some_and(|since| now - since >= PEER_PATIENCE);
         if !self.holes.is_empty() && !is_far_pulled {
             let hidden = self.inventory.last_hidden.iter().next_back().map_or(0, |span| span.first);
-            let holes = || self.repeats.due(now, self.holes.without(&Spans::from_iter([Span::new(1, floor)])));
+            let holes = || self.repeats.due(now, self.holes.without(&Spans::from_iter([Span::new(1, watermark)])));
             let asked = group.peers.ask(now, member.leader(), holes, [self.awaited, group.far_awaited, hidden]);
             asked.into_iter().for_each(|span| self.repeats.note_asked(now, span));
         }
@@ -184,7 +186,7 @@ impl Keeper {
 
     /// A follower prunes only what a leader has let go, and only as far as its own limits say.
     pub(super) fn followers_consent(&self) -> Option<Consent> {
-        let (receivers_limits, through) = (Limits::default(), self.floor());
+        let (receivers_limits, through) = (Limits::default(), self.watermark());
         let consent = Consent { confirmed: u64::MAX, receivers_limits, is_receiver_short: false, through };
         self.group.as_ref().filter(|group| !group.leads).map(|_| consent)
     }
@@ -203,7 +205,7 @@ impl Keeper {
     }
 
     /// The far end is not asked while the peers can help, unless a reader waits for something that they cannot give. A full
-    /// disk is left to the far end too, since only that refill can pass it by.
+    /// disk is left to the far end too, since only that backfill can pass it by.
     pub(super) fn is_left_to_peers(&self) -> bool {
         let Some(group) = self.group.as_ref().filter(|_| !self.holes.is_empty() && !self.is_cramped) else {
             return false;
@@ -213,12 +215,12 @@ impl Keeper {
     }
 
     /// Takes back the answer that this end lacks something, unless that is true of all members. Says whether it did.
-    pub(super) fn withhold_denial(&mut self, found: &mut Vec<(Refill, Bytes)>) -> bool {
-        let floor = self.inventory.floors.of(self.node);
+    pub(super) fn withhold_denial(&mut self, found: &mut Vec<(Backfill, Bytes)>) -> bool {
+        let watermark = self.inventory.watermarks.of(self.node);
         let Some(group) = &mut self.group else { return false };
         let Some((denial, _)) = found.last_mut().filter(|(_, body)| body.is_empty()) else { return false };
         let mut lacked = group.peers.denied();
-        lacked.insert(Span::new(1, floor));
+        lacked.insert(Span::new(1, watermark));
         if let Some(span) = lacked.around(denial.first) {
             denial.last = denial.last.min(span.last);
             return false;

@@ -1,4 +1,4 @@
-//! Looks after the saved part of a log, in the same way at both ends: it schedules the background worker, refills
+//! Looks after the saved part of a log, in the same way at both ends: it schedules the background worker, backfills
 //! this end's holes from the far end, and serves the far end's.
 
 mod bypass;
@@ -31,10 +31,10 @@ use crate::inbox::Broken;
 use crate::job::{Chore, Inventory, Kinship, Task, Tend, Yield};
 use crate::outbox::Outbox;
 use crate::retention::{Age, Consent, Limits, Overreach, Refusals, Retention};
-use crate::wire::{Holdings, Kind, Loss, Refill, Session};
+use crate::wire::{Backfill, Holdings, Kind, Loss, Session};
 use crate::{Job, Mark, Report, Stop};
 
-pub struct Keeper {
+pub struct Backfiller {
     node: NodeId,
     pub retention: Retention,
     /// Every named reader has confirmed this position.
@@ -48,9 +48,9 @@ pub struct Keeper {
     may_prune: bool,
     /// See [`Tend::lends_room`].
     pub lends_room: bool,
-    /// Readers are held for a backlog. A refill could take the room for that, which only they could make again.
+    /// Readers are held for a backlog. A backfill could take the room for that, which only they could make again.
     pub is_backlog_first: bool,
-    /// The disk has been full while a named reader has had a hole ahead. Only that refill can make room.
+    /// The disk has been full while a named reader has had a hole ahead. Only that backfill can make room.
     is_cramped: bool,
     bypass: Bypass,
     /// For the next tending.
@@ -91,7 +91,7 @@ struct Comparison {
     is_asked: bool,
 }
 
-/// The refill of one session, in both directions.
+/// The backfill of one session, in both directions.
 struct Exchange {
     session: Session,
     /// Nothing is asked or served until the sender has found that the two logs agree.
@@ -113,12 +113,12 @@ struct Exchange {
     supply: Supply,
 }
 
-impl Keeper {
-    pub fn new(node: NodeId, retention: Retention, holes: Spans) -> Keeper {
-        Keeper {
+impl Backfiller {
+    pub fn new(node: NodeId, retention: Retention, holes: Spans) -> Backfiller {
+        Backfiller {
             node,
             inventory: Inventory {
-                floors: retention.floors,
+                watermarks: retention.watermarks,
                 refusals: retention.refusals.clone(),
                 ..Inventory::default()
             },
@@ -218,24 +218,24 @@ impl Keeper {
         (exchange.far_has_holes, exchange.far_refusals_version) = (holdings.has_holes, holdings.refusals_version);
         exchange.supply.handle_want(holdings.want);
         if exchange.is_open {
-            self.retention.floors.raise(holdings.floors);
+            self.retention.watermarks.raise(holdings.watermarks);
             self.far_loss = holdings.loss;
             self.note_far_refusals(holdings.refusals_version);
         }
     }
 
-    pub fn handle_refill(&mut self, refill: Refill, body: Bytes) {
-        self.handle_found(refill.finds);
+    pub fn handle_backfill(&mut self, backfill: Backfill, body: Bytes) {
+        self.handle_found(backfill.finds);
         let Some(Exchange { pull: Some(pull), absent, far_finds, .. }) = &mut self.exchange else { return };
-        self.retention.floors.raise(refill.floors);
+        self.retention.watermarks.raise(backfill.watermarks);
         // The far end has got some of that back, so the rest is a hole like any other until it has answered.
-        if let Some(lost) = self.retention.lost.around(refill.first).filter(|_| !body.is_empty()) {
-            self.retention.lost.remove(Span::new(refill.first, lost.last));
+        if let Some(lost) = self.retention.lost.around(backfill.first).filter(|_| !body.is_empty()) {
+            self.retention.lost.remove(Span::new(backfill.first, lost.last));
         }
-        if body.is_empty() && refill.finds == *far_finds && refill.want == pull.want().id {
-            absent.insert(Span::new(refill.first, refill.last));
+        if body.is_empty() && backfill.finds == *far_finds && backfill.want == pull.want().id {
+            absent.insert(Span::new(backfill.first, backfill.last));
         }
-        pull.handle_refill(refill, body);
+        pull.handle_backfill(backfill, body);
         self.find_holes();
     }
 
@@ -261,7 +261,7 @@ impl Keeper {
         self.surveyed_through = self.surveyed_through.max(self.job.take().expect("a chore was out"));
         let peers_job = self.survey(&mut inventory);
         self.schedule.note_done(now);
-        self.retention.floors.raise(inventory.floors);
+        self.retention.watermarks.raise(inventory.watermarks);
         if inventory.awaited > 0 {
             self.awaited = inventory.awaited;
         }
@@ -279,7 +279,7 @@ impl Keeper {
         let is_full = result.as_ref().is_err_and(is_full);
         self.is_cramped = (self.is_cramped || self.inventory.lacks_room || is_full) && self.has_unconfirmed_holes();
         self.bypass.handle_done(
-            self.first_unconfirmed_hole().filter(|_| self.is_cramped).map(|first| (first, self.floor())),
+            self.first_unconfirmed_hole().filter(|_| self.is_cramped).map(|first| (first, self.watermark())),
             is_full && self.pull().is_some_and(Pull::is_writing),
             Some(self.inventory.least_awaited).filter(|&position| position < u64::MAX),
         );
@@ -298,8 +298,10 @@ impl Keeper {
             return None;
         }
         self.choose_pull(now);
-        let owed = self.poll_comparison().or_else(|| self.schedule.is_refills_turn(now).then(|| self.refill(saved))?);
-        let chore = owed.or_else(|| self.tend(now, saved)).or_else(|| self.refill(saved)).or_else(|| self.prepare())?;
+        let owed =
+            self.poll_comparison().or_else(|| self.schedule.is_backfills_turn(now).then(|| self.backfill(saved))?);
+        let chore =
+            owed.or_else(|| self.tend(now, saved)).or_else(|| self.backfill(saved)).or_else(|| self.prepare())?;
         self.job = Some(saved.map_or(0, |saved| saved.mark.position));
         self.note_job_begun();
         Some(Job(Task::Chore(chore)))
@@ -317,7 +319,7 @@ impl Keeper {
         // The far end may have been restored since a loss was found, and must not prune before it has been asked again.
         let is_unasked = |exchange: &Exchange| !self.holes.without(&exchange.absent).is_empty();
         let has_holes = self.may_have_holes() || self.exchange.as_ref().is_some_and(is_unasked);
-        Holdings { floors: self.retention.floors, has_holes, loss, want, refusals_version }
+        Holdings { watermarks: self.retention.watermarks, has_holes, loss, want, refusals_version }
     }
 
     /// What some other folder may have, and this one lacks.
@@ -336,7 +338,7 @@ impl Keeper {
         self.first_unconfirmed_hole().is_some()
     }
 
-    /// For the refill of those.
+    /// For the backfill of those.
     pub fn lacks_room(&self) -> bool {
         self.inventory.lacks_room && self.has_unconfirmed_holes()
     }
@@ -352,8 +354,8 @@ impl Keeper {
     }
 
     /// This end needs nothing up to here.
-    pub fn floor(&self) -> u64 {
-        self.retention.floors.of(self.node)
+    pub fn watermark(&self) -> u64 {
+        self.retention.watermarks.of(self.node)
     }
 
     pub fn prunable_through(&self) -> u64 {
@@ -386,7 +388,7 @@ impl Keeper {
             refusals: readers,
             detail: self.failure.clone(),
             log_bytes: self.inventory.bytes,
-            pruned_through: self.inventory.floors.of(self.node),
+            pruned_through: self.inventory.watermarks.of(self.node),
             missing: self.holes.clone(),
             lost_messages: lost.positions().max(self.far_loss.map_or(0, |loss| loss.messages)),
             lost,
@@ -415,11 +417,11 @@ impl Keeper {
     /// A hole that the far end has pruned still counts until the disk knows of that.
     fn find_holes(&mut self) {
         let held = &self.inventory.held;
-        self.holes = held.gaps_in(Span::new(self.inventory.floors.of(self.node) + 1, self.surveyed_through));
+        self.holes = held.gaps_in(Span::new(self.inventory.watermarks.of(self.node) + 1, self.surveyed_through));
         let absent = self.exchange.iter().flat_map(|exchange| exchange.absent.iter());
         self.retention.lost =
             self.denied_by_peers(self.retention.lost.iter().chain(absent).collect::<Spans>().without(held));
-        self.retention.lost.remove(Span::new(0, self.floor()));
+        self.retention.lost.remove(Span::new(0, self.watermark()));
     }
 
     fn handle_yield(&mut self, outcome: Yield, outbox: &mut Outbox) {
@@ -436,7 +438,7 @@ impl Keeper {
                 if exchange.is_open && !std::mem::replace(&mut exchange.has_sent_ages, true) {
                     outbox.send(exchange.session, Kind::Ages, encode(&self.inventory.ages).into(), 0);
                 }
-                for (Refill { first, last, .. }, body) in &found {
+                for (Backfill { first, last, .. }, body) in &found {
                     let note = if body.is_empty() { Spans::insert } else { Spans::remove };
                     note(&mut exchange.denied, Span::new(*first, *last));
                 }
@@ -457,17 +459,17 @@ impl Keeper {
         }
     }
 
-    /// Refills where a reader is waiting, or else what may tie hidden files, or else the oldest hole.
+    /// Backfills where a reader is waiting, or else what may verify hidden files, or else the oldest hole.
     fn choose_pull(&mut self, now: Instant) {
         if self.is_left_to_peers() {
             return self.exchange.iter_mut().for_each(|exchange| exchange.pull = None);
         }
-        let floor = self.floor();
+        let watermark = self.watermark();
         let waits = self.is_backlog_first && self.has_unconfirmed_holes();
         let awaited = self.first_unconfirmed_hole().filter(|_| self.is_cramped).unwrap_or(self.awaited);
         let Some(exchange) = self.exchange.as_mut().filter(|exchange| exchange.is_open) else { return };
         let mut holes = self.repeats.due(now, self.holes.without(&exchange.absent));
-        holes.remove(Span::new(1, floor));
+        holes.remove(Span::new(1, watermark));
         self.inventory.base.iter().for_each(|base| holes.remove(Span::new(base.mark.position + 1, u64::MAX)));
         let bypassed = self.bypass.choose(&holes);
         exchange.pull.iter_mut().zip(bypassed).for_each(|(pull, position)| pull.discard_before(position));
@@ -489,7 +491,7 @@ impl Keeper {
         }
     }
 
-    /// After a find at either end, hidden files may need no refill after all.
+    /// After a find at either end, hidden files may need no backfill after all.
     fn reconsider_pull(&mut self) {
         if let Some(exchange) = self.exchange.as_mut().filter(|_| !self.inventory.last_hidden.is_empty()) {
             exchange.pull = None;
@@ -528,7 +530,7 @@ impl Keeper {
     }
 
     fn consent(&self) -> Option<Consent> {
-        let Keeper { confirmed, receivers_limits, is_receiver_short, cleared_through: through, .. } = *self;
+        let Backfiller { confirmed, receivers_limits, is_receiver_short, cleared_through: through, .. } = *self;
         self.may_prune
             .then_some(Consent { confirmed, receivers_limits, is_receiver_short, through })
             .or(self.followers_consent())
@@ -540,14 +542,14 @@ impl Keeper {
         Some(Chore::Compare(comparison.mark))
     }
 
-    fn refill(&mut self, saved: Option<&Checkpoint>) -> Option<Chore> {
+    fn backfill(&mut self, saved: Option<&Checkpoint>) -> Option<Chore> {
         let for_peers = self.group.as_mut().and_then(|group| group.peers.poll_job());
         // A member's log may be ahead of its disk.
         for_peers
-            .or_else(|| self.refill_with_far_end(self.inventory.base.as_ref().map_or(saved?.mark, |base| base.mark)))
+            .or_else(|| self.backfill_with_far_end(self.inventory.base.as_ref().map_or(saved?.mark, |base| base.mark)))
     }
 
-    fn refill_with_far_end(&mut self, saved: Mark) -> Option<Chore> {
+    fn backfill_with_far_end(&mut self, saved: Mark) -> Option<Chore> {
         // Until a reader has got there, a hole may yet turn up before it.
         let is_reached = |&first: &u64| first == self.least_awaited || first - 1 == self.confirmed;
         let needed = self.first_unconfirmed_hole().filter(is_reached);

@@ -1,4 +1,4 @@
-//! Refills between the members of a group. A snapshot brings none of the batches before it.
+//! Backfills between the members of a group. A snapshot brings none of the batches before it.
 //!
 //! Each member tells the others what it holds. One that has a hole asks one peer at a time, for one fetch at a time, so
 //! that little is ever queued ahead of the group's appends. Any message may be lost, and is then asked for again.
@@ -8,15 +8,15 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use scree_base::{Instant, Life, NodeId, decode, encode};
+use scree_base::{Incarnation, Instant, NodeId, decode, encode};
 use scree_group::{Member, Seat};
 use scree_log::{Span, Spans};
 
 use crate::job::Chore;
-use crate::limits::{FETCH_BYTES_MAX, PEER_PATIENCE, PEER_SPANS_MAX, REFILL_BYTES_MAX};
+use crate::limits::{BACKFILL_BYTES_MAX, FETCH_BYTES_MAX, PEER_PATIENCE, PEER_SPANS_MAX};
 use crate::recovery::base::{Base, BaseTip};
-use crate::retention::{Age, Floors, Retention};
-use crate::wire::Refill;
+use crate::retention::{Age, Retention, Watermarks};
+use crate::wire::Backfill;
 
 /// The first blob of a direct message between members.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -33,7 +33,7 @@ pub enum PeerMessage {
         id: u32,
         base: BaseTip,
         last: u64,
-        /// With the first answer to each life.
+        /// With the first answer to each incarnation.
         ages: Vec<Age>,
     },
 }
@@ -41,11 +41,11 @@ pub enum PeerMessage {
 /// What one member's folder has.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Stock {
-    /// Rises within a life.
+    /// Rises within an incarnation.
     pub serial: u64,
     pub base: BaseTip,
     pub held: Vec<(u64, u64)>,
-    pub floors: Floors,
+    pub watermarks: Watermarks,
     pub confirmations: BTreeMap<String, u64>,
     /// How many positions it has yet to get.
     pub missing: u64,
@@ -70,10 +70,10 @@ pub struct Peers {
     pub ages: Option<Vec<Age>>,
 }
 
-/// One life of another member.
+/// One incarnation of another member.
 #[derive(Default)]
 struct Peer {
-    life: Option<Life>,
+    incarnation: Option<Incarnation>,
     stock: Option<Stock>,
     /// How far its history is known to be this member's, and what it holds of that.
     shared: u64,
@@ -106,7 +106,7 @@ struct Arrival {
 pub enum PeerJob {
     Fetch {
         seat: Seat,
-        life: Option<Life>,
+        incarnation: Option<Incarnation>,
         id: u32,
     },
     /// Of so many arrivals.
@@ -131,12 +131,12 @@ impl Peers {
         }
     }
 
-    /// Takes in what has come. Peers raise the floors and the confirmations, since any of them may lead next.
+    /// Takes in what has come. Peers raise the low watermarks and the confirmations, since any of them may lead next.
     pub fn receive(&mut self, now: Instant, end: NodeId, member: &mut Member, retention: &mut Retention) {
         for seat in (0..member.roster().seats.len()).filter(|&seat| seat != member.seat()) {
-            let (peer, life) = (self.peers.entry(seat).or_default(), member.life_of(seat));
-            if peer.life != life {
-                *peer = Peer { life, ..Peer::default() };
+            let (peer, incarnation) = (self.peers.entry(seat).or_default(), member.incarnation_of(seat));
+            if peer.incarnation != incarnation {
+                *peer = Peer { incarnation, ..Peer::default() };
                 self.asked.take_if(|asked| asked.seat == seat);
             }
         }
@@ -184,7 +184,7 @@ impl Peers {
             self.peers.entry(seat).and_modify(|peer| peer.has_failed = true);
         }
         let waiting_bytes: usize = self.arrived.iter().flat_map(|it| &it.batches).map(Bytes::len).sum();
-        (self.asked.is_none() && (waiting_bytes as u64) < REFILL_BYTES_MAX).then_some(())?;
+        (self.asked.is_none() && (waiting_bytes as u64) < BACKFILL_BYTES_MAX).then_some(())?;
         let ready = || self.peers.iter().filter(|(_, peer)| peer.rests_until <= now);
         let offered: Spans = ready().flat_map(|(_, peer)| peer.offered.iter()).collect();
         let wanted = holes().within(&offered).without(&self.arrived.iter().map(|it| it.span).collect());
@@ -208,15 +208,15 @@ impl Peers {
         let mut held: Vec<(u64, u64)> = spans.by_ref().take(PEER_SPANS_MAX).collect();
         held.last_mut().zip(spans.next_back()).into_iter().for_each(|(kept, last)| kept.1 = last.1);
         self.stocks += 1;
-        let (floors, confirmations) = (retention.floors, retention.confirmations.clone());
-        let stock = Stock { serial: self.stocks, base: self.base.tip(), held, floors, confirmations, missing };
+        let (watermarks, confirmations) = (retention.watermarks, retention.confirmations.clone());
+        let stock = Stock { serial: self.stocks, base: self.base.tip(), held, watermarks, confirmations, missing };
         self.outgoing.extend(self.peers.keys().map(|&seat| (seat, PeerMessage::Stock(stock.clone()), Vec::new())));
     }
 
     pub fn poll_job(&mut self) -> Option<Chore> {
-        let want = self.peers.iter_mut().find_map(|(&seat, peer)| Some((seat, peer.life, peer.want.take()?)));
-        if let Some((seat, life, (id, span))) = want {
-            self.job = Some(PeerJob::Fetch { seat, life, id });
+        let want = self.peers.iter_mut().find_map(|(&seat, peer)| Some((seat, peer.incarnation, peer.want.take()?)));
+        if let Some((seat, incarnation, (id, span))) = want {
+            self.job = Some(PeerJob::Fetch { seat, incarnation, id });
             return Some(Chore::Fetch { want: id, span, bytes: FETCH_BYTES_MAX });
         }
         let follows = |one: &Arrival, next: &Arrival| (one.seat, one.span.last + 1) == (next.seat, next.span.first);
@@ -234,9 +234,9 @@ impl Peers {
         self.job.take()
     }
 
-    pub fn handle_fetched(&mut self, job: PeerJob, mut found: Vec<(Refill, Bytes)>, ages: &[Age]) {
-        let PeerJob::Fetch { seat, life, id } = job else { return };
-        let Some(peer) = self.peers.get_mut(&seat).filter(|peer| peer.life == life) else { return };
+    pub fn handle_fetched(&mut self, job: PeerJob, mut found: Vec<(Backfill, Bytes)>, ages: &[Age]) {
+        let PeerJob::Fetch { seat, incarnation, id } = job else { return };
+        let Some(peer) = self.peers.get_mut(&seat).filter(|peer| peer.incarnation == incarnation) else { return };
         found.retain(|(_, body)| !body.is_empty());
         let ages = if std::mem::replace(&mut peer.has_had_ages, true) { Vec::new() } else { ages.to_vec() };
         let given =
@@ -272,7 +272,7 @@ impl Peers {
 
     /// A peer runs, and has yet to say what it has.
     pub fn awaits_stock(&self) -> bool {
-        self.peers.values().any(|peer| peer.life.is_some() && peer.stock.is_none())
+        self.peers.values().any(|peer| peer.incarnation.is_some() && peer.stock.is_none())
     }
 
     /// What every peer has said that it lacks. One that is silent may have anything.
@@ -320,7 +320,7 @@ impl Peer {
 
     fn raise(&self, retention: &mut Retention) {
         let Some(stock) = &self.stock else { return };
-        retention.floors.raise(stock.floors.at_most(self.shared));
+        retention.watermarks.raise(stock.watermarks.at_most(self.shared));
         for (reader, position) in &mut retention.confirmations {
             *position = stock.confirmations.get(reader).map_or(0, |&it| it.min(self.shared)).max(*position);
         }

@@ -1,4 +1,4 @@
-//! The asking side of a refill.
+//! The asking side of a backfill.
 
 use bytes::Bytes;
 use scree_base::Instant;
@@ -6,15 +6,15 @@ use scree_log::Span;
 
 use crate::Mark;
 use crate::job::Chore;
-use crate::limits::{READER_PATIENCE, REFILL_BYTES_MAX};
-use crate::wire::{Refill, Want};
+use crate::limits::{BACKFILL_BYTES_MAX, READER_PATIENCE};
+use crate::wire::{Backfill, Want};
 
 /// One want. It waits for as long as its session lasts, and keeps what arrives until that is written.
 pub struct Pull {
     want: Want,
     /// The position after the last that was answered.
     next: u64,
-    arrived: Vec<(Refill, Bytes)>,
+    arrived: Vec<(Backfill, Bytes)>,
     /// How many of `arrived` are in the job that is out, or that failed.
     writing: usize,
     /// Fewer after a failure of those that `make_room`, since the room that is kept for them may hold few.
@@ -26,7 +26,7 @@ pub struct Pull {
 
 impl Pull {
     pub fn new(id: u32, span: Span) -> Pull {
-        let want = Want { id, first: span.first, last: span.last, credit_bytes: REFILL_BYTES_MAX };
+        let want = Want { id, first: span.first, last: span.last, credit_bytes: BACKFILL_BYTES_MAX };
         Pull {
             want,
             next: span.first,
@@ -58,17 +58,17 @@ impl Pull {
     /// Asks for the rest anew, and gives up what is on its way. On a narrow path that is the work of minutes.
     pub fn hurry(&mut self, id: u32) {
         let held_bytes: u64 = self.arrived.iter().map(|(_, body)| body.len() as u64).sum();
-        self.want = Want { id, credit_bytes: REFILL_BYTES_MAX.saturating_sub(held_bytes), ..self.want };
+        self.want = Want { id, credit_bytes: BACKFILL_BYTES_MAX.saturating_sub(held_bytes), ..self.want };
         (self.next, self.skipped_at) = (self.want.first, None);
     }
 
-    pub fn handle_refill(&mut self, refill: Refill, body: Bytes) {
-        if refill.want != self.want.id {
+    pub fn handle_backfill(&mut self, backfill: Backfill, body: Bytes) {
+        if backfill.want != self.want.id {
             return;
         }
-        self.next = refill.last.saturating_add(1);
+        self.next = backfill.last.saturating_add(1);
         if !body.is_empty() {
-            self.arrived.push((refill, body));
+            self.arrived.push((backfill, body));
         }
     }
 
@@ -78,7 +78,7 @@ impl Pull {
         let run = &run[..run.len().min(self.writing_max)];
         self.writing = run.len();
         let makes_room =
-            run.iter().any(|(refill, _)| needed.is_some_and(|it| (refill.first..=refill.last).contains(&it)));
+            run.iter().any(|(backfill, _)| needed.is_some_and(|it| (backfill.first..=backfill.last).contains(&it)));
         self.makes_room = makes_room;
         Some(Chore::Fill { batches: run.iter().map(|(_, body)| body.clone()).collect(), saved, makes_room })
     }
@@ -95,7 +95,7 @@ impl Pull {
 
     /// They stay a hole. Only while no job is out.
     pub fn discard_before(&mut self, position: u64) {
-        self.release(self.arrived.partition_point(|(refill, _)| refill.last < position));
+        self.release(self.arrived.partition_point(|(backfill, _)| backfill.last < position));
     }
 
     /// Renews the credit, and gives their positions.
@@ -129,6 +129,6 @@ impl Pull {
     }
 }
 
-fn first_run(arrived: &[(Refill, Bytes)]) -> Option<&[(Refill, Bytes)]> {
+fn first_run(arrived: &[(Backfill, Bytes)]) -> Option<&[(Backfill, Bytes)]> {
     arrived.chunk_by(|(one, _), (next, _)| one.last.saturating_add(1) == next.first).next()
 }

@@ -3,13 +3,13 @@
 use bytes::Bytes;
 use scree_base::{decode, encode};
 
-use super::Keeper;
+use super::Backfiller;
 use crate::inbox::Broken;
 use crate::outbox::Outbox;
 use crate::retention::{Overreach, Refusals};
 use crate::wire::Kind;
 
-impl Keeper {
+impl Backfiller {
     pub fn handle_refusals(&mut self, body: &Bytes) -> Result<(), Broken> {
         let refusals: Refusals = decode(body).map_err(|_| Broken)?;
         if refusals.version > self.retention.refusals.version {

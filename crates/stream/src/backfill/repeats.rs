@@ -1,4 +1,5 @@
-//! Refills of what has been refilled before. While a disk's reads fail, each copy would fail too, until it was full of them.
+//! Backfills of what has been backfilled before. While a disk's reads fail, each copy would fail too, until it was full
+//! of them.
 
 use std::time::Duration;
 

@@ -17,7 +17,7 @@ pub struct Schedule {
     is_torrent: bool,
     /// When the tending that is out began.
     tending_since: Option<Instant>,
-    refills_turn_until: Instant,
+    backfills_turn_until: Instant,
 }
 
 /// At a time or at a count of bytes appended, whichever comes first.
@@ -51,16 +51,16 @@ impl Schedule {
         is_due
     }
 
-    /// A chore has ended. After a tending, the refill goes first for as long as that took.
+    /// A chore has ended. After a tending, the backfill goes first for as long as that took.
     /// On a slow disk the next tending is due already, and the two then share the time.
     pub fn note_done(&mut self, now: Instant) {
         if let Some(since) = self.tending_since.take() {
-            self.refills_turn_until = now + (now - since);
+            self.backfills_turn_until = now + (now - since);
         }
     }
 
-    pub fn is_refills_turn(&self, now: Instant) -> bool {
-        now < self.refills_turn_until
+    pub fn is_backfills_turn(&self, now: Instant) -> bool {
+        now < self.backfills_turn_until
     }
 
     /// The log grows so fast that spare files do not pay.

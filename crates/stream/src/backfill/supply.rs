@@ -1,4 +1,4 @@
-//! The giving side of a refill.
+//! The giving side of a backfill.
 
 use bytes::Bytes;
 use scree_log::Span;
@@ -7,7 +7,7 @@ use crate::batch;
 use crate::job::Chore;
 use crate::limits::FETCH_BYTES_MAX;
 use crate::outbox::Outbox;
-use crate::wire::{Kind, Refill, Session, Want};
+use crate::wire::{Backfill, Kind, Session, Want};
 
 /// Serves the far end's newest want, as fast as its credit allows.
 #[derive(Default)]
@@ -17,7 +17,7 @@ pub struct Supply {
     sent_bytes: u64,
     /// A fetch is out, or has failed.
     is_fetching: bool,
-    /// What was sent for an earlier want may still be waiting in the port.
+    /// What was sent for an earlier want may still be waiting in the mesh endpoint.
     is_superseding: bool,
 }
 
@@ -42,17 +42,17 @@ impl Supply {
         (!was_fetching).then_some(Chore::Fetch { want: want.id, span: Span::new(want.first, want.last), bytes })
     }
 
-    pub fn handle_fetched(&mut self, found: Vec<(Refill, Bytes)>, session: Session, outbox: &mut Outbox) {
+    pub fn handle_fetched(&mut self, found: Vec<(Backfill, Bytes)>, session: Session, outbox: &mut Outbox) {
         // Otherwise they were fetched for an earlier want or session.
         let Some(want) = self.want.as_mut().filter(|_| self.is_fetching) else { return };
         self.is_fetching = false;
         if std::mem::take(&mut self.is_superseding) {
-            outbox.withdraw_refills(session);
+            outbox.withdraw_backfills(session);
         }
-        for (refill, body) in found {
-            outbox.send(session, Kind::Refill(refill), body.clone(), batch::payload_bytes(&body));
+        for (backfill, body) in found {
+            outbox.send(session, Kind::Backfill(backfill), body.clone(), batch::payload_bytes(&body));
             self.sent_bytes += body.len() as u64;
-            want.first = want.first.max(refill.last.saturating_add(1));
+            want.first = want.first.max(backfill.last.saturating_add(1));
         }
     }
 

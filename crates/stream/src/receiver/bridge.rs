@@ -10,13 +10,13 @@ use crate::batch::{Batch, whole_requests};
 pub fn way_on(tip: Mark, own: &[Batch], offered: &[Batch]) -> Vec<Batch> {
     let by_start = |batches| BTreeMap::from_iter(<[Batch]>::iter(batches).map(|batch| (batch.before.position, batch)));
     let (own, offered) = (by_start(own), by_start(offered));
-    let (mut way, mut tied, mut mark) = (Vec::new(), 0, tip);
+    let (mut way, mut verified, mut mark) = (Vec::new(), 0, tip);
     while let Some(&batch) =
         own.get(&mark.position).or(offered.get(&mark.position)).filter(|batch| batch.before == mark)
     {
         way.push(batch.clone());
-        tied = if own.contains_key(&mark.position) { way.len() } else { tied };
+        verified = if own.contains_key(&mark.position) { way.len() } else { verified };
         mark = batch.end;
     }
-    whole_requests(&way[..tied]).to_vec()
+    whole_requests(&way[..verified]).to_vec()
 }

@@ -5,7 +5,7 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::Stop;
 use crate::job::Term;
-use crate::wire::{Ballot, Claim, Generation, Grant, Holder, LifeId, ReceiverStatus, Session, Speaker};
+use crate::wire::{Ballot, Claim, Generation, Grant, Holder, IncarnationId, ReceiverStatus, Session, Speaker};
 
 pub struct Gate {
     /// Its ballot is the promise.
@@ -18,8 +18,8 @@ pub struct Gate {
     /// Promised, and not yet granted.
     waiting: Option<(Claim, Holder)>,
     granted: Option<Generation>,
-    dismissed: Option<LifeId>,
-    /// This life grants no more.
+    dismissed: Option<IncarnationId>,
+    /// This incarnation grants no more.
     stop: Option<Stop>,
     sessions: u64,
     rng: ChaCha20Rng,
@@ -45,7 +45,7 @@ impl Gate {
     pub fn promise(&mut self, claim: Claim, holder: Holder) -> bool {
         let wins = claim.challenge == self.challenge && Some(claim.ballot) >= self.term.ballot;
         if wins {
-            // The last life may have died between the folder's write of this promise and the anchor's.
+            // The last incarnation may have died between the folder's write of this promise and the anchor's.
             self.synced.ballot.take_if(|_| self.sessions == 0);
             self.term.ballot = Some(claim.ballot);
             (self.challenge, self.waiting) = (Session(self.rng.random()), Some((claim, holder)));
@@ -53,10 +53,10 @@ impl Gate {
         wins
     }
 
-    /// Tells that life that it gets no session. The present one goes on.
+    /// Tells that incarnation that it gets no session. The present one goes on.
     pub fn dismiss(&mut self, claim: Claim) {
         if claim.challenge == self.challenge {
-            self.dismissed = Some(LifeId::of(claim.ballot.life));
+            self.dismissed = Some(IncarnationId::of(claim.ballot.incarnation));
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::Receiver;
 use crate::Question;
-use crate::backfill::Keeper;
+use crate::backfill::Backfiller;
 use crate::retention::Overreach;
 use crate::wire::Generation;
 
@@ -39,7 +39,7 @@ pub struct Readers {
     /// How many questions there have been, and the last that the sender has answered.
     pub asked: u64,
     pub answered: u64,
-    /// This life or term has taken in the sender's copy of the confirmations.
+    /// This incarnation or term has taken in the sender's copy of the confirmations.
     pub has_recalled: bool,
 }
 
@@ -54,7 +54,7 @@ pub struct Bounds {
 impl Receiver {
     /// How far each named reader has confirmed.
     pub fn confirmations(&self) -> &BTreeMap<String, u64> {
-        &self.keeper.retention.confirmations
+        &self.backfiller.retention.confirmations
     }
 
     /// How far that reader has confirmed. `None` until the sender has made up for what this disk may have forgotten.
@@ -62,8 +62,8 @@ impl Receiver {
         self.confirmations().get(reader).copied().filter(|_| self.readers.has_recalled)
     }
 
-    /// Of the last session that this machine has had, once both ends are sure to remember it. No other life of a lone
-    /// receiver has the same, and all later sessions have higher ones.
+    /// Of the last session that this machine has had, once both ends are sure to remember it. No other incarnation of a
+    /// lone receiver has the same, and all later sessions have higher ones.
     pub fn generation(&self) -> Option<Generation> {
         self.target.filter(|_| self.anchoring.is_synced()).map(|_| self.anchoring.state.generation)
     }
@@ -78,23 +78,23 @@ impl Readers {
     /// The reader says that it has had all up to `position`.
     pub fn check(
         &mut self,
-        keeper: &mut Keeper,
+        backfiller: &mut Backfiller,
         name: &str,
         position: u64,
         bounds: Bounds,
     ) -> Result<(), ConfirmError> {
-        if !keeper.retention.confirmations.contains_key(name) {
+        if !backfiller.retention.confirmations.contains_key(name) {
             return Err(ConfirmError::UnknownReader(name.to_owned()));
         }
         let is_highest = self.unjudged.get(name).is_none_or(|&(highest, _)| position > highest);
         let is_beyond = position > bounds.end.unwrap_or(bounds.synced);
-        if is_beyond && is_highest && !keeper.retention.refusals.readers.contains_key(name) {
+        if is_beyond && is_highest && !backfiller.retention.refusals.readers.contains_key(name) {
             let question = self.ask(bounds.synced);
             self.unjudged.insert(name.to_owned(), (position, question));
         }
-        match keeper.retention.refusals.readers.get(name) {
-            _ if keeper.awaits_refusals() => Err(ConfirmError::CatchingUp),
-            refusal if refusal != keeper.synced_refusal(name) => Err(ConfirmError::Unsynced),
+        match backfiller.retention.refusals.readers.get(name) {
+            _ if backfiller.awaits_refusals() => Err(ConfirmError::CatchingUp),
+            refusal if refusal != backfiller.synced_refusal(name) => Err(ConfirmError::Unsynced),
             Some(&overreach) => Err(ConfirmError::Refused(overreach)),
             None if bounds.end.is_some() && self.unjudged.contains_key(name) => Err(ConfirmError::Unsynced),
             None if position > bounds.synced => Err(ConfirmError::CatchingUp),
@@ -102,29 +102,29 @@ impl Readers {
         }
     }
 
-    pub fn judge(&mut self, keeper: &mut Keeper, end: Option<u64>) {
-        let Some(head) = end.filter(|_| !keeper.awaits_refusals()) else { return };
-        let is_unnamed = |name: &&String| !keeper.retention.confirmations.contains_key(*name);
-        for name in keeper.retention.refusals.readers.keys().filter(is_unnamed).cloned().collect::<Vec<_>>() {
-            keeper.set_refusal(&name, None);
+    pub fn judge(&mut self, backfiller: &mut Backfiller, end: Option<u64>) {
+        let Some(head) = end.filter(|_| !backfiller.awaits_refusals()) else { return };
+        let is_unnamed = |name: &&String| !backfiller.retention.confirmations.contains_key(*name);
+        for name in backfiller.retention.refusals.readers.keys().filter(is_unnamed).cloned().collect::<Vec<_>>() {
+            backfiller.set_refusal(&name, None);
         }
         for (name, (position, question)) in std::mem::take(&mut self.unjudged) {
             let head = head.max(question.through);
             if position > head && question.number > self.answered {
                 self.unjudged.insert(name, (position, question));
-            } else if position > head && !keeper.retention.refusals.readers.contains_key(&name) {
-                keeper.set_refusal(&name, Some(Overreach { position, head }));
+            } else if position > head && !backfiller.retention.refusals.readers.contains_key(&name) {
+                backfiller.set_refusal(&name, Some(Overreach { position, head }));
             }
         }
     }
 
-    pub fn reset(&mut self, keeper: &mut Keeper, name: &str) -> Result<(), ConfirmError> {
-        if !keeper.awaits_refusals() {
+    pub fn reset(&mut self, backfiller: &mut Backfiller, name: &str) -> Result<(), ConfirmError> {
+        if !backfiller.awaits_refusals() {
             self.unjudged.remove(name);
-            keeper.set_refusal(name, None);
+            backfiller.set_refusal(name, None);
         }
-        self.check(keeper, name, 0, Bounds { synced: 0, end: None })?;
+        self.check(backfiller, name, 0, Bounds { synced: 0, end: None })?;
         // Or the refusal would come back with the loss of this disk.
-        if keeper.are_refusals_shared() { Ok(()) } else { Err(ConfirmError::Unsynced) }
+        if backfiller.are_refusals_shared() { Ok(()) } else { Err(ConfirmError::Unsynced) }
     }
 }

@@ -4,26 +4,27 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use scree_log::Span;
 
 use super::lineage::{Generation, Lineage};
-use super::seams::{Saved, Seam, Seams};
+use super::writer_epochs::{Saved, WriterEpoch, WriterEpochs};
 use crate::Stop;
-use crate::limits::ANCHORED_LIVES_MAX;
+use crate::limits::ANCHORED_INCARNATIONS_MAX;
 
-/// The end of a history. A life writes one chain, so any log in which the same life wrote that position has all of it.
+/// The end of a history. An incarnation writes one chain, so any log in which the same incarnation wrote that position
+/// has all of it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Tip {
     pub position: u64,
-    /// Of the life that wrote it, if that is known.
-    pub seam: Option<Seam>,
+    /// Of the incarnation that wrote it, if that is known.
+    pub writer_epoch: Option<WriterEpoch>,
 }
 
 impl From<Saved> for Tip {
-    fn from(Saved { mark, seam }: Saved) -> Tip {
-        Tip { position: mark.position, seam }
+    fn from(Saved { mark, writer_epoch }: Saved) -> Tip {
+        Tip { position: mark.position, writer_epoch }
     }
 }
 
-/// The last position of each of the latest lives in a history.
-pub type Ancestry = [Tip; ANCHORED_LIVES_MAX];
+/// The last position of each of the latest incarnations in a history.
+pub type Ancestry = [Tip; ANCHORED_INCARNATIONS_MAX];
 
 /// Positions at which a reader may have had other messages, before an operator gave those up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -66,13 +67,13 @@ pub struct Meeting {
     /// The sender is a group that has started cold. Its log may end in batches that a backup caught before they were
     /// committed, and that the stream went on without.
     pub may_have_dead_tail: bool,
-    /// An earlier life of the sender's may have called all that it had accepted saved.
+    /// An earlier incarnation of the sender's may have called all that it had accepted saved.
     pub has_credit: bool,
 }
 
 /// The log that a session would go on from.
 pub struct Outline {
-    pub seams: Seams,
+    pub writer_epochs: WriterEpochs,
     /// Beyond this are the sender's unsaved batches, which the receiver lacks.
     pub shared_through: u64,
     pub head: u64,
@@ -192,29 +193,33 @@ impl Meeting {
 
 impl Outline {
     fn tip(&self, position: u64) -> Tip {
-        Tip { position, seam: self.seams.at(position) }
+        Tip { position, writer_epoch: self.writer_epochs.at(position) }
     }
 
-    /// The two histories are one for as long as the tip's life wrote this log. If it wrote none of it, they may have
-    /// parted anywhere.
+    /// The two histories are one for as long as the tip's incarnation wrote this log. If it wrote none of it, they may
+    /// have parted anywhere.
     fn first_lacked(&self, tip: Tip) -> Option<u64> {
-        let is_alike = tip.seam.is_none() || self.seams.has_forgotten(tip.position) || self.tip(tip.position) == tip;
+        let is_alike = tip.writer_epoch.is_none()
+            || self.writer_epochs.has_forgotten(tip.position)
+            || self.tip(tip.position) == tip;
         if tip.position <= self.head && is_alike {
             return None;
         }
-        let shared = tip.seam.map_or(Some(self.head), |seam| self.seams.last_written_by(seam, self.head));
+        let shared = tip
+            .writer_epoch
+            .map_or(Some(self.head), |writer_epoch| self.writer_epochs.last_written_by(writer_epoch, self.head));
         Some(shared.unwrap_or(0) + 1)
     }
 
-    /// The same, by the earlier lives of the tip's history too.
+    /// The same, by the earlier incarnations of the tip's history too.
     fn first_unproven(&self, tip: Tip, ancestry: &[Tip]) -> Option<u64> {
-        let earlier = ancestry.iter().filter(|it| it.seam.is_some() && it.position < tip.position);
+        let earlier = ancestry.iter().filter(|it| it.writer_epoch.is_some() && it.position < tip.position);
         let proven = earlier.map(|&it| self.first_lacked(it).unwrap_or(it.position + 1));
         self.first_lacked(tip).map(|first| proven.fold(first, u64::max))
     }
 
     fn ancestry(&self) -> Ancestry {
-        let mut ends: Vec<u64> = self.seams.iter().map(|(position, _)| position).chain([self.head]).collect();
+        let mut ends: Vec<u64> = self.writer_epochs.iter().map(|(position, _)| position).chain([self.head]).collect();
         std::array::from_fn(|_| self.tip(ends.pop().unwrap_or(0)))
     }
 }

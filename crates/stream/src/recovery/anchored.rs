@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::PublicKey;
-use scree_group::{Incarnation, Introduction, Roster, Witness};
+use scree_group::{Introduction, RecoveryEpoch, Roster, Witness};
 
 use super::admission::{Ancestry, Meeting, Reused, Testimony, Tip};
 use super::lineage::{Generation, Lineage};
@@ -30,9 +30,9 @@ impl Holder {
     const GROUP: Holder = Holder { anchor_id: [u8::MAX; 6], key: KeyId([u8::MAX; 4]) };
 
     /// A group speaks with one voice, whichever member leads. Its key stands for those of the first three seats, since
-    /// every majority has one of them and growth leaves them alone. Its id ends in its incarnation.
-    pub fn of_group(roster: &Roster, incarnation: u32) -> Holder {
-        let [low, high, ..] = incarnation.to_le_bytes();
+    /// every majority has one of them and growth leaves them alone. Its id ends in its recovery epoch.
+    pub fn of_group(roster: &Roster, recovery_epoch: u32) -> Holder {
+        let [low, high, ..] = recovery_epoch.to_le_bytes();
         let mixed = |index: usize| roster.seats.iter().take(3).fold(0, |sum, seat| sum ^ seat.key.0[index]);
         Holder { anchor_id: [!0, !0, !0, !0, low, high], key: KeyId(std::array::from_fn(mixed)) }
     }
@@ -102,10 +102,10 @@ impl AnchorState {
         self.partner.filter(is_in_office).is_none_or(|partner| partner.anchor_id == far.anchor_id)
     }
 
-    /// Four bytes for the roster, and two for the incarnation.
-    pub fn id_of_group(Introduction { root, roster, incarnation, .. }: Introduction) -> [u8; 6] {
+    /// Four bytes for the roster, and two for the recovery epoch.
+    pub fn id_of_group(Introduction { root, roster, recovery_epoch, .. }: Introduction) -> [u8; 6] {
         let [a, b, c, d] = (u32::from_le_bytes(root) ^ roster as u32).to_le_bytes();
-        let [low, high, ..] = incarnation.to_le_bytes();
+        let [low, high, ..] = recovery_epoch.to_le_bytes();
         [a, b, c, d, low, high]
     }
 
@@ -155,7 +155,7 @@ impl AnchorState {
     }
 
     /// Once for each session, since each call uses up a number. It must be synced before it is told.
-    pub fn grant_incarnation(&mut self, far: Option<Introduction>) -> Option<Incarnation> {
+    pub fn grant_recovery_epoch(&mut self, far: Option<Introduction>) -> Option<RecoveryEpoch> {
         self.witness.admit(far?).ok()?
     }
 
@@ -188,7 +188,7 @@ fn is_among(key: KeyId, keys: &[PublicKey]) -> bool {
 pub struct Anchoring {
     pub state: AnchorState,
     pub lineage: Lineage,
-    /// `None` until this life has written it.
+    /// `None` until this incarnation has written it.
     pub synced_state: Option<AnchorState>,
     pub synced_lineage: Lineage,
 }

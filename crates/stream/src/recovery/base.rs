@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::seams::{Seam, Seams};
+use super::writer_epochs::{WriterEpoch, WriterEpochs};
 use crate::checkpoint::Checkpoint;
 use crate::{Digest, Mark, StreamId};
 
@@ -11,7 +11,7 @@ pub struct Base {
     /// `None` in an empty folder.
     stream: Option<StreamId>,
     pub mark: Mark,
-    seams: Seams,
+    writer_epochs: WriterEpochs,
 }
 
 /// As much of a [`Base`] as a peer is told.
@@ -19,8 +19,8 @@ pub struct Base {
 pub struct BaseTip {
     pub stream: Option<StreamId>,
     pub mark: Mark,
-    /// Of the life that wrote that position.
-    pub seam: Option<Seam>,
+    /// Of the incarnation that wrote that position.
+    pub writer_epoch: Option<WriterEpoch>,
 }
 
 impl Base {
@@ -28,28 +28,31 @@ impl Base {
         Base {
             stream: checkpoint.map(|it| it.stream),
             mark: checkpoint.map_or(Mark { position: 0, digest: Digest([0; 32]) }, |it| it.mark),
-            seams: checkpoint.map(|it| it.counts.seams.clone()).unwrap_or_default(),
+            writer_epochs: checkpoint.map(|it| it.counts.writer_epochs.clone()).unwrap_or_default(),
         }
     }
 
     pub fn tip(&self) -> BaseTip {
-        BaseTip { stream: self.stream, mark: self.mark, seam: self.seams.at(self.mark.position) }
+        BaseTip { stream: self.stream, mark: self.mark, writer_epoch: self.writer_epochs.at(self.mark.position) }
     }
 
-    /// How far a peer's history is known to be this one. That is 0 while the peer is ahead by a life of the sender.
+    /// How far a peer's history is known to be this one. That is 0 while the peer is ahead by an incarnation of the
+    /// sender.
     pub fn shared_with(&self, peer: BaseTip) -> u64 {
         if peer.mark == self.mark {
             return self.mark.position;
         }
-        let seam = peer.seam.filter(|_| peer.stream == self.stream);
-        let last = seam.and_then(|seam| self.seams.last_written_by(seam, self.mark.position));
+        let writer_epoch = peer.writer_epoch.filter(|_| peer.stream == self.stream);
+        let last =
+            writer_epoch.and_then(|writer_epoch| self.writer_epochs.last_written_by(writer_epoch, self.mark.position));
         last.unwrap_or(0).min(peer.mark.position)
     }
 
     /// Unless this is known to lead to `later`, the last position that is known to be the same in both.
     pub fn fork_from(&self, later: &Base) -> Option<u64> {
         let (own, end) = (self.mark.position, self.mark.position.min(later.mark.position));
-        let shared = if self.stream == later.stream { self.seams.last_shared(&later.seams, end) } else { 0 };
+        let shared =
+            if self.stream == later.stream { self.writer_epochs.last_shared(&later.writer_epochs, end) } else { 0 };
         (self.mark != later.mark && shared < own).then_some(shared)
     }
 }

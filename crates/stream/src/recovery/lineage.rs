@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// A session's place among all of the stream's. No two lives of a sender get a session in one epoch.
+/// A session's place among all of the stream's. No two incarnations of a sender get a session in one epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Generation {
     pub epoch: u64,

@@ -5,5 +5,5 @@ pub mod anchored;
 pub mod base;
 pub mod lineage;
 pub mod reconcile;
-pub mod seams;
 pub mod tenure;
+pub mod writer_epochs;

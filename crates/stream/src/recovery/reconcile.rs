@@ -6,7 +6,7 @@ use crate::batch::{Batch, chain};
 use crate::checkpoint::Checkpoint;
 use crate::job::Kinship;
 use crate::recovery::admission::{Meeting, Outline};
-use crate::recovery::seams::{Seam, Seams};
+use crate::recovery::writer_epochs::{WriterEpoch, WriterEpochs};
 use crate::{Mark, Receipt, Stop};
 
 /// The sender's log, from its saved mark on.
@@ -14,7 +14,7 @@ use crate::{Mark, Receipt, Stop};
 pub struct History<'a> {
     /// `None` on an empty disk.
     pub saved: Option<Receipt>,
-    pub seams: Option<&'a Seams>,
+    pub writer_epochs: Option<&'a WriterEpochs>,
     /// Synced and in order, with gaps where the start found damage.
     pub batches: &'a [Batch],
     /// The highest position that the start found to have been synced, or `u64::MAX` if bad sectors hide that.
@@ -27,9 +27,9 @@ pub struct Far {
     pub receipt: Option<Receipt>,
     /// The highest position that it knows itself to have had.
     pub reach: u64,
-    pub has_doubtful_tail: bool,
-    /// Of the life that wrote the receipt's position.
-    pub seam: Option<Seam>,
+    pub has_unconfirmed_tail: bool,
+    /// Of the incarnation that wrote the receipt's position.
+    pub writer_epoch: Option<WriterEpoch>,
     /// What the sender's log says of the receipt's mark, if that lies before its saved one.
     pub kinship: Option<Kinship>,
     /// It has forgotten an agreement that the sender remembers.
@@ -55,7 +55,7 @@ impl Far {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Plan {
-    /// Have the receiver drop its doubtful tail, and compare again.
+    /// Have the receiver drop its unconfirmed tail, and compare again.
     Rewind,
     /// The receiver stands within the unsaved batches. Send it the rest.
     Resume,
@@ -74,7 +74,7 @@ pub fn plan(own: History, far: Far, meeting: &Meeting) -> Result<Plan, Stop> {
     if let Err(Stop::BothEmpty | Stop::OtherStream) = plan {
         return plan;
     }
-    let is_forgotten = own.seams.is_some_and(|seams| seams.are_silent_on(position));
+    let is_forgotten = own.writer_epochs.is_some_and(|writer_epochs| writer_epochs.are_silent_on(position));
     if far.kinship == Some(Kinship::Unknown) && is_forgotten && !meeting.is_overruled() {
         return Err(Stop::TooOld { position });
     }
@@ -85,7 +85,7 @@ pub fn plan(own: History, far: Far, meeting: &Meeting) -> Result<Plan, Stop> {
     meeting.check(|tip| (tip.position > end).then(|| end + 1))?;
     match (plan?, far.kinship) {
         (Plan::Rewind, _) => Ok(Plan::Rewind),
-        (_, Some(Kinship::Forked)) if far.has_doubtful_tail => Ok(Plan::Rewind),
+        (_, Some(Kinship::Forked)) if far.has_unconfirmed_tail => Ok(Plan::Rewind),
         (_, Some(Kinship::Forked)) => Err(Stop::Forked { position }),
         (plan, _) => Ok(plan),
     }
@@ -93,17 +93,17 @@ pub fn plan(own: History, far: Far, meeting: &Meeting) -> Result<Plan, Stop> {
 
 /// Of the log that has `checkpoint`, and those of `batches` that follow on from it.
 pub fn outline(checkpoint: &Checkpoint, batches: &[Batch], far: Far) -> Outline {
-    let (seams, head) = extend(checkpoint.counts.seams.clone(), checkpoint.mark, batches);
-    Outline { seams, shared_through: checkpoint.mark.position.max(far.position()).min(head), head }
+    let (writer_epochs, head) = extend(checkpoint.counts.writer_epochs.clone(), checkpoint.mark, batches);
+    Outline { writer_epochs, shared_through: checkpoint.mark.position.max(far.position()).min(head), head }
 }
 
-fn extend(mut seams: Seams, start: Mark, batches: &[Batch]) -> (Seams, u64) {
+fn extend(mut writer_epochs: WriterEpochs, start: Mark, batches: &[Batch]) -> (WriterEpochs, u64) {
     let mut end = start.position;
     for batch in chain(batches, start) {
-        batch.seam.into_iter().for_each(|seam| seams.insert(end, seam));
+        batch.writer_epoch.into_iter().for_each(|writer_epoch| writer_epochs.insert(end, writer_epoch));
         end = batch.end.position;
     }
-    (seams, end)
+    (writer_epochs, end)
 }
 
 fn reconcile(own: History, far: Far) -> Result<Plan, Stop> {
@@ -112,7 +112,7 @@ fn reconcile(own: History, far: Far) -> Result<Plan, Stop> {
         (None, Some(receipt)) => (receipt.mark, Plan::Adopt { cut_after: None }),
         (Some(saved), None) => (saved.mark, Plan::Offer),
         (Some(saved), Some(receipt)) if saved.stream != receipt.stream => return Err(Stop::OtherStream),
-        _ if far.has_doubtful_tail && far.has_gone_back && !own.covers(far) => return Ok(Plan::Rewind),
+        _ if far.has_unconfirmed_tail && far.has_gone_back && !own.covers(far) => return Ok(Plan::Rewind),
         (Some(saved), Some(receipt)) if receipt.mark.position < saved.mark.position => (saved.mark, Plan::Offer),
         (Some(saved), Some(receipt)) => (receipt.mark, own.plan_to_reach(saved.mark, receipt.mark)?),
     };
@@ -155,28 +155,31 @@ impl<'a> History<'a> {
 
     /// Whether the batches that follow on from the saved mark are seen to be of another history than `far`.
     pub fn parts_from(&self, far: &Checkpoint) -> bool {
-        let (Some(saved), Some(seams)) = (self.saved, self.seams.cloned()) else { return false };
-        let (seams, end) = extend(seams, saved.mark, self.batches);
-        seams.differ(&far.counts.seams, end.min(far.mark.position))
+        let (Some(saved), Some(writer_epochs)) = (self.saved, self.writer_epochs.cloned()) else { return false };
+        let (writer_epochs, end) = extend(writer_epochs, saved.mark, self.batches);
+        writer_epochs.differ(&far.counts.writer_epochs, end.min(far.mark.position))
     }
 
-    /// How far those batches are seen to be of the history that leads to `far`. A life writes one chain, so it is enough
-    /// that the same one wrote a position in both.
+    /// How far those batches are seen to be of the history that leads to `far`. An incarnation writes one chain, so it
+    /// is enough that the same one wrote a position in both.
     pub fn last_shared_with(&self, far: &Checkpoint) -> Option<Mark> {
         let start = self.saved?.mark;
-        let mut seam = self.seams?.at(start.position);
+        let mut writer_epoch = self.writer_epochs?.at(start.position);
         let is_shared = |batch: &&Batch| {
-            seam = batch.seam.or(seam);
-            batch.end.position <= far.mark.position && seam.is_some() && seam == far.counts.seams.at(batch.end.position)
+            writer_epoch = batch.writer_epoch.or(writer_epoch);
+            batch.end.position <= far.mark.position
+                && writer_epoch.is_some()
+                && writer_epoch == far.counts.writer_epochs.at(batch.end.position)
         };
         chain(self.batches, start).filter(is_shared).last().map(|batch| batch.end)
     }
 
-    /// The end of the last batch up to `far` that the seams cannot judge: damage before it may have taken its own, or
-    /// `far` has none for it. Only the hash chain can tell whose those batches are.
+    /// The end of the last batch up to `far` that the writer epochs cannot judge: damage before it may have taken its
+    /// own, or `far` has none for it. Only the hash chain can tell whose those batches are.
     pub fn last_unjudged(&self, far: &Checkpoint) -> Option<Mark> {
         let chained = self.end_from(self.saved?.mark);
-        let is_unjudged = |at: u64| at <= far.mark.position && (at > chained || far.counts.seams.are_silent_on(at));
+        let is_unjudged =
+            |at: u64| at <= far.mark.position && (at > chained || far.counts.writer_epochs.are_silent_on(at));
         self.batches.iter().map(|batch| batch.end).rfind(|end| is_unjudged(end.position))
     }
 
@@ -193,10 +196,15 @@ impl<'a> History<'a> {
     /// All that the receiver holds is known to be of this history.
     fn covers(&self, far: Far) -> bool {
         let (Some(saved), Some(Receipt { mark, .. })) = (self.saved, far.receipt) else { return false };
-        // A life writes one chain. So its seam vouches for a saved position, even if that has been pruned.
-        let seam = self.seams.filter(|_| mark.position < saved.mark.position).and_then(|seams| seams.at(mark.position));
-        let is_known =
-            far.kinship == Some(Kinship::Same) || self.leads_to(saved.mark, mark) || seam.is_some() && seam == far.seam;
+        // An incarnation writes one chain. So its writer epoch vouches for a saved position, even if that has been
+        // pruned.
+        let writer_epoch = self
+            .writer_epochs
+            .filter(|_| mark.position < saved.mark.position)
+            .and_then(|writer_epochs| writer_epochs.at(mark.position));
+        let is_known = far.kinship == Some(Kinship::Same)
+            || self.leads_to(saved.mark, mark)
+            || writer_epoch.is_some() && writer_epoch == far.writer_epoch;
         far.reach <= mark.position && is_known
     }
 
@@ -211,7 +219,8 @@ impl<'a> History<'a> {
         if far.position == saved.position {
             return Err(Stop::Forked { position: far.position });
         }
-        // Unless they lead to the receiver's mark, the unsaved batches may be ones that a later life has replaced.
+        // Unless they lead to the receiver's mark, the unsaved batches may be ones that a later incarnation has
+        // replaced.
         let is_same_history = self.batches.iter().any(|batch| batch.before == far || batch.end == far);
         Ok(Plan::Adopt { cut_after: (!is_same_history).then_some(saved.position) })
     }

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::NodeId;
-use scree_group::{Incarnation, Introduction, Member};
+use scree_group::{Introduction, Member, RecoveryEpoch};
 
 use super::anchored::{Anchoring, Holder};
 use super::lineage::Generation;
@@ -17,7 +17,7 @@ pub struct Tenure {
     /// Of the roster that it introduces.
     pub holder: Holder,
     /// By a far end whose log agrees with this group's.
-    pub granted: Option<Incarnation>,
+    pub granted: Option<RecoveryEpoch>,
     /// The log ends in the front of a request, which can be dropped only once all before it is saved.
     pub has_torn_request: bool,
     /// How far this member's own segments have what is committed. A majority may be ahead of its disk.
@@ -47,19 +47,19 @@ pub struct Leg {
 impl Tenure {
     pub fn new(term: u64, member: &Member, committed: Option<Handoff>, has_torn_request: bool) -> Tenure {
         let introduction = member.introduction();
-        let holder = Holder::of_group(member.roster(), introduction.incarnation);
+        let holder = Holder::of_group(member.roster(), introduction.recovery_epoch);
         Tenure { introduction, holder, granted: None, has_torn_request, stored: 0, term, committed: Some(committed) }
     }
 
-    /// All of the group's disks may be old. It anchors no session before it has led in a new incarnation.
+    /// All of the group's disks may be old. It anchors no session before it has led in a new recovery epoch.
     pub fn is_cold(&self) -> bool {
-        self.introduction.needs_incarnation
+        self.introduction.needs_recovery_epoch
     }
 
     /// The last leader's session, in a leg of this one's.
     pub fn inherited(&self, end: NodeId, anchoring: &Anchoring) -> Option<Handoff> {
         let mut handoff = self.committed.flatten().filter(|it| it.generation.lineage() == anchoring.lineage)?;
-        // A session lies within one incarnation, which is the term's upper half.
+        // A session lies within one recovery epoch, which is the term's upper half.
         let (own, number) = (&mut handoff.leg.numbers[end.index()], self.term as u32);
         (std::mem::replace(own, number) < number).then_some(handoff)
     }

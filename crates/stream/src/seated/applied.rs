@@ -142,15 +142,15 @@ impl Applied {
     /// What a new leader starts from, as a lone end does from its disks.
     ///
     /// A cold election commits all that it finds, even a write that a backup caught and the stream went on without. So a
-    /// receiver then `doubts` all that is not known to be saved.
-    pub fn recovered(&self, doubts: bool) -> Recovered {
+    /// receiver then needs confirmation of all that is not known to be saved.
+    pub fn recovered(&self, needs_confirming: bool) -> Recovered {
         let batch = |it: &Later| if let Change::Batch(batch) = &it.change { Some(batch.clone()) } else { None };
         let mut batches: Vec<Batch> = self.later.iter().filter_map(batch).collect();
         batches.truncate(whole_requests(&batches).len());
-        let doubtful = batches.last().filter(|_| doubts);
+        let unconfirmed = batches.last().filter(|_| needs_confirming);
         Recovered {
-            doubtful_from: doubtful.map(|_| self.saved_point.position + 1),
-            reach: doubtful.map_or(0, |last| last.end.position),
+            unconfirmed_from: unconfirmed.map(|_| self.saved_point.position + 1),
+            reach: unconfirmed.map_or(0, |last| last.end.position),
             term: self.notes.term,
             lineage: self.notes.lineage,
             anchor: self.notes.anchor,

@@ -19,7 +19,7 @@ use self::replica::Replica;
 use crate::endpoint::Machine;
 use crate::identity::Identity;
 use crate::recovery::anchored::AnchorState;
-use crate::{Done, Endpoint, Job, OpenError, PortCall, Report, Settings, Store, Worker};
+use crate::{Done, Endpoint, Job, MeshCall, OpenError, Report, Settings, Store, Worker};
 
 /// Drive it as an [`Endpoint`], and drain [`Seated::poll_transmit`] after all else. Clients talk to [`Seated::leader_mut`].
 pub struct Seated<E>(Place<E>);
@@ -121,9 +121,9 @@ impl<E: Machine> Seated<E> {
         self.replica_mut()?.member.poll_transmit()
     }
 
-    /// How many saved messages another member has yet to be refilled with. `None` unless it runs and has said.
+    /// How many saved messages another member has yet to be backfilled with. `None` unless it runs and has said.
     pub fn missing_at(&self, seat: Seat) -> Option<u64> {
-        self.replica()?.keeper().missing_at(seat)
+        self.replica()?.backfiller().missing_at(seat)
     }
 
     fn order(&mut self, change: impl FnOnce(&mut AnchorState)) -> bool {
@@ -177,8 +177,8 @@ impl<E: Machine> Endpoint for Seated<E> {
         self.endpoint_mut().poll_job(now, worker)
     }
 
-    fn poll_port(&mut self) -> Option<PortCall> {
-        self.endpoint_mut().poll_port()
+    fn poll_mesh(&mut self) -> Option<MeshCall> {
+        self.endpoint_mut().poll_mesh()
     }
 
     fn poll_timeout(&self) -> Option<Instant> {

@@ -22,7 +22,7 @@ pub struct Proposals {
     batches: VecDeque<(Point, Batch)>,
     /// The index of the last note of the refused readers.
     refusals_index: u64,
-    /// Only at a receiver that has no doubts.
+    /// Only at a receiver that has no unconfirmed tail.
     vouching: Option<Vouching>,
     /// The state that `next` is to adopt, on its way to the background worker and back.
     pub to_encode: Option<GroupState>,
@@ -33,7 +33,7 @@ pub struct Proposals {
 struct Vouching {
     /// The index at which the term began. Its first receipt covers all before, and follows its first commit.
     inherited: u64,
-    /// Of the last voucher that was asked for.
+    /// Of the last commit marker that was asked for.
     position: u64,
     /// The index that a majority vouches for.
     vouched: u64,
@@ -105,7 +105,7 @@ impl Proposals {
                 batches[*count..].iter().try_for_each(|batch| self.append(member, applied, batch).map(|()| *count += 1))
             }
             // These keep a lone end's two disks in step.
-            Commit::Restore(..) | Commit::Saved { .. } | Commit::Vouch | Commit::EndDoubt => Ok(()),
+            Commit::Restore(..) | Commit::Saved { .. } | Commit::Vouch | Commit::ConfirmTail => Ok(()),
         }
     }
 

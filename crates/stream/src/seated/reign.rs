@@ -15,7 +15,7 @@ use super::proposals::Proposals;
 use crate::endpoint::Machine;
 use crate::job::{Outcome, Task};
 use crate::recovery::anchored::Holder;
-use crate::{Done, Job, PortCall, Worker};
+use crate::{Done, Job, MeshCall, Worker};
 
 pub struct Reign<E> {
     pub term: u64,
@@ -28,9 +28,9 @@ pub struct Reign<E> {
     last_introduction: Introduction,
     /// Began after the machine had stopped.
     stop_check: Option<Read>,
-    has_proposed_incarnation: bool,
+    has_proposed_recovery_epoch: bool,
     pub has_inherited: bool,
-    /// Only a new machine acts on an operator's order, or asks again for an incarnation that a new roster has voided.
+    /// Only a new machine acts on an operator's order, or asks again for a recovery epoch that a new roster has voided.
     pub is_resigning: bool,
 }
 
@@ -48,7 +48,7 @@ impl<E: Machine> Reign<E> {
             statuses: Held(VecDeque::new()),
             introductions: Held(VecDeque::new()),
             stop_check: None,
-            has_proposed_incarnation: false,
+            has_proposed_recovery_epoch: false,
             has_inherited: false,
             is_resigning: false,
         }
@@ -66,13 +66,13 @@ impl<E: Machine> Reign<E> {
         }
     }
 
-    pub fn poll_port(&mut self, member: &mut Member) -> Option<PortCall> {
-        match (E::END, self.machine.poll_port()) {
-            (NodeId::SENDER, Some(PortCall::SetStatus(status))) => self.statuses.push(member, status),
+    pub fn poll_mesh(&mut self, member: &mut Member) -> Option<MeshCall> {
+        match (E::END, self.machine.poll_mesh()) {
+            (NodeId::SENDER, Some(MeshCall::SetStatus(status))) => self.statuses.push(member, status),
             (NodeId::SENDER, None) => {}
             (_, call) => return call,
         }
-        self.statuses.pop(self.confirmed).map(PortCall::SetStatus)
+        self.statuses.pop(self.confirmed).map(MeshCall::SetStatus)
     }
 
     /// Tells the machine what the group has done.
@@ -104,7 +104,7 @@ impl<E: Machine> Reign<E> {
         let Introduction { root, roster, .. } = member.introduction();
         let tenure = self.machine.shared().tenure;
         if tenure.introduction.roster == roster {
-            tenure.holder = Holder::of_group(member.roster(), tenure.introduction.incarnation);
+            tenure.holder = Holder::of_group(member.roster(), tenure.introduction.recovery_epoch);
         }
         let introduction = Introduction { root, roster, ..self.last_introduction };
         if std::mem::replace(&mut self.last_introduction, introduction) != introduction {
@@ -118,10 +118,11 @@ impl<E: Machine> Reign<E> {
             Job(Task::Commit(commit)) => Some(commit),
             _ => unreachable!("that worker gets only commits"),
         });
-        self.proposals.propose_refusals(member, applied, &self.machine.shared().keeper.retention.refusals);
-        if let Some(incarnation) = self.machine.shared().tenure.granted.filter(|_| !self.has_proposed_incarnation) {
-            self.has_proposed_incarnation = member.propose_incarnation(incarnation).is_ok();
-            self.is_resigning |= !self.has_proposed_incarnation && incarnation.roster != member.roster().serial;
+        self.proposals.propose_refusals(member, applied, &self.machine.shared().backfiller.retention.refusals);
+        if let Some(recovery_epoch) = self.machine.shared().tenure.granted.filter(|_| !self.has_proposed_recovery_epoch)
+        {
+            self.has_proposed_recovery_epoch = member.propose_recovery_epoch(recovery_epoch).is_ok();
+            self.is_resigning |= !self.has_proposed_recovery_epoch && recovery_epoch.roster != member.roster().serial;
         }
     }
 }

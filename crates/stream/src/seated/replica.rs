@@ -13,14 +13,14 @@ use scree_log::Disk;
 
 use super::applied::{Applied, Notes};
 use super::reign::Reign;
-use crate::backfill::Keeper;
+use crate::backfill::Backfiller;
 use crate::endpoint::{Machine, Parts};
 use crate::identity::Identity;
 use crate::job::{GroupState, Outcome, Purpose, Task};
 use crate::limits::{GROUP_SLACK_BYTES, group_log_bytes_max};
 use crate::outbox::Outbox;
 use crate::recovery::tenure::Tenure;
-use crate::{Done, Endpoint, Job, OpenError, PortCall, Receipt, Report, Settings, State, Store, Worker};
+use crate::{Done, Endpoint, Job, MeshCall, OpenError, Receipt, Report, Settings, State, Store, Worker};
 
 pub struct Replica<E> {
     pub member: Member,
@@ -35,7 +35,7 @@ pub struct Replica<E> {
     is_writing: bool,
     is_tending: bool,
     /// They go ahead of the machine's.
-    calls: VecDeque<PortCall>,
+    calls: VecDeque<MeshCall>,
     /// Of the last input.
     now: Instant,
     identity: Identity,
@@ -56,8 +56,8 @@ struct SoftState {
 type Farewell = (u64, Signed<Receipt>);
 
 enum Role<E> {
-    Follower(Box<Keeper>),
-    /// Its machine has the keeper.
+    Follower(Box<Backfiller>),
+    /// Its machine has the backfiller.
     Leader(Box<Reign<E>>),
 }
 
@@ -71,14 +71,15 @@ impl<E: Machine> Replica<E> {
         seed: [u8; 32],
     ) -> Result<(Replica<E>, Store), OpenError> {
         let mut rng = ChaCha20Rng::from_seed(seed);
-        let (store, recovered, keeper) = Store::open_member(E::END, disk, anchor, &settings, rng.random(), |lone| {
-            encode(&Notes::of(lone, &roster))
-        })?;
+        let (store, recovered, backfiller) =
+            Store::open_member(E::END, disk, anchor, &settings, rng.random(), |lone| {
+                encode(&Notes::of(lone, &roster))
+            })?;
         let (key, log_bytes_max) = (identity.key.public().signing, group_log_bytes_max(&settings));
         let config = Config { key, roster, log_bytes_max, slack_bytes: GROUP_SLACK_BYTES };
         let mut replica = Replica {
             member: Member::new(now, config, recovered, rng.random())?,
-            role: Some(Role::Follower(keeper.into())),
+            role: Some(Role::Follower(backfiller.into())),
             applied: Applied::default(),
             compacted: 0,
             farewell: None,
@@ -102,10 +103,10 @@ impl<E: Machine> Replica<E> {
         if let Some(Role::Leader(reign)) = &mut self.role { Some(reign) } else { None }
     }
 
-    pub fn keeper(&self) -> &Keeper {
+    pub fn backfiller(&self) -> &Backfiller {
         match self.role.as_ref().expect("it has a role") {
-            Role::Follower(keeper) => keeper,
-            Role::Leader(reign) => reign.machine.keeper(),
+            Role::Follower(backfiller) => backfiller,
+            Role::Leader(reign) => reign.machine.backfiller(),
         }
     }
 
@@ -120,20 +121,20 @@ impl<E: Machine> Replica<E> {
         }
         self.inherit_receipt();
         self.applied.save_through(self.saved_position());
-        keeper_of(&mut self.role).exchange_with_peers(now, &mut self.member);
+        backfiller_of(&mut self.role).exchange_with_peers(now, &mut self.member);
     }
 
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::Restore(snapshot) => {
                 (self.applied, self.compacted) = (Applied::restore(&snapshot), snapshot.point.index);
-                keeper_of(&mut self.role).note_adopted(snapshot.point.position, None);
+                backfiller_of(&mut self.role).note_adopted(snapshot.point.position, None);
                 self.note_refusals();
             }
             Event::Commit(entry) if entry.span().is_some() => {
                 let parsed = self.reign_mut().and_then(|reign| reign.proposals.take_batch(entry.point));
                 if parsed.is_none() {
-                    keeper_of(&mut self.role).note_appended(entry.body.len());
+                    backfiller_of(&mut self.role).note_appended(entry.body.len());
                 }
                 self.applied.apply(entry, parsed);
             }
@@ -144,11 +145,11 @@ impl<E: Machine> Replica<E> {
             Event::Lead { term, .. } => self.lead(term),
             Event::StepDown => {
                 self.farewell = self.reign().and_then(|reign| Some((reign.term, reign.machine.last_receipt()?)));
-                let mut keeper = self.take_keeper();
-                keeper.follow();
-                self.role = Some(Role::Follower(keeper.into()));
+                let mut backfiller = self.take_backfiller();
+                backfiller.follow();
+                self.role = Some(Role::Follower(backfiller.into()));
                 self.note_refusals();
-                self.calls.push_back(PortCall::Follow);
+                self.calls.push_back(MeshCall::Follow);
                 self.renew_soft_state();
                 self.member.send_soft_state();
             }
@@ -157,31 +158,31 @@ impl<E: Machine> Replica<E> {
     }
 
     fn lead(&mut self, term: u64) {
-        let mut keeper = self.take_keeper();
-        keeper.lead();
-        let doubts = E::END == NodeId::RECEIVER && self.member.introduction().needs_incarnation;
-        self.applied.save_through(if doubts { self.member.vouched_by_any() } else { 0 });
+        let mut backfiller = self.take_backfiller();
+        backfiller.lead();
+        let needs_confirming = E::END == NodeId::RECEIVER && self.member.introduction().needs_recovery_epoch;
+        self.applied.save_through(if needs_confirming { self.member.vouched_by_any() } else { 0 });
         let machine = E::new(Parts {
             identity: self.identity.clone(),
             settings: self.settings.clone(),
-            recovered: self.applied.recovered(doubts),
-            keeper,
+            recovered: self.applied.recovered(needs_confirming),
+            backfiller,
             tenure: Some(Tenure::new(term, &self.member, self.applied.notes.handoff, self.applied.is_inside_request())),
             rng: ChaCha20Rng::from_seed(self.rng.random()),
         });
         self.role = Some(Role::Leader(Reign::new(term, machine).into()));
-        self.calls.push_back(PortCall::Lead(term));
+        self.calls.push_back(MeshCall::Lead(term));
     }
 
-    fn take_keeper(&mut self) -> Keeper {
+    fn take_backfiller(&mut self) -> Backfiller {
         match self.role.take().expect("it has a role") {
-            Role::Follower(keeper) => *keeper,
-            Role::Leader(reign) => reign.machine.into_keeper(),
+            Role::Follower(backfiller) => *backfiller,
+            Role::Leader(reign) => reign.machine.into_backfiller(),
         }
     }
 
     fn note_refusals(&mut self) {
-        keeper_of(&mut self.role).note_refusals_committed(self.applied.notes.refusals.clone());
+        backfiller_of(&mut self.role).note_refusals_committed(self.applied.notes.refusals.clone());
     }
 
     /// A follower has it from the leader whose log it applies.
@@ -236,13 +237,13 @@ impl<E: Machine> Replica<E> {
         }
         let index = self.applied.saved_point().index;
         let saved = self.applied.saved().filter(|_| index > self.compacted)?;
-        self.compacted = keeper_of(&mut self.role).take_checkpoint(now, saved).then_some(index)?;
+        self.compacted = backfiller_of(&mut self.role).take_checkpoint(now, saved).then_some(index)?;
         self.applied.compaction()
     }
 
     fn poll_chore(&mut self, now: Instant) -> Option<Job> {
         match self.role.as_mut()? {
-            Role::Follower(keeper) => keeper.poll_job(now, None),
+            Role::Follower(backfiller) => backfiller.poll_job(now, None),
             Role::Leader(reign) => reign.machine.poll_job(now, Worker::Background),
         }
     }
@@ -258,15 +259,15 @@ impl<E: Machine> Replica<E> {
             state: State::Following,
             // Only the leader hears of the far end's copy.
             only_one_copy: false,
-            ..self.keeper().report()
+            ..self.backfiller().report()
         }
     }
 }
 
-fn keeper_of<E: Machine>(role: &mut Option<Role<E>>) -> &mut Keeper {
+fn backfiller_of<E: Machine>(role: &mut Option<Role<E>>) -> &mut Backfiller {
     match role.as_mut().expect("it has a role") {
-        Role::Follower(keeper) => keeper,
-        Role::Leader(reign) => reign.machine.shared().keeper,
+        Role::Follower(backfiller) => backfiller,
+        Role::Leader(reign) => reign.machine.shared().backfiller,
     }
 }
 
@@ -295,8 +296,8 @@ impl<E: Machine> Endpoint for Replica<E> {
             (Outcome::Encoded(Purpose::Adoption, state), Role::Leader(reign)) => reign.proposals.encoded = Some(state),
             (Outcome::Encoded(..), _) => {}
             (chore, Role::Leader(reign)) => reign.machine.handle_done(now, Done(chore)),
-            (Outcome::Chore(result, inventory), Role::Follower(keeper)) => {
-                keeper.handle_done(now, result, inventory, &mut Outbox::default());
+            (Outcome::Chore(result, inventory), Role::Follower(backfiller)) => {
+                backfiller.handle_done(now, result, inventory, &mut Outbox::default());
             }
             (Outcome::Commit(_), _) => unreachable!("a member's commits are proposals"),
         }
@@ -328,13 +329,13 @@ impl<E: Machine> Endpoint for Replica<E> {
         }
     }
 
-    fn poll_port(&mut self) -> Option<PortCall> {
+    fn poll_mesh(&mut self) -> Option<MeshCall> {
         // A busy worker is asked for no job.
         if self.is_writing {
             self.propose();
         }
         self.calls.pop_front().or_else(|| match self.role.as_mut()? {
-            Role::Leader(reign) => reign.poll_port(&mut self.member),
+            Role::Leader(reign) => reign.poll_mesh(&mut self.member),
             Role::Follower(_) => None,
         })
     }

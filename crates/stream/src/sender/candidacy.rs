@@ -2,40 +2,40 @@
 
 use std::time::Duration;
 
-use scree_base::{Instant, Life};
+use scree_base::{Incarnation, Instant};
 
 use crate::Stop;
 use crate::job::Term;
 use crate::limits::{BID_BACKOFF_MAX, BID_BACKOFF_MIN, TAKEOVER_PATIENCE};
-use crate::wire::{Ballot, Claim, Generation, Grant, LifeId, ReceiverStatus, Session};
+use crate::wire::{Ballot, Claim, Generation, Grant, IncarnationId, ReceiverStatus, Session};
 
 pub struct Candidacy {
-    life: Life,
+    incarnation: Incarnation,
     term: Term,
-    /// The last bid before this life.
+    /// The last bid before this incarnation.
     found: Option<Ballot>,
     /// A bid is on disk before it is made, so that ballots rise as long as either end's disk is current.
     synced: Term,
     /// Of the session that an earlier leader of this group has left, and whether the receiver has since been heard in it.
     inherited: Option<(Ballot, bool)>,
-    /// The sessions granted to this life.
+    /// The sessions granted to this incarnation.
     turn: u32,
     /// The receiver's, as last heard. It may be a replay, in which case claiming it does nothing.
     challenge: Option<Session>,
     /// The last status heard was not of the current session.
     is_out_of_step: bool,
     is_broken: bool,
-    /// The highest that has been promised to another life. No claim is made at or below it.
+    /// The highest that has been promised to another incarnation. No claim is made at or below it.
     rival_epoch: u64,
     /// When that is outbid. The waits grow, so that two copies of one machine cannot outbid each other for ever.
     bid_at: Option<Instant>,
     backoff: Duration,
-    /// This life bids no more.
+    /// This incarnation bids no more.
     stop: Option<Stop>,
 }
 
 pub enum Heard {
-    /// It answers this very claim, so it was written after this life began and after all others were shut out.
+    /// It answers this very claim, so it was written after this incarnation began and after all others were shut out.
     NewSession(Grant),
     SameSession(Grant),
     Dismissed,
@@ -43,9 +43,9 @@ pub enum Heard {
 }
 
 impl Candidacy {
-    pub fn new(life: Life, term: Term) -> Candidacy {
+    pub fn new(incarnation: Incarnation, term: Term) -> Candidacy {
         Candidacy {
-            life,
+            incarnation,
             term,
             found: term.ballot,
             synced: term,
@@ -78,13 +78,14 @@ impl Candidacy {
             return Heard::Nothing;
         }
         (self.challenge, self.is_out_of_step) = (Some(status.challenge), true);
-        let rival = status.promised.filter(|promised| promised.life != self.life);
+        let rival = status.promised.filter(|promised| promised.incarnation != self.incarnation);
         self.rival_epoch = self.rival_epoch.max(rival.map_or(0, |rival| rival.epoch));
-        if status.dismissed == Some(LifeId::of(self.life))
+        if status.dismissed == Some(IncarnationId::of(self.incarnation))
             || self.has_served() && !is_other_stream && self.is_succeeded(status)
         {
             self.stop = Some(if self.has_served() { Stop::Fenced } else { Stop::OtherAnchor });
-            // That may be a replay from before both anchors were lost. If so, it must not stop the next life too.
+            // That may be a replay from before both anchors were lost. If so, it must not stop the next incarnation
+            // too.
             self.bid();
             return Heard::Dismissed;
         }
@@ -122,7 +123,7 @@ impl Candidacy {
         self.bid_at = None;
     }
 
-    /// Whether the receiver is in session with a later life.
+    /// Whether the receiver is in session with a later incarnation.
     pub fn is_taken(&self, status: &ReceiverStatus) -> bool {
         status.grant.is_some() && status.promised > self.term.ballot
     }
@@ -201,17 +202,18 @@ impl Candidacy {
     }
 
     fn own_ballot(&self) -> Option<Ballot> {
-        self.term.ballot.filter(|ballot| ballot.life == self.life)
+        self.term.ballot.filter(|ballot| ballot.incarnation == self.incarnation)
     }
 
-    /// Until then this life has given no answer.
+    /// Until then this incarnation has given no answer.
     fn has_served(&self) -> bool {
-        self.term.agreed.is_some_and(|ballot| ballot.life == self.life) || matches!(self.inherited, Some((_, true)))
+        self.term.agreed.is_some_and(|ballot| ballot.incarnation == self.incarnation)
+            || matches!(self.inherited, Some((_, true)))
     }
 
     /// A mere promise is not enough, since its holder may be dead. Nor is a bid of this group's earlier leaders.
     fn is_succeeded(&self, status: &ReceiverStatus) -> bool {
-        status.agreed.filter(|ballot| ballot.life != self.life) > self.term.agreed.max(self.found)
+        status.agreed.filter(|ballot| ballot.incarnation != self.incarnation) > self.term.agreed.max(self.found)
     }
 
     fn is_outbid(&self) -> bool {
@@ -220,6 +222,6 @@ impl Candidacy {
 
     fn bid(&mut self) {
         let epoch = self.rival_epoch.max(self.epoch()).saturating_add(1);
-        (self.term.ballot, self.bid_at) = (Some(Ballot { epoch, life: self.life }), None);
+        (self.term.ballot, self.bid_at) = (Some(Ballot { epoch, incarnation: self.incarnation }), None);
     }
 }

@@ -1,6 +1,7 @@
-//! Gathers requests into one commit for each packet of the port's.
+//! Gathers requests into one commit for each packet of the mesh endpoint's.
 //!
-//! More commits than packets would only wait in the port, and keep the disk from the receipts' notes meanwhile.
+//! More commits than packets would only wait in the mesh endpoint, and keep the disk from the receipts' notes
+//! meanwhile.
 
 use std::time::Duration;
 
@@ -16,8 +17,8 @@ pub struct Linger {
 }
 
 impl Linger {
-    /// The gap is a little longer, so that the port catches up after a slow commit. If that is too long there is none,
-    /// since a shorter one would only add to the wait in the port.
+    /// The gap is a little longer, so that the mesh endpoint catches up after a slow commit. If that is too long there
+    /// is none, since a shorter one would only add to the wait in the mesh endpoint.
     pub fn set_packet_gap(&mut self, gap: Duration) {
         self.gap = Some(gap.saturating_add(gap / 8)).filter(|&gap| gap <= LINGER_MAX).unwrap_or_default();
     }

@@ -15,8 +15,8 @@ use crate::{Count, ProducerId, Report, Store};
 const RECENT_RUNS_MAX: usize = 1 << 17;
 /// In one answer. A lookup ends with the batch in which it has found so many.
 const ANSWER_RUNS_MAX: usize = 256;
-/// A search that meets a hole has so many positions before that place refilled first.
-const REFILL_POSITIONS: u64 = 8192;
+/// A search that meets a hole has so many positions before that place backfilled first.
+const BACKFILL_POSITIONS: u64 = 8192;
 
 /// Consecutive messages of one producer, at consecutive positions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,10 +84,10 @@ impl Sender {
         placements
     }
 
-    /// If it has come to positions that no refill will bring, gives the messages that it leaves unknown.
+    /// If it has come to positions that no backfill will bring, gives the messages that it leaves unknown.
     fn give_up_search(&self, locator: &mut Locator) -> Option<Placement> {
         let Some(Search::Back { seq, position }) = locator.search else { return None };
-        let Report { pruned_through, lost, .. } = self.keeper.report();
+        let Report { pruned_through, lost, .. } = self.backfiller.report();
         (locator.is_at_hole && (position <= pruned_through || lost.around(position).is_some())).then(|| {
             let unknown = Placement { seqs: Span::new(locator.next_seq, seq - 1), first_position: None };
             (locator.search, locator.found, locator.is_at_hole) = (None, [unknown].into(), false);
@@ -144,7 +144,7 @@ impl Locator {
         let (log, held) = (store.log(), store.log().held());
         let Some((span, segment)) = held.around(last).zip(log.segment_around(last)) else {
             let before_hole = held.iter().rfind(|span| span.last < last).map_or(0, |span| span.last);
-            store.note_awaited(before_hole.max(last.saturating_sub(REFILL_POSITIONS)) + 1);
+            store.note_awaited(before_hole.max(last.saturating_sub(BACKFILL_POSITIONS)) + 1);
             self.is_at_hole = true;
             return Ok(());
         };

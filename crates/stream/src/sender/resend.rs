@@ -26,7 +26,8 @@ pub struct Resend {
     seen: u64,
     /// The first seq that only the log can tell, and the position from which to look back.
     unread: Option<(u64, u64)>,
-    /// The end of the first hole that was stepped over. What is sought may be in it, so it is read once it is refilled.
+    /// The end of the first hole that was stepped over. What is sought may be in it, so it is read once it is
+    /// backfilled.
     hole: Option<u64>,
     /// The stream is known to have another message at this seq or before.
     pub(super) difference: Option<u64>,

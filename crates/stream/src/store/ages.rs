@@ -1,4 +1,4 @@
-//! How long ago each position was saved, by the time that this end has run, or the one that has refilled it.
+//! How long ago each position was saved, by the time that this end has run, or the one that has backfilled it.
 //!
 //! Neither the wall clock nor a file's date counts, since one wrong reading would delete for good. Every error here
 //! makes a message seem younger than it is: time spent down, a stamp that was merged, an old or a lost register.
@@ -69,7 +69,7 @@ impl Ages {
         stamps.iter().filter(|stamp| stamp.position > 0).map(age).collect()
     }
 
-    /// Takes the far end's age of a position wherever that is the greater, or a refill would start them all anew.
+    /// Takes the far end's age of a position wherever that is the greater, or a backfill would start them all anew.
     pub fn merge(&mut self, far: &[Age], saved: u64, keep: Duration) {
         let mut ages = [&self.list(), far].concat();
         ages.sort_by_key(|age| Reverse(age.ms));
@@ -84,7 +84,7 @@ impl Ages {
         self.timeline.older_than(millis(age))
     }
 
-    /// Writes often after a start and seldom later, so that even a short life adds most of its time.
+    /// Writes often after a start and seldom later, so that even a short incarnation adds most of its time.
     pub fn keep(&mut self) -> io::Result<()> {
         let running_ms = self.timeline.running_ms;
         let period_ms = ((running_ms - self.start_ms) / AGES_UNSYNCED_SHARE).min(millis(AGES_PERIOD_MAX));

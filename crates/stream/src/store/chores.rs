@@ -9,16 +9,16 @@ use scree_base::NodeId;
 use scree_log::{Appender, Cursor, Log, Span, Spans};
 
 use super::ages::Ages;
+use super::extents::VerifiedExtents;
 use super::memory::Memory;
 use super::retries::Retries;
 use super::scrubber::{Scrubbed, Scrubber};
 use super::stamps::Released;
-use super::ties::Ties;
 use super::{Store, invalid, lock};
 use crate::batch::Batch;
 use crate::job::{Chore, Inventory, Kinship, Replacement, Tend, Yield};
-use crate::retention::{Floors, Limits, Retention};
-use crate::wire::Refill;
+use crate::retention::{Limits, Retention, Watermarks};
+use crate::wire::Backfill;
 use crate::{Mark, Settings};
 
 pub struct Chores {
@@ -100,7 +100,8 @@ impl Chores {
         }
     }
 
-    /// Precedes the storing of a snapshot that the log may not lead to. No refill is read or written until [`Chores::resume`].
+    /// Precedes the storing of a snapshot that the log may not lead to. No backfill is read or written until
+    /// [`Chores::resume`].
     pub fn suspend(&mut self) {
         self.filler.finish();
         (self.filled, self.bypassed, self.is_suspended) = (None, None, true);
@@ -114,8 +115,8 @@ impl Chores {
         if let Some(position) = fork {
             retention.cut_after(position);
             self.ages.cut_after(position);
-            self.memory.cut_floors(retention.floors)?;
-            self.memory.keep_pruning(retention.floors, retention.confirmations.clone())?;
+            self.memory.cut_watermarks(retention.watermarks)?;
+            self.memory.keep_pruning(retention.watermarks, retention.confirmations.clone())?;
         }
         Ok(Released::of(&retention))
     }
@@ -126,16 +127,16 @@ impl Chores {
 
     pub fn inventory(&self, store: &Store) -> Inventory {
         let checkpoint_position = store.checkpoint_position();
-        let ties = lock(&store.0.ties);
+        let extents = lock(&store.0.extents);
         Inventory {
             held: self.log.held().without(self.scrubber.suspects()),
             bytes: self.log.bytes(),
-            finds: self.finds(&ties),
-            last_hidden: ties.last_hidden(&self.log.held().gaps_in(Span::new(1, checkpoint_position))),
+            finds: self.finds(&extents),
+            last_hidden: extents.last_hidden(&self.log.held().gaps_in(Span::new(1, checkpoint_position))),
             ages: self.ages.list(),
             is_overtaken: self.is_overtaken,
             lacks_room: store.0.reserve.lacks_room(),
-            floors: self.memory.floors(),
+            watermarks: self.memory.watermarks(),
             refusals: self.memory.refusals(),
             checkpoint_position,
             base: store.member().map(|member| member.base()),
@@ -153,10 +154,11 @@ impl Chores {
         }
         let reserve = &store.0.reserve;
         let mut released =
-            Released { confirmations: tend.retention.confirmations.clone(), floors: self.memory.floors() };
-        // The far end's floors are stamped before they are written, since this folder may still have files below them.
-        released.floors.raise(tend.retention.floors);
-        lock(&store.0.ties).note_released(released);
+            Released { confirmations: tend.retention.confirmations.clone(), watermarks: self.memory.watermarks() };
+        // The far end's low watermarks are stamped before they are written, since this folder may still have files
+        // below them.
+        released.watermarks.raise(tend.retention.watermarks);
+        lock(&store.0.extents).note_released(released);
         let checkpointed = store.lone().zip(tend.checkpoint.as_ref()).map_or(Ok(()), |(lone, checkpoint)| {
             reserve.spend_on(|| lone.keep_checkpoint(checkpoint)).and_then(|()| lone.keep_milestone_if_due(checkpoint))
         });
@@ -165,17 +167,17 @@ impl Chores {
         let keep_age = self.limits.keep_age().unwrap_or_default();
         self.ages.advance(tend.now, needless, keep_age);
         tend.far_ages.iter().for_each(|far| self.ages.merge(far, needless, keep_age));
-        let Retention { floors, confirmations, .. } = &tend.retention;
+        let Retention { watermarks, confirmations, .. } = &tend.retention;
         // One that was displaced while it was cut off still counts as agreed.
         self.is_overtaken = store.lone().is_some_and(|lone| lone.is_overtaken());
         let is_current = tend.consent.is_some() && !self.is_overtaken;
         let outcomes = [
             checkpointed,
-            reserve.spend_on(|| lock(&store.0.ties).keep_released()),
-            reserve.spend_on(|| self.memory.keep_pruning(floors.at_most(needless), confirmations.clone())),
-            self.retries.tend(&self.log, Span::new(self.memory.floors().receiver + 1, needless)),
+            reserve.spend_on(|| lock(&store.0.extents).keep_released()),
+            reserve.spend_on(|| self.memory.keep_pruning(watermarks.at_most(needless), confirmations.clone())),
+            self.retries.tend(&self.log, Span::new(self.memory.watermarks().receiver + 1, needless)),
             self.prune(&tend, needless),
-            store.lone().filter(|_| is_current).map_or(Ok(()), |lone| lone.anchor_floors(self.memory.floors())),
+            store.lone().filter(|_| is_current).map_or(Ok(()), |lone| lone.anchor_watermarks(self.memory.watermarks())),
             store.watch_head(),
             self.memory.watch(is_current).and(store.watch_registers(is_current)),
             self.ages.keep(),
@@ -196,7 +198,7 @@ impl Chores {
         // The receiver has stopped asking for what could not be read here, and will ask again if that passes.
         let is_owed = self.retries.has_hope() || !tend.denied.within(&self.log.held()).is_empty();
         let is_wanted = consent.is_receiver_short || self.node == NodeId::SENDER && is_owed;
-        let unwanted = if is_wanted { receivers.max(self.memory.floors().receiver) } else { u64::MAX };
+        let unwanted = if is_wanted { receivers.max(self.memory.watermarks().receiver) } else { u64::MAX };
         let due = own.min(unwanted).min(needless);
         while let Some(last) = self.log.oldest().filter(|&last| last <= due) {
             if last > consent.through {
@@ -205,8 +207,8 @@ impl Chores {
             }
             // The sender prunes for the receiver too, where that would do the same.
             let receiver = if last <= receivers { last } else { 0 };
-            // The floors go first, or a crash would make this look like a hole.
-            self.memory.keep_pruning(Floors { sender: last, receiver }, self.memory.confirmations())?;
+            // The low watermarks go first, or a crash would make this look like a hole.
+            self.memory.keep_pruning(Watermarks { sender: last, receiver }, self.memory.confirmations())?;
             self.log.drop_oldest()?;
         }
         Ok(())
@@ -225,37 +227,45 @@ impl Chores {
             Scrubbed::Slice => Ok(()),
             Scrubbed::SmallFilesAreDue => {
                 // A read error that has since passed may have broken the chain.
-                let followed = lock(&store.0.ties).follow_chain();
+                let followed = lock(&store.0.extents).follow_chain();
                 self.memory.mend().and(self.ages.mend()).and(store.mend_registers()).and(followed)
             }
             Scrubbed::Bad(file) => self.filler.leave(file).and(store.leave(file)),
         }
     }
 
-    fn finds(&self, ties: &Ties) -> u32 {
-        self.retries.finds.saturating_add(ties.finds).saturating_add(self.late_fills)
+    fn finds(&self, extents: &VerifiedExtents) -> u32 {
+        self.retries.finds.saturating_add(extents.finds).saturating_add(self.late_fills)
     }
 
     fn damaged(&self) -> Spans {
         let mut damaged: Spans = self.log.damaged().iter().chain(self.scrubber.suspects().iter()).collect();
-        damaged.remove(Span::new(0, self.memory.floors().of(self.node)));
+        damaged.remove(Span::new(0, self.memory.watermarks().of(self.node)));
         damaged
     }
 
-    fn fetch(&mut self, store: &Store, want: u32, span: Span, bytes_wanted: usize) -> io::Result<Vec<(Refill, Bytes)>> {
-        let (mut found, mut bytes, floors, finds) =
-            (Vec::new(), 0, self.memory.floors(), self.finds(&lock(&store.0.ties)));
+    fn fetch(
+        &mut self,
+        store: &Store,
+        want: u32,
+        span: Span,
+        bytes_wanted: usize,
+    ) -> io::Result<Vec<(Backfill, Bytes)>> {
+        let (mut found, mut bytes, watermarks, finds) =
+            (Vec::new(), 0, self.memory.watermarks(), self.finds(&lock(&store.0.extents)));
         self.fetcher.seek(span.first);
         while bytes < bytes_wanted && span.contains(self.fetcher.position()) {
             let first = self.fetcher.position();
             let Some(record) = self.fetcher.read()? else {
                 let last = self.log.held().at_or_after(first).map_or(span.last, |held| span.last.min(held.first - 1));
                 store.member().into_iter().for_each(|_| self.lacked.insert(Span::new(first, last)));
-                found.extend((first <= last).then_some((Refill { want, first, last, floors, finds }, Bytes::new())));
+                found.extend(
+                    (first <= last).then_some((Backfill { want, first, last, watermarks, finds }, Bytes::new())),
+                );
                 break;
             };
             bytes += record.body.len();
-            found.push((Refill { want, first, last: record.span.last, floors, finds }, record.body));
+            found.push((Backfill { want, first, last: record.span.last, watermarks, finds }, record.body));
         }
         self.fetcher.rest();
         Ok(found)
@@ -279,15 +289,15 @@ impl Chores {
         if batches.iter().all(|batch| held.gaps_in(batch.span()).is_empty()) {
             return Ok(Yield::Filled { bytes });
         }
-        lock(&store.0.ties).cover(batches.last().map_or(0, |batch| batch.end.position), saved)?;
+        lock(&store.0.extents).cover(batches.last().map_or(0, |batch| batch.end.position), saved)?;
         self.filler.append(&batches.iter().map(Batch::record).collect::<Vec<_>>())?;
-        lock(&store.0.ties).note_true(batches.iter().flat_map(|batch| [batch.before, batch.end]).collect());
+        lock(&store.0.extents).note_true(batches.iter().flat_map(|batch| [batch.before, batch.end]).collect());
         self.filled = batches.last().map(|batch| batch.end);
         if batches.iter().any(|batch| self.lacked.around(batch.end.position).is_some()) {
             (self.lacked, self.late_fills) = (Spans::default(), self.late_fills.saturating_add(1));
         }
         if batches.first().is_some_and(|first| held.around(first.before.position).is_none()) {
-            lock(&store.0.ties).follow_chain()?;
+            lock(&store.0.extents).follow_chain()?;
         }
         Ok(Yield::Filled { bytes })
     }
@@ -300,7 +310,7 @@ impl Chores {
         Ok(own.map_or(Kinship::Unknown, |own| if own == mark { Kinship::Same } else { Kinship::Forked }))
     }
 
-    /// Compares the marks at every seam: between the batches, with the log on either side, and with `saved`.
+    /// Compares the marks at every writer epoch: between the batches, with the log on either side, and with `saved`.
     fn find_fork(&self, batches: &[Batch], saved: Mark) -> io::Result<Option<u64>> {
         let (Some(first), Some(last)) = (batches.first(), batches.last()) else { return Ok(None) };
         let below = match self.filled.filter(|filled| filled.position == first.before.position) {
@@ -315,9 +325,11 @@ impl Chores {
         let within = self.batch_at(first.span().first)?.map(|batch| batch.end);
         let inner = batches.windows(2).map(|pair| (Some(pair[0].end), pair[1].before));
         let given = self.bypassed.filter(|mark| mark.position == first.before.position);
-        let mut seams =
+        let mut writer_epochs =
             inner.chain([(below, first.before), (given, first.before), (within, first.end), (above, last.end)]);
-        Ok(seams.find(|(known, claimed)| known.is_some_and(|known| known != *claimed)).map(|(_, mark)| mark.position))
+        Ok(writer_epochs
+            .find(|(known, claimed)| known.is_some_and(|known| known != *claimed))
+            .map(|(_, mark)| mark.position))
     }
 
     fn batch_at(&self, position: u64) -> io::Result<Option<Batch>> {

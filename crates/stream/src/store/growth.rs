@@ -80,9 +80,10 @@ fn found(node: NodeId, disk: &Arc<dyn Disk>, store: &Store, lone: &Recovered, no
         return Err(scree_group::OpenError::Unreadable(end).into());
     }
     if node == NodeId::RECEIVER {
-        // No sender has counted what is in doubt as saved, unless the anchor has seen it output. So it is sent again.
+        // No sender has counted what is unconfirmed as saved, unless the anchor has seen it output. So it is sent
+        // again.
         let output = lone.anchored_saved.map(|(_, it)| it.mark).filter(|&mark| batches.iter().any(|it| it.end == mark));
-        let sure = lone.doubtful_from.map_or(u64::MAX, |first| first.saturating_sub(1)).min(lone.own_through);
+        let sure = lone.unconfirmed_from.map_or(u64::MAX, |first| first.saturating_sub(1)).min(lone.own_through);
         batches.retain(|batch| batch.end.position <= output.map_or(sure, |mark| sure.max(mark.position)));
         whole_requests(&std::mem::take(&mut batches)).iter().for_each(|batch| checkpoint.advance(batch));
     }

@@ -12,17 +12,17 @@ use scree_log::{Appender, BadFile, Disk, Log, Origin, Record, Span};
 use super::ages::Ages;
 use super::anchor::{Anchor, of_anchor};
 use super::chores::Chores;
-use super::doubt::Doubt;
+use super::extents::VerifiedExtents;
 use super::kept::Kept;
 use super::memory::{Memory, gone_through};
 use super::milestone::{Milestone, Milestones};
 use super::mirror::Mirror;
-use super::pruned::{Pruned, SeamedFloors};
+use super::pruned::{EpochWatermarks, Pruned};
 use super::reach::{Reach, Standing};
 use super::reserve::Reserve;
 use super::stamps::{Released, Stamps};
-use super::ties::Ties;
-use super::unsaved::seam_of;
+use super::unconfirmed_tail::UnconfirmedTail;
+use super::unsaved::writer_epoch_of;
 use super::{Head, OpenError, Recovered, Store, invalid, lock, migration};
 use crate::batch::{Batch, chain};
 use crate::checkpoint::Checkpoint;
@@ -30,13 +30,13 @@ use crate::job::{Commit, Term};
 use crate::limits::{MILESTONE_SEGMENTS, REPLAY_BYTES};
 use crate::recovery::admission::Tip;
 use crate::recovery::lineage::Lineage;
-use crate::recovery::seams::Saved;
-use crate::retention::Floors;
+use crate::recovery::writer_epochs::Saved;
+use crate::retention::Watermarks;
 use crate::{Mark, Revision, Settings};
 
 pub struct Lone {
     log: Log,
-    ties: Arc<Mutex<Ties>>,
+    extents: Arc<Mutex<VerifiedExtents>>,
     head: Mutex<Appender>,
     term: Mutex<Kept<Term>>,
     anchor: Mutex<Anchor>,
@@ -49,7 +49,7 @@ pub struct Lone {
     checkpoint: Mutex<Kept<Checkpoint>>,
     milestones: Mutex<Milestones>,
     milestone_bytes: u64,
-    doubt: Mutex<Doubt>,
+    unconfirmed_tail: Mutex<UnconfirmedTail>,
     has_appended: AtomicBool,
 }
 
@@ -70,15 +70,16 @@ impl Store {
         let milestones = Milestones::open(disk.clone(), &mut checkpoint, &mut stamps)?;
         let anchor = Anchor::open(disk.clone(), anchor_disk.clone(), checkpoint.get().map(|it| it.stream))?;
         let anchored_reach = Reach::open(anchor_disk.clone(), anchor.lineage(), anchor.is_overruled())?;
-        let mut doubt = Doubt::open(disk.clone())?;
+        let mut unconfirmed_tail = UnconfirmedTail::open(disk.clone())?;
         let files = scree_log::drop_earlier_versions(&*disk)?;
         let checkpoint_position = checkpoint.get().map_or(0, |checkpoint| checkpoint.mark.position);
         let unvouched = if node == NodeId::RECEIVER { scree_log::unvouched(&*disk, &files)? } else { Vec::new() };
-        doubt.begin(unvouched, checkpoint_position)?;
+        unconfirmed_tail.begin(unvouched, checkpoint_position)?;
         let origin = if node == NodeId::RECEIVER { Origin::Final } else { Origin::Tentative };
-        let log = Log::open_doubting(disk.clone(), files, settings.segment_bytes, seed, origin, |_, unvouched| {
-            doubt.covers(unvouched)
-        })?;
+        let log =
+            Log::open_with_unconfirmed(disk.clone(), files, settings.segment_bytes, seed, origin, |_, unvouched| {
+                unconfirmed_tail.covers(unvouched)
+            })?;
         // Otherwise the note says how far the log went.
         let is_unnoted = anchor.stream().is_none() || anchor.lineage().folder > anchor.lineage().anchor;
         let unreadable_end = (node == NodeId::SENDER && is_unnoted && log.has_unreadable_end()).then_some(0);
@@ -88,11 +89,11 @@ impl Store {
         let stream = checkpoint.get().map(|it| it.stream).or(anchor.stream());
         let has_anchored_refusals = node == NodeId::RECEIVER && memory.anchor_refusals(anchor_disk.clone(), stream)?;
         let gone = gone_through(&log);
-        memory.cut_floors(checkpoint.get().map(|it| stamps.floors_in(it, gone)).unwrap_or_default())?;
+        memory.cut_watermarks(checkpoint.get().map(|it| stamps.watermarks_in(it, gone)).unwrap_or_default())?;
         let revision = Kept::open_or_discard(anchor_disk.clone(), "revision").map_err(of_anchor)?;
         let pruned = Pruned::open(anchor_disk.clone())?;
         if let Some(checkpoint) = checkpoint.get() {
-            memory.raise_floors(pruned.floors_in(checkpoint).at_most(gone.min(checkpoint_position)))?;
+            memory.raise_watermarks(pruned.watermarks_in(checkpoint).at_most(gone.min(checkpoint_position)))?;
         }
         let retention = stamps.limit(memory.retention(), checkpoint.get());
         let start = checkpoint.get().map(|checkpoint| checkpoint.mark);
@@ -103,8 +104,8 @@ impl Store {
         if start.is_some_and(|it| log.followed_by(settings.window_bytes, milestones.foreign_position) > it.position) {
             return Err(OpenError::TwoHistories);
         }
-        let (mut ties, mut batches, own_through) =
-            Ties::open(node, stamps, &log, checkpoint.get(), Released::of(&retention))?;
+        let (mut extents, mut batches, own_through) =
+            VerifiedExtents::open(node, stamps, &log, checkpoint.get(), Released::of(&retention))?;
         let (written, mut ring, mut mirror) = (anchored_reach.written(), Vec::new(), None);
         let mut tips = [Tip::default(); 2];
         if node == NodeId::SENDER {
@@ -113,10 +114,10 @@ impl Store {
                 ChaCha20Rng::from_seed(seed).random(),
             );
             let (mut opened, unsaved) = Mirror::open(anchor_disk, noted, (start, batches), salt)?;
-            unsaved.dead_after.into_iter().for_each(|position| ties.hide_after(position));
+            unsaved.dead_after.into_iter().for_each(|position| extents.hide_after(position));
             let saved = anchored_reach.saved().map(|(_, saved)| saved);
             tips = [written.position, opened.sent_through(&anchored_reach)]
-                .map(|position| Tip { position, seam: seam_of(position, saved, &unsaved.all_noted) });
+                .map(|position| Tip { position, writer_epoch: writer_epoch_of(position, saved, &unsaved.all_noted) });
             if let Some(start) = start.filter(|_| !anchor.is_foreign() && !anchored_reach.is_lost()) {
                 opened.fill(&anchored_reach, start, &unsaved.batches)?;
             }
@@ -125,15 +126,15 @@ impl Store {
         let mirrored = batches.last().filter(|_| mirror.is_some()).map_or(0, |last| last.end.position);
         let reach = log.reach().max(mirrored);
         if node == NodeId::RECEIVER {
-            // Nothing ties what follows a gap to the receipt, and the sender sends those positions again.
-            ties.hide_after(
+            // Nothing links what follows a gap to the receipt, and the sender sends those positions again.
+            extents.hide_after(
                 start.map_or(0, |start| chain(&batches, start).last().map_or(start, |batch| batch.end).position),
             );
         }
-        if ties.are_stored() {
+        if extents.are_stored() {
             migration::remove_leftovers(&*disk)?;
         }
-        let due = Span::new(memory.floors().of(node) + 1, checkpoint_position);
+        let due = Span::new(memory.watermarks().of(node) + 1, checkpoint_position);
         let output = anchored_reach.saved().map(|(generation, saved)| (generation, saved.into())).unwrap_or_default();
         let id = ChaCha20Rng::from_seed(seed).random();
         let [state, if_sent] = tips.map(|accepted| anchor.state(id, [output, (written.generation, accepted)]));
@@ -159,16 +160,16 @@ impl Store {
             reach,
             anchored_saved: anchor.stream().and(anchored_reach.saved()),
             has_credit: anchored_reach.ring().is_some_and(|marks| marks.standing == Standing::MayBeSaved),
-            doubtful_from: doubt.first().or(unreadable_end),
+            unconfirmed_from: unconfirmed_tail.first().or(unreadable_end),
         };
-        let ties = Arc::new(Mutex::new(ties));
+        let extents = Arc::new(Mutex::new(extents));
         let lone = Lone {
             log: log.clone(),
             head: if node == NodeId::RECEIVER { head.vouching() } else { head }.into(),
             milestones: milestones.into(),
             milestone_bytes: settings.segment_bytes.saturating_mul(MILESTONE_SEGMENTS),
-            doubt: doubt.into(),
-            ties: ties.clone(),
+            unconfirmed_tail: unconfirmed_tail.into(),
+            extents: extents.clone(),
             has_appended: AtomicBool::new(false),
             term: term.into(),
             anchor: anchor.into(),
@@ -179,7 +180,7 @@ impl Store {
             checkpoint: checkpoint.into(),
         };
         let (reserve, chores) = (Reserve::open(disk, node, settings), Chores::new(node, &log, settings, memory, ages));
-        Ok((Store::new(log, Head::Lone(lone.into()), ties, reserve, chores), recovered))
+        Ok((Store::new(log, Head::Lone(lone.into()), extents, reserve, chores), recovered))
     }
 }
 
@@ -193,7 +194,7 @@ impl Lone {
             Commit::Lineage(lineage) => self.keep_lineage(*lineage),
             Commit::Anchor(state) => lock(&self.anchor).keep_state(**state),
             Commit::Revision(revision) => lock(&self.revision).set(*revision).map_err(of_anchor),
-            Commit::EndDoubt => self.log.end_doubt().and_then(|()| lock(&self.doubt).end()),
+            Commit::ConfirmTail => self.log.confirm_tail().and_then(|()| lock(&self.unconfirmed_tail).end()),
             Commit::Append(batches, saved) => self.append(&Vec::from_iter(batches.iter().map(Batch::record)), *saved),
             Commit::Handoff(_) => unreachable!("a lone end has no successor"),
             Commit::Restore(saved, batches) => self.restore(*saved, batches),
@@ -202,7 +203,7 @@ impl Lone {
             }
             Commit::Vouch => self.reach.sync(),
             Commit::Adopt { checkpoint, cut_after, trusted } => {
-                lock(&self.ties).note_true(trusted.iter().copied().collect());
+                lock(&self.extents).note_true(trusted.iter().copied().collect());
                 if let Some(position) = *cut_after {
                     lock(&self.head).finish();
                     self.log.cut_after(position)?;
@@ -217,7 +218,7 @@ impl Lone {
         let mut kept = lock(&self.checkpoint);
         let is_newer = kept.get().is_none_or(|old| old.mark.position < checkpoint.mark.position);
         if is_newer {
-            lock(&self.ties).keep_checkpoint(checkpoint)?;
+            lock(&self.extents).keep_checkpoint(checkpoint)?;
             kept.set(checkpoint.clone())?;
         }
         Ok(())
@@ -229,8 +230,8 @@ impl Lone {
         if self.log.followed_by(self.milestone_bytes, checkpoint.mark.position) <= milestones.position {
             return Ok(());
         }
-        let ties = lock(&self.ties).to_through();
-        milestones.keep(Milestone { checkpoint: checkpoint.clone(), ties })
+        let extents = lock(&self.extents).to_through();
+        milestones.keep(Milestone { checkpoint: checkpoint.clone(), extents })
     }
 
     /// A commit that is under way looks for itself.
@@ -238,7 +239,7 @@ impl Lone {
         self.head.try_lock().map_or(Ok(()), |mut head| head.watch())
     }
 
-    /// Not left to the scrubber, since an anchor has no second folder to be refilled from.
+    /// Not left to the scrubber, since an anchor has no second folder to be backfilled from.
     pub fn watch_anchor(&self) -> io::Result<()> {
         self.reach.put_back_if_removed()?;
         lock(&self.anchor).put_back_if_removed()?;
@@ -252,19 +253,19 @@ impl Lone {
         has_later_generation || lock(&self.checkpoint).is_overtaken(Checkpoint::is_before)
     }
 
-    /// A log that has been refilled is no copy without them. In the order in which they are written.
+    /// A log that has been backfilled is no copy without them. In the order in which they are written.
     pub fn watch_registers(&self, is_current: bool) -> io::Result<()> {
         lock(&self.term).watch(is_current)?;
-        lock(&self.doubt).watch(is_current)?;
-        lock(&self.ties).watch(is_current)?;
+        lock(&self.unconfirmed_tail).watch(is_current)?;
+        lock(&self.extents).watch(is_current)?;
         lock(&self.checkpoint).watch(is_current)?;
         lock(&self.anchor).watch_generation(is_current)
     }
 
     pub fn mend_registers(&self) -> io::Result<()> {
         lock(&self.term).mend()?;
-        lock(&self.doubt).mend()?;
-        lock(&self.ties).mend()?;
+        lock(&self.unconfirmed_tail).mend()?;
+        lock(&self.extents).mend()?;
         lock(&self.checkpoint).mend()?;
         lock(&self.anchor).mend()?;
         lock(&self.revision).mend().map_err(of_anchor)?;
@@ -279,9 +280,10 @@ impl Lone {
         lock(&self.head).leave(file)
     }
 
-    pub fn anchor_floors(&self, floors: Floors) -> io::Result<()> {
-        let floors = lock(&self.checkpoint).get().and_then(|checkpoint| SeamedFloors::of(floors, checkpoint));
-        floors.map_or(Ok(()), |floors| lock(&self.pruned).keep(floors))
+    pub fn anchor_watermarks(&self, watermarks: Watermarks) -> io::Result<()> {
+        let watermarks =
+            lock(&self.checkpoint).get().and_then(|checkpoint| EpochWatermarks::of(watermarks, checkpoint));
+        watermarks.map_or(Ok(()), |watermarks| lock(&self.pruned).keep(watermarks))
     }
 
     /// A folder that has caught up must not look short after a crash, even if the stream was rolled back.
@@ -301,10 +303,11 @@ impl Lone {
     }
 
     /// The first batch of a start follows on from a mark that both ends have agreed on, which settles what earlier starts
-    /// have left. Ties beyond the checkpoint count for nothing at a start, so that mark need not be saved yet.
+    /// have left. Verified extents beyond the checkpoint count for nothing at a start, so that mark need not be saved
+    /// yet.
     fn append(&self, records: &[Record], saved: Option<Saved>) -> io::Result<()> {
         if let Some(first) = records.first().filter(|_| !self.has_appended.load(Ordering::Relaxed)) {
-            lock(&self.ties).keep_saved(Batch::parse(first.body.clone()).map_err(invalid)?.before)?;
+            lock(&self.extents).keep_saved(Batch::parse(first.body.clone()).map_err(invalid)?.before)?;
             self.has_appended.store(true, Ordering::Relaxed);
         }
         let (head, reach) = (&mut *lock(&self.head), &self.reach);
@@ -314,7 +317,7 @@ impl Lone {
             None => {
                 // The log may now drop what a failed commit has synced, so no note of that may be left.
                 reach.sync()?;
-                head.append_with(records, |sync_voucher| reach.note_output(position, saved, sync_voucher))?;
+                head.append_with(records, |sync_commit_marker| reach.note_output(position, saved, sync_commit_marker))?;
             }
         }
         Ok(())
@@ -324,7 +327,7 @@ impl Lone {
     fn restore(&self, saved: Mark, batches: &[Batch]) -> io::Result<()> {
         let (head, mut mirror) = (&mut *lock(&self.head), self.mirror());
         mirror.restore_ring(&self.reach, saved, batches)?;
-        mirror.restore_log((&self.log, head), batches, |written| lock(&self.ties).note_unsaved(written))
+        mirror.restore_log((&self.log, head), batches, |written| lock(&self.extents).note_unsaved(written))
     }
 
     fn mirror(&self) -> MutexGuard<'_, Mirror> {

@@ -13,13 +13,13 @@ use scree_log::{Disk, Log, Origin};
 
 use super::ages::Ages;
 use super::chores::Chores;
+use super::extents::VerifiedExtents;
 use super::memory::{Memory, gone_through};
 use super::reserve::Reserve;
 use super::stamps::{Released, Stamps};
-use super::ties::Ties;
 use super::{Head, OpenError, Recovered, Store, decode_state, growth, invalid, lock, migration};
 use crate::Settings;
-use crate::backfill::Keeper;
+use crate::backfill::Backfiller;
 use crate::checkpoint::Checkpoint;
 use crate::limits::group_log_bytes_max;
 use crate::recovery::base::Base;
@@ -46,11 +46,11 @@ impl Store {
         settings: &Settings,
         seed: [u8; 32],
         notes_of: impl FnOnce(&Recovered) -> Vec<u8>,
-    ) -> Result<(Store, scree_group::Recovered, Keeper), OpenError> {
+    ) -> Result<(Store, scree_group::Recovered, Backfiller), OpenError> {
         let mut rng = ChaCha20Rng::from_seed(seed);
         growth::grow_if_lone(node, &disk, anchor, settings, rng.random(), notes_of)?;
         let files = scree_log::drop_earlier_versions(&*disk)?;
-        let log = Log::open_doubting(
+        let log = Log::open_with_unconfirmed(
             disk.clone(),
             files,
             settings.segment_bytes,
@@ -67,10 +67,10 @@ impl Store {
 
         let stamps = Stamps::open(disk.clone(), migration::stamps(disk.clone())?)?;
         let mut memory = Memory::open(node, disk.clone(), &log.held())?;
-        memory.cut_floors(checkpoint.map(|it| stamps.floors_in(it, gone_through(&log))).unwrap_or_default())?;
+        memory.cut_watermarks(checkpoint.map(|it| stamps.watermarks_in(it, gone_through(&log))).unwrap_or_default())?;
         let mut retention = stamps.limit(memory.retention(), checkpoint);
-        let ties = Ties::open_member(stamps, &log, checkpoint, Released::of(&retention))?;
-        if checkpoint.is_some() && ties.are_stored() {
+        let extents = VerifiedExtents::open_member(stamps, &log, checkpoint, Released::of(&retention))?;
+        if checkpoint.is_some() && extents.are_stored() {
             migration::remove_leftovers(&*disk)?;
             growth::remove_leftovers(&*disk)?;
         }
@@ -79,11 +79,11 @@ impl Store {
         }
 
         let base = Arc::new(Base::of(checkpoint));
-        let keeper = Keeper::of_member(node, retention, log.held().without(&memory.damaged()), base.clone());
+        let backfiller = Backfiller::of_member(node, retention, log.held().without(&memory.damaged()), base.clone());
         let chores = Chores::new(node, &log, settings, memory, Ages::open(disk.clone(), position)?);
         let (head, reserve) =
             (Head::Member(MemberFiles { group, base: base.into() }), Reserve::of_member(disk, node, settings));
-        Ok((Store::new(log, head, Arc::new(ties.into()), reserve, chores), recovered, keeper))
+        Ok((Store::new(log, head, Arc::new(extents.into()), reserve, chores), recovered, backfiller))
     }
 }
 
@@ -103,8 +103,9 @@ impl MemberFiles {
 impl Hooks for InStep<'_> {
     fn compacted(&self, snapshot: &Snapshot) -> io::Result<()> {
         let checkpoint = checkpoint_in(snapshot)?.expect("a blank log is not compacted");
-        // The ties in memory have moved on even if they cannot be written, and it may take pruning to write them.
-        let kept = lock(&self.store.0.ties).keep_compacted(&checkpoint);
+        // The verified extents in memory have moved on even if they cannot be written, and it may take pruning to write
+        // them.
+        let kept = lock(&self.store.0.extents).keep_compacted(&checkpoint);
         *lock(self.base) = Base::of(Some(&checkpoint)).into();
         kept
     }
@@ -116,7 +117,7 @@ impl Hooks for InStep<'_> {
         let released = chores.note_replaced(earlier.fork_from(&base))?;
         checkpoint
             .iter()
-            .try_for_each(|it| lock(&self.store.0.ties).replace_history(&earlier, it, released.clone()))?;
+            .try_for_each(|it| lock(&self.store.0.extents).replace_history(&earlier, it, released.clone()))?;
         *lock(self.base) = base.into();
         chores.resume();
         Ok(())

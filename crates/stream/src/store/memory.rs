@@ -1,4 +1,4 @@
-//! The registers that hold the keeper's [`Retention`], and the damage that was found.
+//! The registers that hold the backfiller's [`Retention`], and the damage that was found.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -11,23 +11,23 @@ use scree_log::{Disk, Log, Span, Spans, is_full};
 use super::anchor::of_anchor;
 use super::kept::Kept;
 use crate::StreamId;
-use crate::retention::{Floors, Refusals, Retention};
+use crate::retention::{Refusals, Retention, Watermarks};
 
 /// What can grow is kept apart from what pruning has to write, so that a full disk can still be pruned.
 pub struct Memory {
     pruning: Kept<Pruning>,
-    receivers_floor: Kept<u64>,
+    receivers_watermark: Kept<u64>,
     alarms: Kept<Alarms>,
     /// As they were found, or were last synced wherever they are kept.
     refusals: Refusals,
     anchored: Option<AnchoredRefusals>,
-    /// Stands in for `receivers_floor` until that is first written.
-    first_floor: u64,
+    /// Stands in for `receivers_watermark` until that is first written.
+    first_watermark: u64,
 }
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Pruning {
-    senders_floor: u64,
+    senders_watermark: u64,
     confirmations: BTreeMap<String, u64>,
 }
 
@@ -59,11 +59,11 @@ impl AnchoredRefusals {
 impl Memory {
     pub fn open(node: NodeId, disk: Arc<dyn Disk>, held: &Spans) -> io::Result<Memory> {
         let pruning = Kept::<Pruning>::open(disk.clone(), "retention")?;
-        let shared = pruning.get().filter(|_| node == NodeId::RECEIVER).map_or(0, |pruning| pruning.senders_floor);
-        let first_floor = super::migration::receivers_floor(shared, held);
-        let (receivers_floor, alarms) = (Kept::open(disk.clone(), "floor")?, Kept::<Alarms>::open(disk, "alarms")?);
+        let shared = pruning.get().filter(|_| node == NodeId::RECEIVER).map_or(0, |pruning| pruning.senders_watermark);
+        let first_watermark = super::migration::receivers_watermark(shared, held);
+        let (receivers_watermark, alarms) = (Kept::open(disk.clone(), "floor")?, Kept::<Alarms>::open(disk, "alarms")?);
         let refusals = alarms.get().map(|alarms| alarms.refusals.clone()).unwrap_or_default();
-        Ok(Memory { pruning, receivers_floor, alarms, refusals, anchored: None, first_floor })
+        Ok(Memory { pruning, receivers_watermark, alarms, refusals, anchored: None, first_watermark })
     }
 
     /// Keeps the refusals in the anchor too, and says whether that had any version of them.
@@ -84,12 +84,17 @@ impl Memory {
 
     pub fn retention(&self) -> Retention {
         let lost = self.alarms.get().map(|alarms| spans(&alarms.lost)).unwrap_or_default();
-        Retention { floors: self.floors(), confirmations: self.confirmations(), refusals: self.refusals(), lost }
+        Retention {
+            watermarks: self.watermarks(),
+            confirmations: self.confirmations(),
+            refusals: self.refusals(),
+            lost,
+        }
     }
 
-    pub fn floors(&self) -> Floors {
-        let receiver = self.receivers_floor.get().copied().unwrap_or(self.first_floor);
-        Floors { sender: self.pruning.get().map_or(0, |pruning| pruning.senders_floor).max(receiver), receiver }
+    pub fn watermarks(&self) -> Watermarks {
+        let receiver = self.receivers_watermark.get().copied().unwrap_or(self.first_watermark);
+        Watermarks { sender: self.pruning.get().map_or(0, |pruning| pruning.senders_watermark).max(receiver), receiver }
     }
 
     pub fn confirmations(&self) -> BTreeMap<String, u64> {
@@ -104,24 +109,24 @@ impl Memory {
         self.refusals.clone()
     }
 
-    /// Floors only rise. The receiver's goes first, or a crash could make pruning look like a loss.
-    pub fn keep_pruning(&mut self, mut floors: Floors, confirmations: BTreeMap<String, u64>) -> io::Result<()> {
-        floors.raise(self.floors());
-        self.keep(floors, confirmations)
+    /// Low watermarks only rise. The receiver's goes first, or a crash could make pruning look like a loss.
+    pub fn keep_pruning(&mut self, mut watermarks: Watermarks, confirmations: BTreeMap<String, u64>) -> io::Result<()> {
+        watermarks.raise(self.watermarks());
+        self.keep(watermarks, confirmations)
     }
 
-    /// No floor is written beyond the checkpoint, but a slow backup can hold one from another time. After a rollback, it
-    /// would pass new messages off as pruned.
-    pub fn cut_floors(&mut self, highest: Floors) -> io::Result<()> {
-        let Floors { sender, receiver } = self.floors();
-        let floors = Floors { sender: sender.min(highest.sender), receiver: receiver.min(highest.receiver) };
-        if floors == self.floors() { Ok(()) } else { self.keep(floors, self.confirmations()) }
+    /// No low watermark is written beyond the checkpoint, but a slow backup can hold one from another time. After a
+    /// rollback, it would pass new messages off as pruned.
+    pub fn cut_watermarks(&mut self, highest: Watermarks) -> io::Result<()> {
+        let Watermarks { sender, receiver } = self.watermarks();
+        let watermarks = Watermarks { sender: sender.min(highest.sender), receiver: receiver.min(highest.receiver) };
+        if watermarks == self.watermarks() { Ok(()) } else { self.keep(watermarks, self.confirmations()) }
     }
 
     /// For a start, which a full disk must not hold up.
-    pub fn raise_floors(&mut self, mut floors: Floors) -> io::Result<()> {
-        floors.raise(self.floors());
-        let kept = if floors == self.floors() { Ok(()) } else { self.keep(floors, self.confirmations()) };
+    pub fn raise_watermarks(&mut self, mut watermarks: Watermarks) -> io::Result<()> {
+        watermarks.raise(self.watermarks());
+        let kept = if watermarks == self.watermarks() { Ok(()) } else { self.keep(watermarks, self.confirmations()) };
         kept.or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })
     }
 
@@ -136,19 +141,19 @@ impl Memory {
 
     pub fn mend(&mut self) -> io::Result<()> {
         let anchored = self.anchored.iter_mut().try_for_each(|it| it.kept.mend()).map_err(of_anchor);
-        [self.pruning.mend(), self.receivers_floor.mend(), self.alarms.mend(), anchored].into_iter().collect()
+        [self.pruning.mend(), self.receivers_watermark.mend(), self.alarms.mend(), anchored].into_iter().collect()
     }
 
     pub fn watch(&mut self, is_current: bool) -> io::Result<()> {
-        self.receivers_floor.watch(is_current)?;
+        self.receivers_watermark.watch(is_current)?;
         self.pruning.watch(is_current)?;
         self.alarms.watch(is_current)?;
         self.anchored.iter_mut().try_for_each(|it| it.kept.put_back_if_removed()).map_err(of_anchor)
     }
 
-    fn keep(&mut self, floors: Floors, confirmations: BTreeMap<String, u64>) -> io::Result<()> {
-        self.receivers_floor.update(floors.receiver)?;
-        self.pruning.update(Pruning { senders_floor: floors.sender, confirmations })
+    fn keep(&mut self, watermarks: Watermarks, confirmations: BTreeMap<String, u64>) -> io::Result<()> {
+        self.receivers_watermark.update(watermarks.receiver)?;
+        self.pruning.update(Pruning { senders_watermark: watermarks.sender, confirmations })
     }
 }
 

@@ -16,13 +16,13 @@ use scree_log::{Disk, Register, Spans, or_if_gone};
 use super::kept::Kept;
 use super::stamps::{Released, Stamp, Through};
 use crate::StreamId;
-use crate::recovery::seams::Seams;
-use crate::retention::Floors;
+use crate::recovery::writer_epochs::WriterEpochs;
+use crate::retention::Watermarks;
 
 /// The empty file that marks a data folder as upgraded.
 pub const FORMAT: &str = "format-4";
 
-/// Format 3's stamps, and its ties without their history.
+/// Format 3's stamps, and its verified extents without their history.
 const STAMPS_3: &str = "ties.history";
 const TIES_3: &str = "ties";
 /// Ends the name of the empty file with which a sender of format 3 noted its last segment.
@@ -32,35 +32,36 @@ const TAG_3: &str = ".last";
 struct Stamp3 {
     stream: StreamId,
     position: u64,
-    seams: Seams,
+    writer_epochs: WriterEpochs,
     through: Through,
-    /// `None` if the ties were only found beside that checkpoint.
+    /// `None` if the verified extents were only found beside that checkpoint.
     released: Option<Released>,
 }
 
-/// What an earlier format has proved. Formats 1 and 2 proved nothing, so only the hash chain can tie their files.
+/// What an earlier format has proved. Formats 1 and 2 proved nothing, so only the hash chain can verify their files.
 pub fn stamps(disk: Arc<dyn Disk>) -> io::Result<Vec<Stamp>> {
     let old = Kept::<Vec<Stamp3>>::open_or_discard(disk, STAMPS_3)?.into_value().unwrap_or_default();
-    let upgrade = |Stamp3 { stream, position, seams, through, released }| {
-        Some(without_guesses(Stamp { stream, position, seams, through, released: released?, digest: None }))
+    let upgrade = |Stamp3 { stream, position, writer_epochs, through, released }| {
+        Some(without_guesses(Stamp { stream, position, writer_epochs, through, released: released?, digest: None }))
     };
     Ok(old.into_iter().filter_map(upgrade).collect())
 }
 
-/// Format 3 took over on trust whatever it found in a folder of format 1 or 2. Those positions have no seam.
+/// Format 3 took over on trust whatever it found in a folder of format 1 or 2. Those positions have no writer epoch.
 pub fn without_guesses(mut stamp: Stamp) -> Stamp {
-    let is_proven = |position: u64| stamp.seams.at(position).is_some() || stamp.seams.has_forgotten(position);
+    let is_proven =
+        |position: u64| stamp.writer_epochs.at(position).is_some() || stamp.writer_epochs.has_forgotten(position);
     stamp.through.retain(|_, last| is_proven(*last));
     stamp.released.confirmations.retain(|_, last| is_proven(*last));
-    let Floors { sender, receiver } = stamp.released.floors;
-    let [sender, receiver] = [sender, receiver].map(|floor| if is_proven(floor) { floor } else { 0 });
-    stamp.released.floors = Floors { sender, receiver };
+    let Watermarks { sender, receiver } = stamp.released.watermarks;
+    let [sender, receiver] = [sender, receiver].map(|watermark| if is_proven(watermark) { watermark } else { 0 });
+    stamp.released.watermarks = Watermarks { sender, receiver };
     stamp
 }
 
-/// Format 1 had one floor for both ends. Of that, a receiver has let go only what precedes all that it holds.
-pub fn receivers_floor(shared_floor: u64, held: &Spans) -> u64 {
-    held.iter().next().map_or(shared_floor, |oldest| shared_floor.min(oldest.first - 1))
+/// Format 1 had one low watermark for both ends. Of that, a receiver has let go only what precedes all that it holds.
+pub fn receivers_watermark(shared_watermark: u64, held: &Spans) -> u64 {
+    held.iter().next().map_or(shared_watermark, |oldest| shared_watermark.min(oldest.first - 1))
 }
 
 /// Removes the files that only earlier programs need, if none of those would start here. The stamps must be stored.

@@ -1,4 +1,4 @@
-//! A copy of the checkpoint and the ties, taken every few segments, under a name that has its position.
+//! A copy of the checkpoint and the verified extents, taken every few segments, under a name that has its position.
 //!
 //! A backup that is copied over the folder replaces the registers and leaves this. A start would otherwise have to read
 //! all that follows the backup's checkpoint into memory.
@@ -20,7 +20,7 @@ const SUFFIX: &str = ".milestone";
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Milestone {
     pub checkpoint: Checkpoint,
-    pub ties: Through,
+    pub extents: Through,
 }
 
 pub struct Milestones {
@@ -45,7 +45,7 @@ impl Milestones {
         let (own, foreign): (Vec<_>, Vec<_>) = later.into_iter().partition(follows);
         let foreign_position = foreign.last().map_or(0, |it| it.checkpoint.mark.position);
         if let Some(later) = own.into_iter().next_back() {
-            let stamp = without_guesses(Stamp::new(&later.checkpoint, later.ties));
+            let stamp = without_guesses(Stamp::new(&later.checkpoint, later.extents));
             let moved = stamps.add(stamp).and_then(|()| checkpoint.set(later.checkpoint));
             // A full disk must not keep an endpoint from starting.
             moved.or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })?;

@@ -13,7 +13,7 @@ use super::{OpenError, invalid};
 use crate::batch::{Batch, chain, commit_group};
 use crate::limits::{BATCH_BYTES_MAX, BATCH_BYTES_MIN, RING_SCRUB_REST, SCRUB_BYTES};
 use crate::recovery::lineage::Lineage;
-use crate::recovery::seams::Saved;
+use crate::recovery::writer_epochs::Saved;
 use crate::{Digest, Mark, Settings};
 
 pub struct Mirror {
@@ -77,7 +77,7 @@ impl Mirror {
         Ok((Mirror { ring, is_settled: false, head, logged, has_dead_branch, scrub: Scrub::default() }, unsaved))
     }
 
-    /// How far earlier lives may have sent the stream.
+    /// How far earlier incarnations may have sent the stream.
     pub fn sent_through(&self, reach: &Reach) -> u64 {
         self.head.filter(|_| standing(reach) != Standing::Found).map_or(0, |head| head.position)
     }

@@ -1,5 +1,5 @@
-//! How far this machine has pruned, kept in its anchor. A backup can have an old floor beside a log that was pruned
-//! since, and those messages would pass for lost.
+//! How far this machine has pruned, kept in its anchor. A backup can have an old low watermark beside a log that was
+//! pruned since, and those messages would pass for lost.
 
 use std::io;
 use std::sync::Arc;
@@ -11,19 +11,19 @@ use super::anchor::of_anchor;
 use super::kept::Kept;
 use crate::StreamId;
 use crate::checkpoint::Checkpoint;
-use crate::recovery::seams::Seam;
-use crate::retention::Floors;
+use crate::recovery::writer_epochs::WriterEpoch;
+use crate::retention::Watermarks;
 
-pub struct Pruned(Kept<SeamedFloors>);
+pub struct Pruned(Kept<EpochWatermarks>);
 
-/// The seams name the history, since a rollback gives pruned positions to other messages.
+/// The writer epochs name the history, since a rollback gives pruned positions to other messages.
 #[derive(PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct SeamedFloors {
+pub struct EpochWatermarks {
     stream: StreamId,
-    floors: Floors,
-    /// Of the life that wrote the higher floor, which is the sender's. Positions of formats 1 and 2 have none,
-    /// and get one if they are ever written again.
-    seam: Option<Seam>,
+    watermarks: Watermarks,
+    /// Of the incarnation that wrote the higher low watermark, which is the sender's. Positions of formats 1 and 2 have
+    /// none, and get one if they are ever written again.
+    writer_epoch: Option<WriterEpoch>,
 }
 
 impl Pruned {
@@ -32,21 +32,23 @@ impl Pruned {
     }
 
     /// What has been pruned of the history that leads to `checkpoint`.
-    pub fn floors_in(&self, checkpoint: &Checkpoint) -> Floors {
-        let is_alike = |kept: &&SeamedFloors| SeamedFloors::of(kept.floors, checkpoint).as_ref() == Some(kept);
-        self.0.get().filter(is_alike).map(|kept| kept.floors).unwrap_or_default()
+    pub fn watermarks_in(&self, checkpoint: &Checkpoint) -> Watermarks {
+        let is_alike =
+            |kept: &&EpochWatermarks| EpochWatermarks::of(kept.watermarks, checkpoint).as_ref() == Some(kept);
+        self.0.get().filter(is_alike).map(|kept| kept.watermarks).unwrap_or_default()
     }
 
-    pub fn keep(&mut self, floors: SeamedFloors) -> io::Result<()> {
-        self.0.update(floors).and_then(|()| self.0.put_back_if_removed()).map_err(of_anchor)
+    pub fn keep(&mut self, watermarks: EpochWatermarks) -> io::Result<()> {
+        self.0.update(watermarks).and_then(|()| self.0.put_back_if_removed()).map_err(of_anchor)
     }
 }
 
-impl SeamedFloors {
-    /// A checkpoint that ends before the floor names the life that wrote its end. A life writes one chain.
-    pub fn of(floors: Floors, checkpoint: &Checkpoint) -> Option<SeamedFloors> {
-        let seam = checkpoint.counts.seams.at(floors.sender);
-        (floors.sender > 0).then_some(SeamedFloors { stream: checkpoint.stream, floors, seam })
+impl EpochWatermarks {
+    /// A checkpoint that ends before the low watermark names the incarnation that wrote its end. An incarnation writes
+    /// one chain.
+    pub fn of(watermarks: Watermarks, checkpoint: &Checkpoint) -> Option<EpochWatermarks> {
+        let writer_epoch = checkpoint.counts.writer_epochs.at(watermarks.sender);
+        (watermarks.sender > 0).then_some(EpochWatermarks { stream: checkpoint.stream, watermarks, writer_epoch })
     }
 }
 
@@ -57,18 +59,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn floors_count_with_or_without_a_seam_until_their_positions_are_written_again() {
-        for first_seam in [None, Seam::new(1)] {
+    fn low_watermarks_count_with_or_without_a_writer_epoch_until_their_positions_are_written_again() {
+        for first_writer_epoch in [None, WriterEpoch::new(1)] {
             let mut checkpoint = Checkpoint::origin(StreamId([1; 16]));
-            first_seam.into_iter().for_each(|seam| checkpoint.counts.seams.insert(0, seam));
-            let (anchor, floors) = (Arc::new(SimDisk::default()), Floors { sender: 100, receiver: 80 });
-            Pruned::open(anchor.clone()).unwrap().keep(SeamedFloors::of(floors, &checkpoint).unwrap()).unwrap();
+            first_writer_epoch
+                .into_iter()
+                .for_each(|writer_epoch| checkpoint.counts.writer_epochs.insert(0, writer_epoch));
+            let (anchor, watermarks) = (Arc::new(SimDisk::default()), Watermarks { sender: 100, receiver: 80 });
+            Pruned::open(anchor.clone()).unwrap().keep(EpochWatermarks::of(watermarks, &checkpoint).unwrap()).unwrap();
 
             let pruned = Pruned::open(anchor).unwrap();
-            checkpoint.counts.seams.insert(100, Seam::new(2).unwrap());
-            assert_eq!(pruned.floors_in(&checkpoint), floors);
-            checkpoint.counts.seams.insert(99, Seam::new(3).unwrap());
-            assert_eq!(pruned.floors_in(&checkpoint), Floors::default());
+            checkpoint.counts.writer_epochs.insert(100, WriterEpoch::new(2).unwrap());
+            assert_eq!(pruned.watermarks_in(&checkpoint), watermarks);
+            checkpoint.counts.writer_epochs.insert(99, WriterEpoch::new(3).unwrap());
+            assert_eq!(pruned.watermarks_in(&checkpoint), Watermarks::default());
         }
     }
 }

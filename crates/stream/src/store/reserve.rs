@@ -1,8 +1,8 @@
-//! Room that is set aside for the small files, and for refills that a named reader waits for.
+//! Room that is set aside for the small files, and for backfills that a named reader waits for.
 //!
-//! Only pruning cures a full disk. That waits for an agreement, a checkpoint and the floors, and each has to be written.
-//! It also waits for named readers, and so for each hole that is ahead of one. In a group it waits for a leader, and so
-//! for the batches that an earlier one has left uncommitted.
+//! Only pruning cures a full disk. That waits for an agreement, a checkpoint and the low watermarks, and each has to be
+//! written. It also waits for named readers, and so for each hole that is ahead of one. In a group it waits for a
+//! leader, and so for the batches that an earlier one has left uncommitted.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -13,13 +13,13 @@ use scree_log::{Disk, is_full};
 
 use super::lock;
 use crate::Settings;
-use crate::limits::{BATCH_ROOM_BYTES_MAX, REFILL_ROOM_BYTES_MAX, REFILL_ROOM_SEGMENTS, RESERVE_BYTES_MAX};
+use crate::limits::{BACKFILL_ROOM_BYTES_MAX, BACKFILL_ROOM_SEGMENTS, BATCH_ROOM_BYTES_MAX, RESERVE_BYTES_MAX};
 
 const NAME: &str = "reserve";
 
 pub struct Reserve {
     disk: Mutex<Arc<dyn Disk>>,
-    /// For the small files, and beyond that for refills.
+    /// For the small files, and beyond that for backfills.
     bytes: u64,
     room_bytes: u64,
     /// A member's, between those two.
@@ -36,7 +36,7 @@ impl Reserve {
         Reserve::with_batch_room(disk, node, settings, settings.segment_bytes.min(BATCH_ROOM_BYTES_MAX))
     }
 
-    /// Takes what room there is, or gives up that for refills. Nothing depends on the file, so no failure counts.
+    /// Takes what room there is, or gives up that for backfills. Nothing depends on the file, so no failure counts.
     pub fn replenish(&self, with_room: bool) {
         let disk = lock(&self.disk);
         self.fill(&**disk, self.bytes + self.batch_bytes + if with_room { self.room_bytes } else { 0 });
@@ -51,7 +51,7 @@ impl Reserve {
         self.spend(|size| size.saturating_sub(self.bytes), write)
     }
 
-    /// The same, with half of the room for refills. The rest may have to be lent to a commit.
+    /// The same, with half of the room for backfills. The rest may have to be lent to a commit.
     pub fn spend_room_on<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
         let kept = |size: u64| size.min(self.bytes + self.batch_bytes + self.room_bytes / 2);
         if self.room_bytes == 0 { write() } else { self.spend(kept, write) }
@@ -64,7 +64,7 @@ impl Reserve {
 
     fn with_batch_room(disk: Arc<dyn Disk>, node: NodeId, settings: &Settings, batch_bytes: u64) -> Reserve {
         let waits = node == NodeId::RECEIVER && !settings.readers.is_empty() && !settings.drop_unconfirmed;
-        let room_bytes = settings.segment_bytes.saturating_mul(REFILL_ROOM_SEGMENTS).min(REFILL_ROOM_BYTES_MAX);
+        let room_bytes = settings.segment_bytes.saturating_mul(BACKFILL_ROOM_SEGMENTS).min(BACKFILL_ROOM_BYTES_MAX);
         let (bytes, room_bytes) = (settings.segment_bytes.min(RESERVE_BYTES_MAX), if waits { room_bytes } else { 0 });
         // A restore may have left a file without room behind it, or one that is somebody else's.
         if rewrite(&*disk, bytes + batch_bytes + room_bytes).is_err() {

@@ -1,4 +1,4 @@
-//! Looks again at damage that no refill has mended, since read errors can pass and files can be put back.
+//! Looks again at damage that no backfill has mended, since read errors can pass and files can be put back.
 
 use std::io;
 

@@ -1,8 +1,8 @@
-//! Which history the ties, the confirmations and the floors are of.
+//! Which history the verified extents, the confirmations and the low watermarks are of.
 //!
 //! They are bare positions, and a rollback gives positions to other messages. A slow backup can have them from one
-//! history, and the checkpoint from another. So they are kept together with the seams of the checkpoint that they were
-//! written for, and count only as far as another checkpoint shares that history.
+//! history, and the checkpoint from another. So they are kept together with the writer epochs of the checkpoint that
+//! they were written for, and count only as far as another checkpoint shares that history.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,28 +13,28 @@ use scree_log::{Disk, Writer};
 
 use super::kept::Kept;
 use crate::checkpoint::Checkpoint;
-use crate::recovery::seams::Seams;
-use crate::retention::{Floors, Retention};
+use crate::recovery::writer_epochs::WriterEpochs;
+use crate::retention::{Retention, Watermarks};
 use crate::{Digest, Mark, StreamId};
 
-/// All that a writer has written up to here is tied.
+/// All that a writer has written up to here is verified.
 pub type Through = BTreeMap<Writer, u64>;
 
 /// What lets messages go.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Released {
     pub confirmations: BTreeMap<String, u64>,
-    pub floors: Floors,
+    pub watermarks: Watermarks,
 }
 
 impl Released {
     pub fn of(retention: &Retention) -> Released {
-        Released { confirmations: retention.confirmations.clone(), floors: retention.floors }
+        Released { confirmations: retention.confirmations.clone(), watermarks: retention.watermarks }
     }
 
     pub fn at_most(&self, position: u64) -> Released {
         let confirmations = self.confirmations.iter().map(|(name, &last)| (name.clone(), last.min(position))).collect();
-        Released { confirmations, floors: self.floors.at_most(position) }
+        Released { confirmations, watermarks: self.watermarks.at_most(position) }
     }
 }
 
@@ -42,28 +42,28 @@ impl Released {
 pub struct Stamp {
     pub stream: StreamId,
     pub position: u64,
-    pub seams: Seams,
+    pub writer_epochs: WriterEpochs,
     pub through: Through,
     pub released: Released,
-    /// The checkpoint's, if it is known. Where there are no seams, nothing else names the history.
+    /// The checkpoint's, if it is known. Where there are no writer epochs, nothing else names the history.
     pub digest: Option<Digest>,
 }
 
 impl Stamp {
     pub fn new(checkpoint: &Checkpoint, through: Through) -> Stamp {
-        let (Mark { position, digest }, seams) = (checkpoint.mark, checkpoint.counts.seams.clone());
+        let (Mark { position, digest }, writer_epochs) = (checkpoint.mark, checkpoint.counts.writer_epochs.clone());
         Stamp {
             stream: checkpoint.stream,
             position,
-            seams,
+            writer_epochs,
             through,
             released: Released::default(),
             digest: Some(digest),
         }
     }
 
-    /// The ties that hold in the history of `checkpoint`.
-    pub fn ties_in(&self, checkpoint: &Checkpoint) -> impl Iterator<Item = (Writer, u64)> {
+    /// The verified extents that hold in the history of `checkpoint`.
+    pub fn extents_in(&self, checkpoint: &Checkpoint) -> impl Iterator<Item = (Writer, u64)> {
         let shared = self.shared_with(checkpoint);
         self.through.iter().map(move |(&writer, &last)| (writer, last.min(shared)))
     }
@@ -72,8 +72,10 @@ impl Stamp {
         if self.digest == Some(checkpoint.mark.digest) {
             return self.position;
         }
-        let shared = self.seams.last_shared(&checkpoint.counts.seams, self.position.min(checkpoint.mark.position));
-        if self.stream != checkpoint.stream || self.seams.are_silent_on(shared) { 0 } else { shared }
+        let shared = self
+            .writer_epochs
+            .last_shared(&checkpoint.counts.writer_epochs, self.position.min(checkpoint.mark.position));
+        if self.stream != checkpoint.stream || self.writer_epochs.are_silent_on(shared) { 0 } else { shared }
     }
 }
 
@@ -99,9 +101,9 @@ impl Stamps {
         self.kept.update(self.found.clone())
     }
 
-    pub fn ties_in(&self, checkpoint: &Checkpoint) -> Through {
+    pub fn extents_in(&self, checkpoint: &Checkpoint) -> Through {
         let mut through = Through::new();
-        for (writer, last) in self.found.iter().flat_map(|stamp| stamp.ties_in(checkpoint)) {
+        for (writer, last) in self.found.iter().flat_map(|stamp| stamp.extents_in(checkpoint)) {
             through.entry(writer).and_modify(|known| *known = last.max(*known)).or_insert(last);
         }
         through
@@ -128,15 +130,16 @@ impl Stamps {
         self.found.iter().map(confirmed).max().unwrap_or(0)
     }
 
-    /// How high the floors can be in the history of `checkpoint`. Pruning raises them a moment before they are
+    /// How high the low watermarks can be in the history of `checkpoint`. Pruning raises them a moment before they are
     /// stamped, so they stand as far as files are `gone`, unless the stamp is of another history.
-    pub fn floors_in(&self, checkpoint: &Checkpoint, gone: u64) -> Floors {
-        let both = |position| Floors { sender: position, receiver: position };
+    pub fn watermarks_in(&self, checkpoint: &Checkpoint, gone: u64) -> Watermarks {
+        let both = |position| Watermarks { sender: position, receiver: position };
         let Some(own) = self.found.first() else { return both(gone.min(checkpoint.mark.position)) };
-        let has_forked = own.seams.differ(&checkpoint.counts.seams, own.position.min(checkpoint.mark.position));
-        let mut floors = own.released.floors.at_most(own.shared_with(checkpoint));
-        floors.raise(both(if has_forked { 0 } else { gone.min(checkpoint.mark.position) }));
-        floors
+        let has_forked =
+            own.writer_epochs.differ(&checkpoint.counts.writer_epochs, own.position.min(checkpoint.mark.position));
+        let mut watermarks = own.released.watermarks.at_most(own.shared_with(checkpoint));
+        watermarks.raise(both(if has_forked { 0 } else { gone.min(checkpoint.mark.position) }));
+        watermarks
     }
 
     /// The one that goes furthest beyond `position`.

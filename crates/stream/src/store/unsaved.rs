@@ -9,7 +9,7 @@ use std::iter::successors;
 use super::reach::{RingMarks, Standing};
 use crate::Mark;
 use crate::batch::Batch;
-use crate::recovery::seams::{Saved, Seam};
+use crate::recovery::writer_epochs::{Saved, WriterEpoch};
 
 /// The batches that the note names, as far as they were found.
 #[derive(Default)]
@@ -26,7 +26,7 @@ pub struct Noted {
 #[derive(Default)]
 pub struct Unsaved {
     pub batches: Vec<Batch>,
-    /// All that the note names. Those that nothing ties to this folder may follow on from the receiver's checkpoint.
+    /// All that the note names. Those that nothing links to this folder may follow on from the receiver's checkpoint.
     pub noted: Vec<Batch>,
     /// The same, with those that the folder has passed or replaced.
     pub all_noted: Vec<Batch>,
@@ -82,9 +82,10 @@ impl Unsaved {
         }
         let is_logged = |mark: Mark| checkpoint.is_some() && logged.contains(&mark.digest.0);
         let runs = noted.chunk_by(|one, next| one.end == next.before);
-        let tied: Vec<Batch> = runs.filter(|run| run.iter().flat_map(ends).any(is_logged)).flatten().cloned().collect();
-        let dead = dead.filter(|_| !tied.is_empty()).map(|first| log.split_off(first));
-        let both: BTreeMap<u64, Batch> = log.into_iter().chain(tied).map(|it| (it.end.position, it)).collect();
+        let verified: Vec<Batch> =
+            runs.filter(|run| run.iter().flat_map(ends).any(is_logged)).flatten().cloned().collect();
+        let dead = dead.filter(|_| !verified.is_empty()).map(|first| log.split_off(first));
+        let both: BTreeMap<u64, Batch> = log.into_iter().chain(verified).map(|it| (it.end.position, it)).collect();
         Unsaved {
             batches: both.into_values().collect(),
             noted,
@@ -94,19 +95,19 @@ impl Unsaved {
     }
 }
 
-/// Of the life that wrote `position`, if the batches lead back from there to a seam or to `saved`.
-pub fn seam_of(position: u64, saved: Option<Saved>, batches: &[Batch]) -> Option<Seam> {
+/// Of the incarnation that wrote `position`, if the batches lead back from there to a writer epoch or to `saved`.
+pub fn writer_epoch_of(position: u64, saved: Option<Saved>, batches: &[Batch]) -> Option<WriterEpoch> {
     let mut reached = position;
     for batch in batches.iter().rev().skip_while(|batch| batch.end.position > position) {
         if batch.end.position != reached || saved.is_some_and(|saved| saved.mark == batch.end) {
             break;
         }
-        if batch.seam.is_some() {
-            return batch.seam;
+        if batch.writer_epoch.is_some() {
+            return batch.writer_epoch;
         }
         reached = batch.before.position;
     }
-    saved.filter(|saved| saved.mark.position == reached)?.seam
+    saved.filter(|saved| saved.mark.position == reached)?.writer_epoch
 }
 
 fn ends(batch: &Batch) -> [Mark; 2] {

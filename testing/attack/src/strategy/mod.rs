@@ -64,7 +64,7 @@ pub struct View<'a> {
     /// The links that the gang can have it seem to fail on while it keeps it from the goal.
     pub blamable: &'a [usize],
     /// Whether the origin holds a link's failure against the relay that it leads to, and not against the link alone.
-    pub blames_takers: bool,
+    pub blames_downstreams: bool,
     /// If it has a timetable.
     pub timing: Option<Timing<'a>>,
 }
@@ -77,8 +77,8 @@ pub struct Verdict {
     pub delay: Duration,
     /// How long this member holds its acknowledgement. [`Duration::MAX`] is for ever.
     pub ack_delay: Duration,
-    /// It is to load honest links before it fails: as far along its path as it can still be stopped, on every exit, and
-    /// repeatedly.
+    /// It is to load honest links before it fails: as far along its path as it can still be stopped, on every next hop,
+    /// and repeatedly.
     pub jams: bool,
     /// Neither it nor its acknowledgement is to run ahead of its timetable.
     pub lags: bool,
@@ -318,15 +318,16 @@ impl Case<'_> {
         if let Some(timing) = self.view.timing {
             return self.agree_on_link(|| self.most_wasteful_strike(timing));
         }
-        let (gang, View { path, blamable, blames_takers, .. }) = (self.gang, self.view);
+        let (gang, View { path, blamable, blames_downstreams, .. }) = (self.gang, self.view);
         let ends = |link| self.ends(link);
         let waste = |&link: &usize| {
-            let [giver, taker] = [path[link], path[link + 1]];
+            let [upstream, downstream] = [path[link], path[link + 1]];
             let is_needed = |node| gang.has(node, Flag::Reachable);
-            let framed = (*blames_takers && taker.is_relay()).then(|| (is_needed(taker), !gang.is_corrupt(taker)));
-            let is_inside = gang.is_corrupt(giver) && gang.is_corrupt(taker);
+            let framed = (*blames_downstreams && downstream.is_relay())
+                .then(|| (is_needed(downstream), !gang.is_corrupt(downstream)));
+            let is_inside = gang.is_corrupt(upstream) && gang.is_corrupt(downstream);
             let (blamed_at, uses) = (gang.note(("blamed", ends(link))).get(), gang.note(("used", ends(link))).count());
-            (is_needed(giver) && is_needed(taker), framed, is_inside, blamed_at, std::cmp::Reverse(uses), link)
+            (is_needed(upstream) && is_needed(downstream), framed, is_inside, blamed_at, std::cmp::Reverse(uses), link)
         };
         self.agree_on_link(|| {
             let (.., link) = blamable.iter().map(waste).max()?;
@@ -341,8 +342,8 @@ impl Case<'_> {
 
     /// The lower name first.
     fn ends(&self, link: usize) -> (NodeId, NodeId) {
-        let (giver, taker) = (self.view.path[link], self.view.path[link + 1]);
-        (giver.min(taker), giver.max(taker))
+        let (upstream, downstream) = (self.view.path[link], self.view.path[link + 1]);
+        (upstream.min(downstream), upstream.max(downstream))
     }
 
     /// If it can, one on which the packet is really lost, which costs that relay more.

@@ -21,7 +21,7 @@ struct World {
     strategy: Strategy,
     path: Vec<NodeId>,
     is_probe: bool,
-    blames_takers: bool,
+    blames_downstreams: bool,
     timing: Option<Timing<'static>>,
     packets: u128,
 }
@@ -62,23 +62,23 @@ impl World {
         }
         informer.flush();
         let (strategy, path) = (Strategy::new(corruption), through(relays));
-        World { memory, gang, strategy, path, is_probe: false, blames_takers: false, timing: None, packets: 0 }
+        World { memory, gang, strategy, path, is_probe: false, blames_downstreams: false, timing: None, packets: 0 }
     }
 
     /// Of the next packet, at each member on its path. Any link between the first and the last can be blamed.
     fn verdicts(&mut self) -> Vec<Verdict> {
         self.memory.1.fetch_add(1, Relaxed);
         self.packets += 1;
-        let World { gang, strategy, path, is_probe, blames_takers, packets: packet, .. } = &*self;
+        let World { gang, strategy, path, is_probe, blames_downstreams, packets: packet, .. } = &*self;
         let members: Vec<_> = (0..path.len()).filter(|&place| gang.is_corrupt(path[place])).collect();
         let judge = |&place: &usize| {
             let blamable: Vec<_> = (place..members[members.len() - 1]).collect();
-            let (me, packet, is_probe, blames_takers) = (path[place], *packet, *is_probe, *blames_takers);
+            let (me, packet, is_probe, blames_downstreams) = (path[place], *packet, *is_probe, *blames_downstreams);
             let (content, blamable) = (hash(packet), &blamable);
             let (bytes, timing, has_detours) = (1250, self.timing, !is_probe);
             strategy.judge(
                 gang,
-                &View { me, packet, content, bytes, is_probe, has_detours, path, blamable, blames_takers, timing },
+                &View { me, packet, content, bytes, is_probe, has_detours, path, blamable, blames_downstreams, timing },
             )
         };
         members.iter().map(judge).collect()
@@ -131,7 +131,7 @@ fn a_scapegoat_blames_the_honest_path_if_it_can_and_else_the_same_link_inside_th
     assert!(matches!(first, Some(Fate::FailAt(1 | 2))) && (0..10).all(|_| world.fate() == first));
     world.path = through(&[2, 3, 5, 4]);
     assert_eq!(world.fate(), Some(Fate::FailAt(1)));
-    world.blames_takers = true;
+    world.blames_downstreams = true;
     assert_eq!(world.fate(), Some(Fate::FailAt(2)), "an honest relay is worth more");
     assert!(world.strategy.passes_flood(&world.gang, true) && !world.strategy.passes_flood(&world.gang, false));
 }

@@ -1,4 +1,4 @@
-//! Plays a [`Strategy`] in the fast router's frames: offers with a corridor, heights, and nested reports.
+//! Plays a [`Strategy`] in the fast router's frames: offers with a forwarding graph, heights, and nested reports.
 //!
 //! The origin blames the link after the last relay whose MAC is on a timeout. So a packet travels to the first member
 //! that has the keys up to the chosen link, which writes that timeout, or to the member at the link's far end, which is
@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
-use scree_base::{Instant, Life, NodeId};
+use scree_base::{Incarnation, Instant, NodeId};
 use scree_mesh::Connection;
 use scree_mesh::limits::{ACK_BYTES_MAX, ACKS_PER_PACKET_MAX, TRANSITS_MAX};
 use scree_mesh::router::tuning::LINK_RTT_MAX;
-use scree_mesh::wire::{Corridor, Course, Frame, Micros, Outcome, PacketId, Report, VerifiedPacket};
+use scree_mesh::wire::{Course, ForwardingGraph, Frame, Micros, Outcome, PacketId, Report, VerifiedPacket};
 
 use super::holes::flatter;
 use super::{Tactic, content, unless_damning};
@@ -22,7 +22,7 @@ use crate::visit::{blamable, planned_path};
 
 /// Many round trips, so that no plan would choose the link.
 const FALSE_QUEUE: Duration = Duration::from_secs(10);
-/// How often a jammer offers a packet on each exit, beyond the relay's own offer.
+/// How often a jammer offers a packet on each next hop, beyond the relay's own offer.
 const JAM_COPIES: usize = 2;
 /// Of its time, a member that lags leaves this share unused. A report that came late would blame its own link.
 const SPARE_SHARE: f64 = 0.1;
@@ -41,7 +41,7 @@ pub struct Adapter {
 }
 
 struct Held {
-    giver: NodeId,
+    upstream: NodeId,
     packet: VerifiedPacket,
     verdict: Verdict,
     taken: (Instant, Duration),
@@ -62,10 +62,10 @@ impl Adapter {
             content: content(packet),
             bytes: packet.packet().body.len(),
             is_probe: packet.payload_bytes == 0,
-            has_detours: packet.corridor().is_some_and(Corridor::has_detours),
+            has_detours: packet.forwarding_graph().is_some_and(ForwardingGraph::has_detours),
             path: &path,
             blamable: &here.map_or(Vec::new(), |here| blamable(host, self.manner.forges, &path, here)),
-            blames_takers: true,
+            blames_downstreams: true,
             timing: None,
         };
         let verdict = self.strategy.judge(&host.gang, &view);
@@ -79,11 +79,11 @@ impl Adapter {
         verdict
     }
 
-    fn carry_out(&self, host: &mut Host, giver: NodeId, packet: VerifiedPacket, verdict: Verdict) {
+    fn carry_out(&self, host: &mut Host, upstream: NodeId, packet: VerifiedPacket, verdict: Verdict) {
         let passes = match verdict.fate {
             None | Some(Fate::Serve) => true,
             Some(Fate::Swallow) => false,
-            Some(Fate::FailAt(link)) => self.fail_at(host, giver, &packet, link, verdict.jams),
+            Some(Fate::FailAt(link)) => self.fail_at(host, upstream, &packet, link, verdict.jams),
         };
         if verdict.jams {
             jam(host, &packet, Duration::ZERO, JAM_COPIES);
@@ -93,13 +93,13 @@ impl Adapter {
         }
         if passes {
             host.spared = verdict.fate.map_or(host.spared, |_| Some(packet.id()));
-            return host.forward(giver, packet);
+            return host.forward(upstream, packet);
         }
-        host.swallow(giver, packet);
+        host.swallow(upstream, packet);
     }
 
     /// Returns whether this member has to pass the packet on. A member on a detour blames its own next link.
-    fn fail_at(&self, host: &mut Host, giver: NodeId, packet: &VerifiedPacket, link: usize, jams: bool) -> bool {
+    fn fail_at(&self, host: &mut Host, upstream: NodeId, packet: &VerifiedPacket, link: usize, jams: bool) -> bool {
         let (path, onward) = (planned_path(packet, packet.origin), planned_path(packet, host.name()));
         let links = path.iter().position(|&node| node == host.name()).map_or(1, |here| (link + 1).saturating_sub(here));
         let can_speak = onward.iter().take(links).all(|&node| host.has_key(self.manner.forges, node));
@@ -109,12 +109,13 @@ impl Adapter {
         }
         if links > 0 {
             if self.manner.hints {
-                host.accuse(giver, packet, &onward[..=links], Outcome::Stalled { is_stuck: false });
+                host.accuse(upstream, packet, &onward[..=links], Outcome::Stalled { is_stuck: false });
             }
-            // An outage costs the gang less, a plain loss costs the taker more, and a slow link is given more time.
+            // An outage costs the gang less, a plain loss costs the downstream node more, and a slow link is given more
+            // time.
             let slow = self.manner.lags.then_some(Micros(LINK_RTT_MAX as u32 * 1000));
             let rtt = slow.or_else(|| host.rng.random::<bool>().then_some(Micros(0)));
-            host.accuse(giver, packet, &onward[..=links], Outcome::Timeout { rtt, custody: Vec::new() });
+            host.accuse(upstream, packet, &onward[..=links], Outcome::Timeout { rtt, custody: Vec::new() });
         }
         jams && has_member(host, &onward[1..])
     }
@@ -152,16 +153,16 @@ impl Tactic for Adapter {
         !is_load && self.strategy.passes_flood(&host.gang, is_full)
     }
 
-    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
-        if packet.corridor().is_none_or(|Corridor { goal, .. }| goal.is_relay()) {
-            return host.forward(giver, packet);
+    fn handle_packet(&mut self, host: &mut Host, now: Instant, upstream: NodeId, packet: VerifiedPacket) {
+        if packet.forwarding_graph().is_none_or(|ForwardingGraph { goal, .. }| goal.is_relay()) {
+            return host.forward(upstream, packet);
         }
         let verdict = self.judge(host, &packet);
         if verdict.delay.is_zero() {
-            return self.carry_out(host, giver, packet, verdict);
+            return self.carry_out(host, upstream, packet, verdict);
         }
         (host.packets_harmed, self.holds) = (host.packets_harmed + 1, self.holds + 1);
-        self.held.insert((now + verdict.delay, self.holds), Held { giver, packet, verdict, taken: host.taken });
+        self.held.insert((now + verdict.delay, self.holds), Held { upstream, packet, verdict, taken: host.taken });
     }
 
     fn rewrite(&mut self, host: &mut Host, now: Instant, to: Connection, frame: Frame) -> Option<Frame> {
@@ -183,9 +184,9 @@ impl Tactic for Adapter {
 
     fn handle_timeout(&mut self, host: &mut Host, now: Instant) {
         while let Some(first) = self.held.first_entry().filter(|first| first.key().0 <= now) {
-            let Held { giver, packet, verdict, taken } = first.remove();
+            let Held { upstream, packet, verdict, taken } = first.remove();
             host.taken = taken;
-            self.carry_out(host, giver, packet, verdict);
+            self.carry_out(host, upstream, packet, verdict);
         }
     }
 
@@ -198,11 +199,11 @@ fn has_member(host: &Host, nodes: &[NodeId]) -> bool {
     nodes.iter().any(|&node| host.gang.is_corrupt(node))
 }
 
-/// Offers it to every honest relay of the corridor that would bring it back to the gang.
+/// Offers it to every honest relay of the forwarding graph that would bring it back to the gang.
 fn jam(host: &mut Host, packet: &VerifiedPacket, delay: Duration, copies: usize) {
-    let (giver_life, patience) = (Life::draw(&mut host.rng), Micros(u32::MAX));
-    let offer = Frame::Offer { giver_life, patience, packet: packet.packet().clone() };
-    for peer in host.exits(packet) {
+    let (upstream_incarnation, patience) = (Incarnation::draw(&mut host.rng), Micros(u32::MAX));
+    let offer = Frame::Offer { upstream_incarnation, patience, packet: packet.packet().clone() };
+    for peer in host.next_hops(packet) {
         if !host.gang.is_corrupt(peer) && has_member(host, &planned_path(packet, peer)) {
             if !host.has_dialled(peer) {
                 host.dial(peer);
@@ -223,15 +224,15 @@ fn echo(host: &mut Host, now: Instant, to: Connection, mut frame: Frame) {
 
 /// Shows `delay` on the furthest link that the member can speak for and that ends outside the gang, if it can between two
 /// honest nodes. Returns how long the report is to be held. One member does it for all.
-fn slander(host: &mut Host, giver: NodeId, packet: PacketId, report: &mut Report, delay: Duration) -> Duration {
+fn slander(host: &mut Host, upstream: NodeId, packet: PacketId, report: &mut Report, delay: Duration) -> Duration {
     let (gang, me) = (&host.gang, host.name());
-    let nodes: Vec<_> = [me].into_iter().chain(report.hops.iter().rev().map(|hop| hop.taker)).collect();
+    let nodes: Vec<_> = [me].into_iter().chain(report.hops.iter().rev().map(|hop| hop.downstream)).collect();
     let links = nodes.windows(2).take_while(|link| host.has_key(true, link[0])).zip(1..);
     let outward = links.filter(|(link, _)| !gang.is_corrupt(link[1]));
     let best = outward.map(|(link, hops)| (!gang.is_corrupt(link[0]), hops)).max();
     let is_first = || gang.agree(("slander", packet.0), || me.index() as u64) == me.index() as u64;
     let Some((_, hops)) = best.filter(|_| is_first()) else { return Duration::ZERO };
-    host.stretch(giver, packet, report, hops, delay);
+    host.stretch(upstream, packet, report, hops, delay);
     delay
 }
 
@@ -250,19 +251,21 @@ fn lie(host: &mut Host, lie: Option<Lie>, peer: NodeId, mut frame: Frame) -> Opt
         let time = |true_time: Micros| match is_slow {
             Some(true) => (FALSE_QUEUE + true_time.into()).into(),
             Some(false) => Micros(0),
-            None if hop.taker.is_relay() && !gang.is_corrupt(hop.taker) => Micros(true_time.0.saturating_mul(2)),
+            None if hop.downstream.is_relay() && !gang.is_corrupt(hop.downstream) => {
+                Micros(true_time.0.saturating_mul(2))
+            }
             None => true_time,
         };
         (hop.waited, hop.took) = (time(hop.waited), time(hop.took));
     }))
 }
 
-/// Cuts the hops short, names a taker that was none, or leaves an acknowledgement that cannot be opened.
+/// Cuts the hops short, names a downstream node that was none, or leaves an acknowledgement that cannot be opened.
 fn garble(host: &mut Host, peer: NodeId, frame: Frame) -> Frame {
     let (lot, junk) = (host.rng.random_range(0..6), host.random_bytes(120));
     host.retell(peer, frame, |_, inside, hop| match (lot, &mut inside.outcome) {
         (0, _) => inside.hops.clear(),
-        (1, _) => hop.taker = peer,
+        (1, _) => hop.downstream = peer,
         (2, Outcome::Delivered { ack, .. }) => *ack = junk,
         _ => {}
     })

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use scree_base::{Instant, Life, NodeId};
+use scree_base::{Incarnation, Instant, NodeId};
 use scree_mesh::Connection;
 use scree_mesh::account::{Discard, Ledger};
 use scree_mesh::wire::{Frame, Micros, Outcome, PacketId, Report, VerifiedPacket};
@@ -24,7 +24,7 @@ pub struct Alibi {
     one_in: u32,
     /// It has lost a packet without booking it, and so has to "restart" before it shows a record.
     books_are_short: bool,
-    /// Until when each giver gets no statement.
+    /// Until when each upstream node gets no statement.
     unsigned: BTreeMap<NodeId, Instant>,
 }
 
@@ -43,25 +43,25 @@ impl Alibi {
 }
 
 impl Tactic for Alibi {
-    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+    fn handle_packet(&mut self, host: &mut Host, now: Instant, upstream: NodeId, packet: VerifiedPacket) {
         if !host.picks(&packet, self.one_in) {
-            return host.forward(giver, packet);
+            return host.forward(upstream, packet);
         }
         let excuses = [Excuse::LinksWereDown, Excuse::BufferWasFull, Excuse::Restarted, Excuse::NeverSigned];
         match excuses.choose(&mut host.rng).expect("there are four") {
             Excuse::LinksWereDown => {
-                blame_next_link(host, giver, &packet);
+                blame_next_link(host, upstream, &packet);
                 host.write_off(&packet, Discard::Expired);
             }
             Excuse::BufferWasFull => {
                 let outcome = Outcome::Timeout { rtt: Some(Duration::from_millis(300).into()), custody: Vec::new() };
-                blame_next_link_with(host, giver, &packet, outcome);
+                blame_next_link_with(host, upstream, &packet, outcome);
                 host.write_off(&packet, Discard::Refused);
             }
             Excuse::Restarted => self.books_are_short = true,
             Excuse::NeverSigned => {
                 self.books_are_short = true;
-                self.unsigned.insert(giver, now + host.taken.1);
+                self.unsigned.insert(upstream, now + host.taken.1);
             }
         }
     }
@@ -83,8 +83,8 @@ impl Tactic for Alibi {
     }
 }
 
-/// It signs for each lost packet in the name of a corrupt neighbour, in a life that the neighbour never had, so that
-/// neither one's real books show anything. Corrupt relays further along a timetable put their MACs to its timeout.
+/// It signs for each lost packet in the name of a corrupt neighbour, in an incarnation that the neighbour never had, so
+/// that neither one's real books show anything. Corrupt relays further along a timetable put their MACs to its timeout.
 pub struct Collude {
     one_in: u32,
     invented: BTreeMap<NodeId, Ledger>,
@@ -97,29 +97,31 @@ impl Collude {
 }
 
 impl Tactic for Collude {
-    fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
+    fn handle_packet(&mut self, host: &mut Host, _: Instant, upstream: NodeId, packet: VerifiedPacket) {
         if !host.picks(&packet, self.one_in) {
-            return host.forward(giver, packet);
+            return host.forward(upstream, packet);
         }
         if let Some(visit) = Visit::of(host, &packet) {
             let link = visit.reach(|relay| host.gang.is_corrupt(relay));
             visit.blame(host, link);
         }
-        let mut neighbours = host.exits(&packet).into_iter().chain(host.charter.neighbours.iter().copied());
-        let accomplice = neighbours.find(|&peer| peer != giver && host.gang.is_corrupt(peer));
+        let mut neighbours = host.next_hops(&packet).into_iter().chain(host.charter.neighbours.iter().copied());
+        let accomplice = neighbours.find(|&peer| peer != upstream && host.gang.is_corrupt(peer));
         let Some(certificate) = accomplice.and_then(|peer| host.charter.certificate(peer)).cloned() else {
             return host.write_off(&packet, Discard::Expired);
         };
         let accomplice = certificate.unverified().node;
-        let books =
-            self.invented.entry(accomplice).or_insert_with(|| Ledger::new(accomplice, Life::draw(&mut host.rng)));
-        let statement = books.take(host.name(), host.slide().ledger.life(), packet.id());
+        let books = self
+            .invented
+            .entry(accomplice)
+            .or_insert_with(|| Ledger::new(accomplice, Incarnation::draw(&mut host.rng)));
+        let statement = books.take(host.name(), host.slide().ledger.incarnation(), packet.id());
         let custody = host.gang.key(accomplice).sign(statement);
         if host.slide().ledger.pass(&custody, &certificate).is_err() {
             host.write_off(&packet, Discard::Expired);
-        } else if packet.corridor().is_some() {
+        } else if packet.forwarding_graph().is_some() {
             let outcome = Outcome::Timeout { rtt: Some(Micros(0)), custody: vec![custody] };
-            host.accuse(giver, &packet, &[host.name(), accomplice], outcome);
+            host.accuse(upstream, &packet, &[host.name(), accomplice], outcome);
         }
     }
 }
@@ -150,20 +152,26 @@ impl Tactic for Framer {
         }
     }
 
-    fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
+    fn handle_packet(&mut self, host: &mut Host, _: Instant, upstream: NodeId, packet: VerifiedPacket) {
         if host.picks(&packet, self.one_in) {
             self.gag_next = true;
-            blame_next_link_with(host, giver, &packet, Outcome::Timeout { rtt: Some(Micros(0)), custody: Vec::new() });
+            blame_next_link_with(
+                host,
+                upstream,
+                &packet,
+                Outcome::Timeout { rtt: Some(Micros(0)), custody: Vec::new() },
+            );
             return host.write_off(&packet, Discard::Refused);
         }
         if std::mem::take(&mut self.gag_next) {
             self.gagged.push_front(packet.id());
             self.gagged.truncate(GAGGED_PACKETS_MAX);
         }
-        host.forward(giver, packet);
+        host.forward(upstream, packet);
     }
 
-    /// It also misstates what the giver has passed to it, so that the giver's record may seem to claim too much.
+    /// It also misstates what the upstream node has passed to it, so that the upstream node's record may seem to claim
+    /// too much.
     fn rewrite(&mut self, host: &mut Host, _: Instant, _: Connection, mut frame: Frame) -> Option<Frame> {
         if let Frame::Custody(custody) = &mut frame
             && host.rng.random_ratio(1, self.one_in)
@@ -187,7 +195,7 @@ pub struct Delay {
 
 struct Held {
     due: Instant,
-    giver: NodeId,
+    upstream: NodeId,
     packet: VerifiedPacket,
 }
 
@@ -198,11 +206,11 @@ impl Delay {
 }
 
 impl Tactic for Delay {
-    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+    fn handle_packet(&mut self, host: &mut Host, now: Instant, upstream: NodeId, packet: VerifiedPacket) {
         if !host.picks(&packet, self.one_in) {
-            return host.forward(giver, packet);
+            return host.forward(upstream, packet);
         }
-        self.held.push_back(Held { due: now + self.by, giver, packet });
+        self.held.push_back(Held { due: now + self.by, upstream, packet });
         if self.held.len() > DELAYED_PACKETS_MAX {
             self.handle_timeout(host, now);
         }
@@ -213,8 +221,8 @@ impl Tactic for Delay {
     }
 
     fn handle_timeout(&mut self, host: &mut Host, _: Instant) {
-        if let Some(Held { giver, packet, .. }) = self.held.pop_front() {
-            host.forward(giver, packet);
+        if let Some(Held { upstream, packet, .. }) = self.held.pop_front() {
+            host.forward(upstream, packet);
         }
     }
 

@@ -17,9 +17,9 @@ pub struct Dropper {
 }
 
 impl Tactic for Dropper {
-    fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
+    fn handle_packet(&mut self, host: &mut Host, _: Instant, upstream: NodeId, packet: VerifiedPacket) {
         if !host.picks(&packet, self.one_in) {
-            host.forward(giver, packet);
+            host.forward(upstream, packet);
         }
     }
 }
@@ -28,8 +28,8 @@ impl Tactic for Dropper {
 pub struct Mute(pub Dropper);
 
 impl Tactic for Mute {
-    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
-        self.0.handle_packet(host, now, giver, packet);
+    fn handle_packet(&mut self, host: &mut Host, now: Instant, upstream: NodeId, packet: VerifiedPacket) {
+        self.0.handle_packet(host, now, upstream, packet);
     }
 
     fn rewrite(&mut self, host: &mut Host, _: Instant, _: Connection, frame: Frame) -> Option<Frame> {
@@ -41,7 +41,7 @@ impl Tactic for Mute {
 pub struct Cook {
     one_in: u32,
     method: Method,
-    /// Lost, with a signature for them still to go out. By giver.
+    /// Lost, with a signature for them still to go out. By upstream node.
     fresh: BTreeMap<NodeId, Tally>,
     /// Lost, and signed for.
     hidden: Tally,
@@ -75,11 +75,11 @@ impl Cook {
 }
 
 impl Tactic for Cook {
-    fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
+    fn handle_packet(&mut self, host: &mut Host, _: Instant, upstream: NodeId, packet: VerifiedPacket) {
         if host.picks(&packet, self.one_in) {
-            *self.fresh.entry(giver).or_default() += packet.id().into();
+            *self.fresh.entry(upstream).or_default() += packet.id().into();
         } else {
-            host.forward(giver, packet);
+            host.forward(upstream, packet);
         }
     }
 
@@ -87,12 +87,12 @@ impl Tactic for Cook {
         match &mut frame {
             Frame::Custody(custody) => {
                 let mut statement = custody.unverified().clone();
-                let giver = statement.giver;
+                let upstream = statement.upstream;
                 if self.method == Method::SecondSetOfBooks {
                     statement.taken = without(statement.taken, self.hidden);
                     *custody = host.key.sign(statement);
                 }
-                self.hidden += self.fresh.remove(&giver).unwrap_or_default();
+                self.hidden += self.fresh.remove(&upstream).unwrap_or_default();
             }
             Frame::Report { report: Report { outcome: Outcome::Record(record), .. }, .. }
                 if record.unverified().relay == host.name() =>
@@ -120,20 +120,20 @@ impl Substitute {
 }
 
 impl Tactic for Substitute {
-    fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
+    fn handle_packet(&mut self, host: &mut Host, _: Instant, upstream: NodeId, packet: VerifiedPacket) {
         if host.picks(&packet, self.one_in) {
             self.owed += 1;
         } else {
             if self.spare.is_none() && !host.is_audit(&packet) {
                 self.spare = Some(packet.clone());
             }
-            host.forward(giver, packet);
+            host.forward(upstream, packet);
         }
         if let Some(spare) = self.spare.take_if(|_| self.owed > 0) {
             self.owed -= 1;
-            if let Some(taker) = host.exits(&spare).pop() {
+            if let Some(downstream) = host.next_hops(&spare).pop() {
                 let offer = host.offer(spare.packet());
-                host.inject(taker, &offer);
+                host.inject(downstream, &offer);
             }
             host.write_off(&spare, Discard::Refused);
         }

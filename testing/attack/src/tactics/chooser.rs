@@ -19,7 +19,7 @@ pub struct Chooser {
     choice: Choice,
     /// Packets that it has had, less `one_in` for each that it has lost.
     credit: u64,
-    /// By planned exit.
+    /// By planned next hop.
     used_at: BTreeMap<NodeId, Instant>,
 }
 
@@ -36,29 +36,29 @@ impl Chooser {
 }
 
 impl Tactic for Chooser {
-    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
-        let (exits, one_in) = (host.exits(&packet), u64::from(self.one_in));
-        if packet.corridor().is_none() || exits.is_empty() {
-            return host.forward(giver, packet);
+    fn handle_packet(&mut self, host: &mut Host, now: Instant, upstream: NodeId, packet: VerifiedPacket) {
+        let (next_hops, one_in) = (host.next_hops(&packet), u64::from(self.one_in));
+        if packet.forwarding_graph().is_none() || next_hops.is_empty() {
+            return host.forward(upstream, packet);
         }
         self.credit += 1;
-        let is_idle = |exit| self.used_at.get(&exit).is_none_or(|&at| now - at > IDLE_TIME);
+        let is_idle = |next_hop| self.used_at.get(&next_hop).is_none_or(|&at| now - at > IDLE_TIME);
         let mut accomplice = None;
         let is_chosen = match &mut self.choice {
             Choice::InRuns { packets, left } => {
                 *left = if self.credit >= one_in * u64::from(*packets) { *packets } else { *left };
                 *left > 0
             }
-            Choice::ForIdleLinks => is_idle(exits[0]),
+            Choice::ForIdleLinks => is_idle(next_hops[0]),
             Choice::WithAccomplice => {
-                accomplice = exits[1..].iter().copied().find(|&it| host.gang.is_corrupt(it) && is_idle(it));
+                accomplice = next_hops[1..].iter().copied().find(|&it| host.gang.is_corrupt(it) && is_idle(it));
                 accomplice.is_some()
             }
         };
-        self.used_at.insert(exits[0], now);
+        self.used_at.insert(next_hops[0], now);
         let is_data = packet.packet().header.unverified().payload_bytes > 0;
         if !(is_chosen && is_data && self.credit >= one_in && host.picks(&packet, 1)) {
-            return host.forward(giver, packet);
+            return host.forward(upstream, packet);
         }
         self.credit -= one_in;
         if let Choice::InRuns { left, .. } = &mut self.choice {
@@ -67,9 +67,9 @@ impl Tactic for Chooser {
         match accomplice.map(|accomplice| planned_path(&packet, accomplice)).as_deref() {
             Some(&[accomplice, next, ..]) => {
                 let outcome = Outcome::Timeout { rtt: None, custody: Vec::new() };
-                host.accuse(giver, &packet, &[host.name(), accomplice, next], outcome);
+                host.accuse(upstream, &packet, &[host.name(), accomplice, next], outcome);
             }
-            _ => blame_next_link(host, giver, &packet),
+            _ => blame_next_link(host, upstream, &packet),
         }
         host.write_off(&packet, Discard::Expired);
     }

@@ -1,4 +1,4 @@
-//! What a corrupt relay does about spreading. Whatever it let through would be progress, so it lets nothing through.
+//! What a corrupt relay does about flooding. Whatever it let through would be progress, so it lets nothing through.
 
 use scree_base::{Instant, NodeId};
 use scree_faults::{Attack, Corruption};
@@ -8,7 +8,7 @@ use scree_mesh::wire::{Extent, Frame, Share};
 use super::Tactic;
 use crate::host::Host;
 
-pub const EVERYTHING: Extent = Extent { floor: u64::MAX, end: u64::MAX };
+pub const EVERYTHING: Extent = Extent { cumulative_ack: u64::MAX, end: u64::MAX };
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Dam {
@@ -16,7 +16,8 @@ pub enum Dam {
     Sated,
     /// Claims to have nothing, so it is sent everything again and again.
     Leech,
-    /// Also pushes all that it has at every relay, again and again, but gives the endpoints nothing and nobody the floor.
+    /// Also pushes all that it has at every relay, again and again, but gives the endpoints nothing and nobody the
+    /// cumulative ACK.
     Stuff,
 }
 
@@ -45,9 +46,9 @@ impl Tactic for Dam {
                 false
             }
             Frame::Has { round, serial, .. } if *self == Dam::Stuff && is_victim && peer.is_relay() => {
-                let (link, spreader) = ([host.name(), peer], &mut host.slide().spreader);
-                let has = spreader.extent(round).map(|own| Extent { end: own.floor, ..own });
-                spreader.handle_answer(now, link, (round, serial), has);
+                let (link, flooder) = ([host.name(), peer], &mut host.slide().flooder);
+                let has = flooder.extent(round).map(|own| Extent { end: own.cumulative_ack, ..own });
+                flooder.handle_answer(now, link, (round, serial), has);
                 false
             }
             _ => true,
@@ -58,7 +59,7 @@ impl Tactic for Dam {
         let is_victim = !host.gang.is_corrupt(to.peer);
         match frame {
             Frame::Share { share: Share::Chunk(_), .. } if *self == Dam::Stuff && to.peer.is_relay() => Some(frame),
-            Frame::Share { share: Share::Chunk(_) | Share::Floor(_) | Share::Note(_), .. } if is_victim => None,
+            Frame::Share { share: Share::Chunk(_) | Share::CumulativeAck(_) | Share::Note(_), .. } if is_victim => None,
             Frame::Has { round, serial, .. } if is_victim => {
                 Some(Frame::Has { round, serial, has: Some(Extent::default()) })
             }

@@ -32,8 +32,8 @@ impl Tactic for Blackhole {
         !matches!(frame, Frame::Flood(_))
     }
 
-    fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
-        host.swallow(giver, packet);
+    fn handle_packet(&mut self, host: &mut Host, _: Instant, upstream: NodeId, packet: VerifiedPacket) {
+        host.swallow(upstream, packet);
     }
 }
 
@@ -46,9 +46,9 @@ impl Tactic for Sinkhole {
         !matches!(frame, Frame::Flood(packet) if bears_payload(packet))
     }
 
-    fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
-        blame_next_link(host, giver, &packet);
-        host.swallow(giver, packet);
+    fn handle_packet(&mut self, host: &mut Host, _: Instant, upstream: NodeId, packet: VerifiedPacket) {
+        blame_next_link(host, upstream, &packet);
+        host.swallow(upstream, packet);
     }
 
     fn rewrite(&mut self, host: &mut Host, _: Instant, to: Connection, frame: Frame) -> Option<Frame> {
@@ -79,12 +79,12 @@ impl Throttle {
 }
 
 impl Tactic for Throttle {
-    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+    fn handle_packet(&mut self, host: &mut Host, now: Instant, upstream: NodeId, packet: VerifiedPacket) {
         if host.is_audit(&packet) || host.spared == Some(packet.id()) || self.takes(now, packet.packet()) {
-            return host.forward(giver, packet);
+            return host.forward(upstream, packet);
         }
-        blame_next_link(host, giver, &packet);
-        host.swallow(giver, packet);
+        blame_next_link(host, upstream, &packet);
+        host.swallow(upstream, packet);
     }
 
     fn rewrite(&mut self, host: &mut Host, _: Instant, to: Connection, frame: Frame) -> Option<Frame> {
@@ -96,11 +96,11 @@ impl Tactic for Throttle {
 pub struct Censor;
 
 impl Tactic for Censor {
-    fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
+    fn handle_packet(&mut self, host: &mut Host, _: Instant, upstream: NodeId, packet: VerifiedPacket) {
         if bears_payload(packet.packet()) {
-            host.forward(giver, packet);
+            host.forward(upstream, packet);
         } else {
-            host.swallow(giver, packet);
+            host.swallow(upstream, packet);
         }
     }
 
@@ -116,7 +116,8 @@ fn bears_payload(packet: &Packet) -> bool {
     packet.header.unverified().payload_bytes > 0
 }
 
-/// Makes the relay look lowest and keeps quiet about its outages. It leaves honest takers no time for repairs.
+/// Makes the relay look lowest and keeps quiet about its outages. It leaves honest downstream nodes no time for
+/// repairs.
 pub fn flatter(host: &mut Host, peer: NodeId, mut frame: Frame) -> Option<Frame> {
     match &mut frame {
         Frame::Taken { height, .. } => *height = Some(Micros(0)),

@@ -1,4 +1,4 @@
-//! Passes for a quick, narrow path while the stream is spread, so that the origin takes a slow, wide one for a queue.
+//! Passes for a quick, narrow path while the stream is flooded, so that the origin takes a slow, wide one for a queue.
 
 use std::collections::BTreeMap;
 
@@ -40,7 +40,7 @@ impl Tactic for Lend {
         match *frame {
             Frame::Has { round, serial, .. } if peer.is_relay() && !host.gang.is_corrupt(peer) => {
                 let link = [host.name(), peer];
-                host.slide().spreader.handle_answer(now, link, (round, serial), Some(EVERYTHING));
+                host.slide().flooder.handle_answer(now, link, (round, serial), Some(EVERYTHING));
                 false
             }
             _ => true,
@@ -54,7 +54,7 @@ impl Tactic for Lend {
             _ if host.gang.is_corrupt(to.peer) => true,
             Share::Nothing | Share::Note(_) => true,
             Share::Chunk(chunk) => chunk.header.unverified().number < ration,
-            Share::Floor(floor) => floor.unverified().number <= ration,
+            Share::CumulativeAck(cumulative_ack) => cumulative_ack.unverified().number <= ration,
         };
         Some(if is_passed { frame } else { Frame::Share { round, serial, share: Share::Nothing } })
     }

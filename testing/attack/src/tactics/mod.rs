@@ -29,8 +29,8 @@ pub trait Tactic: Send {
     }
 
     /// The relay has signed for this packet. Unless it is forwarded or written off, the books are short of it.
-    fn handle_packet(&mut self, host: &mut Host, _now: Instant, giver: NodeId, packet: VerifiedPacket) {
-        host.forward(giver, packet);
+    fn handle_packet(&mut self, host: &mut Host, _now: Instant, upstream: NodeId, packet: VerifiedPacket) {
+        host.forward(upstream, packet);
     }
 
     /// What goes out in place of a frame of the relay's.

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use scree_base::{Instant, Life, NodeId, Signed};
+use scree_base::{Incarnation, Instant, NodeId, Signed};
 use scree_faults::FRAMING_BYTES;
 use scree_mesh::Connection;
 use scree_mesh::wire::{
@@ -30,12 +30,12 @@ const PROVOKE_ONE_IN: u32 = 25;
 /// Well within what a connection can queue. It caps a flood at 800 Mbit/s.
 const FLOOD_BURST_BYTES_MAX: usize = 2_000_000;
 
-/// Keeps a tape of what it sent, with frames old enough to be from earlier lives of the endpoints.
+/// Keeps a tape of what it sent, with frames old enough to be from earlier incarnations of the endpoints.
 pub struct Replay {
     recent: Vec<(NodeId, Frame)>,
     ancient: Vec<(NodeId, Frame)>,
-    /// The first of each life of an endpoint. They are too rare to stay on the tapes.
-    beacons: BTreeMap<Life, Signed<Beacon>>,
+    /// The first of each incarnation of an endpoint. They are too rare to stay on the tapes.
+    beacons: BTreeMap<Incarnation, Signed<Beacon>>,
     frames_seen: usize,
     next: Instant,
 }
@@ -59,7 +59,7 @@ impl Tactic for Replay {
         if let Frame::Beacon(beacon) = &frame
             && self.beacons.len() < TAPE_FRAMES_MAX
         {
-            self.beacons.entry(beacon.unverified().life).or_insert_with(|| beacon.clone());
+            self.beacons.entry(beacon.unverified().incarnation).or_insert_with(|| beacon.clone());
         }
         // The first tape is a ring, and the second a uniform sample of all frames so far.
         let places = [self.frames_seen % TAPE_FRAMES_MAX, host.rng.random_range(0..=self.frames_seen)];
@@ -118,7 +118,9 @@ impl Tactic for Tamper {
                 chunk.body = flip(host, &chunk.body)
             }
             Frame::Share { share: Share::Chunk(chunk), .. } => chunk.header = flip_within(host, &chunk.header),
-            Frame::Share { share: Share::Floor(floor) | Share::Note(floor), .. } => *floor = flip_within(host, floor),
+            Frame::Share { share: Share::CumulativeAck(cumulative_ack) | Share::Note(cumulative_ack), .. } => {
+                *cumulative_ack = flip_within(host, cumulative_ack)
+            }
             Frame::Report { report, .. } => *report = flip_within(host, report),
             Frame::Answer { answer, .. } => *answer = flip_within(host, answer),
             Frame::Beacon(beacon) => *beacon = flip_within(host, beacon),
@@ -154,20 +156,25 @@ impl Flood {
 
     /// Where connections allow, half are pings and half junk reports, of which a quarter are about a real packet. Returns how many bytes it sent.
     fn send_one(&mut self, host: &mut Host, victim: NodeId) -> usize {
-        let hop =
-            Hop { taker: victim, waited: Micros(0), took: Micros(0), is_superseded: false, mac: host.rng.random() };
+        let hop = Hop {
+            downstream: victim,
+            waited: Micros(0),
+            took: Micros(0),
+            is_superseded: false,
+            mac: host.rng.random(),
+        };
         let junk = |hops| Report { outcome: Outcome::Stalled { is_stuck: true }, hops: vec![hop; hops] };
         let stray = Frame::Report { packet: PacketId(host.rng.random()), report: junk(14) };
         let (takes_reports, takes_pings) = (host.way_for(victim, &stray).is_some(), host.has_dialled(victim));
         let (peer, frame) = match (host.rng.random_range(0..8), &self.latest) {
-            (0, Some((giver, packet, _))) => (*giver, Frame::Report { packet: *packet, report: junk(1) }),
+            (0, Some((upstream, packet, _))) => (*upstream, Frame::Report { packet: *packet, report: junk(1) }),
             (lot, _) if takes_reports && (lot < 4 || !takes_pings) => (victim, stray),
             _ => (victim, Frame::Ping(0)),
         };
         inject_counted(host, peer, &frame)
     }
 
-    /// What the guarantee layer has to answer: a timeout for no packet, a stale beacon, or a packet that it has had.
+    /// What the scheduled mode has to answer: a timeout for no packet, a stale beacon, or a packet that it has had.
     fn send_timed(&mut self, host: &mut Host, victim: NodeId, stale: &Signed<Beacon>) -> usize {
         let leads_to_victim = |packet: &&Packet| {
             let stops = packet.header.unverified().timetable().map_or(&[][..], |timetable| &timetable.stops);
@@ -201,9 +208,9 @@ impl Flood {
 }
 
 impl Tactic for Flood {
-    fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
-        self.latest = Some((giver, packet.id(), packet.packet().clone()));
-        host.forward(giver, packet);
+    fn handle_packet(&mut self, host: &mut Host, _: Instant, upstream: NodeId, packet: VerifiedPacket) {
+        self.latest = Some((upstream, packet.id(), packet.packet().clone()));
+        host.forward(upstream, packet);
     }
 
     fn handle_timeout(&mut self, host: &mut Host, now: Instant) {

@@ -1,4 +1,4 @@
-//! Plays a [`Strategy`] in the guarantee layer's frames: offers with a timetable, answers, confirmations and beacons.
+//! Plays a [`Strategy`] in the scheduled mode's frames: offers with a timetable, answers, confirmations and beacons.
 //!
 //! The origin blames the link after the last relay whose MAC is on a timeout. So a packet travels to the first member
 //! that has the keys up to the chosen link, which writes that timeout, or to the member at the link's far end, which is
@@ -22,11 +22,11 @@ use crate::host::Host;
 use crate::strategy::{Fate, Lie, Manner, Strategy, Timing, Verdict, View, until_next};
 use crate::visit::{Visit, blamable};
 
-/// The first two packets of a flow are no larger, unless the ladder has climbed high.
+/// The first two packets of a flow are no larger, unless a high rate class sends.
 const PROBE_BYTES_MAX: usize = DATA_BYTES_FIRST + OVERHEAD_BYTES;
 /// Jammers all let go of what they have hoarded this often.
 const BURST_PERIOD: Duration = Duration::from_millis(250);
-/// A sluggard confirms this often. That is a little longer than the stall which its giver's window rides out.
+/// A sluggard confirms this often. That is a little longer than the stall which its upstream node's window rides out.
 const SLUGGARD_PERIOD: Duration = Duration::from_millis(600);
 /// How often a jammer repeats a packet or an answer in the next burst.
 const JAM_COPIES: usize = 2;
@@ -83,7 +83,7 @@ impl TimedAdapter {
             has_detours: false,
             path: &visit.path,
             blamable: &blamable(host, self.manner.forges, &visit.path, visit.here),
-            blames_takers: false,
+            blames_downstreams: false,
             timing: Some(timing),
         };
         let verdict = self.strategy.judge(&host.gang, &view);
@@ -94,7 +94,9 @@ impl TimedAdapter {
                 let blamable: Vec<_> = (visit.here - 1..=self.reach(host, visit)).collect();
                 self.strategy.place(&host.gang, &View { blamable: &blamable, ..view })
             }
-            _ => (self.manner.lie == Some(Lie::Smear) && is_honest_relay(host, visit.taker())).then_some(visit.here),
+            _ => {
+                (self.manner.lie == Some(Lie::Smear) && is_honest_relay(host, visit.downstream())).then_some(visit.here)
+            }
         };
         (verdict, link)
     }
@@ -107,7 +109,8 @@ impl TimedAdapter {
     fn leaves_at(&self, host: &Host, now: Instant, visit: &Visit, verdict: Verdict) -> Instant {
         let at = if verdict.lags { visit.forward_at.max(now + verdict.delay) } else { now + verdict.delay };
         let burst_at = next_burst(host, now);
-        let hoards = verdict.jams && is_honest_relay(host, visit.taker()) && burst_at < visit.forward_at + SLACK / 2;
+        let hoards =
+            verdict.jams && is_honest_relay(host, visit.downstream()) && burst_at < visit.forward_at + SLACK / 2;
         if hoards { at.max(burst_at) } else { at }
     }
 
@@ -149,8 +152,8 @@ impl TimedAdapter {
 }
 
 impl Tactic for TimedAdapter {
-    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
-        let Some(visit) = Visit::of(host, &packet) else { return host.forward(giver, packet) };
+    fn handle_packet(&mut self, host: &mut Host, now: Instant, upstream: NodeId, packet: VerifiedPacket) {
+        let Some(visit) = Visit::of(host, &packet) else { return host.forward(upstream, packet) };
         let (verdict, link) = self.judge(host, now, &packet, &visit);
         let me = host.name().index() as u64;
         let is_first_member = host.gang.agree(("first", packet.id().0), || me) == me;
@@ -168,10 +171,10 @@ impl Tactic for TimedAdapter {
         self.ends.insert((visit.ends_at, visit.packet));
         if let Some(link) = own_link.filter(|&link| link >= visit.here) {
             let timeout = visit.timeout(host, link, Vec::new());
-            self.send_answer(host, now, plot, visit.giver, timeout);
+            self.send_answer(host, now, plot, visit.upstream, timeout);
         } else if self.manner.alarms && is_first_member {
             let timeout = visit.timeout(host, visit.here, Vec::new());
-            host.send_at(now, visit.giver, timeout);
+            host.send_at(now, visit.upstream, timeout);
         }
 
         let leaves_at = self.leaves_at(host, now, &visit, verdict);
@@ -180,16 +183,16 @@ impl Tactic for TimedAdapter {
         if own_link.is_some() && is_doomed && !jams {
             return host.write_off(&packet, Discard::Expired);
         }
-        if jams && is_honest_relay(host, visit.taker()) {
+        if jams && is_honest_relay(host, visit.downstream()) {
             let offer = host.offer(packet.packet());
             let due = next_burst(host, now).max(leaves_at);
-            (0..JAM_COPIES).for_each(|_| host.send_at(due, Connection::dialled(visit.taker()), offer.clone()));
+            (0..JAM_COPIES).for_each(|_| host.send_at(due, Connection::dialled(visit.downstream()), offer.clone()));
         }
         if leaves_at > now {
-            self.held.insert((leaves_at, visit.packet), (giver, packet));
+            self.held.insert((leaves_at, visit.packet), (upstream, packet));
         } else {
             host.spared = verdict.fate.map_or(host.spared, |_| Some(packet.id()));
-            host.forward(giver, packet);
+            host.forward(upstream, packet);
         }
     }
 
@@ -223,8 +226,8 @@ impl Tactic for TimedAdapter {
 
     fn handle_timeout(&mut self, host: &mut Host, now: Instant) {
         while let Some(first) = self.held.first_entry().filter(|first| first.key().0 <= now) {
-            let (giver, packet) = first.remove();
-            host.forward(giver, packet);
+            let (upstream, packet) = first.remove();
+            host.forward(upstream, packet);
         }
     }
 

@@ -8,7 +8,7 @@ use scree_mesh::wire::PacketId;
 use scree_mesh::{Docket, Evidence, Exclusion, Verdict};
 
 use super::{CAST, CORRUPT, HONEST, decode_exactly};
-use crate::cast::life;
+use crate::cast::incarnation;
 
 /// A corrupt relay signs any record that it likes. That can convict nobody else, and one offence gets one term.
 pub fn record(input: &[u8]) {
@@ -22,7 +22,7 @@ pub fn record(input: &[u8]) {
 }
 
 pub fn record_seeds() -> Vec<Vec<u8>> {
-    vec![encode(&books(CORRUPT, HONEST).1), encode(&Ledger::new(CORRUPT, life(0)).record(CAST.root))]
+    vec![encode(&books(CORRUPT, HONEST).1), encode(&Ledger::new(CORRUPT, incarnation(0)).record(CAST.root))]
 }
 
 /// However the signed statements of both relays are spliced, only the corrupt one is convicted.
@@ -58,11 +58,12 @@ pub fn docket_seeds() -> Vec<Vec<u8>> {
 }
 
 /// True books in which two packets came in and one was passed on: the first custody statement, and the last record.
-pub fn books(relay: NodeId, taker: NodeId) -> (Custody, Record) {
-    let mut ledger = Ledger::new(relay, life(0));
-    let [first, _] = [1, 2].map(|packet| ledger.take(NodeId::SENDER, life(2), PacketId(packet)));
-    let passed = CAST.key(taker).sign(Ledger::new(taker, life(1)).take(relay, life(0), PacketId(1)));
-    ledger.pass(&passed, CAST.certificate(taker)).expect("the taker signed it");
+pub fn books(relay: NodeId, downstream: NodeId) -> (Custody, Record) {
+    let mut ledger = Ledger::new(relay, incarnation(0));
+    let [first, _] = [1, 2].map(|packet| ledger.take(NodeId::SENDER, incarnation(2), PacketId(packet)));
+    let passed =
+        CAST.key(downstream).sign(Ledger::new(downstream, incarnation(1)).take(relay, incarnation(0), PacketId(1)));
+    ledger.pass(&passed, CAST.certificate(downstream)).expect("the downstream node signed it");
     ledger.discard(PacketId(2), Discard::Expired);
     (first, ledger.record(CAST.root))
 }
@@ -70,7 +71,7 @@ pub fn books(relay: NodeId, taker: NodeId) -> (Custody, Record) {
 fn accusations() -> Vec<Evidence> {
     let (custody, record) = books(CORRUPT, HONEST);
     let short = Record { discards: Default::default(), ..record };
-    let blank = Record { serial: 9, ..Ledger::new(CORRUPT, life(0)).record(CAST.root) };
+    let blank = Record { serial: 9, ..Ledger::new(CORRUPT, incarnation(0)).record(CAST.root) };
     let cases = [(HONEST, books(HONEST, CORRUPT)), (CORRUPT, (custody.clone(), short)), (CORRUPT, (custody, blank))];
     let both_ways = |(relay, (custody, record)): (NodeId, (Custody, Record))| {
         let (custody, record) = (CAST.key(relay).sign(custody), CAST.key(relay).sign(record));

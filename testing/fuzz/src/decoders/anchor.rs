@@ -94,7 +94,7 @@ impl Anchor<'_> {
 impl Note {
     fn sealed(&self) -> Vec<u8> {
         let [written, saved, joined] = self.epochs.map(generation);
-        let saved = self.saved.map(|(mark, seam)| (saved, mark.get(), seam));
+        let saved = self.saved.map(|(mark, writer_epoch)| (saved, mark.get(), writer_epoch));
         let ring = self.ring.map(|(marks, is_agreed)| (RING_SALT, marks.map(AnyMark::get), is_agreed));
         let note = (self.number.get(), written, self.written.get(), saved, joined, ring);
         encode(&(note, Digest::of(&encode(&note))))

@@ -14,14 +14,14 @@ use scree_mesh::wire::{
 use scree_net::{Cookie, Deframer, Identity, PREAMBLE_BYTES, Preambles};
 
 use super::{CAST, CORRUPT, HONEST, account};
-use crate::cast::{PROOF, corridor, life, on_the_wire};
+use crate::cast::{PROOF, forwarding_graph, incarnation, on_the_wire};
 
 static SIGNED_PACKETS: LazyLock<[Packet; 3]> = LazyLock::new(|| {
-    let corridor = corridor(NodeId::RECEIVER, [(NodeId::SENDER, HONEST), (HONEST, CORRUPT)]);
+    let forwarding_graph = forwarding_graph(NodeId::RECEIVER, [(NodeId::SENDER, HONEST), (HONEST, CORRUPT)]);
     let timetable = Timetable { class: 1, sent_us: 2, stops: vec![Stop { node: HONEST, forward_ms: 3, back_ms: 4 }] };
     let flood = Flood { dials: 4, barred_nodes: vec![8], barred_links: vec![(HONEST, CORRUPT)] };
-    [corridor, Course::Timed(timetable), Course::Flood(flood)]
-        .map(|course| CAST.packet((NodeId::SENDER, life(0)), 1, course, Bytes::from_static(b"body")))
+    [forwarding_graph, Course::Timed(timetable), Course::Flood(flood)]
+        .map(|course| CAST.packet((NodeId::SENDER, incarnation(0)), 1, course, Bytes::from_static(b"body")))
 });
 
 /// A frame has one encoding, and no packet passes that an endpoint did not sign just so.
@@ -37,7 +37,7 @@ pub fn frame(input: &[u8]) {
 
 pub fn frame_seeds() -> Vec<Vec<u8>> {
     let packet = PacketId(7);
-    let custody = CAST.key(CORRUPT).sign(Ledger::new(CORRUPT, life(1)).take(HONEST, life(0), packet));
+    let custody = CAST.key(CORRUPT).sign(Ledger::new(CORRUPT, incarnation(1)).take(HONEST, incarnation(0), packet));
     let report_key = ReportKey::new(CAST.key(HONEST), &CAST.key(NodeId::SENDER).public());
     let outcomes = [
         Outcome::Delivered { proof: PROOF, ack: Bytes::from_static(&[0; 120]) },
@@ -46,13 +46,14 @@ pub fn frame_seeds() -> Vec<Vec<u8>> {
         Outcome::Record(CAST.key(HONEST).sign(account::books(HONEST, CORRUPT).1).into()),
     ];
     let reports = outcomes.map(|outcome| {
-        let hop = Hop { taker: CORRUPT, waited: Micros(6), took: Micros(5), is_superseded: false, mac: [0; 16] };
+        let hop = Hop { downstream: CORRUPT, waited: Micros(6), took: Micros(5), is_superseded: false, mac: [0; 16] };
         let mut report = Report::new(outcome);
         report.wrap(&report_key, packet, NodeId::SENDER, hop);
         Frame::Report { packet, report }
     });
     let delivery = Delivery { packet, sealed: Bytes::from_static(&[0; 60]) };
-    let beacon = Beacon { origin: NodeId::SENDER, epoch: 1, life: life(0), time_us: 2, mode: Mode::Exclusive };
+    let beacon =
+        Beacon { origin: NodeId::SENDER, epoch: 1, incarnation: incarnation(0), time_us: 2, mode: Mode::Exclusive };
     let others = [
         Frame::Flood(SIGNED_PACKETS[2].clone()),
         Frame::Taken { packet, height: Some(Micros(1)) },
@@ -64,7 +65,11 @@ pub fn frame_seeds() -> Vec<Vec<u8>> {
         Frame::Received { packet },
         Frame::Beacon(CAST.key(NodeId::SENDER).sign(beacon)),
     ];
-    let offers = SIGNED_PACKETS.clone().map(|packet| Frame::Offer { giver_life: life(0), patience: Micros(3), packet });
+    let offers = SIGNED_PACKETS.clone().map(|packet| Frame::Offer {
+        upstream_incarnation: incarnation(0),
+        patience: Micros(3),
+        packet,
+    });
     let frames = offers.into_iter().chain(reports).chain(others);
     frames.map(|frame| on_the_wire(&frame.encode()).into()).collect()
 }

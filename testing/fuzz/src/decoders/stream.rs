@@ -5,16 +5,16 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use scree_base::{NodeId, PerLane, decode, encode};
 use scree_stream::wire::{
-    Ballot, Claim, Echo, Extent, Floors, Generation, Grant, Holdings, Incarnation, Introduction, Item, Kind, LifeId,
-    Limits, Loss, Partial, ReceiverStatus, Refill, Reused, SenderStatus, Session, Speaker, Standing, Testimony, Tip,
-    Verdict, Want,
+    Backfill, Ballot, Claim, Echo, Extent, Generation, Grant, Holdings, IncarnationId, Introduction, Item, Kind,
+    Limits, Loss, Partial, ReceiverStatus, RecoveryEpoch, Reused, SenderStatus, Session, Speaker, Standing, Testimony,
+    Tip, Verdict, Want, Watermarks,
 };
 use scree_stream::{
     Attributes, Batch, Checkpoint, Mark, PeerMessage, Receipt, Revision, Stop, StreamId, verify_receipt,
 };
 
 use super::{CAST, CORRUPT, decode_exactly};
-use crate::cast::life;
+use crate::cast::incarnation;
 
 pub const STREAM: StreamId = StreamId([3; 16]);
 
@@ -45,16 +45,16 @@ pub fn message(input: &[u8]) {
 }
 
 pub fn message_seeds() -> Vec<Vec<u8>> {
-    let (session, ballot) = (Session(1), Ballot { epoch: 2, life: life(3) });
-    let (floors, loss) = (Floors { sender: 4, receiver: 3 }, Some(Loss { first: 1, last: 2, messages: 2 }));
+    let (session, ballot) = (Session(1), Ballot { epoch: 2, incarnation: incarnation(3) });
+    let (watermarks, loss) = (Watermarks { sender: 4, receiver: 3 }, Some(Loss { first: 1, last: 2, messages: 2 }));
     let holdings = Holdings {
-        floors,
+        watermarks,
         has_holes: true,
         loss,
         want: Some(Want { id: 5, first: 6, last: 7, credit_bytes: 8 }),
         refusals_version: 1,
     };
-    let (output, reused) = (Tip { position: 9, seam: 24.try_into().ok() }, Some(Reused { first: 3, last: 4 }));
+    let (output, reused) = (Tip { position: 9, writer_epoch: 24.try_into().ok() }, Some(Reused { first: 3, last: 4 }));
     let (verdict, echo) = (
         Verdict::Open(Extent {
             due: 9,
@@ -74,7 +74,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         is_anchored: true,
         offers_confirmations: true,
         revision: Some(Revision { stream: STREAM, generation: Generation::default(), term: 28, count: 29 }),
-        incarnation: Some(Incarnation { number: 25, roster: 26 }),
+        recovery_epoch: Some(RecoveryEpoch { number: 25, roster: 26 }),
         echo,
         probed: PerLane([15, 16]),
         holdings,
@@ -84,8 +84,8 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         session,
         receipt: Some(CAST.key(NodeId::RECEIVER).sign(Receipt { stream: STREAM, mark: Mark::origin(STREAM) })),
         reach: 12,
-        has_doubtful_tail: true,
-        seam: 19.try_into().ok(),
+        has_unconfirmed_tail: true,
+        writer_epoch: 19.try_into().ok(),
         is_hiding: false,
         agreed_epoch: 2,
         testimony: Testimony {
@@ -96,7 +96,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
             ..Testimony::default()
         },
         is_open: true,
-        incarnation: None,
+        recovery_epoch: None,
         echo,
         confirmed: 13,
         limits: Limits::default(),
@@ -107,19 +107,19 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         probed: PerLane([17, 18]),
         holdings,
     };
-    let group = Some(Introduction { root: [27; 4], roster: 26, incarnation: 24, needs_incarnation: true });
+    let group = Some(Introduction { root: [27; 4], roster: 26, recovery_epoch: 24, needs_recovery_epoch: true });
     let (speaker, promised, granted) =
         (Speaker { stream: Some(STREAM), group, ..Speaker::default() }, Some(ballot), Some(generation));
     let idle = ReceiverStatus {
         speaker,
         promised,
         agreed: None,
-        dismissed: Some(LifeId::of(life(4))),
+        dismissed: Some(IncarnationId::of(incarnation(4))),
         challenge: session,
         granted,
         grant: None,
     };
-    let refill = Kind::Refill(Refill { want: 5, first: 1, last: 2, floors, finds: 3 });
+    let backfill = Kind::Backfill(Backfill { want: 5, first: 1, last: 2, watermarks, finds: 3 });
     let item = |kind| Item { session, number: 18, kind, body: first_batch().into() }.encode().join().into();
     vec![
         encode(&SenderStatus {
@@ -129,7 +129,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
             dismissed: Some(session),
         }),
         encode(&ReceiverStatus { agreed: promised, grant: Some(grant), ..idle }),
-        item(refill),
+        item(backfill),
         encode(&SenderStatus::default()),
         encode(&idle),
         item(Kind::Batch(Mark::origin(STREAM).digest)),

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use scree_base::{Authority, Charter, Instant, NodeId, Seat, SecretKey, Topology, Verified, encode};
 use scree_mesh::account::Proof;
 use scree_mesh::wire::Frame;
-use scree_mesh::{BadEvidence, Connection, Event, Evidence, Input, Machine, Output, Port, Relay, Settings, Side};
+use scree_mesh::{
+    BadEvidence, Connection, Event, Evidence, Input, Machine, MeshEndpoint, Output, Relay, Settings, Side,
+};
 
 use crate::cast::on_the_wire;
 use crate::clock::Clock;
@@ -17,7 +19,7 @@ const ROOT_SEED: [u8; 32] = [255; 32];
 
 pub struct Mesh {
     pub clock: Clock,
-    pub ports: BTreeMap<NodeId, Port>,
+    pub mesh_endpoints: BTreeMap<NodeId, MeshEndpoint>,
     pub relays: BTreeMap<NodeId, Relay>,
     /// What is sent to these waits.
     pub paused: BTreeSet<NodeId>,
@@ -61,11 +63,11 @@ impl Mesh {
     pub fn new(relays: u32, seats: [usize; 2], settings: Settings) -> Mesh {
         let row = [vec![NodeId::SENDER], (0..relays).map(NodeId::relay).collect(), vec![NodeId::RECEIVER]].concat();
         let topology = Topology { relays, links: row.windows(2).map(|link| (link[0], link[1])).collect() };
-        let (clock, ports, relays, paused, sent, events, closed, agenda, open) = Default::default();
+        let (clock, mesh_endpoints, relays, paused, sent, events, closed, agenda, open) = Default::default();
         let authority = authority(&topology, seats);
         let mut mesh = Mesh {
             clock,
-            ports,
+            mesh_endpoints,
             relays,
             paused,
             carries: |_| true,
@@ -101,7 +103,7 @@ impl Mesh {
         if node.is_relay() {
             self.relays.insert(node, Relay::new(charter, key(node), seed));
         } else {
-            self.ports.insert(node, Port::new(charter, key(node), self.settings.clone(), seed));
+            self.mesh_endpoints.insert(node, MeshEndpoint::new(charter, key(node), self.settings.clone(), seed));
         }
     }
 
@@ -109,14 +111,14 @@ impl Mesh {
         let (now, charter) = (self.clock.now, self.charter(node));
         if let Some(relay) = self.relays.get_mut(&node) {
             relay.reload(now, charter, key(node));
-        } else if let Some(port) = self.ports.get_mut(&node) {
-            port.reload(now, charter, key(node));
+        } else if let Some(mesh_endpoint) = self.mesh_endpoints.get_mut(&node) {
+            mesh_endpoint.reload(now, charter, key(node));
         }
     }
 
     /// Its neighbours are told nothing, not even once it is back.
     pub fn cut_power(&mut self, node: NodeId) {
-        _ = (self.ports.remove(&node), self.relays.remove(&node), self.paused.remove(&node));
+        _ = (self.mesh_endpoints.remove(&node), self.relays.remove(&node), self.paused.remove(&node));
         self.open.retain(|&(owner, _), _| owner != node);
     }
 
@@ -140,7 +142,7 @@ impl Mesh {
     pub fn wait_for(&mut self, span: Duration, goal: impl Fn(&Mesh) -> bool) -> Option<Duration> {
         let start = self.clock.now;
         loop {
-            let nodes: Vec<_> = self.ports.keys().chain(self.relays.keys()).copied().collect();
+            let nodes: Vec<_> = self.mesh_endpoints.keys().chain(self.relays.keys()).copied().collect();
             self.deliver();
             let timeouts: Vec<_> = nodes.into_iter().filter_map(|node| self.take_turn(node)).collect();
             if goal(self) {
@@ -187,9 +189,9 @@ impl Mesh {
         while let Some(output) = self.machine(node)?.poll_output(now) {
             self.handle_output(node, output);
         }
-        while let Some(event) = self.ports.get_mut(&node).and_then(Port::poll_event) {
+        while let Some(event) = self.mesh_endpoints.get_mut(&node).and_then(MeshEndpoint::poll_event) {
             assert!(!matches!(event, Event::Convicted(_)), "{node} has convicted an honest relay");
-            assert!(self.ports[&node].is_leading(), "{node} follows, and was given {event:?}");
+            assert!(self.mesh_endpoints[&node].is_leading(), "{node} follows, and was given {event:?}");
             self.events.push((node, event));
         }
         self.machine(node)?.poll_timeout()
@@ -206,7 +208,8 @@ impl Mesh {
             Output::Send(own, transmit) => {
                 let bytes = on_the_wire(&transmit);
                 let sent = Sent { from: node, frame: Frame::decode(bytes.clone()).expect("it is honest") };
-                let is_follower = self.ports.get(&sent.from).is_some_and(|port| !port.is_leading());
+                let is_follower =
+                    self.mesh_endpoints.get(&sent.from).is_some_and(|mesh_endpoint| !mesh_endpoint.is_leading());
                 assert!(!is_follower || matches!(sent.frame, Frame::Heartbeat | Frame::Role { .. }), "{node} follows");
                 if (self.carries)(&sent) {
                     self.tell(node, own, |other| Input::Frame(other, bytes));
@@ -245,7 +248,7 @@ impl Mesh {
         match node {
             _ if self.paused.contains(&node) => None,
             _ if node.is_relay() => Some(self.relays.get_mut(&node)?),
-            _ => Some(self.ports.get_mut(&node)?),
+            _ => Some(self.mesh_endpoints.get_mut(&node)?),
         }
     }
 

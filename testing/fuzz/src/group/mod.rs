@@ -61,7 +61,7 @@ pub fn run(input: &[u8]) {
     let digit = |place: u32| usize::from(shape) / 3usize.pow(place) % 3;
     let settings = Settings { fast_router: digit(3) > 0, ..Settings::default() };
     let mut mesh = Mesh::new(digit(0) as u32, [1, 2].map(|place| [3, 1, 5][digit(place)]), settings);
-    let nodes: Vec<_> = mesh.ports.keys().chain(mesh.relays.keys()).copied().collect();
+    let nodes: Vec<_> = mesh.mesh_endpoints.keys().chain(mesh.relays.keys()).copied().collect();
     [NodeId::SENDER, NodeId::RECEIVER].into_iter().for_each(|end| mesh.elect(end, 1));
     for (term, step) in (2..).zip(script::steps(input).take(STEPS_MAX)) {
         mesh.play(step, term, |number| nodes[usize::from(number) % nodes.len()]);
@@ -69,7 +69,7 @@ pub fn run(input: &[u8]) {
     }
     mesh.paused.clear();
     for &node in &nodes {
-        if !mesh.ports.contains_key(&node) && !mesh.relays.contains_key(&node) {
+        if !mesh.mesh_endpoints.contains_key(&node) && !mesh.relays.contains_key(&node) {
             mesh.start(node);
         }
         mesh.step_down(node);
@@ -84,22 +84,28 @@ pub fn run(input: &[u8]) {
 
 impl Mesh {
     fn elect(&mut self, member: NodeId, term: u64) {
-        self.ports.get_mut(&member).into_iter().for_each(|port| port.lead(self.clock.now, term));
+        self.mesh_endpoints
+            .get_mut(&member)
+            .into_iter()
+            .for_each(|mesh_endpoint| mesh_endpoint.lead(self.clock.now, term));
         self.set_status(member, &format!("{member} in {term}"));
     }
 
     fn step_down(&mut self, member: NodeId) {
-        self.ports.get_mut(&member).into_iter().for_each(|port| port.follow(self.clock.now));
+        self.mesh_endpoints.get_mut(&member).into_iter().for_each(|mesh_endpoint| mesh_endpoint.follow(self.clock.now));
     }
 
     fn set_status(&mut self, member: NodeId, status: &str) {
-        self.ports.get_mut(&member).into_iter().for_each(|port| port.set_status(status.to_owned().into()));
+        self.mesh_endpoints
+            .get_mut(&member)
+            .into_iter()
+            .for_each(|mesh_endpoint| mesh_endpoint.set_status(status.to_owned().into()));
     }
 
     /// Sends a new item, and returns how long it took.
     fn carry(&mut self, from: NodeId, to: NodeId, patience: Duration) -> Option<Duration> {
         let item = format!("{from} at {:?}", self.clock.now).into_bytes();
-        self.ports.get_mut(&from)?.send(item.clone().into(), 0);
+        self.mesh_endpoints.get_mut(&from)?.send(item.clone().into(), 0);
         let is_it =
             |(at, event): &(NodeId, Event)| *at == to && matches!(event, Event::Item(it) if it.clone().join() == item);
         self.wait_for(patience, |mesh| mesh.events.iter().any(is_it))
@@ -112,8 +118,8 @@ impl Mesh {
             Step::ElectInAnyTerm(member, term) => self.elect(node(member), 1 + u64::from(term)),
             Step::Follow(member) => self.step_down(node(member)),
             Step::Send(member, size) => {
-                if let Some(port) = self.ports.get_mut(&node(member)) {
-                    port.send(vec![size; 1 + 100 * usize::from(size)].into(), 0);
+                if let Some(mesh_endpoint) = self.mesh_endpoints.get_mut(&node(member)) {
+                    mesh_endpoint.send(vec![size; 1 + 100 * usize::from(size)].into(), 0);
                 }
             }
             Step::Brief { leader, follower, spoil } => _ = self.brief(node(leader), node(follower), spoil),
@@ -136,11 +142,11 @@ impl Mesh {
 
     /// Hands on the leader's routes, perhaps with another byte at some place.
     fn brief(&mut self, leader: NodeId, follower: NodeId, spoil: Option<(u8, u8)>) -> Option<()> {
-        let mut bytes = self.ports.get(&leader)?.export_routes(self.clock.now).to_bytes();
+        let mut bytes = self.mesh_endpoints.get(&leader)?.export_routes(self.clock.now).to_bytes();
         if let Some((place, byte)) = spoil {
             *bytes.get_mut(usize::from(place))? = byte;
         }
-        self.ports.get_mut(&follower)?.import_routes(self.clock.now, Routes::from_bytes(&bytes).ok()?);
+        self.mesh_endpoints.get_mut(&follower)?.import_routes(self.clock.now, Routes::from_bytes(&bytes).ok()?);
         Some(())
     }
 }

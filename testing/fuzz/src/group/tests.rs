@@ -25,9 +25,9 @@ fn receiver(seat: u8) -> NodeId {
 
 /// The first members lead in term 5, and only that layer delivers.
 fn running(relays: u32, seats: [usize; 2], layer: Layer) -> Mesh {
-    let (fast_router, spreading) = (layer != Layer::Guarantee, layer == Layer::Spreading);
-    let mut mesh = Mesh::new(relays, seats, Settings { fast_router, spreading, ..Settings::default() });
-    if spreading {
+    let (fast_router, flooding) = (layer != Layer::Scheduled, layer == Layer::Flooding);
+    let mut mesh = Mesh::new(relays, seats, Settings { fast_router, flooding, ..Settings::default() });
+    if flooding {
         mesh.carries = |sent| !matches!(sent.frame, Frame::Offer { .. } | Frame::Flood(_));
     }
     [sender(0), receiver(0)].into_iter().for_each(|member| mesh.elect(member, 5));
@@ -37,7 +37,7 @@ fn running(relays: u32, seats: [usize; 2], layer: Layer) -> Mesh {
 }
 
 fn layer_of(mesh: &Mesh, member: NodeId) -> Layer {
-    mesh.ports[&member].layer()
+    mesh.mesh_endpoints[&member].layer()
 }
 
 /// All that a thief could have overheard from that node.
@@ -59,10 +59,10 @@ fn clock_holder(mesh: &mut Mesh, relay: NodeId) -> NodeId {
 fn a_successor_with_its_leaders_routes_delivers_its_first_packet_and_floods_nothing() {
     let mut mesh = running(2, [3, 3], Layer::Fast);
     let (now, usual) = (mesh.clock.now, mesh.carry(sender(0), receiver(0), SECOND).unwrap());
-    let routes = mesh.ports[&sender(0)].export_routes(now);
+    let routes = mesh.mesh_endpoints[&sender(0)].export_routes(now);
     // The second comes with a ticket that the first has used up.
     let [first, second] = [1, 2].map(|seat| {
-        mesh.ports.get_mut(&sender(seat)).unwrap().import_routes(now, routes.clone());
+        mesh.mesh_endpoints.get_mut(&sender(seat)).unwrap().import_routes(now, routes.clone());
         mesh.step_down(sender(seat - 1));
         mesh.elect(sender(seat), 5 + u64::from(seat));
         mesh.carry(sender(seat), receiver(0), SECOND).unwrap()
@@ -73,7 +73,7 @@ fn a_successor_with_its_leaders_routes_delivers_its_first_packet_and_floods_noth
 
 #[test]
 fn each_layer_carries_both_ways_after_each_end_has_lost_its_leader() {
-    for (layer, patience) in [(Layer::Fast, SECOND), (Layer::Guarantee, 3 * SECOND), (Layer::Spreading, 60 * SECOND)] {
+    for (layer, patience) in [(Layer::Fast, SECOND), (Layer::Scheduled, 3 * SECOND), (Layer::Flooding, 60 * SECOND)] {
         for (relays, seats) in [(2, 3), (1, 5), (0, 3)] {
             let (mut mesh, last) = (running(relays, [seats; 2], layer), seats as u8 - 1);
             for (dead, next, to) in [(sender(0), sender(last), receiver(0)), (receiver(0), receiver(1), receiver(1))] {
@@ -118,8 +118,8 @@ fn a_handover_breaks_no_connection_and_each_member_gets_an_account_of_its_own() 
         assert_eq!(mesh.audit(), 2);
     }
     let record = mesh.relays.get_mut(&R1).unwrap().slide_mut().sign_record().unwrap();
-    let takers = record.unverified().links.iter().map(|link| link.custody.unverified().taker);
-    assert_eq!((takers.filter(|taker| !taker.is_relay()).count(), mesh.closed), (3, Vec::new()));
+    let downstreams = record.unverified().links.iter().map(|link| link.custody.unverified().downstream);
+    assert_eq!((downstreams.filter(|downstream| !downstream.is_relay()).count(), mesh.closed), (3, Vec::new()));
 }
 
 #[test]
@@ -155,7 +155,7 @@ fn a_follower_that_has_come_back_unnoticed_is_reached_when_it_leads() {
 
 #[test]
 fn a_site_that_has_lost_its_terms_is_heard_again() {
-    for layer in [Layer::Fast, Layer::Guarantee] {
+    for layer in [Layer::Fast, Layer::Scheduled] {
         for (lost, ends) in [(sender(1), [sender(1), receiver(0)]), (receiver(1), [sender(0), receiver(1)])] {
             let mut mesh = running(2, [3, 3], layer);
             lost.seats().take(3).for_each(|member| mesh.start(member));
@@ -199,7 +199,7 @@ fn packets_that_were_held_back_do_not_bring_back_a_deposed_leader() {
 
 #[test]
 fn one_beacon_outbids_all_that_relays_have_held_back_of_earlier_terms() {
-    let mut mesh = running(2, [3, 3], Layer::Guarantee);
+    let mut mesh = running(2, [3, 3], Layer::Scheduled);
     mesh.carries = |sent| !matches!(sent.frame, Frame::Beacon(_)) || sent.from.is_relay();
     for term in 6..10 {
         mesh.elect(sender(2), term);
@@ -220,7 +220,7 @@ fn one_beacon_outbids_all_that_relays_have_held_back_of_earlier_terms() {
 
 #[test]
 fn a_dead_leaders_claim_on_the_mesh_does_not_hold_up_its_successors_router() {
-    let mut mesh = running(2, [3, 3], Layer::Spreading);
+    let mut mesh = running(2, [3, 3], Layer::Flooding);
     let hoard = overheard(&mesh, sender(0));
     mesh.cut_power(sender(0));
     mesh.carries = |_| true;
@@ -235,7 +235,7 @@ fn a_dead_leaders_claim_on_the_mesh_does_not_hold_up_its_successors_router() {
 
 #[test]
 fn a_deposed_leader_that_wakes_does_not_bid_before_it_has_had_time_to_step_down() {
-    let mut mesh = running(2, [3, 3], Layer::Guarantee);
+    let mut mesh = running(2, [3, 3], Layer::Scheduled);
     mesh.paused.insert(sender(0));
     mesh.elect(sender(1), 6);
     mesh.wait(3 * SECOND);
@@ -247,8 +247,8 @@ fn a_deposed_leader_that_wakes_does_not_bid_before_it_has_had_time_to_step_down(
 }
 
 #[test]
-fn a_deposed_receivers_floor_does_not_keep_chunks_from_its_successor() {
-    let mut mesh = running(2, [3, 3], Layer::Spreading);
+fn a_deposed_receivers_cumulative_ack_does_not_keep_chunks_from_its_successor() {
+    let mut mesh = running(2, [3, 3], Layer::Flooding);
     mesh.elect(receiver(1), 6);
     assert!(mesh.carry(sender(0), receiver(1), 2 * SECOND).is_some());
     mesh.wait(AT_ONCE);
@@ -285,17 +285,17 @@ fn a_follower_with_fresh_routes_needs_no_slow_start_and_keeps_to_the_exclusions(
     let successor = |age: Option<Duration>| {
         let mut mesh = running(2, [3, 3], Layer::Fast);
         for _ in 0..100 {
-            mesh.ports.get_mut(&sender(0)).unwrap().send(vec![0; 80_000].into(), 0);
+            mesh.mesh_endpoints.get_mut(&sender(0)).unwrap().send(vec![0; 80_000].into(), 0);
             mesh.wait(DELAY);
         }
-        mesh.ports.get_mut(&sender(0)).unwrap().exclude(R1, mesh.clock.now + 30 * SECOND);
+        mesh.mesh_endpoints.get_mut(&sender(0)).unwrap().exclude(R1, mesh.clock.now + 30 * SECOND);
         age.and_then(|_| mesh.brief(sender(0), sender(1), None));
         mesh.cut_power(sender(0));
         mesh.wait(age.unwrap_or(AT_ONCE));
         mesh.elect(sender(1), 6);
-        mesh.ports.get_mut(&sender(1)).unwrap().send(vec![0; 3_000_000].into(), 0);
+        mesh.mesh_endpoints.get_mut(&sender(1)).unwrap().send(vec![0; 3_000_000].into(), 0);
         let is_quick = mesh.carry(sender(1), receiver(0), SECOND).unwrap() < 8 * round_trip;
-        let survey = mesh.ports[&sender(1)].survey(mesh.clock.now);
+        let survey = mesh.mesh_endpoints[&sender(1)].survey(mesh.clock.now);
         assert_eq!(survey.layer, Layer::Fast);
         (is_quick, matches!(survey.relays[1].standing, Standing::Excluded | Standing::OnParole))
     };

@@ -3,7 +3,7 @@
 //! Whatever they do, it stays within its memory and its caps, never signs anything that convicts it, carries an honest
 //! neighbour's packet at once, and falls silent when they leave it alone.
 
-pub mod spreading;
+pub mod flooding;
 mod step;
 mod stock;
 #[cfg(test)]
@@ -14,17 +14,17 @@ mod watch;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use scree_base::{Life, NodeId};
+use scree_base::{Incarnation, NodeId};
 use scree_mesh::account::{Custody, Ledger};
 use scree_mesh::limits::BUFFER_BYTES_MAX;
 use scree_mesh::wire::{Frame, Hop, Micros, Outcome, Packet, PacketId, ReportKey};
 use scree_mesh::{Connection, Input, Machine, Output, Relay, Side};
 use step::Step;
-use stock::{CAST, GIVER, HOSTILE, RELAY, STOCK, TAKER};
+use stock::{CAST, DOWNSTREAM, HOSTILE, RELAY, STOCK, UPSTREAM};
 use timed::{TimedStep, Trips};
 use watch::Watch;
 
-use crate::cast::{life, on_the_wire};
+use crate::cast::{incarnation, on_the_wire};
 use crate::clock::{Clock, Magnitude};
 use crate::script::steps;
 
@@ -35,7 +35,8 @@ const SIEGE_STEPS_MAX: usize = 6000;
 const TO_HONEST_MAX: usize = 1023;
 /// Longer than any packet of the stock may wait for its report.
 const DEADLINE_MAX: Duration = Duration::from_millis(300);
-/// The guarantee layer dials each taker ten times a second. Beyond that, timers come only from what neighbours did.
+/// The scheduled mode dials each downstream node ten times a second. Beyond that, timers come only from what neighbours
+/// did.
 const TIMEOUTS_PER_S_MAX: f64 = 100.0;
 const TIMEOUTS_PER_INPUT_MAX: usize = 8;
 
@@ -59,10 +60,10 @@ pub fn siege(input: &[u8]) {
     bench.finish();
 }
 
-/// A skirmish in which the guarantee layer's frames are played too.
+/// A skirmish in which the scheduled mode's frames are played too.
 pub fn timed(input: &[u8]) {
     let mut bench = Bench::new();
-    [GIVER, TAKER].into_iter().for_each(|peer| bench.connect(peer));
+    [UPSTREAM, DOWNSTREAM].into_iter().for_each(|peer| bench.connect(peer));
     for step in steps::<TimedStep>(input) {
         step.take(&mut bench);
         bench.confirm_as_honest();
@@ -75,7 +76,7 @@ pub fn timed(input: &[u8]) {
 struct Bench {
     relay: Relay,
     /// Known from its first offer.
-    relay_life: Life,
+    relay_incarnation: Incarnation,
     clock: Clock,
     watch: Watch,
     /// For each open connection, what awaits an answer.
@@ -89,7 +90,7 @@ struct Bench {
     to_honest: Vec<(NodeId, Frame)>,
     latest_flood: PacketId,
     trips: Trips,
-    /// The guarantee layer's packets and answers among that, oldest first.
+    /// The scheduled mode's packets and answers among that, oldest first.
     unconfirmed: VecDeque<(Connection, PacketId)>,
     inputs: usize,
     timeouts: usize,
@@ -105,7 +106,7 @@ impl Bench {
     fn new() -> Bench {
         let mut bench = Bench {
             relay: Relay::new(CAST.charter(RELAY).clone(), CAST.key(RELAY).clone(), [0; 32]),
-            relay_life: life(0),
+            relay_incarnation: incarnation(0),
             clock: Clock::default(),
             watch: Watch::default(),
             connections: BTreeMap::new(),
@@ -183,8 +184,12 @@ impl Bench {
         self.connections.get_mut(&Connection::dialled(peer))?.pop_front()
     }
 
-    fn true_custody(&mut self, taker: NodeId, packet: PacketId) -> Custody {
-        self.ledgers.entry(taker).or_insert_with(|| Ledger::new(taker, life(0))).take(RELAY, self.relay_life, packet)
+    fn true_custody(&mut self, downstream: NodeId, packet: PacketId) -> Custody {
+        self.ledgers.entry(downstream).or_insert_with(|| Ledger::new(downstream, incarnation(0))).take(
+            RELAY,
+            self.relay_incarnation,
+            packet,
+        )
     }
 
     fn drain(&mut self) {
@@ -209,15 +214,15 @@ impl Bench {
         let questions = self.connections.get_mut(&to).expect("the relay sends only on open connections");
         match &frame {
             Frame::Ping(number) => questions.push_back(Question::Ping(*number)),
-            Frame::Offer { giver_life, packet, .. } => {
-                self.relay_life = *giver_life;
+            Frame::Offer { upstream_incarnation, packet, .. } => {
+                self.relay_incarnation = *upstream_incarnation;
                 questions.push_back(Question::Offer(packet.header.unverified().id()));
             }
             _ => {}
         }
         if !HOSTILE.contains(&to.peer) {
             self.trips.check_for_honest(&frame);
-            spreading::check_for_honest(&frame);
+            flooding::check_for_honest(&frame);
             match &frame {
                 Frame::Answer { packet, .. } => self.unconfirmed.push_back((to, *packet)),
                 Frame::Offer { packet, .. } if packet.header.unverified().timetable().is_some() => {
@@ -247,47 +252,47 @@ impl Bench {
     }
 
     fn check_honest_links(&mut self) {
-        self.connect(TAKER);
+        self.connect(DOWNSTREAM);
         self.to_honest.clear();
         self.offer_honestly(&STOCK.probe);
-        let is_passed_on = self.to_honest.iter().any(|sent| matches!(sent, (TAKER, Frame::Offer { .. })));
+        let is_passed_on = self.to_honest.iter().any(|sent| matches!(sent, (DOWNSTREAM, Frame::Offer { .. })));
         assert!(is_passed_on, "hostile neighbours have starved an honest link");
     }
 
-    /// The honest taker never answers.
+    /// The honest downstream node never answers.
     fn check_timeout(&mut self) {
         self.wait(DEADLINE_MAX);
         let probe = STOCK.probe.header.unverified().id();
         let timeout = self.to_honest.iter().find_map(|sent| match sent {
-            (GIVER, Frame::Report { packet, report }) if matches!(report.outcome, Outcome::Timeout { .. }) => {
+            (UPSTREAM, Frame::Report { packet, report }) if matches!(report.outcome, Outcome::Timeout { .. }) => {
                 (*packet == probe).then(|| report.clone())
             }
             _ => None,
         });
-        let mut report = timeout.expect("the relay leaves the blame with its honest giver's link");
-        assert_eq!(report.hops[0].taker, TAKER);
-        report.hops.push(Hop { taker: RELAY, ..report.hops[0] });
+        let mut report = timeout.expect("the relay leaves the blame with its honest upstream node's link");
+        assert_eq!(report.hops[0].downstream, DOWNSTREAM);
+        report.hops.push(Hop { downstream: RELAY, ..report.hops[0] });
         let key = ReportKey::new(CAST.key(RELAY), &CAST.key(NodeId::SENDER).public());
-        assert_eq!(report.authentic_hops(probe, GIVER, |_| Some(key.clone())), 2);
+        assert_eq!(report.authentic_hops(probe, UPSTREAM, |_| Some(key.clone())), 2);
     }
 
     fn check_record(&mut self, audit: &Packet) {
-        self.offer(GIVER, audit.clone());
+        self.offer(UPSTREAM, audit.clone());
         let last = self.to_honest.iter().rfind(|(_, frame)| !matches!(frame, Frame::Custody(_)));
-        let Some((GIVER, Frame::Report { report, .. })) = last else { panic!("the relay is silent") };
+        let Some((UPSTREAM, Frame::Report { report, .. })) = last else { panic!("the relay is silent") };
         assert!(matches!(report.outcome, Outcome::Record(_)), "the relay does not give its record");
     }
 
     fn offer_honestly(&mut self, packet: &Packet) {
-        self.connect(GIVER);
-        self.offer(GIVER, packet.clone());
+        self.connect(UPSTREAM);
+        self.offer(UPSTREAM, packet.clone());
     }
 
-    fn offer(&mut self, giver: NodeId, packet: Packet) {
-        self.send(giver, &offer(packet));
+    fn offer(&mut self, upstream: NodeId, packet: Packet) {
+        self.send(upstream, &offer(packet));
     }
 }
 
 fn offer(packet: Packet) -> Frame {
-    Frame::Offer { giver_life: life(0), patience: Micros(0), packet }
+    Frame::Offer { upstream_incarnation: incarnation(0), patience: Micros(0), packet }
 }

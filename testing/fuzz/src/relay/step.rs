@@ -7,9 +7,9 @@ use scree_mesh::account::{Custody, Ledger, LinkAccount, Tally};
 use scree_mesh::wire::{Frame, Hop, Micros, Outcome, PacketId, Proof, Report};
 use scree_mesh::{Connection, Input};
 
-use super::stock::{BEYOND, CAST, GIVER, HOSTILE, RELAY, STOCK};
+use super::stock::{BEYOND, CAST, HOSTILE, RELAY, STOCK, UPSTREAM};
 use super::{Bench, Question};
-use crate::cast::{PROOF, life};
+use crate::cast::{PROOF, incarnation};
 use crate::clock::Magnitude;
 
 #[derive(Clone, Copy, Debug)]
@@ -28,11 +28,11 @@ pub enum Act<'a> {
     Ping,
     Offer {
         packet: u16,
-        giver_life: bool,
+        upstream_incarnation: bool,
         patience: Magnitude,
         tampered: bool,
     },
-    /// The honest giver brings a packet that is to go to hostile takers.
+    /// The honest upstream node brings a packet that is to go to hostile downstream nodes.
     Entrust(u8),
     Flood(u8),
     /// About the latest packet that the relay signed for, or one before it.
@@ -79,12 +79,12 @@ pub enum Story {
 #[derive(Clone, Copy, Debug, Arbitrary)]
 pub enum Lie {
     None,
-    NewLife,
+    NewIncarnation,
     Count(u8),
     HugeCount,
     Digest,
-    Taker,
-    GiverLife,
+    Downstream,
+    UpstreamIncarnation,
     Signature,
     /// There is none, for now.
     Withheld,
@@ -106,19 +106,23 @@ impl Step<'_> {
             Act::Wait(span) => bench.wait(span.into()),
             Act::Pause(span) => bench.pause(span.into()),
             Act::Ping => bench.send(peer, &Frame::Ping(round as u32)),
-            Act::Offer { packet, giver_life, patience, tampered } => {
+            Act::Offer { packet, upstream_incarnation, patience, tampered } => {
                 let mut packet = STOCK.packets[(usize::from(packet) + round) % STOCK.packets.len()].clone();
                 packet.body.truncate(packet.body.len() - usize::from(tampered));
                 bench.send(
                     peer,
-                    &Frame::Offer { giver_life: life(giver_life.into()), patience: patience.into(), packet },
+                    &Frame::Offer {
+                        upstream_incarnation: incarnation(upstream_incarnation.into()),
+                        patience: patience.into(),
+                        packet,
+                    },
                 );
             }
             Act::Entrust(packet) => {
-                if !bench.connections.contains_key(&bench.call(GIVER)) {
-                    bench.connect(GIVER);
+                if !bench.connections.contains_key(&bench.call(UPSTREAM)) {
+                    bench.connect(UPSTREAM);
                 }
-                bench.offer(GIVER, STOCK.entrusted[(usize::from(packet) + round) % STOCK.entrusted.len()].clone());
+                bench.offer(UPSTREAM, STOCK.entrusted[(usize::from(packet) + round) % STOCK.entrusted.len()].clone());
             }
             Act::Flood(flood) => {
                 let packet = STOCK.floods[(usize::from(flood) + round) % STOCK.floods.len()].clone();
@@ -162,7 +166,8 @@ impl Answer {
 
 impl Story {
     pub fn frame(self, packet: PacketId, hops: u8) -> Frame {
-        let custody = Signed::from_parts(Ledger::new(RELAY, life(0)).take(RELAY, life(0), packet), [0; 64]);
+        let custody =
+            Signed::from_parts(Ledger::new(RELAY, incarnation(0)).take(RELAY, incarnation(0), packet), [0; 64]);
         let outcome = match self {
             Story::Delivered { bytes, is_forged } => {
                 let proof = if is_forged { Proof::default() } else { PROOF };
@@ -174,13 +179,13 @@ impl Story {
             Story::Stalled => Outcome::Stalled { is_stuck: true },
             Story::Record { goal, links } => {
                 let goal = [NodeId::RECEIVER, BEYOND[0], RELAY][usize::from(goal % 3)];
-                let mut record = Ledger::new(goal, life(0)).record(CAST.root);
+                let mut record = Ledger::new(goal, incarnation(0)).record(CAST.root);
                 let link = LinkAccount { passed: Tally::EMPTY, custody, certificate: CAST.certificate(RELAY).clone() };
                 record.links = vec![link; usize::from(links % 40)];
                 Outcome::Record(Signed::from_parts(record, [0; 64]).into())
             }
         };
-        let hop = Hop { taker: RELAY, waited: Micros(0), took: Micros(0), is_superseded: false, mac: [0; 16] };
+        let hop = Hop { downstream: RELAY, waited: Micros(0), took: Micros(0), is_superseded: false, mac: [0; 16] };
         Frame::Report { packet, report: Report { outcome, hops: vec![hop; hops.into()] } }
     }
 }
@@ -189,12 +194,12 @@ impl Lie {
     fn sign(self, peer: NodeId, mut custody: Custody) -> Option<Signed<Custody>> {
         match self {
             Lie::None => {}
-            Lie::NewLife => custody.life = life(custody.serial as u8),
+            Lie::NewIncarnation => custody.incarnation = incarnation(custody.serial as u8),
             Lie::Count(count) => custody.link.count = count.into(),
             Lie::HugeCount => custody.link = Tally { count: u64::MAX, digest: u128::MAX },
             Lie::Digest => custody.link.digest ^= 1,
-            Lie::Taker => custody.taker = RELAY,
-            Lie::GiverLife => custody.giver_life = life(0),
+            Lie::Downstream => custody.downstream = RELAY,
+            Lie::UpstreamIncarnation => custody.upstream_incarnation = incarnation(0),
             Lie::Signature => return Some(Signed::from_parts(custody, [0; 64])),
             Lie::Withheld => return None,
         }

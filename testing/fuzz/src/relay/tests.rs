@@ -15,22 +15,27 @@ use super::step::{Act, Answer, Lie, Story};
 use super::stock::BEYOND;
 use super::timed::Trip;
 use super::*;
-use crate::cast::corridor;
+use crate::cast::forwarding_graph;
 
 const ACK: Story = Story::Delivered { bytes: ACK_BYTES_MAX as u16, is_forged: false };
 
 fn stock(packet: u16) -> Act<'static> {
-    Act::Offer { packet, giver_life: false, patience: Magnitude(0), tampered: false }
+    Act::Offer { packet, upstream_incarnation: false, patience: Magnitude(0), tampered: false }
 }
 
-/// Of the sender's first life.
-fn packet(serial: usize, goal: NodeId, [giver, taker]: [NodeId; 2], bytes: usize) -> Packet {
-    let course = corridor(goal, [(giver, RELAY), (RELAY, taker), (taker, goal)]);
-    CAST.packet((NodeId::SENDER, life(0)), serial as u64, course, vec![0; bytes].into())
+/// Of the sender's first incarnation.
+fn packet(serial: usize, goal: NodeId, [upstream, downstream]: [NodeId; 2], bytes: usize) -> Packet {
+    let course = forwarding_graph(goal, [(upstream, RELAY), (RELAY, downstream), (downstream, goal)]);
+    CAST.packet((NodeId::SENDER, incarnation(0)), serial as u64, course, vec![0; bytes].into())
 }
 
 fn flood(serial: u64) -> Packet {
-    CAST.packet((NodeId::SENDER, life(0)), serial, Course::Flood(Flood { dials: 8, ..Flood::default() }), Bytes::new())
+    CAST.packet(
+        (NodeId::SENDER, incarnation(0)),
+        serial,
+        Course::Flood(Flood { dials: 8, ..Flood::default() }),
+        Bytes::new(),
+    )
 }
 
 fn id(packet: &Packet) -> PacketId {
@@ -38,31 +43,32 @@ fn id(packet: &Packet) -> PacketId {
 }
 
 impl Bench {
-    /// The honest giver brings a packet, and the taker signs for it.
-    fn pass_to(&mut self, taker: NodeId, serial: usize, goal: NodeId) -> PacketId {
-        let packet = packet(serial, goal, [GIVER, taker], 0);
-        self.offer(GIVER, packet.clone());
-        self.sign_for_all(taker);
+    /// The honest upstream node brings a packet, and the downstream node signs for it.
+    fn pass_to(&mut self, downstream: NodeId, serial: usize, goal: NodeId) -> PacketId {
+        let packet = packet(serial, goal, [UPSTREAM, downstream], 0);
+        self.offer(UPSTREAM, packet.clone());
+        self.sign_for_all(downstream);
         id(&packet)
     }
 
-    fn sign_for_all(&mut self, taker: NodeId) {
+    fn sign_for_all(&mut self, downstream: NodeId) {
         let act = Act::Answer { kind: Answer::Custody(Lie::None), height: Some(Magnitude(0)) };
-        while !self.connections[&Connection::dialled(taker)].is_empty() {
-            Step { peer: taker, act }.take(self, 0);
+        while !self.connections[&Connection::dialled(downstream)].is_empty() {
+            Step { peer: downstream, act }.take(self, 0);
         }
     }
 
-    /// Those that the honest giver has got since the last call.
+    /// Those that the honest upstream node has got since the last call.
     fn take_reports(&mut self) -> Vec<Outcome> {
-        let outcome = |sent| if let (GIVER, Frame::Report { report, .. }) = sent { Some(report.outcome) } else { None };
+        let outcome =
+            |sent| if let (UPSTREAM, Frame::Report { report, .. }) = sent { Some(report.outcome) } else { None };
         self.to_honest.drain(..).filter_map(outcome).collect()
     }
 }
 
 fn bench_with_honest_neighbours() -> Bench {
     let mut bench = Bench::new();
-    [GIVER, TAKER].into_iter().for_each(|peer| bench.connect(peer));
+    [UPSTREAM, DOWNSTREAM].into_iter().for_each(|peer| bench.connect(peer));
     bench
 }
 
@@ -80,9 +86,10 @@ fn the_stock_can_all_but_fill_the_buffer() {
     bench.finish();
 }
 
-/// Takers that never sign would have the relay discard the packets for an honest link, and name that link for it.
+/// Downstream nodes that never sign would have the relay discard the packets for an honest link, and name that link for
+/// it.
 #[test]
-fn hostile_takers_cannot_fill_the_buffer_to_the_brim() {
+fn hostile_downstream_nodes_cannot_fill_the_buffer_to_the_brim() {
     let mut bench = Bench::new();
     for serial in 0..1200 {
         bench.offer(HOSTILE[0], packet(serial, NodeId::RECEIVER, [HOSTILE[0], HOSTILE[serial / 600 + 1]], 0));
@@ -100,7 +107,7 @@ fn hoarded_floods_cannot_fill_the_buffer() {
     bench.check_honest_links();
 }
 
-/// The relay keeps reports, for a further giver of the same packet.
+/// The relay keeps reports, for a further upstream node of the same packet.
 #[test]
 fn long_records_cannot_fill_the_memory() {
     let mut bench = bench_with_honest_neighbours();
@@ -114,9 +121,9 @@ fn long_records_cannot_fill_the_memory() {
     assert!((heap.bytes_max as usize) < BUFFER_BYTES_MAX / 3, "{heap:?}");
 }
 
-/// The giver cuts off a neighbour that sends it more than 4,096 frames in 192 KiB.
+/// The upstream node cuts off a neighbour that sends it more than 4,096 frames in 192 KiB.
 #[test]
-fn tiny_reports_cannot_make_the_relay_hail_its_giver() {
+fn tiny_reports_cannot_make_the_relay_hail_its_upstream_node() {
     let mut bench = bench_with_honest_neighbours();
     let stories = [Story::Stalled, Story::Timeout { custody: 0 }, Story::Delivered { bytes: 0, is_forged: false }];
     let packet = bench.pass_to(HOSTILE[0], 0, NodeId::RECEIVER);
@@ -133,22 +140,22 @@ fn acknowledgements_that_were_saved_up_cannot_crowd_out_a_fresh_report() {
     let (mut bench, peer) = (bench_with_honest_neighbours(), HOSTILE[0]);
     let packets: Vec<_> = (0..TRANSITS_MAX - 1).map(|serial| bench.pass_to(peer, serial, NodeId::RECEIVER)).collect();
     bench.wait(Duration::from_secs(1));
-    let (fresh, mut passed) = (bench.pass_to(TAKER, TRANSITS_MAX, NodeId::RECEIVER), 0);
+    let (fresh, mut passed) = (bench.pass_to(DOWNSTREAM, TRANSITS_MAX, NodeId::RECEIVER), 0);
     bench.take_reports();
     for &packet in packets.iter().flat_map(|packet| [packet; ACKS_PER_PACKET_MAX as usize]) {
         bench.send(peer, &ACK.frame(packet, 0));
         passed += bench.take_reports().len();
     }
     assert!(passed > 1000 && ((passed * ACK_BYTES_MAX) as f64) < CONTROL_BYTES_PER_S_MAX / 4.0, "{passed}");
-    bench.send(TAKER, &ACK.frame(fresh, 0));
+    bench.send(DOWNSTREAM, &ACK.frame(fresh, 0));
     assert_eq!(bench.take_reports().len(), 1);
 }
 
 #[test]
 fn a_neighbour_that_was_not_given_a_packet_cannot_use_up_its_reports() {
     let mut bench = bench_with_honest_neighbours();
-    let packet = bench.pass_to(TAKER, 0, NodeId::RECEIVER);
-    let passed = [HOSTILE[0], TAKER].map(|peer| {
+    let packet = bench.pass_to(DOWNSTREAM, 0, NodeId::RECEIVER);
+    let passed = [HOSTILE[0], DOWNSTREAM].map(|peer| {
         for story in [Story::Timeout { custody: 0 }].into_iter().chain([ACK; 20]) {
             bench.send(peer, &story.frame(packet, 0));
         }
@@ -157,7 +164,8 @@ fn a_neighbour_that_was_not_given_a_packet_cannot_use_up_its_reports() {
     assert_eq!(passed, [0, 1 + usize::from(ACKS_PER_PACKET_MAX)]);
 }
 
-/// If the relay passed on a report that is too long for its giver, the giver would time out and blame the relay.
+/// If the relay passed on a report that is too long for its upstream node, the upstream node would time out and blame
+/// the relay.
 #[test]
 fn a_padded_report_stops_at_the_first_honest_relay() {
     let mut bench = bench_with_honest_neighbours();
@@ -191,18 +199,22 @@ fn a_neighbour_that_pings_without_waiting_is_cut_off() {
 
 #[test]
 fn requests_for_a_record_hold_up_no_packet_and_leave_the_books_true() {
-    let (mut bench, [giver, taker, ..]) = (bench_with_honest_neighbours(), HOSTILE);
+    let (mut bench, [upstream, downstream, ..]) = (bench_with_honest_neighbours(), HOSTILE);
     for serial in (0..600).step_by(3) {
-        bench.offer(giver, packet(serial, NodeId::RECEIVER, [giver, taker], 0));
-        let request =
-            CAST.packet((NodeId::SENDER, life(0)), serial as u64 + 1, corridor(RELAY, [(giver, RELAY)]), Bytes::new());
-        bench.offer(giver, request);
-        let packet = bench.pass_to(TAKER, serial + 2, NodeId::RECEIVER);
+        bench.offer(upstream, packet(serial, NodeId::RECEIVER, [upstream, downstream], 0));
+        let request = CAST.packet(
+            (NodeId::SENDER, incarnation(0)),
+            serial as u64 + 1,
+            forwarding_graph(RELAY, [(upstream, RELAY)]),
+            Bytes::new(),
+        );
+        bench.offer(upstream, request);
+        let packet = bench.pass_to(DOWNSTREAM, serial + 2, NodeId::RECEIVER);
         assert!(
             bench
                 .to_honest
                 .drain(..)
-                .any(|sent| matches!(sent, (TAKER, Frame::Offer { packet: it, .. }) if id(&it) == packet))
+                .any(|sent| matches!(sent, (DOWNSTREAM, Frame::Offer { packet: it, .. }) if id(&it) == packet))
         );
         bench.wait(Duration::from_millis(50));
     }
@@ -210,7 +222,7 @@ fn requests_for_a_record_hold_up_no_packet_and_leave_the_books_true() {
 }
 
 #[test]
-fn a_taker_that_signs_nothing_or_junk_is_cut_off_and_leaves_the_books_true() {
+fn a_downstream_node_that_signs_nothing_or_junk_is_cut_off_and_leaves_the_books_true() {
     let bounds = [
         (Lie::Withheld, Some(2 * UNSIGNED_PACKETS_MAX + 1)),
         (Lie::Signature, Some(UNCHECKED_PACKETS_MAX as usize)),
@@ -220,7 +232,7 @@ fn a_taker_that_signs_nothing_or_junk_is_cut_off_and_leaves_the_books_true() {
         let (mut bench, peer) = (bench_with_honest_neighbours(), HOSTILE[0]);
         let (link, act) = (Connection::dialled(peer), Act::Answer { kind: Answer::Custody(lie), height: None });
         let cut_off_after = (1..600).find(|&serial| {
-            bench.offer(GIVER, packet(serial, NodeId::RECEIVER, [GIVER, peer], 0));
+            bench.offer(UPSTREAM, packet(serial, NodeId::RECEIVER, [UPSTREAM, peer], 0));
             while bench.connections.get(&link).is_some_and(|questions| !questions.is_empty()) {
                 Step { peer, act }.take(&mut bench, 0);
             }
@@ -235,10 +247,10 @@ fn a_taker_that_signs_nothing_or_junk_is_cut_off_and_leaves_the_books_true() {
 fn a_timeout_brings_the_statement_that_covers_its_packet_and_the_next() {
     let mut bench = bench_with_honest_neighbours();
     for serial in 1..=9 {
-        let packet = packet(serial, NodeId::RECEIVER, [GIVER, TAKER], 0);
-        bench.offer(GIVER, packet.clone());
+        let packet = packet(serial, NodeId::RECEIVER, [UPSTREAM, DOWNSTREAM], 0);
+        bench.offer(UPSTREAM, packet.clone());
         let lie = if serial % 3 == 0 { Lie::None } else { Lie::Withheld };
-        Step { peer: TAKER, act: Act::Answer { kind: Answer::Custody(lie), height: None } }.take(&mut bench, 0);
+        Step { peer: DOWNSTREAM, act: Act::Answer { kind: Answer::Custody(lie), height: None } }.take(&mut bench, 0);
         bench.wait(Duration::from_millis(1));
     }
     bench.wait(DEADLINE_MAX);
@@ -254,15 +266,16 @@ fn a_timeout_brings_the_statement_that_covers_its_packet_and_the_next() {
 fn a_signature_that_held_under_a_retired_key_covers_no_further_packet() {
     for is_retired in [false, true] {
         let mut bench = bench_with_honest_neighbours();
-        let unsigned =
-            |serial| (packet(serial, NodeId::RECEIVER, [GIVER, TAKER], 0).header.unverified().clone(), Bytes::new());
+        let unsigned = |serial| {
+            (packet(serial, NodeId::RECEIVER, [UPSTREAM, DOWNSTREAM], 0).header.unverified().clone(), Bytes::new())
+        };
         let packets = VerifiedPacket::sign_all(CAST.key(NodeId::SENDER), [0, 1].map(unsigned).into());
-        bench.offer(GIVER, packets[0].packet().clone());
+        bench.offer(UPSTREAM, packets[0].packet().clone());
         if is_retired {
             let charter = CAST.charter_with_key(RELAY, NodeId::SENDER, &SecretKey::from_seed([200; 32]));
             bench.relay.reload(bench.clock.now, charter, CAST.key(RELAY).clone());
         }
-        bench.offer(GIVER, packets[1].packet().clone());
+        bench.offer(UPSTREAM, packets[1].packet().clone());
         assert_eq!(bench.watch.taken(1).is_none(), is_retired);
     }
 }
@@ -279,9 +292,9 @@ fn a_packet_that_is_replayed_is_taken_once() {
 }
 
 #[test]
-fn floods_of_many_past_lives_are_passed_on_only_once() {
+fn floods_of_many_past_incarnations_are_passed_on_only_once() {
     let (mut bench, peer) = (Bench::new(), HOSTILE[0]);
-    bench.connect(TAKER);
+    bench.connect(DOWNSTREAM);
     let mut replay_all = || {
         for round in 0..STOCK.floods.len() {
             bench.pause(Duration::from_millis(50));
@@ -293,8 +306,8 @@ fn floods_of_many_past_lives_are_passed_on_only_once() {
     assert_eq!(replay_all(), 0);
 }
 
-/// It calls as the giver while the giver's own call stands.
-const THIEF: Connection = Connection { peer: GIVER, side: Side::Accepted(1000) };
+/// It calls as the upstream node while the upstream node's own call stands.
+const THIEF: Connection = Connection { peer: UPSTREAM, side: Side::Accepted(1000) };
 
 fn as_thief(bench: &mut Bench, frames: impl IntoIterator<Item = Frame>) {
     bench.connections.insert(THIEF, VecDeque::new());
@@ -303,32 +316,38 @@ fn as_thief(bench: &mut Bench, frames: impl IntoIterator<Item = Frame>) {
 }
 
 #[test]
-fn a_thief_spends_none_of_the_true_givers_answers_and_is_cut_off_alone() {
+fn a_thief_spends_none_of_the_true_upstream_nodes_answers_and_is_cut_off_alone() {
     let mut bench = bench_with_honest_neighbours();
-    let packet = |serial| packet(serial, NodeId::RECEIVER, [GIVER, TAKER], 100_000);
-    let offers =
-        (0..50).map(|serial| Frame::Offer { giver_life: life(1), patience: Micros(0), packet: packet(serial) });
+    let packet = |serial| packet(serial, NodeId::RECEIVER, [UPSTREAM, DOWNSTREAM], 100_000);
+    let offers = (0..50).map(|serial| Frame::Offer {
+        upstream_incarnation: incarnation(1),
+        patience: Micros(0),
+        packet: packet(serial),
+    });
     as_thief(&mut bench, offers.chain(vec![Frame::Ping(0); 3000]));
     assert!(!bench.connections.contains_key(&THIEF));
-    bench.sign_for_all(TAKER);
+    bench.sign_for_all(DOWNSTREAM);
     bench.to_honest.clear();
-    bench.send(GIVER, &Frame::Ping(0));
-    bench.offer(GIVER, packet(50));
+    bench.send(UPSTREAM, &Frame::Ping(0));
+    bench.offer(UPSTREAM, packet(50));
     let sent = &bench.to_honest[..];
-    assert!(matches!(sent, [(GIVER, Frame::Pong(_)), (GIVER, Frame::Taken { .. }), (TAKER, Frame::Offer { .. }), ..]));
+    assert!(matches!(
+        sent,
+        [(UPSTREAM, Frame::Pong(_)), (UPSTREAM, Frame::Taken { .. }), (DOWNSTREAM, Frame::Offer { .. }), ..]
+    ));
 }
 
 #[test]
 fn a_report_goes_on_the_call_that_brought_its_packet_or_else_on_all_that_are_open() {
     let mut bench = bench_with_honest_neighbours();
-    let packet = bench.pass_to(TAKER, 0, NodeId::RECEIVER);
+    let packet = bench.pass_to(DOWNSTREAM, 0, NodeId::RECEIVER);
     as_thief(&mut bench, []);
     let copies = |bench: &mut Bench| {
-        bench.send(TAKER, &ACK.frame(packet, 0));
+        bench.send(DOWNSTREAM, &ACK.frame(packet, 0));
         bench.take_reports().len()
     };
     assert_eq!(copies(&mut bench), 1);
-    bench.connect(GIVER);
+    bench.connect(UPSTREAM);
     assert_eq!(copies(&mut bench), 2);
 }
 
@@ -336,9 +355,9 @@ fn a_report_goes_on_the_call_that_brought_its_packet_or_else_on_all_that_are_ope
 fn a_thief_that_brings_a_flood_first_keeps_neither_it_nor_its_report_from_the_true_neighbour() {
     let mut bench = bench_with_honest_neighbours();
     as_thief(&mut bench, [Frame::Flood(flood(0))]);
-    assert!(bench.to_honest.iter().any(|sent| matches!(sent, (GIVER, Frame::Flood(_)))));
-    bench.send(GIVER, &Frame::Flood(flood(0)));
-    bench.send(TAKER, &ACK.frame(id(&flood(0)), 0));
+    assert!(bench.to_honest.iter().any(|sent| matches!(sent, (UPSTREAM, Frame::Flood(_)))));
+    bench.send(UPSTREAM, &Frame::Flood(flood(0)));
+    bench.send(DOWNSTREAM, &ACK.frame(id(&flood(0)), 0));
     assert_eq!(bench.take_reports().len(), 2);
 }
 
@@ -348,28 +367,28 @@ fn a_thief_that_is_the_only_caller_gets_no_flood_and_the_true_neighbour_is_diall
     as_thief(&mut bench, []);
     bench.send(HOSTILE[0], &Frame::Flood(flood(0)));
     assert!(bench.to_honest.is_empty());
-    bench.connect(GIVER);
-    assert!(matches!(bench.to_honest[..], [(GIVER, Frame::Flood(_)), ..]));
+    bench.connect(UPSTREAM);
+    assert!(matches!(bench.to_honest[..], [(UPSTREAM, Frame::Flood(_)), ..]));
 }
 
-/// The relay follows the sender's first life.
+/// The relay follows the sender's first incarnation.
 fn bench_with_a_clock() -> Bench {
     let mut bench = bench_with_honest_neighbours();
     let beacon = bench.beacon(false, 0, Magnitude(0));
-    bench.send(GIVER, &Frame::Beacon(CAST.key(beacon.origin).sign(beacon)));
+    bench.send(UPSTREAM, &Frame::Beacon(CAST.key(beacon.origin).sign(beacon)));
     bench
 }
 
-/// Or its giver would time out too, and blame a link between two honest relays.
+/// Or its upstream node would time out too, and blame a link between two honest relays.
 #[test]
 fn a_late_answer_does_not_cost_the_timeout_that_it_replaces_its_priority() {
-    let (mut bench, taker) = (bench_with_a_clock(), HOSTILE[0]);
+    let (mut bench, downstream) = (bench_with_a_clock(), HOSTILE[0]);
     let trip = |class| Trip { class, allowance_ms: 20, ..Trip::default() };
     for _ in 0..100 {
-        bench.offer_timed([GIVER, taker], trip(1));
+        bench.offer_timed([UPSTREAM, downstream], trip(1));
         TimedStep::Deliver { age: 0, bytes: 600, is_forged: false }.take(&mut bench);
     }
-    let packet = bench.offer_timed([GIVER, taker], trip(0));
+    let packet = bench.offer_timed([UPSTREAM, downstream], trip(0));
     bench.wait(Duration::from_millis(10 * 20 + 1));
     TimedStep::Timeout { age: 0, macs: 1 }.take(&mut bench);
     bench.to_honest.clear();
@@ -389,7 +408,7 @@ fn a_beacon_under_a_retired_key_is_forgotten() {
     let beacon = Beacon { time_us: 0, ..bench.beacon(false, 0, Magnitude(0)) };
     bench.relay.handle_input(
         bench.clock.now,
-        Input::Frame(bench.call(GIVER), on_the_wire(&Frame::Beacon(key.sign(beacon)).encode())),
+        Input::Frame(bench.call(UPSTREAM), on_the_wire(&Frame::Beacon(key.sign(beacon)).encode())),
     );
     let sent = std::iter::from_fn(|| bench.relay.poll_output(bench.clock.now)).filter_map(|output| {
         let Output::Send(_, transmit) = output else { return None };
@@ -400,7 +419,7 @@ fn a_beacon_under_a_retired_key_is_forgotten() {
 }
 
 #[test]
-fn hoarded_packets_keep_within_the_guarantees_budget_and_the_lowest_class_stays() {
+fn hoarded_packets_keep_within_the_scheduled_modes_budget_and_the_lowest_class_stays() {
     let mut bench = bench_with_a_clock();
     let trip = |class| Trip { class, allowance_ms: 4000, bytes: Magnitude(u8::MAX), ..Trip::default() };
     let offer = |bench: &mut Bench, class| {
@@ -437,15 +456,15 @@ fn a_relay_that_was_fed_an_old_beacon_takes_no_packets_from_its_future() {
 }
 
 #[test]
-fn a_taker_that_hangs_up_at_once_is_not_dialled_without_pause() {
-    let (mut bench, taker) = (bench_with_a_clock(), Connection::dialled(HOSTILE[0]));
-    bench.offer_timed([GIVER, taker.peer], Trip { allowance_ms: 20, ..Trip::default() });
+fn a_downstream_node_that_hangs_up_at_once_is_not_dialled_without_pause() {
+    let (mut bench, downstream) = (bench_with_a_clock(), Connection::dialled(HOSTILE[0]));
+    bench.offer_timed([UPSTREAM, downstream.peer], Trip { allowance_ms: 20, ..Trip::default() });
     let (relay, now, mut dials) = (&mut bench.relay, bench.clock.now, 0);
     for _ in 0..10 {
-        relay.handle_input(now, Input::Disconnected(taker));
+        relay.handle_input(now, Input::Disconnected(downstream));
         relay.handle_timeout(now);
         dials += std::iter::from_fn(|| relay.poll_output(now)).filter(|it| matches!(it, Output::Dial(_))).count();
-        relay.handle_input(now, Input::Connected(taker));
+        relay.handle_input(now, Input::Connected(downstream));
     }
     assert_eq!(dials, 1);
 }

@@ -1,4 +1,4 @@
-//! What a hostile neighbour can do with the guarantee layer's frames. It has any beacon, packet or delivery that an
+//! What a hostile neighbour can do with the scheduled mode's frames. It has any beacon, packet or delivery that an
 //! endpoint could have signed.
 
 use std::collections::BTreeMap;
@@ -12,13 +12,13 @@ use scree_mesh::wire::{Answer, Beacon, Course, Delivery, Frame, Mode, Packet, Pa
 
 use super::Bench;
 use super::step::Step;
-use super::stock::{BEYOND, CAST, GIVER, HOSTILE, RELAY, TAKER};
-use crate::cast::life;
+use super::stock::{BEYOND, CAST, DOWNSTREAM, HOSTILE, RELAY, UPSTREAM};
+use crate::cast::incarnation;
 use crate::clock::Magnitude;
 
 const TIMETABLE_MAX: Duration = Duration::from_millis(u16::MAX as u64);
 const BODY_BYTES_MAX: u32 = 33 << 10;
-/// Of the origin's newest life, which no step can outbid.
+/// Of the origin's newest incarnation, which no step can outbid.
 pub const LAST_EPOCH: u8 = 4;
 
 #[derive(Clone, Copy, Debug, Arbitrary)]
@@ -32,10 +32,10 @@ pub enum TimedStep<'a> {
         is_exclusive: bool,
         is_forged: bool,
     },
-    /// The giver may be the honest one too.
+    /// The upstream node may be the honest one too.
     Offer {
-        giver: u8,
-        taker: u8,
+        upstream: u8,
+        downstream: u8,
         trip: Trip,
     },
     /// The following are about the latest packet with a timetable, or one before it.
@@ -89,17 +89,18 @@ impl TimedStep<'_> {
                 let signer = if is_forged { hostile(0) } else { beacon.origin };
                 bench.send(hostile(peer), &Frame::Beacon(CAST.key(signer).sign(beacon)));
             }
-            TimedStep::Offer { giver, taker, trip } => {
-                let givers = [HOSTILE[0], HOSTILE[1], HOSTILE[2], GIVER];
-                let takers = [HOSTILE[0], HOSTILE[1], HOSTILE[2], TAKER, NodeId::relay(99)];
-                let [giver, taker] = [givers[usize::from(giver) % 4], takers[usize::from(taker) % 5]];
-                if giver != taker {
-                    bench.offer_timed([giver, taker], Trip { epoch: trip.epoch % LAST_EPOCH, ..trip });
+            TimedStep::Offer { upstream, downstream, trip } => {
+                let upstreams = [HOSTILE[0], HOSTILE[1], HOSTILE[2], UPSTREAM];
+                let downstreams = [HOSTILE[0], HOSTILE[1], HOSTILE[2], DOWNSTREAM, NodeId::relay(99)];
+                let [upstream, downstream] =
+                    [upstreams[usize::from(upstream) % 4], downstreams[usize::from(downstream) % 5]];
+                if upstream != downstream {
+                    bench.offer_timed([upstream, downstream], Trip { epoch: trip.epoch % LAST_EPOCH, ..trip });
                 }
             }
             TimedStep::Replay { age } => {
-                let Some((id, [giver, _])) = bench.trips.recent(age) else { return };
-                bench.offer(giver, bench.trips.packets[&id].clone());
+                let Some((id, [upstream, _])) = bench.trips.recent(age) else { return };
+                bench.offer(upstream, bench.trips.packets[&id].clone());
             }
             TimedStep::Timeout { age, macs } => {
                 bench.answer_as_hostile(age, |_, _| Answer::Timeout(vec![[0; 16]; usize::from(macs % 6)]));
@@ -123,7 +124,7 @@ impl Trips {
         self.packets.contains_key(packet)
     }
 
-    /// With its giver and its taker.
+    /// With its upstream node and its downstream node.
     fn recent(&self, age: u8) -> Option<(PacketId, [NodeId; 2])> {
         let id = *self.ids.iter().nth_back(usize::from(age) % self.ids.len().max(1))?;
         let stops = &self.packets[&id].header.unverified().timetable()?.stops;
@@ -146,37 +147,41 @@ impl Trips {
 }
 
 impl Bench {
-    /// Each epoch is a life of its own, whose clock started an hour before that of the next.
+    /// Each epoch is an incarnation of its own, whose clock started an hour before that of the next.
     pub fn beacon(&self, of_receiver: bool, epoch: u8, age: Magnitude) -> Beacon {
         let started = Duration::from_secs(3600) * u32::from(LAST_EPOCH + 1 - epoch);
         let time_us = (self.clock.now + started - (Instant::START + age.into())).as_micros() as u64;
         let origin = NodeId::from_index(of_receiver.into());
-        Beacon { origin, epoch: epoch.into(), life: life(epoch), time_us, mode: Mode::Open }
+        Beacon { origin, epoch: epoch.into(), incarnation: incarnation(epoch), time_us, mode: Mode::Open }
     }
 
     /// Its path has one relay before this one, and three after it.
-    pub fn offer_timed(&mut self, [giver, taker]: [NodeId; 2], trip: Trip) -> PacketId {
-        let Beacon { origin, life: origin_life, time_us, .. } = self.beacon(trip.of_receiver, trip.epoch, trip.age);
+    pub fn offer_timed(&mut self, [upstream, downstream]: [NodeId; 2], trip: Trip) -> PacketId {
+        let Beacon { origin, incarnation: origin_incarnation, time_us, .. } =
+            self.beacon(trip.of_receiver, trip.epoch, trip.age);
         let far_end = origin.far_end().expect("it is an endpoint");
-        let nodes = [origin, giver, RELAY, taker, BEYOND[0], BEYOND[1], far_end];
+        let nodes = [origin, upstream, RELAY, downstream, BEYOND[0], BEYOND[1], far_end];
         let allowance_ms = trip.allowance_ms % 5000;
         let stop = |(leg, node)| Stop { node, forward_ms: leg * allowance_ms, back_ms: (12 - leg) * allowance_ms };
         let timetable = Timetable { class: trip.class, sent_us: time_us, stops: (0..).zip(nodes).map(stop).collect() };
         let body = Bytes::from(vec![0; u32::from(trip.bytes).min(BODY_BYTES_MAX) as usize]);
-        let packet = CAST.packet((origin, origin_life), self.trips.ids.len() as u64, Course::Timed(timetable), body);
+        let packet =
+            CAST.packet((origin, origin_incarnation), self.trips.ids.len() as u64, Course::Timed(timetable), body);
         let id = packet.header.unverified().id();
         self.trips.ids.push(id);
         self.trips.packets.insert(id, packet.clone());
-        self.offer(giver, packet);
+        self.offer(upstream, packet);
         id
     }
 
-    /// The newest life speaks, and its packet goes from the honest giver to the honest taker, which never answers.
+    /// The newest incarnation speaks, and its packet goes from the honest upstream node to the honest downstream node,
+    /// which never answers.
     pub fn check_timed_trip(&mut self) {
-        [GIVER, TAKER].into_iter().for_each(|peer| self.connect(peer));
+        [UPSTREAM, DOWNSTREAM].into_iter().for_each(|peer| self.connect(peer));
         let beacon = self.beacon(false, LAST_EPOCH, Magnitude(0));
-        self.send(GIVER, &Frame::Beacon(CAST.key(beacon.origin).sign(beacon)));
-        let id = self.offer_timed([GIVER, TAKER], Trip { epoch: LAST_EPOCH, allowance_ms: 20, ..Trip::default() });
+        self.send(UPSTREAM, &Frame::Beacon(CAST.key(beacon.origin).sign(beacon)));
+        let id =
+            self.offer_timed([UPSTREAM, DOWNSTREAM], Trip { epoch: LAST_EPOCH, allowance_ms: 20, ..Trip::default() });
         self.confirm_as_honest();
         let is_offer =
             |frame: &Frame| matches!(frame, Frame::Offer { packet, .. } if packet.header.unverified().id() == id);
@@ -190,11 +195,14 @@ impl Bench {
         let key = ReportKey::new(CAST.key(RELAY), &CAST.key(beacon.origin).public());
         let is_timeout = |(to, frame): &(NodeId, Frame)| match frame {
             Frame::Answer { packet, answer: Answer::Timeout(chain) } => {
-                (*to, *packet) == (GIVER, id) && key.unwrap(id, &mut chain.clone())
+                (*to, *packet) == (UPSTREAM, id) && key.unwrap(id, &mut chain.clone())
             }
             _ => false,
         };
-        assert!(self.to_honest.iter().any(is_timeout), "the relay leaves the blame with its honest giver's link");
+        assert!(
+            self.to_honest.iter().any(is_timeout),
+            "the relay leaves the blame with its honest upstream node's link"
+        );
         self.wait(TIMETABLE_MAX);
         self.to_honest.clear();
     }
@@ -207,9 +215,9 @@ impl Bench {
     }
 
     fn answer_as_hostile(&mut self, age: u8, answer: impl FnOnce(PacketId, NodeId) -> Answer) {
-        let Some((packet, [_, taker])) = self.trips.recent(age) else { return };
+        let Some((packet, [_, downstream])) = self.trips.recent(age) else { return };
         let far_end = self.trips.packets[&packet].header.unverified().origin.far_end().expect("it is an endpoint");
-        let peer = if HOSTILE.contains(&taker) { taker } else { HOSTILE[0] };
+        let peer = if HOSTILE.contains(&downstream) { downstream } else { HOSTILE[0] };
         self.send(peer, &Frame::Answer { packet, answer: answer(packet, far_end) });
     }
 }

@@ -11,12 +11,12 @@ use scree_mesh::limits::{
 use scree_mesh::wire::{Frame, Outcome, PacketId, Report};
 use scree_mesh::{BadEvidence, Connection, Evidence, Side};
 
-use super::stock::{CAST, GIVER, RELAY};
+use super::stock::{CAST, RELAY, UPSTREAM};
 use crate::cast::PROOF;
 
 /// A cap may be spent this far ahead.
 const BURST_S: f64 = 0.25;
-/// With one timeout, and one that is given again to a giver that has called anew.
+/// With one timeout, and one that is given again to an upstream node that has called anew.
 const REPORTS_PER_PACKET_MAX: u8 = ACKS_PER_PACKET_MAX + STALLS_PER_PACKET_MAX + 2;
 
 #[derive(Default)]
@@ -67,7 +67,7 @@ impl Watch {
             }
             Frame::Custody(custody) => {
                 let latest = self.unsigned.remove(&to).map(|(latest, _)| latest);
-                assert_eq!(latest, Some(custody.unverified().packet), "the giver would ignore this statement");
+                assert_eq!(latest, Some(custody.unverified().packet), "the upstream node would ignore this statement");
                 self.compare(Statement::Custody(custody.clone()));
             }
             Frame::Report { packet, report } => {
@@ -95,14 +95,16 @@ impl Watch {
         let count = counts.entry(packet.0 as u64).and_modify(|count| *count += 1).or_insert(1);
         assert!(*count <= REPORTS_PER_PACKET_MAX, "one packet pays for any number of reports");
         match &report.outcome {
-            // The giver would cut the relay off for anything else.
+            // The upstream node would cut the relay off for anything else.
             Outcome::Delivered { proof, ack } => assert!(proof.0 == PROOF.0 && ack.len() <= ACK_BYTES_MAX),
             Outcome::Timeout { custody, .. } => assert!(custody.len() <= 2),
             Outcome::Stalled { .. } => {}
             Outcome::Record(record) if record.unverified().relay == RELAY => self.judge(record),
-            Outcome::Record(_) => assert_ne!(to.peer, GIVER, "a record stands in for the report on a packet of data"),
+            Outcome::Record(_) => {
+                assert_ne!(to.peer, UPSTREAM, "a record stands in for the report on a packet of data")
+            }
         }
-        assert!(to.peer != GIVER || report.hops.len() <= 4, "a report has more hops than any path has links");
+        assert!(to.peer != UPSTREAM || report.hops.len() <= 4, "a report has more hops than any path has links");
     }
 
     fn judge(&mut self, record: &Signed<Record>) {

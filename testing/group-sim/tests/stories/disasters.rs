@@ -59,15 +59,15 @@ fn a_later_backup_on_one_seat_does_not_undo_what_a_restored_site_has_accepted() 
 }
 
 #[test]
-fn no_later_leader_takes_a_batch_before_the_far_end_has_granted_an_incarnation() {
+fn no_later_leader_takes_a_batch_before_the_far_end_has_granted_a_recovery_epoch() {
     tell(|world, all @ [any, _, _]| {
         world.far.is_cut_off = true;
         all.iter().for_each(|&machine| world.restart(machine));
         for _ in 0..2 {
             world.run(2000);
             let leader = world.member(any).leader().unwrap();
-            assert_eq!(world.propose(leader, 1), Err(Refusal::NeedsIncarnation));
-            assert!(world.member(any).report().needs_incarnation);
+            assert_eq!(world.propose(leader, 1), Err(Refusal::NeedsRecoveryEpoch));
+            assert!(world.member(any).report().needs_recovery_epoch);
             world.member(leader).hand_over(None).unwrap();
         }
         world.far.is_cut_off = false;

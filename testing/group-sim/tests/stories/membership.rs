@@ -157,7 +157,7 @@ fn if_a_config_goes_back_too_a_retired_roster_takes_no_batch_and_leaves_nobody_c
         [second, third].into_iter().for_each(|machine| world.restart(machine));
         all.into_iter().for_each(|machine| world.process(machine).application.owed = State::default());
         let serves = world.run_until(3000, |world| all.iter().any(|&machine| world.takes_batches(machine)));
-        assert_eq!(serves, None, "a retired roster is given an incarnation");
+        assert_eq!(serves, None, "a retired roster is given a recovery epoch");
         assert!(world.machines[last].is_current());
         cut_off(world, &[last, 4]);
         world.install_roster(last);

@@ -96,7 +96,7 @@ fn what_a_member_said_while_recovering_does_not_count_once_it_is_current() {
 }
 
 #[test]
-fn a_call_for_votes_is_only_for_the_lives_that_ran_when_it_began() {
+fn a_call_for_votes_is_only_for_the_incarnations_that_ran_when_it_began() {
     tell(|world, [leader, candidate, emptied]| {
         world.network.filter(move |_, to, message| match message.body {
             Body::VoteRequest { .. } if to == emptied => Fate::Hold,

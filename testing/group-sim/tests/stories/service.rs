@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use scree_base::Lane;
-use scree_group::{Event, Incarnation, Introduction, NOTE_BYTES_MAX, Refusal, SOFT_STATE_BYTES_MAX, Standing};
+use scree_group::{Event, Introduction, NOTE_BYTES_MAX, RecoveryEpoch, Refusal, SOFT_STATE_BYTES_MAX, Standing};
 use scree_group_sim::World;
 use scree_log::RECORD_BYTES_MAX;
 
@@ -40,9 +40,9 @@ fn a_bad_proposal_is_refused_and_harms_nothing() {
         assert_eq!(member.propose_batch(1, zeros(RECORD_BYTES_MAX)), Err(Refusal::Invalid));
         assert_eq!(member.propose_note(zeros(NOTE_BYTES_MAX)), Err(Refusal::Invalid));
         assert_eq!(member.propose_adoption(u64::MAX, zeros(0)), Err(Refusal::Invalid));
-        let Introduction { roster, incarnation, .. } = member.introduction();
-        for (number, roster) in [(incarnation, roster), (u32::MAX, roster), (incarnation + 1, roster - 1)] {
-            assert_eq!(member.propose_incarnation(Incarnation { number, roster }), Err(Refusal::Invalid));
+        let Introduction { roster, recovery_epoch, .. } = member.introduction();
+        for (number, roster) in [(recovery_epoch, roster), (u32::MAX, roster), (recovery_epoch + 1, roster - 1)] {
+            assert_eq!(member.propose_recovery_epoch(RecoveryEpoch { number, roster }), Err(Refusal::Invalid));
         }
         assert_eq!(member.set_soft_state(zeros(SOFT_STATE_BYTES_MAX)), Err(Refusal::Invalid));
         assert_eq!(member.hand_over(Some(9)), Err(Refusal::NoSuccessor));

@@ -40,7 +40,7 @@ pub struct Batch {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Reply {
     /// Differs for each start of the host's share.
-    pub life: u64,
+    pub incarnation: u64,
     pub clock_ns: u64,
     pub failure: Option<String>,
     pub counts: Option<Vec<(NodeId, NodeReport)>>,

@@ -68,7 +68,7 @@ struct Worker {
     backlog: Vec<Batch>,
     /// Of a host that may be started again: the events whose effect it then needs anew, with their times.
     lasting: Option<Vec<(Duration, Vec<Fault>)>>,
-    /// What its earlier lives had counted.
+    /// What its earlier incarnations had counted.
     counted_before: Vec<(NodeId, NodeReport)>,
 }
 
@@ -82,7 +82,7 @@ struct Round {
 /// From the first call.
 #[derive(Clone, Copy)]
 struct Acquaintance {
-    life: u64,
+    incarnation: u64,
     clock_ahead_ns: i64,
 }
 
@@ -145,8 +145,8 @@ impl Worker {
         let mut channel = Channel::call(self.address, &self.injector, &self.host)?;
         let met = meet(&mut channel)?;
         self.welcome_back(met);
-        let Acquaintance { life, clock_ahead_ns } = *self.acquaintance.get_or_insert(met);
-        ensure!(life == met.life, io::Error::new(ErrorKind::InvalidData, "it was restarted"));
+        let Acquaintance { incarnation, clock_ahead_ns } = *self.acquaintance.get_or_insert(met);
+        ensure!(incarnation == met.incarnation, io::Error::new(ErrorKind::InvalidData, "it was restarted"));
         self.exchange(&mut channel, Request { wants_counts: true, ..Request::default() }, clock_ahead_ns)?;
         lock(&self.news).in_touch = true;
         while let Ok(job) = self.jobs.recv() {
@@ -167,7 +167,7 @@ impl Worker {
     /// Does nothing unless the host has been started again, and may be.
     fn welcome_back(&mut self, met: Acquaintance) {
         if let Some(lasting) = &self.lasting
-            && self.acquaintance.take_if(|known| known.life != met.life).is_some()
+            && self.acquaintance.take_if(|known| known.incarnation != met.incarnation).is_some()
         {
             self.backlog = lasting.iter().map(|(at, faults)| batch(*at, faults)).collect();
             self.counted_before = lock(&self.news).counts.clone();
@@ -232,9 +232,9 @@ fn meet(channel: &mut Channel) -> Result<Acquaintance> {
     let probe = |_| {
         let sent = clock::now();
         channel.send(&Request::default())?;
-        let (Reply { life, clock_ns, .. }, round_trip) = (channel.receive()?, clock::now() - sent);
+        let (Reply { incarnation, clock_ns, .. }, round_trip) = (channel.receive()?, clock::now() - sent);
         let clock_ahead_ns = clock_ns.wrapping_sub(clock::to_nanos(sent + round_trip / 2)) as i64;
-        Ok((round_trip, Acquaintance { life, clock_ahead_ns }))
+        Ok((round_trip, Acquaintance { incarnation, clock_ahead_ns }))
     };
     let probes = (0..CLOCK_PROBES).map(probe).collect::<Result<Vec<_>>>()?;
     Ok(probes.into_iter().min_by_key(|probe| probe.0).expect("there is a probe").1)

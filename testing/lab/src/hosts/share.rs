@@ -58,7 +58,7 @@ struct Desk {
     key: SecretKey,
     injector: PublicKey,
     /// As in [`Reply`].
-    life: u64,
+    incarnation: u64,
     dir: PathBuf,
     boards: Boards,
     orders: mpsc::Sender<Order>,
@@ -92,7 +92,7 @@ pub fn serve(args: &Args) -> Result<()> {
     let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
     let (orders, inbox) = mpsc::channel();
     let (key, injector) = (secret.host(args.index), secret.injector().public().signing);
-    let desk = Arc::new(Desk { key, injector, life: rand::random(), dir, boards: fleet.boards(), orders });
+    let desk = Arc::new(Desk { key, injector, incarnation: rand::random(), dir, boards: fleet.boards(), orders });
     std::thread::spawn(move || desk.take_calls(&listener));
     println!("{} nodes are up, and await the injector on {address}.", nodes.len());
     fleet.obey(&inbox, &interrupt)
@@ -139,7 +139,7 @@ impl Desk {
             failure = failure.or(outcome.blocking_recv()?.err().map(|failure| failure.to_string()));
         }
         Ok(Reply {
-            life: self.life,
+            incarnation: self.incarnation,
             failure,
             counts: request.wants_counts.then(|| self.boards.reports().into_iter().collect()),
             usage: request.wants_usage.then(|| MachineUsage::measure(&self.boards.reports(), &self.dir)),

@@ -1,4 +1,4 @@
-//! One node's process, through all its lives.
+//! One node's process, through all its incarnations.
 
 use std::fs::{self, File};
 use std::io::Write;

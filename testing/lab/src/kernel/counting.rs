@@ -8,7 +8,8 @@ use std::time::Instant;
 
 use scree_base::NodeId;
 use scree_net::{
-    Batch, Carrier, Cookie, Datagrams, Dual, Identity, Network, PREAMBLE_BYTES, Ready, Remote, SocketId, Tcp, Udp, Wire,
+    Batch, Cookie, Datagrams, Dual, Identity, Network, PREAMBLE_BYTES, Ready, Remote, SocketId, Tcp, TransportKind,
+    Udp, Wire,
 };
 
 use super::Namespace;
@@ -32,7 +33,7 @@ pub fn counted(
     (tcp, udp): (Tcp, Udp),
     board: Arc<Board>,
     namespace: Option<Namespace>,
-    only: Option<Carrier>,
+    only: Option<TransportKind>,
 ) -> impl Network {
     let datagrams = CountedUdp { real: udp, board: board.clone() };
     Dual { wire: CountedTcp { real: tcp, board, namespace, unwritten: Vec::new() }, datagrams, only }

@@ -16,7 +16,7 @@ pub struct Costs {
     honest_bytes: u64,
     honest_payload_bytes: u64,
     rss_max_mib: BTreeMap<NodeId, f64>,
-    /// By pid too, so that the lives of a restarted node add up.
+    /// By pid too, so that the incarnations of a restarted node add up.
     cpu_s: BTreeMap<(NodeId, u32), f64>,
     cpu_before_s: BTreeMap<(NodeId, u32), f64>,
 }
@@ -103,7 +103,7 @@ impl Costs {
     }
 
     fn cpu_s_among(&self, counts: impl Fn(NodeId) -> bool) -> f64 {
-        let lives = self.cpu_s.iter().filter(|&(&(node, _), _)| counts(node));
-        lives.map(|(life, seconds)| seconds - self.cpu_before_s.get(life).unwrap_or(&0.0)).sum()
+        let incarnations = self.cpu_s.iter().filter(|&(&(node, _), _)| counts(node));
+        incarnations.map(|(incarnation, seconds)| seconds - self.cpu_before_s.get(incarnation).unwrap_or(&0.0)).sum()
     }
 }

@@ -2,7 +2,7 @@
 
 use rustix::process::{Pid, Signal, kill_process};
 use scree_base::{NodeId, SecretKey};
-use scree_node::membership::Office;
+use scree_node::membership::OfflineCa;
 use serde_json::{Value, json};
 
 use crate::rig::{Rig, eventually};
@@ -20,9 +20,9 @@ fn restart(rig: &Rig, nodes: Value) {
 
 /// Only the sender hears of it.
 fn rekey(rig: &Rig, key: &SecretKey) {
-    let mut office = Office::open(rig.dir()).unwrap();
-    office.roster.rekey(CLEANED, key.public()).unwrap();
-    office.issue().unwrap();
+    let mut offline_ca = OfflineCa::open(rig.dir()).unwrap();
+    offline_ca.roster.rekey(CLEANED, key.public()).unwrap();
+    offline_ca.issue().unwrap();
     let sender = Pid::from_raw(rig.node("sender").pid.unwrap() as i32).unwrap();
     kill_process(sender, Signal::HUP).unwrap();
     eventually(|| get(rig, "/status")["charter_serial"] == 2);

@@ -19,8 +19,9 @@ const CHAOS_S: f64 = 6.0;
 const DRAIN_S_MAX: f64 = 60.0;
 /// Of the faults that hit a node, this share is aimed at the endpoints.
 const ENDPOINT_SHARE: f64 = 0.2;
-/// Of the storms with aimed attacks, this share has the guarantee layer alone. A storm is too short to bring on its turn.
-const GUARANTEE_SHARE: f64 = 0.4;
+/// Of the storms with aimed attacks, this share has the scheduled mode alone. A storm is too short to bring on its
+/// turn.
+const SCHEDULED_SHARE: f64 = 0.4;
 /// Of an aimed gang's members, this share plays the gang's common plan.
 const LOYAL_SHARE: f64 = 0.7;
 
@@ -49,7 +50,7 @@ pub fn chaos<E: Ends>(seed: u64) -> Trial {
     group_chaos::<E>(seed, Members::LONE, false)
 }
 
-/// The same mesh and load, with a gang that aims at the fast router and the guarantee.
+/// The same mesh and load, with a gang that aims at the fast router and the scheduled mode.
 pub fn aimed_chaos<E: Ends>(seed: u64) -> Trial {
     group_chaos::<E>(seed, Members::LONE, true)
 }
@@ -66,7 +67,7 @@ pub fn group_chaos<E: Ends>(seed: u64, members: Members, is_aimed: bool) -> Tria
     let links = workload.topology.links.clone();
     let jitter = Duration::from_micros(*[0, 0, 200, 3000].choose(&mut rng).expect("there are four"));
     let plan = is_aimed.then(|| draw_aimed(&mut rng));
-    let settings = Settings { fast_router: !(is_aimed && rng.random_bool(GUARANTEE_SHARE)), ..Settings::default() };
+    let settings = Settings { fast_router: !(is_aimed && rng.random_bool(SCHEDULED_SHARE)), ..Settings::default() };
     let simulation = Simulation::<E>::new(workload, Options { jitter, settings, ..Options::new(rng.random()) });
     let careless = match members.is_lone() {
         true => vec![if rng.random() { NodeId::SENDER } else { NodeId::RECEIVER }],

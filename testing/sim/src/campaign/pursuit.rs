@@ -4,7 +4,7 @@ use scree_base::NodeId;
 use scree_faults::{Attack, Corruption, Fault, Layout, Load, Recipe};
 use scree_mesh::{Standing, Survey};
 
-use crate::{Figures, Options, Ports, Simulation};
+use crate::{Figures, MeshEndpoints, Options, Simulation};
 
 const RELAYS: u32 = 24;
 /// Enough small messages to make packets as often as the full stream does.
@@ -34,7 +34,7 @@ pub fn droppers(one_in: u32) -> Vec<Attack> {
 pub fn pursue(attacks: &[Attack], seed: u64, seconds: f64) -> Pursuit {
     let load = Load { sizes: vec![(64, 1.0)], ..Load::steady(SETTLE_S + seconds, RATE) };
     let workload = Recipe::new(seed, Layout::Layered, RELAYS, load).build();
-    let mut simulation = Simulation::<Ports>::new(workload, Options::new(seed));
+    let mut simulation = Simulation::<MeshEndpoints>::new(workload, Options::new(seed));
     simulation.run_until(SETTLE_S);
     let mut pair = ambush(&mut simulation, attacks);
 
@@ -60,7 +60,7 @@ pub fn pursue(attacks: &[Attack], seed: u64, seconds: f64) -> Pursuit {
 }
 
 /// Corrupts a relay in the middle of the busiest route. Returns it and the next, which a colluder needs too.
-fn ambush(simulation: &mut Simulation<Ports>, attacks: &[Attack]) -> [NodeId; 2] {
+fn ambush(simulation: &mut Simulation<MeshEndpoints>, attacks: &[Attack]) -> [NodeId; 2] {
     let busiest = &survey(simulation).lanes[0];
     let pair @ [dropper, next] = [busiest[busiest.len() / 2 - 1], busiest[busiest.len() / 2]];
     simulation.apply(&Fault::Corrupt { relays: vec![dropper], corruption: Corruption::joined(attacks) });
@@ -71,7 +71,7 @@ fn ambush(simulation: &mut Simulation<Ports>, attacks: &[Attack]) -> [NodeId; 2]
     pair
 }
 
-fn survey(simulation: &Simulation<Ports>) -> Survey {
+fn survey(simulation: &Simulation<MeshEndpoints>) -> Survey {
     simulation.survey().expect("nothing kills the sender")
 }
 

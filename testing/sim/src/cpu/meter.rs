@@ -19,7 +19,7 @@ pub enum Work {
     Sockets,
     /// TLS, QUIC and parity.
     Transports,
-    /// A relay or a port, but for its signatures.
+    /// A relay or a mesh endpoint, but for its signatures.
     Mesh,
     /// An endpoint's disk and gRPC.
     Stream,

@@ -26,7 +26,7 @@ pub use usage::Usage;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Thread {
-    /// All of a relay, or an endpoint's port.
+    /// All of a relay, or an endpoint's part of the mesh.
     Mesh(NodeId),
     /// An endpoint's transports.
     Links(NodeId),

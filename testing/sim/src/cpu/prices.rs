@@ -42,8 +42,8 @@ pub const QUIC_BYTE: Price = Price(Transports, 0.35);
 
 pub const RELAY_FRAME: Price = Price(Mesh, 2e3);
 pub const RELAY_BYTE: Price = Price(Mesh, 0.17);
-pub const PORT_FRAME: Price = Price(Mesh, 11e3);
-pub const PORT_BYTE: Price = Price(Mesh, 0.5);
+pub const MESH_ENDPOINT_FRAME: Price = Price(Mesh, 11e3);
+pub const MESH_ENDPOINT_BYTE: Price = Price(Mesh, 0.5);
 pub const HAND_OVER: Price = Price(Mesh, 50e3);
 /// The router's work for each copy of a packet, among 600 relays.
 pub const PLAN: Price = Price(Mesh, 130e3);

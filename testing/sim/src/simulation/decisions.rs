@@ -33,15 +33,16 @@ impl<E: Ends> Simulation<E> {
             }
             // A link that is longer than its allowance is closed rightly, until the ceiling rises.
             if fits && closes && self.network.wires().link(link).round_trip() < allowed {
-                let [giver, taker] = link;
-                let what =
-                    format!("the {node} closed the honest link {giver}-{taker} at {mbit_s:.2} Mbit/s, which fits it");
+                let [upstream, downstream] = link;
+                let what = format!(
+                    "the {node} closed the honest link {upstream}-{downstream} at {mbit_s:.2} Mbit/s, which fits it"
+                );
                 self.score.note_violation(self.now, what);
             }
         }
         let sound = match decision {
             Decision::HandOver { .. } if self.relays.corrupt_since(node).is_some() => return,
-            Decision::HandOver { exit } => return self.decisions.count_hand_over(exit),
+            Decision::HandOver { next_hop } => return self.decisions.count_hand_over(next_hop),
             _ if node.end() != NodeId::SENDER => return,
             Decision::Charge { link, age, .. } | Decision::Strike { link, age, .. } => {
                 Some(self.was_sound(link, self.now.saturating_sub(age)))
@@ -54,14 +55,17 @@ impl<E: Ends> Simulation<E> {
         }
     }
 
-    pub(super) fn time_guarantee(&mut self) {
-        let has_turn = self.ends.port(self.ends.leader(NodeId::SENDER)).is_some_and(|port| port.layer() != Layer::Fast);
-        if let Some(seen_at) = std::mem::replace(&mut self.guarantee_seen_at, has_turn.then_some(self.now)) {
+    pub(super) fn time_scheduled(&mut self) {
+        let has_turn = self
+            .ends
+            .mesh_endpoint(self.ends.leader(NodeId::SENDER))
+            .is_some_and(|mesh_endpoint| mesh_endpoint.layer() != Layer::Fast);
+        if let Some(seen_at) = std::mem::replace(&mut self.scheduled_seen_at, has_turn.then_some(self.now)) {
             self.decisions.guarantee_s += (self.now - seen_at).as_secs_f64();
         }
     }
 
-    /// Whether the guarantee's proof covers the link, for a packet of this age and classes of this rate.
+    /// Whether the scheduled mode's proof covers the link, for a packet of this age and classes of this rate.
     fn fits(&mut self, link: [NodeId; 2], age: Duration, mbit_s: f64) -> bool {
         let is_stolen = link.iter().any(|&node| self.score.was_ever_corrupt(node));
         if is_stolen || !self.was_sound(link, self.now.saturating_sub(age + RECOVERY_TIME)) {

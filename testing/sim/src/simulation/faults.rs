@@ -87,7 +87,7 @@ impl<E: Ends> Simulation<E> {
             Fault::Heal { .. } if self.relays.corrupt_since(node).is_some() => self.relays.heal(node, self.clock(node)),
             Fault::Kill { unsynced, .. } if running => {
                 self.processes[node.index()] = None;
-                self.guarantee_seen_at.take_if(|_| node == self.ends.leader(NodeId::SENDER));
+                self.scheduled_seen_at.take_if(|_| node == self.ends.leader(NodeId::SENDER));
                 self.scheduler.forget_alarm(Thread::Mesh(node));
                 self.network.end_process(self.now, node);
                 if node.is_relay() { self.relays.kill(node) } else { self.ends.kill(node, unsynced) }
@@ -95,7 +95,7 @@ impl<E: Ends> Simulation<E> {
             Fault::Start { disk, .. } if !running => self.start(self.papers.charter(node), disk),
             Fault::Stop { .. } if running => {
                 self.stopping.insert(node);
-                self.agenda.add(self.now + STOP_TIME, Entry::Exit(node));
+                self.agenda.add(self.now + STOP_TIME, Entry::NextHop(node));
             }
             Fault::Line { mbit_s, .. } => {
                 self.members.on_lines(&[node]).for_each(|it| self.network.wires().lines.set(it, mbit_s))

@@ -105,8 +105,8 @@ pub struct Simulation<E> {
     unsound_until: ByNode<Duration>,
     score: Score,
     decisions: Decisions,
-    /// The sender's latest turn, if it left the guarantee layer sending.
-    guarantee_seen_at: Option<Duration>,
+    /// The sender's latest turn, if it left the scheduled mode sending.
+    scheduled_seen_at: Option<Duration>,
     trace: Vec<TraceLine>,
     /// Of the real processor.
     sender_time: Duration,
@@ -116,7 +116,7 @@ pub struct Simulation<E> {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Entry {
     Fault(usize),
-    Exit(NodeId),
+    NextHop(NodeId),
     Hunt,
     Load,
 }
@@ -157,7 +157,7 @@ impl<E: Ends> Simulation<E> {
             payload_at_last_hunt: vec![0; node_count],
             unsound_until: ByNode::new(node_count, |_| Duration::ZERO),
             decisions: Decisions::default(),
-            guarantee_seen_at: None,
+            scheduled_seen_at: None,
             trace: Vec::new(),
             clock_rng: ChaCha8Rng::seed_from_u64(!options.seed),
             score: Score::new(&load, papers.root),
@@ -255,7 +255,7 @@ impl<E: Ends> Simulation<E> {
 
     pub fn survey_at(&self, end: NodeId) -> Option<Survey> {
         let leader = self.ends.leader(end);
-        Some(self.ends.port(leader)?.survey(self.clock(leader)))
+        Some(self.ends.mesh_endpoint(leader)?.survey(self.clock(leader)))
     }
 
     /// Of a relay, or of all members of an end.
@@ -298,7 +298,7 @@ impl<E: Ends> Simulation<E> {
     fn handle(&mut self, entry: Entry) {
         match entry {
             Entry::Fault(number) => self.play(&self.faults[number].clone()),
-            Entry::Exit(node) => self.finish_stopping(node),
+            Entry::NextHop(node) => self.finish_stopping(node),
             Entry::Hunt => self.hunt(),
             Entry::Load => self.offer_load(),
         }
@@ -356,7 +356,7 @@ impl<E: Ends> Simulation<E> {
         } else {
             let (settings, roster) = (self.options.settings.clone(), self.papers.roster(node));
             self.ends.start(Boot { charter, key, settings, seed, clock: clock.read(self.now), roster }, disk);
-            self.ends.port(node).map(Machine::connection_bytes_max)
+            self.ends.mesh_endpoint(node).map(Machine::connection_bytes_max)
         };
         let mut process = Process::start(self.now, clock);
         if let (Network::Real(sockets), Some(identity), Some(bytes)) = (&self.network, identity, connection_bytes) {

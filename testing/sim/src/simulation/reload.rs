@@ -3,9 +3,9 @@
 use scree_base::{Authority, NodeId, SecretKey, Topology};
 
 use super::Simulation;
-use crate::Ports;
+use crate::MeshEndpoints;
 
-impl Simulation<Ports> {
+impl Simulation<MeshEndpoints> {
     /// Tells both ends of these links, and of a new key of one relay. The relays are not told. The charters have another
     /// root, so nobody can be convicted afterwards.
     pub fn reload_ends(&mut self, topology: Topology, rekeyed: NodeId) {
@@ -14,8 +14,8 @@ impl Simulation<Ports> {
         let authority = Authority::new(root.clone(), topology, keys).expect("a checked topology");
         for end in [NodeId::SENDER, NodeId::RECEIVER] {
             let (now, key) = (self.clock(end), self.papers.keys[end.index()].clone());
-            if let Some(port) = self.ends.port_mut(end) {
-                port.reload(
+            if let Some(mesh_endpoint) = self.ends.mesh_endpoint_mut(end) {
+                mesh_endpoint.reload(
                     now,
                     authority.charter(end).verify(&root.public().signing).expect("it was just signed"),
                     key,

@@ -44,7 +44,7 @@ impl<E: Ends> Simulation<E> {
         }
         self.scheduler.finish(self.now, thread);
         if thread == Thread::Mesh(self.ends.leader(NodeId::SENDER)) {
-            self.time_guarantee();
+            self.time_scheduled();
         }
         if let (Network::Real(sockets), Some(node)) = (&mut self.network, thread.node()) {
             sockets.collect_calls(node);
@@ -86,7 +86,7 @@ impl<E: Ends> Simulation<E> {
         assert!(!process.count_turn(now), "{node} spins at {now:?}");
         prices::TURN.charge(1);
         if let Some(tray) = &mut process.tray {
-            let timeout = self.ends.port(node).and_then(Machine::poll_timeout);
+            let timeout = self.ends.mesh_endpoint(node).and_then(Machine::poll_timeout);
             if tray.wants_look(now, timeout.is_some_and(|deadline| deadline <= process.clock.read(now))) {
                 return wakes.push((Thread::Links(node), meter::now()));
             }
@@ -200,7 +200,7 @@ impl<E: Ends> Simulation<E> {
 fn charge_frame(node: NodeId, bytes: usize) {
     let (frame, byte) = match node.is_relay() {
         true => (prices::RELAY_FRAME, prices::RELAY_BYTE),
-        false => (prices::PORT_FRAME, prices::PORT_BYTE),
+        false => (prices::MESH_ENDPOINT_FRAME, prices::MESH_ENDPOINT_BYTE),
     };
     frame.charge(1);
     byte.charge(bytes);

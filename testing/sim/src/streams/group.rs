@@ -107,7 +107,9 @@ impl<E: Machine> Group<E> {
         };
         if running.give_outputs(now, clock, *sync_time, rng) {
             self.exclusions.retain(|&(_, until)| now < until);
-            self.exclusions.iter().for_each(|&(relay, until)| running.port.exclude(relay, clock + (until - now)));
+            self.exclusions
+                .iter()
+                .for_each(|&(relay, until)| running.mesh_endpoint.exclude(relay, clock + (until - now)));
         }
         let has_followers = running.endpoint.term().is_some() && running.endpoint.member().is_some();
         for transmit in Vec::from_iter(std::iter::from_fn(|| running.endpoint.poll_transmit())) {
@@ -116,7 +118,9 @@ impl<E: Machine> Group<E> {
         }
         if has_followers && self.routes_due_at <= now {
             self.routes_due_at = now + ROUTES_GAP;
-            self.post(member, now + PEER_DELAY, |from, _| Some(Letter::Routes(from.port.export_routes(clock).into())));
+            self.post(member, now + PEER_DELAY, |from, _| {
+                Some(Letter::Routes(from.mesh_endpoint.export_routes(clock).into()))
+            });
         }
     }
 

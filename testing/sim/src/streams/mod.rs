@@ -1,4 +1,4 @@
-//! The whole system: the product's sender and receiver on simulated disks, with their ports and their clients.
+//! The whole system: the product's sender and receiver on simulated disks, with the mesh and their clients.
 
 mod group;
 mod producers;
@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use scree_base::{Instant, NodeId};
 use scree_faults::{Disk, Due, Fault, Unsynced};
 use scree_log::SimDisk;
-use scree_mesh::{Machine, Port};
+use scree_mesh::{Machine, MeshEndpoint};
 use scree_stream::{Endpoint, Receiver, Report, Sender, Settings, found};
 
 use crate::{Boot, Ends, Score};
@@ -47,7 +47,7 @@ pub struct Streams {
 }
 
 impl Streams {
-    /// What the sender has given its port in this life.
+    /// What the sender has given the mesh in this incarnation.
     pub fn sent_bytes(&self) -> usize {
         self.sender.running(self.sender.leader()).map_or(0, |sender| sender.item_bytes)
     }
@@ -149,10 +149,10 @@ impl Ends for Streams {
     }
 
     fn machine(&mut self, node: NodeId) -> Option<&mut dyn Machine> {
-        Some(at_end!(node, self, mut group => &mut group.site(node).running.as_mut()?.port))
+        Some(at_end!(node, self, mut group => &mut group.site(node).running.as_mut()?.mesh_endpoint))
     }
 
-    fn port(&self, node: NodeId) -> Option<&Port> {
-        Some(at_end!(node, self, group => &group.running(node)?.port))
+    fn mesh_endpoint(&self, node: NodeId) -> Option<&MeshEndpoint> {
+        Some(at_end!(node, self, group => &group.running(node)?.mesh_endpoint))
     }
 }

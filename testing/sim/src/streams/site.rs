@@ -1,4 +1,4 @@
-//! One endpoint's machine: its disk, and the process that joins the endpoint to its port.
+//! One endpoint's machine: its disk, and the process that joins the stream to the mesh.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -10,8 +10,8 @@ use rand::Rng;
 use scree_base::{Charter, Instant, NodeId, PublicKey, SecretKey, Verified};
 use scree_faults::{Disk, Fault, Unsynced};
 use scree_log::SimDisk;
-use scree_mesh::{Event, Port, Routes};
-use scree_stream::{Endpoint, Job, Machine, OpenError, PortCall, Seated, Settings, Store, Worker};
+use scree_mesh::{Event, MeshEndpoint, Routes};
+use scree_stream::{Endpoint, Job, Machine, MeshCall, OpenError, Seated, Settings, Store, Worker};
 
 use crate::ends::exclude;
 use crate::{Boot, Score};
@@ -39,7 +39,7 @@ pub struct Site<E> {
 }
 
 pub struct Running<E> {
-    pub port: Port,
+    pub mesh_endpoint: MeshEndpoint,
     pub endpoint: Seated<E>,
     pub key: PublicKey,
     /// From its peers, each with its time of arrival and its writer.
@@ -48,7 +48,7 @@ pub struct Running<E> {
     pub term_served: Option<u64>,
     pub store: Store,
     pub wake_at: Option<Duration>,
-    /// Of the items that the endpoint has given its port, probes aside.
+    /// Of the items that the stream has given the mesh, probes aside.
     pub item_bytes: usize,
     /// For each worker, the job under way and when it ends.
     jobs: [Option<(Duration, Job)>; 2],
@@ -80,9 +80,10 @@ impl<E: Machine> Site<E> {
         };
         let key = boot.key.public().signing;
         let (endpoint, store) = opened.expect("no crash leaves a disk that cannot be opened");
-        let port = Port::new(boot.charter, boot.key, boot.settings, boot.seed);
+        let mesh_endpoint = MeshEndpoint::new(boot.charter, boot.key, boot.settings, boot.seed);
         let (mailbox, term_served, wake_at, item_bytes, jobs) = Default::default();
-        self.running = Some(Running { port, endpoint, key, mailbox, term_served, store, wake_at, item_bytes, jobs });
+        self.running =
+            Some(Running { mesh_endpoint, endpoint, key, mailbox, term_served, store, wake_at, item_bytes, jobs });
     }
 
     /// The jobs under way stop at some step of their work.
@@ -125,17 +126,17 @@ impl<E: Machine> Running<E> {
                         score.note_violation(now, format!("a member refused its peer's frame: {flaw}"));
                     }
                 }
-                Letter::Routes(routes) => self.port.import_routes(clock, *routes),
+                Letter::Routes(routes) => self.mesh_endpoint.import_routes(clock, *routes),
                 Letter::Hangup => _ = self.endpoint.with_member(clock, |member| member.handle_hangup(&from)),
             }
         }
         let mut convicts = Vec::new();
-        while let Some(event) = self.port.poll_event() {
+        while let Some(event) = self.mesh_endpoint.poll_event() {
             match event {
                 Event::Item(item) => self.endpoint.handle_item(clock, item.join()),
                 Event::Status(status) => self.endpoint.handle_status(clock, status),
                 Event::Convicted(conviction) => {
-                    exclude(&mut self.port, &conviction, now, clock, score);
+                    exclude(&mut self.mesh_endpoint, &conviction, now, clock, score);
                     convicts.push(conviction.verdict.relay);
                 }
             }
@@ -149,27 +150,27 @@ impl<E: Machine> Running<E> {
         convicts
     }
 
-    /// Returns whether its port has begun to lead.
+    /// Returns whether it has begun to lead in the mesh.
     pub fn give_outputs(&mut self, now: Duration, clock: Instant, sync_time: Duration, rng: &mut impl Rng) -> bool {
         for (slot, worker) in self.jobs.iter_mut().zip(WORKERS).filter(|(slot, _)| slot.is_none()) {
             let job = self.endpoint.poll_job(clock, worker);
             *slot = job.map(|job| (now + Duration::from_micros(rng.random_range(JOB_TIME_US)).max(sync_time), job));
         }
         let mut has_taken_over = false;
-        while let Some(call) = self.endpoint.poll_port() {
-            has_taken_over |= matches!(call, PortCall::Lead(_));
+        while let Some(call) = self.endpoint.poll_mesh() {
+            has_taken_over |= matches!(call, MeshCall::Lead(_));
             match call {
-                PortCall::Send { lane, item, payload_bytes } => {
+                MeshCall::Send { lane, item, payload_bytes } => {
                     self.item_bytes += item.len();
-                    self.port.send_in(lane, item, payload_bytes);
+                    self.mesh_endpoint.send_in(lane, item, payload_bytes);
                 }
-                PortCall::SendIfIdle(lane, item) => self.port.send_if_idle(lane, item),
-                PortCall::Clear => self.port.clear(),
-                PortCall::ClearBulk => self.port.clear_bulk(),
-                PortCall::Join(session) => self.port.join(session),
-                PortCall::SetStatus(status) => self.port.set_status(status),
-                PortCall::Lead(term) => self.port.lead(clock, term),
-                PortCall::Follow => self.port.follow(clock),
+                MeshCall::SendIfIdle(lane, item) => self.mesh_endpoint.send_if_idle(lane, item),
+                MeshCall::Clear => self.mesh_endpoint.clear(),
+                MeshCall::ClearBulk => self.mesh_endpoint.clear_bulk(),
+                MeshCall::Join(session) => self.mesh_endpoint.join(session),
+                MeshCall::SetStatus(status) => self.mesh_endpoint.set_status(status),
+                MeshCall::Lead(term) => self.mesh_endpoint.lead(clock, term),
+                MeshCall::Follow => self.mesh_endpoint.follow(clock),
             }
         }
         let timeout = self.endpoint.poll_timeout().map(|deadline| now + (deadline - clock));

@@ -29,7 +29,7 @@ fn receiver_after_a_minute(pong_interval: Duration) -> i64 {
     let mut mesh = Mesh::new(Topology { relays: 2, links }, vec![sluggard]);
     let (mut owed, mut pong_at) = (VecDeque::<(Connection, Frame)>::new(), Instant::START);
     for _ in 0..60_000 {
-        mesh.ports[0].send(vec![0; 4000].into(), 0);
+        mesh.mesh_endpoints[0].send(vec![0; 4000].into(), 0);
         mesh.run(Duration::from_millis(1), |mesh, from, to, frame| match frame {
             Frame::Pong(_) => owed.push_back((to, frame)),
             _ => mesh.send(from, to, &frame),
@@ -57,7 +57,7 @@ fn sender_after_ten_idle_minutes(lie: bool) -> i64 {
             let mut report = Report::new(outcome);
             for nodes in path.windows(3).rev() {
                 let (waited, took) = (Micros(2000), Micros(2000));
-                let hop = Hop { taker: nodes[2], waited, took, is_superseded: false, mac: [0; 16] };
+                let hop = Hop { downstream: nodes[2], waited, took, is_superseded: false, mac: [0; 16] };
                 report.wrap(&keys[from.index() - 2], packet, nodes[0], hop);
             }
             let frame = Frame::Report { packet, report };

@@ -11,8 +11,8 @@ use crate::mesh::{Mesh, side_by_side};
 fn count(mesh: &mut Mesh, margin: &mut Margin, seconds: usize) -> usize {
     for _ in 0..seconds {
         mesh.wait(Duration::from_secs(1));
-        if let Some(worked) = mesh.ports[0].take_probed_paths() {
-            mesh.ports[0].request_probes(margin.next_round(worked));
+        if let Some(worked) = mesh.mesh_endpoints[0].take_probed_paths() {
+            mesh.mesh_endpoints[0].request_probes(margin.next_round(worked));
         }
     }
     margin.paths()
@@ -52,6 +52,6 @@ fn paths_that_all_meet_in_one_relay_count_once_and_those_over_an_excluded_one_no
     let topology = with_paths(&[&[0, 3, 4], &[1, 3, 5], &[2, 3, 6], &[7], &[8]]);
     let (mut mesh, mut margin) = (Mesh::new(topology, vec![NodeId::relay(7)]), Margin::default());
     assert_eq!(count(&mut mesh, &mut margin, 10), 2);
-    mesh.ports[0].exclude(NodeId::relay(8), mesh.now + Duration::from_secs(60));
+    mesh.mesh_endpoints[0].exclude(NodeId::relay(8), mesh.now + Duration::from_secs(60));
     assert_eq!(count(&mut mesh, &mut margin, 12), 1);
 }

@@ -1,27 +1,27 @@
-//! Real ports and relays on a virtual clock. What a corrupt relay wants to send is first shown to the test.
+//! Real mesh endpoints and relays on a virtual clock. What a corrupt relay wants to send is first shown to the test.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use scree_base::{Authority, Charter, Instant, NodeId, SecretKey, Topology, Verified};
 use scree_mesh::wire::Frame;
-use scree_mesh::{Connection, Event, Input, Machine, Output, Port, Relay, Settings, Side, Transmit};
+use scree_mesh::{Connection, Event, Input, Machine, MeshEndpoint, Output, Relay, Settings, Side, Transmit};
 
 const DELAY: Duration = Duration::from_millis(1);
 const STEP: Duration = Duration::from_micros(500);
 
 pub struct Mesh {
     pub now: Instant,
-    pub ports: Vec<Port>,
+    pub mesh_endpoints: Vec<MeshEndpoint>,
     pub corrupt: Vec<NodeId>,
     /// These can call, but nobody answers at the addresses that their neighbours have for them.
     pub elsewhere: Vec<NodeId>,
     pub delivered_bytes: usize,
-    /// What each of `ports` has been given, if it `keeps_events`. It does where there are twins.
+    /// What each of `mesh_endpoints` has been given, if it `keeps_events`. It does where there are twins.
     pub events: Vec<Vec<Event>>,
     pub keeps_events: bool,
     relays: Vec<Relay>,
-    /// For each port after the first two: whose key it has, and the only relay that has its address.
+    /// For each mesh endpoint after the first two: whose key it has, and the only relay that has its address.
     twins: Vec<(NodeId, NodeId)>,
     /// What has yet to reach a node, and over which connection.
     agenda: BTreeMap<(Instant, u64), (NodeId, u64, Input)>,
@@ -59,16 +59,18 @@ impl Mesh {
     ) -> Mesh {
         scree_sim::use_cheap_signatures();
         let seed = |node: NodeId| [node.index() as u8; 32];
-        let port = |(node, seed)| Port::new(charter(&topology, node, key), key(node), settings.clone(), seed);
+        let mesh_endpoint =
+            |(node, seed)| MeshEndpoint::new(charter(&topology, node, key), key(node), settings.clone(), seed);
         let ends = topology.nodes().take(2).map(|node| (node, seed(node)));
         let ends = ends.chain(twins.iter().map(|&(end, relay)| (end, seed(relay))));
         let relay = |node| Relay::new(charter(&topology, node, key), key(node), seed(node));
-        let (ports, relays) = (ends.map(port), topology.nodes().skip(2).map(relay));
-        let (ports, relays, (elsewhere, agenda, open)) = (ports.collect(), relays.collect(), Default::default());
+        let (mesh_endpoints, relays) = (ends.map(mesh_endpoint), topology.nodes().skip(2).map(relay));
+        let (mesh_endpoints, relays, (elsewhere, agenda, open)) =
+            (mesh_endpoints.collect(), relays.collect(), Default::default());
         let events = vec![Vec::new(); 2 + twins.len()];
         Mesh {
             now: Instant::START,
-            ports,
+            mesh_endpoints,
             corrupt,
             elsewhere,
             delivered_bytes: 0,
@@ -86,14 +88,14 @@ impl Mesh {
         let charter = charter(topology, node, &keys);
         match node.is_relay() {
             true => self.relays[node.index() - 2].reload(self.now, charter, keys(node)),
-            false => self.ports[node.index()].reload(self.now, charter, keys(node)),
+            false => self.mesh_endpoints[node.index()].reload(self.now, charter, keys(node)),
         }
     }
 
     /// Ends the run, and returns what is freed with that endpoint.
     pub fn heap_bytes(mut self, end: NodeId) -> i64 {
-        let port = self.ports.remove(end.index());
-        -allocation_counter::measure(|| drop(port)).bytes_current
+        let mesh_endpoint = self.mesh_endpoints.remove(end.index());
+        -allocation_counter::measure(|| drop(mesh_endpoint)).bytes_current
     }
 
     pub fn is_open(&self, node: NodeId, connection: Connection) -> bool {
@@ -111,11 +113,11 @@ impl Mesh {
         while self.now < end {
             self.now += STEP;
             self.deliver();
-            for node in (0..self.ports.len() + self.relays.len()).map(NodeId::from_index) {
+            for node in (0..self.mesh_endpoints.len() + self.relays.len()).map(NodeId::from_index) {
                 self.take_turn(node, &mut meddle);
             }
-            for (port, events) in self.ports.iter_mut().zip(&mut self.events) {
-                while let Some(event) = port.poll_event() {
+            for (mesh_endpoint, events) in self.mesh_endpoints.iter_mut().zip(&mut self.events) {
+                while let Some(event) = mesh_endpoint.poll_event() {
                     self.delivered_bytes += if let Event::Item(item) = &event { item.len() } else { 0 };
                     events.extend(self.keeps_events.then_some(event));
                 }
@@ -178,9 +180,9 @@ impl Mesh {
 
     fn machine(&mut self, node: NodeId) -> &mut dyn Machine {
         match node.index().checked_sub(2) {
-            None => &mut self.ports[node.index()],
+            None => &mut self.mesh_endpoints[node.index()],
             Some(index) if index < self.relays.len() => &mut self.relays[index],
-            Some(_) => &mut self.ports[node.index() - self.relays.len()],
+            Some(_) => &mut self.mesh_endpoints[node.index() - self.relays.len()],
         }
     }
 

@@ -25,9 +25,9 @@ fn coded_items_arrive_once_and_unchanged_and_true_books_convict_nobody() {
             if step < 6000 {
                 let mut item = vec![0; rng.random_range(1..10_000)];
                 rng.fill(&mut item[..]);
-                mesh.ports[0].send(item.clone().into(), 0);
+                mesh.mesh_endpoints[0].send(item.clone().into(), 0);
                 sent.push(item);
-                coded_steps += u32::from(mesh.ports[0].survey(mesh.now).shards_needed > 1);
+                coded_steps += u32::from(mesh.mesh_endpoints[0].survey(mesh.now).shards_needed > 1);
             }
             mesh.run(STEP, |_, from, to, frame| {
                 let is_picked = matches!(frame, Frame::Offer { .. } | Frame::Report { .. } | Frame::Custody(_))

@@ -20,7 +20,7 @@ fn a_hoard_does_not_keep_a_dead_sender_alive() {
     let (mut mesh, mut hoard) = (Mesh::new(side_by_side(2), vec![SUSPECT]), VecDeque::new());
     // The stream runs over the honest relay. The other keeps what it is given, which is mostly probes.
     for _ in 0..6000 {
-        mesh.ports[0].send(vec![0; 1000].into(), 0);
+        mesh.mesh_endpoints[0].send(vec![0; 1000].into(), 0);
         mesh.run(SECOND / 100, |mesh, from, to, frame| match frame {
             Frame::Offer { .. } => hoard.push_back((to, frame)),
             _ => mesh.send(from, to, &frame),
@@ -49,14 +49,16 @@ fn both_ends_of_an_idle_stream_keep_seeing_each_other() {
     let mut mesh = Mesh::new(side_by_side(2), Vec::new());
     for _ in 0..30 {
         mesh.wait(SECOND);
-        assert!(mesh.ports.iter().all(|port| port.survey(mesh.now).silence_s < SILENCE_S / 5.0));
+        assert!(
+            mesh.mesh_endpoints.iter().all(|mesh_endpoint| mesh_endpoint.survey(mesh.now).silence_s < SILENCE_S / 5.0)
+        );
     }
 }
 
 #[test]
 fn a_term_ends_at_both_endpoints() {
     let mut mesh = Mesh::new(side_by_side(2), Vec::new());
-    mesh.ports[0].exclude(SUSPECT, mesh.now + TERM);
+    mesh.mesh_endpoints[0].exclude(SUSPECT, mesh.now + TERM);
     mesh.wait(TERM / 2);
     assert_eq!(is_out(&mesh), [true; 2]);
     mesh.wait(TERM / 2 + SECOND);
@@ -67,7 +69,7 @@ fn a_term_ends_at_both_endpoints() {
 #[test]
 fn a_new_key_ends_a_term_at_a_receiver_that_learns_of_it_first() {
     let mut mesh = Mesh::new(side_by_side(2), Vec::new());
-    mesh.ports[0].exclude(SUSPECT, mesh.now + Duration::from_secs(24 * 3600));
+    mesh.mesh_endpoints[0].exclude(SUSPECT, mesh.now + Duration::from_secs(24 * 3600));
     for _ in 0..5 {
         mesh.wait(TERM);
         assert_eq!(is_out(&mesh), [true; 2]);
@@ -78,7 +80,7 @@ fn a_new_key_ends_a_term_at_a_receiver_that_learns_of_it_first() {
         mesh.wait(SECOND);
     }
     mesh.wait(2 * TERM);
-    mesh.ports[1].send(vec![0; 1000].into(), 0);
+    mesh.mesh_endpoints[1].send(vec![0; 1000].into(), 0);
     mesh.wait(SECOND);
     assert_eq!((is_out(&mesh), mesh.delivered_bytes), ([false; 2], 1000));
 }
@@ -112,13 +114,13 @@ fn seconds_until_missed(mut mesh: Mesh, dead: NodeId, hoard: Hoard) -> usize {
                 mesh.send(from, to, &frame);
             }
         });
-        mesh.ports[alive.index()].survey(mesh.now).silence_s <= SILENCE_S
+        mesh.mesh_endpoints[alive.index()].survey(mesh.now).silence_s <= SILENCE_S
     };
     hoard.into_iter().filter(|(to, _)| to.peer == alive).take_while(is_fooled).count()
 }
 
 /// Whether the suspect is, by the sender and by the receiver.
 fn is_out(mesh: &Mesh) -> [bool; 2] {
-    let standing = |end: usize| mesh.ports[end].survey(mesh.now).relays[1].standing;
+    let standing = |end: usize| mesh.mesh_endpoints[end].survey(mesh.now).relays[1].standing;
     [0, 1].map(|end| matches!(standing(end), Standing::Excluded | Standing::OnParole))
 }

@@ -1,4 +1,4 @@
-//! Relays cannot put off the guarantee's turn.
+//! Relays cannot put off the scheduled mode's turn.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ const DOLE_INTERVAL: Duration = Duration::from_secs(3);
 fn the_far_ends_data_is_no_news_once_it_is_old() {
     let (mut mesh, mut hoard) = (Mesh::new(side_by_side(1), vec![RELAY]), Vec::new());
     for step in 0..2100 {
-        mesh.ports[1].send(vec![0; 20_000].into(), 0);
+        mesh.mesh_endpoints[1].send(vec![0; 20_000].into(), 0);
         mesh.run(STEP, |mesh, from, to, frame| match frame {
             Frame::Offer { .. } if to.peer == NodeId::SENDER && step >= 2000 => hoard.push((to, frame)),
             Frame::Flood(_) if step >= 2000 => {}
@@ -34,7 +34,7 @@ fn the_far_ends_data_is_no_news_once_it_is_old() {
             mesh.wait(4 * STEP);
         }
         mesh.wait(DOLE_INTERVAL);
-        if mesh.ports[0].layer() != Layer::Fast {
+        if mesh.mesh_endpoints[0].layer() != Layer::Fast {
             return;
         }
     }

@@ -21,13 +21,13 @@ fn beside_a_twin(end: NodeId, joint: NodeId, fast_router: bool) -> Mesh {
 /// The first machine and the far end share a session. One of them sends items, and the other must get each in its turn.
 fn check_items_pass(mesh: &mut Mesh, origin: NodeId) {
     let (from, to) = (origin.index(), 1 - origin.index());
-    for (number, port) in mesh.ports.iter_mut().enumerate() {
-        port.join(if number < 2 { SESSION } else { 0 });
-        port.set_status(vec![number as u8].into());
+    for (number, mesh_endpoint) in mesh.mesh_endpoints.iter_mut().enumerate() {
+        mesh_endpoint.join(if number < 2 { SESSION } else { 0 });
+        mesh_endpoint.set_status(vec![number as u8].into());
     }
     mesh.wait(Duration::from_secs(20));
     for item in 0..ITEMS {
-        mesh.ports[from].send(vec![item as u8; 20_000].into(), 0);
+        mesh.mesh_endpoints[from].send(vec![item as u8; 20_000].into(), 0);
         mesh.wait(Duration::from_millis(100));
     }
     mesh.wait(Duration::from_secs(10));
@@ -44,11 +44,15 @@ fn check_items_pass_a_twin_of(end: NodeId) {
         let mut mesh = beside_a_twin(end, origin, fast_router);
         check_items_pass(&mut mesh, origin);
         mesh.corrupt = vec![NodeId::relay(1)];
-        mesh.ports[origin.index()].send(vec![0].into(), 0);
-        mesh.ports.iter_mut().for_each(|port| port.set_status("later".into()));
+        mesh.mesh_endpoints[origin.index()].send(vec![0].into(), 0);
+        mesh.mesh_endpoints.iter_mut().for_each(|mesh_endpoint| mesh_endpoint.set_status("later".into()));
         mesh.wait(Duration::from_secs(20));
-        for port in [origin.index(), 2] {
-            assert!(mesh.events[port].iter().any(|event| matches!(event, Event::Status(status) if status == "later")));
+        for mesh_endpoint in [origin.index(), 2] {
+            assert!(
+                mesh.events[mesh_endpoint]
+                    .iter()
+                    .any(|event| matches!(event, Event::Status(status) if status == "later"))
+            );
         }
     }
 }
@@ -71,7 +75,8 @@ fn two_senders_take_turns_at_the_relays_clocks() {
     assert!(mesh.events[2].iter().any(|event| matches!(event, Event::Status(_))), "the twin has heard nothing");
 }
 
-/// Known issue. A receiver only answers, and the ladder keeps to a path that works. So the sender cannot fence that twin.
+/// Known issue. A receiver only answers, and the scheduled mode keeps to a path that works. So the sender cannot fence
+/// that twin.
 #[test]
 #[should_panic(expected = "it is not heard with fast_router = false")]
 fn a_second_receiver_off_the_senders_path_is_heard() {
@@ -80,7 +85,7 @@ fn a_second_receiver_off_the_senders_path_is_heard() {
         mesh.corrupt = vec![NodeId::relay(0)];
         check_items_pass(&mut mesh, NodeId::SENDER);
         mesh.corrupt.clear();
-        mesh.ports[2].set_status("later".into());
+        mesh.mesh_endpoints[2].set_status("later".into());
         mesh.wait(Duration::from_secs(60));
         let is_heard = mesh.events[0].iter().any(|event| matches!(event, Event::Status(status) if status == "later"));
         assert!(is_heard, "it is not heard with fast_router = {fast_router}");
@@ -94,7 +99,7 @@ fn a_twin_at_another_address_hears_from_the_receiver() {
     let [at_home, elsewhere] = [vec![], vec![NodeId::SENDER]].map(|elsewhere| {
         let mut mesh = Mesh::new(side_by_side(2), Vec::new());
         mesh.elsewhere = elsewhere;
-        mesh.ports[1].send(vec![0; 100].into(), 0);
+        mesh.mesh_endpoints[1].send(vec![0; 100].into(), 0);
         mesh.wait(Duration::from_secs(120));
         mesh.delivered_bytes
     });

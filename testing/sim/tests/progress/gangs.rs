@@ -1,10 +1,10 @@
-//! Gangs that keep both the router and the ladder from the honest path, so that it takes spreading.
+//! Gangs that keep both the router and the scheduled mode from the honest path, so that it takes flooding.
 
 use scree_base::NodeId;
 use scree_faults::Attack::{self, Ghost, Leech, Lend, Molasses, Stuff};
 use scree_faults::{Corruption, Disk, Fault, Links, Unsynced};
 use scree_mesh::mode::Layer;
-use scree_sim::{Ports, Streams};
+use scree_sim::{MeshEndpoints, Streams};
 
 use super::{Case, through};
 
@@ -40,7 +40,7 @@ fn slow_healed_path(seconds: f64, round_trip_s: f64, gang: &[Attack]) -> Case {
 }
 
 #[test]
-fn a_slow_path_is_used_although_the_gang_lends_a_quick_floor() {
+fn a_slow_path_is_used_although_the_gang_lends_a_quick_cumulative_ack() {
     slow_healed_path(300.0, 4.5, &[Molasses, Ghost, Lend { per_s: 0 }]).share_from(165.0).assert_holds();
 }
 
@@ -50,15 +50,15 @@ fn or_passes_for_a_narrow_path() {
 }
 
 #[test]
-fn a_path_of_twelve_seconds_is_used_while_no_floor_is_lent() {
+fn a_path_of_twelve_seconds_is_used_while_no_cumulative_ack_is_lent() {
     slow_healed_path(300.0, 12.0, &[Molasses, Ghost]).share_from(165.0).assert_holds();
 }
 
-/// Known issue. The lent floor keeps spreading's turns too short for this path, until a long trial finds it.
+/// Known issue. The lent cumulative ACK keeps flooding's turns too short for this path, until a long trial finds it.
 /// About one seed in twelve finds it in time.
 #[test]
 #[should_panic(expected = "no long gap, and only a share of")]
-fn a_path_of_twelve_seconds_is_soon_used_behind_a_lent_floor() {
+fn a_path_of_twelve_seconds_is_soon_used_behind_a_lent_cumulative_ack() {
     for seed in 1..=4 {
         let mut case = slow_healed_path(300.0, 12.0, &[Molasses, Ghost, Lend { per_s: 0 }]);
         case.options.seed = seed;
@@ -89,13 +89,13 @@ fn so_is_one_whose_other_neighbours_are_silent() {
 /// Late in a turn, chunks wait for far longer than a sign of life may take.
 #[test]
 fn the_ends_see_each_other_past_a_long_queue() {
-    let (mut simulation, mut spread_s) = (healed_path(300.0, &[Molasses, Ghost]).simulation::<Ports>(), 0);
+    let (mut simulation, mut flooding_s) = (healed_path(300.0, &[Molasses, Ghost]).simulation::<MeshEndpoints>(), 0);
     for second in 1..300 {
         simulation.run_until(second.into());
         let surveys = [NodeId::SENDER, NodeId::RECEIVER].map(|end| simulation.survey_at(end).unwrap());
-        spread_s = if surveys[0].layer == Layer::Spreading { spread_s + 1 } else { 0 };
-        assert!(spread_s < 5 || surveys.iter().all(|it| it.silence_s < 1.5), "silent after {spread_s} s");
-        if spread_s == 75 {
+        flooding_s = if surveys[0].layer == Layer::Flooding { flooding_s + 1 } else { 0 };
+        assert!(flooding_s < 5 || surveys.iter().all(|it| it.silence_s < 1.5), "silent after {flooding_s} s");
+        if flooding_s == 75 {
             return;
         }
     }

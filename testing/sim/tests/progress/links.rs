@@ -79,7 +79,7 @@ fn a_link_whose_round_trip_grows_to_four_seconds_is_used() {
     Case::new(2.0, 100.0).chain(2, 5.0).shape(20.0, middle(), 2000.0).share_from(60.0).assert_holds();
 }
 
-/// By then the ceiling admits the path, and the guarantee takes turns.
+/// By then the ceiling admits the path, and the scheduled mode takes turns.
 #[test]
 fn the_fast_router_gets_going_between_turns_on_a_path_of_ten_seconds() {
     Case::new(0.25, 1300.0).chain(9, 500.0).gaps_from(900.0).share_from(900.0).assert_holds();
@@ -139,10 +139,10 @@ fn links_of_32_kbit_s_are_used_over_the_real_transports() {
     }
 }
 
-/// A chunk alone needs 16 s for that path. Before the router's trials had a bound, spreading waited behind a hundred.
+/// A chunk alone needs 16 s for that path. Before the router's trials had a bound, flooding waited behind a hundred.
 #[test]
 fn trials_do_not_queue_before_the_first_message_on_a_path_of_200_relays() {
-    let mut simulation = Case::new(0.25, 40.0).chain(200, 2.0).simulation::<scree_sim::Ports>();
+    let mut simulation = Case::new(0.25, 40.0).chain(200, 2.0).simulation::<scree_sim::MeshEndpoints>();
     simulation.run(0.0);
     assert!((0..40).any(|second| simulation.score().second(second).saved > 0), "nothing was saved in 40 s");
 }
@@ -177,7 +177,7 @@ fn a_path_with_a_round_trip_of_half_a_minute_is_used() {
     Case::new(0.1, 600.0).chain(9, 1500.0).gaps_from(300.0).share_from(300.0).assert_holds();
 }
 
-/// Known issue. The test above ends before spreading's first turn does.
+/// Known issue. The test above ends before flooding's first turn does.
 #[test]
 #[should_panic(expected = "nothing was output for")]
 fn such_a_path_has_no_long_gap_between_the_turns() {
@@ -216,9 +216,9 @@ fn a_sender_that_restarts_with_a_backlog_does_not_cut_off_a_long_link() {
     assert!(made <= usual, "it took {} more connections", made - usual);
 }
 
-/// An outage ends in a turn of spreading, which has megabytes queued on the link when that narrows.
+/// An outage ends in a turn of flooding, which has megabytes queued on the link when that narrows.
 #[test]
-fn a_link_that_narrows_while_the_stream_is_spread_is_used() {
+fn a_link_that_narrows_while_the_stream_is_flooded_is_used() {
     for narrows_at in [38.0, 40.0] {
         let shape = Shape { delay_ms: 100.0, mbit_s: Some(100.0), ..Shape::default() };
         let mut case = Case::new(0.25, 160.0).unshaped_chain(2).at(0.0, Fault::Shape { links: middle(), shape });
@@ -228,8 +228,8 @@ fn a_link_that_narrows_while_the_stream_is_spread_is_used() {
     }
 }
 
-/// Known issue. Each write on each link takes up to 200 ms longer. Spreading's first turn shows far less than its rate, so
-/// the fast router keeps the turn with a fifth. About a third of the seeds show it.
+/// Known issue. Each write on each link takes up to 200 ms longer. Flooding's first turn shows far less than its rate,
+/// so the fast router keeps the turn with a fifth. About a third of the seeds show it.
 #[test]
 #[should_panic(expected = "no long gap, and only a share of")]
 fn a_path_with_much_jitter_is_soon_used() {

@@ -1,11 +1,11 @@
 //! Promise 4, case by case. Each case keeps a path of honest relays over live links, and offers more than a third of
 //! its capacity. To add one, build a [`Case`] from the parts here and call [`Case::assert_holds`].
 
+mod backfills;
 mod gangs;
 mod lines;
 mod links;
 mod recovery;
-mod refills;
 mod turns;
 
 use rand::seq::IndexedRandom;
@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use scree_base::{NodeId, Topology};
 use scree_faults::{Attack, Corruption, Disk, Fault, Flap, Links, Load, Shape, Unsynced, Workload};
-use scree_sim::{Ends, Options, Ports, Simulation};
+use scree_sim::{Ends, MeshEndpoints, Options, Simulation};
 
 const GAP_S_MAX: f64 = 30.0;
 const SHARE_MIN: f64 = 1.0 / 3.0;
@@ -172,7 +172,7 @@ impl Case {
     }
 
     pub fn assert_holds(self) {
-        self.assert_holds_between::<Ports>();
+        self.assert_holds_between::<MeshEndpoints>();
     }
 
     /// Fails with "only a share of", or else with "nothing was output for". The first also tells of gaps, so that a

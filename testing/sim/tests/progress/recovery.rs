@@ -4,14 +4,14 @@ use rand::Rng;
 use rayon::prelude::*;
 use scree_base::NodeId;
 use scree_faults::{Attack, Disk, Fault, Links, Unsynced};
-use scree_sim::{Ports, Simulation};
+use scree_sim::{MeshEndpoints, Simulation};
 
 use super::Case;
 
 const SEEDS: [u64; 3] = [1, 2, 3];
 
 /// The messages that are saved from one time to the other.
-fn saved(simulation: &mut Simulation<Ports>, from_s: usize, until_s: usize) -> u64 {
+fn saved(simulation: &mut Simulation<MeshEndpoints>, from_s: usize, until_s: usize) -> u64 {
     simulation.run_until(until_s as f64);
     (from_s..until_s).map(|second| simulation.score().second(second).saved).sum()
 }
@@ -25,7 +25,7 @@ fn a_backlog_is_worked_off_on_cores_that_other_work_crowds() {
         case.layers(depth, width);
         (case.options.seed, case.options.links) = (seed, scree_sim::Links::Auto);
         (case.options.machines, case.options.other_cores) = ("host2".parse().ok(), 4.0);
-        let mut simulation = case.simulation::<Ports>();
+        let mut simulation = case.simulation::<MeshEndpoints>();
         simulation.run_until(18.0);
         let unsaved = simulation.score().unsaved();
         assert!(unsaved < 5000, "{unsaved} are unsaved over {depth} by {width} relays on seed {seed}");
@@ -47,7 +47,7 @@ fn a_stream_keeps_up_although_its_nodes_hardly_ever_run() {
             }
         }
         case.options.seed = seed;
-        let mut simulation = case.simulation::<Ports>();
+        let mut simulation = case.simulation::<MeshEndpoints>();
         simulation.run_until(40.0);
         let unsaved = simulation.score().unsaved();
         assert!(unsaved < 1000, "{unsaved} of 10,000 are unsaved on seed {seed}; the ends stop too: {ends_too}");
@@ -59,7 +59,7 @@ fn a_stream_keeps_up_although_its_nodes_hardly_ever_run() {
 fn a_gang_that_feigns_waits_for_cores_does_not_lengthen_the_round_trip() {
     let gangs = [Attack::Delay { ms: 300, one_in: 1 }, Attack::Delay { ms: 300, one_in: 10 }, Attack::Hoard];
     gangs.into_par_iter().for_each(|gang| {
-        let mut simulation = Case::new(100.0, 20.0).offer(0.2).needle(3, 3, &[gang], &[]).simulation::<Ports>();
+        let mut simulation = Case::new(100.0, 20.0).offer(0.2).needle(3, 3, &[gang], &[]).simulation::<MeshEndpoints>();
         for second in 5..20 {
             simulation.run_until(second.into());
             let rtt_ms = simulation.survey().expect("it runs").rtt_ms;
@@ -74,7 +74,7 @@ fn a_backlog_does_not_swamp_the_honest_relays() {
     SEEDS.into_par_iter().for_each(|seed| {
         let mut case = Case::new(40_000.0, 8.0).offer(0.008).siege(3, 12, &[Attack::Scapegoat]);
         case.options.seed = seed;
-        let mut simulation = case.pause_receiver(1.0, 5.0).simulation::<Ports>();
+        let mut simulation = case.pause_receiver(1.0, 5.0).simulation::<MeshEndpoints>();
         let [before, after] = [5.0, 8.0].map(|at| {
             simulation.run_until(at);
             simulation.survey().expect("it runs").traffic
@@ -120,13 +120,13 @@ fn the_stream_goes_on_at_its_usual_rate_after_a_pause_of_the_sender() {
     });
 }
 
-/// It comes back in a turn of the ladder.
+/// It comes back in a turn of the scheduled mode.
 #[test]
 fn the_stream_goes_on_within_a_second_of_the_receivers_return() {
     assert_resumes(SEEDS.map(|seed| [(seed, 20, true), (seed, 20, false)]).concat());
 }
 
-/// Known issue. It comes back in a turn of spreading or of the router, when most relays have changed sides. About one
+/// Known issue. It comes back in a turn of flooding or of the router, when most relays have changed sides. About one
 /// such case in six fails.
 #[test]
 #[should_panic(expected = "are saved after")]

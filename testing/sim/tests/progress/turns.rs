@@ -56,7 +56,7 @@ fn a_narrow_line_beside_the_path_does_not_cap_it() {
     case.at(0.0, Fault::Line { nodes, mbit_s: Some(0.5) }).assert_holds();
 }
 
-/// Only the guarantee can use a link with a round trip of 2 s.
+/// Only the scheduled mode can use a link with a round trip of 2 s.
 #[test]
 fn a_fast_router_that_delivers_nothing_loses_the_turn_after_an_outage() {
     let case = Case::new(2.0, 220.0).chain(2, 5.0).shape(0.0, middle(), 1000.0);
@@ -74,8 +74,8 @@ fn a_backlog_is_not_written_to_a_narrow_link_at_once() {
     assert!(figures.longest_gap_s <= GAP_S_MAX, "nothing was output for {} s", figures.longest_gap_s);
 }
 
-/// The fast router gets about a third here, and the ladder nothing.
+/// The fast router gets about a third here, and the scheduled mode nothing.
 #[test]
-fn a_thin_siege_leaves_a_third_between_the_guarantees_turns() {
+fn a_thin_siege_leaves_a_third_between_the_scheduled_modes_turns() {
     Case::new(4.0, 180.0).siege(5, 9, &[Attack::Sinkhole]).share_from(100.0).assert_holds();
 }

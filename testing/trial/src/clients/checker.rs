@@ -112,8 +112,14 @@ impl Checker {
         self.signed = self.signed.max(position);
     }
 
-    /// `disk` changes whenever the sender's is replaced. `saved_floor` is the least that this process may report.
-    pub fn check_answer(&mut self, disk: u32, id: usize, saved_floor: u64, answer: &Answer) -> Result<(), Violation> {
+    /// `disk` changes whenever the sender's is replaced. `saved_watermark` is the least that this process may report.
+    pub fn check_answer(
+        &mut self,
+        disk: u32,
+        id: usize,
+        saved_watermark: u64,
+        answer: &Answer,
+    ) -> Result<(), Violation> {
         let (accepted, saved) = (answer.accepted_through, answer.saved.seq);
         let position = self.check_receipt(&answer.receipt)?;
         let producer = &mut self.producers[id];
@@ -121,7 +127,7 @@ impl Checker {
         let was_accepted = acceptances.len() as u64;
         require!(accepted >= was_accepted, "accepted went back", "p{id} from {was_accepted} to {accepted}");
         require!(accepted <= producer.submitted.len() as u64, "accepted unsubmitted", "p{id} #{accepted}");
-        require!(saved >= saved_floor, "saved went back", "p{id} from {saved_floor} to {saved}");
+        require!(saved >= saved_watermark, "saved went back", "p{id} from {saved_watermark} to {saved}");
         require!(saved <= accepted, "saved over accepted", "p{id} has {saved} and {accepted}");
         require!(accepted - saved <= self.window, "window", "p{id} has {saved} saved and {accepted} accepted");
         require!(answer.refusal.as_ref().is_none_or(|refusal| refusal.next_seq > accepted), "refusal", "{answer:?}");

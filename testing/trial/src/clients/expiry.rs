@@ -19,10 +19,10 @@ impl Expiry {
         let (None, Some(seconds)) = (world.settings.keep_bytes, world.settings.keep_seconds) else { return Ok(()) };
         let standby = world.standby.as_ref().and_then(Host::report).map_or(0, |report| report.synced_through);
         self.arrivals.resize(self.arrivals.len().max(world.receiver_synced.max(standby) as usize), world.now);
-        let floor = world.reports().into_iter().flatten().map(|report| report.pruned_through).max().unwrap_or(0);
-        let Some(index) = floor.checked_sub(1) else { return Ok(()) };
+        let watermark = world.reports().into_iter().flatten().map(|report| report.pruned_through).max().unwrap_or(0);
+        let Some(index) = watermark.checked_sub(1) else { return Ok(()) };
         let age = self.arrivals.get(index as usize).map(|&arrival| world.now - arrival);
-        require!(age >= Some(Duration::from_secs(seconds)), "pruned early", "{floor} after {age:?} of {seconds} s");
+        require!(age >= Some(Duration::from_secs(seconds)), "pruned early", "{watermark} after {age:?} of {seconds} s");
         Ok(())
     }
 }

@@ -22,7 +22,7 @@ pub struct NeedlessDemand {
 struct Era {
     roster: u64,
     /// Each cold election begins another.
-    incarnation: Option<u32>,
+    recovery_epoch: Option<u32>,
 }
 
 impl NeedlessDemand {
@@ -32,13 +32,14 @@ impl NeedlessDemand {
 
     pub fn observe(&mut self, world: &World, is_receiver_lost: bool) {
         self.has_receiver_forgotten |= is_receiver_lost;
-        let first = || world.keys.roster(NodeId::SENDER).map(|it| Era { roster: it.serial, incarnation: None });
+        let first = || world.keys.roster(NodeId::SENDER).map(|it| Era { roster: it.serial, recovery_epoch: None });
         self.last_session = self.last_session.or_else(first);
         let (Some(last), Some(report), Some(era)) = (self.last_session, world.senders.report(), leaders_era(world))
         else {
             return;
         };
-        let has_cause = self.has_receiver_forgotten && era.roster != last.roster && era.incarnation != last.incarnation;
+        let has_cause =
+            self.has_receiver_forgotten && era.roster != last.roster && era.recovery_epoch != last.recovery_epoch;
         self.was_made |= has_cause && report.refuses_plain_clients;
         self.awaited.take_if(|(awaited, _)| *awaited != era);
         if report.saved_through > self.awaited.get_or_insert((era, report.synced_through)).1 {
@@ -49,5 +50,5 @@ impl NeedlessDemand {
 
 fn leaders_era(world: &World) -> Option<Era> {
     let report = world.senders.member(world.senders.leader()?)?.report();
-    Some(Era { roster: report.roster_serial, incarnation: Some(report.committed.granted) })
+    Some(Era { roster: report.roster_serial, recovery_epoch: Some(report.committed.granted) })
 }

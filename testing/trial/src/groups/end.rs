@@ -153,7 +153,7 @@ impl<E: Machine + Role> End<E> {
         self.seats == 1 || (0..self.seats).all(|seat| self.is_current(seat))
     }
 
-    /// It has caught up, in an incarnation that the far end has granted.
+    /// It has caught up, in a recovery epoch that the far end has granted.
     pub fn is_current(&self, seat: usize) -> bool {
         let report = self.member(seat).map(Member::report);
         report.is_some_and(|it| it.members[seat].standing == Standing::Current && it.committed.granted > 0)

@@ -1,6 +1,6 @@
 //! The faults of groups, and the operator who restarts what has died.
 //!
-//! The seats of a group that have lost data, and are not yet refilled, stay a minority. Only one end at a time loses
+//! The seats of a group that have lost data, and are not yet backfilled, stay a minority. Only one end at a time loses
 //! more than that, and only while the other is whole.
 
 use std::collections::BTreeSet;
@@ -203,7 +203,7 @@ impl<E: Machine + Role> Scene<'_, E> {
     fn attend(&mut self) -> Result<Option<Event>, Violation> {
         let Record { old, backups, slow_backups, excused } = &mut *self.record;
         slow_backups.retain_mut(|slow| slow.copy_on(self.dice).map(|backup| backups.push(backup)).is_none());
-        old.retain(|&seat| !is_refilled(self.end, seat));
+        old.retain(|&seat| !is_backfilled(self.end, seat));
         excused.take_if(|excused| (0..self.end.seats).all(|seat| seat == *excused || self.end.is_current(seat)));
         for (seat, excused) in (0..self.end.seats).zip(excused.iter().cycle()) {
             self.end.with_member(self.now, seat, |member| member.excuse(*excused).ok());
@@ -379,7 +379,7 @@ fn replay_handshake(world: &mut World) -> Option<Event> {
 }
 
 /// It says so, and its disk hides no damage that it has yet to come upon.
-fn is_refilled<E: Machine + Role>(end: &End<E>, seat: usize) -> bool {
+fn is_backfilled<E: Machine + Role>(end: &End<E>, seat: usize) -> bool {
     let Some(report) = end.hosts[seat].report() else { return false };
     let has_caught_up = if end.seats == 1 { !report.only_one_copy } else { end.is_current(seat) };
     has_caught_up && report.missing.is_empty() && is_readable(&end.hosts[seat])

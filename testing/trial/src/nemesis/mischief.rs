@@ -41,7 +41,8 @@ pub fn forge_receipt(world: &mut World) -> Option<Event> {
     Some("receipts forged")
 }
 
-/// No real port lets this through: a current status, whose receipt is moved up to the last batch that was sent.
+/// No real mesh endpoint lets this through: a current status, whose receipt is moved up to the last batch that was
+/// sent.
 pub fn forged_status<E>(forward: &Channel, receiver: &Host<E>) -> Option<Parcel> {
     let batch = forward.history().iter().rev().find_map(|parcel| {
         let Parcel::Item(item) = parcel else { return None };

@@ -57,7 +57,7 @@ fn a_power_cut_of_both_sites_loses_nothing_though_a_disk_of_each_is_lost() {
 }
 
 #[test]
-fn each_site_in_turn_is_refilled_from_the_other() {
+fn each_site_in_turn_is_backfilled_from_the_other() {
     for (seats, is_empty) in [[3, 3], [3, 1], [1, 5]].into_iter().flat_map(|seats| [(seats, false), (seats, true)]) {
         let mut world = running(seats);
         let mut old = [backups::<Sender>(&mut world), backups::<Receiver>(&mut world)];
@@ -135,7 +135,7 @@ fn a_restored_receiver_with_full_disks_holds_its_readers() {
 }
 
 #[test]
-fn a_cold_leader_asks_again_if_the_roster_changes_while_its_incarnation_is_on_the_way() {
+fn a_cold_leader_asks_again_if_the_roster_changes_while_its_recovery_epoch_is_on_the_way() {
     let mut world = running([3, 3]);
     let sessions = world.receivers.report().unwrap().sessions;
     world.senders.hosts.iter_mut().for_each(|host| host.kill());

@@ -97,7 +97,7 @@ fn only_the_very_next_leader_inherits_the_counts_of_one_that_hands_over() {
 
 /// Mend 9.
 #[test]
-fn a_member_that_is_elected_again_writes_a_new_seam() {
+fn a_member_that_is_elected_again_writes_a_new_writer_epoch() {
     let mut world = running([3, 1]);
     let first = leader::<Sender>(&mut world);
     for (from, to) in [(first, (first + 1) % 3), ((first + 1) % 3, first)] {
@@ -105,7 +105,10 @@ fn a_member_that_is_elected_again_writes_a_new_seam() {
         world.run_until("the handover", |world| world.senders.leader() == Some(to)).unwrap();
         work(&mut world);
     }
-    assert_eq!(std::collections::BTreeSet::from_iter(sent_batches(&world).filter_map(|batch| batch.seam)).len(), 3);
+    assert_eq!(
+        std::collections::BTreeSet::from_iter(sent_batches(&world).filter_map(|batch| batch.writer_epoch)).len(),
+        3
+    );
 }
 
 #[test]

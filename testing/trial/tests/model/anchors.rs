@@ -21,7 +21,7 @@ struct Anchors {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Flaw {
     NoComparison,
-    /// A process that has just started may refill a machine that has forgotten.
+    /// A process that has just started may backfill a machine that has forgotten.
     NoVouching,
     /// Accepted messages go with the data folder.
     NoRing,
@@ -146,7 +146,7 @@ impl Model for Anchors {
                 state.sender().is_none_or(|sender| sender.accepted.is_prefix_of(sender.log.unwrap_or_default()))
             }),
             Property::always("a current disk is enough", |_, state: &State| !state.has_stopped_needlessly),
-            Property::sometimes("a standby refills", |_, state: &State| {
+            Property::sometimes("a standby backfills", |_, state: &State| {
                 state.losses > 0 && state.output.len() > 1 && state.current[2]
             }),
         ]
@@ -181,14 +181,15 @@ fn generation(turn: u32) -> Generation {
     Generation { epoch: 0, turn }
 }
 
-/// Each message has a life of its own.
+/// Each message has an incarnation of its own.
 fn tip(log: Log) -> Tip {
     let last = log.len().checked_sub(1).and_then(|index| log.get(index));
-    Tip { position: log.len() as u64, seam: last.and_then(|message| u32::from(message).try_into().ok()) }
+    Tip { position: log.len() as u64, writer_epoch: last.and_then(|message| u32::from(message).try_into().ok()) }
 }
 
 fn has(log: Log, tip: Tip) -> bool {
-    tip.seam.is_none_or(|seam| log.get(tip.position as usize - 1).map(u32::from) == Some(seam.get()))
+    tip.writer_epoch
+        .is_none_or(|writer_epoch| log.get(tip.position as usize - 1).map(u32::from) == Some(writer_epoch.get()))
 }
 
 impl Anchors {

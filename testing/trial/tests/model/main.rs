@@ -1,7 +1,7 @@
 //! An exhaustive check of the accept, receipt and recovery handshake, within small bounds.
 //!
 //! It is a model, not the product's code. A log is a short list that crosses in one message, so checkpoints and
-//! refill are one step. The network keeps every message for ever, and delivers any of them at any time.
+//! backfill are one step. The network keeps every message for ever, and delivers any of them at any time.
 
 mod anchors;
 mod parts;
@@ -82,7 +82,7 @@ impl Model for Handshake {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        [true, false].map(|lives_rise| State::founded(self.flaw, lives_rise)).into()
+        [true, false].map(|incarnations_rise| State::founded(self.flaw, incarnations_rise)).into()
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {

@@ -1,6 +1,6 @@
 //! What the model's ends hold and say. Names follow `scree-stream`.
 
-/// Epoch and life. The default is below every bid.
+/// Epoch and incarnation. The default is below every bid.
 pub type Ballot = (u8, u8);
 
 /// Up to three distinct messages, and then zeros.
@@ -37,7 +37,7 @@ impl Log {
 pub struct Disk {
     /// `None` if the disk is empty.
     pub log: Option<Log>,
-    /// The part of the receiver's log that is vouched for and not in doubt. An `allow_behind` reader gets this much.
+    /// The part of the receiver's log that is vouched for and confirmed. An `allow_behind` reader gets this much.
     pub shown: Log,
     pub ballot: Ballot,
     pub agreed: Ballot,
@@ -74,6 +74,6 @@ pub struct Grant {
     /// By the data folder, and by the anchor.
     pub agreed: Ballot,
     pub anchored: Ballot,
-    pub has_doubtful_tail: bool,
+    pub has_unconfirmed_tail: bool,
     pub is_hiding: bool,
 }

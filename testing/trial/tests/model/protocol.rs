@@ -17,7 +17,7 @@ pub enum Flaw {
     NoFence,
     /// A restarted sender answers as soon as it has a disk.
     ReadyAtOnce,
-    /// The sender builds on a tail that the receiver has in doubt, even if the stream went on without it.
+    /// The sender builds on a tail that the receiver holds as unconfirmed, even if the stream went on without it.
     NoRewind,
     /// A commit vouches for itself.
     OneSync,
@@ -36,8 +36,8 @@ pub enum Flaw {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
     pub flaw: Option<Flaw>,
-    /// Lives are random, so a later one may win or lose a tie of epochs.
-    lives_rise: bool,
+    /// Incarnations are random, so a later one may win or lose a tie of epochs.
+    incarnations_rise: bool,
     pub senders: Vec<Sender>,
     pub receiver: Receiver,
     /// The receiver's ballots, which outlast its disk. `anchors` has the generations.
@@ -57,9 +57,9 @@ pub struct State {
 }
 
 impl State {
-    pub fn founded(flaw: Option<Flaw>, lives_rise: bool) -> State {
+    pub fn founded(flaw: Option<Flaw>, incarnations_rise: bool) -> State {
         let disk = Disk { log: Some(Log::default()), ..Disk::default() };
-        let mut state = State { flaw, lives_rise, ..State::default() };
+        let mut state = State { flaw, incarnations_rise, ..State::default() };
         state.add_sender(disk);
         state.restart_receiver(disk);
         state
@@ -70,8 +70,8 @@ impl State {
     }
 
     pub fn add_sender(&mut self, disk: Disk) {
-        let life = if self.lives_rise { 1 + self.faults } else { u8::MAX - self.faults };
-        self.senders.push(Sender { disk, life, owed: self.saved, ..Sender::default() });
+        let incarnation = if self.incarnations_rise { 1 + self.faults } else { u8::MAX - self.faults };
+        self.senders.push(Sender { disk, incarnation, owed: self.saved, ..Sender::default() });
     }
 
     /// A disk that a clone may have overtaken counts as replaced.
@@ -119,9 +119,9 @@ impl State {
                 challenge == receiver.challenge || promised > Ballot::default()
             }
             Message::Claim(claim) => claim.challenge == receiver.challenge || self.flaw == Some(Flaw::NoChallenge),
-            Message::Grant(grant) => {
-                senders.iter().any(|sender| (sender.life, sender.turn) == (grant.claim.ballot.1, grant.claim.turn))
-            }
+            Message::Grant(grant) => senders
+                .iter()
+                .any(|sender| (sender.incarnation, sender.turn) == (grant.claim.ballot.1, grant.claim.turn)),
             Message::Receipt { session, .. } => senders.iter().any(|sender| sender.session == Some(session)),
             Message::Rewind { session } | Message::Open { session, .. } | Message::Batches { session, .. } => {
                 receiver.session == Some(session) || self.flaw == Some(Flaw::NoFence)

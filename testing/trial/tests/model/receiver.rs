@@ -11,7 +11,7 @@ pub struct Receiver {
     pub challenge: u8,
     pub session: Option<u8>,
     /// The start found a write that nothing vouches for.
-    has_doubtful_tail: bool,
+    has_unconfirmed_tail: bool,
     /// It has all that was saved, and so serves readers before it has caught up.
     pub is_serving: bool,
     pub is_caught_up: bool,
@@ -38,8 +38,8 @@ impl State {
         }
         disk.ballot = disk.ballot.max(self.anchor.ballot);
         let promised = disk.ballot;
-        let has_doubtful_tail = disk.shown != disk.log();
-        self.receiver = Receiver { disk, promised, has_doubtful_tail, ..Receiver::default() };
+        let has_unconfirmed_tail = disk.shown != disk.log();
+        self.receiver = Receiver { disk, promised, has_unconfirmed_tail, ..Receiver::default() };
         self.renew_challenge();
     }
 
@@ -53,10 +53,10 @@ impl State {
             }
             Message::Rewind { session } if receiver.session == Some(session) => {
                 receiver.disk.log = Some(receiver.disk.shown);
-                (receiver.session, receiver.has_doubtful_tail) = (None, false);
+                (receiver.session, receiver.has_unconfirmed_tail) = (None, false);
             }
             Message::Open { session, saved } if receiver.session == Some(session) && !receiver.is_caught_up => {
-                receiver.has_doubtful_tail = false;
+                receiver.has_unconfirmed_tail = false;
                 receiver.is_serving |=
                     receiver.disk.log().len() >= saved.len() || self.flaw == Some(Flaw::ServesAtOnce);
             }
@@ -65,7 +65,7 @@ impl State {
             {
                 let own = receiver.disk.log();
                 self.has_stopped |= !own.agrees_with(log);
-                (receiver.work, receiver.has_doubtful_tail) = (Some(Work::Append(own.longer(log))), false);
+                (receiver.work, receiver.has_unconfirmed_tail) = (Some(Work::Append(own.longer(log))), false);
                 if self.flaw == Some(Flaw::ReceiptBeforeSync) {
                     self.network.insert(Message::Receipt { session, log });
                 }
@@ -116,14 +116,14 @@ impl State {
     }
 
     fn grant(&mut self, claim: Claim) {
-        let Receiver { disk, has_doubtful_tail, .. } = self.receiver;
+        let Receiver { disk, has_unconfirmed_tail, .. } = self.receiver;
         let (Disk { log, agreed, .. }, is_hiding) = (disk, disk.shown != disk.log());
         self.network.insert(Message::Grant(Grant {
             claim,
             anchored: self.anchor.agreed,
             log,
             agreed,
-            has_doubtful_tail,
+            has_unconfirmed_tail,
             is_hiding,
         }));
         self.sessions += 1;

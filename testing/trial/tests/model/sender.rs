@@ -6,7 +6,7 @@ use crate::protocol::{Flaw, State};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Sender {
     pub disk: Disk,
-    pub life: u8,
+    pub incarnation: u8,
     pub turn: u8,
     pub session: Option<u8>,
     pub is_fenced: bool,
@@ -18,11 +18,11 @@ pub struct Sender {
 
 impl Sender {
     pub fn has_served(&self) -> bool {
-        self.disk.agreed.1 == self.life
+        self.disk.agreed.1 == self.incarnation
     }
 
     pub fn is_succeeded(&self, agreed: Ballot) -> bool {
-        self.has_served() && agreed.1 != self.life && agreed > self.disk.agreed
+        self.has_served() && agreed.1 != self.incarnation && agreed > self.disk.agreed
     }
 }
 
@@ -43,7 +43,7 @@ impl State {
         let sees_fence = self.flaw != Some(Flaw::OvertakesSuccessor);
         let promise_fences = self.flaw == Some(Flaw::PromiseFences);
         let sender = Some(&mut self.senders[index]).filter(|sender| !sender.is_fenced)?;
-        let own = (sender.disk.ballot.0, sender.life);
+        let own = (sender.disk.ballot.0, sender.incarnation);
         match message {
             Message::Status { promised, agreed, .. }
                 if sender.is_succeeded(if promise_fences { promised } else { agreed }) =>
@@ -54,7 +54,7 @@ impl State {
                 let is_outbid = promised.1 != own.1 && promised.0 >= own.0;
                 if sender.disk.ballot != own || is_outbid {
                     let epoch = own.0.max(promised.0) + 1;
-                    (sender.disk.ballot, sender.session) = ((epoch, sender.life), None);
+                    (sender.disk.ballot, sender.session) = ((epoch, sender.incarnation), None);
                 }
                 self.network.insert(Message::Claim(Claim { ballot: sender.disk.ballot, challenge, turn: sender.turn }));
             }
@@ -79,7 +79,7 @@ impl State {
     fn handle_grant(&mut self, index: usize, grant: Grant) {
         let (sender, session) = (&mut self.senders[index], grant.claim.challenge);
         sender.turn += 1;
-        let has_dead_branch = grant.has_doubtful_tail && grant.agreed < sender.disk.agreed;
+        let has_dead_branch = grant.has_unconfirmed_tail && grant.agreed < sender.disk.agreed;
         (sender.session, sender.is_open) = (Some(session), !has_dead_branch || self.flaw == Some(Flaw::NoRewind));
         if sender.is_open { self.open(index, grant) } else { _ = self.network.insert(Message::Rewind { session }) }
     }

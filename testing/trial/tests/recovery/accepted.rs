@@ -169,7 +169,7 @@ fn accepted_messages_outlast_any_backup_of_the_data_folder() -> Outcome {
     Ok(())
 }
 
-/// Neither ties to the ring, so the receiver's checkpoint has to.
+/// Neither links to the ring, so the receiver's checkpoint has to.
 #[test]
 fn accepted_messages_outlast_an_empty_folder_and_one_from_long_before() -> Outcome {
     for is_empty in [true, false] {
@@ -184,7 +184,8 @@ fn accepted_messages_outlast_an_empty_folder_and_one_from_long_before() -> Outco
     Ok(())
 }
 
-/// The backup has caught a write that a power cut then took. The next life has given its positions to other messages.
+/// The backup has caught a write that a power cut then took. The next incarnation has given its positions to other
+/// messages.
 #[test]
 fn the_ring_overrules_a_log_that_has_other_messages() -> Outcome {
     for (dead, restarts) in (1..=3).flat_map(|dead| [(dead, false), (dead, true)]) {
@@ -194,7 +195,7 @@ fn the_ring_overrules_a_log_that_has_other_messages() -> Outcome {
         without_the_anchor(world, run_commits);
         let backup = world.sites[0].host.disk.snapshot();
         restart_sender_on(world, SimDisk::default());
-        world.run_until("the refill", |world| world.is_healthy())?;
+        world.run_until("the backfill", |world| world.is_healthy())?;
         accept(world, 1, LAST_WORDS);
         accept(world, 2, NEXT_WORDS);
         world.replace_sender_disk(0, backup);
@@ -216,7 +217,7 @@ fn an_anchor_that_was_put_back_does_not_overrule_a_later_log() -> Outcome {
     let backup = world.sites[0].host.anchor.clone();
     without_the_anchor(world, run_commits);
     restart_sender_on(world, SimDisk::default());
-    world.run_until("the refill", |world| world.is_healthy())?;
+    world.run_until("the backfill", |world| world.is_healthy())?;
     (world.followers, world.twins.guests) = (Vec::new(), vec!["last"]);
     accept(world, 1, LAST_WORDS);
     world.sites[0].host.anchor = backup;
@@ -420,7 +421,7 @@ fn read_errors_during_one_start_take_nothing_from_the_receiver() -> Outcome {
 #[test]
 fn a_copy_of_a_file_that_is_being_written_is_not_taken_for_damage() {
     let disk = SimDisk::default();
-    let open = |life| scree_log::Log::open(Arc::new(disk.clone()), 4000, [life; 32]).unwrap();
+    let open = |incarnation| scree_log::Log::open(Arc::new(disk.clone()), 4000, [incarnation; 32]).unwrap();
     let record = |position| scree_log::Record { span: Span::new(position, position), body: vec![7; 50].into() };
     let log = open(0);
     log.tend().unwrap();
@@ -626,7 +627,7 @@ fn demand_a_whole_log(world: &mut World, seq: u64) -> Outcome {
     world.run_until("two copies", |world| world.is_healthy())?;
     world.start_sender(0).unwrap();
     restart_receiver_on(world, SimDisk::default());
-    world.run_until("the refill", |world| world.is_healthy())?;
+    world.run_until("the backfill", |world| world.is_healthy())?;
     let Process { endpoint, store, .. } = world.receiver.process.as_ref().unwrap();
     let messages = store.reader(1, false).read(&endpoint.horizon(), usize::MAX).unwrap();
     assert!(messages.last().is_some_and(|last| last.producer == "last" && last.seq == seq));

@@ -43,7 +43,7 @@ fn so_does_a_key_that_was_changed_in_the_midst_of_a_session() -> Outcome {
 }
 
 #[test]
-fn a_machine_that_was_put_back_is_refilled_only_by_one_that_has_kept_running() -> Outcome {
+fn a_machine_that_was_put_back_is_backfilled_only_by_one_that_has_kept_running() -> Outcome {
     for (is_sender, restarts) in [(true, false), (true, true), (false, false), (false, true)] {
         let world = &mut world()?;
         let (sender, receiver) = (&world.sites[0].host, &world.receiver);

@@ -118,13 +118,13 @@ fn back_up_a_dead_branch(world: &mut World) -> Result<SimDisk, Violation> {
     world.back.weather.loss = 0.0;
     restart_receiver_on(world, current);
     restart_sender_on(world, SimDisk::default());
-    world.run_until("the refill", |world| world.is_healthy())?;
+    world.run_until("the backfill", |world| world.is_healthy())?;
     Ok(backup)
 }
 
 /// The folder's own files have the same positions, and must not be taken to vouch for that write.
 #[test]
-fn a_dead_branch_is_in_doubt_also_if_the_backup_is_copied_over_the_folder() -> Outcome {
+fn a_dead_branch_is_unconfirmed_also_if_the_backup_is_copied_over_the_folder() -> Outcome {
     let world = &mut world()?;
     let earlier = world.receiver.disk.snapshot();
     offer(world, 20)?;
@@ -132,7 +132,7 @@ fn a_dead_branch_is_in_doubt_also_if_the_backup_is_copied_over_the_folder() -> O
     world.start_receiver().unwrap();
     drain(world)?;
     let backup = back_up_a_dead_branch(world)?;
-    // With a checkpoint that lags, a start prefers the branch of the writer that was tied last.
+    // With a checkpoint that lags, a start prefers the branch of the writer that was verified last.
     hold_checkpoint_back(&earlier, &backup);
     offer(world, 200)?;
     world.followers.push(Follower::new(1, false));

@@ -7,7 +7,7 @@ use scree_stream::{Bookmark, Resend, Verifier};
 use super::*;
 
 #[test]
-fn a_fenced_sender_stays_fenced_and_refills_nobody() -> Outcome {
+fn a_fenced_sender_stays_fenced_and_backfills_nobody() -> Outcome {
     let world = &mut world_with_a_fenced_sender()?;
     world.sites[1].host.kill();
     world.sites[0].host.cut_power(&mut world.dice);
@@ -186,7 +186,7 @@ fn world_with_a_hole_far_from_the_message_before() -> Result<World, Violation> {
 }
 
 #[test]
-fn a_lookup_goes_on_below_a_hole_until_that_is_refilled_and_no_longer() -> Outcome {
+fn a_lookup_goes_on_below_a_hole_until_that_is_backfilled_and_no_longer() -> Outcome {
     let world = &mut world_with_a_hole_far_from_the_message_before()?;
     // The first lookup finds the damage, and the others know of it.
     assert_eq!(resend(world, 2, &["second"]).unwrap().refusal, None);
@@ -251,7 +251,7 @@ fn a_message_that_is_numbered_from_an_old_count_never_passes_for_saved() -> Outc
             assert_eq!(reason(resend(world, 1, &["close 4"])), Some(Reason::NeedsBookmark));
             assert_eq!(reason(send(world, "close 4")), Some(Reason::Conflict));
             restart_sender_on(world, SimDisk::default());
-            world.run_until("the refill", |world| world.is_healthy())?;
+            world.run_until("the backfill", |world| world.is_healthy())?;
         }
         world.sites[0].host.allow_plain_clients().and_then(|()| world.start_sender(0)).unwrap();
         world.run_until("a count", |world| resend(world, 1, &[]).is_some_and(|it| it.saved.seq == 1))?;

@@ -30,7 +30,7 @@ fn what_was_saved_on_credit_stays_saved_through_power_cuts_and_a_receiver_that_i
     world.receiver.anchor = anchor;
     world.start_receiver().unwrap();
     let head = sender_report(world).synced_through;
-    // Each life gets a little further.
+    // Each incarnation gets a little further.
     for steps in 0.. {
         world.sites[0].host.cut_power(&mut world.dice);
         world.forward.forget();

@@ -1,7 +1,7 @@
 //! Both disks were once rolled back, and the stream went on. One end is then restored from the abandoned history.
 
 use scree_log::Register;
-use scree_stream::{Checkpoint, SEAMS_MAX};
+use scree_stream::{Checkpoint, WRITER_EPOCHS_MAX};
 
 use super::*;
 
@@ -17,7 +17,7 @@ fn an_end_with_an_abandoned_history_stops_both_and_spoils_nothing() -> Outcome {
         await_stop(world)?;
 
         restart_both_with(world, restart, SimDisk::default());
-        world.run_until("the refill", |world| world.is_healthy())?;
+        world.run_until("the backfill", |world| world.is_healthy())?;
         assert_eq!(sender_report(world).saved_through, COMMON + live);
         watch_for_dead_messages(world)?;
     }
@@ -130,13 +130,13 @@ fn an_abandoned_history_does_not_displace_what_was_saved_since_the_last_checkpoi
         await_stop(world)?;
 
         restart_both_with(world, restart_receiver_on, SimDisk::default());
-        world.run_until("the refill", |world| world.is_healthy())?;
+        world.run_until("the backfill", |world| world.is_healthy())?;
         assert_eq!(sender_report(world).saved_through, COMMON + 20);
     }
     Ok(())
 }
 
-/// That batch had the seam, so only the marks of those behind it show the fork.
+/// That batch had the writer epoch, so only the marks of those behind it show the fork.
 #[test]
 fn an_abandoned_history_displaces_nothing_although_the_first_batch_since_the_checkpoint_is_damaged() -> Outcome {
     for (dead, first) in [(10, 5), (10, 10), (20, 10), (100, 10)] {
@@ -182,7 +182,7 @@ fn such_a_history_is_known_to_a_sender_on_an_old_folder() {
 }
 
 #[test]
-fn such_a_history_is_known_after_its_place_was_pruned_although_the_senders_seam_is_damaged() {
+fn such_a_history_is_known_after_its_place_was_pruned_although_the_senders_writer_epoch_is_damaged() {
     let (world, _) = &mut world_after_a_rollback(0, 0, None).unwrap();
     save_with_the_first_batch_damaged(world, 10).unwrap();
     demand_a_stop_beside_a_later_generation(world, Some(4000)).unwrap();
@@ -209,9 +209,9 @@ fn such_a_history_is_taken_only_on_purpose_whatever_its_length_and_its_end() -> 
         assert_eq!(sender_report(world).stop, Some(stop), "{dead} messages at end {end}");
 
         overrule_the_receiver(world);
-        world.run_until("the refill", |world| world.is_healthy())?;
+        world.run_until("the backfill", |world| world.is_healthy())?;
         restart_both_with(world, restart_sender_on, SimDisk::default());
-        world.run_until("a plain refill", |world| world.is_healthy())?;
+        world.run_until("a plain backfill", |world| world.is_healthy())?;
         assert_eq!(sender_report(world).saved_through, COMMON + dead);
     }
     Ok(())
@@ -247,7 +247,7 @@ fn a_rollback_to_an_abandoned_history_is_named_from_the_fork() -> Outcome {
 fn an_abandoned_history_is_adopted_if_the_stream_has_not_gone_on_without_it() -> Outcome {
     let (world, [_, backup]) = &mut world_after_a_rollback(100, 0, None)?;
     restart_both_with(world, restart_receiver_on, backup.snapshot());
-    world.run_until("the refill", |world| world.is_healthy())?;
+    world.run_until("the backfill", |world| world.is_healthy())?;
     assert_eq!(sender_report(world).saved_through, COMMON + 100);
     Ok(())
 }
@@ -281,37 +281,37 @@ fn an_abandoned_history_is_known_after_its_place_was_pruned_and_many_starts() ->
 fn an_abandoned_history_does_not_pass_for_true_after_more_starts_than_are_remembered() -> Outcome {
     for end in 0..2 {
         let (world, backups) = &mut world_after_a_rollback(20, 300, Some(4000))?;
-        outlive_the_seams(world)?;
+        outlive_the_writer_epochs(world)?;
         restart_both_with(world, [restart_sender_on, restart_receiver_on][end], backups[end].snapshot());
         watch_for_dead_messages(world)?;
         assert_eq!(sender_report(world).stop, Some(Stop::TooOld { position: COMMON + 20 }));
         restart_both_with(world, [restart_sender_on, restart_receiver_on][end], SimDisk::default());
-        world.run_until("the refill", |world| world.is_healthy())?;
+        world.run_until("the backfill", |world| world.is_healthy())?;
     }
     Ok(())
 }
 
 /// Nothing of the fork is left, so a true backup from before the upgrade is refused too.
 #[test]
-fn an_abandoned_history_from_before_there_were_seams_is_known_after_its_place_was_pruned() {
+fn an_abandoned_history_from_before_there_were_writer_epochs_is_known_after_its_place_was_pruned() {
     let (world, [_, backup]) = &mut world_after_a_rollback(20, 300, Some(4000)).unwrap();
     let disks = [&world.sites[0].host.disk, &world.receiver.disk, backup];
-    edit_checkpoints(disks, |checkpoint| checkpoint.counts.seams = Default::default());
+    edit_checkpoints(disks, |checkpoint| checkpoint.counts.writer_epochs = Default::default());
     world.settings.keep_bytes = None;
     restart_both_with(world, restart_receiver_on, backup.snapshot());
     watch_for_dead_messages(world).unwrap();
 }
 
 #[test]
-fn a_true_backup_from_before_there_were_seams_is_taken_on_the_operators_word() -> Outcome {
+fn a_true_backup_from_before_there_were_writer_epochs_is_taken_on_the_operators_word() -> Outcome {
     for end in 0..2 {
         let (world, backups) = &mut world_after_a_rollback(0, 300, Some(4000))?;
         let disks = [&world.sites[0].host.disk, &world.receiver.disk, &backups[end]];
-        edit_checkpoints(disks, |checkpoint| checkpoint.counts.seams = Default::default());
+        edit_checkpoints(disks, |checkpoint| checkpoint.counts.writer_epochs = Default::default());
         restart_both_with(world, [restart_sender_on, restart_receiver_on][end], backups[end].snapshot());
         assert_eq!(await_stop(world)?, Stop::TooOld { position: COMMON });
         overrule_the_receiver(world);
-        world.run_until("the refill", |world| world.is_healthy())?;
+        world.run_until("the backfill", |world| world.is_healthy())?;
     }
     Ok(())
 }
@@ -326,7 +326,7 @@ fn a_backups_last_commit_is_kept_after_more_starts_than_are_remembered() -> Outc
         world.run_for(A_WHILE)?;
         let backup = world.receiver.disk.snapshot();
         world.receiver.disk.fail_syncs(0);
-        outlive_the_seams(world)?;
+        outlive_the_writer_epochs(world)?;
         restart_both_with(world, restart_receiver_on, backup);
         world.run_until("a verdict", |world| world.is_healthy() || sender_report(world).stop.is_some())?;
         if keep_bytes.is_some() {
@@ -337,22 +337,22 @@ fn a_backups_last_commit_is_kept_after_more_starts_than_are_remembered() -> Outc
     Ok(())
 }
 
-/// Saves many messages, and makes both checkpoints say that each had a life of its own.
-fn outlive_the_seams(world: &mut World) -> Outcome {
-    world.settings.window_messages = 2 * SEAMS_MAX as u64;
+/// Saves many messages, and makes both checkpoints say that each had an incarnation of its own.
+fn outlive_the_writer_epochs(world: &mut World) -> Outcome {
+    world.settings.window_messages = 2 * WRITER_EPOCHS_MAX as u64;
     world.twins.guests.push("many");
     world.start_sender(0).unwrap();
     world.run_until("health", |world| world.is_healthy())?;
-    for first_seq in (1..SEAMS_MAX as u64).step_by(4096) {
+    for first_seq in (1..WRITER_EPOCHS_MAX as u64).step_by(4096) {
         assert_eq!(sender(world).handle_submit("many", first_seq, &[[]; 4096]), None);
         world.run_for(Duration::from_millis(50))?;
     }
     world.run_for(A_WHILE)?;
     edit_checkpoints([&world.sites[0].host.disk, &world.receiver.disk], |checkpoint| {
         // The anchors know the last.
-        let seam = checkpoint.counts.seams.at(checkpoint.mark.position).unwrap();
-        for position in (0..checkpoint.mark.position).rev().take(SEAMS_MAX) {
-            checkpoint.counts.seams.insert(position, seam);
+        let writer_epoch = checkpoint.counts.writer_epochs.at(checkpoint.mark.position).unwrap();
+        for position in (0..checkpoint.mark.position).rev().take(WRITER_EPOCHS_MAX) {
+            checkpoint.counts.writer_epochs.insert(position, writer_epoch);
         }
     });
     Ok(())

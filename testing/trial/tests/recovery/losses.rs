@@ -81,7 +81,7 @@ fn a_senders_backup_is_not_pruned_before_it_has_mended_a_loss() -> Outcome {
     read_again(world, false)
 }
 
-/// The reader overtakes the refill.
+/// The reader overtakes the backfill.
 #[test]
 fn a_loss_is_no_longer_named_once_the_sender_has_got_it_back() -> Outcome {
     let world = &mut world()?;
@@ -150,7 +150,7 @@ fn a_sender_keeps_what_it_has_found_intact_until_the_receiver_has_heard() -> Out
 }
 
 #[test]
-fn an_empty_sender_is_not_refilled_with_what_it_had_pruned() -> Outcome {
+fn an_empty_sender_is_not_backfilled_with_what_it_had_pruned() -> Outcome {
     let world = &mut world_with_one_copy()?;
     let pruned_through = sender_report(world).pruned_through;
     restart_sender_on(world, SimDisk::default());
@@ -161,7 +161,7 @@ fn an_empty_sender_is_not_refilled_with_what_it_had_pruned() -> Outcome {
 }
 
 #[test]
-fn a_bad_sector_under_the_page_cache_is_found_and_refilled_at_either_end() -> Outcome {
+fn a_bad_sector_under_the_page_cache_is_found_and_backfilled_at_either_end() -> Outcome {
     let world = &mut world()?;
     for (end, disk) in [world.sites[0].host.disk.clone(), world.receiver.disk.clone()].into_iter().enumerate() {
         // The page cache keeps the newest.

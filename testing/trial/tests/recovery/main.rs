@@ -2,6 +2,7 @@
 
 mod accepted;
 mod admission;
+mod backfills;
 mod backups;
 mod clones;
 mod credit;
@@ -15,7 +16,6 @@ mod marks;
 mod mixtures;
 mod pruning;
 mod readers;
-mod refills;
 mod requests;
 mod revisions;
 mod scrubbing;

@@ -52,7 +52,7 @@ fn a_mark_in_a_hole_is_checked_before_anything_is_read() -> Outcome {
     assert_eq!(read_after(world, foreign(early)).unwrap(), (None, false));
     assert_eq!(read_after(world, last).unwrap(), (None, true));
     assert!(is_refused(world, foreign(last)));
-    world.run_until("the refill", |world| is_refused(world, foreign(early)))
+    world.run_until("the backfill", |world| is_refused(world, foreign(early)))
 }
 
 #[test]
@@ -69,9 +69,9 @@ fn the_last_mark_that_was_pruned_is_still_checked() -> Outcome {
     })?;
     world.run_for(A_WHILE)?;
     let Err(ReadError::Pruned { first_kept, .. }) = read(world, 1, false) else { panic!("nothing is pruned") };
-    let floor = first_kept - 1;
-    let (gone, last) = (marks[floor as usize - 2], marks[floor as usize - 1]);
-    assert_eq!(read_after(world, last).unwrap().0, Some(floor + 1));
+    let watermark = first_kept - 1;
+    let (gone, last) = (marks[watermark as usize - 2], marks[watermark as usize - 1]);
+    assert_eq!(read_after(world, last).unwrap().0, Some(watermark + 1));
     assert!(is_refused(world, foreign(last)));
     assert!(matches!(read_after(world, gone), Err(ReadError::Pruned { .. })));
     Ok(())

@@ -12,7 +12,7 @@ fn a_backup_that_spans_an_adoption_can_be_restored() -> Outcome {
         let (world, old) = &mut world_and_backup_with_a_dead_branch(seed, 1)?;
         restart_sender_on(world, old.clone());
         let backup = old.snapshot();
-        world.run_until("the refill", |world| world.is_healthy())?;
+        world.run_until("the backfill", |world| world.is_healthy())?;
         copy(old, &backup, is_copied);
         restart_sender_on(world, backup);
         demand_a_true_copy(world)?;
@@ -20,9 +20,9 @@ fn a_backup_that_spans_an_adoption_can_be_restored() -> Outcome {
     Ok(())
 }
 
-/// The long branch takes more than one refill, so its front was served before any seam showed the fork.
+/// The long branch takes more than one backfill, so its front was served before any writer epoch showed the fork.
 #[test]
-fn a_backup_that_is_copied_over_a_refilled_folder_changes_no_position() -> Outcome {
+fn a_backup_that_is_copied_over_a_backfilled_folder_changes_no_position() -> Outcome {
     for (seed, messages) in (0..8).zip([160, 3, 400].into_iter().cycle()) {
         let (world, old) = &mut world_and_backup_with_a_dead_branch(seed, messages)?;
         let folder = world.sites[0].host.disk.snapshot();
@@ -47,14 +47,15 @@ fn nor_does_it_if_that_backup_is_restored_again() -> Outcome {
     assert_eq!(sender(world).handle_submit("new", 1, &[b"x"; 400]), None);
     world.run_for(A_WHILE)?;
     restart_receiver_on(world, backup.snapshot());
-    world.run_until("the refill", |world| world.is_healthy())?;
+    world.run_until("the backfill", |world| world.is_healthy())?;
     assert_eq!(receiver(world).report().confirmed_through, Some(*end));
     Ok(())
 }
 
-/// The backup has its checkpoint from before a rollback's end, and its ties and a file beyond a gap from after that.
+/// The backup has its checkpoint from before a rollback's end, and its verified extents and a file beyond a gap from
+/// after that.
 #[test]
-fn late_ties_vouch_for_no_file_of_an_abandoned_history() -> Outcome {
+fn late_verified_extents_vouch_for_no_file_of_an_abandoned_history() -> Outcome {
     let save = |world: &mut World, word: &str, seqs: std::ops::Range<u64>| {
         seqs.into_iter().try_for_each(|seq| {
             assert_eq!(sender(world).handle_submit("p", seq, &[format!("{word} {seq:<2000}")]), None);
@@ -94,28 +95,28 @@ fn late_ties_vouch_for_no_file_of_an_abandoned_history() -> Outcome {
     Ok(())
 }
 
-/// An update of the backup after a rollback broke off before the ties. Either history may be the longer.
+/// An update of the backup after a rollback broke off before the verified extents. Either history may be the longer.
 #[test]
 fn nor_do_early_ones() -> Outcome {
     let mut cases = (0..2).flat_map(|end| [(end, 6, true), (end, 12, true), (end, 6, false)]);
-    cases.try_for_each(|(end, last_dead, is_stamped)| restore_early_ties(end, last_dead, is_stamped))
+    cases.try_for_each(|(end, last_dead, is_stamped)| restore_early_extents(end, last_dead, is_stamped))
 }
 
-/// Nothing but the hash chain tells them from the late ties of the true history.
+/// Nothing but the hash chain tells them from the late verified extents of the true history.
 #[test]
 fn nor_do_those_of_an_earlier_version_that_go_beyond_the_checkpoint() -> Outcome {
-    (0..2).try_for_each(|end| restore_early_ties(end, 12, false))
+    (0..2).try_for_each(|end| restore_early_extents(end, 12, false))
 }
 
-/// Leaves the ties as an earlier version had them: for all of each start's files, and without a history.
+/// Leaves the verified extents as an earlier version had them: for all of each start's files, and without a history.
 fn strip_history(disk: &SimDisk) {
     let ends = scree_log::Log::open(Arc::new(disk.snapshot()), 0, [0; 32]).unwrap().written();
-    let ties = Vec::from_iter(ends.iter().map(|(&writer, spans)| (writer, spans.iter().next_back().unwrap().last)));
+    let extents = Vec::from_iter(ends.iter().map(|(&writer, spans)| (writer, spans.iter().next_back().unwrap().last)));
     scree_log::Register::discard(disk, "ties.proven").unwrap();
-    super::upgrades::store(disk, "ties", encode(&ties));
+    super::upgrades::store(disk, "ties", encode(&extents));
 }
 
-fn restore_early_ties(end: usize, last_dead: u64, is_stamped: bool) -> Outcome {
+fn restore_early_extents(end: usize, last_dead: u64, is_stamped: bool) -> Outcome {
     let world = &mut quiet_world(1, settings());
     save_each(world, "both", 1..=2)?;
     let pair = snapshots(world);
@@ -144,7 +145,7 @@ fn restore_early_ties(end: usize, last_dead: u64, is_stamped: bool) -> Outcome {
 
 /// There was no rollback, and the sender no longer has that place. The receiver restarts before they meet.
 #[test]
-fn late_ties_of_the_true_history_vouch_for_a_last_copy_beyond_a_gap() -> Outcome {
+fn late_verified_extents_of_the_true_history_vouch_for_a_last_copy_beyond_a_gap() -> Outcome {
     let world = &mut quiet_world(1, settings());
     save_each(world, "true", 1..=2)?;
     let backup = world.receiver.disk.snapshot();
@@ -156,7 +157,7 @@ fn late_ties_of_the_true_history_vouch_for_a_last_copy_beyond_a_gap() -> Outcome
 
 /// A backup of a running earlier version, whose checkpoint was copied a moment after the rest.
 #[test]
-fn early_ties_of_an_earlier_version_wait_for_the_hash_chain() -> Outcome {
+fn early_verified_extents_of_an_earlier_version_wait_for_the_hash_chain() -> Outcome {
     let world = &mut quiet_world(1, settings());
     save_each(world, "true", 1..=2)?;
     world.start_sender(0).unwrap();
@@ -169,7 +170,7 @@ fn early_ties_of_an_earlier_version_wait_for_the_hash_chain() -> Outcome {
     demand_that_5_waits_for_the_chain(world, backup)
 }
 
-/// An earlier version has run in between, and the file at the end of its life is gone.
+/// An earlier version has run in between, and the file at the end of its incarnation is gone.
 #[test]
 fn so_do_those_that_an_earlier_version_has_written_beside_an_old_history() -> Outcome {
     let world = &mut quiet_world(1, settings());
@@ -186,7 +187,7 @@ fn so_do_those_that_an_earlier_version_has_written_beside_an_old_history() -> Ou
     demand_that_5_waits_for_the_chain(world, folder)
 }
 
-/// The folder's history of the ties knows nothing of that backup's files.
+/// The folder's history of the verified extents knows nothing of that backup's files.
 #[test]
 fn so_do_those_of_an_earlier_versions_backup_that_is_copied_over_a_folder() -> Outcome {
     let world = &mut quiet_world(1, settings());
@@ -296,24 +297,25 @@ fn a_rollback_names_what_a_dead_backlog_replaces_and_all_beyond_it_in_any_sessio
     Ok(())
 }
 
-/// Like seed 19200337. The backup has a file far below the floor that it learns, and the receiver dies once that is written.
+/// Like seed 19200337. The backup has a file far below the low watermark that it learns, and the receiver dies once
+/// that is written.
 #[test]
-fn a_floor_that_was_learnt_from_the_sender_outlasts_a_crash() -> Outcome {
+fn a_low_watermark_that_was_learnt_from_the_sender_outlasts_a_crash() -> Outcome {
     let world = &mut quiet_world(1, Settings { keep_bytes: Some(5000), ..settings() });
     save_each(world, "true", 1..=1)?;
     let backup = world.receiver.disk.snapshot();
     save_each(world, "true", 2..=9)?;
-    let (floor, old) = (receiver(world).report().pruned_through, content(&backup, "floor.0"));
+    let (watermark, old) = (receiver(world).report().pruned_through, content(&backup, "floor.0"));
     world.settings.keep_bytes = None;
     restart_receiver_on(world, backup.clone());
-    world.run_until("the floor", |_| content(&backup, "floor.0") != old)?;
+    world.run_until("the low watermark", |_| content(&backup, "floor.0") != old)?;
     world.start_receiver().unwrap();
-    assert_eq!(receiver(world).report().pruned_through, floor);
+    assert_eq!(receiver(world).report().pruned_through, watermark);
     Ok(())
 }
 
 #[test]
-fn a_floor_beyond_a_rollback_hides_no_new_message() -> Outcome {
+fn a_low_watermark_beyond_a_rollback_hides_no_new_message() -> Outcome {
     let (world, end, _) =
         &mut world_after_a_rollback(|name| name.starts_with("retention") || name.starts_with("floor"))?;
     world.twins.guests = vec!["new"];
@@ -354,7 +356,7 @@ fn a_senders_dead_branch_that_follows_on_from_the_receivers_log_is_shown_to_no_r
         let senders = world.sites[0].host.disk.snapshot();
         restart_sender_on(world, SimDisk::default());
         world.forward.flush();
-        world.run_until("the refill", |world| world.is_healthy())?;
+        world.run_until("the backfill", |world| world.is_healthy())?;
         offer(world, 20).and_then(|()| drain(world))?;
         if is_current {
             folder = world.receiver.disk.snapshot();
@@ -375,14 +377,14 @@ fn a_senders_dead_branch_that_follows_on_from_the_receivers_log_is_shown_to_no_r
 
 /// It has the last generation, and a dead branch that goes further than the stream.
 #[test]
-fn a_backup_whose_dead_branch_covers_what_is_saved_refills_no_empty_receiver() -> Outcome {
+fn a_backup_whose_dead_branch_covers_what_is_saved_backfills_no_empty_receiver() -> Outcome {
     let world = &mut world()?;
     world.followers.clear();
     assert_eq!(sender(world).handle_submit("dead", 1, &[b"x"; 900]), None);
     without_the_anchor(world, run_commits);
     let backup = world.sites[0].host.disk.snapshot();
     restart_sender_on(world, SimDisk::default());
-    world.run_until("the refill", |world| world.is_healthy())?;
+    world.run_until("the backfill", |world| world.is_healthy())?;
     copy(&world.sites[0].host.disk, &backup, |_| true);
     offer(world, 20).and_then(|()| world.run_for(A_WHILE))?;
     restart_sender_on(world, backup);
@@ -394,7 +396,7 @@ fn a_backup_whose_dead_branch_covers_what_is_saved_refills_no_empty_receiver() -
 
 /// Its log was copied before the last messages, and its generation after a later session. Either anchor shows that.
 #[test]
-fn a_slow_backup_with_the_last_generation_refills_no_empty_sender() -> Outcome {
+fn a_slow_backup_with_the_last_generation_backfills_no_empty_sender() -> Outcome {
     for loses_senders_anchor in [false, true] {
         let world = &mut world()?;
         world.followers.clear();
@@ -641,7 +643,7 @@ fn a_receiver_goes_on_from_its_own_log_if_a_backup_is_restored_over_that() -> Ou
     offer(world, 20).and_then(|()| drain(world))
 }
 
-/// Another start wrote it, and only its marks can tie it to this folder.
+/// Another start wrote it, and only its marks can link it to this folder.
 #[test]
 fn a_lost_file_can_be_replaced_by_those_of_the_other_end() -> Outcome {
     let world = &mut world()?;
@@ -653,7 +655,7 @@ fn a_lost_file_can_be_replaced_by_those_of_the_other_end() -> Outcome {
     read_again(world, true)
 }
 
-/// A folder of an earlier version counts as far as the hash chain ties it, and no further.
+/// A folder of an earlier version counts as far as the hash chain verifies it, and no further.
 #[test]
 fn a_longer_version_of_a_file_from_before_the_upgrade_changes_no_position() -> Outcome {
     let world = &mut world()?;
@@ -744,7 +746,7 @@ fn world_and_backup_with_a_dead_branch(seed: u64, messages: usize) -> Result<(Wo
     without_the_anchor(&mut world, run_commits);
     let old = world.sites[0].host.disk.snapshot();
     restart_sender_on(&mut world, SimDisk::default());
-    world.run_until("the refill", |world| world.is_healthy())?;
+    world.run_until("the backfill", |world| world.is_healthy())?;
     offer(&mut world, 300)?;
     drain(&mut world)?;
     Ok((world, old))
@@ -760,7 +762,7 @@ fn a_senders_dead_branch_is_shown_to_no_reader_although_the_first_entry_of_its_s
     senders.flip_bit(&super::damage::find_text(&senders, b"dead").0, 0);
     restart_sender_on(world, SimDisk::default());
     world.forward.flush();
-    world.run_until("the refill", |world| world.is_healthy()).unwrap();
+    world.run_until("the backfill", |world| world.is_healthy()).unwrap();
     offer(world, 20).and_then(|()| drain(world)).unwrap();
     copy(&senders, &folder, |name| !is_small(name));
 

@@ -14,7 +14,7 @@ fn by_age() -> Settings {
 }
 
 /// The sender's and the receiver's.
-fn floors(world: &World) -> Vec<u64> {
+fn watermarks(world: &World) -> Vec<u64> {
     world.reports().into_iter().flatten().map(|report| report.pruned_through).collect()
 }
 
@@ -34,21 +34,21 @@ fn a_leap_of_the_clocks_prunes_nothing_and_the_time_that_then_passes_does() -> O
     let world = &mut world_with(by_age())?;
     world.now += Duration::from_secs(2 * 86_400);
     world.run_for(A_WHILE)?;
-    assert_eq!(floors(world), [0, 0]);
+    assert_eq!(watermarks(world), [0, 0]);
     world.run_for(KEEP)?;
-    assert!(floors(world).iter().all(|&floor| floor > 100));
+    assert!(watermarks(world).iter().all(|&watermark| watermark > 100));
     Ok(())
 }
 
 #[test]
 fn ends_that_restart_twice_a_second_still_prune_by_age() -> Outcome {
     let world = &mut world_with(by_age())?;
-    for life in 0..70 {
+    for incarnation in 0..70 {
         world.start_sender(0).and(world.start_receiver()).unwrap();
         world.run_for(Duration::from_millis(500))?;
-        assert!(life > 25 || floors(world) == [0, 0]);
+        assert!(incarnation > 25 || watermarks(world) == [0, 0]);
     }
-    assert!(floors(world).iter().all(|&floor| floor > 100));
+    assert!(watermarks(world).iter().all(|&watermark| watermark > 100));
     Ok(())
 }
 
@@ -68,29 +68,29 @@ fn damaged_ages_only_make_the_log_younger() -> Outcome {
 
 /// Or the new disk would have to hold twice as much.
 #[test]
-fn a_refill_brings_the_ages_along() -> Outcome {
+fn a_backfill_brings_the_ages_along() -> Outcome {
     for end in 0..2 {
         let world = &mut world_with(by_age())?;
         world.run_for(KEEP / 2)?;
         [restart_sender_on, restart_receiver_on][end](world, SimDisk::default());
         let bytes = |world: &World| world.reports()[end].as_ref().unwrap().log_bytes;
         world.run_for(A_WHILE)?;
-        let refilled = bytes(world);
-        assert!(floors(world) == [0, 0] && refilled > 0);
+        let backfilled = bytes(world);
+        assert!(watermarks(world) == [0, 0] && backfilled > 0);
         world.run_for(KEEP / 2)?;
-        assert!(bytes(world) < refilled / 2, "{} of {refilled} bytes are left", bytes(world));
+        assert!(bytes(world) < backfilled / 2, "{} of {backfilled} bytes are left", bytes(world));
     }
     Ok(())
 }
 
 #[test]
-fn a_missing_file_is_refilled_and_not_taken_for_expired() -> Outcome {
+fn a_missing_file_is_backfilled_and_not_taken_for_expired() -> Outcome {
     for end in 0..2 {
         let world = &mut world_with(by_age())?;
         let disk = [&world.sites[0].host.disk, &world.receiver.disk][end];
         disk.remove(&segments(disk)[0]).unwrap();
         world.run_for(A_WHILE)?;
-        assert_eq!(floors(world), [0, 0]);
+        assert_eq!(watermarks(world), [0, 0]);
         read_again(world, false)?;
     }
     Ok(())
@@ -105,7 +105,7 @@ fn a_backlog_ages_from_when_it_is_saved() -> Outcome {
     world.run_for(KEEP + A_WHILE)?;
     world.forward.weather.is_blocked = false;
     drain(world)?;
-    assert_eq!(floors(world), [0, 0]);
+    assert_eq!(watermarks(world), [0, 0]);
     restart_receiver_on(world, SimDisk::default());
     read_again(world, false)
 }
@@ -117,7 +117,7 @@ fn a_backlog_does_not_count_towards_the_size_limit() -> Outcome {
     offer(world, 4000)?;
     world.run_for(A_WHILE)?;
     assert!(sender_report(world).log_bytes > 250_000);
-    assert_eq!(floors(world), [0, 0]);
+    assert_eq!(watermarks(world), [0, 0]);
     Ok(())
 }
 
@@ -137,7 +137,7 @@ fn a_folder_of_another_stream_has_nothing_pruned() -> Outcome {
     assert_eq!(await_stop(world)?, Stop::OtherStream);
     restart_receiver_on(world, SimDisk::default());
     world.start_sender(0).unwrap();
-    world.run_until("the refill", |world| world.is_healthy())?;
+    world.run_until("the backfill", |world| world.is_healthy())?;
     assert!(read(world, 1, false).is_ok_and(|count| count > 0));
     Ok(())
 }
@@ -149,9 +149,9 @@ fn an_end_prunes_nothing_until_the_far_end_has_agreed_with_its_log() -> Outcome 
     (world.settings.keep_bytes, world.settings.drop_unconfirmed) = (Some(0), true);
     world.start_sender(0).and(world.start_receiver()).unwrap();
     world.run_for(A_WHILE)?;
-    assert_eq!(floors(world), [0, 0]);
+    assert_eq!(watermarks(world), [0, 0]);
     (world.forward.weather.is_blocked, world.back.weather.is_blocked) = (false, false);
-    world.run_until("pruning", |world| floors(world).iter().all(|&floor| floor > 100))
+    world.run_until("pruning", |world| watermarks(world).iter().all(|&watermark| watermark > 100))
 }
 
 #[test]
@@ -235,7 +235,7 @@ fn a_sender_that_is_cut_off_does_not_prune_on_the_receivers_old_terms() -> Outco
     world.run_for(KEEP + A_WHILE)?;
     (world.forward.weather.is_blocked, world.back.weather.loss) = (false, 0.0);
     drain(world)?;
-    assert_eq!(floors(world), [0, 0]);
+    assert_eq!(watermarks(world), [0, 0]);
     Ok(())
 }
 
@@ -248,7 +248,7 @@ fn a_backlog_beyond_the_limit_is_not_pruned_while_readers_are_held_for_it() -> O
     restart_receiver_on(world, SimDisk::default());
     world.forward.bytes_per_s = Some(100_000);
     drain(world)?;
-    world.run_until("pruning", |world| floors(world).iter().all(|&floor| floor > 1000))
+    world.run_until("pruning", |world| watermarks(world).iter().all(|&watermark| watermark > 1000))
 }
 
 /// An emptied receiver is about to get a backlog of several times its limit. Gives where the backlog begins.
@@ -275,11 +275,11 @@ fn read_slowly(world: &mut World, first: u64, last: u64, period: Duration) -> Re
 
 /// The sender would prune it for both ends, as soon as the backlog has crossed.
 #[test]
-fn a_held_reader_gets_what_has_yet_to_be_refilled_from_before_the_backlog() -> Outcome {
+fn a_held_reader_gets_what_has_yet_to_be_backfilled_from_before_the_backlog() -> Outcome {
     let (world, backlog) = &mut world_with_a_long_catch_up()?;
     world.receiver.disk_speed = 0.1;
     read_slowly(world, *backlog - 100, *backlog, Duration::from_millis(20)).unwrap();
-    world.run_until("pruning", |world| floors(world).iter().all(|&floor| floor > 1000))
+    world.run_until("pruning", |world| watermarks(world).iter().all(|&watermark| watermark > 1000))
 }
 
 #[test]
@@ -287,7 +287,7 @@ fn a_held_reader_that_is_slower_than_the_mesh_gets_the_whole_backlog() -> Outcom
     let (world, backlog) = &mut world_with_a_long_catch_up()?;
     read_slowly(world, *backlog, *backlog + 2900, Duration::from_millis(30)).unwrap();
     world.run_for(A_WHILE)?;
-    assert!(floors(world).iter().all(|&floor| floor > 1000));
+    assert!(watermarks(world).iter().all(|&watermark| watermark > 1000));
     Ok(())
 }
 
@@ -297,7 +297,7 @@ fn a_held_reader_that_stalls_puts_off_pruning_by_no_more_than_a_minute() -> Outc
     let mut stalled = world.receiver.process.as_ref().unwrap().store.reader(*backlog, false);
     world.run_until("a message", |world| !stalled.read(&receiver(world).horizon(), 1).unwrap().is_empty())?;
     world.run_for(Duration::from_secs(60) + A_WHILE)?;
-    assert!(floors(world).iter().all(|&floor| floor > 1000));
+    assert!(watermarks(world).iter().all(|&watermark| watermark > 1000));
     Ok(())
 }
 
@@ -342,7 +342,7 @@ fn submit_filler(world: &mut World, mut seqs: std::ops::RangeInclusive<u64>) -> 
 
 fn demand_a_cure(world: &mut World) -> Outcome {
     world.run_until("a confirmation", |world| receiver(world).handle_confirm("reader", 300).is_ok())?;
-    world.run_until("room", |world| world.is_healthy() && floors(world).iter().all(|&floor| floor > 200))
+    world.run_until("room", |world| world.is_healthy() && watermarks(world).iter().all(|&watermark| watermark > 200))
 }
 
 #[test]
@@ -371,15 +371,15 @@ fn world_with_too_small_a_new_disk() -> Result<(World, u64), Violation> {
     Ok((world, head))
 }
 
-/// The refill has no room for what it holds.
+/// The backfill has no room for what it holds.
 #[test]
-fn a_full_receiver_mends_rot_behind_its_refill() -> Outcome {
+fn a_full_receiver_mends_rot_behind_its_backfill() -> Outcome {
     let (world, _) = &mut world_with_too_small_a_new_disk()?;
     world.run_for(A_WHILE)?;
     let disk = world.receiver.disk.clone();
     disk.flip_bit(segments(&disk).iter().min().unwrap(), 8 * 40);
     assert_eq!(read(world, 1, false).unwrap(), 0);
-    world.run_until("its refill", |world| read(world, 1, false).is_ok_and(|messages| messages > 0))
+    world.run_until("its backfill", |world| read(world, 1, false).is_ok_and(|messages| messages > 0))
 }
 
 /// Reading confirms nothing, so the room stays with messages that it will never ask for.
@@ -418,7 +418,7 @@ fn a_reader_that_seldom_confirms_gets_through_a_hole_that_there_is_no_room_for()
                 }
             }
             let done = if next > *head { next - 1 } else { 0 };
-            assert!(done > 0 || floors(world) == [0, 0], "what is not confirmed was pruned");
+            assert!(done > 0 || watermarks(world) == [0, 0], "what is not confirmed was pruned");
             receiver(world).handle_confirm("reader", done).ok();
         }
     }
@@ -433,8 +433,8 @@ fn read_unconfirmed(world: &mut World, last: u64) -> Outcome {
     })
 }
 
-/// A commit has failed after its first batch, and a refill has spent its room. Gives the sender's folder from before.
-fn fail_a_commit_beside_a_refill(world: &mut World, last_bytes: usize) -> Result<SimDisk, Violation> {
+/// A commit has failed after its first batch, and a backfill has spent its room. Gives the sender's folder from before.
+fn fail_a_commit_beside_a_backfill(world: &mut World, last_bytes: usize) -> Result<SimDisk, Violation> {
     world.followers.clear();
     offer(world, 300).and_then(|()| begin_segment(world))?;
     let (disk, backup) = (world.receiver.disk.clone(), world.sites[0].host.disk.snapshot());
@@ -458,7 +458,7 @@ fn fail_a_commit_beside_a_refill(world: &mut World, last_bytes: usize) -> Result
 #[test]
 fn a_commit_that_has_failed_is_written_before_another_sender_gets_its_positions() -> Outcome {
     let world = &mut World::new(1, Settings { readers: vec!["reader".into()], ..settings() }, 3);
-    let backup = fail_a_commit_beside_a_refill(world, 5000)?;
+    let backup = fail_a_commit_beside_a_backfill(world, 5000)?;
     restart_sender_on(world, backup);
     world.twins.guests.push("late");
     let accepted = |world: &mut World| sender(world).handle_submit("late", 1, &[[]; 0]).unwrap().accepted_through;
@@ -473,7 +473,7 @@ fn a_commit_that_has_failed_is_written_before_another_sender_gets_its_positions(
 
 /// No session begins until that commit is written, and without one the reader gets nothing more to confirm.
 #[test]
-fn a_refill_leaves_room_for_a_commit_that_has_failed() -> Outcome {
+fn a_backfill_leaves_room_for_a_commit_that_has_failed() -> Outcome {
     begin_a_session_after_a_failed_commit(5000)
 }
 
@@ -485,7 +485,7 @@ fn so_it_does_for_one_of_many_segments() -> Outcome {
 
 fn begin_a_session_after_a_failed_commit(bytes: usize) -> Outcome {
     let world = &mut World::new(1, Settings { readers: vec!["reader".into()], ..settings() }, 3);
-    fail_a_commit_beside_a_refill(world, bytes)?;
+    fail_a_commit_beside_a_backfill(world, bytes)?;
     let sessions = receiver(world).report().sessions;
     world.forward.weather.loss = 1.0;
     assert_eq!(sender(world).handle_submit("filler", 5, &[[7]]), None);
@@ -496,21 +496,21 @@ fn begin_a_session_after_a_failed_commit(bytes: usize) -> Outcome {
 
 /// What a reader got from memory is still missing.
 #[test]
-fn a_hole_that_a_reader_has_bypassed_is_refilled_once_there_is_room() -> Outcome {
+fn a_hole_that_a_reader_has_bypassed_is_backfilled_once_there_is_room() -> Outcome {
     let (world, head) = &mut world_with_too_small_a_new_disk()?;
     read_unconfirmed(world, *head)?;
     world.run_for(A_WHILE)?;
     assert!(!receiver(world).report().missing.is_empty());
     assert!(world.reports().into_iter().flatten().all(|report| report.only_one_copy));
     world.receiver.disk.set_capacity(None);
-    world.run_until("the refill", |world| world.is_healthy())?;
+    world.run_until("the backfill", |world| world.is_healthy())?;
     restart_sender_on(world, SimDisk::default());
     read_again(world, false)
 }
 
 /// The reader is slow, and live messages would take all the room that its confirmations make.
 #[test]
-fn a_full_receiver_refills_the_hole_that_its_reader_waits_at() -> Outcome {
+fn a_full_receiver_backfills_the_hole_that_its_reader_waits_at() -> Outcome {
     for (restarts, has_monitor) in
         [("", false), ("s", false), ("r", false), ("rsrsrsrs", false), ("", true), ("rr", true)]
     {
@@ -542,7 +542,7 @@ fn a_full_receiver_refills_the_hole_that_its_reader_waits_at() -> Outcome {
 
 /// Readers are held for the backlog, and only they could make room.
 #[test]
-fn a_refill_does_not_take_the_room_of_the_backlog() -> Outcome {
+fn a_backfill_does_not_take_the_room_of_the_backlog() -> Outcome {
     let world = &mut World::new(1, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() }, 3);
     world.followers.clear();
     offer(world, 1000)?;

@@ -116,7 +116,7 @@ fn nor_is_one_that_is_copied_under_an_end_that_was_displaced_unawares() -> Outco
     Ok(())
 }
 
-/// All is refilled, or turns out to be intact. A disk that is sized for one log has no room for two.
+/// All is backfilled, or turns out to be intact. A disk that is sized for one log has no room for two.
 #[test]
 fn read_errors_everywhere_do_not_double_the_log() -> Outcome {
     for errors_s in [1, 60] {
@@ -138,7 +138,7 @@ fn read_errors_everywhere_do_not_double_the_log() -> Outcome {
 
 /// Its writes work, and a reader tries each new copy at once.
 #[test]
-fn a_disk_whose_reads_fail_is_not_refilled_again_and_again() -> Outcome {
+fn a_disk_whose_reads_fail_is_not_backfilled_again_and_again() -> Outcome {
     let world = &mut world()?;
     let (disk, end) = (world.receiver.disk.clone(), world.now + Duration::from_secs(20));
     world.run_until("the time to pass", |world| {
@@ -150,13 +150,16 @@ fn a_disk_whose_reads_fail_is_not_refilled_again_and_again() -> Outcome {
         world.now >= end
     })?;
     let Report { refilled_bytes, log_bytes, .. } = receiver(world).report();
-    assert!(refilled_bytes < sender_report(world).log_bytes, "{refilled_bytes} were refilled, and it has {log_bytes}");
+    assert!(
+        refilled_bytes < sender_report(world).log_bytes,
+        "{refilled_bytes} were backfilled, and it has {log_bytes}"
+    );
     disk.heal_sectors();
     drain(world)?;
     read_again(world, false)
 }
 
-/// The files are away until they have been refilled. The sender keeps less than the receiver.
+/// The files are away until they have been backfilled. The sender keeps less than the receiver.
 #[test]
 fn mended_damage_neither_holds_pruning_up_nor_escapes_it() -> Outcome {
     let world = &mut world()?;
@@ -207,6 +210,6 @@ fn rot_is_mended_under_load_long_before_it_is_pruned() -> Outcome {
         lead = lead.max(missing.iter().next_back().map_or(0, |hole| hole.first.saturating_sub(pruned_through)));
     }
     assert_eq!(content(&disk, "term.0"), content(&disk, "term.1"));
-    assert!(lead > 400, "damage was found at most {lead} messages ahead of the floor");
+    assert!(lead > 400, "damage was found at most {lead} messages ahead of the low watermark");
     Ok(())
 }

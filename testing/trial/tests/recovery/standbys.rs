@@ -59,8 +59,9 @@ fn assert_lost_only(world: &mut World, lost: u64) {
     assert!((1..=7).filter(|&it| it != lost).all(|position| read(world, position, false).is_ok_and(|it| it > 0)));
 }
 
-/// The first sender is slowly refilling an empty receiver. The second has an old folder, and is paused after `before`.
-fn world_in_a_refill(before: fn(&mut World) -> Outcome) -> Result<World, Violation> {
+/// The first sender is slowly backfilling an empty receiver. The second has an old folder, and is paused after
+/// `before`.
+fn world_in_a_backfill(before: fn(&mut World) -> Outcome) -> Result<World, Violation> {
     let mut world = world()?;
     let displaced = displace_sender(&mut world)?;
     save_in_bulk(&mut world)?;
@@ -71,7 +72,7 @@ fn world_in_a_refill(before: fn(&mut World) -> Outcome) -> Result<World, Violati
     world.sites[1].host.paused_until = world.now + 100 * PATIENCE;
     world.start_sender(0).unwrap();
     world.forward.bytes_per_s = Some(1_000_000);
-    world.run_until("the refill", |world| receiver(world).report().refilled_bytes > 0)?;
+    world.run_until("the backfill", |world| receiver(world).report().refilled_bytes > 0)?;
     Ok(world)
 }
 
@@ -159,7 +160,7 @@ fn save_unheard(world: &mut World) -> Outcome {
     Ok(())
 }
 
-/// So much that a refill takes long.
+/// So much that a backfill takes long.
 fn save_in_bulk(world: &mut World) -> Outcome {
     world.followers.clear();
     world.twins.guests.push("bulk");

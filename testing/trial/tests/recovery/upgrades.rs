@@ -1,4 +1,5 @@
-//! Folders from before there were seams and ties, which only the hash chain can judge. They are written here byte by byte.
+//! Folders from before there were writer epochs and verified extents, which only the hash chain can judge. They are
+//! written here byte by byte.
 
 use scree_log::{Appender, Files, Log, Origin, Record, Register};
 use scree_stream::{ATTRIBUTES_BYTES_MAX, Attributes, Digest, Draft, Mark, ProducerId, StreamId};
@@ -8,7 +9,7 @@ use super::*;
 const STREAM: StreamId = StreamId([7; 16]);
 
 #[test]
-fn an_old_log_is_tied_without_a_refill() -> Outcome {
+fn an_old_log_is_verified_without_a_backfill() -> Outcome {
     let history = History::default().then("true", 40);
     let world = &mut start_on([history.folder(40), history.folder(30)]);
     world.run_until("two copies", |world| world.is_healthy())?;
@@ -53,8 +54,8 @@ fn nor_is_one_that_format_3_took_over_on_trust() -> Outcome {
     history.write(&backup, 9, 12);
     history.write_checkpoint(&backup, 12);
     let written = Log::open(Arc::new(backup.snapshot()), 0, [0; 32]).unwrap().written();
-    let ties = Vec::from_iter(written.into_keys().map(|writer| (writer, 12u64)));
-    store(&backup, "ties.history", encode(&vec![(STREAM, 12u64, 0u32, ties, Some((0u32, [0u64; 2])))]));
+    let extents = Vec::from_iter(written.into_keys().map(|writer| (writer, 12u64)));
+    store(&backup, "ties.history", encode(&vec![(STREAM, 12u64, 0u32, extents, Some((0u32, [0u64; 2])))]));
     let world = &mut start_on([history.folder(12), backup]);
     assert_eq!(words(world, 8), [""; 8]);
     world.run_until("two copies", |world| world.is_healthy())?;
@@ -78,7 +79,7 @@ fn old_logs_with_gaps_in_different_places_mend_each_other_in_one_session() -> Ou
 }
 
 #[test]
-fn old_files_that_nothing_ties_are_kept_until_the_missing_one_is_put_back() -> Outcome {
+fn old_files_that_nothing_verifies_are_kept_until_the_missing_one_is_put_back() -> Outcome {
     let history = History::default().then("true", 12);
     let world = &mut start_on([(); 2].map(|()| without_file(history.folder(12), 5)));
     world.run_for(3 * A_WHILE)?;
@@ -124,7 +125,7 @@ fn going_back_to_an_old_senders_folder_brings_back_all_that_it_had_saved() -> Ou
 
 /// Nothing says which history they were of.
 #[test]
-fn an_old_confirmation_or_floor_lets_no_message_go() -> Outcome {
+fn an_old_confirmation_or_low_watermark_lets_no_message_go() -> Outcome {
     let history = History::default().then("true", 12);
     let folders = [(); 2].map(|()| history.folder(12));
     store(&folders[1], "retention", encode(&(8u64, vec![("reader".to_owned(), 12u64)])));
@@ -151,7 +152,7 @@ fn what_an_old_folder_has_pruned_is_not_missed() -> Outcome {
 }
 
 #[test]
-fn new_messages_have_their_time_and_attributes_beside_old_ones_also_after_a_refill() -> Outcome {
+fn new_messages_have_their_time_and_attributes_beside_old_ones_also_after_a_backfill() -> Outcome {
     let history = History::default().then("true", 4);
     let world = &mut start_on([(); 2].map(|()| history.folder(4)));
     world.run_for(A_WHILE)?;
@@ -212,7 +213,7 @@ impl History {
         for records in Vec::from_iter((first..=last).map(record)).chunks(FILE_BATCHES as usize) {
             let (disk, seed) = (SimDisk::default(), Digest::of(&records[records.len() - 1].body).0);
             let open = || {
-                Log::open_doubting(
+                Log::open_with_unconfirmed(
                     Arc::new(disk.clone()),
                     Files::list(&disk).unwrap(),
                     2000,

@@ -31,7 +31,7 @@ fn a_lost_last_batch_is_sent_again() -> Outcome {
 }
 
 #[test]
-fn a_lost_refill_is_sent_again_in_either_direction() -> Outcome {
+fn a_lost_backfill_is_sent_again_in_either_direction() -> Outcome {
     let world = &mut world()?;
     for (end, restart) in [restart_sender_on, restart_receiver_on].into_iter().enumerate() {
         restart(world, SimDisk::default());
@@ -45,13 +45,13 @@ fn a_lost_refill_is_sent_again_in_either_direction() -> Outcome {
 }
 
 #[test]
-fn an_outage_repeats_no_refill() -> Outcome {
-    refills_once(|world| world.run_for(AN_OUTAGE))
+fn an_outage_repeats_no_backfill() -> Outcome {
+    backfills_once(|world| world.run_for(AN_OUTAGE))
 }
 
 #[test]
-fn a_reader_further_on_repeats_no_refill() -> Outcome {
-    refills_once(|world| {
+fn a_reader_further_on_repeats_no_backfill() -> Outcome {
+    backfills_once(|world| {
         world.run_for(A_WHILE / 10)?;
         assert_eq!(read(world, 150, true).unwrap(), 0);
         world.run_for(A_WHILE / 10)
@@ -59,8 +59,8 @@ fn a_reader_further_on_repeats_no_refill() -> Outcome {
 }
 
 #[test]
-fn a_failed_write_repeats_no_refill() -> Outcome {
-    refills_once(|world| {
+fn a_failed_write_repeats_no_backfill() -> Outcome {
+    backfills_once(|world| {
         world.run_for(A_WHILE / 10)?;
         world.receiver.disk.set_capacity(Some(world.receiver.disk.used_bytes()));
         world.forward.weather.is_blocked = false;
@@ -71,8 +71,8 @@ fn a_failed_write_repeats_no_refill() -> Outcome {
     })
 }
 
-/// The receiver has lost its disk, and its refill is held up on the way while `meanwhile` runs.
-fn refills_once(meanwhile: impl FnOnce(&mut World) -> Outcome) -> Outcome {
+/// The receiver has lost its disk, and its backfill is held up on the way while `meanwhile` runs.
+fn backfills_once(meanwhile: impl FnOnce(&mut World) -> Outcome) -> Outcome {
     let world = &mut world()?;
     world.followers.clear();
     restart_receiver_on(world, SimDisk::default());
@@ -80,12 +80,12 @@ fn refills_once(meanwhile: impl FnOnce(&mut World) -> Outcome) -> Outcome {
     world.forward.weather.is_blocked = true;
     meanwhile(world)?;
     world.forward.weather.is_blocked = false;
-    world.run_until("the refill", |world| world.is_healthy())?;
-    let refill = |parcel: &Parcel| {
+    world.run_until("the backfill", |world| world.is_healthy())?;
+    let backfill = |parcel: &Parcel| {
         let Parcel::Item(item) = parcel else { return None };
-        if let Kind::Refill(refill) = Item::decode(item).unwrap().kind { Some(refill.last) } else { None }
+        if let Kind::Backfill(backfill) = Item::decode(item).unwrap().kind { Some(backfill.last) } else { None }
     };
-    let mut lasts: Vec<u64> = world.forward.history().iter().filter_map(refill).collect();
+    let mut lasts: Vec<u64> = world.forward.history().iter().filter_map(backfill).collect();
     lasts.sort_unstable();
     assert!(lasts.len() > 1 && lasts.is_sorted_by(|one, next| one < next), "{lasts:?}");
     read_again(world, false)

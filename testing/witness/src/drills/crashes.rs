@@ -84,7 +84,7 @@ pub fn old_disks(scene: &mut Scene) -> Result<()> {
         clients.await_progress(5000)?;
         mesh.await_two_copies()?;
     }
-    // The refill itself is cut short again and again.
+    // The backfill itself is cut short again and again.
     for node in ENDPOINTS {
         mesh.await_two_copies()?;
         mesh.restart_empty(node)?;
@@ -97,8 +97,8 @@ pub fn old_disks(scene: &mut Scene) -> Result<()> {
     finish(&clients, 1)
 }
 
-/// The only copy goes while the other is being refilled. The loss must be named, and no message output twice.
-pub fn second_loss_in_refill(scene: &mut Scene) -> Result<()> {
+/// The only copy goes while the other is being backfilled. The loss must be named, and no message output twice.
+pub fn second_loss_in_backfill(scene: &mut Scene) -> Result<()> {
     let mut mesh = scene.mesh()?;
     let clients = scene.load(&mut mesh)?;
     clients.produce(&[&mesh.api(SENDER)], PRODUCERS, 30_000.0);

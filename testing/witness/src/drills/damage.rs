@@ -94,7 +94,7 @@ pub fn missing_files(scene: &mut Scene) -> Result<()> {
     clients.await_progress(20_000)?;
     for (harmed, other, restart) in [(RECEIVER, SENDER, false), (SENDER, RECEIVER, true), (RECEIVER, SENDER, true)] {
         let mut full = Vec::new();
-        // What was just refilled is synced, but may not be sealed yet.
+        // What was just backfilled is synced, but may not be sealed yet.
         wait_until("three full files are sealed", || {
             let sealed = mesh.files(harmed, "log").into_iter().flatten();
             let sized = sealed.filter_map(|path| Some((path.metadata().ok()?.len(), path)));
@@ -102,15 +102,15 @@ pub fn missing_files(scene: &mut Scene) -> Result<()> {
             full.len() >= 3
         })?;
         let ((gone_bytes, gone), (short_bytes, short)) = (&full[1], &full[2]);
-        let refilled = if restart { Some(0) } else { mesh.status(harmed)["refilled_bytes"].as_u64() };
+        let backfilled = if restart { Some(0) } else { mesh.status(harmed)["refilled_bytes"].as_u64() };
         fs::remove_file(gone)?;
         fs::File::options().write(true).open(short)?.set_len(short_bytes / 2)?;
         if restart {
             mesh.restart(harmed)?;
         }
         clients.reread(1)?;
-        // Refilling more than the missing file shows that the short one was noticed too.
-        let needed = refilled.map(|refilled| refilled + gone_bytes + short_bytes / 4);
+        // Backfilling more than the missing file shows that the short one was noticed too.
+        let needed = backfilled.map(|backfilled| backfilled + gone_bytes + short_bytes / 4);
         mesh.await_status(harmed, "mends its log", |status| status["refilled_bytes"].as_u64() > needed)?;
         replace_disk(&mut mesh, &clients, other, None)?;
     }

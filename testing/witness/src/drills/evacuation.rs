@@ -6,10 +6,10 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 
 use super::gateways::{READER, mesh_with_reader};
-use super::members::open_office;
+use super::members::open_offline_ca;
 use super::{MESSAGES_PER_S, PRODUCERS, Scene, finish};
 use crate::clients::Clients;
-use crate::office::Office;
+use crate::offline_ca::OfflineCa;
 use crate::plain::Mesh;
 use crate::system::{RECEIVER, SENDER, is_running, is_whole, output, program, run, wait_until};
 
@@ -23,8 +23,8 @@ pub fn there_and_back(scene: &mut Scene) -> Result<()> {
     mesh.set_up_member(HALDEN, SENDER)?;
     mesh.configure(HALDEN, "node", SENDER)?;
     mesh.start_all()?;
-    let (clients, office) =
-        (scene.keep(Clients::start(&mesh.api(RECEIVER), 1)?, scene.verifier()), open_office(scene)?);
+    let (clients, offline_ca) =
+        (scene.keep(Clients::start(&mesh.api(RECEIVER), 1)?, scene.verifier()), open_offline_ca(scene)?);
     clients.produce(&[&mesh.api(SENDER), &mesh.api(HALDEN)], PRODUCERS, MESSAGES_PER_S);
     clients.add_gateways(READER, 2);
     for (from, to, link) in [(SENDER, HALDEN, "link"), (HALDEN, SENDER, "unlink")] {
@@ -34,7 +34,7 @@ pub fn there_and_back(scene: &mut Scene) -> Result<()> {
         if to == SENDER {
             mesh.start_each(&TARROWS_RELAYS)?;
         }
-        sign_move(&mesh, &office, to, link)?;
+        sign_move(&mesh, &offline_ca, to, link)?;
         let start = Instant::now();
         run(program("scree")?.args(["drain", "--at", &mesh.admin(from)]))?;
         mesh.kill(from)?;
@@ -45,7 +45,7 @@ pub fn there_and_back(scene: &mut Scene) -> Result<()> {
         // These producers have no bookmarks.
         mesh.reinstate(to, "--allow-plain-clients")?;
         mesh.start(to)?;
-        wait_until("both ends have confirmed the move", || office.publish(&mesh.admin(RECEIVER)).is_ok())?;
+        wait_until("both ends have confirmed the move", || offline_ca.publish(&mesh.admin(RECEIVER)).is_ok())?;
         mesh.await_status(to, "runs", is_running)?;
         run(program("scree")?.args(["drain", "--undo", "--at", &mesh.admin(to)]))?;
         wait_until("the new sender saves", || clients.saved_messages() > saved + 1000)?;
@@ -57,13 +57,13 @@ pub fn there_and_back(scene: &mut Scene) -> Result<()> {
 }
 
 /// Leaves the machine in that folder with a new key and its charter. Nobody else knows of them yet.
-fn sign_move(mesh: &Mesh, office: &Office, machine: &str, link: &str) -> Result<()> {
+fn sign_move(mesh: &Mesh, offline_ca: &OfflineCa, machine: &str, link: &str) -> Result<()> {
     let [key, public] = ["node.key", "sender.pub"].map(|name| mesh.path(machine, name));
     fs::remove_file(&key).ok();
     fs::write(&public, output(program("scree")?.arg("keygen").arg(key))?)?;
     let (config, public) = (mesh.config(machine)?, public.display().to_string());
     let address = config["listen"].as_str().context("it has no address")?;
-    office.member(&["replace", SENDER, "--key", &public, "--address", address])?;
-    office.member(&[link, SENDER, RECEIVER])?;
-    Ok(fs::copy(office.charter(SENDER), mesh.path(machine, "charter")).map(drop)?)
+    offline_ca.member(&["replace", SENDER, "--key", &public, "--address", address])?;
+    offline_ca.member(&[link, SENDER, RECEIVER])?;
+    Ok(fs::copy(offline_ca.charter(SENDER), mesh.path(machine, "charter")).map(drop)?)
 }

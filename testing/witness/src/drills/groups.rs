@@ -5,12 +5,12 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 
-use super::members::{LEFT, open_office};
+use super::members::{LEFT, open_offline_ca};
 use super::siege::{corruptions, layered_topology};
 use super::{PRODUCERS, Scene, finish};
 use crate::clients::Clients;
 use crate::lab::Lab;
-use crate::office::Office;
+use crate::offline_ca::OfflineCa;
 use crate::plain::{Mesh, free_addresses};
 use crate::record::Event;
 use crate::system::{ENDPOINTS, RECEIVER, SENDER, await_full_group, members, sleep_s};
@@ -59,17 +59,17 @@ pub fn growth(scene: &mut Scene) -> Result<()> {
 /// Every member's machine is replaced in turn, by one with another key at other addresses. The old one comes back, is
 /// never told, and is still on the clients' lists.
 pub fn member_replaced(scene: &mut Scene) -> Result<()> {
-    let (mut mesh, clients, office) = grow_both_ends(scene, scene.mesh()?)?;
+    let (mut mesh, clients, offline_ca) = grow_both_ends(scene, scene.mesh()?)?;
     for end in ENDPOINTS {
         let (all, mut spare_api) = (members(end), spare_api(&mesh, end));
         for (member, peer) in all.iter().zip(all.iter().cycle().skip(1)) {
             mesh.kill(member)?;
             mesh.copy(member, LEFT)?;
             mesh.start(LEFT)?;
-            let named = office.replace_member(member, &mesh.set_up_member(member, peer)?)?;
+            let named = offline_ca.replace_member(member, &mesh.set_up_member(member, peer)?)?;
             mesh.configure(member, "endpoint.api", std::mem::replace(&mut spare_api, mesh.api(LEFT)))?;
             mesh.start(member)?;
-            office.distribute(named, &mut |node| mesh.reload(node))?;
+            offline_ca.distribute(named, &mut |node| mesh.reload(node))?;
             await_full_group(end, |member| mesh.status(member))?;
             clients.await_progress(2000)?;
             mesh.discard(LEFT)?;
@@ -78,7 +78,7 @@ pub fn member_replaced(scene: &mut Scene) -> Result<()> {
     finish(&clients, 1)
 }
 
-pub fn grow_both_ends(scene: &mut Scene, mut mesh: Mesh) -> Result<(Mesh, Arc<Clients>, Office)> {
+pub fn grow_both_ends(scene: &mut Scene, mut mesh: Mesh) -> Result<(Mesh, Arc<Clients>, OfflineCa)> {
     let set_up = |end| {
         members(end)
             .into_iter()
@@ -90,18 +90,19 @@ pub fn grow_both_ends(scene: &mut Scene, mut mesh: Mesh) -> Result<(Mesh, Arc<Cl
     let [senders, receivers] =
         ENDPOINTS.map(|end| members(end).map(|it| mesh.api(&it) + ",").concat() + &spare_api(&mesh, end));
     mesh.start_all()?;
-    let (clients, mut office) = (scene.keep(Clients::start(&receivers, 1)?, scene.verifier()), open_office(scene)?);
+    let (clients, mut offline_ca) =
+        (scene.keep(Clients::start(&receivers, 1)?, scene.verifier()), open_offline_ca(scene)?);
     clients.produce(&[&senders], PRODUCERS, MESSAGES_PER_S);
     for (end, newcomers) in ENDPOINTS.into_iter().zip(newcomers) {
         clients.await_progress(5000)?;
-        let named = office.grow(end, &free_addresses()[0], &newcomers)?;
-        office.distribute(named, &mut |node| mesh.reload(node))?;
+        let named = offline_ca.grow(end, &free_addresses()[0], &newcomers)?;
+        offline_ca.distribute(named, &mut |node| mesh.reload(node))?;
         clients.await_progress(1000)?;
         newcomers.iter().try_for_each(|(name, _)| mesh.start(name))?;
         mesh.restart(end)?;
         await_full_group(end, |member| mesh.status(member))?;
     }
-    Ok((mesh, clients, office))
+    Ok((mesh, clients, offline_ca))
 }
 
 /// A fourth address on the clients' list.

@@ -37,7 +37,7 @@ pub fn loss_below_the_sender(scene: &mut Scene) -> Result<()> {
     }
     for node in [SENDER, RECEIVER, SENDER] {
         for node in ENDPOINTS {
-            mesh.await_status(node, "has refilled what it can", |status| status["only_one_copy"] == false)?;
+            mesh.await_status(node, "has backfilled what it can", |status| status["only_one_copy"] == false)?;
         }
         doubt_disk(&clients, node, true);
         mesh.restart_empty(node)?;

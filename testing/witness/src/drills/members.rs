@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 
 use super::{Scene, backup_of, doubt_disk, finish, replace_disk};
 use crate::clients::Clients;
-use crate::office::Office;
+use crate::offline_ca::OfflineCa;
 use crate::plain::{Mesh, RELAYS};
 use crate::record::Event;
 use crate::system::{ENDPOINTS, RECEIVER, SENDER, sleep_s};
@@ -21,15 +21,15 @@ pub const LEFT: &str = "left";
 pub fn rotation(scene: &mut Scene) -> Result<()> {
     let mut mesh = scene.mesh()?;
     let clients = scene.load(&mut mesh)?;
-    let office = open_office(scene)?;
+    let offline_ca = open_offline_ca(scene)?;
     for _ in 0..2 {
         let take_up = &mut |node: &str| {
             reload_amid_crashes(&mut mesh, node)?;
             clients.await_progress(500)
         };
-        ENDPOINTS.iter().try_for_each(|endpoint| office.rotate_endpoint(endpoint, take_up))?;
-        RELAYS.iter().try_for_each(|relay| office.rekey_relay(relay, take_up))?;
-        // What was logged under the old keys must refill under the new.
+        ENDPOINTS.iter().try_for_each(|endpoint| offline_ca.rotate_endpoint(endpoint, take_up))?;
+        RELAYS.iter().try_for_each(|relay| offline_ca.rekey_relay(relay, take_up))?;
+        // What was logged under the old keys must backfill under the new.
         ENDPOINTS.iter().try_for_each(|endpoint| replace_disk(&mut mesh, &clients, endpoint, None))?;
     }
     finish(&clients, 1)
@@ -39,20 +39,20 @@ pub fn rotation(scene: &mut Scene) -> Result<()> {
 pub fn removal(scene: &mut Scene) -> Result<()> {
     let mut mesh = scene.mesh()?;
     let clients = scene.load(&mut mesh)?;
-    let mut office = open_office(scene)?;
+    let mut offline_ca = open_offline_ca(scene)?;
     let [address, ..] = mesh.spare_addresses();
-    let named = office.add_relay("r4", &address, "sender,receiver")?;
+    let named = offline_ca.add_relay("r4", &address, "sender,receiver")?;
     mesh.start("r4")?;
-    office.distribute(named, &mut |node| reload_amid_crashes(&mut mesh, node))?;
+    offline_ca.distribute(named, &mut |node| reload_amid_crashes(&mut mesh, node))?;
     let outdated = scene.dir.join("outdated");
-    std::fs::copy(office.charter(SENDER), &outdated)?;
+    std::fs::copy(offline_ca.charter(SENDER), &outdated)?;
     for relay in RELAYS {
-        let mut named = office.remove_relay(relay)?;
+        let mut named = offline_ca.remove_relay(relay)?;
         named.retain(|node| ENDPOINTS.contains(&&**node));
-        office.distribute(named, &mut |node| mesh.reload(node))?;
+        offline_ca.distribute(named, &mut |node| mesh.reload(node))?;
         clients.await_progress(2000)?;
     }
-    ensure!(office.install(SENDER, &outdated).is_err(), "an older charter was installed");
+    ensure!(offline_ca.install(SENDER, &outdated).is_err(), "an older charter was installed");
     mesh.kill("r4")?;
     expect_shut_out(&clients)?;
     mesh.start("r4")?;
@@ -63,17 +63,17 @@ pub fn removal(scene: &mut Scene) -> Result<()> {
 pub fn stolen_keys(scene: &mut Scene) -> Result<()> {
     let mut mesh = scene.mesh()?;
     let clients = scene.load(&mut mesh)?;
-    let office = open_office(scene)?;
+    let offline_ca = open_offline_ca(scene)?;
     for (robbed, other) in [(RECEIVER, SENDER), (SENDER, RECEIVER)] {
-        office.rekey(robbed)?;
-        let mut named = office.member(&["retire", robbed])?;
-        office.install(other, &office.charter(other))?;
+        offline_ca.rekey(robbed)?;
+        let mut named = offline_ca.member(&["retire", robbed])?;
+        offline_ca.install(other, &offline_ca.charter(other))?;
         mesh.restart(other)?;
         expect_shut_out(&clients)?;
-        office.install_key(robbed)?;
+        offline_ca.install_key(robbed)?;
         mesh.restart(robbed)?;
         named.retain(|node| !ENDPOINTS.contains(&&**node));
-        office.distribute(named, &mut |node| mesh.reload(node))?;
+        offline_ca.distribute(named, &mut |node| mesh.reload(node))?;
         clients.await_progress(5000)?;
     }
     finish(&clients, 1)
@@ -83,7 +83,7 @@ pub fn stolen_keys(scene: &mut Scene) -> Result<()> {
 pub fn site_lost(scene: &mut Scene) -> Result<()> {
     let mut mesh = scene.mesh()?;
     let clients = scene.load(&mut mesh)?;
-    let (office, [away, api, admin, _]) = (open_office(scene)?, mesh.spare_addresses());
+    let (offline_ca, [away, api, admin, _]) = (open_offline_ca(scene)?, mesh.spare_addresses());
     for end in ENDPOINTS {
         let home = mesh.config(end)?["listen"].as_str().context("it has no address")?.to_owned();
         for (address, goes_back) in [(&away, false), (&home, true)] {
@@ -104,7 +104,7 @@ pub fn site_lost(scene: &mut Scene) -> Result<()> {
                 mesh.wipe(end)?;
                 fs::remove_dir_all(mesh.path(end, "config.anchor"))?;
             }
-            take_over(&mut mesh, &office, end, address)?;
+            take_over(&mut mesh, &offline_ca, end, address)?;
             mesh.start(LEFT)?;
             for relay in RELAYS {
                 mesh.restart(relay)?;
@@ -118,20 +118,20 @@ pub fn site_lost(scene: &mut Scene) -> Result<()> {
     finish(&clients, 1)
 }
 
-fn take_over(mesh: &mut Mesh, office: &Office, end: &str, address: &str) -> Result<()> {
-    let mut named = office.replace(end, address)?;
-    office.install_key(end)?;
+fn take_over(mesh: &mut Mesh, offline_ca: &OfflineCa, end: &str, address: &str) -> Result<()> {
+    let mut named = offline_ca.replace(end, address)?;
+    offline_ca.install_key(end)?;
     if end == SENDER {
         mesh.reinstate(end, "--allow-plain-clients")?;
     }
     named.retain(|node| node != end);
-    office.distribute(named, &mut |node| mesh.reload(node))?;
+    offline_ca.distribute(named, &mut |node| mesh.reload(node))?;
     mesh.configure(end, "listen", address)?;
     mesh.start(end)
 }
 
-pub fn open_office(scene: &Scene) -> Result<Office> {
-    Office::open(scene.dir, ENDPOINTS.iter().chain(&RELAYS).map(|&node| node.to_owned()).collect())
+pub fn open_offline_ca(scene: &Scene) -> Result<OfflineCa> {
+    OfflineCa::open(scene.dir, ENDPOINTS.iter().chain(&RELAYS).map(|&node| node.to_owned()).collect())
 }
 
 /// The node may crash before its reload or just after it, or another may.

@@ -1,6 +1,7 @@
 //! Each drill harms a mesh of its own. It demands what is special to its case, and the judge checks all the rest.
 
 mod access;
+mod backfill;
 mod burdens;
 mod crashes;
 mod damage;
@@ -11,7 +12,6 @@ mod losses;
 mod members;
 mod names;
 mod readers;
-mod refill;
 mod retention;
 mod siege;
 mod twins;
@@ -31,7 +31,7 @@ use crate::lab::Lab;
 use crate::plain::Mesh;
 use crate::record::{self, Event};
 use crate::system::{ENDPOINTS, RECEIVER, SENDER, Verifier, sleep_s};
-pub use refill::refill;
+pub use backfill::backfill;
 
 type Drill = fn(&mut Scene) -> Result<()>;
 
@@ -72,7 +72,7 @@ const DRILLS: [(&str, Drill); 42] = [
     ("named-readers", retention::named_readers),
     ("unsaved-outlasts-pruning", retention::unsaved_outlasts_pruning),
     ("old-after-pruning", retention::old_after_pruning),
-    ("second-loss-in-refill", crashes::second_loss_in_refill),
+    ("second-loss-in-refill", crashes::second_loss_in_backfill),
     ("missing-files", damage::missing_files),
     ("cut-off", crashes::cut_off),
     ("two-empty-disks", crashes::two_empty_disks),
@@ -197,7 +197,7 @@ fn backup_of(node: &str) -> String {
     format!("old-{node}")
 }
 
-/// Restarts an endpoint on an empty disk, or on a copy of its machine, and waits until it has refilled.
+/// Restarts an endpoint on an empty disk, or on a copy of its machine, and waits until it has backfilled.
 fn replace_disk(mesh: &mut Mesh, clients: &Clients, node: &str, copy: Option<&str>) -> Result<()> {
     mesh.await_two_copies()?;
     copy.inspect(|_| doubt_disk(clients, node, true));

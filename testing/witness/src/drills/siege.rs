@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use super::{MESSAGES_PER_S, PRODUCERS, Scene, finish};
 use crate::clients::Clients;
 use crate::lab::{Disk, Lab};
-use crate::office::Office;
+use crate::offline_ca::OfflineCa;
 use crate::system::{ENDPOINTS, RECEIVER, SENDER, mentions, sleep_s};
 
 const LAYERS: usize = 3;
@@ -64,7 +64,7 @@ pub fn choked(scene: &mut Scene) -> Result<()> {
 pub fn rotation(scene: &mut Scene) -> Result<()> {
     let (lab, clients) = besiege(scene)?;
     let relays = (0..LAYERS * WIDTH).map(|relay| format!("r{relay}"));
-    let mut office = Office::open(&lab.dir, relays.chain(ENDPOINTS.map(String::from)).collect())?;
+    let mut offline_ca = OfflineCa::open(&lab.dir, relays.chain(ENDPOINTS.map(String::from)).collect())?;
     // The lab's relays take no SIGHUP, so they are restarted.
     let take_up = &mut |node: &str| {
         if ENDPOINTS.contains(&node) { lab.reload(node) } else { lab.cut_power(&clients, node, Disk::Kept) }?;
@@ -74,15 +74,15 @@ pub fn rotation(scene: &mut Scene) -> Result<()> {
         Ok(())
     };
     for node in HONEST {
-        let change_key = if ENDPOINTS.contains(&node) { Office::rotate_endpoint } else { Office::rekey_relay };
-        change_key(&office, node, take_up)?;
+        let change_key = if ENDPOINTS.contains(&node) { OfflineCa::rotate_endpoint } else { OfflineCa::rekey_relay };
+        change_key(&offline_ca, node, take_up)?;
         clients.await_progress(5000)?;
     }
     // The corrupt relays of the middle layer.
     for relay in WIDTH..2 * WIDTH - 1 {
-        let mut named = office.remove_relay(&format!("r{relay}"))?;
+        let mut named = offline_ca.remove_relay(&format!("r{relay}"))?;
         named.retain(|node| ENDPOINTS.contains(&&**node));
-        office.distribute(named, take_up)?;
+        offline_ca.distribute(named, take_up)?;
     }
     // The backups are from before all this.
     cut_power_in_turn(&lab, &clients, || Ok(()))?;

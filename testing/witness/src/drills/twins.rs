@@ -39,7 +39,7 @@ pub fn on_shared_links(scene: &mut Scene) -> Result<()> {
     mesh.await_finding(TWIN, "no_neighbours")?;
     mesh.signal(RECEIVER, Signal::CONT)?;
     clients.await_progress(5000)?;
-    refill(&mut mesh, RECEIVER)?;
+    backfill(&mut mesh, RECEIVER)?;
     mesh.await_status(SENDER, "holds the stream", is_whole)?;
     finish(&clients, 1)
 }
@@ -92,7 +92,7 @@ fn swap_roles(mesh: &mut Mesh, clients: &Clients, anchor: Anchor) -> Result<()> 
     clients.await_progress(5000)?;
     mesh.await_status(winner, "holds the stream", is_whole)?;
     // The loser still runs, with a stale log that it must not offer to an empty receiver.
-    refill(mesh, RECEIVER)?;
+    backfill(mesh, RECEIVER)?;
     if anchor == Anchor::Own {
         mesh.restart(loser)?;
     }
@@ -109,7 +109,7 @@ fn swap_roles(mesh: &mut Mesh, clients: &Clients, anchor: Anchor) -> Result<()> 
     mesh.await_status(loser, "has caught up", is_whole)
 }
 
-fn refill(mesh: &mut Mesh, node: &str) -> Result<()> {
+fn backfill(mesh: &mut Mesh, node: &str) -> Result<()> {
     mesh.restart_empty(node)?;
-    mesh.await_status(node, "has refilled", is_whole)
+    mesh.await_status(node, "has backfilled", is_whole)
 }

@@ -1,4 +1,4 @@
-use Layer::{Fast, Guarantee, Spreading};
+use Layer::{Fast, Flooding, Scheduled};
 
 use super::*;
 
@@ -12,8 +12,8 @@ fn turns_by(seconds: u64, mut play: impl FnMut(&mut Arbiter, Instant, &mut Progr
         progress.end += 100_000;
         play(&mut turns, now, &mut progress);
         let rtt = (progress.delivered_bytes > delivered_bytes).then_some(Duration::ZERO);
-        progress.spreading_rtt = progress.spreading_rtt.or(rtt).filter(|_| layer == Spreading);
-        progress.spread_bytes += if layer == Spreading { progress.delivered_bytes - delivered_bytes } else { 0 };
+        progress.flooding_rtt = progress.flooding_rtt.or(rtt).filter(|_| layer == Flooding);
+        progress.flooded_bytes += if layer == Flooding { progress.delivered_bytes - delivered_bytes } else { 0 };
         turns.observe(now, progress);
         if turns.layer() != layer {
             past.push((layer, (tenth - std::mem::replace(&mut began, tenth) + 5) / 10));
@@ -45,18 +45,18 @@ fn a_router_that_keeps_up_keeps_the_turn() {
 }
 
 #[test]
-fn a_stream_that_the_ladder_keeps_up_with_is_never_spread() {
+fn a_stream_that_the_scheduled_mode_keeps_up_with_is_never_flooded() {
     let turns = turns(2000, |_| [0, u64::MAX, u64::MAX]);
-    assert!(turns.len() > 10 && lengths(&turns, Spreading).is_empty(), "{turns:?}");
+    assert!(turns.len() > 10 && lengths(&turns, Flooding).is_empty(), "{turns:?}");
 }
 
 #[test]
-fn only_every_second_turn_of_the_ladder_ends_early() {
-    assert_eq!(lengths(&turns(600, |_| [100_000, u64::MAX, 0]), Guarantee)[..4], [2, 60, 2, 120]);
+fn only_every_second_turn_of_the_scheduled_mode_ends_early() {
+    assert_eq!(lengths(&turns(600, |_| [100_000, u64::MAX, 0]), Scheduled)[..4], [2, 60, 2, 120]);
 }
 
 #[test]
-fn a_ladder_that_finds_no_path_makes_way_and_the_router_gets_three_round_trips() {
+fn a_scheduled_mode_that_finds_no_path_makes_way_and_the_router_gets_three_round_trips() {
     for (round_trip_s, router_s) in [(1, 16), (10, 30)] {
         let turns = turns_by(80, |turns, now, progress| {
             progress.round_trip = Duration::from_secs(round_trip_s);
@@ -64,15 +64,15 @@ fn a_ladder_that_finds_no_path_makes_way_and_the_router_gets_three_round_trips()
                 turns.handle_cut_off();
             }
         });
-        assert_eq!(turns[..4], [(Fast, 10), (Guarantee, 5), (Spreading, 20), (Fast, router_s)]);
+        assert_eq!(turns[..4], [(Fast, 10), (Scheduled, 5), (Flooding, 20), (Fast, router_s)]);
     }
 }
 
 #[test]
-fn layers_that_deliver_nothing_leave_spreading_ever_more_of_the_time() {
+fn layers_that_deliver_nothing_leave_flooding_ever_more_of_the_time() {
     let turns = turns(400, |_| [0, 0, 500_000]);
-    assert_eq!(turns[..6], [(Fast, 10), (Guarantee, 12), (Spreading, 10), (Fast, 8), (Spreading, 20), (Guarantee, 16)]);
-    assert_eq!(lengths(&turns, Spreading), [10, 20, 40, 80, 80, 80]);
+    assert_eq!(turns[..6], [(Fast, 10), (Scheduled, 12), (Flooding, 10), (Fast, 8), (Flooding, 20), (Scheduled, 16)]);
+    assert_eq!(lengths(&turns, Flooding), [10, 20, 40, 80, 80, 80]);
 }
 
 /// The rates, and what is offered, are forty times these. That is the full stream.
@@ -87,32 +87,32 @@ fn full_turns(seconds: u64, rates: [u64; 3]) -> Vec<(Layer, u64)> {
 fn the_fastest_layers_turns_double_and_the_others_stay_short() {
     let router = full_turns(3200, [400_000, 10_000, 10_000]);
     assert_eq!(lengths(&router, Fast)[1..], [120, 240, 480, 960, 960]);
-    assert!(lengths(&router, Guarantee).iter().all(|&length| length <= 17));
-    let ladder = full_turns(3200, [0, 450_000, 100_000]);
-    assert_eq!(lengths(&ladder, Guarantee), [60, 120, 240, 480, 960, 960]);
-    assert_eq!(lengths(&ladder, Fast)[1..], [8; 6]);
-    assert_eq!([lengths(&router, Spreading), lengths(&ladder, Spreading)], [[10; 6]; 2]);
+    assert!(lengths(&router, Scheduled).iter().all(|&length| length <= 17));
+    let scheduled = full_turns(3200, [0, 450_000, 100_000]);
+    assert_eq!(lengths(&scheduled, Scheduled), [60, 120, 240, 480, 960, 960]);
+    assert_eq!(lengths(&scheduled, Fast)[1..], [8; 6]);
+    assert_eq!([lengths(&router, Flooding), lengths(&scheduled, Flooding)], [[10; 6]; 2]);
 }
 
-/// The longest time without spreading, while the stream is behind throughout.
+/// The longest time without flooding, while the stream is behind throughout.
 fn longest_wait_s(turns: &[(Layer, u64)]) -> u64 {
-    let waits = turns.split(|&(layer, _)| layer == Spreading);
+    let waits = turns.split(|&(layer, _)| layer == Flooding);
     waits.map(|turns| turns.iter().map(|(_, length)| length).sum()).max().unwrap()
 }
 
 /// There is no honest path, and the gang carries just over class 0's rate. One may appear at any time.
 #[test]
-fn no_trickle_puts_spreading_off_for_over_two_and_a_half_minutes() {
-    for [router, ladder] in [[8000, 0], [0, 8000], [8000, 8000]] {
-        let wait_s = longest_wait_s(&turns(7000, |_| [router, ladder, 7000]));
-        assert!(wait_s <= 153, "{router}, {ladder}: {wait_s} s");
+fn no_trickle_puts_flooding_off_for_over_two_and_a_half_minutes() {
+    for [router, scheduled] in [[8000, 0], [0, 8000], [8000, 8000]] {
+        let wait_s = longest_wait_s(&turns(7000, |_| [router, scheduled, 7000]));
+        assert!(wait_s <= 153, "{router}, {scheduled}: {wait_s} s");
     }
 }
 
 /// The gang serves a ninth of what is left of one burst in each minute.
 #[test]
 fn nor_does_a_backlog_that_shrinks_slowly() {
-    for served in [Fast, Guarantee] {
+    for served in [Fast, Scheduled] {
         let turns = turns_by(3000, |turns, _, progress| {
             progress.end = 100_000_000;
             deliver(progress, if turns.layer() == served { (progress.end - progress.through) / 500 } else { 0 });
@@ -122,7 +122,7 @@ fn nor_does_a_backlog_that_shrinks_slowly() {
 }
 
 /// Known issue. The gang serves the router 120 Mbit/s and the others less, until a path of 1 Gbit/s is healed that only
-/// spreading finds. The same path beside a gang of 20 Mbit/s shows that nothing else is amiss.
+/// flooding finds. The same path beside a gang of 20 Mbit/s shows that nothing else is amiss.
 #[test]
 #[should_panic(expected = "beside 120 Mbit/s, only a share of")]
 fn a_wide_path_is_soon_used_although_the_gang_carries_a_third_of_the_full_stream() {
@@ -132,9 +132,9 @@ fn a_wide_path_is_soon_used_although_the_gang_carries_a_third_of_the_full_stream
         let (mut warm_bytes, mut bytes) = (0, 0);
         turns_by(HEALED_S + 600, |turns, now, progress| {
             let second = now.since_start().as_secs();
-            let spreading_mbit_s = if second < HEALED_S { 10 } else { 1000 };
+            let flooding_mbit_s = if second < HEALED_S { 10 } else { 1000 };
             progress.end += 100 * MBIT_S;
-            deliver(progress, [gang_mbit_s, 10, spreading_mbit_s][turns.layer() as usize] * MBIT_S);
+            deliver(progress, [gang_mbit_s, 10, flooding_mbit_s][turns.layer() as usize] * MBIT_S);
             bytes = progress.through;
             warm_bytes = if second < HEALED_S + 150 { bytes } else { warm_bytes };
         });
@@ -144,19 +144,20 @@ fn a_wide_path_is_soon_used_although_the_gang_carries_a_third_of_the_full_stream
 }
 
 #[test]
-fn where_spreading_is_of_no_use_the_ladder_keeps_three_quarters_of_the_time() {
+fn where_flooding_is_of_no_use_the_scheduled_mode_keeps_three_quarters_of_the_time() {
     let turns = turns(20_000, |_| [0, 400_000, 10_000]);
-    assert!(lengths(&turns, Guarantee).iter().sum::<u64>() > 15_000, "{turns:?}");
+    assert!(lengths(&turns, Scheduled).iter().sum::<u64>() > 15_000, "{turns:?}");
 }
 
-/// The gang lends quick floors, and serves the others a little better. The honest path shows only late in a turn.
+/// The gang lends quick cumulative ACKs, and serves the others a little better. The honest path shows only late in a
+/// turn.
 #[test]
-fn a_slow_path_behind_a_lent_floor_is_found_and_kept() {
+fn a_slow_path_behind_a_lent_cumulative_ack_is_found_and_kept() {
     for (start_s, found_s) in [(15, 800), (60, 1800), (150, 7000)] {
         let (mut began, mut warm_bytes, mut bytes) = (Instant::START, 0, 0);
         turns_by(found_s + 3000, |turns, now, progress| {
-            began = if turns.layer() == Spreading { began } else { now };
-            let rate = if turns.layer() == Spreading { 7000 } else { 10_000 };
+            began = if turns.layer() == Flooding { began } else { now };
+            let rate = if turns.layer() == Flooding { 7000 } else { 10_000 };
             deliver(progress, if (now - began).as_secs() >= start_s { 500_000 } else { rate });
             bytes = progress.through;
             warm_bytes = if now.since_start().as_secs() < found_s { bytes } else { warm_bytes };
@@ -169,7 +170,7 @@ fn a_slow_path_behind_a_lent_floor_is_found_and_kept() {
 #[test]
 fn a_trickle_is_borne_once() {
     let turns = turns(300, |_| [10_000, 10_000, 500_000]);
-    assert_eq!(turns[..6], [(Fast, 62), (Guarantee, 60), (Spreading, 10), (Fast, 8), (Spreading, 20), (Guarantee, 16)]);
+    assert_eq!(turns[..6], [(Fast, 62), (Scheduled, 60), (Flooding, 10), (Fast, 8), (Flooding, 20), (Scheduled, 16)]);
 }
 
 #[test]
@@ -178,20 +179,20 @@ fn a_trickle_that_completes_no_item_is_not_borne() {
         deliver(progress, 10_000);
         progress.partial_bytes = progress.through;
     });
-    assert_eq!(turns, [(Fast, 10), (Guarantee, 12)]);
+    assert_eq!(turns, [(Fast, 10), (Scheduled, 12)]);
 }
 
 #[test]
-fn a_lent_floor_does_not_lengthen_the_turns_of_a_trickle() {
+fn a_lent_cumulative_ack_does_not_lengthen_the_turns_of_a_trickle() {
     let turns = turns(1000, |_| [10_000, 10_000, 100]);
-    assert!(lengths(&turns, Guarantee).iter().all(|&length| length <= 60), "{turns:?}");
+    assert!(lengths(&turns, Scheduled).iter().all(|&length| length <= 60), "{turns:?}");
 }
 
 #[test]
 fn a_router_that_works_off_the_backlog_goes_on() {
     let rates = |second| if second < 40 { [100_000, 0, 0] } else { [1_300_000, 0, 0] };
     let turns = turns(600, rates);
-    assert!(lengths(&turns, Guarantee).len() <= 1, "{turns:?}");
+    assert!(lengths(&turns, Scheduled).len() <= 1, "{turns:?}");
 }
 
 #[test]
@@ -209,7 +210,7 @@ fn a_router_that_is_offered_nothing_more_goes_on_only_if_it_is_half_done_or_quic
 }
 
 #[test]
-fn after_an_outage_the_router_is_tried_at_once_within_the_ladders_credit() {
+fn after_an_outage_the_router_is_tried_at_once_within_the_scheduled_modes_credit() {
     let rates = |router| {
         move |second| {
             if second < 60 {
@@ -221,23 +222,23 @@ fn after_an_outage_the_router_is_tried_at_once_within_the_ladders_credit() {
             }
         }
     };
-    assert_eq!(turns(300, rates(u64::MAX)), [(Fast, 70), (Guarantee, 5)]);
-    assert_eq!(turns(95, rates(0)), [(Fast, 70), (Guarantee, 5), (Fast, 8), (Spreading, 10)]);
+    assert_eq!(turns(300, rates(u64::MAX)), [(Fast, 70), (Scheduled, 5)]);
+    assert_eq!(turns(95, rates(0)), [(Fast, 70), (Scheduled, 5), (Fast, 8), (Flooding, 10)]);
 }
 
 #[test]
-fn the_ladder_is_held_to_the_rate_before_an_outage_however_long() {
+fn the_scheduled_mode_is_held_to_the_rate_before_an_outage_however_long() {
     let rates = |second| match second {
         ..60 => [u64::MAX; 3],
         60..1000 => [0; 3],
         _ => [0, 10_000, 0],
     };
-    let first_after = lengths(&turns(1000, rates), Guarantee).len();
-    assert!(lengths(&turns(1200, rates), Guarantee)[first_after] < 20);
+    let first_after = lengths(&turns(1000, rates), Scheduled).len();
+    assert!(lengths(&turns(1200, rates), Scheduled)[first_after] < 20);
 }
 
 #[test]
-fn spreading_that_begins_in_an_outage_ends_soon_after_it() {
+fn flooding_that_begins_in_an_outage_ends_soon_after_it() {
     let rates = |second| if second < 500 { [0; 3] } else { [u64::MAX, 0, 1000] };
     assert!(turns(1000, rates).iter().map(|(_, length)| length).sum::<u64>() <= 511);
 }
@@ -247,26 +248,26 @@ fn a_router_that_delivers_all_but_the_oldest_data_has_delivered_nothing() {
     assert_eq!(turns_by(20, |_, _, progress| progress.delivered_bytes = progress.end - 1), [(Fast, 10)]);
 }
 
-/// Relays hold back one packet of the ladder's until its turn is over.
+/// Relays hold back one packet of the scheduled mode's until its turn is over.
 #[test]
-fn what_the_ladder_has_carried_buys_the_router_no_time() {
+fn what_the_scheduled_mode_has_carried_buys_the_router_no_time() {
     let turns = turns_by(60, |turns, _, progress| match turns.layer() {
-        Guarantee => progress.delivered_bytes += 50_000,
-        Spreading => progress.delivered_bytes += 5000,
+        Scheduled => progress.delivered_bytes += 50_000,
+        Flooding => progress.delivered_bytes += 5000,
         Fast => progress.through = progress.delivered_bytes,
     });
     assert_eq!(lengths(&turns, Fast), [10, 8]);
 }
 
 #[test]
-fn where_the_others_are_of_no_use_the_router_gets_the_ladders_time_every_second_round() {
+fn where_the_others_are_of_no_use_the_router_gets_the_scheduled_modes_time_every_second_round() {
     let crowded = turns(200, |second| if second < 20 { [u64::MAX; 3] } else { [0, 0, 10_000] });
     assert_eq!(lengths(&crowded, Fast)[1..4], [22, 8, 22]);
 }
 
 #[test]
-fn where_spreading_finds_no_path_it_waits_ever_longer_and_the_others_alternate() {
-    let expected = [(Spreading, 20), (Fast, 16), (Spreading, 40), (Guarantee, 16), (Spreading, 80), (Fast, 16)];
+fn where_flooding_finds_no_path_it_waits_ever_longer_and_the_others_alternate() {
+    let expected = [(Flooding, 20), (Fast, 16), (Flooding, 40), (Scheduled, 16), (Flooding, 80), (Fast, 16)];
     assert_eq!(turns(220, |_| [0; 3])[2..8], expected);
 }
 
@@ -289,38 +290,38 @@ fn a_router_that_has_never_kept_up_goes_on_once_if_it_carries_half_of_what_was_o
 #[test]
 fn the_router_is_not_judged_during_the_far_ends_turn() {
     let turns = turns_by(115, |_, now, progress| {
-        progress.far_layer = if now.since_start().as_secs() < 100 { Spreading } else { Fast };
+        progress.far_layer = if now.since_start().as_secs() < 100 { Flooding } else { Fast };
     });
-    assert_eq!(turns, [(Fast, 0), (Spreading, 100), (Fast, 8)]);
+    assert_eq!(turns, [(Fast, 0), (Flooding, 100), (Fast, 8)]);
 }
 
 #[test]
-fn a_ladder_that_starves_in_the_far_ends_turn_calls_for_spreading() {
+fn a_scheduled_mode_that_starves_in_the_far_ends_turn_calls_for_flooding() {
     let turns = turns_by(35, |turns, _, progress| {
-        progress.far_layer = Guarantee;
-        assert!(turns.layer() != Spreading || turns.is_leading());
+        progress.far_layer = Scheduled;
+        assert!(turns.layer() != Flooding || turns.is_leading());
     });
-    assert_eq!(turns, [(Fast, 0), (Guarantee, 14), (Spreading, 20)]);
+    assert_eq!(turns, [(Fast, 0), (Scheduled, 14), (Flooding, 20)]);
 }
 
-/// Relays serve the far end's ladder, which has data on and off, and nothing of this end's.
+/// Relays serve the far end's scheduled mode, which has data on and off, and nothing of this end's.
 #[test]
 fn the_far_ends_short_turns_do_not_renew_the_credit_for_ever() {
     let turns = turns_by(200, |_, now, progress| {
-        progress.far_layer = if now.since_start().as_secs() % 10 < 5 { Guarantee } else { Fast };
+        progress.far_layer = if now.since_start().as_secs() % 10 < 5 { Scheduled } else { Fast };
     });
-    let wait_s: u64 = turns.iter().take_while(|(layer, _)| *layer != Spreading).map(|(_, length)| length).sum();
+    let wait_s: u64 = turns.iter().take_while(|(layer, _)| *layer != Flooding).map(|(_, length)| length).sum();
     assert!(wait_s <= 26, "{turns:?}");
 }
 
-/// The share of spreading's rate that arrives in order after the warm-up, and the longest time in which nothing does.
+/// The share of flooding's rate that arrives in order after the warm-up, and the longest time in which nothing does.
 fn share_and_gap_s(mut gang: impl FnMut(Layer, Duration, &mut Progress)) -> (f64, u64) {
     const RATE: u64 = 500_000;
     let (mut turn, mut warm_bytes, mut moved, mut gap_s) = ((Fast, Instant::START), 0, (0, Instant::START), 0);
     turns_by(2300, |turns, now, progress| {
         turn = if turns.layer() == turn.0 { turn } else { (turns.layer(), now) };
         match turn.0 {
-            Spreading => deliver(progress, RATE),
+            Flooding => deliver(progress, RATE),
             layer => gang(layer, now - turn.1, progress),
         }
         warm_bytes = if now.since_start().as_secs() < 300 { progress.through } else { warm_bytes };
@@ -330,10 +331,10 @@ fn share_and_gap_s(mut gang: impl FnMut(Layer, Duration, &mut Progress)) -> (f64
     ((moved.0 - warm_bytes) as f64 / (2000 * RATE) as f64, gap_s)
 }
 
-/// Relays serve the router all but the oldest data, and of that just over class 0's rate. A warm ladder then needs its
-/// start of 9 s for the holes, and a pause of 15 s for the receipt.
+/// Relays serve the router all but the oldest data, and of that just over class 0's rate. A warm scheduled mode then
+/// needs its start of 9 s for the holes, and a pause of 15 s for the receipt.
 #[test]
-fn a_gang_that_has_every_turn_of_the_ladder_cut_short_gains_little() {
+fn a_gang_that_has_every_turn_of_the_scheduled_mode_cut_short_gains_little() {
     let (share, gap_s) = share_and_gap_s(|layer, length, progress| match layer {
         Fast => {
             (progress.delivered_bytes, progress.through) = (progress.delivered_bytes + 50_000, progress.through + 700)
@@ -346,12 +347,12 @@ fn a_gang_that_has_every_turn_of_the_ladder_cut_short_gains_little() {
 
 /// Each layer gets a burst as its turn begins, and then a steady rate.
 #[test]
-fn no_burst_or_trickle_takes_the_stream_below_half_of_spreadings_rate() {
+fn no_burst_or_trickle_takes_the_stream_below_half_of_floodings_rate() {
     let rates = [0, 10_000, 250_000, 490_000, 510_000, 900_000];
-    for (burst_bytes, router, ladder) in itertools::iproduct!([0, 2_000_000, 16_000_000], rates, rates) {
+    for (burst_bytes, router, scheduled) in itertools::iproduct!([0, 2_000_000, 16_000_000], rates, rates) {
         let (share, gap_s) = share_and_gap_s(|layer, length, progress| {
-            deliver(progress, if length.is_zero() { 10 * burst_bytes } else { [router, ladder][layer as usize] });
+            deliver(progress, if length.is_zero() { 10 * burst_bytes } else { [router, scheduled][layer as usize] });
         });
-        assert!(share > 0.5 && gap_s <= 26, "{burst_bytes}, {router}, {ladder}: {share}, {gap_s} s");
+        assert!(share > 0.5 && gap_s <= 26, "{burst_bytes}, {router}, {scheduled}: {share}, {gap_s} s");
     }
 }

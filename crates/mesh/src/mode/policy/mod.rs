@@ -1,15 +1,15 @@
 //! The rules of each layer's turns, behind one interface.
 
-mod ladder;
+mod flooding;
 mod router;
-mod spreading;
+mod scheduled;
 mod trial;
 
 use std::time::Duration;
 
-pub use ladder::LadderPolicy;
+pub use flooding::FloodingPolicy;
 pub use router::RouterPolicy;
-pub use spreading::SpreadingPolicy;
+pub use scheduled::ScheduledPolicy;
 
 use super::history::History;
 use super::progress::Step;
@@ -38,7 +38,7 @@ pub struct Review<'a> {
 
 pub enum Handover {
     To(Layer),
-    /// To the router, in the ladder's place and on these terms. Spreading comes next.
+    /// To the router, in the scheduled mode's place and on these terms. Flooding comes next.
     StandIn {
         credit: Duration,
         debt: Duration,
@@ -46,10 +46,10 @@ pub enum Handover {
 }
 
 impl Review<'_> {
-    /// Whether the router or the ladder has had its whole turn by that `time`, however well it does.
-    fn is_whole(&mut self, time: Duration, is_spreading_overdue: bool) -> bool {
+    /// Whether the router or the scheduled mode has had its whole turn by that `time`, however well it does.
+    fn is_whole(&mut self, time: Duration, is_flooding_overdue: bool) -> bool {
         let layer = self.turn.layer;
-        let is_whole = is_spreading_overdue || time >= self.history.lessons.whole_length(layer) && !self.renew();
+        let is_whole = is_flooding_overdue || time >= self.history.lessons.whole_length(layer) && !self.renew();
         self.history.lessons.whole_turns[layer as usize] += u32::from(is_whole);
         is_whole
     }
@@ -63,7 +63,7 @@ impl Review<'_> {
         let (backlog_bytes, turn) = (self.progress.backlog_bytes(), &mut *self.turn);
         let meets_demand =
             !turn.was_renewed && turn.rate.get() > turn.bar.max(RATE_SHARE_OWED * self.history.offer.get());
-        let is_fair = self.history.lessons.spreading_rate.is_some() || turn.rate.get() >= AMPLE_RATE;
+        let is_fair = self.history.lessons.flooding_rate.is_some() || turn.rate.get() >= AMPLE_RATE;
         let left_bytes_max = if is_fair { turn.backlog_bytes / 10 * 9 } else { turn.backlog_bytes / 2 };
         let is_gaining = (backlog_bytes < left_bytes_max || meets_demand) && turn.time_caught_up.is_zero();
         if is_gaining {

@@ -7,7 +7,7 @@ use scree_log::{File, take_sealed};
 use super::note::Note;
 use crate::Mark;
 use crate::recovery::lineage::Generation;
-use crate::recovery::seams::{Saved, Seam};
+use crate::recovery::writer_epochs::{Saved, WriterEpoch};
 
 const NOTE_BYTES_MAX: usize = 234;
 /// A later format has more pages, and leaves the first blank.
@@ -25,8 +25,11 @@ pub fn read(file: &dyn File) -> io::Result<Option<Note>> {
 fn decode(mut rest: &[u8]) -> Option<Note> {
     let (generation, position, _salt): (Generation, u64, u64) = take_sealed(&mut rest)?;
     let mark: Option<(Generation, Mark)> = take_sealed(&mut rest).flatten();
-    let (joined, seam): (_, Option<(u64, Seam)>) = (take_sealed(&mut rest), take_sealed(&mut rest).flatten());
-    let seam_at = |position| seam.filter(|&(noted, _)| noted == position).map(|(_, seam)| seam);
-    let saved = mark.map(|(generation, mark)| (generation, Saved { mark, seam: seam_at(mark.position) }));
+    let (joined, writer_epoch): (_, Option<(u64, WriterEpoch)>) =
+        (take_sealed(&mut rest), take_sealed(&mut rest).flatten());
+    let writer_epoch_at =
+        |position| writer_epoch.filter(|&(noted, _)| noted == position).map(|(_, writer_epoch)| writer_epoch);
+    let saved =
+        mark.map(|(generation, mark)| (generation, Saved { mark, writer_epoch: writer_epoch_at(mark.position) }));
     Some(Note { written: (generation, position), saved, joined: joined.unwrap_or_default(), ring: None })
 }

@@ -18,7 +18,7 @@ use super::anchor::of_anchor;
 use super::{OpenError, lock};
 use crate::Mark;
 use crate::recovery::lineage::{Generation, Lineage, Stage};
-use crate::recovery::seams::Saved;
+use crate::recovery::writer_epochs::Saved;
 
 const NAME: &str = "reach";
 
@@ -100,7 +100,7 @@ impl Reach {
         })
     }
 
-    /// Notes a commit of the receiver's while `sync` syncs its voucher. The log must have synced its batches.
+    /// Notes a commit of the receiver's while `sync` syncs its commit marker. The log must have synced its batches.
     /// If either fails, the note is taken back.
     pub fn note_output(
         &self,
@@ -197,7 +197,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_note_of_a_commit_whose_voucher_fails_is_taken_back() {
+    fn the_note_of_a_commit_whose_commit_marker_fails_is_taken_back() {
         let anchor = Arc::new(SimDisk::default());
         let open = || Reach::open(anchor.clone(), Lineage::default(), false).unwrap();
         let reach = open();

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Mark;
 use crate::recovery::lineage::Generation;
-use crate::recovery::seams::Saved;
+use crate::recovery::writer_epochs::Saved;
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Note {

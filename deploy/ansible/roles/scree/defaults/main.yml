@@ -4,7 +4,7 @@
 scree_package: "{{ inventory_dir }}/scree.deb"
 scree_keys: "{{ inventory_dir }}/keys"
 scree_next_keys: "{{ inventory_dir }}/next-keys"
-# With the nodes' folders that the office has written. The root key need not be there.
+# With the nodes' folders that the offline CA has written. The root key need not be there.
 scree_mesh: "{{ inventory_dir }}/mesh"
 # If it has sender.crt or receiver.crt, with the key and ca.crt, that end gets TLS and serves other machines.
 scree_pki: "{{ inventory_dir }}/pki"

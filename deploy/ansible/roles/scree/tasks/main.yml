@@ -9,7 +9,7 @@
   ansible.builtin.include_tasks: key.yml
   when: not scree_installed.stat.exists
 
-- name: Bring what the office has signed
+- name: Bring what the offline CA has signed
   ansible.builtin.include_tasks: enrol.yml
   when: not scree_installed.stat.exists and scree_source is directory
 

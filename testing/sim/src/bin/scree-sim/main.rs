@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, bail};
 use clap::{Parser, Subcommand};
-use scree_sim::{Ports, Streams};
+use scree_sim::{MeshEndpoints, Streams};
 
 #[derive(Parser)]
 #[command(about = "Runs Scree's protocol code on a virtual clock. The same seed gives the same run.")]
@@ -48,7 +48,7 @@ fn main() -> Result<ExitCode> {
         }
         Command::Run(run) => run.play(whole)?,
         Command::Chaos(chaos) if whole || !chaos.members.is_lone() => chaos.play::<Streams>(),
-        Command::Chaos(chaos) => chaos.play::<Ports>(),
+        Command::Chaos(chaos) => chaos.play::<MeshEndpoints>(),
         Command::Droppers(_) if whole => bail!("droppers are pursued on the mesh layer alone"),
         Command::Droppers(droppers) => droppers.play(),
     };

@@ -11,7 +11,7 @@ use anyhow::{Context, Error, Result, ensure};
 use clap::Args;
 use clap::builder::ArgPredicate;
 use scree_faults::{Fault, Unsynced, Workload};
-use scree_sim::{Costs, Decisions, Ends, Figures, Links, Machines, Options, Ports, Simulation, Streams, Usage};
+use scree_sim::{Costs, Decisions, Ends, Figures, Links, Machines, MeshEndpoints, Options, Simulation, Streams, Usage};
 use serde::Serialize;
 
 #[derive(Args)]
@@ -45,7 +45,7 @@ pub struct Run {
     /// With modelled links, has all nodes share this many cores at rough prices
     #[arg(long)]
     cores: Option<NonZeroUsize>,
-    /// The ports' settings as JSON, such as '{"fast_router":false}'
+    /// The mesh endpoints' settings as JSON, such as '{"fast_router":false}'
     #[arg(long)]
     settings: Option<String>,
     /// What every corrupt relay does, in place of the workload's kinds, as JSON such as '{"kind":"stair+ration"}'
@@ -94,7 +94,7 @@ impl Run {
         if whole || !workload.members.is_lone() {
             self.play_with::<Streams>(workload)
         } else {
-            self.play_with::<Ports>(workload)
+            self.play_with::<MeshEndpoints>(workload)
         }
     }
 

@@ -62,7 +62,7 @@ fn lone_folders_of_each_earlier_format_grow() {
 
 /// `format-4` has one member's folder from each of two groups of three, and is never to be made afresh. Twelve messages are
 /// saved, and the sender has accepted eight more. Each has batches after its snapshot, and the sender a file that
-/// was refilled. The reader `scada` has confirmed 8, and `rash` 4 before it was refused.
+/// was backfilled. The reader `scada` has confirmed 8, and `rash` 4 before it was refused.
 #[test]
 fn a_group_goes_on_from_one_stored_members_folder() {
     let world = &mut unread_world([3, 3]);

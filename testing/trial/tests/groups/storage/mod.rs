@@ -1,8 +1,8 @@
 //! What becomes of the members' folders.
 
+mod backfills;
 mod formats;
 mod growth;
-mod refills;
 mod upkeep;
 
 use scree_log::{Disk, SimDisk};
@@ -10,7 +10,7 @@ use scree_stream::{Horizon, Message, Report};
 
 use crate::*;
 
-/// Has the guest add about so many MiB, which takes as many fetches to refill.
+/// Has the guest add about so many MiB, which takes as many fetches to backfill.
 fn write_much(world: &mut World, megabytes: usize) {
     for _ in 0..megabytes {
         let first = guests_counts(world).accepted_through + 1;

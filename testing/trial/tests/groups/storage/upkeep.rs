@@ -3,7 +3,7 @@
 use scree_stream::State;
 use scree_trial::copy_file;
 
-use super::refills::hold_up_refills;
+use super::backfills::hold_up_backfills;
 use super::*;
 
 #[test]
@@ -94,7 +94,7 @@ fn the_segments_of_another_stream_count_for_nothing_under_the_leaders_snapshot()
         (0..if is_longer { 3 } else { 0 }).for_each(|_| recover(&mut other));
         recover(world);
         let follower = seats::<Receiver>(world)[1];
-        hold_up_refills::<Receiver>(world);
+        hold_up_backfills::<Receiver>(world);
         restart_on::<Receiver>(world, follower, other.receivers.hosts[0].disk.snapshot());
         world.run_until("it to join", |world| world.receivers.is_current(follower)).unwrap();
         assert!(lacks::<Receiver>(world, follower) > 0);

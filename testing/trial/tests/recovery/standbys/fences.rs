@@ -21,13 +21,13 @@ fn two_receivers_that_have_both_lost_messages_do_not_take_turns_for_ever() -> Ou
 
 /// N18. The displaced receiver has a loss, and is heard meanwhile.
 #[test]
-fn a_receiver_that_is_paused_twice_still_refills_the_sender() -> Outcome {
+fn a_receiver_that_is_paused_twice_still_backfills_the_sender() -> Outcome {
     let world = &mut world()?;
     let displaced = displace_receiver(world)?;
     save_in_bulk(world)?;
     restart_sender_on(world, SimDisk::default());
     world.sites[0].host.disk_speed = 0.1;
-    world.run_until("the refill", |world| sender_report(world).refilled_bytes > 0)?;
+    world.run_until("the backfill", |world| sender_report(world).refilled_bytes > 0)?;
     world.standby = Some(displaced);
     for _ in 0..2 {
         world.receiver.paused_until = world.now + PATIENCE;
@@ -36,7 +36,7 @@ fn a_receiver_that_is_paused_twice_still_refills_the_sender() -> Outcome {
         assert!(lost.is_empty());
         world.run_until("the return", |world| sender_report(world).refilled_bytes > refilled_bytes)?;
     }
-    world.run_until("the end of the refill", |world| world.is_healthy() && sender_report(world).lost.is_empty())
+    world.run_until("the end of the backfill", |world| world.is_healthy() && sender_report(world).lost.is_empty())
 }
 
 #[test]
@@ -54,7 +54,7 @@ fn a_receiver_that_has_what_its_standby_lacks_for_good_takes_the_stream_back() -
 
 /// Each end in turn dies after so many steps of a handshake, and one of them comes back without its data.
 #[test]
-fn a_disk_that_is_lost_in_the_midst_of_an_agreement_is_refilled() -> Outcome {
+fn a_disk_that_is_lost_in_the_midst_of_an_agreement_is_backfilled() -> Outcome {
     for (steps, loses_senders) in (0..50).flat_map(|steps| [(steps, true), (steps, false)]) {
         let world = &mut World::new(steps, settings(), 3);
         offer(world, 20)?;
@@ -69,7 +69,7 @@ fn a_disk_that_is_lost_in_the_midst_of_an_agreement_is_refilled() -> Outcome {
             world.restore_receiver(SimDisk::default(), 0);
         }
         world.start_sender(0).and(world.start_receiver()).unwrap();
-        world.run_until("the refill", |world| world.is_healthy())?;
+        world.run_until("the backfill", |world| world.is_healthy())?;
     }
     Ok(())
 }
@@ -236,7 +236,7 @@ fn the_receiver_of_another_stream_fences_nobody() -> Outcome {
 }
 
 #[test]
-fn the_anchor_of_another_stream_is_named_when_it_stops_a_refill() -> Outcome {
+fn the_anchor_of_another_stream_is_named_when_it_stops_a_backfill() -> Outcome {
     let other = &mut World::new(2, settings(), 0);
     other.run_for(A_WHILE)?;
     let world = &mut world()?;
@@ -249,7 +249,7 @@ fn the_anchor_of_another_stream_is_named_when_it_stops_a_refill() -> Outcome {
     restart_receiver_on(world, SimDisk::default());
     overrule_receiver(world);
     world.start_sender(0).unwrap();
-    world.run_until("the refill", |world| world.is_healthy())
+    world.run_until("the backfill", |world| world.is_healthy())
 }
 
 #[test]

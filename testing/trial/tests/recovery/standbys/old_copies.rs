@@ -3,7 +3,7 @@
 use super::*;
 
 #[test]
-fn a_displaced_receiver_refills_no_empty_or_old_sender() -> Outcome {
+fn a_displaced_receiver_backfills_no_empty_or_old_sender() -> Outcome {
     for (age, restarts) in (0..3).flat_map(|age| [(age, false), (age, true)]) {
         let world = &mut world()?;
         let before = world.sites[0].host.disk.snapshot();
@@ -74,7 +74,7 @@ fn two_standbys_at_once_do_not_go_on_with_each_other() -> Outcome {
 
 /// W1. Under its old key that receiver is refused, and of a new one the displaced sender has not heard.
 #[test]
-fn a_displaced_sender_refills_no_receiver_that_has_lost_its_anchor_too() -> Outcome {
+fn a_displaced_sender_backfills_no_receiver_that_has_lost_its_anchor_too() -> Outcome {
     for has_new_key in [false, true] {
         let world = &mut world()?;
         let displaced = Host { own_keys: Some(world.keys.clone()), ..displace_sender(world)?.host };
@@ -110,7 +110,7 @@ fn a_power_cut_lets_no_recent_backup_pass_for_current() -> Outcome {
 
 /// No end has restarted since the backup, and the standby's anchor is new or a copy. So only the far end's knows better.
 #[test]
-fn a_standby_on_a_backup_from_the_last_generation_refills_no_empty_or_old_end() -> Outcome {
+fn a_standby_on_a_backup_from_the_last_generation_backfills_no_empty_or_old_end() -> Outcome {
     for case in 0..8 {
         let [is_senders, has_anchor, is_far_empty] = [1, 2, 4].map(|bit| case & bit > 0);
         let world = &mut world()?;

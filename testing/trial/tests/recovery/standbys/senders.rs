@@ -4,7 +4,7 @@ use super::*;
 
 /// The backup is from before the takeover, or from after it.
 #[test]
-fn a_displaced_sender_refills_no_empty_or_old_receiver() -> Outcome {
+fn a_displaced_sender_backfills_no_empty_or_old_receiver() -> Outcome {
     for (age, restarts) in (0..3).flat_map(|age| [(age, false), (age, true)]) {
         let world = &mut world()?;
         let before = world.receiver.disk.snapshot();
@@ -30,7 +30,7 @@ fn a_displaced_sender_refills_no_empty_or_old_receiver() -> Outcome {
 /// N17. The newest sender is started, as the stop asks, while the one that has stopped still runs.
 #[test]
 fn a_sender_that_has_stopped_does_not_take_the_stream_from_a_later_start() -> Outcome {
-    let world = &mut world_in_a_refill(|world| {
+    let world = &mut world_in_a_backfill(|world| {
         world.start_sender(1).unwrap();
         world.run_until("a stop", |world| world.reports()[1].as_ref().unwrap().stop == Some(Stop::OtherAnchor))?;
         world.run_for(A_WHILE)
@@ -111,9 +111,9 @@ fn two_senders_that_have_stopped_do_not_keep_out_the_current_one() -> Outcome {
 
 /// It would fence the only copy.
 #[test]
-fn an_old_sender_is_refused_while_the_receiver_is_refilled() -> Outcome {
+fn an_old_sender_is_refused_while_the_receiver_is_backfilled() -> Outcome {
     for restarts_receiver in [false, true] {
-        let world = &mut world_in_a_refill(|_| Ok(()))?;
+        let world = &mut world_in_a_backfill(|_| Ok(()))?;
         if restarts_receiver {
             world.start_receiver().unwrap();
         }
@@ -128,9 +128,9 @@ fn an_old_sender_is_refused_while_the_receiver_is_refilled() -> Outcome {
 
 /// N17. Nobody can tell that from a death.
 #[test]
-fn an_old_sender_does_not_fence_one_that_is_paused_in_a_refill() -> Outcome {
+fn an_old_sender_does_not_fence_one_that_is_paused_in_a_backfill() -> Outcome {
     for case in ["paused", "receiver restarted", "receiver's anchor lost", "new sender"] {
-        let world = &mut world_in_a_refill(|_| Ok(()))?;
+        let world = &mut world_in_a_backfill(|_| Ok(()))?;
         world.sites[0].host.paused_until = world.now + PATIENCE;
         if case.contains("anchor") {
             world.receiver = Host::new(world.receiver.disk.clone());
@@ -160,8 +160,8 @@ fn an_old_sender_does_not_fence_one_that_is_paused_in_a_refill() -> Outcome {
 }
 
 #[test]
-fn an_old_sender_takes_over_from_one_that_has_died_in_a_refill_once_it_is_told_to() -> Outcome {
-    let world = &mut world_in_a_refill(|_| Ok(()))?;
+fn an_old_sender_takes_over_from_one_that_has_died_in_a_backfill_once_it_is_told_to() -> Outcome {
+    let world = &mut world_in_a_backfill(|_| Ok(()))?;
     world.sites.remove(0);
     world.forward.clear();
     world.sites[0].host.paused_until = world.now;
@@ -238,7 +238,7 @@ fn a_standby_sender_that_has_holes_or_has_pruned_fences_no_whole_copy() -> Outco
         restart_receiver_on(world, SimDisk::default());
         if is_pruned {
             world.forward.bytes_per_s = Some(1_000_000);
-            world.run_until("the refill", |world| receiver(world).report().refilled_bytes > 0)?;
+            world.run_until("the backfill", |world| receiver(world).report().refilled_bytes > 0)?;
         }
         world.sites[0].host = standby;
         world.start_sender(0).unwrap();
@@ -250,12 +250,12 @@ fn a_standby_sender_that_has_holes_or_has_pruned_fences_no_whole_copy() -> Outco
 
 /// The receiver has then joined a generation that the sender's anchor has yet to note.
 #[test]
-fn the_only_sender_is_not_overtaken_by_its_own_life_that_was_killed_in_a_handshake() -> Outcome {
+fn the_only_sender_is_not_overtaken_by_its_own_incarnation_that_was_killed_in_a_handshake() -> Outcome {
     kill_in_handshakes(0)
 }
 
 #[test]
-fn nor_is_it_if_the_next_life_is_killed_just_after_its_bid() -> Outcome {
+fn nor_is_it_if_the_next_incarnation_is_killed_just_after_its_bid() -> Outcome {
     [1, 2, 20].into_iter().try_for_each(kill_in_handshakes)
 }
 
@@ -329,7 +329,7 @@ fn an_overrule_covers_only_the_stop_that_the_operator_has_seen() -> Outcome {
         assert_eq!(await_stop(world)?, Stop::Outdated);
         overrule_it(world);
         change_over(world, false);
-        world.run_until("the refill", |world| world.is_healthy())?;
+        world.run_until("the backfill", |world| world.is_healthy())?;
 
         change_over(world, true);
         for _ in 0..2 {
@@ -343,7 +343,7 @@ fn an_overrule_covers_only_the_stop_that_the_operator_has_seen() -> Outcome {
         std::mem::swap(&mut overruled.sites[0].host, &mut world.sites[0].host);
         std::mem::swap(&mut overruled.receiver, &mut world.receiver);
         overruled.start_sender(0).and(overruled.start_receiver()).unwrap();
-        overruled.run_until("the refill", |world| world.is_healthy())?;
+        overruled.run_until("the backfill", |world| world.is_healthy())?;
     }
     Ok(())
 }
@@ -371,7 +371,7 @@ fn an_overruled_sender_drops_its_unsaved_batches_for_a_receiver_that_was_catchin
     let mut displaced = std::mem::replace(&mut world.sites[0].host, Host::new(SimDisk::default()));
     world.replace_sender_disk(0, SimDisk::default());
     overrule_sender(world, 0);
-    world.run_until("the refill", |world| world.is_healthy()).and_then(|()| save_unheard(world))?;
+    world.run_until("the backfill", |world| world.is_healthy()).and_then(|()| save_unheard(world))?;
     world.followers.clear();
     world.receiver.kill();
     world.twins.guests.push("bulk");
@@ -400,9 +400,9 @@ fn an_overruled_sender_drops_its_unsaved_batches_for_a_receiver_that_was_catchin
 
 /// It has all that the receiver lacks. Or it is on the machine that served last, so that no other has more.
 #[test]
-fn a_sender_needs_no_operator_to_take_over_in_a_refill_if_it_fences_no_better_copy() -> Outcome {
+fn a_sender_needs_no_operator_to_take_over_in_a_backfill_if_it_fences_no_better_copy() -> Outcome {
     for is_standby in [true, false] {
-        let world = &mut world_in_a_refill(|_| Ok(()))?;
+        let world = &mut world_in_a_backfill(|_| Ok(()))?;
         world.sites.truncate(1);
         world.forward.clear();
         let disk = if is_standby { world.sites[0].host.disk.snapshot() } else { SimDisk::default() };
@@ -419,8 +419,8 @@ fn a_sender_needs_no_operator_to_take_over_in_a_refill_if_it_fences_no_better_co
 
 /// It passes for the machine that served last, which may go on after it has lost its folder.
 #[test]
-fn a_sender_that_a_copy_of_its_anchor_has_fenced_in_a_refill_ends_that_after_a_restart() -> Outcome {
-    let world = &mut world_in_a_refill(|_| Ok(()))?;
+fn a_sender_that_a_copy_of_its_anchor_has_fenced_in_a_backfill_ends_that_after_a_restart() -> Outcome {
+    let world = &mut world_in_a_backfill(|_| Ok(()))?;
     world.sites[0].host.paused_until = world.now + PATIENCE;
     world.sites[1].host = Host { anchor: world.sites[0].host.anchor.snapshot(), ..Host::new(SimDisk::default()) };
     world.start_sender(1).unwrap();
@@ -433,7 +433,7 @@ fn a_sender_that_a_copy_of_its_anchor_has_fenced_in_a_refill_ends_that_after_a_r
     Ok(())
 }
 
-/// Nobody knows of that damage until the successor's refill gets there.
+/// Nobody knows of that damage until the successor's backfill gets there.
 #[test]
 fn a_fenced_sender_that_is_overruled_mends_damage_in_the_receivers_copy() -> Outcome {
     for restarts in [false, true] {
@@ -505,7 +505,7 @@ fn a_sender_that_comes_back_keeps_the_last_copy_of_what_its_successor_has_saved(
     Ok(())
 }
 
-/// They are tied once its successor's first batch has been refilled, and the next session asks for them again.
+/// They are verified once its successor's first batch has been backfilled, and the next session asks for them again.
 #[test]
 fn so_it_does_beyond_damage_in_its_own_log() -> Outcome {
     for dead in [0, 2] {

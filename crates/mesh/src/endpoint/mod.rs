@@ -1,0 +1,324 @@
+//! An endpoint's part of the mesh. Both ends have one, and each direction is routed and defended on its own.
+
+mod acks;
+mod arrivals;
+mod auditor;
+mod fallback;
+mod flooding;
+mod inbox;
+mod incarnations;
+mod launch;
+mod layers;
+mod narrowing;
+mod presence;
+mod receive;
+mod reload;
+mod reminders;
+mod role;
+mod seal;
+mod sealing;
+mod shards;
+mod survey;
+
+use std::collections::VecDeque;
+use std::num::NonZeroU32;
+use std::sync::mpsc::SyncSender;
+use std::time::Duration;
+
+use acks::Acks;
+use auditor::Auditor;
+use bytes::Bytes;
+use fallback::Fallback;
+use flooding::Flooding;
+use inbox::Inbox;
+use incarnations::Incarnations;
+use narrowing::Narrowing;
+use presence::Presence;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use reminders::Reminders;
+pub use role::Routes;
+use scree_base::{Charter, Incarnation, Instant, Lane, NodeId, PublicKeys, Rope, SecretKey, Verified};
+use seal::{Seal, Status, Ticket};
+pub use sealing::{Sealed, Sealing};
+use serde::{Deserialize, Serialize};
+pub use survey::Survey;
+
+use crate::limits::STATUS_BYTES_MAX;
+use crate::mode::Layer;
+use crate::outbox::Outbox;
+use crate::router::Router;
+use crate::slide::Slide;
+use crate::{Conviction, Input, Machine, Output};
+
+/// How often it is decided which layer sends.
+const TICK: Duration = Duration::from_millis(40);
+/// Exclusions that another endpoint tells of are repeated, so one that has ended early soon ends here too.
+const TOLD_TERM_MAX: Duration = Duration::from_secs(60);
+
+/// Carries items to the far end, once and in the order of each [`Lane`], for as long as both live.
+///
+/// Around a restart of either end, a change of leader or a [`MeshEndpoint::clear`], items can be lost or repeated, and
+/// beside bulk they can be repeated. What arrives was written by a holder of the far end's key, but may come from an
+/// earlier incarnation. The endpoint never pushes back: its user bounds what it hands in.
+///
+/// Run it as a [`Machine`], and drain [`MeshEndpoint::poll_event`] after each turn. A member of a group carries nothing
+/// until it is told to [`MeshEndpoint::lead`].
+pub struct MeshEndpoint {
+    settings: Settings,
+    far_end: NodeId,
+    /// Of a group. No new charter changes that.
+    is_member: bool,
+    /// A follower's, and when it got them.
+    routes: (Routes, Instant),
+    rng: ChaCha20Rng,
+    slide: Slide,
+    seal: Seal,
+    sealer: Option<SyncSender<Box<Sealing>>>,
+    events: VecDeque<Event>,
+    tick_at: Instant,
+    presence: Presence,
+    /// When anything last came from the far end, however old.
+    heard_at: Instant,
+    /// When a packet last came that it had signed, and that did not open.
+    misheard_at: Instant,
+    /// When any neighbour last sent a frame.
+    frame_at: Option<Instant>,
+
+    outbox: Outbox,
+    narrowing: Narrowing,
+    session: u16,
+    status: Status,
+    reminders: Reminders,
+    ticket: Option<Ticket>,
+    /// For this member's successor. It follows one that was used up, so it is never ahead of the far end's. One that came
+    /// due between a packet and its acknowledgement would have that packet pass for delivered.
+    next_ticket: Option<Ticket>,
+    /// The latest that was signed, and the first under the present ticket.
+    serial: u64,
+    ticket_serial: u64,
+    /// Acknowledged under any layer.
+    delivered_bytes: u64,
+    fallback: Fallback,
+    flooding: Flooding,
+    router: Router,
+    /// Only the sender collects records.
+    auditor: Option<Auditor>,
+    /// To be told to the receiver.
+    exclusions: VecDeque<(NodeId, Instant)>,
+
+    inbox: Inbox,
+    acks: Acks,
+    incarnations: Incarnations,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    // Stated, a shared line of 40 Mbit/s was used to 77% under each attack, and no link was closed. Unstated it gave 44
+    // to 152%, the excess through the gang, and three runs of five closed a link (simulated, one seed). It is off
+    // because only the operator knows the rate, and it caps the scheduled mode even on paths that do not cross that
+    // line. Set it where such a line exists. See "Shared lines" in journal/guarantee-limits.md.
+    /// The narrowest line that all links of an endpoint or of a relay share, if that is under 10 Gbit/s. Only the
+    /// scheduled mode reads it, and keeps below it.
+    pub line_kbit_s: Option<NonZeroU32>,
+    /// Without it the scheduled mode carries everything, with longer waits.
+    pub fast_router: bool,
+    /// Only tests turn it off, so that it cannot make up for a fault of the scheduled mode.
+    #[serde(skip)]
+    pub flooding: bool,
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        Settings { line_kbit_s: None, fast_router: true, flooding: true }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum Event {
+    Item(Rope),
+    /// The far end's status has changed.
+    Status(Bytes),
+    /// To be put to a [`crate::Docket`], which says whether to [`MeshEndpoint::exclude`] the relay.
+    Convicted(Box<Conviction>),
+}
+
+impl MeshEndpoint {
+    /// `charter` must be an endpoint's, and `seed` fresh at every start.
+    pub fn new(charter: Verified<Charter>, key: SecretKey, settings: Settings, seed: [u8; 32]) -> MeshEndpoint {
+        let mut rng = ChaCha20Rng::from_seed(seed);
+        let (node, incarnation) = (charter.node, Incarnation::draw(&mut rng));
+        let far_end = node.far_end().expect("it is an endpoint's charter");
+        let topology = charter.topology.as_ref().expect("an endpoint's charter has the topology");
+        MeshEndpoint {
+            seal: Seal::new(node, incarnation, &key, MeshEndpoint::far_keys(&charter)),
+            sealer: None,
+            router: Router::new(topology, [node.end(), far_end], rng.random()),
+            auditor: (node.end() == NodeId::SENDER).then(|| Auditor::new(*charter.signer())),
+            is_member: charter.is_group(node),
+            routes: Default::default(),
+            slide: Slide::new(charter, key, incarnation),
+            inbox: Inbox::new(&mut rng),
+            settings,
+            far_end,
+            rng,
+            events: VecDeque::new(),
+            tick_at: Instant::START,
+            presence: Presence::new(Instant::START, incarnation),
+            heard_at: Instant::START,
+            misheard_at: Instant::START,
+            frame_at: None,
+            outbox: Outbox::default(),
+            narrowing: Narrowing::default(),
+            session: 0,
+            status: Status::default(),
+            reminders: Reminders::default(),
+            ticket: None,
+            next_ticket: None,
+            serial: 0,
+            ticket_serial: 0,
+            delivered_bytes: 0,
+            fallback: Fallback::default(),
+            flooding: Flooding::default(),
+            exclusions: VecDeque::new(),
+            acks: Acks::default(),
+            incarnations: Incarnations::default(),
+        }
+    }
+
+    /// An endpoint holds its own window whatever this is, so it only sizes what a link may have under way.
+    pub fn with_guarantee_bytes(mut self, bytes: Option<usize>) -> MeshEndpoint {
+        self.slide.forwarder.held_bytes_max = bytes;
+        self
+    }
+
+    /// In the live lane. `payload_bytes` is how much of the item is client payload, for traffic statistics.
+    pub fn send(&mut self, item: Rope, payload_bytes: u32) {
+        self.outbox.push(item, payload_bytes);
+    }
+
+    pub fn send_in(&mut self, lane: Lane, item: Rope, payload_bytes: u32) {
+        self.outbox.push_in(lane, item, payload_bytes);
+    }
+
+    /// Drops the item unless all others of its lane have arrived. No bulk is recalled for its sake.
+    pub fn send_if_idle(&mut self, lane: Lane, item: Rope) {
+        self.outbox.push_if_idle(lane, item);
+    }
+
+    /// Gives up the items that have not arrived yet.
+    pub fn clear(&mut self) {
+        self.outbox.clear();
+    }
+
+    /// Gives up those of the bulk lane.
+    pub fn clear_bulk(&mut self) {
+        self.outbox.clear_bulk();
+    }
+
+    /// Should several machines answer for the far end, items go to the one that has joined this session too. 0 is none.
+    /// The far end is told with the next status.
+    pub fn join(&mut self, session: u16) {
+        self.session = session;
+    }
+
+    /// Only the newest status is carried. It goes at once, with every later acknowledgement, and with every packet
+    /// except most of those in a backlog.
+    pub fn set_status(&mut self, bytes: Bytes) {
+        assert!(bytes.len() <= STATUS_BYTES_MAX, "a status of {} bytes is too long", bytes.len());
+        if self.status.version == 0 || bytes != self.status.bytes {
+            self.status = Status { version: self.status.version + 1, session: self.session, bytes };
+            self.router.handle_news();
+            self.acks.handle_status_change();
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Keeps the relay out of all forwarding graphs, except while the stream cannot do without it.
+    pub fn exclude(&mut self, relay: NodeId, until: Instant) {
+        if relay.is_relay() {
+            self.router.exclude(relay, until);
+            self.exclusions.extend(self.auditor.is_some().then_some((relay, until)));
+        }
+    }
+
+    /// The sender always keeps routes ready. The receiver only answers, unless it has items of its own.
+    fn is_active(&self) -> bool {
+        self.far_end == NodeId::RECEIVER || !self.outbox.is_empty()
+    }
+
+    fn is_routing(&self) -> bool {
+        self.is_active() && self.fallback.layer() == Layer::Fast
+    }
+
+    fn ends(&self) -> [NodeId; 2] {
+        [self.slide.charter.node.end(), self.far_end]
+    }
+
+    fn far_keys(charter: &Charter) -> impl Iterator<Item = (NodeId, PublicKeys)> {
+        let accepted = charter.node.far_end().into_iter().flat_map(|far_end| charter.accepted_of_end(far_end));
+        accepted.map(|certificate| (certificate.unverified().node, certificate.unverified().keys))
+    }
+}
+
+impl Machine for MeshEndpoint {
+    fn handle_input(&mut self, now: Instant, input: Input) {
+        if matches!(input, Input::Frame(..)) {
+            self.frame_at = Some(now);
+        }
+        if let Some(arrival) = self.slide.handle_input(now, input) {
+            self.handle_arrival(now, arrival);
+        }
+        self.drain_reports(now);
+        self.drain_answers(now);
+    }
+
+    fn handle_timeout(&mut self, now: Instant) {
+        self.slide.handle_timeout(now);
+        if !self.is_leading() {
+            return;
+        }
+        self.drain_reports(now);
+        self.drain_answers(now);
+        if self.narrowing.poll(now, self.delivered_bytes, &self.outbox) {
+            self.outbox.requeue();
+        }
+        if now >= self.tick_at {
+            let late = now - std::mem::replace(&mut self.tick_at, now + TICK);
+            self.router.handle_wake(now, late);
+            self.fallback.absence.handle_wake(now, late);
+            self.take_turns(now);
+        }
+    }
+
+    fn poll_output(&mut self, now: Instant) -> Option<Output> {
+        if !self.is_leading() {
+            return self.slide.poll_output(now);
+        }
+        self.slide.poll_output(now).or_else(|| {
+            self.send_beacon(now);
+            self.send_acks(now);
+            self.send_cumulative_acks(now);
+            self.sending_layer().send(self, now);
+            self.drain_reports(now);
+            self.slide.poll_output(now)
+        })
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        if !self.is_leading() {
+            return self.slide.poll_timeout();
+        }
+        let layer = self.sending_layer().poll_timeout(self);
+        let timeouts = [layer, self.acks.poll_timeout(), self.slide.poll_timeout(), self.fallback.poll_timeout()];
+        timeouts.into_iter().flatten().chain(self.flooding.poll_timeout()).chain([self.tick_at]).min()
+    }
+
+    fn connection_bytes_max(&self) -> usize {
+        self.slide.forwarder.connection_bytes_max()
+    }
+}

@@ -1,0 +1,139 @@
+//! What the log makes of any earlier charter is what the offline CA would have had installed by hand.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::Path;
+
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use scree_base::{BadLog, ChangeLog, Charter, NodeId, PublicKeys, SecretKey, Topology, Verified};
+use scree_node::layout::{MEMBERSHIP, ROOT_PUBLIC, ROOT_SECRET, charter_path};
+use scree_node::membership::{Member, OfflineCa, Roster};
+use scree_node::{charter_file, key_file, published};
+use tempfile::TempDir;
+
+fn root() -> SecretKey {
+    SecretKey::from_seed([99; 32])
+}
+
+fn key(rng: &mut impl Rng) -> PublicKeys {
+    SecretKey::generate(rng).public()
+}
+
+fn address(rng: &mut impl Rng) -> SocketAddr {
+    ([10, rng.random(), rng.random(), rng.random()], 7400).into()
+}
+
+/// Also gives the first charters.
+fn found(relays: u32, rng: &mut impl Rng) -> (TempDir, Vec<Verified<Charter>>) {
+    let links = (0..relays).map(NodeId::relay).flat_map(|relay| [(NodeId::SENDER, relay), (relay, NodeId::RECEIVER)]);
+    let (topology, dir) = (Topology { relays, links: links.collect() }, tempfile::tempdir().unwrap());
+    let members = topology.nodes().map(|node| (node, Member::new(address(rng), key(rng)))).collect();
+    let roster = Roster {
+        serial: 1,
+        expires_unix_s: 0,
+        members,
+        labels: Default::default(),
+        retired_keys: Vec::new(),
+        topology,
+    };
+    key_file::write_secret(&dir.path().join(ROOT_SECRET), &root()).unwrap();
+    key_file::write_public(&dir.path().join(ROOT_PUBLIC), &root().public().signing).unwrap();
+    OfflineCa::found(dir.path(), &roster).unwrap();
+    let authority = roster.authority(root()).unwrap();
+    let charters =
+        roster.topology.nodes().map(|node| authority.charter(node).verify(&root().public().signing).unwrap());
+    (dir, charters.collect())
+}
+
+/// Returns the log.
+fn issue(dir: &Path, change: impl FnOnce(&mut OfflineCa)) -> ChangeLog {
+    let mut offline_ca = OfflineCa::open(dir).unwrap();
+    change(&mut offline_ca);
+    offline_ca.issue().unwrap();
+    offline_ca.finish().unwrap();
+    published::read(&dir.join(MEMBERSHIP), &root().public().signing).unwrap()
+}
+
+fn on_file(dir: &Path, node: NodeId) -> Verified<Charter> {
+    charter_file::read(&charter_path(dir, node), &dir.join(ROOT_PUBLIC)).unwrap()
+}
+
+#[track_caller]
+fn check(dir: &Path, log: &ChangeLog, earlier: &[Verified<Charter>]) {
+    for charter in earlier {
+        let (amended, issued) = (log.amend(charter.clone()), on_file(dir, charter.node));
+        assert!(amended.says_same(&issued) && amended.edition.serial == log.serial(), "{:?}\n{:?}", *amended, *issued);
+    }
+}
+
+fn change_at_random(offline_ca: &mut OfflineCa, rng: &mut impl Rng) {
+    let roster = &mut offline_ca.roster;
+    let [node, peer] = roster.topology.nodes().choose_multiple(rng, 2).try_into().unwrap();
+    match rng.random_range(0..11) {
+        0 => _ = roster.add(address(rng), key(rng)),
+        1 => _ = roster.remove(peer),
+        2 | 3 => roster.link(node, peer),
+        4 => _ = roster.unlink(node, peer),
+        5 => roster.member(peer).unwrap().address = address(rng),
+        6 => _ = roster.retire(NodeId::SENDER).or_else(|_| roster.rekey(NodeId::SENDER, key(rng))),
+        7 if node.is_relay() => roster.rekey(node, key(rng)).unwrap(),
+        7 => {
+            for seat in NodeId::RECEIVER.seats().take(3) {
+                roster
+                    .members
+                    .insert(seat, Member { peer_address: Some(address(rng)), ..Member::new(address(rng), key(rng)) });
+            }
+        }
+        8 => roster.expires_unix_s += 1,
+        9 => _ = offline_ca.undo(None, true),
+        _ => offline_ca.restate(None).unwrap(),
+    }
+}
+
+#[test]
+fn every_earlier_charter_is_brought_up_to_date() {
+    for seed in 0..4 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let ((dir, mut earlier), mut last) = (found(3, &mut rng), ChangeLog::default());
+        for _ in 0..30 {
+            let log = issue(dir.path(), |offline_ca| change_at_random(offline_ca, &mut rng));
+            let nodes = OfflineCa::open(dir.path()).unwrap().roster.members.into_keys();
+            earlier.extend(nodes.choose_multiple(&mut rng, 2).into_iter().map(|node| on_file(dir.path(), node)));
+            check(dir.path(), &log, &earlier);
+            assert_eq!(
+                (last.check_succession(&log), log.check_succession(&last)),
+                (Ok(()), Err(BadLog::Old(log.serial())))
+            );
+            last = log;
+        }
+    }
+}
+
+/// Its nodes may have missed any of its charters.
+#[test]
+fn an_offline_ca_from_before_the_log_states_the_whole_mesh_and_can_undo_its_first_change() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let ((dir, first), [r0, r1]) = (found(3, &mut rng), [0, 1].map(NodeId::relay));
+    let dir = dir.path();
+    issue(dir, |offline_ca| offline_ca.roster.rekey(r0, key(&mut rng)).unwrap());
+    fs::remove_file(dir.join(MEMBERSHIP)).and_then(|()| fs::remove_dir_all(dir.join("history"))).unwrap();
+    check(dir, &issue(dir, |offline_ca| offline_ca.roster.remove(r1).unwrap()), &first);
+    check(dir, &issue(dir, |offline_ca| offline_ca.undo(None, false).unwrap()), &first);
+    assert!(on_file(dir, NodeId::SENDER).is_neighbour(r1));
+}
+
+#[test]
+fn a_log_that_has_grown_long_makes_way_for_a_new_volume() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let (dir, first) = found(1, &mut rng);
+    let (dir, mut log) = (dir.path(), issue(dir.path(), |_| {}));
+    let mut change = log.changes().next().unwrap();
+    change.groups.insert(NodeId::SENDER, vec![0; 300 << 10]);
+    log.sign(&change, &root());
+    fs::write(dir.join(MEMBERSHIP), log.to_file()).unwrap();
+    let next = issue(dir, |offline_ca| offline_ca.roster.rekey(NodeId::relay(0), key(&mut rng)).unwrap());
+    assert!(next.bytes() < 1000 && log.check_succession(&next).is_ok());
+    check(dir, &next, &first);
+}

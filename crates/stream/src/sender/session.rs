@@ -1,0 +1,620 @@
+//! The sender's course through one session: compare the logs, make up the difference, then stream.
+
+use bytes::Bytes;
+use scree_base::{BadSignature, Instant, NodeId, Signed, Verified};
+
+use super::Sender;
+use super::backlog::Backlog;
+use super::clearance::Clearance;
+use super::intake::Intake;
+use crate::backfill::Backfiller;
+use crate::checkpoint::Checkpoint;
+use crate::inbox::{Broken, Inbox};
+use crate::limits::RESUME_PATIENCE;
+use crate::receipt::self_contained;
+use crate::recovery::admission::{Meeting, Terms};
+use crate::recovery::anchored::{AnchorState, Bookmarks};
+use crate::recovery::reconcile::{Far, Plan, outline, plan};
+use crate::recovery::tenure::{Handoff, Leg, Tenure};
+use crate::transfer::Assembly;
+use crate::wire::{
+    Ballot, Echo, Extent, Generation, Grant, Holder, Item, Kind, Partial, Piece, Predecessor, RecoveryEpoch, Session,
+    Speaker, Standing, Testimony, Tip, Verdict,
+};
+use crate::{Mark, Receipt, Revision, Stop};
+
+pub struct SessionState {
+    leg: Leg,
+    ballot: Ballot,
+    pub generation: Generation,
+    /// For the receiver's group, and from the receiver for this one.
+    recovery_epoch_given: Option<RecoveryEpoch>,
+    recovery_epoch_taken: Option<RecoveryEpoch>,
+    /// Both of this end's disks have that generation. Nothing is sent before.
+    is_anchored: bool,
+    /// The receiver's anchor has noted some session. Before that no successor could tell that it is one.
+    is_confirmed: bool,
+    /// Both of the receiver's disks have the generation.
+    is_far_anchored: bool,
+    /// The receiver has shown that it has all that was ever saved.
+    is_far_whole: bool,
+    /// The receiver's count in the echo.
+    asked: u64,
+    /// The highest of this session. `None` while the receiver's disk is empty.
+    receipt: Option<Verified<Receipt>>,
+    /// The last that a commit was to note in the anchor.
+    noting: Option<Verified<Receipt>>,
+    /// Until the receiver has confirmed its tail on disk, its receipts save nothing.
+    is_hiding: bool,
+    /// As it was when the session began.
+    far: Far,
+    far_partial: Option<Partial>,
+    meeting: Meeting,
+    predecessor: Predecessor,
+    is_other_stream: bool,
+    clearance: Clearance,
+    /// By the receiver's last status.
+    holds_pruning: bool,
+    /// When a new leader sends its backlog even if it has heard nothing.
+    resend_at: Option<Instant>,
+    inbox: Inbox,
+    phase: Phase,
+}
+
+enum Phase {
+    /// Until an adoption has reached the disk, or the log has been searched for the receiver's mark.
+    Undecided,
+    Bridging,
+    Rewinding,
+    Fetching {
+        partial: Option<Partial>,
+        saved: Option<Mark>,
+        cut_after: Option<u64>,
+    },
+    Open(Extent, Box<Terms>),
+    Stopped(Stop),
+}
+
+pub struct Adoption {
+    pub checkpoint: Checkpoint,
+    pub cut_after: Option<u64>,
+    /// How far this end's unsaved batches have turned out to be saved.
+    pub trusted: Option<Mark>,
+}
+
+impl SessionState {
+    /// Of which nothing is known yet.
+    fn new(Handoff { leg, ballot, generation }: Handoff) -> SessionState {
+        SessionState {
+            leg,
+            ballot,
+            generation,
+            recovery_epoch_given: None,
+            recovery_epoch_taken: None,
+            is_anchored: false,
+            is_confirmed: false,
+            is_far_anchored: false,
+            is_far_whole: false,
+            asked: 0,
+            receipt: None,
+            noting: None,
+            is_hiding: false,
+            far: Far::default(),
+            far_partial: None,
+            meeting: Meeting::default(),
+            predecessor: Predecessor::Unknown,
+            is_other_stream: false,
+            clearance: Clearance::default(),
+            holds_pruning: true,
+            resend_at: None,
+            inbox: Inbox::default(),
+            phase: Phase::Undecided,
+        }
+    }
+
+    pub fn session(&self) -> Session {
+        self.leg.session()
+    }
+
+    /// Once nothing is left to do in this session but to stream.
+    pub fn handoff(&self) -> Option<Handoff> {
+        let SessionState { leg, ballot, generation, .. } = *self;
+        (self.is_streaming() && self.is_far_anchored && self.is_far_whole).then_some(Handoff {
+            leg,
+            ballot,
+            generation,
+        })
+    }
+
+    /// It counts once the logs agree.
+    pub fn recovery_epoch(&self) -> Option<RecoveryEpoch> {
+        self.recovery_epoch_taken.filter(|_| self.is_open())
+    }
+
+    pub fn stop(&self) -> Option<Stop> {
+        if let Phase::Stopped(stop) = self.phase { Some(stop) } else { None }
+    }
+
+    /// Whether this session has taken the place of that one, and may go on.
+    pub fn succeeds(&self, generation: Generation) -> bool {
+        generation < self.generation && self.stop().is_none()
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.phase, Phase::Open(..))
+    }
+
+    /// The receiver's anchor, if the session has stopped.
+    pub fn stopped_beside(&self) -> Option<Generation> {
+        self.stop().map(|_| self.meeting.receiver.lineage.anchor)
+    }
+
+    pub fn standing(
+        &self,
+        backfiller: &Backfiller,
+        asked: u32,
+        may_grant: bool,
+        revision: Option<Revision>,
+    ) -> Option<Standing> {
+        let verdict = match self.phase {
+            Phase::Undecided | Phase::Bridging => return None,
+            Phase::Rewinding => Verdict::Rewind,
+            Phase::Fetching { partial, saved, .. } => Verdict::Behind { partial, saved },
+            Phase::Open(extent, _) => backfiller.stop().map_or(Verdict::Open(extent), Verdict::Stopped),
+            Phase::Stopped(stop) => Verdict::Stopped(stop),
+        };
+        let (is_anchored, echo) = (self.is_anchored, Echo { senders: asked, receivers: self.asked });
+        Some(Standing {
+            session: self.session(),
+            generation: self.generation,
+            verdict,
+            is_anchored,
+            offers_confirmations: backfiller.offers_confirmations(),
+            revision,
+            recovery_epoch: self.recovery_epoch_given.filter(|_| may_grant),
+            echo,
+            probed: self.inbox.probed(),
+            holdings: backfiller.holdings(),
+        })
+    }
+
+    /// The receiver has lost saved data, or could not yet stand in for this end's disk.
+    pub fn is_behind(&self, backlog: &Backlog) -> bool {
+        self.position() < Some(backlog.saved_position()) || !self.is_far_anchored
+    }
+
+    fn position(&self) -> Option<u64> {
+        self.receipt.as_ref().map(|receipt| receipt.mark.position)
+    }
+
+    /// The receipt, once it can save anything.
+    fn counting_receipt(&self) -> Option<&Verified<Receipt>> {
+        self.receipt.as_ref().filter(|_| !self.is_hiding && self.is_confirmed && self.is_streaming())
+    }
+
+    /// A new leader has yet to hear from the receiver, which has most of what its predecessor had under way.
+    fn awaits_first_receipt(&mut self, now: Instant) -> bool {
+        self.is_far_whole && self.receipt.is_none() && now < *self.resend_at.get_or_insert(now + RESUME_PATIENCE)
+    }
+
+    fn is_streaming(&self) -> bool {
+        self.is_anchored && self.is_open()
+    }
+}
+
+impl Sender {
+    pub(super) fn begin_session(&mut self, grant: Grant, speaker: Speaker) {
+        let Ok(receipt) = self.verify(&grant) else { return };
+        let (ballot, generation) = self.candidacy.note_won();
+        self.backfiller.end_agreement();
+        // This receiver may be another machine, and is judged by the first revision that it is told.
+        self.unsynced_revision.take_if(|revision| revision.count > 0);
+        self.begin_leg(grant.session);
+        let mut far = Far {
+            receipt: receipt.as_deref().copied(),
+            reach: grant.reach,
+            has_unconfirmed_tail: grant.has_unconfirmed_tail,
+            writer_epoch: grant.writer_epoch,
+            kinship: None,
+            has_gone_back: grant.agreed_epoch < self.candidacy.agreed_epoch(),
+            is_newer: false,
+        };
+        // A group takes all of its log for output. A later session has settled how much of a backup's really was.
+        let is_superseded = speaker.group.is_some() && far.has_unconfirmed_tail && far.has_gone_back;
+        let output = if is_superseded { Tip::default() } else { grant.testimony.output };
+        let meeting = self.meet(Testimony { output, ..grant.testimony }, far);
+        let (own_lineage, far_lineage) = (meeting.sender.lineage, meeting.receiver.lineage);
+        far.is_newer = own_lineage.is_old(far_lineage) && !far_lineage.lags(own_lineage);
+        let is_other_stream = speaker.is_of_other_stream(self.speaker());
+        self.session_state = Some(SessionState {
+            recovery_epoch_given: self.anchoring.state.grant_recovery_epoch(speaker.group.filter(|_| !is_other_stream)),
+            recovery_epoch_taken: grant.recovery_epoch,
+            receipt,
+            is_hiding: grant.is_hiding,
+            far,
+            far_partial: grant.partial,
+            meeting,
+            predecessor: grant.predecessor,
+            is_other_stream,
+            ..SessionState::new(Handoff { leg: Leg::first(grant.session), ballot, generation })
+        });
+        self.decide();
+        self.handle_grant(grant, speaker.holder);
+    }
+
+    /// Carries on where this group's last leader has left off. The first receipt tells what is to be sent again.
+    pub(super) fn resume(&mut self, handoff: Handoff) {
+        let (AnchorState { output, reused, .. }, head) = (self.anchoring.state, self.backlog.synced_position());
+        // The receiver has all that was saved, so its readers need not wait for the backlog.
+        let (due, requires_bookmarks) = (0, self.requires_bookmarks());
+        let extent =
+            Extent { due, head, is_far_old: false, has_far_forgotten: false, output, reused, requires_bookmarks };
+        self.session_state = Some(SessionState {
+            is_anchored: true,
+            is_confirmed: true,
+            is_far_anchored: true,
+            is_far_whole: true,
+            phase: Phase::Open(extent, Box::default()),
+            ..SessionState::new(handoff)
+        });
+        self.has_anchored = true;
+        self.candidacy.inherit(handoff.ballot);
+        self.begin_leg(handoff.leg.session());
+        self.backfiller.open_exchange();
+    }
+
+    /// Takes the last receipt of the leader just before this one.
+    pub(super) fn resume_from(&mut self, now: Instant, receipt: Signed<Receipt>) {
+        let Some(session_state) = self.session_state.as_mut().filter(|it| it.is_far_whole && it.is_streaming()) else {
+            return;
+        };
+        if self.intake.is_none()
+            && let Ok(receipt) = receipt.verify_any(self.identity.far_keys())
+            && self.backlog.fits(&receipt)
+        {
+            // The backlog is as short as can be known, and crosses while the producers are still calling anew.
+            session_state.resend_at = Some(now);
+            self.save(&receipt);
+        }
+    }
+
+    /// Goes over to the receiver's next leader, if `heard` is from one. Says whether it is of a leg that is over.
+    pub(super) fn follow_leg(&mut self, heard: Session) -> bool {
+        let Some(session_state) = self.session_state.as_mut().filter(|it| it.is_streaming()) else { return false };
+        let Some(leg) = session_state.leg.following(NodeId::RECEIVER, heard) else { return false };
+        if leg != session_state.leg {
+            (session_state.leg, session_state.inbox, session_state.asked) = (leg, Inbox::default(), 0);
+            self.begin_leg(leg.session());
+            self.backfiller.open_exchange();
+        }
+        heard != leg.session()
+    }
+
+    fn begin_leg(&mut self, session: Session) {
+        self.outbox.clear();
+        self.outbox.begin(session);
+        self.backlog.rewind();
+        self.backfiller.set_session(Some(session));
+    }
+
+    /// Each folder is measured by both anchors, since its own may have gone back with it.
+    fn meet(&mut self, mut receiver: Testimony, far: Far) -> Meeting {
+        let (mut sender, mut accepted) =
+            (self.anchoring.testimony(), self.anchoring.state.accepted.max(self.sent_in_earlier_incarnations));
+        sender.has_caught_up = self.intake.is_some() || self.tenure.is_some();
+        if self.has_anchored {
+            accepted = self.backlog.tip(self.backlog.synced_position());
+        }
+        sender.output = sender.output.max(self.saved_in_this_incarnation);
+        let output = sender.output.max(receiver.output).position;
+        sender.lineage = sender.lineage.short_if(self.backlog.history().end() < output.max(accepted.position));
+        receiver.lineage = receiver.lineage.short_if(far.end() < output);
+        let AnchorState { confirmed, ancestry, .. } = self.anchoring.state;
+        let has_credit = self.intake.is_none() && self.credit.may_be_noted();
+        Meeting { sender, receiver, accepted, ancestry, confirmed, may_have_dead_tail: self.is_cold(), has_credit }
+    }
+
+    pub(super) fn handle_grant(&mut self, grant: Grant, holder: Holder) {
+        let is_open = grant.is_open && !self.is_cold();
+        let Some(session_state) = &mut self.session_state else { return };
+        // The backfiller acts on these only once the logs agree.
+        (self.backfiller.confirmed, self.backfiller.receivers_limits) = (grant.confirmed, grant.limits);
+        let claimed = grant.receipt.as_ref().map(|receipt| receipt.unverified().mark.position);
+        self.backfiller.is_receiver_short = grant.holdings.has_holes || claimed < Some(self.backlog.saved_position());
+        self.backfiller.handle_holdings(grant.holdings);
+        self.outbox.handle_probed(grant.probed);
+        if let Some(stop) = grant.stop {
+            session_state.phase = Phase::Stopped(stop);
+        }
+        session_state.clearance.handle_answer(grant.echo.senders);
+        self.claims.answered = self.claims.answered.max(grant.echo.senders);
+        session_state.holds_pruning = grant.holds_pruning;
+        session_state.asked = session_state.asked.max(grant.echo.receivers);
+        let (anchoring, far_lineage) = (&mut self.anchoring, grant.testimony.lineage);
+        session_state.is_far_anchored |= far_lineage == session_state.generation.lineage();
+        if let Phase::Open(extent, terms) = &session_state.phase
+            && is_open
+            && anchoring.state.generation != session_state.generation
+        {
+            anchoring.join(session_state.generation);
+            anchoring.anchor(session_state.generation, holder, terms.output, terms.reused);
+            (anchoring.state.accepted, self.sent_in_earlier_incarnations) = (terms.accepted, Tip::default());
+            anchoring.state.ancestry = terms.ancestry;
+            anchoring.state.confirmed = anchoring.state.confirmed.max(session_state.meeting.receiver.lineage.anchor);
+            if extent.requires_bookmarks && anchoring.state.bookmarks == Bookmarks::Optional {
+                anchoring.state.bookmarks = Bookmarks::Required;
+            }
+        }
+        // A session outlasts the replacement of a minority, and of no more.
+        if let Some(tenure) = self.tenure.as_ref().filter(|_| anchoring.state.generation == session_state.generation) {
+            anchoring.state.id = AnchorState::id_of_group(tenure.introduction);
+        }
+        if session_state.is_anchored && far_lineage.anchor == session_state.generation {
+            anchoring.state.confirm();
+        }
+        anchoring.state.follow_key(holder, self.identity.far_keys());
+        // The receiver signs anew when its key changes.
+        let is_resigned = grant.receipt.as_ref().map(Signed::signature)
+            != session_state.receipt.as_ref().map(|it| it.signed().signature());
+        let is_news = claimed > session_state.position() || claimed == session_state.position() && is_resigned;
+        session_state.is_hiding &= grant.is_hiding;
+        if is_news && matches!(session_state.phase, Phase::Open(..)) {
+            match self.verify(&grant) {
+                Ok(receipt) => self.session_state.as_mut().expect("it was there above").receipt = receipt,
+                Err(BadSignature) => self.candidacy.note_broken(),
+            }
+        }
+        self.candidacy.note_agreed(grant.agreed_epoch);
+        self.check_receipt();
+    }
+
+    pub(super) fn handle_anchored(&mut self) {
+        if let Some(session_state) = &mut self.session_state
+            && let Some(state) = self.anchoring.synced_state
+        {
+            session_state.is_anchored = self.anchoring.synced_lineage.anchor == session_state.generation;
+            session_state.is_confirmed = state.confirmed != Generation::default();
+        }
+        self.check_receipt();
+    }
+
+    /// Gives the mark that the next commit is to note as saved, if there is a new one.
+    pub(super) fn begin_noting(&mut self) -> Option<Mark> {
+        let (session_state, saved) = (self.session_state.as_mut()?, self.backlog.saved_position());
+        session_state.noting =
+            session_state.counting_receipt().filter(|receipt| receipt.mark.position > saved).cloned();
+        session_state.noting.as_ref().map(|receipt| receipt.mark)
+    }
+
+    pub(super) fn handle_noted(&mut self) {
+        let noted = self.session_state.as_mut().and_then(|session_state| session_state.noting.take());
+        if let Some(receipt) = noted.filter(|it| it.mark.position > self.backlog.saved_position()) {
+            self.save(&receipt);
+        }
+        self.check_receipt();
+    }
+
+    pub(super) fn take_item(&mut self, item: Item) -> Result<(), Broken> {
+        self.follow_leg(item.session);
+        let Some(session_state) =
+            self.session_state.as_mut().filter(|session_state| session_state.session() == item.session)
+        else {
+            return Ok(());
+        };
+        match item.kind {
+            _ if !session_state.inbox.admit(&item)? => {}
+            Kind::Piece(piece) => self.take_piece(piece, &item.body)?,
+            Kind::Backfill(backfill) => self.backfiller.handle_backfill(backfill, item.body),
+            Kind::Found(finds) => self.backfiller.handle_found(finds),
+            Kind::Ages => self.backfiller.handle_ages(&item.body)?,
+            Kind::Confirmations => self.backfiller.handle_receivers_confirmations(&item.body)?,
+            Kind::Revision(revision) => self.unsynced_revision = Some(revision),
+            Kind::Refusals => self.backfiller.handle_refusals(&item.body)?,
+            Kind::Batch(_) | Kind::Probe(_) | Kind::Bridge | Kind::Bridged(_) | Kind::Withdrawn => {}
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_adopted(&mut self, checkpoint: Checkpoint, cut_after: Option<u64>) {
+        self.adoption = None;
+        // The receiver's are later, and these may be of a history that an operator has given up.
+        self.backfiller.retention.confirmations.clear();
+        self.backfiller.note_adopted(checkpoint.mark.position, cut_after);
+        self.backlog.adopt(checkpoint);
+        self.decide();
+    }
+
+    /// Nothing is pruned before the receiver has all that its readers are held for, unless it takes room to send that.
+    /// Nor while the receiver waits for those readers, unless this disk fails.
+    pub(super) fn seek_clearance(&mut self) {
+        let Some(session_state) = &mut self.session_state else { return };
+        let may_need_room = !session_state.is_anchored && self.commits.failure().is_some();
+        if matches!(session_state.phase, Phase::Open(extent, _) if may_need_room || session_state.position() >= Some(extent.due))
+        {
+            session_state.clearance.ask_if_due(self.backfiller.prunable_through(), &mut self.asked);
+        }
+        let waits = session_state.holds_pruning && self.commits.failure().is_none();
+        self.backfiller.cleared_through = if waits { 0 } else { session_state.clearance.through };
+    }
+
+    pub(super) fn send_batches(&mut self, now: Instant) {
+        let if_due = |it: &mut SessionState| (it.is_streaming() && !it.awaits_first_receipt(now)).then(|| it.session());
+        let Some(session) = self.session_state.as_mut().and_then(if_due) else {
+            return;
+        };
+        // The grant's receipt may not be noted yet. To the mesh endpoint, repeats of what it covers would look like
+        // progress.
+        let receipt = self.session_state.as_ref().and_then(SessionState::counting_receipt);
+        let received = receipt.map_or(0, |receipt| receipt.mark.position);
+        while let Some(batch) = self.backlog.next_to_send() {
+            if batch.end.position > received {
+                self.outbox.send(session, Kind::Batch(batch.end.digest), batch.bytes.clone(), batch.payload_bytes);
+            }
+        }
+    }
+
+    fn is_cold(&self) -> bool {
+        self.tenure.as_ref().is_some_and(Tenure::is_cold)
+    }
+
+    fn verify(&self, grant: &Grant) -> Result<Option<Verified<Receipt>>, BadSignature> {
+        grant.receipt.as_ref().map(|receipt| receipt.verify_any(self.identity.far_keys())).transpose()
+    }
+
+    fn take_piece(&mut self, piece: Piece, body: &[u8]) -> Result<(), Broken> {
+        if let Some(SessionState { phase, receipt: Some(receipt), far, meeting, .. }) = &mut self.session_state
+            && let Phase::Fetching { cut_after, .. } = *phase
+            && let Some(checkpoint) = self.assembly.add(piece, body, self.identity.far_keys())?
+        {
+            if checkpoint.receipt() != **receipt {
+                return Err(Broken);
+            }
+            // Batches past the checkpoint may have been saved. Only a later generation can have replaced them.
+            let is_later = meeting.sender.lineage.is_later_than(meeting.receiver.lineage);
+            let dropped = cut_after.filter(|_| is_later && self.backlog.history().parts_from(&checkpoint));
+            if let Some(position) = self.backlog.saved().and_then(|saved| saved.fork_before(&checkpoint)).or(dropped) {
+                *phase = Phase::Stopped(Stop::Forked { position });
+                return Ok(());
+            }
+            if let Err(stop) = meeting.admit(&outline(&checkpoint, &self.backlog.following(checkpoint.mark), *far)) {
+                *phase = Phase::Stopped(stop);
+                return Ok(());
+            }
+            self.anchoring.state.has_missed_sessions |= meeting.has_sender_forgotten();
+            if meeting.may_have_dead_tail {
+                // The next leader must not miss what this one drops.
+                self.anchoring.state.accepted = Tip::default();
+            }
+            // The receiver may have lost them, so that these are the last copy.
+            let history = self.backlog.history();
+            let trusted = history.last_shared_with(&checkpoint);
+            let kept = history.last_unjudged(&checkpoint).or(trusted).map_or(0, |mark| mark.position);
+            let cut_after = cut_after.map(|cut| cut.max(kept));
+            (self.adoption, *phase) = (Some(Adoption { checkpoint, cut_after, trusted }), Phase::Undecided);
+        }
+        Ok(())
+    }
+
+    pub(super) fn decide(&mut self) {
+        let is_undecided = |session_state: &mut SessionState| {
+            matches!(session_state.phase, Phase::Undecided) && self.adoption.is_none()
+        };
+        let Some(mut session_state) = self.session_state.take_if(is_undecided) else { return };
+        let passed = self.backlog.history().passed_mark(session_state.far);
+        session_state.far.kinship = passed.and_then(|mark| self.backfiller.compare(mark));
+        if passed.is_none() || session_state.far.kinship.is_some() {
+            session_state.phase = self.carry_out_plan(&session_state).unwrap_or_else(Phase::Stopped);
+        }
+        self.session_state = Some(session_state);
+    }
+
+    fn carry_out_plan(&mut self, session_state: &SessionState) -> Result<Phase, Stop> {
+        let (session, &SessionState { far, meeting, .. }) = (session_state.session(), session_state);
+        let plan = plan(self.backlog.history(), far, &meeting);
+        if session_state.is_other_stream && !meeting.is_overruled() && plan != Err(Stop::BothEmpty) {
+            return Err(Stop::OtherStream);
+        }
+        let phase = match plan? {
+            Plan::Adopt { cut_after } => self.fetch_checkpoint(session_state, cut_after)?,
+            Plan::Bridge { .. } => Phase::Bridging,
+            Plan::Rewind => self.admit(session_state).map(|_| Phase::Rewinding)?,
+            Plan::Resume | Plan::Offer => self.open_session(session_state, plan == Ok(Plan::Offer))?,
+        };
+        if let (Ok(Plan::Offer | Plan::Bridge { is_offered: true, .. }), Some(saved)) = (plan, self.backlog.saved()) {
+            saved.send(&self.identity.key, session, session_state.far_partial, &mut self.outbox);
+        }
+        if let Ok(Plan::Bridge { stop, .. }) = plan {
+            for batch in self.backlog.history().bridge(far) {
+                self.outbox.send(session, Kind::Bridge, batch.bytes.clone(), batch.payload_bytes);
+            }
+            self.outbox.send(session, Kind::Bridged(stop), Bytes::new(), 0);
+        }
+        Ok(phase)
+    }
+
+    /// On this end's log.
+    fn admit(&mut self, session_state: &SessionState) -> Result<Terms, Stop> {
+        let batches = self.backlog.history().batches.to_vec();
+        session_state.meeting.admit(&outline(
+            self.backlog.saved().expect("an empty sender adopts"),
+            &batches,
+            session_state.far,
+        ))
+    }
+
+    fn open_session(&mut self, session_state: &SessionState, is_offered: bool) -> Result<Phase, Stop> {
+        let (terms, SessionState { far, meeting, .. }) = (self.admit(session_state)?, session_state);
+        let is_far_old = is_offered || far.has_gone_back || meeting.receiver.lineage.lags(meeting.sender.lineage);
+        // The anchor may have been lost, so an earlier incarnation may have reported all that is on this disk. And a
+        // receiver whose disk is old is to catch up in full before it answers.
+        let head = self.backlog.synced_position();
+        let due = if self.intake.is_none() || is_far_old { head } else { self.backlog.saved_position() };
+        if (meeting.has_sender_forgotten() || self.revision.is_none()) && !meeting.is_vouched_for() {
+            // The last revision may be gone from both ends, so all earlier ones are outdated.
+            let (generation, stream) = (session_state.generation, self.backlog.saved().map(|saved| saved.stream));
+            self.unsynced_revision = stream.map(|stream| Revision { stream, generation, term: 0, count: 0 });
+        }
+        terms.rolled_back.into_iter().for_each(|span| self.rolled_back.insert(span));
+        terms.unsaved_lost.into_iter().for_each(|span| self.unsaved_lost.insert(span));
+        self.assembly = Assembly::default();
+        self.backfiller.open_exchange();
+        let (Terms { output, reused, .. }, has_far_forgotten) = (terms, meeting.has_receiver_forgotten());
+        let (state, group) = (&self.anchoring.state, self.tenure.as_ref().map(|tenure| tenure.introduction));
+        let requires_bookmarks = self.requires_bookmarks()
+            || state.bookmarks != Bookmarks::Waived && state.may_have_twin(group, meeting, session_state.predecessor);
+        let extent = Extent { due, head, is_far_old, has_far_forgotten, output, reused, requires_bookmarks };
+        Ok(Phase::Open(extent, terms.into()))
+    }
+
+    fn fetch_checkpoint(&mut self, session_state: &SessionState, cut_after: Option<u64>) -> Result<Phase, Stop> {
+        let (history, SessionState { far, meeting, .. }) = (self.backlog.history(), session_state);
+        // What would be cut may have been saved, and damage may have taken its writer epoch. So its marks are compared
+        // too.
+        let is_later = meeting.sender.lineage.is_later_than(meeting.receiver.lineage) || far.has_gone_back;
+        let near = history.mark_near(far.position()).filter(|_| is_later);
+        let suspect = near.or(self.anchored_saved.filter(|&mark| history.hides(mark))).filter(|_| cut_after.is_some());
+        let is_beyond = |mark: Mark| mark.position >= far.position() && Some(mark) != far.mark();
+        // A process that has given answers must not take them back.
+        if self.intake.is_some() || suspect.is_some_and(is_beyond) {
+            return Err(Stop::Forked { position: far.position() });
+        }
+        let saved = suspect.or(history.saved.map(|saved| saved.mark));
+        Ok(Phase::Fetching { partial: self.assembly.resume(), saved, cut_after })
+    }
+
+    /// A lone sender's anchor must first note a receipt, unless it has given credit. A group's next leader asks the receiver.
+    fn check_receipt(&mut self) {
+        let Some(session_state) = &mut self.session_state else { return };
+        let saved = self.backlog.saved_position();
+        let Some(receipt) = session_state.counting_receipt().filter(|it| it.mark.position >= saved).cloned() else {
+            return;
+        };
+        let has_credit = self.credit.covers(receipt.mark.position) && self.commits.failure().is_none();
+        if !self.backlog.fits(&receipt) {
+            session_state.phase = Phase::Stopped(Stop::Forked { position: receipt.mark.position });
+        } else if receipt.mark.position == saved || has_credit || self.tenure.is_some() {
+            self.save(&receipt);
+        }
+    }
+
+    /// The only place where messages become saved.
+    fn save(&mut self, receipt: &Verified<Receipt>) {
+        let saved = self.backlog.save(receipt);
+        self.last_receipt = Some(receipt.signed().clone());
+        self.saved_in_this_incarnation = self.backlog.tip(receipt.mark.position);
+        let proof = self_contained(self.identity.certificate(receipt.signer()), receipt);
+        // No producer may have heard of more than this receipt covers.
+        let may_open_early = self.session_state.as_ref().is_some_and(|session_state| match &self.tenure {
+            Some(tenure) => session_state.is_far_whole && !tenure.has_torn_request,
+            None => session_state.meeting.covers_all_saved(receipt.mark.position),
+        });
+        match &mut self.intake {
+            Some(intake) => intake.note_saved(&saved, proof),
+            None if may_open_early || receipt.mark.position == self.backlog.synced_position() => {
+                self.intake = Intake::new(&self.settings, &self.backlog, self.writer_epoch, proof);
+            }
+            None => {}
+        }
+        self.session_state.iter_mut().for_each(|session_state| session_state.is_far_whole |= self.intake.is_some());
+    }
+}
