@@ -32,6 +32,9 @@ The README took 1,500 words to reach its first command. Three pages measured rou
 The lists of drills and of causes of a stop were dropped, since the code has each with its description. So were the heuristics' constants, which changed faster than the page did.
 The page gave the endpoints' protocol version as 10, when it was 12.
 
+A second reader then held the new pages against the old ones and the code. **The cut had lost eight facts** that operators rely on, and several short rows promised more than is true.
+The upgrade steps also put the new units after the restart that needs them. All of that is mended.
+
 ## Following it as a new user
 
 I ran the pages' own command blocks from an empty folder, in a network namespace. That covered the quick start, Kafka, both Python programs, groups and TLS. It also covered re-keying, rotation, growth, a replaced member, a lost disk, two restored ends, and an evacuation both ways.
