@@ -60,10 +60,6 @@ impl Router {
         let (times, is_data) = ([flight.sent_at, lost_at], flight.purpose == Purpose::Data);
         // Data that waited for its planned next hop would have crossed as soon as any later packet did.
         let needed_from = if is_data && !is_detour { lost_at } else { flight.sent_at };
-        // At the start data meets one gross dropper after another, and honest relays would answer for all of them.
-        if false_outage.is_some() && *now < self.started_at + SHORT_MEMORY {
-            return;
-        }
         // Hints are the first to go when we swamp the relays. Otherwise the plea is false, even if a repair has
         // brought the packet there by another way.
         if let Some(outage) = false_outage.filter(|_| is_data && *is_at_ease) {
