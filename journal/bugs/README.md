@@ -31,6 +31,8 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [T3](t3-lucky-router.md) | the wait among scapegoats, which no promise bounds | `among_scapegoats_on_every_seed` | tried, and partly mended |
 | [G9](g9-extreme-links.md) | ten slow links that pass only floods, which the promise does not cover | `the_answer_to_a_flood_counts...` | |
 | [T1](t1-starved-cores.md) | some tests fail when many more run at once than there are cores | **none**: it depends on the machine | |
+| [stalls](../changed-tests/stalls.md) | inside the whole attack, an honest relay can be shown as avoided before a rare dropper is | `no_honest_relay_is_named_before_that_dropper` | it answers for false pleas that it passes on; ignoring the first 4 s did not help |
+| [stalls](../changed-tests/stalls.md) | among throttles on two cores, the rate can dip to 73% for a second after the ninth | `the_path_is_found_among_throttles_and_then_kept_busy` | a relay on the path in use began to swallow at 9.3 s, so the test may ask too much |
 | [stalls](../out-of-a-stall.md#what-is-left) | waits stay long after a sweep | `a_sweep_through_all_relays_leaves_the_mesh_as_it_was` | a healed suspect gets no data that would clear it |
 | [stalls](../out-of-a-stall.md#what-is-left) | the second of the receiver's last two neighbours can go unused | none; `the_receivers_last_two_neighbours...` shows it on 1 to 3 seeds of 20 | with one lane no relay counts as shared, so the other is not probed first |
 
