@@ -52,7 +52,8 @@ Somebody who had not written it got five wrong answers from the first version. F
 | `--start-over`, and then the sender's site is emptied | The dropped table passed for that of a new stream | Only a table without a revision can |
 
 I had proved the rule for tables, and not looked at what a long wait does to the order of requests. A client that retries at its own timeout can still reorder its asynchronous commits, as with Kafka.
-Damage to both copies of the sender's `revision` counts as the loss of its anchor, until the receiver has been heard.
+Damage to both copies of `revision` was first taken for its absence, which a restored receiver in the same outage turned into an old offset.
+It now stops the start, as for the anchor's other files, and the overrule that follows counts as the loss of the anchor.
 The tests are in `tests/test_kafka_protocol.py`.
 
 ## Why confirmations do not wait too

@@ -279,14 +279,16 @@ def test_no_old_offset_comes_back_after_the_senders_site_was_emptied(stack, fold
     assert settled(site.bare("receiver").committed, "scada") == REFUSED
 
 
-def test_nor_after_the_senders_revision_has_rotted(stack, folder):
+@pytest.mark.parametrize("has_grown", [True, False])
+def test_nor_after_the_senders_revision_has_rotted(stack, folder, has_grown):
     site = Site(stack, folder)
     fill(site, 10)
     assert site.bare("receiver").commit("scada", 3) == 0
     site.kill("receiver")
     shutil.copytree(folder / "receiver", folder / "backup")
     site.start("receiver")
-    fill(site, 10)
+    if has_grown:
+        fill(site, 10)
     assert site.bare("receiver").commit("scada", 10) == 0
     for node in ["sender", "receiver"]:
         site.kill(node)
@@ -294,6 +296,9 @@ def test_nor_after_the_senders_revision_has_rotted(stack, folder):
         (folder / f"sender/config.anchor/revision.{copy}").write_bytes(b"rot" * 20)
     shutil.rmtree(folder / "receiver")
     shutil.copytree(folder / "backup", folder / "receiver")
+    refused = run_scree("sender", "--config", folder / "sender/config.toml")
+    assert refused.returncode != 0
+    assert "reinstate --overrule" in str(refused.stderr)
     run_scree("reinstate", "--overrule", "--config", folder / "sender/config.toml").check_returncode()
     for node in ["sender", "receiver"]:
         site.start(node)

@@ -9,3 +9,5 @@
 | `follow_with_kafka_python` | it excused a `KafkaConnectionError` at any time | stricter: only where one of its own brokers is killed. It raised that in 1 run of 10 even with two others alive |
 | `only_state_that_was_put_back...`, `test_nor_once_the_senders_leader...` | the receiver now stores the revision too | the same, with a lone receiver's copy removed, so that only the sender can tell |
 | `tests/test_kafka_clients.py` | 1 run of 22 met a race between kafka-python's own threads, which also shows without Scree | the same tests, after making that library's classes on one thread |
+
+`test_nor_after_the_senders_revision_has_rotted` now also demands that the sender refuses to start before the overrule, and runs with and without new messages.

@@ -62,15 +62,11 @@ impl BorshDeserialize for Padded {
 impl Anchor {
     /// `stream` is the data folder's.
     pub fn open(data: Arc<dyn Disk>, anchor: Arc<dyn Disk>, stream: Option<StreamId>) -> Result<Anchor, OpenError> {
-        let refuse = |error: io::Error| match error.kind() {
-            io::ErrorKind::InvalidData => OpenError::DamagedAnchor(error),
-            _ => OpenError::Disk(of_anchor(error)),
-        };
-        let kept = Kept::<Record>::open(anchor.clone(), "anchor").map_err(refuse)?;
+        let kept = Kept::<Record>::open(anchor.clone(), "anchor").map_err(Anchor::refuse)?;
         let found = kept.get().copied().unwrap_or_default();
         let is_foreign = found.stream.zip(stream).is_some_and(|(anchored, own)| anchored != own);
         let record = if is_foreign { Record::default() } else { found };
-        let kept_state = Kept::<Padded>::open(anchor, "session").map_err(refuse)?;
+        let kept_state = Kept::<Padded>::open(anchor, "session").map_err(Anchor::refuse)?;
         if kept.get().is_none() && kept_state.get().is_some_and(|it| it.0.generation != Generation::default()) {
             return Err(OpenError::DamagedAnchor(io::Error::other(
                 "the anchor has lost its files anchor.0 and anchor.1",
@@ -87,17 +83,30 @@ impl Anchor {
         Ok(Anchor { kept, record, is_foreign, folder: Kept::open(data, "generation")?, kept_state, state })
     }
 
-    /// Precedes an overrule. Begins anew either pair that is damaged or gone, and notes that the anchor has forgotten.
+    /// For a file of the anchor that a start cannot do without.
+    pub fn refuse(error: io::Error) -> OpenError {
+        match error.kind() {
+            io::ErrorKind::InvalidData => OpenError::DamagedAnchor(error),
+            _ => OpenError::Disk(of_anchor(error)),
+        }
+    }
+
+    /// Precedes an overrule. Begins anew each pair that is damaged or gone, and notes that the anchor has forgotten.
     pub fn give_up_lost_files(anchor: &Arc<dyn Disk>, stream: Option<StreamId>) -> io::Result<()> {
         let (mut record, is_record_damaged) = open_or_give_up::<Record>(anchor, "anchor").map_err(of_anchor)?;
         let (mut state, is_state_damaged) = open_or_give_up::<Padded>(anchor, "session").map_err(of_anchor)?;
+        let is_revision_damaged = is_damaged(anchor, "revision");
         let generations = [record.get().map(|it| it.generation), state.get().map(|it| it.0.generation)];
         let generation = generations.into_iter().flatten().max().unwrap_or_default();
-        if is_record_damaged || is_state_damaged || generations.contains(&None) && generation != Generation::default() {
+        let is_one_gone = generations.contains(&None) && generation != Generation::default();
+        if is_record_damaged || is_state_damaged || is_revision_damaged || is_one_gone {
             let kept = state.get().map(|it| it.0).unwrap_or_default();
             state.update(Padded(AnchorState { has_missed_sessions: true, ..kept })).map_err(of_anchor)?;
             let kept = record.get().copied().unwrap_or(Record { stream, generation, ..Record::default() });
             record.update(kept).map_err(of_anchor)?;
+        }
+        if is_revision_damaged {
+            Register::discard(&**anchor, "revision").map_err(of_anchor)?;
         }
         Ok(())
     }
@@ -211,8 +220,12 @@ fn open_or_give_up<T: BorshSerialize + BorshDeserialize>(
     disk: &Arc<dyn Disk>,
     name: &str,
 ) -> io::Result<(Kept<T>, bool)> {
-    let is_damaged = Register::open(disk.clone(), name).is_err_and(|error| error.kind() == io::ErrorKind::InvalidData);
-    Ok((Kept::open_or_discard(disk.clone(), name)?, is_damaged))
+    let was_damaged = is_damaged(disk, name);
+    Ok((Kept::open_or_discard(disk.clone(), name)?, was_damaged))
+}
+
+fn is_damaged(disk: &Arc<dyn Disk>, name: &str) -> bool {
+    Register::open(disk.clone(), name).is_err_and(|error| error.kind() == io::ErrorKind::InvalidData)
 }
 
 pub fn of_anchor(error: io::Error) -> io::Error {

@@ -90,7 +90,7 @@ impl Store {
         let has_anchored_refusals = node == NodeId::RECEIVER && memory.anchor_refusals(anchor_disk.clone(), stream)?;
         let gone = gone_through(&log);
         memory.cut_watermarks(checkpoint.get().map(|it| stamps.watermarks_in(it, gone)).unwrap_or_default())?;
-        let revision = Kept::open_or_discard(anchor_disk.clone(), "revision").map_err(of_anchor)?;
+        let revision = Kept::open(anchor_disk.clone(), "revision").map_err(Anchor::refuse)?;
         let pruned = Pruned::open(anchor_disk.clone())?;
         if let Some(checkpoint) = checkpoint.get() {
             memory.raise_watermarks(pruned.watermarks_in(checkpoint).at_most(gone.min(checkpoint_position)))?;
