@@ -60,3 +60,6 @@ Without the price of links that carry no data, the third row had 3.4 on *moving 
 - The tests of rare droppers have little margin too. On one seed `sidestep` dropped only twice in a minute, and was named for 9 s of the 10 that are asked: three relays answer for such a plea, and its chance sank from 0.30 to 0.29 at once.
   A relay is now shown from 0.25, **which was chosen with that run in view,** and changes no route. Keeping a name until its chance had halved was tried first, and named an honest relay before the dropper.
 - With one lane no relay counts as shared, so the second of two last neighbours can go unprobed.
+- `the_path_is_found_among_throttles_and_then_kept_busy` fails. In a traced build, a relay that had carried the whole stream began to swallow it at 9.3 s, as a sleeper does that wakes. Another path was found in 0.9 s.
+- `a_dropper_of_one_in_2000_is_named_inside_the_whole_attack` fails on seed 3. An honest neighbour of the sender becomes a suspect in the first second, as the messenger of others' false pleas.
+  Counting no pleas for the first 4 s (484fc9b3) did not make it pass, so that is not the whole cause. The sweep's test did pass with it.
