@@ -12,3 +12,5 @@
 | `test_each_of_the_senders_threads_for_clients_is_missed_when_it_hangs_alone` | it could stop a thread that was still starting | the same, once each thread has answered |
 | the line with `--confirm-as` in `storage.rs` | the option, which only printed a hint, is gone | it demands that the option is refused as unknown |
 | `recovery/standbys.rs` | it had 1,255 lines | the same tests, in `standbys/{senders,old_copies,fences}.rs` |
+| `a_reader_does_not_go_on_in_a_history_that_was_rolled_back` | the warning that it looks for was reworded | the same, with the new words |
+| that test, and one each in `draining.rs` and `access.rs` | they read the log at once, though a thread of its own writes it | they wait for the same line |

@@ -101,6 +101,7 @@ fn a_monitor_may_only_look_and_the_log_names_who_came_and_who_gave_an_order() {
     mesh.fail(&format!("reset-reader scada {monitor}"), "", "CN=monitor lacks scree:admin");
     mesh.succeed(&format!("{drain} {operator}"), "");
     let count = |words| mesh.log("sender").matches(words).count();
+    wait_until("the order is logged", || count("an order client=\"CN=operator") > 0);
     assert_eq!(
         ["has connected client=\"CN=monitor, serial", "an order client=\"CN=operator", "an order"].map(count),
         [1; 3]

@@ -16,7 +16,7 @@ fn it_succeeds_only_once_all_is_saved_and_outlasts_a_restart() {
     producer.feed("second\n");
     wait_until("that is accepted", || mesh.status("sender")["synced_through"] == 2);
     mesh.fail(&format!("{drain} --wait 0"), "", "may still be unsaved");
-    assert!(mesh.log("sender").contains("order=\"POST /intake/close\""));
+    wait_until("the order is logged", || mesh.log("sender").contains("order=\"POST /intake/close\""));
     producer.feed("third\n");
     mesh.kill("sender");
     ["sender", "receiver"].into_iter().for_each(|node| mesh.start(node));

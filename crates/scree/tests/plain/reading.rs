@@ -44,7 +44,8 @@ async fn a_reader_does_not_go_on_in_a_history_that_was_rolled_back() {
     mesh.succeed("reinstate --overrule --config sender/config.toml", "");
     ENDPOINTS.iter().for_each(|node| mesh.start(node));
     mesh.succeed("send", "new 2\nnew 3\nnew 4\n");
-    assert!(mesh.log("sender").contains("positions 2 to 3 will go to other messages"));
+    let warning = "positions 2 to 3 any more, and they will go to other messages";
+    wait_until("the loss is logged", || mesh.log("sender").contains(warning));
     mesh.fail("read --from 4", "", "the stream was rolled back");
     mesh.fail("confirm --as scada 3", "", "the stream was rolled back");
     assert!(mesh.get("sender", "/metrics").1.contains("\nscree_rolled_back_messages 2\n"));
