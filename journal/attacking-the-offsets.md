@@ -15,6 +15,8 @@ The wrong answers came from reading the code for what a long wait or a forgetful
 | `--start-over` at the receiver that began the stream, and then the sender's site is emptied | no offset, in place of a refusal | not tried |
 | Consumers hang up during their first join, and start again within the session timeout | nothing for 30 s, when the script gave up | the same |
 
+The fifth is mended only where the session needs an overrule. A restore that the handshake cannot see, in the same outage as that damage, remains [a limit](../docs/promises.md#limits-of-any-system).
+
 librdkafka itself resends asynchronous commits out of order when the receiver dies. The group is then told the last that was acknowledged, which need not be the highest. So the promise now names synchronous commits.
 
 ## What held
