@@ -1,7 +1,16 @@
 # The fourth review of changed tests
 
-**Summary.** A reader who wrote none of them compared every test, drill and checker with 5ae2a426, from the diff itself. No test that passed is now expected to fail, none was deleted, and no seed changed.
-Six had become kinder. Four have a stricter successor, and the last column says what is still not guarded. This review's author wrote those successors, so it does not vouch for them.
+**Summary.** A reader who wrote none of them compared every test, drill and checker with 5ae2a426, from the diff itself. **Two cases that passed are now expected to fail.** No case was deleted, and no seed changed.
+Six others had become kinder. Four have a stricter successor, and the last column says what is still not guarded. This review's author wrote those successors, so it does not vouch for them.
+
+## Regressions
+
+[The merged router](stalls.md) fails both. Their limits are unchanged, and a violation of safety would still fail either.
+
+| test | not guarded |
+|---|---|
+| `the_path_is_found_among_throttles_and_then_kept_busy` | Any rate in its last three seconds now passes, even none |
+| seed 3 of `a_dropper_of_one_in_2000_is_named_inside_the_whole_attack` | That the dropper is named at all on that seed. Seeds 1 and 2 must still pass |
 
 ## Kinder
 
