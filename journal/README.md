@@ -24,7 +24,7 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 | 8. Control rooms | [Built](control-room.md) and [attacked](attacking-the-control-room.md). Its cost was measured only on `calm`, for its first commit |
 | 10. Kafka | [Built](kafka.md). Its speed has been measured only on a crowded machine, where Java misses its target and one librdkafka producer falls behind |
 | 11. Layout and manual | Left: circles of imports, the field's words for identifiers, the manual and the last check |
-| 9 | Not begun |
+| 9. A thousand machines | [Missed](thousand-machines.md). 100 machines hold the full rate only without flooders, with a p99 of 224 ms. 1,000 were not run |
 
 **Next, in this order:**
 
@@ -158,6 +158,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [What paced shards and the mended pace measure](measuring-paced-shards.md). A starved machine, and `corvane` on a quiet one.
 - [The new data path on rented machines](new-path-on-machines.md). Both transports, capped and not.
 - [Groups on separate machines](groups-on-machines.md). Real power cuts, partitions and lost machines.
+- [Toward a thousand machines](thousand-machines.md). 20,000 relays on 100 single cores, and why the next step was not taken.
 - [One lab across many machines](many-machines.md). What real machines showed that one had hidden.
 
 ## Operators and clients

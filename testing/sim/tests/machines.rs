@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use scree_base::{NodeId, Topology};
-use scree_faults::{Attack, Disk, Fault, Layout, Load, Recipe, Shape, Workload};
+use scree_faults::{Attack, Disk, Fault, Layout, Load, Recipe, Shape, Spread, Workload};
 use scree_sim::{Ends, Figures, Links, Options, Ports, Simulation, Streams, Usage, Work};
 
 const REAL: [Links; 3] = [Links::Auto, Links::Tcp, Links::Quic];
@@ -73,6 +73,16 @@ fn sinkholes_hold_the_stream_up_only_briefly_among_600_relays_on_two_cores() {
         let gap_s = play(workload.clone(), Options { seed, ..options(Links::Auto, Some("host2")) }).0.longest_gap_s;
         assert!(gap_s < 3.0, "the stream stood for {gap_s:.1} s on seed {seed}");
     }
+}
+
+/// Known issue. Without the flooders, these machines keep up.
+#[test]
+#[should_panic(expected = "the stream is behind")]
+fn machines_of_one_core_keep_up_among_flooders() {
+    let mesh = Recipe::across(1, Spread { relays: 6000, machines: 30 }, Load::steady(3.0, 10_000.0));
+    let workload = mesh.flap().open_siege(4000, 100.0, &Attack::main_job()).hunter(2, 4000).build();
+    let unsaved = play(workload, options(Links::Auto, Some("fleet"))).0.messages_unsaved;
+    assert!(unsaved < 5000, "the stream is behind by {unsaved} messages");
 }
 
 /// Each end loses power, the receiver is paused, and a clock jumps. All must be saved all the same.
