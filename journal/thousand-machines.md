@@ -171,6 +171,7 @@ That last case is `machines_of_one_core_keep_up_among_flooders`, which is expect
 - That the congestion window was too small. It did bind in the simulator, but a wider one only lengthened the queues.
 - That more lanes would spread the load. Ten lanes shared the same few relays, as long as nothing charged for a link's load.
 - That false alarms called for more patience. It delayed the real ones as well.
+- That a simulated test of the busiest relay's share would guard the price on load. It passed without the price too, so a unit test has replaced it.
 - That the lone path still took 77 s, as it had at 96a3072.
 
 ## Next

@@ -1,7 +1,5 @@
 //! Meshes with more relays than an endpoint plans with.
 
-use std::time::Duration;
-
 use scree_base::NodeId;
 use scree_faults::{Attack, Fault, Load, Recipe, Spread, Unsynced};
 use scree_mesh::limits::WORKING_NODES_MAX;
@@ -58,20 +56,6 @@ fn the_router_finds_a_lone_path_without_waking_the_mesh() {
     assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
     let awake = simulation.nodes().filter(|&node| simulation.traffic(node).bytes > 0).count();
     assert!(awake < WORKING_NODES_MAX, "{awake} relays woke");
-}
-
-#[test]
-fn where_relays_wait_for_their_cores_none_carries_the_whole_stream() {
-    let spread = Spread { relays: RELAYS, machines: 15 };
-    let options = Options { jitter: Duration::from_millis(3), ..Options::new(1) };
-    let mut simulation =
-        Simulation::<Ports>::new(Recipe::across(1, spread, Load::steady(2.0, 40_000.0)).build(), options);
-    let figures = simulation.run(1.0);
-    assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
-    let relays = simulation.nodes().filter(|node| node.is_relay());
-    let busiest = relays.map(|relay| simulation.traffic(relay).bytes).max().unwrap();
-    let share = busiest as f64 / simulation.traffic(NodeId::SENDER).bytes as f64;
-    assert!(share < 0.6, "one relay carried {share:.2} of the stream");
 }
 
 #[test]

@@ -73,3 +73,33 @@ impl Map {
         self.delays.fill(edge).max(self.delays.flying_bytes(edge) / share_bytes)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use scree_base::NodeId;
+
+    use super::*;
+
+    /// Of one link that has a round trip of the full stream under way.
+    fn map(is_vast: bool, deviation: f64) -> Map {
+        let ends = [NodeId::SENDER, NodeId::RECEIVER];
+        let mut map = Map { graph: Graph::new(ends, [ends.into()]), rtt: 25.0, is_vast, ..Map::default() };
+        let earlier = map.graph.renumbering(&Graph::default());
+        map.delays.renumber(&earlier);
+        map.reputation.renumber(&map.graph, &earlier);
+        map.reputation.advance(0.0, map.rtt, 0.0);
+        map.delays.add_flying(&[0], FULL_LOAD * map.rtt);
+        map.delays.deviation = deviation;
+        map
+    }
+
+    #[test]
+    fn a_busy_link_is_dear_only_in_a_vast_mesh_with_unsteady_delays() {
+        let stalling = map(true, 0.2);
+        assert!(!stalling.has_spare(0) && stalling.crowding(0) > stalling.rtt);
+        assert_eq!(stalling.delays.fill(0), 0.0, "a lone path must not be held back");
+        for map in [map(true, 0.03), map(false, 0.2)] {
+            assert!(map.has_spare(0) && map.crowding(0) < MOVE_PRICE * map.rtt);
+        }
+    }
+}
