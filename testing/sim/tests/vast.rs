@@ -1,7 +1,7 @@
 //! Meshes with more relays than an endpoint plans with.
 
 use scree_base::NodeId;
-use scree_faults::{Attack, Fault, Load, Recipe, Spread, Unsynced};
+use scree_faults::{Attack, Fault, Links, Load, Recipe, Shape, Spread, Unsynced};
 use scree_mesh::limits::WORKING_NODES_MAX;
 use scree_sim::{Options, Ports, Simulation};
 
@@ -47,11 +47,19 @@ fn a_lone_honest_path_is_found_wherever_it_lies() {
     assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
 }
 
+/// It has two relays in each rank, so no walk along shortest paths comes upon it.
 #[test]
-fn the_router_finds_a_lone_path_without_waking_the_mesh() {
-    let spread = Spread { relays: 8000, machines: 40 };
-    let mut simulation =
-        simulate(Recipe::across(1, spread, Load::steady(4.0, 200.0)).lone_path(10.0, &[Attack::Sinkhole]));
+fn the_router_finds_a_winding_lone_path_without_waking_the_mesh() {
+    let mut workload = Recipe::across(1, Spread { relays: 8000, machines: 40 }, Load::steady(6.0, 200.0)).build();
+    let honest = [0, 1, 8, 9, 16, 17, 24, 25, 32, 33].map(NodeId::relay);
+    let path = [&[NodeId::SENDER][..], &honest, &[NodeId::RECEIVER]].concat();
+    workload.topology.links.retain(|(a, b)| !(path.contains(a) && path.contains(b)));
+    let links = Vec::from_iter(path.windows(2).map(|link| (link[0], link[1])));
+    workload.topology.links.extend(&links);
+    workload.add(0.0, Fault::Shape { links: Links::Pairs(links), shape: Shape { delay_ms: 3.5, ..Shape::default() } });
+    let relays = workload.topology.nodes().filter(|node| !path.contains(node)).collect();
+    workload.add(0.0, Fault::Corrupt { relays, corruption: Attack::Sinkhole.into() });
+    let mut simulation = Simulation::<Ports>::new(workload, Options::new(1));
     let figures = simulation.run(1.0);
     assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
     let awake = simulation.nodes().filter(|&node| simulation.traffic(node).bytes > 0).count();
