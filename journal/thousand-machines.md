@@ -148,7 +148,12 @@ While the search is on, a redraw now keeps the relays that have passed a trial o
 | among throttles, which pass a trickle | 0.2 | 4,668 |
 | among censors | 7.9, by the other layer | 12,192 by then |
 
-A gang that forges reports can still make its own relays look reached. Then the other layer finds the path.
+**The search does not always get there in time,** and then leaves the path to the other layer.
+
+- Seed 80311 without CPU got five relays far and began again, because a redraw had left out a link between two of them. f14ad85e mends that: the run then takes 4.4 s, and the five above 4.0 to 6.1.
+  It came too late for the release's checks, and is kept only as that commit.
+- With every other relay corrupt, it stops at the sixth relay of ten (`so_it_does_if_the_path_winds_in_every_rank`). Probably the reports on so long a path come only after two redraws have dropped its links.
+- A gang that forges reports can make its own relays look reached.
 
 ## What else grows with the mesh
 
@@ -171,7 +176,7 @@ That last case is `machines_of_one_core_keep_up_among_flooders`, which is expect
 - That the congestion window was too small. It did bind in the simulator, but a wider one only lengthened the queues.
 - That more lanes would spread the load. Ten lanes shared the same few relays, as long as nothing charged for a link's load.
 - That false alarms called for more patience. It delayed the real ones as well.
-- That a simulated test of the busiest relay's share would guard the price on load. It passed without the price too, so a unit test has replaced it.
+- That a simulated test of the busiest relay's share would guard the price on load. It passed without the price too, so a unit test has replaced it. My first test of the lone path also passed without its rule, until the path was made to wind.
 - That the lone path still took 77 s, as it had at 96a3072.
 
 ## Next

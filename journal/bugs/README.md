@@ -18,6 +18,7 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [G8](g8-search-fills-a-line.md), [G9](g9-slow-first-message.md), [G9](g9-extreme-links.md) | gaps of 33 to 37 s on a narrow line, a slow path or 200 relays, and of 48 to 57 s where a round trip takes 30 | `a_narrow_line_that_is_not_stated_is_used`, `the_first_message_crosses_four_links...`, `a_path_of_200_relays_is_used`, `such_a_path_has_no_long_gap...` | tried, and partly mended |
 | [G3](../truthful-simulator.md#what-it-found) | the search's handshakes stop 600 relays on two cores for 5 s or more | `sinkholes_hold_the_stream_up_only_briefly...` | not tried |
 | [scale](../thousand-machines.md) | with 200 relays on each core, the stream falls far behind among flooders, or once the machines that carry it are lost | `machines_of_one_core_keep_up_among_flooders`; none for the second, which showed only on real machines | tried; the entry lists what is left |
+| [scale](../thousand-machines.md#a-lone-path-among-20000-relays) | in a vast mesh the router can miss a long lone path, so that another layer wakes every relay to find it | `so_it_does_if_the_path_winds_in_every_rank` | f14ad85e mends one of two causes |
 | [G9](g9-jitter.md) | 200 ms of jitter can hold a path under a third for minutes | `a_path_with_much_jitter_is_soon_used` | not tried |
 | [G3](../narrow-sender-line.md#three-tests) | among scapegoats, some seeds are slow to resume after a long pause of the receiver | `so_it_does_after_a_long_pause` | partly mended; the rest is a cold search |
 | [G7](../false-pleas.md) | a dropper that picks idle links is sometimes named late; in `corvane` with real processes, busy honest relays are shown as avoided too | `a_dropper_that_picks_packets...`; none for the second | tried, and partly mended |

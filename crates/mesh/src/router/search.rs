@@ -103,12 +103,12 @@ impl Search {
         ready.max_by(|a, b| a.delivered_bytes.total_cmp(&b.delivered_bytes)).cloned()
     }
 
-    /// The relays that have passed trials on, each with the node before it. Those behind the lightest links come first.
-    pub fn reached(&self, Map { graph, .. }: &Map) -> Vec<(NodeId, NodeId)> {
+    /// The relays that trials have got to, over the lightest links first.
+    pub fn reached(&self, map: &Map) -> Vec<NodeId> {
         let weight = |record: &Record| if record.was_crossed { record.weight } else { f64::INFINITY };
-        let tree = graph.tree(ORIGIN, None, |edge| weight(&self.records[edge & !1]));
-        let relays = (GOAL + 1..graph.names.len()).sorted_by_key(|&vertex| tree.distance[vertex].to_bits());
-        relays.filter_map(|vertex| tree.to_root(graph, vertex).next()).map(|edge| graph.ends(edge).into()).collect()
+        let distance = map.graph.tree(ORIGIN, None, |edge| weight(&self.records[edge & !1])).distance;
+        let relays = (GOAL + 1..distance.len()).filter(|&vertex| distance[vertex].is_finite());
+        relays.sorted_by_key(|&vertex| distance[vertex].to_bits()).map(|vertex| map.graph.names[vertex]).collect()
     }
 
     /// Scores outlive a pause, and candidates do not.

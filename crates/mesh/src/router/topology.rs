@@ -32,8 +32,8 @@ pub struct Topology {
 pub struct Known {
     pub relays: Vec<NodeId>,
     pub links: Vec<(NodeId, NodeId)>,
-    /// Where the search's trials have got to while it is on, and from which node.
-    pub reached: Vec<(NodeId, NodeId)>,
+    /// Where the search's trials have got to, while it is on.
+    pub reached: Vec<NodeId>,
 }
 
 /// A working set as it grows.
@@ -78,9 +78,7 @@ impl Topology {
             return Graph::new(self.ends, nodes.flat_map(|node| self.peers(node).map(move |peer| (node, peer))));
         }
         let exists = |node: &NodeId| node.index() < self.neighbours.len();
-        let reached = &reached[..reached.len().min(REACHED_MAX)];
-        let links = chain!(reached, links).copied();
-        let reached = reached.iter().map(|&(relay, _)| relay).filter(exists).collect_vec();
+        let reached = reached.iter().copied().filter(exists).take(REACHED_MAX).collect_vec();
         // Every path passes the endpoints' neighbours, so a bad one that was left out would soon be back, with a clean record.
         let at_ends = self.ends.into_iter().flat_map(|end| self.peers(end).take(FLOOD_LINKS_MAX));
         // The search's trials of the last draw's relays may still be under way.
@@ -89,7 +87,7 @@ impl Topology {
         let mut draft = Draft { nodes: Vec::new(), is_in: vec![false; self.neighbours.len()], links: Vec::new() };
         kept.unique().take(WORKING_NODES_MAX - NEW_NODES).for_each(|node| _ = draft.add(node));
         let is_kept = |&(a, b): &(NodeId, NodeId)| exists(&a) && self.are_linked(a, b) && draft.has(a) && draft.has(b);
-        draft.links = links.filter(is_kept).take(WORKING_LINKS_MAX / 4).collect();
+        draft.links = links.iter().copied().filter(is_kept).take(WORKING_LINKS_MAX / 4).collect();
 
         let kept_count = draft.nodes.len();
         for relay in self.frontier(&reached) {
