@@ -3,7 +3,7 @@
 use scree_base::NodeId;
 use scree_faults::{Attack, Fault, Links, Load, Recipe, Shape, Spread, Unsynced};
 use scree_mesh::limits::WORKING_NODES_MAX;
-use scree_sim::{Options, Ports, Simulation};
+use scree_sim::{MeshEndpoints, Options, Simulation};
 
 const RELAYS: u32 = 3000;
 
@@ -15,7 +15,7 @@ fn seeded_recipe(seed: u64, seconds: f64) -> Recipe {
     Recipe::across(seed, Spread { relays: RELAYS, machines: 15 }, Load::steady(seconds, 200.0))
 }
 
-fn simulate(recipe: Recipe) -> Simulation<Ports> {
+fn simulate(recipe: Recipe) -> Simulation<MeshEndpoints> {
     Simulation::new(recipe.build(), Options::new(1))
 }
 
@@ -70,7 +70,7 @@ fn assert_router_finds_path(numbers: &[u32]) {
     workload.add(0.0, Fault::Shape { links: Links::Pairs(links), shape: Shape { delay_ms: 3.5, ..Shape::default() } });
     let relays = workload.topology.nodes().filter(|node| !path.contains(node)).collect();
     workload.add(0.0, Fault::Corrupt { relays, corruption: Attack::Sinkhole.into() });
-    let mut simulation = Simulation::<Ports>::new(workload, Options::new(1));
+    let mut simulation = Simulation::<MeshEndpoints>::new(workload, Options::new(1));
     let figures = simulation.run(1.0);
     assert!(figures.violations.is_empty(), "{figures:?}");
     assert!(figures.messages_unsaved == 0, "the path was not found: {figures:?}");
@@ -91,7 +91,7 @@ fn the_receivers_last_two_neighbours_get_one_copy_each_in_another_mesh() {
 /// Both lose packets, so that each needs a copy. One that has just lost one is rightly left out until it is probed.
 fn assert_last_two_neighbours_get_a_copy_each(seed: u64) {
     let doors = seeded_recipe(seed, 3.0).topology().neighbours().swap_remove(NodeId::RECEIVER.index());
-    let mut simulation = Simulation::<Ports>::new(seeded_recipe(seed, 3.0).build(), Options::new(seed));
+    let mut simulation = Simulation::<MeshEndpoints>::new(seeded_recipe(seed, 3.0).build(), Options::new(seed));
     simulation.apply(&Fault::Kill { nodes: doors[2..].to_vec(), unsynced: Unsynced::Lost });
     simulation.apply(&Fault::Corrupt { relays: doors[..2].to_vec(), corruption: Attack::Alibi { one_in: 20 }.into() });
     let are_apart = |&step: &u32| {
