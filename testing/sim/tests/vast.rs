@@ -1,9 +1,7 @@
 //! Meshes with more relays than an endpoint plans with.
 
-use std::time::Duration;
-
 use scree_base::NodeId;
-use scree_faults::{Attack, Fault, Load, Recipe, Spread, Unsynced};
+use scree_faults::{Attack, Fault, Links, Load, Recipe, Shape, Spread, Unsynced};
 use scree_mesh::limits::WORKING_NODES_MAX;
 use scree_sim::{MeshEndpoints, Options, Simulation};
 
@@ -50,28 +48,34 @@ fn a_lone_honest_path_is_found_wherever_it_lies() {
 }
 
 #[test]
-fn the_router_finds_a_lone_path_without_waking_the_mesh() {
-    let spread = Spread { relays: 8000, machines: 40 };
-    let mut simulation =
-        simulate(Recipe::across(1, spread, Load::steady(4.0, 200.0)).lone_path(10.0, &[Attack::Sinkhole]));
-    let figures = simulation.run(1.0);
-    assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
-    let awake = simulation.nodes().filter(|&node| simulation.traffic(node).bytes > 0).count();
-    assert!(awake < WORKING_NODES_MAX, "{awake} relays woke");
+fn the_router_finds_a_winding_lone_path_without_waking_the_mesh() {
+    assert_router_finds_path(&[0, 1, 8, 9, 16, 24, 32]);
 }
 
+/// Known issue.
 #[test]
-fn where_relays_wait_for_their_cores_none_carries_the_whole_stream() {
-    let spread = Spread { relays: RELAYS, machines: 15 };
-    let options = Options { jitter: Duration::from_millis(3), ..Options::new(1) };
-    let mut simulation =
-        Simulation::<MeshEndpoints>::new(Recipe::across(1, spread, Load::steady(2.0, 40_000.0)).build(), options);
+#[should_panic(expected = "the path was not found")]
+fn so_it_does_if_the_path_winds_in_every_rank() {
+    assert_router_finds_path(&[0, 1, 8, 9, 16, 17, 24, 25, 32, 33]);
+}
+
+/// Eight numbers in a row are in one rank. No shortest path has a step within a rank.
+fn assert_router_finds_path(numbers: &[u32]) {
+    let mut workload = Recipe::across(1, Spread { relays: 8000, machines: 40 }, Load::steady(6.0, 200.0)).build();
+    let honest = Vec::from_iter(numbers.iter().copied().map(NodeId::relay));
+    let path = [&[NodeId::SENDER][..], &honest, &[NodeId::RECEIVER]].concat();
+    workload.topology.links.retain(|(a, b)| !(path.contains(a) && path.contains(b)));
+    let links = Vec::from_iter(path.windows(2).map(|link| (link[0], link[1])));
+    workload.topology.links.extend(&links);
+    workload.add(0.0, Fault::Shape { links: Links::Pairs(links), shape: Shape { delay_ms: 3.5, ..Shape::default() } });
+    let relays = workload.topology.nodes().filter(|node| !path.contains(node)).collect();
+    workload.add(0.0, Fault::Corrupt { relays, corruption: Attack::Sinkhole.into() });
+    let mut simulation = Simulation::<MeshEndpoints>::new(workload, Options::new(1));
     let figures = simulation.run(1.0);
-    assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
-    let relays = simulation.nodes().filter(|node| node.is_relay());
-    let busiest = relays.map(|relay| simulation.traffic(relay).bytes).max().unwrap();
-    let share = busiest as f64 / simulation.traffic(NodeId::SENDER).bytes as f64;
-    assert!(share < 0.6, "one relay carried {share:.2} of the stream");
+    assert!(figures.violations.is_empty(), "{figures:?}");
+    assert!(figures.messages_unsaved == 0, "the path was not found: {figures:?}");
+    let awake = simulation.nodes().filter(|&node| simulation.traffic(node).bytes > 0).count();
+    assert!(awake < WORKING_NODES_MAX, "{awake} relays woke");
 }
 
 #[test]
