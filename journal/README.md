@@ -156,6 +156,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [A relay's memory, and a crowd at its door](relay-memory.md). Half of it was the program's code.
 - [Benchmarks of the earlier routers](earlier-benchmarks.md), [the first router at scale](first-router-at-scale.md), and [beside Spines](spines.md).
 - [What groups and the code across paths measure](measuring-groups-and-the-code.md). In turn with 5d7c667, and single runs on the way.
+- [The final figures](final-figures.md). Each target, met or missed, and the runs beside 5d7c667, 7a9f007 and NATS.
 - [What paced shards and the mended pace measure](measuring-paced-shards.md). A starved machine, and `corvane` on a quiet one.
 - [The new data path on rented machines](new-path-on-machines.md). Both transports, capped and not.
 - [Groups on separate machines](groups-on-machines.md). Real power cuts, partitions and lost machines.
