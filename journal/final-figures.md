@@ -7,7 +7,7 @@ Against 5d7c667, `field`'s p99 falls from 392-694 ms to 75-88. `corvane`'s gains
 ## Method
 
 Each of two sets had a fresh virtual machine of 32 cores (AMD EPYC) with one disk. Set A is of 1c004fcb, before the router's last changes. Set B is of 6a509be9.
-**Neither is the last commit:** 2539938e has since changed one line of the router, which chooses a resend's lanes.
+**Neither is the last commit:** small mends followed, among them 2539938e, which changes the lanes that a resend takes.
 
 - Every version was built without link-time optimisation, in 16 units of code generation. The shipped build has it.
 - Most loads last 20 s, of which the last 10 count. Issue 42 asks for 60 s, which would meet more rare events.
