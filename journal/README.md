@@ -12,36 +12,37 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 
 ## Where the work stands
 
+[The final figures](final-figures.md) give each target with its result, and [the last check](last-check.md) each promise. No loss or wrong answer is known, beyond [the stated limits](../docs/promises.md).
+
 | step | state |
 |---|---|
-| 1. No loss, no wrong answer | Built: [the ring](ring.md), [admission](admission.md), [old files](old-files.md), [format 4](format-4.md). The stream has no known loss or wrong answer. The Kafka front end has one wrong answer |
-| 2. Groups | They [fail over](failover.md), and [hand over](handovers.md) within 250 ms on two seeds of three. Three members add 6 to 7 ms, against 3. Left: nemesis on one commit (36 of 100 seeds and 20 of 20 at 67ab14d0), the trial (18,000 of 20,000), and destroying a real leader |
-| 3. Real networks | [Paced shards](paced-shards.md) over QUIC. [No real run meets its wait](measuring-paced-shards.md), but for single ones on 23 machines. The aimed attacks and `--stretch` are only simulated, and `score` had 21 of 32 |
-| 4. The roofline | [Three rounds of syncs](saved-on-credit.md). No target for the wait, CPU or the top rate is met: see [the roofline](roofline.md). The demo falls behind on two busy cores |
-| 5. Recovery | [The trickle](trickle.md), [the arbiter](arbiter.md), [the brake](brake.md) and [one of two droppers](false-pleas.md). Both rows for pauses are missed, as are lines of 2 Mbit/s. Stolen keys on shared lines were not tried |
-| 6. Ordinary networks, hosts and files | Built: [addresses](addresses.md), [clients](clients-and-proxies.md), [input](operators-input.md). Its scripts pass |
-| 7. The fleet | Built. Left: an outside attack on its newer frames, the operator's names in evidence and relays' logs, and the count of paths under the present router |
+| 1. No loss, no wrong answer | Built: [the ring](ring.md), [admission](admission.md), [old files](old-files.md), [format 4](format-4.md), [Kafka's offsets](offset-revisions.md) |
+| 2. Groups | They meet each target for failovers and handovers, and lost nothing [on real machines](groups-on-machines.md). Three members add 8 ms at p99, against 3. No commit has had 100 seeds of nemesis, or 20,000 of the trial |
+| 3. Real networks | `field` has a fifth to an eighth of 5d7c667's p99, and misses its target. So do most of its variants. On 23 machines [most runs meet theirs](narrow-sender-line.md). The router has 180 constants, where it had 143 |
+| 4. The roofline | `calm` is no quicker than 5d7c667, and `corvane` takes more CPU. The [top rate](top-rate.md) rose. [The roofline](roofline.md) says what limits each |
+| 5. Recovery | The lone path and relays side by side are met. Pauses, narrow lines and jitter are missed, and promise 4 is still [broken on some paths](../docs/known-issues.md) |
+| 6. Ordinary networks, hosts and files | Built: [addresses](addresses.md), [clients](clients-and-proxies.md), [input](operators-input.md) |
+| 7. The fleet | Built and [attacked](attacking-the-fleet.md). Left: the operator's names in evidence and relays' logs, and an idle relay's CPU under that attack |
 | 8. Control rooms | [Built](control-room.md) and [attacked](attacking-the-control-room.md). Its cost was measured only on `calm`, for its first commit |
-| 10. Kafka | [Built](kafka.md). Its speed has been measured only on a crowded machine, where Java misses its target and one librdkafka producer falls behind |
-| 11. Layout and manual | Left: circles of imports, the field's words for identifiers, the manual and the last check |
-| 9. A thousand machines | [Missed](thousand-machines.md). 100 machines hold the full rate only without flooders, with a p99 of 224 ms. 1,000 were not run |
+| 9. A thousand machines | [Missed on 100](thousand-machines.md), so 1,000 were not run |
+| 10. Kafka | [Built](kafka.md) and [attacked](attacking-the-offsets.md). Both clients hold the rate, and miss their p99 |
+| 11. Layout and manual | [Done](layout.md), but old formats are read in three places besides the migration. The simulator's tests were not run on two cores |
 
 **Next, in this order:**
 
-1. Kafka's silent replay at the top of the README's known issues. The table's version could ride with the confirmations that the sender now keeps.
-2. [Seven simulated tests that fail with the merged router](changed-tests/paced-shards.md). They were marked as expected failures and not mended, and four of them had passed at 67ab14d0. Begin with `cook`, which may be a hole in the evidence.
-   [The review](changed-tests/third-review.md) names three more gaps.
-3. The backlog of 4 s on 23 machines with a capped line. Run TCP beside QUIC there.
-4. A quiet comparison with 5d7c667, and the whole check. The full-size cases and 20 drills have no verdict on this code.
+1. Play nemesis on quiet cores. [The last check](last-check.md) ran at a load average of 1,000, where three storms stalled and many had no verdict.
+2. `scree status --at` says that all is well for 0.3 s after a member has exited. That has no test.
+3. [Two simulated cases](changed-tests/stalls.md) that the last router fails, and the one before it passed. [Two other tests became kinder](changed-tests/fourth-review.md).
+4. What was seen and not explained: two runs of `ceiling` of 12 s that did not end, a lab on 23 machines whose load never began, the low rate after 42 of 100 machines were lost, and a new QUIC connection that goes deaf under damage.
+5. The line's gauge, which takes narrow first links and bursts for a full line. That also slows librdkafka.
+6. Flooders on small machines, and the relays' CPU.
 
 What those need to know:
 
-- Work on the router, the pace, the links and blame each passed most tests alone, and failed others once merged. Merge such work early, and judge it together.
-- `no_damage_to_datagrams_changes_or_reorders_frames` ran out of its minute once on crowded cores. Beside a build, 4 of 14 runs took over 25 s, and 2 of 14 before the brake. The likely cause is that waits for a core are jitter beside its 10% loss.
-- The receiver's longest status fills all 544 bytes. The router has 166 constants, where it had 143.
+- Almost any change to the router flips one to four simulated tests that have little margin. Merge such work early, and judge it together. Those tests need many seeds and a share that must pass.
+- `all_members_restart_in_turn...` failed once at a load average of 990.
 - A routine roll call comes about every six minutes among 600 relays, and no run at the full rate has met one.
 - The simulator's default is still the imitation of the transports, without CPU. Set `SCREE_SIM_LINKS` and `SCREE_SIM_MACHINES`. It misses the collapse of `ceiling`, and `stages.rs` counts the syncs of 5d7c667.
-- Old formats are read in `store/migration.rs`, but also in the decoders, `reach/format3.rs` and the endpoint's `upgrade.rs`.
 
 ## How to read the figures
 
