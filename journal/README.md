@@ -199,6 +199,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [What the rigs found](what-the-rigs-found.md). Their first long campaigns, and the bugs that were planted in them.
 - [The promises by number](promises-by-number.md). The 175 cases that the checks use.
 - [Checking the promises](checking-the-promises.md). What each independent check found, and trickles on crowded cores.
+- [The last check](last-check.md). Its results and failures, what was not played, and which promises no record covers.
 - [Earlier checks](earlier-checks.md). Runs of the first router, on one machine and on seven.
 - [What a control room needs](control-room.md). Positions on request, heartbeats that cannot be replayed, leases that store nothing, and moving the sender.
 - [Attacking leases, credit and the Kafka front end](attacking-the-control-room.md). A standby that repeated everything, a token that came late, and what held.

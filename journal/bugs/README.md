@@ -32,6 +32,7 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [addresses](../addresses.md#the-black-hole) | a connection keeps its small segments after their cause has gone | `test_segments_grow_again_once_large_packets_cross` | not tried |
 | [T3](t3-lucky-router.md) | the wait among scapegoats, which no promise bounds | `among_scapegoats_on_every_seed` | tried, and partly mended |
 | [G9](g9-extreme-links.md) | ten slow links that pass only floods, which the promise does not cover | `the_answer_to_a_flood_counts...` | |
+| [status](../last-check.md#each-failure) | `scree status` exits with 0 for 0.3 s after a member has exited, so scripted maintenance can stop a group | **none** | perhaps warn if an address in `--at` does not answer |
 | [T1](t1-starved-cores.md) | some tests fail when many more run at once than there are cores | **none**: it depends on the machine | |
 | [stalls](../changed-tests/stalls.md) | inside the whole attack, an honest relay can be shown as avoided before a rare dropper is | `no_honest_relay_is_named_before_that_dropper` | it answers for false pleas that it passes on; ignoring the first 4 s did not help |
 | [stalls](../changed-tests/stalls.md) | among throttles on two cores, the rate can dip to 73% for a second after the ninth | `the_path_is_found_among_throttles_and_then_kept_busy` | a relay on the path in use began to swallow at 9.3 s, so the test may ask too much |
