@@ -21,9 +21,9 @@ The builds had no LTO, and the storms' data was in memory.
 | The scripts of known bugs, without the outdated ones | The same two | 54 of 54 on each |
 | The early bugs | 765dee1b | All pass |
 | The scripts of promises | 765dee1b | **31 of 32** |
-| The same | 31b28308 | 27 passed, and the other 5 were not reached |
+| The same | 31b28308 | 32 of 32 |
 | Promise 4 in the simulator | 765dee1b | 28 of 28 |
-| The trial with groups, from 82,000,000 | 765dee1b; 3e707268 | 2,500 of 2,500; 15,000 of 15,000. 20,000 were planned |
+| The trial with groups, from 82,000,000 | 765dee1b; 3e707268 | 2,500 of 2,500; 17,500 of 17,500. 20,000 were planned |
 | The trial with lone ends | 765dee1b and 31b28308 | 2,000 of 2,000 on each |
 | A group alone | 765dee1b | 3,000 of 3,000 |
 | `chaos --whole` | 765dee1b | 200 of 200, both with and without aimed attacks |
@@ -42,7 +42,7 @@ Every second play is listed here.
 |---|---|---|
 | The script `maintenance`, which restarts members in turn: a handover was refused | Crowded machine | The members reported each other's disks as stalled, which takes a write of over 250 ms. The script ended at once, so no recovery was seen. Restarted, its folders gave 77,056 messages in order, where the last status had 76,007 accepted |
 | The same, in one of three more plays of 3e707268, in memory | **A stoppage, by a new bug** | `scree status`, given all members' addresses, still exits with 0 for up to 0.3 s after one has exited. A direct try showed that 6 times of 6. The script did as [the guide](../docs/operations.md#groups) says, and by the logs stopped the next member before the last was back. The group then waited for the stopped one, for the 30 s that were watched. Once all were restarted, all 16,723 accepted messages were read in order |
-| Storms 82029 and 82030, with 74 and 61 relays, had not drained 200 s after their faults were undone | **A trickle,** on starved cores | Their records had no other violation. By the audit's count, each mesh got under half a core. The first drained some 40 s late, and the second had output 7,012 of 10,350 when it was ended. Their statuses show `trickle` and `no_path`, but never `fallback`. That resembles [an earlier trickle](checking-the-promises.md#the-check-of-67ab14d), and was not traced. At a second play, on 31b28308 and freer cores, 82030 held, and 82029 had not ended in time |
+| Storms 82029 and 82030, with 74 and 61 relays, had not drained 200 s after their faults were undone | **A trickle,** on starved cores | Their records had no other violation. By the audit's count, each mesh got under half a core. The first drained some 40 s late, and the second had output 7,012 of 10,350 when it was ended. Their statuses show `trickle` and `no_path`, but never `fallback`. That resembles [an earlier trickle](checking-the-promises.md#the-check-of-67ab14d), and was not traced. Both held at a second play, on 31b28308 and freer cores |
 | Storm 82039, with 58 relays: one end did not serve within 200 s of the start | A stoppage, on starved cores | No message had been sent. Leaders were elected 19 times, and members refused relays for calling too often. Whether those refusals prolong it was not traced. It held at a second play likewise |
 | Storm 82103: no progress for 86 s | Crowded machine | All 5,488 messages were saved before that gap, while the rig was still working through its late faults. It held at a second play, on 3e707268 and at a higher priority |
 | Storm 82102: the rig's first backup timed out | Crowded machine | No message had been output. It held at a second play likewise |
