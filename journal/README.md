@@ -17,7 +17,7 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 | step | state |
 |---|---|
 | 1. No loss, no wrong answer | Built: [the ring](ring.md), [admission](admission.md), [old files](old-files.md), [format 4](format-4.md), [Kafka's offsets](offset-revisions.md) |
-| 2. Groups | They meet each target for failovers and handovers, and lost nothing [on real machines](groups-on-machines.md). Three members add 8 ms at p99, against 3. No commit has had 100 seeds of nemesis, or 20,000 of the trial |
+| 2. Groups | They meet each target for failovers and handovers, and lost nothing [on real machines](groups-on-machines.md). Three members add 8 ms at p99, against 3. No commit has had 100 seeds of nemesis. The trial held 20,000 over two commits |
 | 3. Real networks | `field` has a fifth to an eighth of 5d7c667's p99, and misses its target. So do most of its variants. On 23 machines [most runs meet theirs](narrow-sender-line.md). The router has 180 constants, where it had 143 |
 | 4. The roofline | `calm` is no quicker than 5d7c667, and `corvane` takes more CPU. The [top rate](top-rate.md) rose. [The roofline](roofline.md) says what limits each |
 | 5. Recovery | The lone path and relays side by side are met. Pauses, narrow lines and jitter are missed, and promise 4 is still [broken on some paths](../docs/known-issues.md) |
@@ -30,7 +30,7 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 
 **Next, in this order:**
 
-1. Play nemesis on quiet cores. [The last check](last-check.md) ran at a load average of 1,000, where three storms stalled and many had no verdict.
+1. Play nemesis on quiet cores. [The last check](last-check.md) ran at a load average of 1,000, where five storms failed or never began, and 21 had no verdict. The five held at a second play. Play the fuzzers and planted bugs again too.
 2. `scree status --at` says that all is well for 0.3 s after a member has exited. That has no test.
 3. [Two simulated cases](changed-tests/stalls.md) that the last router fails, and the one before it passed. [Two other tests became kinder](changed-tests/fourth-review.md).
 4. What was seen and not explained: two runs of `ceiling` of 12 s that did not end, a lab on 23 machines whose load never began, the low rate after 42 of 100 machines were lost, and a new QUIC connection that goes deaf under damage.
