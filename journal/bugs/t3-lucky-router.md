@@ -65,3 +65,7 @@ Where no key is stolen, the search can take up to twice as long. No format chang
 **Attacked.** Six joined gangs, four of them with stolen keys, left at least 83% and gaps of 16 s at most (simulated, one seed, with all three layers on). The open p99 was not examined.
 
 **Attacked.** With real processes on crowded cores, nine of twelve relays that delayed a third of their packets held a 4 Mbit/s line to 33, 33 and 29% (54, 30 and 50% before early resends), with spells of 3 to 19 bytes sent for each one saved. The cause was neither the delayers nor the early resends, but [QUIC on a full line](g8-quic-overruns-a-line.md).
+
+## No seed fails now
+
+At 31b28308 all 47 seeds hold. That may be luck: at the earlier rate of one in 23, one draw in eight has no failure.
