@@ -30,7 +30,7 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 
 **Next, in this order:**
 
-1. Play nemesis on quiet cores. [The last check](last-check.md) ran at a load average of 1,000, where five storms failed or never began, and 21 had no verdict. The five held at a second play. Play the fuzzers and planted bugs again too.
+1. Finish [the last check](last-check.md): 100 storms on one commit, and the planted bugs. At a load average of 1,000, five storms failed or never began, and three of those are not explained. At 160, all of 48 held.
 2. `scree status --at` says that all is well for 0.3 s after a member has exited. That has no test.
 3. [Two simulated cases](changed-tests/stalls.md) that the last router fails, and the one before it passed. [Two other tests became kinder](changed-tests/fourth-review.md).
 4. What was seen and not explained: two runs of `ceiling` of 12 s that did not end, a lab on 23 machines whose load never began, the low rate after 42 of 100 machines were lost, and a new QUIC connection that goes deaf under damage.

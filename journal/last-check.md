@@ -82,3 +82,8 @@ The repository's own tests were not part of this check, so "none" does not mean 
 | Operation: the status names the true cause | The storms fail on seven kinds of false alarm. Drills and scripts await particular findings | The other findings, metrics, the page, packages and playbooks. Nobody followed the new manual's commands here |
 | [The defences](../docs/security.md#what-is-defended) | The storms' gangs and the sieges; `chaos` | The limits on clients' connections: only scripts |
 | [The latencies, and a failover in half a second](../README.md#how-fast-it-is) | **None** | They are [measurements](../docs/benchmarks.md), for which no judge has a limit |
+
+## Afterwards, with fewer at once
+
+One of the authors played the same scripts on new seeds, with the programs of 31b28308, at a load average of about 160. All held at the first play: 36 storms of three members (83000 to 83035) and 12 of five (83100 to 83111).
+Each fuzz target ran for 30 s, and found nothing.
