@@ -6,15 +6,17 @@ use std::sync::Arc;
 use scree_base::NodeId;
 use scree_group::Seat;
 use scree_stream::{Endpoint, Machine, ReadIndex, Report, Seated, State};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{Notify, oneshot, watch};
 
 use super::call_error::{CallError, Cause};
 use super::peers::Peers;
 
 pub struct Leadership<E> {
     pub seated: Seated<E>,
+    /// The far end waits to hear how this end's copies are.
+    pub asked: Arc<Notify>,
     node: NodeId,
-    peers: Option<Arc<Peers>>,
+    pub peers: Option<Arc<Peers>>,
     /// Of the roster that `peers` go by.
     roster_serial: Option<u64>,
     lead: watch::Sender<Lead>,
@@ -33,7 +35,7 @@ pub struct Lead {
 impl<E: Machine> Leadership<E> {
     pub fn new(node: NodeId, seated: Seated<E>, peers: Option<Arc<Peers>>) -> Leadership<E> {
         let lead = watch::Sender::new(Lead { term: seated.term(), is_running: false });
-        Leadership { seated, node, peers, roster_serial: None, lead, reads: VecDeque::new() }
+        Leadership { seated, asked: Arc::default(), node, peers, roster_serial: None, lead, reads: VecDeque::new() }
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Lead> {
@@ -92,6 +94,9 @@ impl<E: Machine> Leadership<E> {
         }
         while let Some((_, answer)) = self.reads.pop_front_if(|(read, _)| self.seated.is_confirmed(*read)) {
             answer.send(()).ok();
+        }
+        if self.seated.unanswered_query().is_some() {
+            self.asked.notify_one();
         }
         term != before.term
     }

@@ -63,7 +63,7 @@ use self::member::{Joining, Parts};
 use self::papers::Papers;
 use self::peers::Peers;
 use self::watch::Watch;
-pub use self::watch::{Finding, Group, Health, Summary};
+pub use self::watch::{Finding, Group, Health, Summary, VERDICT_WAIT_MAX, warning};
 use crate::access::{Guests, Handles, for_admins};
 
 /// How long a fenced endpoint may go on troubling its successor in the mesh.

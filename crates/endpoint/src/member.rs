@@ -53,7 +53,8 @@ impl Joining {
         runtime.spawn(parts.clone().enforce_exclusions());
         runtime.spawn(parts.clone().gossip(self.peers.clone()));
         let roster = order(&driver, |member| member.roster().clone())?;
-        self.peers.connect(&self.key, &roster, self.socket, move |arrival| parts.deliver(arrival))?;
+        let tasks = runtime.clone();
+        self.peers.connect(&self.key, &roster, self.socket, move |arrival| parts.deliver(arrival, &tasks))?;
         process::before_termination(HANDOVER_WAIT_MAX, move || match runtime.block_on(hand_over(&driver, None)) {
             Ok(heir) => tracing::info!("handed over to {heir}, and stopping"),
             Err(error) if error.downcast_ref() == Some(&Refusal::NotLeader) => {}
@@ -106,7 +107,7 @@ fn seat_of(driver: &Driver<impl Role>, name: NodeId) -> Result<Seat> {
 
 impl<R: Role> Parts<R> {
     /// Runs on the connection's thread, which saves a wake-up on the way to each commit.
-    fn deliver(&self, arrival: Arrival) {
+    fn deliver(&self, arrival: Arrival, tasks: &runtime::Handle) {
         match arrival {
             Arrival::Frame(from, frame) => {
                 if let Ok(Err(error)) = order(&self.driver, |member| member.handle_frame(&from, &frame)) {
@@ -120,6 +121,8 @@ impl<R: Role> Parts<R> {
                 }),
                 Ok(Gossip::Cases(update)) => self.exclusions.handle_update(from, update),
                 Ok(Gossip::Profile(member, profile)) => self.watch.note_profile(member, profile),
+                Ok(Gossip::Question(nonce, it)) => drop(tasks.spawn(self.watch.clone().answer(from, nonce, it))),
+                Ok(Gossip::Answer(nonce, answer)) => self.watch.handle_answer(nonce, answer),
                 Ok(Gossip::Kafka(message)) => self.coordinator.iter().for_each(|it| it.handle_gossip(&message)),
                 Err(error) => tracing::debug!(%error, %from, "dropped a member's gossip"),
             },
@@ -140,7 +143,8 @@ impl<R: Role> Parts<R> {
                     .ok();
             });
             let (hears_mesh, routes) = answer.await.unwrap_or_default();
-            let profile = self.watch.own_profile(hears_mesh);
+            self.watch.set_hears_mesh(hears_mesh);
+            let profile = self.watch.own_profile();
             self.watch.note_profile(self.node, profile.clone());
             peers.gossip_to_all(&Gossip::Profile(self.node, profile));
             let heirs = match routes {

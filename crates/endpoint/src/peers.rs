@@ -12,6 +12,7 @@ use scree_group::{Roster, Transmit};
 use scree_group_net::{Arrival, Transport};
 
 use super::case_exchange::Update;
+use super::watch::Finding;
 
 /// Nothing is sent before [`Peers::connect`]. No call blocks.
 pub struct Peers {
@@ -28,16 +29,39 @@ pub enum Gossip {
     Profile(NodeId, Profile),
     /// Between the front ends, about the consumer groups.
     Kafka(Bytes),
+    /// With a random number, which the answer repeats.
+    Question(u64, Question),
+    Answer(u64, Answer),
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub enum Question {
+    /// From the leader of `term`, which has committed position `due`.
+    Profile { term: u64, due: u64 },
+    /// For the leader.
+    Verdict,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum Answer {
+    Profile(NodeId, Profile),
+    Verdict(Vec<Finding>),
 }
 
 /// What a member says of itself.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Profile {
     /// The named readers in its config.
     pub readers: BTreeSet<String>,
-    /// Saved ones that are yet to be backfilled.
-    pub missing_messages: u64,
+    /// The last committed position on its disk.
+    pub synced_through: u64,
+    /// Earlier ones that it lacks. `None` until it has searched its log.
+    pub missing_messages: Option<u64>,
+    /// Those of them that no backfill can bring. Only a leader knows.
+    pub lost_messages: u64,
     pub hears_mesh: bool,
+    /// Those that are of this member alone.
+    pub findings: Vec<Finding>,
 }
 
 impl Peers {

@@ -40,6 +40,7 @@ pub trait Machine: Endpoint + Sized {
 
     fn new(parts: Parts) -> Self;
     fn backfiller(&self) -> &Backfiller;
+    fn backfiller_mut(&mut self) -> &mut Backfiller;
     fn shared(&mut self) -> Shared<'_>;
     fn into_backfiller(self) -> Backfiller;
     /// Of a leader's own disk, for as long as it lasts. The group tries its writes again by itself.

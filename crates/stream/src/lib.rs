@@ -31,7 +31,7 @@ mod store;
 mod transfer;
 pub mod wire;
 
-pub use backfill::PeerMessage;
+pub use backfill::{PeerMessage, Query};
 pub use batch::Batch;
 pub use checkpoint::Checkpoint;
 pub use endpoint::{Endpoint, Machine};

@@ -98,6 +98,7 @@ pub struct Standing {
     /// How many of the receiver's items had arrived by each lane's last probe.
     pub probed: PerLane<u64>,
     pub holdings: Holdings,
+    pub inquiry: Option<Inquiry>,
 }
 
 /// An end that hears its own count come back knows that the far end was in this session after it had asked.
@@ -190,11 +191,43 @@ pub struct Grant {
     pub limits: Limits,
     /// Readers have yet to have their chance at what those would let go.
     pub holds_pruning: bool,
-    pub stop: Option<Stop>,
+    pub remark: Remark,
     pub partial: Option<Partial>,
     /// How many of the sender's items had arrived by each lane's last probe.
     pub probed: PerLane<u64>,
     pub holdings: Holdings,
+}
+
+/// The two share their room in a status that has none to spare. Nothing is asked of a stream that has stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Remark {
+    None,
+    Stop(Stop),
+    Inquiry(Inquiry),
+}
+
+/// One end's questions about the other's copies, and its answer to the other's last. Each session counts anew.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Inquiry {
+    pub asked: u32,
+    pub answered: u32,
+    pub condition: Condition,
+}
+
+/// Of all the copies at one end. The gravest that holds is given, and they are in that order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Condition {
+    /// Each is whole, synced and current.
+    Sound,
+    #[default]
+    Unconfirmed,
+    /// This end, or the other as this one sees it, is yet to be backfilled.
+    OneCopy,
+    /// Anything else that puts a copy in doubt.
+    Troubled,
+    MemberIncomplete,
+    MemberAbsent,
+    DiskFails,
 }
 
 /// The front of a checkpoint, which earlier sessions have brought.

@@ -3,7 +3,7 @@
 use scree_base::{Malformed, decode, encode};
 use scree_fuzz::Target;
 use scree_mesh::limits::STATUS_BYTES_MAX;
-use scree_stream::wire::{ReceiverStatus, SenderStatus, Verdict};
+use scree_stream::wire::{ReceiverStatus, Remark, SenderStatus, Verdict};
 use scree_stream::{Mark, Stop, StreamId};
 
 /// If one of these has to change, so does the version of that format. `crates/mesh/FORMATS.md` says where each is.
@@ -21,7 +21,7 @@ fn each_version_is_written_as_it_always_was() {
 fn the_longest_statuses_fit_the_mesh_endpoint() {
     let (mut senders, mut receivers) = (fullest(decode::<SenderStatus>), fullest(decode::<ReceiverStatus>));
     let grant = receivers.grant.as_mut().unwrap();
-    grant.stop = Some(Stop::Lost { first: 1, last: 2 });
+    grant.remark = Remark::Stop(Stop::Lost { first: 1, last: 2 });
     let saved = Some(Mark::origin(fullest(decode::<StreamId>)));
     senders.standing.as_mut().unwrap().verdict = Verdict::Behind { partial: grant.partial, saved };
     let lengths = [encode(&senders).len(), encode(&receivers).len()];

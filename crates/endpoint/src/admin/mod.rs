@@ -11,7 +11,7 @@ mod relays;
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::{Path, State};
+use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
@@ -33,6 +33,7 @@ use super::watch::{Health, Second, Status, Watch};
 const INDEX: &str = "\
 /              the live page
 /status        the state of the stream, and what is wrong with it
+/status?fresh  the same, once every holder of a copy at both ends has been asked
 /history       rate, waits and window in each second of the last five minutes
 /metrics       for Prometheus
 /livez         200 unless the process is stuck
@@ -107,8 +108,9 @@ impl<R: Role> Admin<R> {
         pace::limit(routes.merge(membership::routes(reloader)).merge(offsets::routes(coordinator)))
     }
 
-    async fn status(State(admin): State<Arc<Self>>) -> Json<Status> {
-        Json(admin.watch.status())
+    async fn status(State(admin): State<Arc<Self>>, RawQuery(query): RawQuery) -> Json<Status> {
+        let is_fresh = query.unwrap_or_default().split('&').any(|pair| pair.split('=').next() == Some("fresh"));
+        Json(if is_fresh { admin.watch.fresh_status().await } else { admin.watch.status() })
     }
 
     async fn history(State(admin): State<Arc<Self>>) -> Json<Vec<Second>> {

@@ -1,5 +1,6 @@
 //! Says in words what is wrong. `docs/watching.md` lists the reasons.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use scree_base::NodeId;
 use scree_mesh::Survey;
@@ -10,7 +11,7 @@ use scree_stream::{Overreach, PRODUCERS_MAX, Reason, Report, State};
 use serde::{Deserialize, Serialize};
 
 use super::gauge::Window;
-use super::group::{Group, Member, MemberState};
+use super::group::Group;
 use super::spares::DisjointPaths;
 
 /// Longer than the mesh takes to find its way round a failure.
@@ -31,7 +32,10 @@ const SPANS_SHOWN_MAX: usize = 3;
 const PRODUCERS_WARNING: usize = PRODUCERS_MAX / 4;
 
 /// The values are the exit codes that monitoring systems expect of a check.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+#[borsh(use_discriminant = true)]
 #[serde(rename_all = "snake_case")]
 pub enum Health {
     Ok = 0,
@@ -41,7 +45,7 @@ pub enum Health {
     Critical = 2,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Finding {
     /// For programs. It stays the same while the words change.
     pub reason: String,
@@ -99,10 +103,10 @@ impl Facts<'_> {
                 .collect();
         }
         let hold_up = self.stuck().or_else(|| match self.group {
-            Some((own, group)) if group.leader != Some(own) => no_leader(own, group),
+            Some((own, group)) if group.leader != Some(own) => group.no_leader(own),
             _ => self.silence().or_else(|| self.catching_up()).or_else(|| self.stall()),
         });
-        let all = [
+        let first = [
             self.storage(),
             self.hung_disk(),
             self.refused_far_end(),
@@ -111,18 +115,13 @@ impl Facts<'_> {
             self.loss(),
             self.refused_reader(),
             self.lagging_readers.clone(),
-            self.absent_members(),
-            self.backfilling_members(),
-            self.stranded_members(),
-            self.other_readers(),
-            self.one_copy(),
-            self.moved_anchor(),
-            self.fallback(),
-            self.few_paths(),
-            self.expiry(),
-            self.names(),
         ];
-        all.into_iter().flatten().sorted_by_key(|finding| std::cmp::Reverse(finding.health)).collect()
+        let last =
+            [self.one_copy(), self.moved_anchor(), self.fallback(), self.few_paths(), self.expiry(), self.names()];
+        let own: Vec<Finding> = first.iter().chain(&last).flatten().cloned().collect();
+        let of_members = self.group.into_iter().flat_map(|(node, group)| group.findings(node, &own));
+        let all = first.into_iter().flatten().chain(of_members).chain(last.into_iter().flatten());
+        all.sorted_by_key(|finding| std::cmp::Reverse(finding.health)).collect()
     }
 
     fn storage(&self) -> Option<Finding> {
@@ -135,45 +134,6 @@ impl Facts<'_> {
             ));
         }
         Some(warning("upkeep_failed", format!("The stream goes on, but the log's {}.", self.report.detail.as_ref()?)))
-    }
-
-    fn absent_members(&self) -> Option<Finding> {
-        let (_, group) = self.group.filter(|(_, group)| group.leader.is_some())?;
-        let absent = group.members.iter().filter(|member| !member.state.is_current());
-        let absent = absent.map(|member| format!("Member {} {}.", member.name, member.state)).join(" ");
-        let margin = match group.may_fail {
-            0 => "The next failure or restart stops this end.".to_owned(),
-            count => format!("{count} more may fail."),
-        };
-        (!absent.is_empty()).then(|| warning("member_absent", format!("{absent} {margin}")))
-    }
-
-    fn backfilling_members(&self) -> Option<Finding> {
-        let names =
-            self.members_that(|it| it.state.is_current() && it.missing_messages.is_some_and(|count| count > 0))?;
-        Some(warning(
-            "member_refilling",
-            format!("Older messages are still being copied to {names}. Keep the other disks."),
-        ))
-    }
-
-    /// If none hears the mesh, another finding says so.
-    fn stranded_members(&self) -> Option<Finding> {
-        let those = |hears| self.members_that(|member| member.state.is_current() && member.hears_mesh == Some(hears));
-        let names = those(true).and(those(false))?;
-        let advice = "Check its network, and that the relays have the newest charter.";
-        Some(warning("member_cut_off", format!("No neighbour reaches {names}, which so cannot take over. {advice}")))
-    }
-
-    fn members_that(&self, test: impl Fn(&&Member) -> bool) -> Option<String> {
-        let names = self.group?.1.members.iter().filter(test).map(|member| member.name).join(" and ");
-        (!names.is_empty()).then_some(names)
-    }
-
-    fn other_readers(&self) -> Option<Finding> {
-        let names = self.members_that(|member| member.has_other_readers && !self.is_sender())?;
-        let advice = "Make them the same, since a leader that lacks a name prunes what that reader has not confirmed.";
-        Some(warning("readers_differ", format!("`readers` differs between this member and {names}. {advice}")))
     }
 
     fn refused_far_end(&self) -> Option<Finding> {
@@ -352,24 +312,6 @@ impl Facts<'_> {
     fn detail(&self) -> &str {
         self.report.detail.as_deref().unwrap_or_default()
     }
-}
-
-fn no_leader(own: NodeId, group: &Group) -> Option<Finding> {
-    if group.members[usize::from(own.seat())].state == MemberState::Retired {
-        return Some(critical("retired", format!("Another machine has replaced this one as {own}. Switch it off.")));
-    }
-    if group.waits_for.is_empty() {
-        let words = "This member knows of no leader. If that lasts, check the network between the members.";
-        return group.leader.is_none().then(|| critical("no_leader", words.to_owned()));
-    }
-    let excuse = if group.may_excuse { "excused (`scree group excuse`) or " } else { "" };
-    let words = format!(
-        "The group waits for {}, which may have the only copy of accepted messages. It goes on once each runs on \
-             a working disk and reaches this member, or, at the risk of those messages, is {excuse}replaced \
-             (`scree member replace`).",
-        group.waits_for.iter().join(" and ")
-    );
-    Some(critical("group_waits", words))
 }
 
 /// The words may quote a client, and end up on a terminal.

@@ -1,21 +1,23 @@
 //! The group as one of its members sees it.
 
-use std::collections::BTreeMap;
 use std::fmt;
 
 use scree_base::NodeId;
 use scree_group::{MemberReport, Report};
+use scree_stream::wire::Condition;
 use serde::{Deserialize, Serialize};
 
+use super::findings::Finding;
+use super::roll_call::Roll;
+use super::verdict::condition_of;
 use crate::leadership::member_at;
-use crate::peers::Profile;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Group {
     pub leader: Option<NodeId>,
     pub term: u64,
     pub roster_serial: u64,
-    /// How many more members may fail or restart before the group waits.
+    /// How many more members may fail or restart, whichever they are, and leave the end serving.
     pub may_fail: usize,
     /// The members without which no leader can be elected.
     pub waits_for: Vec<NodeId>,
@@ -30,13 +32,19 @@ pub struct Member {
     pub state: MemberState,
     /// How many committed messages it had yet to sync when it last said. Absent if it never has.
     pub lag_messages: Option<u64>,
-    /// Older messages that it has yet to be backfilled with. Absent if it has never said.
+    /// Older messages that it has yet to be backfilled with. Absent unless it knows, and has said so.
     pub missing_messages: Option<u64>,
     pub silent_s: Option<f64>,
     /// Whether it last said that it hears some neighbour.
     pub hears_mesh: Option<bool>,
     /// Its config names other readers than this member's.
     pub has_other_readers: bool,
+    /// It lacks what was committed seconds ago.
+    #[serde(default)]
+    pub is_behind: bool,
+    /// What it says is wrong with itself.
+    #[serde(default)]
+    pub findings: Vec<Finding>,
 }
 
 /// See [`scree_group::Standing`].
@@ -55,7 +63,9 @@ pub enum MemberState {
 }
 
 impl Group {
-    pub fn new(node: NodeId, report: Report, profiles: &BTreeMap<NodeId, Profile>) -> Group {
+    pub(super) fn new(node: NodeId, report: Report, Roll { profiles, due }: &Roll) -> Group {
+        let leader = report.leader.map(|seat| member_at(node, seat));
+        let lost = leader.and_then(|leader| profiles.get(&leader)).map_or(0, |profile| profile.lost_messages);
         let member = |(seat, it): (usize, &MemberReport)| {
             let name = member_at(node, seat);
             let profile = profiles.get(&name);
@@ -63,23 +73,46 @@ impl Group {
                 name,
                 state: MemberState::new(it.standing, report.leader == Some(seat)),
                 lag_messages: it.lag_messages,
-                missing_messages: profile.map(|profile| profile.missing_messages),
+                missing_messages: profile.and_then(|profile| Some(profile.missing_messages?.saturating_sub(lost))),
                 hears_mesh: profile.map(|profile| profile.hears_mesh),
                 silent_s: it.silent_for.map(|span| span.as_secs_f64()),
                 has_other_readers: profile
                     .zip(profiles.get(&node))
                     .is_some_and(|(its, own)| its.readers != own.readers),
+                is_behind: profile.is_some_and(|profile| profile.synced_through < *due),
+                findings: profile.map(|profile| profile.findings.clone()).unwrap_or_default(),
             }
         };
+        let members: Vec<Member> = report.members.iter().enumerate().map(member).collect();
         Group {
-            leader: report.leader.map(|seat| member_at(node, seat)),
+            leader,
             term: report.term,
             roster_serial: report.roster_serial,
-            may_fail: report.may_fail,
+            may_fail: may_fail(&members),
             waits_for: report.wait.iter().flat_map(|wait| &wait.absent).map(|&seat| member_at(node, seat)).collect(),
             may_excuse: report.wait.as_ref().is_some_and(|wait| wait.may_excuse),
-            members: report.members.iter().enumerate().map(member).collect(),
+            members,
         }
+    }
+}
+
+/// A majority must be left that keeps up, and in it one member that has the whole log and reaches the mesh.
+fn may_fail(members: &[Member]) -> usize {
+    let voters = || members.iter().filter(|member| member.keeps_up());
+    // A mesh that is down for all takes nothing from any of them.
+    let hears_mesh = voters().filter_map(|member| member.hears_mesh).max();
+    let heirs = voters().filter(|member| member.missing_messages == Some(0) && member.hears_mesh == hears_mesh);
+    voters().count().saturating_sub(members.len() / 2 + 1).min(heirs.count().saturating_sub(1))
+}
+
+impl Member {
+    pub(super) fn has_answered(&self) -> bool {
+        self.hears_mesh.is_some()
+    }
+
+    fn keeps_up(&self) -> bool {
+        let is_grave = |it: &Finding| condition_of(it) == Condition::DiskFails || it.reason == "stuck";
+        self.state.is_current() && self.has_answered() && !self.is_behind && !self.findings.iter().any(is_grave)
     }
 }
 

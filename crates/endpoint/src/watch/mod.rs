@@ -6,15 +6,20 @@
 mod clients;
 mod findings;
 mod fleet;
+mod flush;
 mod gauge;
 mod group;
 mod health;
+mod members;
 mod metrics;
 mod probe;
+mod profiles;
+mod roll_call;
 mod spares;
 mod summary;
+mod verdict;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -30,27 +35,31 @@ use scree_node::expiry::unix_s;
 use scree_node::{Config, reload};
 use scree_stream::{Report, State};
 use serde::Serialize;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{broadcast, oneshot, watch};
 use tokio::time::{MissedTickBehavior, timeout};
 use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
 
 use self::findings::{Ages, Facts};
-pub use self::findings::{Finding, Health};
+pub use self::findings::{Finding, Health, warning};
 pub use self::gauge::Gauge;
 use self::gauge::{Waits, Window};
 pub use self::group::Group;
 use self::probe::Probe;
+use self::profiles::Profiles;
+use self::roll_call::Roll;
 use self::spares::DisjointPaths;
 use self::summary::Routing;
 pub use self::summary::{Second, Summary};
+use self::verdict::Evidence;
+pub use self::verdict::VERDICT_WAIT_MAX;
 use super::data::anchor_path;
 use super::driver::{Driver, Role};
 use super::exclusions::Exclusions;
 use super::lag::Arrivals;
 use super::leadership::Lead;
 use super::papers::Papers;
-use super::peers::Profile;
+use super::peers::{Answer, Peers};
 
 /// One point of the history.
 const SAMPLE_GAP: Duration = Duration::from_secs(1);
@@ -58,6 +67,8 @@ const SAMPLE_GAP: Duration = Duration::from_secs(1);
 const HISTORY_SECONDS_MAX: usize = 300;
 /// A sample needs an answer from each thread that moves messages, so without one for this long the process is stuck.
 const SAMPLE_AGE_MAX: Duration = Duration::from_secs(10);
+/// Of the members, that wait to be looked at. One that is dropped is asked for again.
+const ANSWERS_MAX: usize = 64;
 
 pub struct Watch<R> {
     node: NodeId,
@@ -71,6 +82,10 @@ pub struct Watch<R> {
     census: tokio::sync::Mutex<Census>,
     reader_lag_s_max: u64,
     samples: Mutex<Samples>,
+    peers: Option<Arc<Peers>>,
+    answers: broadcast::Sender<(u64, Answer)>,
+    /// The last that was gathered. It is locked while the next is.
+    evidence: tokio::sync::Mutex<Option<Evidence>>,
 }
 
 struct Samples {
@@ -86,8 +101,7 @@ struct Samples {
     paths: Option<DisjointPaths>,
     history: VecDeque<Second>,
     arrivals: Arrivals,
-    /// The latest of each member of the group.
-    profiles: BTreeMap<NodeId, Profile>,
+    profiles: Profiles,
     /// Since the start.
     waits: Waits,
 }
@@ -121,16 +135,22 @@ impl<R: Role> Watch<R> {
             paths: None,
             history: VecDeque::new(),
             arrivals: Arrivals::default(),
-            profiles: BTreeMap::new(),
+            profiles: Profiles::default(),
             waits: Waits::default(),
         });
-        let noted = papers.clone();
+        let (noted, stream) = (papers.clone(), driver.clone());
+        let set_unsynced = move |it| stream.drive(|role, _| role.leadership().seated.set_unsynced(it));
+        set_unsynced(true);
+        flush::start(endpoint.data.clone(), move || set_unsynced(false))?;
         Ok(Arc::new(Watch {
             readers: endpoint.stream.readers.iter().cloned().collect(),
             reader_lag_s_max: endpoint.stream.reader_lag_seconds,
             node: papers.charter().node,
             papers,
             lead: driver.inspect(|role, _| role.leadership().subscribe()),
+            peers: driver.inspect(|role, _| role.leadership().peers.clone()),
+            answers: broadcast::Sender::new(ANSWERS_MAX),
+            evidence: None.into(),
             driver,
             exclusions,
             probe: Probe::start(endpoint.data.clone(), anchor, move || noted.note_again())?,
@@ -155,6 +175,7 @@ impl<R: Role> Watch<R> {
 
     pub async fn run(self: Arc<Self>, mesh_endpoint: Handle<MeshEndpoint>, clients: Handles) {
         tokio::spawn(self.clone().take_census());
+        tokio::spawn(self.clone().answer_far_end());
         if self.node.end() == NodeId::SENDER {
             tokio::spawn(self.clone().count_paths(mesh_endpoint.clone()));
         }
@@ -176,11 +197,15 @@ impl<R: Role> Watch<R> {
         }
     }
 
-    /// The stream's part is read afresh, which takes its lock for about as long as one submission does.
+    /// Asks nobody, and so goes by what the other holders of a copy have last said.
     pub fn status(&self) -> Status {
+        self.status_by(&self.last_roll())
+    }
+
+    /// The stream's part is read afresh, which takes its lock for about as long as one submission does.
+    fn status_by(&self, roll: &Roll) -> Status {
         let (report, window) = self.read_stream();
-        let group = self.driver.inspect(|role, _| role.leadership().seated.member().map(|member| member.report()));
-        let group = group.map(|report| Group::new(self.node, report, &self.samples().profiles));
+        let group = self.group_report().map(|report| Group::new(self.node, report, roll));
         let [commit_s, chore_s, read_s] = self.driver.job_ages().map(|age| age.as_secs_f64());
         let (readers, intake_closed) = (self.reader_lags(&report), self.papers.intake.is_closed());
         let probe = self.probe.read();
@@ -208,6 +233,7 @@ impl<R: Role> Watch<R> {
             node: self.node,
             health: findings.first().map_or(Health::Ok, |finding| finding.health),
             findings,
+            fresh: false,
             group,
             last_second: samples.history.back().copied().unwrap_or_default(),
             window,
@@ -228,19 +254,6 @@ impl<R: Role> Watch<R> {
     pub fn metrics(&self) -> String {
         let (status, samples) = (self.status(), self.samples());
         metrics::encode(&status, samples.survey.as_deref(), &samples.waits, self.exclusions.count())
-    }
-
-    pub fn own_profile(&self, hears_mesh: bool) -> Profile {
-        let Report { missing, lost, .. } = self.driver.report();
-        Profile { readers: self.readers.clone(), missing_messages: missing.without(&lost).positions(), hears_mesh }
-    }
-
-    pub fn note_profile(&self, member: NodeId, profile: Profile) {
-        self.samples().profiles.insert(member, profile);
-    }
-
-    pub fn members_that_hear_mesh(&self) -> Vec<NodeId> {
-        self.samples().profiles.iter().filter(|(_, profile)| profile.hears_mesh).map(|(&member, _)| member).collect()
     }
 
     pub fn survey(&self) -> Option<Arc<Survey>> {
@@ -282,6 +295,7 @@ impl<R: Role> Watch<R> {
     fn sample(&self, survey: Option<Survey>) {
         let mut waits = Waits::default();
         self.driver.inspect(|role, _| role.gauge().map(|gauge| gauge.swap_waits(&mut waits)));
+        self.note_committed();
         let (report, window) = self.read_stream();
         let mut samples = self.samples();
         let is_delivered = survey.as_ref().is_some_and(findings::is_all_delivered);
@@ -296,6 +310,14 @@ impl<R: Role> Watch<R> {
             let report = role.leadership().report();
             (report, role.gauge().map(|gauge| gauge.read(now)))
         })
+    }
+
+    fn group_report(&self) -> Option<scree_group::Report> {
+        self.driver.inspect(|role, _| role.leadership().seated.member().map(|member| member.report()))
+    }
+
+    fn leads(&self) -> bool {
+        self.lead.borrow().term.is_some()
     }
 
     fn grpc_service(&self) -> &'static str {

@@ -4,20 +4,26 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{Advice, Mode, OFlags};
 use rustix::io::Errno;
+use tokio::sync::watch;
 
 const PROBE_GAP: Duration = Duration::from_secs(2);
+/// However many ask, so that they take few of the disk's syncs.
+const PROBE_GAP_MIN: Duration = Duration::from_millis(25);
 
-#[derive(Clone)]
-pub struct Probe(Arc<Mutex<Reading>>);
+pub struct Probe {
+    readings: watch::Receiver<Reading>,
+    wake: mpsc::SyncSender<()>,
+}
 
 #[derive(Clone)]
 pub struct Reading {
+    began_at: Instant,
     pub taken_at: Instant,
     pub free_bytes: Option<u64>,
     pub failure: Option<String>,
@@ -28,33 +34,52 @@ pub struct Reading {
 impl Probe {
     /// `tend` is called after each round, and may block on those disks.
     pub fn start(data: PathBuf, anchor: Option<PathBuf>, tend: impl Fn() + Send + 'static) -> io::Result<Probe> {
-        let reading = Reading { taken_at: Instant::now(), free_bytes: None, failure: None, has_anchor_moved: false };
-        let probe = Probe(Arc::new(Mutex::new(reading)));
-        let (own, home) = (probe.clone(), anchor.as_deref().and_then(device));
-        thread::Builder::new().name("probe".into()).spawn(move || own.run(&data, anchor.as_deref(), home, tend))?;
-        Ok(probe)
+        let now = Instant::now();
+        let reading =
+            Reading { began_at: now, taken_at: now, free_bytes: None, failure: None, has_anchor_moved: false };
+        let ((sender, readings), home) = (watch::channel(reading), anchor.as_deref().and_then(device));
+        let (wake, wakes) = mpsc::sync_channel(1);
+        thread::Builder::new()
+            .name("probe".into())
+            .spawn(move || run(&sender, &wakes, &data, anchor.as_deref(), home, tend))?;
+        Ok(Probe { readings, wake })
     }
 
     pub fn read(&self) -> Reading {
-        self.lock().clone()
+        self.readings.borrow().clone()
     }
 
-    fn run(&self, data: &Path, anchor: Option<&Path>, home: Option<u64>, tend: impl Fn()) {
-        let (mut file, mut has_anchor_moved) = (None, false);
-        loop {
-            let free_bytes = rustix::fs::statvfs(data).ok().map(|disk| disk.f_bavail * disk.f_frsize);
-            self.lock().free_bytes = free_bytes;
-            // A file that is kept open would stop an operator from making the anchor's disk read-only.
-            let failure = fault(data, &mut file).or_else(|| fault(anchor?, &mut None));
-            has_anchor_moved |= home.zip(anchor.and_then(device)).is_some_and(|(home, present)| home != present);
-            *self.lock() = Reading { taken_at: Instant::now(), free_bytes, failure, has_anchor_moved };
+    /// Returns once the reading is of a probe that began after this call.
+    pub async fn take_anew(&self) {
+        let asked_at = Instant::now();
+        self.wake.try_send(()).ok();
+        self.readings.clone().wait_for(|reading| reading.began_at > asked_at).await.expect("its thread never ends");
+    }
+}
+
+fn run(
+    readings: &watch::Sender<Reading>,
+    wakes: &mpsc::Receiver<()>,
+    data: &Path,
+    anchor: Option<&Path>,
+    home: Option<u64>,
+    tend: impl Fn(),
+) {
+    let (mut file, mut has_anchor_moved, mut tend_at) = (None, false, Instant::now());
+    loop {
+        let began_at = Instant::now();
+        let free_bytes = rustix::fs::statvfs(data).ok().map(|disk| disk.f_bavail * disk.f_frsize);
+        readings.send_modify(|reading| reading.free_bytes = free_bytes);
+        // A file that is kept open would stop an operator from making the anchor's disk read-only.
+        let failure = fault(data, &mut file).or_else(|| fault(anchor?, &mut None));
+        has_anchor_moved |= home.zip(anchor.and_then(device)).is_some_and(|(home, present)| home != present);
+        readings.send_replace(Reading { began_at, taken_at: Instant::now(), free_bytes, failure, has_anchor_moved });
+        if tend_at <= began_at {
             tend();
-            thread::sleep(PROBE_GAP);
+            tend_at = began_at + PROBE_GAP;
         }
-    }
-
-    fn lock(&self) -> MutexGuard<'_, Reading> {
-        self.0.lock().expect("nothing panics under this lock")
+        thread::sleep(PROBE_GAP_MIN);
+        wakes.recv_timeout(PROBE_GAP).ok();
     }
 }
 
@@ -68,18 +93,22 @@ fn fault(folder: &Path, kept: &mut Option<File>) -> Option<String> {
 
 /// The file has no name, so no backup sees it. Where there can be no such file, the folder is synced instead.
 fn write(folder: &Path, kept: &mut Option<File>) -> io::Result<()> {
-    let create = || rustix::fs::open(folder, OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC, Mode::WUSR);
+    let create = || rustix::fs::open(folder, OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC, Mode::WUSR);
     let file = match kept.take().map_or_else(|| create().map(File::from), Ok) {
         Err(Errno::OPNOTSUPP) => return File::open(folder)?.sync_all(),
         file => file?,
     };
     file.write_all_at(&[1], 0)?;
     file.sync_data()?;
+    rustix::fs::fadvise(&file, 0, None, Advice::DontNeed).ok();
+    file.read_exact_at(&mut [0], 0)?;
     *kept = Some(file);
     Ok(())
 }
 
-/// A lack of room is none, since the log may have set some aside.
+/// A lack of room is none, since the log may have set some aside. Nor is what says nothing of the disk.
 fn is_fault(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::ROFS))
+    let lacks = [Errno::NOSPC, Errno::DQUOT, Errno::FBIG, Errno::MFILE, Errno::NFILE, Errno::NOMEM];
+    let refusals = [Errno::NOENT, Errno::ACCESS, Errno::PERM, Errno::INVAL, Errno::ISDIR, Errno::NOSYS, Errno::INTR];
+    Errno::from_io_error(error).is_some_and(|errno| !lacks.contains(&errno) && !refusals.contains(&errno))
 }

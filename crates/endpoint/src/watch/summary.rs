@@ -19,6 +19,9 @@ pub struct Summary {
     /// That of the first finding.
     pub health: Health,
     pub findings: Vec<Finding>,
+    /// Every holder of a copy was asked for this status. Otherwise it is what had been heard before.
+    #[serde(default)]
+    pub fresh: bool,
     /// As this member sees it. A lone end has none.
     pub group: Option<Group>,
     pub last_second: Second,
@@ -66,6 +69,16 @@ pub struct Routing {
     pub avoided: usize,
     pub excluded: usize,
     pub on_parole: usize,
+}
+
+impl Summary {
+    /// After those that are as grave, unless one has its reason.
+    pub fn add(&mut self, finding: Finding) {
+        if self.findings.iter().all(|known| known.reason != finding.reason) {
+            self.health = self.health.max(finding.health);
+            self.findings.insert(self.findings.partition_point(|known| known.health >= finding.health), finding);
+        }
+    }
 }
 
 impl From<&Survey> for Routing {

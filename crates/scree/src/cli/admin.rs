@@ -1,5 +1,7 @@
 //! Talks to the admin addresses of one end.
 
+use std::collections::BTreeMap;
+use std::fmt;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -8,7 +10,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use itertools::Itertools;
 use scree_api::{Address, Tls};
 use scree_base::NodeId;
-use scree_endpoint::Summary;
+use scree_endpoint::{Finding, Health, Summary, VERDICT_WAIT_MAX};
 use scree_node::process::printable;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -19,6 +21,8 @@ use super::tls::TlsOptions;
 
 /// Within the ten seconds that monitoring systems commonly allow a check.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
+/// The endpoint first waits for all who hold a copy.
+const FRESH_WAIT_MAX: Duration = VERDICT_WAIT_MAX.saturating_add(Duration::from_secs(3));
 /// An endpoint may first ask who still uses a key, and a large mesh's log takes a while to apply.
 const EXCHANGE_WAIT_MAX: Duration = Duration::from_secs(60);
 /// Some answers have a line for each relay.
@@ -53,6 +57,24 @@ pub struct Status {
     pub log_bytes: u64,
 }
 
+/// What every version's status has.
+#[derive(Debug, Deserialize)]
+pub struct OtherVersion {
+    pub node: String,
+    pub health: Health,
+    pub findings: Vec<Finding>,
+}
+
+/// The outcomes of asking each address at once.
+pub struct Poll {
+    /// At least one, in the order of [`Admins::ask`].
+    pub answers: Vec<Answer>,
+    /// By place in the list, with the address.
+    errors: BTreeMap<usize, (String, anyhow::Error)>,
+    outcomes: mpsc::Receiver<(usize, String, Result<Answer>)>,
+}
+
+#[derive(Clone)]
 pub struct Admin {
     agent: ureq::Agent,
     address: Address,
@@ -79,29 +101,39 @@ impl Admins {
         }
     }
 
+    /// Returns soon after the leader has answered.
+    pub fn poll(&self) -> Result<Poll> {
+        self.poll_within(STRAGGLER_WAIT_MAX)
+    }
+
     fn ask_within(&self, straggler_wait: Duration) -> Result<Vec<Answer>> {
+        Ok(self.poll_within(straggler_wait)?.answers)
+    }
+
+    fn poll_within(&self, straggler_wait: Duration) -> Result<Poll> {
         self.gather(straggler_wait).with_context(|| format!("No status from {}", self.at.trim()))
     }
 
-    fn gather(&self, straggler_wait: Duration) -> Result<Vec<Answer>> {
+    fn gather(&self, straggler_wait: Duration) -> Result<Poll> {
         let (sender, outcomes) = mpsc::channel();
         for (index, admin) in self.each()?.into_iter().enumerate() {
-            let sender = sender.clone();
-            thread::Builder::new().spawn(move || drop(sender.send((index, admin.ask()))))?;
+            let (sender, address) = (sender.clone(), admin.address.to_string());
+            let ask = move || drop(sender.send((index, address, admin.ask("/status", ANSWER_WAIT_MAX))));
+            thread::Builder::new().spawn(ask)?;
         }
         drop(sender);
-        let (mut answers, mut errors) = (Vec::<Answer>::new(), Vec::new());
-        let patience = |has_leader| if has_leader { straggler_wait } else { Duration::MAX };
-        while let Ok((index, outcome)) = outcomes.recv_timeout(patience(answers.iter().any(Answer::leads))) {
-            outcome.map_or_else(|error| errors.push((index, error)), |answer| answers.push(answer));
+        let mut poll = Poll { answers: Vec::new(), errors: BTreeMap::new(), outcomes };
+        while poll.take_next(if poll.answers.iter().any(Answer::leads) { straggler_wait } else { Duration::MAX }) {}
+        if poll.answers.is_empty() {
+            let reasons = poll.errors.values().map(|(_, error)| format!("{error:#}")).dedup().join("; ");
+            let others = poll.errors.into_values().filter_map(|(_, error)| error.downcast::<OtherVersion>().ok());
+            return Err(others.max_by_key(|it| it.health).map_or_else(|| anyhow!(reasons), anyhow::Error::msg));
         }
-        let reasons = errors.iter().sorted_by_key(|(index, _)| index).map(|(_, error)| format!("{error:#}"));
-        ensure!(!answers.is_empty(), "{}", reasons.dedup().join("; "));
-        let is_one_end = answers.iter().map(|answer| answer.status.summary.node.end()).all_equal();
+        let is_one_end = poll.answers.iter().map(|answer| answer.status.summary.node.end()).all_equal();
         ensure!(is_one_end, "these are addresses of both ends; ask one end at a time");
         let rank = |answer: &Answer| (answer.leads(), answer.status.summary.group.as_ref().map(|group| group.term));
-        answers.sort_by_key(|answer| (std::cmp::Reverse(rank(answer)), answer.status.summary.node));
-        Ok(answers)
+        poll.answers.sort_by_key(|answer| (std::cmp::Reverse(rank(answer)), answer.status.summary.node));
+        Ok(poll)
     }
 
     fn each(&self) -> Result<Vec<Admin>> {
@@ -116,6 +148,33 @@ impl Admins {
             .into_iter()
             .map(|address| Admin { agent: agent.clone(), address, has_tls: tls.is_some() })
             .collect())
+    }
+}
+
+impl Poll {
+    /// Waits for each address that has yet to answer or fail. Late answers go last.
+    pub fn finish(&mut self) {
+        while self.take_next(Duration::MAX) {}
+    }
+
+    /// Each address that has given no status, and why.
+    pub fn failures(&self) -> Vec<String> {
+        self.errors.values().map(|(address, error)| format!("No status from {address}: {error:#}.")).collect()
+    }
+
+    fn take_next(&mut self, patience: Duration) -> bool {
+        match self.outcomes.recv_timeout(patience) {
+            Ok((_, _, Ok(answer))) => self.answers.push(answer),
+            Ok((index, address, Err(error))) => drop(self.errors.insert(index, (address, error))),
+            Err(_) => return false,
+        }
+        true
+    }
+}
+
+impl fmt::Display for OtherVersion {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} runs another version than this program", printable(&self.node))
     }
 }
 
@@ -151,9 +210,19 @@ impl Admin {
         serde_json::from_str(&json?).context("its answer is not an endpoint's")
     }
 
-    fn ask(self) -> Result<Answer> {
-        let json = self.read(self.agent.get(format!("{}/status", self.address)).call())?;
-        let status = serde_json::from_str(&json).context("its answer is not an endpoint's status")?;
+    /// Has the endpoint ask every holder of a copy first.
+    pub fn ask_afresh(&self) -> Result<Answer> {
+        self.clone().ask("/status?fresh", FRESH_WAIT_MAX).with_context(|| format!("No status from {}", self.address))
+    }
+
+    fn ask(self, path: &str, patience: Duration) -> Result<Answer> {
+        let request = self.agent.get(format!("{}{path}", self.address)).config().timeout_global(Some(patience));
+        let json = self.read(request.build().call())?;
+        let status =
+            serde_json::from_str(&json).map_err(|error| match serde_json::from_str::<OtherVersion>(&json) {
+                Ok(other) => anyhow::Error::msg(other),
+                Err(_) => anyhow!(error).context("its answer is not an endpoint's status"),
+            })?;
         Ok(Answer { admin: self, json, status })
     }
 

@@ -3,17 +3,22 @@
 use std::io::{self, Write};
 use std::process::ExitCode;
 
+use anyhow::{Result, bail};
 use itertools::Itertools;
-use scree_endpoint::{Health, Summary};
-use serde_json::json;
+use scree_endpoint::{Finding, Health, Summary, warning};
+use scree_node::process::printable;
+use serde_json::{Value, json};
 
-use super::admin::{self, Admins, Answer};
+use super::admin::{self, Admins, Answer, OtherVersion, Poll};
 
 /// Follows the three values of [`Health`].
 const UNKNOWN: u8 = 3;
 
 #[derive(clap::Args)]
-#[command(after_help = "Exits 0 if all is well, 1 on a warning, 2 if critical, and 3 if the endpoint does not answer.")]
+#[command(
+    after_help = "Exits 0 if all is well, 1 on a warning, 2 if critical, and 3 if the endpoint does not answer. \
+    All is well only if every machine that holds a copy, at both ends, has just said that its copy is whole."
+)]
 pub struct Status {
     #[command(flatten)]
     admins: Admins,
@@ -26,10 +31,8 @@ pub struct Status {
 
 impl Status {
     pub fn run(self) -> ExitCode {
-        let (text, code) = match self.admins.ask_for_end() {
-            Ok(Answer { json, status, .. }) => {
-                (if self.json { json } else { status.describe() }, status.summary.health as u8)
-            }
+        let (text, code) = match self.judge().or_else(|error| error.downcast().map(|other| self.quote(other))) {
+            Ok((text, health)) => (text, health as u8),
             Err(error) if self.json => {
                 let finding = json!({"reason": "unreachable", "health": "unknown", "words": format!("{error:#}.")});
                 (json!({"health": "unknown", "findings": [finding]}).to_string(), UNKNOWN)
@@ -40,17 +43,69 @@ impl Status {
         writeln!(io::stdout(), "{text}").ok();
         ExitCode::from(code)
     }
+
+    fn judge(&self) -> Result<(String, Health)> {
+        let mut poll = self.admins.poll()?;
+        if let Some(leader) = poll.answers[0].status.other_leader().filter(|_| !poll.failures().is_empty()) {
+            bail!("No status from {leader}, which leads");
+        }
+        let Answer { json, mut status, .. } = poll.answers[0].admin.ask_afresh()?;
+        let (given, summary) = (status.summary.findings.len(), &mut status.summary);
+        if !summary.fresh {
+            summary.add(other_version(&summary.node.to_string()));
+        }
+        if summary.health == Health::Ok {
+            poll.finish();
+            doubts(&poll).into_iter().for_each(|finding| summary.add(finding));
+        }
+        let health = summary.health;
+        let text = match self.json {
+            false => status.describe(),
+            true if summary.findings.len() == given => json,
+            true => {
+                let mut all: Value = serde_json::from_str(&json)?;
+                (all["health"], all["findings"]) = (json!(health), json!(summary.findings));
+                all.to_string()
+            }
+        };
+        Ok((text, health))
+    }
+
+    fn quote(&self, OtherVersion { node, health, mut findings }: OtherVersion) -> (String, Health) {
+        findings.push(other_version(&node));
+        let health = health.max(Health::Warning);
+        let json = json!({"node": node, "health": health, "findings": findings});
+        (if self.json { json.to_string() } else { findings.iter().map(line).join("\n") }, health)
+    }
+}
+
+fn other_version(node: &str) -> Finding {
+    let words = "runs another version than this program, and so cannot confirm that every copy is whole.";
+    warning("other_version", format!("{node} {words} Finish the upgrade."))
+}
+
+/// Of the other addresses in the list. One may be that of a machine that the leader no longer counts, or does not yet.
+fn doubts(poll: &Poll) -> Vec<Finding> {
+    let failures = poll.failures().join(" ");
+    let silent = format!("{failures} Start that member, or take its address out of --at.");
+    let others = poll.answers[1..].iter().map(|answer| &answer.status.summary);
+    let grave = others.filter_map(|it| Some((it.node, it.findings.first().filter(|_| it.health == Health::Critical)?)));
+    let unwell = grave.map(|(node, it)| format!("Member {node} reports `{}`: {}", it.reason, it.words)).join(" ");
+    let silent = (!failures.is_empty()).then(|| warning("address_silent", silent));
+    silent.into_iter().chain((!unwell.is_empty()).then(|| warning("member_unwell", unwell))).collect()
+}
+
+fn line(finding: &Finding) -> String {
+    let label = if finding.health == Health::Critical { "CRITICAL" } else { "WARNING" };
+    format!("{label}: {}", printable(&finding.words))
 }
 
 impl admin::Status {
     /// The first line stands by itself, since a monitoring system may show no more.
     fn describe(&self) -> String {
-        let findings = self.summary.findings.iter().map(|finding| match finding.health {
-            Health::Critical => format!("CRITICAL: {}", finding.words),
-            Health::Warning | Health::Ok => format!("WARNING: {}", finding.words),
-        });
+        let findings = self.summary.findings.iter().map(line);
         let all_well = (self.summary.health == Health::Ok).then(|| match self.other_leader() {
-            Some(leader) => format!("OK: This member follows {leader}, which knows how the stream is."),
+            Some(leader) => format!("OK: This member follows {leader}, which says that the stream is healthy."),
             None => "OK: The stream is healthy.".to_owned(),
         });
         let rows = [self.group_rows(), self.stream_rows(), self.mesh_rows()].concat();

@@ -78,6 +78,7 @@ impl Backfiller {
         (self.job, self.schedule, self.repeats, self.failure) = (old.job, old.schedule, old.repeats, old.failure);
         (self.surveyed_through, self.has_looked_for_holes) = (old.surveyed_through, old.has_looked_for_holes);
         (self.refilled_bytes, self.spare_is_unfinished) = (old.refilled_bytes, old.spare_is_unfinished);
+        self.is_unsynced = old.is_unsynced;
         self.group_mut().leads = false;
     }
 
@@ -123,6 +124,14 @@ impl Backfiller {
     /// How many positions before its snapshot a peer has yet to get. `None` unless it runs and has said.
     pub fn missing_at(&self, seat: Seat) -> Option<u64> {
         self.group.as_ref()?.peers.missing_at(seat)
+    }
+
+    /// How many positions this member has yet to get. `None` until its snapshot is stored, and the log before that has
+    /// been synced and searched.
+    pub fn missing_here(&self) -> Option<u64> {
+        let group = self.group.as_ref().filter(|_| self.has_looked_for_holes && !self.is_unsynced)?;
+        (self.inventory.checkpoint_position >= group.restored)
+            .then(|| self.holes.positions() + group.damaged.positions())
     }
 
     pub(super) fn note_job_begun(&mut self) {

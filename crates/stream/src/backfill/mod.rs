@@ -3,6 +3,7 @@
 
 mod bypass;
 mod confirmations;
+mod inquiry;
 mod member;
 mod peers;
 mod pull;
@@ -20,6 +21,7 @@ use scree_log::{Span, Spans, is_full};
 use self::bypass::Bypass;
 pub use self::bypass::Unwritten;
 use self::confirmations::Recall;
+pub use self::inquiry::Query;
 use self::member::InGroup;
 pub use self::peers::PeerMessage;
 use self::pull::Pull;
@@ -31,7 +33,7 @@ use crate::inbox::Broken;
 use crate::job::{Chore, Inventory, Kinship, Task, Tend, Yield};
 use crate::outbox::Outbox;
 use crate::retention::{Age, Consent, Limits, Overreach, Refusals, Retention};
-use crate::wire::{Backfill, Holdings, Kind, Loss, Session};
+use crate::wire::{Backfill, Holdings, Inquiry, Kind, Loss, Session};
 use crate::{Job, Mark, Report, Stop};
 
 pub struct Backfiller {
@@ -42,6 +44,8 @@ pub struct Backfiller {
     pub receivers_limits: Limits,
     /// At the sender: the receiver's last status showed it without some saved message.
     pub is_receiver_short: bool,
+    /// The files that this start has found may not have reached the disk, as after a restore.
+    pub is_unsynced: bool,
     /// Pruning goes no further for now.
     pub cleared_through: u64,
     /// The logs were found to agree. That outlasts the session, since a full disk keeps the next from beginning.
@@ -103,6 +107,8 @@ struct Exchange {
     offers_confirmations: bool,
     owes_confirmations: bool,
     recall: Recall,
+    inquiry: Inquiry,
+    far_inquiry: Inquiry,
     /// What the far end has said that it lacks. The next session asks again, since its disk may have been restored.
     absent: Spans,
     /// It said so after this many [`Kind::Found`].
@@ -126,6 +132,7 @@ impl Backfiller {
             confirmed: 0,
             receivers_limits: Limits::default(),
             is_receiver_short: false,
+            is_unsynced: false,
             cleared_through: 0,
             may_prune: false,
             lends_room: false,
@@ -168,6 +175,8 @@ impl Backfiller {
             offers_confirmations: !self.retention.confirmations.is_empty(),
             owes_confirmations: !self.retention.confirmations.is_empty(),
             recall: Recall::default(),
+            inquiry: Inquiry::default(),
+            far_inquiry: Inquiry::default(),
             absent,
             far_finds: 0,
             pull: None,
@@ -395,6 +404,7 @@ impl Backfiller {
             only_one_copy: !self.has_looked_for_holes
                 || !self.open_holes().without(&self.offered()).is_empty()
                 || self.inventory.is_overtaken
+                || self.is_unsynced
                 || !self.exchange.as_ref().is_some_and(is_shared),
             refilled_bytes: self.refilled_bytes,
             ..Report::default()
@@ -402,7 +412,7 @@ impl Backfiller {
     }
 
     fn may_have_holes(&self) -> bool {
-        !self.has_looked_for_holes || !self.open_holes().is_empty()
+        !self.has_looked_for_holes || self.is_unsynced || !self.open_holes().is_empty()
     }
 
     fn first_unconfirmed_hole(&self) -> Option<u64> {

@@ -11,8 +11,8 @@ use crate::job::Kinship;
 use crate::recovery::tenure::{Handoff, Leg, Tenure};
 use crate::transfer::Assembly;
 use crate::wire::{
-    Claim, Echo, Extent, Grant, Holder, Item, Kind, Lineage, Partial, Session, Speaker, Standing, Testimony, Tip,
-    Verdict,
+    Claim, Echo, Extent, Grant, Holder, Item, Kind, Lineage, Partial, Remark, Session, Speaker, Standing, Testimony,
+    Tip, Verdict,
 };
 use crate::{Mark, Revision, Stop};
 
@@ -56,6 +56,7 @@ impl Receiver {
         (self.is_left, self.is_out_of_step) = (false, false);
         self.outbox.handle_probed(standing.probed);
         session_state.asked = standing.echo.senders;
+        standing.inquiry.into_iter().for_each(|inquiry| self.backfiller.handle_inquiry(inquiry));
         self.anchoring.state.follow_key(holder, self.identity.far_keys());
         // A session outlasts the replacement of a minority, and of no more.
         if holder.is_group() && self.anchoring.state.generation == session_state.claim.generation() {
@@ -298,6 +299,7 @@ impl Receiver {
             is_agreed && !self.backfiller.awaits_refusals() && !self.tenure.as_ref().is_some_and(Tenure::is_cold);
         // Not for those that may yet come, since the backfill is longer by all that the sender keeps.
         let are_readers_waiting = !self.has_reached(|target| target.due) || self.backfiller.has_delayed_readers();
+        let inquiry = self.backfiller.inquiry().map_or(Remark::None, Remark::Inquiry);
         Some(Grant {
             session: session_state.leg.session(),
             receipt: self.ledger.receipt().cloned(),
@@ -320,7 +322,7 @@ impl Receiver {
             confirmed: self.backfiller.confirmed,
             limits: self.backfiller.receivers_limits,
             holds_pruning: self.backfiller.cleared_through == 0 && are_readers_waiting,
-            stop: self.backfiller.stop().or(session_state.stop),
+            remark: self.backfiller.stop().or(session_state.stop).map_or(inquiry, Remark::Stop),
             partial: session_state.partial,
             probed: session_state.inbox.probed(),
             holdings: self.backfiller.holdings(),

@@ -4,6 +4,7 @@
 //! term. The group's log stands in for both of a lone end's disks, and the machine's commits become its entries.
 
 mod applied;
+mod copies;
 mod proposals;
 mod reign;
 mod replica;

@@ -110,6 +110,10 @@ impl<E: Machine> Replica<E> {
         }
     }
 
+    pub fn backfiller_mut(&mut self) -> &mut Backfiller {
+        backfiller_of(&mut self.role)
+    }
+
     /// Ends every input.
     pub fn settle(&mut self, now: Instant) {
         self.now = now;

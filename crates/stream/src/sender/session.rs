@@ -18,8 +18,8 @@ use crate::recovery::reconcile::{Far, Plan, outline, plan};
 use crate::recovery::tenure::{Handoff, Leg, Tenure};
 use crate::transfer::Assembly;
 use crate::wire::{
-    Ballot, Echo, Extent, Generation, Grant, Holder, Item, Kind, Partial, Piece, Predecessor, RecoveryEpoch, Session,
-    Speaker, Standing, Testimony, Tip, Verdict,
+    Ballot, Echo, Extent, Generation, Grant, Holder, Item, Kind, Partial, Piece, Predecessor, RecoveryEpoch, Remark,
+    Session, Speaker, Standing, Testimony, Tip, Verdict,
 };
 use crate::{Mark, Receipt, Revision, Stop};
 
@@ -175,6 +175,7 @@ impl SessionState {
             echo,
             probed: self.inbox.probed(),
             holdings: backfiller.holdings(),
+            inquiry: backfiller.inquiry(),
         })
     }
 
@@ -323,8 +324,10 @@ impl Sender {
         self.backfiller.is_receiver_short = grant.holdings.has_holes || claimed < Some(self.backlog.saved_position());
         self.backfiller.handle_holdings(grant.holdings);
         self.outbox.handle_probed(grant.probed);
-        if let Some(stop) = grant.stop {
-            session_state.phase = Phase::Stopped(stop);
+        match grant.remark {
+            Remark::None => {}
+            Remark::Stop(stop) => session_state.phase = Phase::Stopped(stop),
+            Remark::Inquiry(inquiry) => self.backfiller.handle_inquiry(inquiry),
         }
         session_state.clearance.handle_answer(grant.echo.senders);
         self.claims.answered = self.claims.answered.max(grant.echo.senders);

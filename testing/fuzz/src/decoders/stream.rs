@@ -5,9 +5,9 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use scree_base::{NodeId, PerLane, decode, encode};
 use scree_stream::wire::{
-    Backfill, Ballot, Claim, Echo, Extent, Generation, Grant, Holdings, IncarnationId, Introduction, Item, Kind,
-    Limits, Loss, Partial, ReceiverStatus, RecoveryEpoch, Reused, SenderStatus, Session, Speaker, Standing, Testimony,
-    Tip, Verdict, Want, Watermarks,
+    Backfill, Ballot, Claim, Condition, Echo, Extent, Generation, Grant, Holdings, IncarnationId, Inquiry,
+    Introduction, Item, Kind, Limits, Loss, Partial, ReceiverStatus, RecoveryEpoch, Remark, Reused, SenderStatus,
+    Session, Speaker, Standing, Testimony, Tip, Verdict, Want, Watermarks,
 };
 use scree_stream::{
     Attributes, Batch, Checkpoint, Mark, PeerMessage, Receipt, Revision, Stop, StreamId, verify_receipt,
@@ -78,6 +78,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         echo,
         probed: PerLane([15, 16]),
         holdings,
+        inquiry: Some(Inquiry { asked: 30, answered: 31, condition: Condition::OneCopy }),
     });
     let generation = Generation { epoch: 2, turn: 11 };
     let grant = Grant {
@@ -102,7 +103,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         limits: Limits::default(),
         predecessor: Default::default(),
         holds_pruning: true,
-        stop: Some(Stop::Forked { position: 14 }),
+        remark: Remark::Stop(Stop::Forked { position: 14 }),
         partial: Some(Partial { digest: Mark::origin(STREAM).digest.short(), pieces: 16 }),
         probed: PerLane([17, 18]),
         holdings,

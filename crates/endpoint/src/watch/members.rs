@@ -1,0 +1,113 @@
+//! What is wrong with the members of a group.
+
+use itertools::Itertools;
+use scree_base::NodeId;
+
+use super::findings::{Finding, critical, warning};
+use super::group::{Group, Member, MemberState};
+use super::verdict::unconfirmed;
+
+/// Whether it is of the member that has it, and not of the group as that one sees it.
+pub fn is_own(finding: &Finding) -> bool {
+    let of_group = ["no_leader", "group_waits", "readers_differ", "unconfirmed"];
+    !finding.reason.starts_with("member_") && !of_group.contains(&finding.reason.as_str())
+}
+
+impl Group {
+    /// `known` are the other findings of `own`, which sees the group so.
+    pub(super) fn findings(&self, own: NodeId, known: &[Finding]) -> Vec<Finding> {
+        let all = [
+            self.absent_members(),
+            self.unwell_members(own, known),
+            self.lagging_members(),
+            self.backfilling_members(),
+            self.unheard_members(),
+            self.stranded_members(),
+            self.other_readers(own),
+        ];
+        all.into_iter().flatten().collect()
+    }
+
+    pub(super) fn no_leader(&self, own: NodeId) -> Option<Finding> {
+        if self.members[usize::from(own.seat())].state == MemberState::Retired {
+            return Some(critical(
+                "retired",
+                format!("Another machine has replaced this one as {own}. Switch it off."),
+            ));
+        }
+        if self.waits_for.is_empty() {
+            let words = "This member knows of no leader. If that lasts, check the network between the members.";
+            return self.leader.is_none().then(|| critical("no_leader", words.to_owned()));
+        }
+        let excuse = if self.may_excuse { "excused (`scree group excuse`) or " } else { "" };
+        let words = format!(
+            "The group waits for {}, which may have the only copy of accepted messages. It goes on once each runs on \
+             a working disk and reaches this member, or, at the risk of those messages, is {excuse}replaced \
+             (`scree member replace`).",
+            self.waits_for.iter().join(" and ")
+        );
+        Some(critical("group_waits", words))
+    }
+
+    fn absent_members(&self) -> Option<Finding> {
+        let absent = self.members.iter().filter(|member| self.leader.is_some() && !member.state.is_current());
+        let absent = absent.map(|member| format!("Member {} {}.", member.name, member.state)).join(" ");
+        (!absent.is_empty()).then(|| warning("member_absent", format!("{absent} {}", self.margin())))
+    }
+
+    /// Only the leader speaks for the others. None of this is critical, since the end serves without them.
+    fn unwell_members(&self, own: NodeId, known: &[Finding]) -> Option<Finding> {
+        let others = self.current().filter(|member| self.leader == Some(own) && member.name != own);
+        let findings = others.flat_map(|member| member.findings.iter().map(|finding| (member.name, finding)));
+        let news = findings.filter(|(_, finding)| known.iter().all(|it| it.reason != finding.reason));
+        let words = news.map(|(name, it)| format!("Member {name} reports `{}`: {}", it.reason, it.words)).join(" ");
+        (!words.is_empty()).then(|| warning("member_unwell", format!("{words} {}", self.margin())))
+    }
+
+    fn lagging_members(&self) -> Option<Finding> {
+        let describe = |it: &Member| format!("Member {} is {} messages behind.", it.name, it.lag_messages.unwrap_or(0));
+        let lags = self.current().filter(|member| member.is_behind).map(describe).join(" ");
+        let advice = "Check its disk, and its line to the leader.";
+        (!lags.is_empty()).then(|| warning("member_behind", format!("{lags} {advice} {}", self.margin())))
+    }
+
+    fn backfilling_members(&self) -> Option<Finding> {
+        let names = names(self.current().filter(|member| member.has_answered() && member.missing_messages != Some(0)))?;
+        let words = format!("Older messages are still being copied to {names}. Keep the other disks.");
+        Some(warning("member_refilling", words))
+    }
+
+    fn unheard_members(&self) -> Option<Finding> {
+        let names = names(self.current().filter(|member| self.leader.is_some() && !member.has_answered()))?;
+        Some(unconfirmed(&format!("No word has come from {names} that its copy is whole.")))
+    }
+
+    /// If none hears the mesh, another finding says so.
+    fn stranded_members(&self) -> Option<Finding> {
+        let those = |hears| names(self.current().filter(|member| member.hears_mesh == Some(hears)));
+        let names = those(true).and(those(false))?;
+        let advice = "Check its network, and that the relays have the newest charter.";
+        Some(warning("member_cut_off", format!("No neighbour reaches {names}, which so cannot take over. {advice}")))
+    }
+
+    fn other_readers(&self, own: NodeId) -> Option<Finding> {
+        let names = names(self.members.iter().filter(|it| it.has_other_readers && own.end() == NodeId::RECEIVER))?;
+        let advice = "Make them the same, since a leader that lacks a name prunes what that reader has not confirmed.";
+        Some(warning("readers_differ", format!("`readers` differs between this member and {names}. {advice}")))
+    }
+
+    fn margin(&self) -> String {
+        match self.may_fail {
+            0 => "The next failure or restart stops this end.".to_owned(),
+            count => format!("{count} more may fail."),
+        }
+    }
+
+    fn current(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| member.state.is_current())
+    }
+}
+
+fn names<'a>(members: impl Iterator<Item = &'a Member>) -> Option<String> {
+    Some(members.map(|member| member.name).join(" and ")).filter(|names| !names.is_empty())
+}

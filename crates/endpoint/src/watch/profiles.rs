@@ -1,0 +1,105 @@
+//! What the members of a group say of themselves unasked, ten times a second.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use scree_base::{Incarnation, NodeId};
+use scree_stream::Endpoint;
+
+use super::roll_call::Roll;
+use super::{Watch, members};
+use crate::driver::Role;
+use crate::peers::Profile;
+
+/// A member that has not said more in that time may have a thread that hangs.
+const PROFILE_AGE_MAX: Duration = Duration::from_secs(3);
+/// A member is behind if it lacks what was committed at the first of so many samples, which is three seconds ago.
+const COMMITTED_SAMPLES: usize = 4;
+
+#[derive(Default)]
+pub struct Profiles {
+    latest: BTreeMap<NodeId, Heard>,
+    hears_mesh: bool,
+    /// The group's position at the last few samples, oldest first.
+    committed: VecDeque<u64>,
+}
+
+struct Heard {
+    profile: Profile,
+    incarnation: Option<Incarnation>,
+    at: Instant,
+}
+
+impl<R: Role> Watch<R> {
+    pub fn own_profile(&self) -> Profile {
+        let findings = self.status().summary.findings.into_iter().filter(members::is_own).collect();
+        // Before the holes, since a snapshot that comes in between raises the position and makes one.
+        let synced_through = self.synced_through();
+        let (missing_messages, report) = self.driver.inspect(|role, _| {
+            let seated = &role.leadership().seated;
+            (seated.missing_here(), seated.report())
+        });
+        Profile {
+            readers: self.readers.clone(),
+            synced_through,
+            missing_messages,
+            lost_messages: report.missing.within(&report.lost).positions(),
+            hears_mesh: self.samples().profiles.hears_mesh,
+            findings,
+        }
+    }
+
+    pub fn set_hears_mesh(&self, hears_mesh: bool) {
+        self.samples().profiles.hears_mesh = hears_mesh;
+    }
+
+    pub fn note_profile(&self, member: NodeId, profile: Profile) {
+        if let Some(&incarnation) = self.incarnations().get(&member) {
+            self.samples().profiles.latest.insert(member, Heard { profile, incarnation, at: Instant::now() });
+        }
+    }
+
+    pub fn members_that_hear_mesh(&self) -> Vec<NodeId> {
+        self.last_roll().profiles.into_iter().filter(|(_, it)| it.hears_mesh).map(|(member, _)| member).collect()
+    }
+
+    /// What an earlier incarnation has said was of a disk that may be gone.
+    pub(super) fn last_roll(&self) -> Roll {
+        let incarnations = self.incarnations();
+        let Profiles { latest, committed, .. } = &self.samples().profiles;
+        let holds = |(member, heard): &(&NodeId, &Heard)| {
+            incarnations.get(member) == Some(&heard.incarnation) && heard.at.elapsed() < PROFILE_AGE_MAX
+        };
+        Roll {
+            profiles: latest.iter().filter(holds).map(|(&member, heard)| (member, heard.profile.clone())).collect(),
+            // A rollback lowers the position.
+            due: committed.iter().copied().min().filter(|_| committed.len() == COMMITTED_SAMPLES).unwrap_or(0),
+        }
+    }
+
+    /// At each sample.
+    pub(super) fn note_committed(&self) {
+        let Some(report) = self.group_report() else { return };
+        let committed = &mut self.samples().profiles.committed;
+        if committed.len() == COMMITTED_SAMPLES {
+            committed.pop_front();
+        }
+        committed.push_back(report.committed.position);
+    }
+
+    /// The last committed position on this member's disk.
+    pub(super) fn synced_through(&self) -> u64 {
+        let synced = |report: scree_group::Report| {
+            Some(report.committed.position - report.members[usize::from(self.node.seat())].lag_messages?)
+        };
+        self.group_report().and_then(synced).unwrap_or(0)
+    }
+
+    fn incarnations(&self) -> BTreeMap<NodeId, Option<Incarnation>> {
+        self.driver.inspect(|role, _| {
+            let Some(member) = role.leadership().seated.member() else { return BTreeMap::new() };
+            let of = |(name, seat)| (name, member.incarnation_of(seat).filter(|_| name != self.node));
+            self.node.seats().zip(0..member.roster().seats.len()).map(of).collect()
+        })
+    }
+}
