@@ -24,14 +24,16 @@ pub fn start(folder: PathBuf, on_synced: impl FnOnce() + Send + 'static) -> io::
 
 fn sync_all_in(folder: &Path) -> io::Result<()> {
     let entries = fs::read_dir(folder)?.take(SINGLE_SYNCS_MAX + 1).collect::<io::Result<Vec<_>>>()?;
+    let sync_file_system = || Ok(rustix::fs::syncfs(File::open(folder)?)?);
     if entries.len() > SINGLE_SYNCS_MAX {
-        return Ok(rustix::fs::syncfs(File::open(folder)?)?);
+        return sync_file_system();
     }
     // A start syncs all others, and the folder.
     for path in entries.iter().map(fs::DirEntry::path).filter(|path| path.extension().is_some_and(|it| it == "log")) {
         match File::open(path).and_then(|file| file.sync_all()) {
             // It has been pruned.
             Err(error) if error.kind() == ErrorKind::NotFound => {}
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => return sync_file_system(),
             synced => synced?,
         }
     }

@@ -362,8 +362,8 @@ fn lone_ends_grow_into_groups_under_load_and_then_do_without_their_first_machine
     }
     for end in [SENDERS, RECEIVERS] {
         wait_until("all is well", || mesh.run(&format!("status {}", mesh.at(&end)), "").status.success());
-        mesh.kill(end[0]);
     }
+    [SENDERS[0], RECEIVERS[0]].into_iter().for_each(|first| mesh.kill(first));
     load.finish();
     assert!(mesh.succeed("read", "").starts_with("000000001 "));
 }
