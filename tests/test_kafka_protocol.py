@@ -106,7 +106,7 @@ def test_a_receiver_that_is_catching_up_tells_of_no_end_and_no_range(stack, fold
     assert receiver.committed("scada")[0] in PASSING
     site.start("r0")
     assert receiver.fetch(7)[2].startswith((7).to_bytes(8))
-    assert receiver.fetch(11)[0] == KafkaError.OFFSET_OUT_OF_RANGE
+    assert receiver.fetch(11)[0] == KafkaError.TOPIC_AUTHORIZATION_FAILED
     assert receiver.commit("scada", 11) == KafkaError.OFFSET_OUT_OF_RANGE
     assert [receiver.committed("scada"), receiver.committed("new")] == [(0, 7), (0, -1)]
 
@@ -352,7 +352,7 @@ def test_a_named_group_holds_back_pruning_and_one_that_is_overtaken_is_refused(s
     first = eventually(lambda: fill(site, 10, size=1000) or receiver.offset_at(EARLIEST)[1])
     assert 5 < first <= 150
     assert receiver.fetch(150)[2].startswith((150).to_bytes(8))
-    assert receiver.fetch(5)[0] == KafkaError.OFFSET_OUT_OF_RANGE
+    assert receiver.fetch(5)[0] == KafkaError.TOPIC_AUTHORIZATION_FAILED
     assert [receiver.committed("slow"), receiver.committed("scada")] == [REFUSED, (0, 150)]
     assert '"slow": offset 5, members 0, REFUSED' in site.offsets()
     assert '"slow"' not in site.offsets("--forget", "slow")

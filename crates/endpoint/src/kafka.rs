@@ -113,6 +113,10 @@ impl<R: Role> Host for Endpoint<R> {
         })
     }
 
+    fn confirmation(&self, reader: &str) -> Option<u64> {
+        self.driver.inspect(|role, _| role.receiver()?.confirmations().get(reader).copied())
+    }
+
     fn revisions(&self) -> Option<Revisions> {
         self.driver.inspect(|role, _| role.receiver()?.revisions())
     }

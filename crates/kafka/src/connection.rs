@@ -10,19 +10,11 @@ use tonic::transport::Channel;
 use crate::limits::{REQUEST_WAIT_MAX, RETRY_GAP};
 use crate::{Caller, FrontEnd, Refusal};
 
-/// Orders the requests of all connections.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
-pub struct Arrival {
-    /// The request came no earlier.
-    pub at: std::time::Instant,
-    /// On its connection.
-    pub number: u64,
-}
-
 pub struct Connection {
     pub front_end: Arc<FrontEnd>,
     pub caller: Arc<dyn Caller>,
     pub api: Channel,
+    pub opened_at: std::time::Instant,
 }
 
 impl Connection {

@@ -7,8 +7,8 @@ use scree_api::{Event, HEARTBEAT_MS, Reader};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
+use tonic::Status;
 use tonic::transport::Channel;
-use tonic::{Code, Status};
 
 use crate::{Refusal, Room, records};
 
@@ -47,7 +47,7 @@ impl Cursor {
                     (total, self.offset) = (total + bytes.len(), self.offset + count);
                     batches.push(bytes);
                 }
-                Err(status) if total == 0 => return Err(unreadable(&status)),
+                Err(status) if total == 0 => return Err(unreadable(status.message())),
                 item => {
                     self.held = Some(item);
                     break;
@@ -89,11 +89,8 @@ async fn read(mut reader: Reader, items: mpsc::Sender<Result<Item, Status>>) {
     }
 }
 
-/// At OFFSET_OUT_OF_RANGE a consumer may jump to an end. The API says that only of what is pruned or surely not there.
-/// Of the other errors that a Fetch can have, this is the one that every client reports and does not just retry.
-pub fn unreadable(status: &Status) -> Refusal {
-    match status.code() {
-        Code::OutOfRange => Refusal::new(ResponseError::OffsetOutOfRange, status.message()),
-        _ => Refusal::new(ResponseError::TopicAuthorizationFailed, status.message()),
-    }
+/// For an offset that cannot be read, whatever the cause. Kafka has OFFSET_OUT_OF_RANGE for some, at which a consumer
+/// jumps to an end in silence. Of a Fetch's other errors, this is the one that every client reports.
+pub fn unreadable(reason: impl ToString) -> Refusal {
+    Refusal::new(ResponseError::TopicAuthorizationFailed, reason)
 }

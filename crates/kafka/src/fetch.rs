@@ -7,7 +7,7 @@ use kafka_protocol::messages::{FetchRequest, FetchResponse};
 
 use crate::Refusal;
 use crate::connection::{Connection, deadline};
-use crate::cursor::Cursor;
+use crate::cursor::{Cursor, unreadable};
 use crate::limits::{CURSOR_BYTES, FETCH_BYTES_MAX};
 
 impl Connection {
@@ -37,12 +37,12 @@ impl Connection {
         partition: &FetchPartition,
         kept: &mut Option<Cursor>,
     ) -> Result<PartitionData, Refusal> {
-        let offset = u64::try_from(partition.fetch_offset).map_err(|_| ResponseError::OffsetOutOfRange)?;
+        let offset = u64::try_from(partition.fetch_offset).map_err(|_| unreadable("the offset is negative"))?;
         let mut cursor = match kept.take().filter(|cursor| cursor.offset == offset) {
             Some(cursor) => cursor,
             // Its file may be there a moment longer, but ListOffsets already gives a later start.
             None if self.front_end.host.extent().is_some_and(|it| it.is_serving && offset < it.start) => {
-                return Err(self.spare_groups(offset, ResponseError::OffsetOutOfRange.into()));
+                return Err(unreadable(format!("offset {offset} is pruned")));
             }
             None => {
                 let room = self.caller.reserve(CURSOR_BYTES).ok_or(ResponseError::KafkaStorageError)?;
@@ -51,8 +51,7 @@ impl Connection {
         };
         let bytes = |wanted: i32| usize::try_from(wanted).unwrap_or(0).clamp(1, FETCH_BYTES_MAX);
         let bytes_max = bytes(request.max_bytes.min(partition.partition_max_bytes));
-        let records = cursor.take(bytes(request.min_bytes), bytes_max, deadline(request.max_wait_ms)).await;
-        let records = records.map_err(|refusal| self.spare_groups(offset, refusal))?;
+        let records = cursor.take(bytes(request.min_bytes), bytes_max, deadline(request.max_wait_ms)).await?;
         // Clients take a high watermark at their own offset for the end of the stream, so none is given on a guess.
         let extent = self.front_end.host.extent();
         let end = cursor.end().zip(extent.and_then(|it| it.end)).map_or(-1, |(heard, held)| heard.max(held) as i64);
@@ -62,14 +61,5 @@ impl Connection {
             .with_last_stable_offset(end)
             .with_log_start_offset(extent.map_or(-1, |extent| extent.start as i64))
             .with_records(Some(records)))
-    }
-
-    /// A Fetch names no group. If it may come from one, it gets no error at which that would start again from an end.
-    fn spare_groups(&self, offset: u64, refusal: Refusal) -> Refusal {
-        let coordinator = self.front_end.coordinator().filter(|_| refusal.error == ResponseError::OffsetOutOfRange);
-        match coordinator.and_then(|coordinator| coordinator.find_stranded(offset)) {
-            Some(reason) => Refusal::new(ResponseError::TopicAuthorizationFailed, reason),
-            None => refusal,
-        }
     }
 }

@@ -11,6 +11,9 @@ pub trait Host: Send + Sync {
     /// What a leading receiver knows without asking the sender, which may be away.
     fn extent(&self) -> Option<Extent>;
 
+    /// How far a leading receiver's named reader has confirmed. `None` for any other name.
+    fn confirmation(&self, reader: &str) -> Option<u64>;
+
     /// See [`Receiver::revisions`](scree_stream::Receiver::revisions).
     fn revisions(&self) -> Option<Revisions>;
 

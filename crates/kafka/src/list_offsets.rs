@@ -56,7 +56,7 @@ impl Connection {
     }
 
     async fn kept_offsets(&self) -> Result<Range<u64>, Refusal> {
-        let described = describe(self.api.clone()).await.map_err(|status| unreadable(&status))?;
+        let described = describe(self.api.clone()).await.map_err(|status| unreadable(status.message()))?;
         Ok(described.first_position - 1..described.end_position)
     }
 
@@ -78,7 +78,7 @@ impl Connection {
         let messages = match Reader::new(self.api.clone(), request).next_batch().await {
             // It has just been pruned.
             Err(status) if status.code() == Code::OutOfRange => Err(ResponseError::LeaderNotAvailable.into()),
-            messages => messages.map_err(|status| unreadable(&status)),
+            messages => messages.map_err(|status| unreadable(status.message())),
         }?;
         let unix_us = messages.iter().flatten().next().and_then(|message| message.accepted_unix_us);
         Ok((unix_us.unwrap_or(0) / 1000) as i64)

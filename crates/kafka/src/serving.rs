@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use tonic::transport::{Channel, Endpoint};
 use tower::service_fn;
 
-use crate::connection::{Arrival, Connection, retry_for};
+use crate::connection::{Connection, retry_for};
 use crate::cursor::Cursor;
 use crate::limits::{
     CONNECTION_BYTES, PIPE_BYTES, READ_AHEAD_BYTES, REQUESTS_UNANSWERED_MAX, ROOM_WAIT_MAX, TRANSFER_TIME_MAX,
@@ -38,7 +38,7 @@ enum Unanswered<'a> {
 impl FrontEnd {
     /// Ends when the client leaves, or sends what cannot be answered.
     pub async fn serve(self: Arc<Self>, socket: impl AsyncRead + AsyncWrite, caller: Arc<dyn Caller>) {
-        let connection = Connection { front_end: self, api: dial(caller.clone()), caller };
+        let connection = Connection { front_end: self, api: dial(caller.clone()), caller, opened_at: Instant::now() };
         if let Err(error) = connection.run(socket).await
             && !error.is::<io::Error>()
         {
@@ -63,18 +63,14 @@ impl Connection {
         queue: mpsc::Sender<(Reply, Unanswered<'a>, Arc<Room>)>,
     ) -> Result<()> {
         let mut pipeline = None;
-        // Once reading has been held up, there is no telling how long a request has lain in the socket.
-        let (mut arrival, mut was_held) = (Arrival { at: Instant::now(), number: 0 }, false);
         loop {
-            was_held |= queue.capacity() == 0;
             let place = queue.reserve().await?;
-            let (frame, room) = self.read_frame(&mut socket, &mut was_held).await?;
-            arrival = Arrival { at: if was_held { arrival.at } else { Instant::now() }, number: arrival.number + 1 };
+            let (frame, room) = self.read_frame(&mut socket).await?;
             let Request { reply, client_id, call } = Request::decode(frame)?;
             let unanswered = match call {
                 Call::Produce(it) => Unanswered::Produced(self.produce(it, &client_id, &room, &mut pipeline)),
                 Call::OffsetCommit(request) => {
-                    let mut commit = maybe_done(self.offset_commit(request, arrival).boxed());
+                    let mut commit = maybe_done(self.offset_commit(request).boxed());
                     (&mut commit).now_or_never();
                     Unanswered::Committed(commit)
                 }
@@ -84,17 +80,10 @@ impl Connection {
         }
     }
 
-    async fn read_frame(
-        &self,
-        socket: &mut (impl AsyncRead + Unpin),
-        was_held: &mut bool,
-    ) -> Result<(Bytes, Arc<Room>)> {
+    async fn read_frame(&self, socket: &mut (impl AsyncRead + Unpin)) -> Result<(Bytes, Arc<Room>)> {
         let (length, key) = (socket.read_u32().await? as usize, socket.read_i16().await?);
         let bytes = request::memory_bytes(length, key)?;
-        let mut room = self.caller.reserve(bytes);
-        if room.is_none() {
-            (room, *was_held) = (retry_for(ROOM_WAIT_MAX, || self.caller.reserve(bytes)).await, true);
-        }
+        let room = retry_for(ROOM_WAIT_MAX, || self.caller.reserve(bytes)).await;
         let room = room.context("there is no memory for another request")?;
         let mut frame = Vec::with_capacity(length);
         frame.put_i16(key);
@@ -145,7 +134,7 @@ impl Connection {
             Call::SyncGroup(request) => reply.frame(&self.sync_group(request).await),
             Call::Heartbeat(request) => reply.frame(&self.heartbeat(request).await),
             Call::LeaveGroup(request) => reply.frame(&self.leave_group(request).await),
-            Call::OffsetFetch(request) => reply.frame(&self.offset_fetch(request).await),
+            Call::OffsetFetch(request) => reply.frame(&self.offset_fetch(request).await?),
             Call::Produce(_) | Call::OffsetCommit(_) => unreachable!("it was passed on when it came"),
         }
     }

@@ -21,7 +21,7 @@ use super::coordinator::{Coordinator, SENDER_WAIT_MAX, State};
 use super::membership::Claim;
 use super::table::Commit;
 use crate::Refusal;
-use crate::connection::{Arrival, Connection};
+use crate::connection::Connection;
 use crate::limits::{METADATA_BYTES_MAX, NAME_BYTES_MAX, REQUEST_BYTES_MAX, TABLE_BYTES_MAX};
 use crate::metadata::no_groups_here;
 use crate::refusal::error_code;
@@ -59,18 +59,19 @@ impl Connection {
         LeaveGroupResponse::default().with_error_code(error_code(&outcome))
     }
 
-    /// The first poll applies it. It fails if it may be from a connection that the client has since given up.
-    pub async fn offset_commit(&self, request: OffsetCommitRequest, arrival: Arrival) -> Result<OffsetCommitResponse> {
+    /// The first poll applies it. It fails if it may be older than an operator's order, and a client that is still
+    /// there then sends it again on a new connection.
+    pub async fn offset_commit(&self, request: OffsetCommitRequest) -> Result<OffsetCommitResponse> {
         let (name, instance) = (request.group_id.as_str(), request.group_instance_id.as_deref());
         let claim = Claim { id: &request.member_id, instance, generation: request.generation_id_or_member_epoch };
         let mut response = OffsetCommitResponse::default();
         for topic in &request.topics {
             let mut answers = OffsetCommitResponseTopic::default().with_name(topic.name.clone());
             for partition in &topic.partitions {
-                let outcome = self.commit(name, claim, &topic.name, partition, arrival).await;
+                let outcome = self.commit(name, claim, &topic.name, partition).await;
                 ensure!(
                     !matches!(outcome, Ok(false)),
-                    "a later commit of the group {name:?} may have overtaken this one"
+                    "the offset of the group {name:?} may have been set since this commit was sent"
                 );
                 let answer = OffsetCommitResponsePartition::default().with_partition_index(partition.partition_index);
                 answers.partitions.push(answer.with_error_code(error_code(&outcome)));
@@ -81,10 +82,16 @@ impl Connection {
         Ok(response)
     }
 
-    pub async fn offset_fetch(&self, request: OffsetFetchRequest) -> OffsetFetchResponse {
+    /// At NOT_COORDINATOR, librdkafka never asks again and never reads. So a leader says that it is not ready, and any
+    /// other member fails, which ends the connection.
+    pub async fn offset_fetch(&self, request: OffsetFetchRequest) -> Result<OffsetFetchResponse> {
         let name = request.group_id.as_str();
         let look_up = |state: &mut State| check_offset(state, name).map(|()| state.table.commits.get(name).cloned());
-        let outcome = async { self.coordinator(name)?.revise(SENDER_WAIT_MAX, look_up).await }.await;
+        let mut outcome = async { self.coordinator(name)?.revise(SENDER_WAIT_MAX, look_up).await }.await;
+        if outcome.as_ref().is_err_and(|refusal| refusal.error == ResponseError::NotCoordinator) {
+            ensure!(self.front_end.host.seat().leads(), "an offset was asked of a member that does not lead");
+            outcome = Err(ResponseError::CoordinatorLoadInProgress.into());
+        }
         let (error_code, mut commit) = (error_code(&outcome), outcome.ok().flatten());
         let asked = match request.topics {
             Some(topics) => topics.into_iter().map(|topic| (topic.name, topic.partition_indexes)).collect(),
@@ -104,7 +111,7 @@ impl Connection {
             let partitions = indices.into_iter().map(|index| answer(&topic, index)).collect();
             OffsetFetchResponseTopic::default().with_partitions(partitions).with_name(topic)
         });
-        OffsetFetchResponse::default().with_topics(topics.collect()).with_error_code(error_code)
+        Ok(OffsetFetchResponse::default().with_topics(topics.collect()).with_error_code(error_code))
     }
 
     async fn join(&self, request: JoinGroupRequest) -> Result<JoinGroupResponse, Refusal> {
@@ -136,14 +143,13 @@ impl Connection {
         coordinator.change(|state| state.check_term(term).map(|()| assignment)).await
     }
 
-    /// Gives false if it has been overtaken.
+    /// Gives false if an operator's order may have overtaken it.
     async fn commit(
         &self,
         name: &str,
         claim: Claim<'_>,
         topic: &str,
         partition: &OffsetCommitRequestPartition,
-        arrival: Arrival,
     ) -> Result<bool, Refusal> {
         self.front_end.check_name(topic, partition.partition_index)?;
         let offset = u64::try_from(partition.committed_offset).map_err(|_| ResponseError::OffsetOutOfRange)?;
@@ -159,15 +165,13 @@ impl Connection {
             }
             check_room(state, name, before.is_none_or(|before| before.metadata.len() < metadata.len()))?;
             state.with_group(name, |group, now| group.check_commit(now, claim))?;
-            if let Some(end) = state.extent.and_then(|extent| extent.end).filter(|&end| offset > end) {
-                let reason = format!("the group {name:?} commits offset {offset}, and the stream ends at {end}");
-                return Err(Refusal::new(ResponseError::OffsetOutOfRange, reason));
+            // An order ends the members' generation. An outsider has none, and a kernel goes on resending what a
+            // client has long given up, so all that is known of its commit's age is the connection's.
+            if claim.generation < 0 && state.may_be_set_since(name, self.opened_at) {
+                return Ok(false);
             }
-            let is_latest = state.note_arrival(name, arrival);
-            if is_latest {
-                state.table.commits.insert(name.to_owned(), Commit { offset, metadata });
-            }
-            Ok(is_latest)
+            let advanced = state.table.advance(name, Commit { offset, metadata }, state.extent);
+            advanced.map(|()| true).map_err(|reason| Refusal::new(ResponseError::OffsetOutOfRange, reason))
         };
         self.coordinator(name)?.revise(COMMIT_WAIT_MAX, commit).await
     }

@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 use super::membership::Group;
 use super::replica::{Replica, Version, Versioned};
 use super::table::{Commit, Table};
-use crate::connection::{Arrival, retry_for};
+use crate::connection::retry_for;
 use crate::limits::NAME_BYTES_MAX;
 use crate::{Extent, Host, Refusal};
 
@@ -72,8 +72,8 @@ pub(super) struct State {
     sent: Option<Revision>,
     /// How often the table has been dropped. No change from before may be acknowledged.
     drops: u64,
-    /// Of each group's last commit.
-    arrivals: BTreeMap<String, Arrival>,
+    /// When an operator last set each group's offset.
+    set_at: BTreeMap<String, Instant>,
     /// When another member was last seen to lead.
     followed_at: Option<Instant>,
 }
@@ -97,9 +97,8 @@ impl Coordinator {
         let replica = Replica::new(host.seat(), rand::random(), stored.unwrap_or_default());
         decode(replica.value())?;
         let (term, table, groups, extent, has_work, progress) = Default::default();
-        let (revisions, unsent, sent, drops, arrivals, followed_at) = Default::default();
-        let state =
-            State { replica, term, table, groups, extent, revisions, unsent, sent, drops, arrivals, followed_at };
+        let (revisions, unsent, sent, drops, set_at, followed_at) = Default::default();
+        let state = State { replica, term, table, groups, extent, revisions, unsent, sent, drops, set_at, followed_at };
         Ok(Coordinator { host, register: Mutex::new(register), state: Mutex::new(state), has_work, progress })
     }
 
@@ -168,15 +167,7 @@ impl Coordinator {
             }
             _ => anyhow!("this member does not lead, waits for others or for the sender, or cannot write"),
         };
-        self.revise(SENDER_WAIT_MAX, |state| Ok(state.obey(order))).await.map_err(unserved)?
-    }
-
-    /// Why a group that has members, and may be the one to fetch from `offset`, cannot go on.
-    pub(crate) fn find_stranded(&self, offset: u64) -> Option<String> {
-        let State { replica, extent, .. } = &*self.lock();
-        let table = decode(replica.value()).ok()?;
-        let is_behind = |name: &&String| table.commits.get(*name).is_some_and(|commit| commit.offset <= offset);
-        table.rosters.keys().filter(is_behind).find_map(|name| table.find_fault(name, *extent))
+        self.revise(SENDER_WAIT_MAX, |state| Ok(state.obey(order, &*self.host))).await.map_err(unserved)?
     }
 
     /// Waits until this member serves. Also gives the term.
@@ -278,11 +269,9 @@ impl State {
         outcome
     }
 
-    /// Says whether no commit of the group can have come later.
-    pub fn note_arrival(&mut self, group: &str, arrival: Arrival) -> bool {
-        let is_latest = self.followed_at < Some(arrival.at) && self.arrivals.get(group) <= Some(&arrival);
-        self.arrivals.extend(is_latest.then(|| (group.to_owned(), arrival)));
-        is_latest
+    /// Whether an operator may have set the group's offset since then, here or at another leader.
+    pub fn may_be_set_since(&self, group: &str, since: Instant) -> bool {
+        self.followed_at.max(self.set_at.get(group).copied()) >= Some(since)
     }
 
     pub fn check_term(&self, term: u64) -> Result<(), Refusal> {
@@ -354,21 +343,31 @@ impl State {
         Vec::from_iter(changed).iter().for_each(|name| self.with_group(name, |_, _| ()));
     }
 
-    fn obey(&mut self, order: Order) -> Result<()> {
+    fn obey(&mut self, order: Order, host: &dyn Host) -> Result<()> {
         match order {
             Order::Set { group, offset } => {
                 ensure!((1..=NAME_BYTES_MAX).contains(&group.len()), "a group's name has 1 to {NAME_BYTES_MAX} bytes");
                 let (extent, end) = self.extent.and_then(|it| Some((it, it.end?))).context("it is catching up")?;
                 ensure!(!extent.lacks(offset), "a group can go on from offset {} to {end}", extent.start);
+                if let Some(confirmed) = host.confirmation(&group) {
+                    // The last commit's confirmation may still be on its way.
+                    let committed = self.table.commits.get(&group).map(|it| it.offset).filter(|&it| it <= end);
+                    let released = confirmed.max(committed.unwrap_or(0));
+                    ensure!(
+                        offset >= released,
+                        "that group is in `readers`, and has released all before offset {released} for pruning; \
+                         read those records again under another group's name"
+                    );
+                }
                 self.with_group(&group, |members, _| *members = Group::default());
                 tracing::warn!(group, offset, "an operator has set a consumer group's offset");
-                self.note_arrival(&group, Arrival { at: Instant::now(), number: 0 });
+                self.set_at.insert(group.clone(), Instant::now());
                 self.table.commits.insert(group, Commit { offset, metadata: String::new() });
             }
             Order::Forget { group } => {
                 ensure!(!self.groups.contains_key(&group), "that group has members");
                 self.table.commits.remove(&group).context("no such group is known")?;
-                self.arrivals.remove(&group);
+                self.set_at.remove(&group);
             }
             Order::AllowNewGroups => self.table.is_complete = true,
             Order::StartOver => tracing::warn!("an operator has given up the consumer groups' offsets"),

@@ -44,6 +44,22 @@ pub struct Profile {
 }
 
 impl Table {
+    /// The only way in which a client changes an offset. Clients and networks reorder commits, and nothing tells a late
+    /// one from a deliberate step back. So going back takes an operator.
+    pub fn advance(&mut self, group: &str, commit: Commit, extent: Option<Extent>) -> Result<(), String> {
+        let offset = commit.offset;
+        if let Some(end) = extent.and_then(|extent| extent.end).filter(|&end| offset > end) {
+            return Err(format!("the group {group:?} commits offset {offset}, and the stream ends at {end}"));
+        }
+        if let Some(before) = self.commits.get(group).map(|it| it.offset).filter(|&before| offset < before) {
+            return Err(format!(
+                "the group {group:?} commits offset {offset} after {before}; only `scree offsets --set` goes back"
+            ));
+        }
+        self.commits.insert(group.to_owned(), commit);
+        Ok(())
+    }
+
     /// Why a consumer of this group would start again from an end of the stream, if it would.
     pub fn find_fault(&self, group: &str, extent: Option<Extent>) -> Option<String> {
         let fault = match self.commits.get(group) {

@@ -1,0 +1,72 @@
+"""Only an operator moves a consumer group backwards or over a gap."""
+
+import pytest
+from confluent_kafka import KafkaError, KafkaException, TopicPartition
+from conftest import PATIENCE_S, eventually, run_scree
+from kafka_site import ADMIN, ENDS, TOPIC, Site, partition, text
+from test_kafka_clients import await_leader, take
+from test_kafka_protocol import EARLIEST, PRUNING, fill
+
+
+def test_a_lower_commit_is_refused_aloud_whoever_sends_it(stack, folder):
+    site = Site(stack, folder)
+    fill(site, 100)
+    late = site.bare("receiver")
+    with site.consumer("scada") as consumer:
+        records = take(consumer, 100)
+        consumer.commit(records[99], asynchronous=False)
+        with pytest.raises(KafkaException, match="OFFSET_OUT_OF_RANGE"):
+            consumer.commit(records[9], asynchronous=False)
+    eventually(lambda: "members 0" in site.offsets())
+    assert [late.commit("scada", 10), late.commit("scada", 100)] == [KafkaError.OFFSET_OUT_OF_RANGE, 0]
+    assert late.committed("scada") == (0, 100)
+
+
+def test_no_commit_from_before_an_operators_rewind_undoes_it(stack, folder):
+    site = Site(stack, folder)
+    fill(site, 100)
+    late = site.bare("receiver")
+    assert late.commit("scada", 100) == 0
+    site.offsets("--set", "scada", "--to", "10")
+    late.offer_commit("scada", 100)
+    assert late.answers.read(1) == b""
+    fresh = site.bare("receiver")
+    assert [fresh.committed("scada"), fresh.commit("scada", 20)] == [(0, 10), 0]
+
+
+def test_a_consumer_that_pruning_overtakes_before_its_first_commit_is_stopped(stack, folder):
+    site = Site(stack, folder, stream=PRUNING)
+    receiver = site.bare("receiver")
+    eventually(lambda: fill(site, 10, size=1000) or receiver.offset_at(EARLIEST)[1] > 5)
+    with site.consumer("slow") as consumer:
+        consumer.subscribe([TOPIC], on_assign=lambda it, _: it.assign([TopicPartition(TOPIC, 0, 5)]))
+        error = consumer.poll(PATIENCE_S).error()
+    assert error is not None
+    assert error.code() == KafkaError.TOPIC_AUTHORIZATION_FAILED
+
+
+def test_a_named_group_is_not_set_back_into_what_it_has_released(stack, folder):
+    site = Site(stack, folder, stream={"readers": ["scada"]})
+    fill(site, 100)
+    assert site.bare("receiver").commit("scada", 80) == 0
+    rewind = run_scree("offsets", "--at", site.address("receiver", ADMIN), "--set", "scada", "--to", "50")
+    assert "has released all before offset 80" in rewind.stderr
+    assert '"scada": offset 80' in site.offsets()
+    assert '"scada": offset 90' in site.offsets("--set", "scada", "--to", "90")
+
+
+def test_a_question_for_an_offset_is_never_told_not_coordinator(stack, folder):
+    site = Site(stack, folder, members=3)
+    leader = await_leader(site, "receiver")
+    follower = site.bare(next(node for node in site.members["receiver"] if node != leader))
+    follower.send(9, 1, text("scada") + partition(b""))
+    assert follower.answers.read(1) == b""
+
+
+def test_nor_before_the_sender_is_heard(stack, folder):
+    site = Site(stack, folder)
+    fill(site, 1)
+    for node in ENDS:
+        site.kill(node)
+    site.start("receiver")
+    assert site.bare("receiver").committed("scada")[0] == KafkaError.COORDINATOR_LOAD_IN_PROGRESS
