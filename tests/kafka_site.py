@@ -134,13 +134,13 @@ class Bare:
         return error, offset
 
 
-def batch(producer_id, sequence, values, epoch=0, codec=0, compress=bytes):
+def batch(producer_id, sequence, values, epoch=0, codec=0, compress=bytes, unix_ms=1):
     """`values` may be a count and the records, ready made."""
     if isinstance(values, list):
         records = [b"\0\0" + number(index) + b"\1" + number(len(it)) + it + b"\0" for index, it in enumerate(values)]
         values = len(records), b"".join(number(len(record)) + record for record in records)
     count, records = values
-    body = struct.pack(">hiqqqhii", codec, count - 1, 1, 1, producer_id, epoch, sequence, count)
+    body = struct.pack(">hiqqqhii", codec, count - 1, unix_ms, unix_ms, producer_id, epoch, sequence, count)
     body += bytes(compress(records))
     return bytes(8) + sized(struct.pack(">ibI", -1, 2, calc_crc32c(body)) + body)
 

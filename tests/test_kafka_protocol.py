@@ -15,7 +15,7 @@ import pytest
 from confluent_kafka import KafkaError
 from conftest import PATIENCE_S, eventually, run_scree
 from kafka_site import ADMIN, Site, batch, number, sized
-from test_kafka_clients import await_leader
+from test_kafka_clients import await_leader, take
 
 EARLIEST, LATEST = -2, -1
 METADATA = 3
@@ -56,6 +56,22 @@ def test_a_retry_gets_its_true_offset_and_nothing_else_passes_for_one(stack, fol
     assert sender.produce(batch(own, 5, [b"after a gap"]))[0] == KafkaError.NOT_ENOUGH_REPLICAS
     assert "enable.idempotence=true" in sender.produce(batch(-1, -1, [b"plain"]))[1]
     assert sender.produce(batch(own, 4, [b"e"])) == (0, 5)
+
+
+def test_a_retry_with_another_timestamp_gets_its_first_answer(stack, folder):
+    site = Site(stack, folder)
+    sender = site.bare("sender")
+    own = sender.new_id()
+    assert sender.produce(batch(own, 0, [b"a"], unix_ms=1000)) == (0, 0)
+    assert [sender.produce(batch(own, 1, [b"b"], unix_ms=it)) for it in [2000, 3000]] == [(0, 1)] * 2
+    site.kill("sender")
+    site.start("sender")
+    sender = site.bare("sender")
+    assert sender.produce(batch(own, 1, [b"b"], unix_ms=4000)) == (0, 1)
+    assert sender.produce(batch(own, 1, [b"other"], unix_ms=2000))[0] == KafkaError.PRODUCER_FENCED
+    assert sender.produce(batch(own, 2, [b"c"], unix_ms=5000)) == (0, 2)
+    with site.consumer("scada") as consumer:
+        assert [it.timestamp()[1] for it in take(consumer, 3)] == [1000, 2000, 5000]
 
 
 def test_a_batch_beyond_the_window_fails_alone_and_those_before_it_are_saved(stack, folder):

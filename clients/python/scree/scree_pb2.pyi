@@ -23,18 +23,20 @@ class SubmitRequest(_message.Message):
     def __init__(self, producer: _Optional[str] = ..., first_seq: _Optional[int] = ..., payloads: _Optional[_Iterable[bytes]] = ..., after: _Optional[_Union[Bookmark, _Mapping]] = ..., attributes: _Optional[_Iterable[_Union[Attributes, _Mapping]]] = ..., positions_from: _Optional[int] = ...) -> None: ...
 
 class Attributes(_message.Message):
-    __slots__ = ("deadline_unix_us", "created_unix_us", "key", "headers", "is_null")
+    __slots__ = ("deadline_unix_us", "created_unix_us", "key", "headers", "is_null", "is_time_of_attempt")
     DEADLINE_UNIX_US_FIELD_NUMBER: _ClassVar[int]
     CREATED_UNIX_US_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     HEADERS_FIELD_NUMBER: _ClassVar[int]
     IS_NULL_FIELD_NUMBER: _ClassVar[int]
+    IS_TIME_OF_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     deadline_unix_us: int
     created_unix_us: int
     key: bytes
     headers: _containers.RepeatedCompositeFieldContainer[Header]
     is_null: bool
-    def __init__(self, deadline_unix_us: _Optional[int] = ..., created_unix_us: _Optional[int] = ..., key: _Optional[bytes] = ..., headers: _Optional[_Iterable[_Union[Header, _Mapping]]] = ..., is_null: bool = ...) -> None: ...
+    is_time_of_attempt: bool
+    def __init__(self, deadline_unix_us: _Optional[int] = ..., created_unix_us: _Optional[int] = ..., key: _Optional[bytes] = ..., headers: _Optional[_Iterable[_Union[Header, _Mapping]]] = ..., is_null: bool = ..., is_time_of_attempt: bool = ...) -> None: ...
 
 class Header(_message.Message):
     __slots__ = ("name", "value")

@@ -16,6 +16,7 @@ mod list_offsets;
 mod metadata;
 mod pipeline;
 mod produce;
+mod producer_id;
 pub mod records;
 mod refusal;
 pub mod request;

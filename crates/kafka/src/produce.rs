@@ -1,8 +1,6 @@
 //! InitProducerId and Produce. A producer's id becomes a dated name, so the stream itself tells a retry from news.
 
-use std::sync::atomic::{AtomicU32, Ordering};
-use std::sync::{Arc, LazyLock};
-use std::time::SystemTime;
+use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
@@ -15,10 +13,8 @@ use crate::connection::{Connection, deadline};
 use crate::pipeline::{Pipeline, Receipt};
 use crate::records::{Batch, Origin, no_transactions};
 use crate::request::ProduceRequest;
-use crate::{Refusal, Room};
+use crate::{Refusal, Room, producer_id};
 
-/// An id is the Unix second, and then so many bits of a counter.
-const COUNTER_BITS: u32 = 31;
 /// With the id, that stays within the 255 bytes of a producer's name.
 const CLIENT_ID_BYTES_KEPT: usize = 200;
 
@@ -33,16 +29,12 @@ struct Partition {
     receipt: Result<Receipt, Refusal>,
 }
 
-/// Nothing is stored for an id, so no lost disk and no other member can give it out again.
 pub fn init_producer_id(request: &InitProducerIdRequest) -> InitProducerIdResponse {
-    static COUNTER: LazyLock<AtomicU32> = LazyLock::new(|| AtomicU32::new(rand::random()));
     let response = InitProducerIdResponse::default();
     if request.transactional_id.is_some() {
         return response.with_error_code(no_transactions().logged().code());
     }
-    let unix_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs() as u32);
-    let count = COUNTER.fetch_add(1, Ordering::Relaxed) % (1 << COUNTER_BITS);
-    response.with_producer_id(ProducerId(i64::from(unix_s) << COUNTER_BITS | i64::from(count)))
+    response.with_producer_id(ProducerId(producer_id::fresh() as i64))
 }
 
 impl Connection {
@@ -64,7 +56,7 @@ impl Connection {
             // A copy goes to the API.
             let room = self.caller.reserve(2 * batch.memory_bytes);
             let room = room.ok_or_else(|| Refusal::new(ResponseError::NotEnoughReplicas, "memory is short"))?;
-            let name = batch.origin.map(|origin| producer_name(label, origin.producer_id));
+            let name = batch.origin.map(|origin| producer_id::name(label, origin.producer_id));
             pipeline.take_if(|pipeline| !pipeline.is_followed_by(name.as_deref(), &batch));
             let start = || Pipeline::start(self, name.unwrap_or_else(|| scree_api::dated_name(label)));
             Ok(pipeline.get_or_insert_with(start).push(batch, deadline, Box::new((room, frame_room.clone()))))
@@ -117,8 +109,4 @@ impl Produced {
         }
         Ok(self.wants_answer.then_some(response))
     }
-}
-
-fn producer_name(label: &str, id: u64) -> String {
-    format!("{label}-{:08x}@{:010}", id % (1 << COUNTER_BITS), id >> COUNTER_BITS)
 }

@@ -8,10 +8,10 @@ use prost::encoding::{decode_varint, encode_varint};
 use scree_api::v1::{Attributes, Header, Message, SubmitRequest};
 use scree_api::{ATTRIBUTES_BYTES_MAX, PAYLOAD_BYTES_MAX};
 
-use crate::Refusal;
 use crate::compression::decompress;
 use crate::fields::{malformed, take_nullable, too_large};
 use crate::limits::{BATCH_BYTES_MAX, BATCH_HEADERS_MAX, BATCH_RECORDS_MAX};
+use crate::{Refusal, producer_id};
 
 const FORMAT: i8 = 2;
 const CODEC_BITS: i16 = 0x07;
@@ -77,7 +77,8 @@ impl Batch {
         let (mut request, mut headers_left) = (SubmitRequest::default(), BATCH_HEADERS_MAX);
         for index in 0..count {
             let record = take_field(&mut records)?.ok_or_else(|| malformed("a record has no length"))?;
-            let (payload, attributes) = decode_record(record, index, base_unix_ms, &mut headers_left)?;
+            let (payload, mut attributes) = decode_record(record, index, base_unix_ms, &mut headers_left)?;
+            attributes.is_time_of_attempt = self.origin.is_some_and(|it| producer_id::may_restamp(it.producer_id));
             check_size(&payload, &attributes, count)?;
             let of_header = |header: &Header| size_of_val(header) + header.name.len();
             self.memory_bytes += size_of::<(Bytes, Attributes)>();
@@ -144,7 +145,7 @@ fn decode_record(
     if !record.is_empty() {
         return Err(malformed("a record goes on after its headers"));
     }
-    let attributes = Attributes { created_unix_us, key, headers, is_null: value.is_none(), deadline_unix_us: None };
+    let attributes = Attributes { created_unix_us, key, headers, is_null: value.is_none(), ..Attributes::default() };
     Ok((value.unwrap_or_default(), attributes))
 }
 

@@ -418,10 +418,15 @@ mod tests {
     }
 
     fn any_draft() -> impl Strategy<Value = Draft> {
-        type Fields = (Option<u64>, Option<u64>, Option<Vec<u8>>, Vec<(String, Option<Vec<u8>>)>, bool);
-        let attributes = |(deadline_unix_us, created_unix_us, key, headers, is_null): Fields| {
+        type Fields = (Option<u64>, Option<(u64, bool)>, Option<Vec<u8>>, Vec<(String, Option<Vec<u8>>)>, bool);
+        let attributes = |(deadline_unix_us, created, key, headers, is_null): Fields| {
             let headers = headers.into_iter().take(5).map(|(name, value)| (name, value.map(Bytes::from))).collect();
-            Attributes { deadline_unix_us, created_unix_us, key: key.map(Bytes::from), headers, is_null }
+            let created = match created {
+                Some((unix_us, false)) => crate::Created::At(unix_us),
+                Some((unix_us, true)) => crate::Created::Attempt(unix_us),
+                None => crate::Created::Unknown,
+            };
+            Attributes { deadline_unix_us, created, key: key.map(Bytes::from), headers, is_null }
         };
         any::<(Vec<u8>, Option<Fields>)>()
             .prop_map(move |(payload, fields)| Draft::new(&payload, fields.map(attributes)))

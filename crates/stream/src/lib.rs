@@ -41,7 +41,7 @@ pub use limits::{
     WRITER_EPOCHS_MAX,
 };
 pub use mark::{Digest, Mark, ShortDigest, StreamId};
-pub use message::{Attributes, Content, Draft, Message};
+pub use message::{Attributes, Content, Created, Draft, Message};
 pub use outbox::MeshCall;
 pub use producers::{Count, Hashed, ProducerId};
 pub use reader::{Horizon, NeedsMark, Question, ReadError, Reader, Seen};

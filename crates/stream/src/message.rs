@@ -26,13 +26,23 @@ pub struct Message {
 pub struct Attributes {
     /// A reader should not act on the message after this.
     pub deadline_unix_us: Option<u64>,
-    /// The producer's own time for it.
-    pub created_unix_us: Option<u64>,
+    pub created: Created,
     pub key: Option<Bytes>,
     /// In order. A name may repeat, and may have no value.
     pub headers: Vec<(String, Option<Bytes>)>,
     /// The payload is absent, and not merely empty.
     pub is_null: bool,
+}
+
+/// The producer's own time for a message, in Unix microseconds. The first two are encoded like an `Option<u64>`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Created {
+    #[default]
+    Unknown,
+    /// A resend must have the same.
+    At(u64),
+    /// The producer takes it anew for each resend.
+    Attempt(u64),
 }
 
 /// What a producer submits. Plain bytes are a payload without attributes.
@@ -113,9 +123,11 @@ impl Attributes {
         Ok(attributes)
     }
 
-    /// The encoding of those that a resend must repeat, if there are any. It may have another deadline.
+    /// The encoding of those that a resend must repeat, if there are any. It may have another deadline, and another
+    /// time of its attempt.
     pub(crate) fn repeatable(&self) -> Option<Vec<u8>> {
-        let repeatable = Attributes { deadline_unix_us: None, ..self.clone() };
+        let created = if let Created::Attempt(_) = self.created { Created::Unknown } else { self.created };
+        let repeatable = Attributes { deadline_unix_us: None, created, ..self.clone() };
         (repeatable != Attributes::default()).then(|| encode(&repeatable))
     }
 }

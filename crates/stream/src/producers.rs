@@ -294,7 +294,7 @@ mod tests {
         let none = Attributes::default;
         let all = [
             Attributes { deadline_unix_us: Some(1), ..none() },
-            Attributes { created_unix_us: Some(1), ..none() },
+            Attributes { created: crate::Created::At(1), ..none() },
             Attributes { key: Some("".into()), ..none() },
             Attributes { headers: vec![(String::new(), None)], ..none() },
             Attributes { is_null: true, ..none() },

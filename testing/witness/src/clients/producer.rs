@@ -179,6 +179,7 @@ fn attributes(seq: u64) -> Option<Attributes> {
             .map(|index| Header { name: "h".repeat(index as usize % 2), value: bytes(index) })
             .collect(),
         is_null: seq.is_multiple_of(2 * 61) && !seq.is_multiple_of(4001),
+        is_time_of_attempt: false,
     })
 }
 
