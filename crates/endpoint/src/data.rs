@@ -16,7 +16,7 @@ use scree_base::{Charter, Verified};
 use scree_log::{Disk, Folder, or_if_gone};
 use scree_node::membership::serials;
 use scree_node::{Config, folder, process};
-use scree_stream::{FORMAT, OpenError};
+use scree_stream::{ANCHORED_FORMATS, FORMAT, OpenError};
 
 use super::upgrade;
 
@@ -167,7 +167,7 @@ fn is_earlier(files: &[String]) -> bool {
 }
 
 fn check(files: &[String], charter: &Verified<Charter>) -> Result<()> {
-    let is_known = |name: &str| name == FORMAT || EARLIER_FORMATS.contains(&name);
+    let is_known = |name: &str| ANCHORED_FORMATS.contains(&name) || EARLIER_FORMATS.contains(&name);
     if let Some(other) = files.iter().find(|name| name.starts_with(FORMAT_PREFIX) && !is_known(name)) {
         bail!("the data folder has {other}, and this version reads only up to {FORMAT}");
     }

@@ -2,6 +2,7 @@
 
 use std::io::{self, BufReader, ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -28,6 +29,8 @@ pub struct Listener {
 }
 
 struct Shared {
+    /// Such a member calls again and again, and is worth one line in the log.
+    has_met_other_version: AtomicBool,
     socket: TcpListener,
     tls: Arc<Tls>,
     deliver: Deliver,
@@ -52,7 +55,13 @@ struct Wire<'a>(BufReader<&'a TcpStream>);
 
 impl Listener {
     pub fn start(socket: TcpListener, tls: Arc<Tls>, deliver: Deliver) -> io::Result<Listener> {
-        let shared = Arc::new(Shared { socket, tls, deliver, table: Mutex::default() });
+        let shared = Arc::new(Shared {
+            has_met_other_version: AtomicBool::new(false),
+            socket,
+            tls,
+            deliver,
+            table: Mutex::default(),
+        });
         let accepting = shared.clone();
         let thread = thread::Builder::new().name("group-listen".into()).spawn(move || accepting.accept_all())?;
         Ok(Listener { shared, thread: Some(thread) })
@@ -136,6 +145,9 @@ impl Shared {
         let mut wire = Wire(BufReader::with_capacity(READ_BYTES, socket));
         let mut stream = Stream::new(&mut connection, &mut wire);
         let Ok((GREETING, channel)) = scree_base::decode(&read_array::<{ GREETING.len() + 1 }>(&mut stream)?) else {
+            if !self.has_met_other_version.swap(true, Ordering::Relaxed) {
+                tracing::warn!("a member speaks another version; it takes part once both run the same release");
+            }
             return Err(io::Error::other("it speaks another protocol or version"));
         };
         // A raw public key ends with the key itself.

@@ -54,4 +54,6 @@ pub use revision::{Revision, Revisions};
 pub use seated::{ReadIndex, Seated};
 pub use sender::{Answer, Bookmark, Fill, Locator, Placement, Reason, Refusal, Resend, Sender, Verification, Verifier};
 pub use settings::Settings;
-pub use store::{FORMAT, OpenError, Store, allow_plain_clients, found, found_keeping, overrule, ring_bytes_max};
+pub use store::{
+    ANCHORED_FORMATS, FORMAT, OpenError, Store, allow_plain_clients, found, found_keeping, overrule, ring_bytes_max,
+};

@@ -16,7 +16,7 @@ use crate::wire::label::{Label, Secret, WrappedFor};
 use crate::wire::{Micros, PacketId, Proof};
 
 /// Its version covers all that the endpoints say to each other, the stream's statuses and items too.
-const KEY_PURPOSE: &str = "scree 12 end-to-end key";
+const KEY_PURPOSE: &str = "scree 13 end-to-end key";
 const GROUP_KEY_PURPOSE: &str = "scree 1 key for a group";
 
 /// Stands before the data in a packet's body.

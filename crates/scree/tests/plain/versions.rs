@@ -82,7 +82,7 @@ fn a_folder_of_format_2_is_carried_on_and_marked_so_that_its_version_refuses_it(
     assert!(mesh.succeed("read", "") == lines(1..=20));
     mesh.succeed("send --resume old", &lines(1..=30));
     for node in ["receiver", "sender"] {
-        assert!(mesh.path(node).join("data/format-4").exists());
+        assert!(mesh.path(node).join("data/format-5").exists());
     }
     replace_disk(&mut mesh, "receiver");
     assert!(mesh.succeed("read", "") == lines(1..=30));
@@ -204,9 +204,9 @@ fn the_receipts_evidence_and_charters_of_an_earlier_version_hold() {
 #[test]
 fn the_files_of_a_later_version_are_refused() {
     let mesh = Mesh::init();
-    fs::write(mesh.path("sender/data/format-5"), "").unwrap();
+    fs::write(mesh.path("sender/data/format-6"), "").unwrap();
     for command in ["sender --config sender/config.toml", "check --config sender/config.toml"] {
-        mesh.fail(command, "", "has format-5, and this version reads only up to format-4");
+        mesh.fail(command, "", "has format-6, and this version reads only up to format-5");
     }
     let mut charter = fs::read(mesh.path("r0/charter")).unwrap();
     charter[..15].copy_from_slice(b"scree charter 2");

@@ -11,7 +11,7 @@ use scree_log::{Disk, Register, Ring, SimDisk, or_if_gone};
 
 use super::anchor::of_anchor;
 use super::state::encode_state;
-use super::{FORMAT, OpenError, Recovered, Store, milestone};
+use super::{OpenError, Recovered, Store, migration, milestone};
 use crate::Settings;
 use crate::batch::{Batch, chain, whole_requests};
 
@@ -46,7 +46,7 @@ pub fn grow_if_lone(
 /// Only once no earlier program would start here.
 pub fn remove_leftovers(disk: &dyn Disk) -> io::Result<()> {
     let names = disk.list_unsealed()?;
-    if has_register(&names, REPLACED[0]) && names.iter().any(|name| name == FORMAT) {
+    if has_register(&names, REPLACED[0]) && migration::is_upgraded(&names) {
         milestone::remove_all(disk)?;
         REPLACED.iter().rev().try_for_each(|name| Register::discard(disk, name))?;
     }

@@ -20,7 +20,9 @@ use crate::recovery::writer_epochs::WriterEpochs;
 use crate::retention::Watermarks;
 
 /// The empty file that marks a data folder as upgraded.
-pub const FORMAT: &str = "format-4";
+pub const FORMAT: &str = "format-5";
+/// The formats that need none of the files of formats 1 to 3. Format 5 only adds to format 4.
+pub const ANCHORED_FORMATS: [&str; 2] = ["format-4", FORMAT];
 
 /// Format 3's stamps, and its verified extents without their history.
 const STAMPS_3: &str = "ties.history";
@@ -64,10 +66,15 @@ pub fn receivers_watermark(shared_watermark: u64, held: &Spans) -> u64 {
     held.iter().next().map_or(shared_watermark, |oldest| shared_watermark.min(oldest.first - 1))
 }
 
+/// Whether the programs of formats 1 to 3 refuse a folder with these files.
+pub fn is_upgraded(names: &[String]) -> bool {
+    names.iter().any(|name| ANCHORED_FORMATS.contains(&name.as_str()))
+}
+
 /// Removes the files that only earlier programs need, if none of those would start here. The stamps must be stored.
 pub fn remove_leftovers(disk: &dyn Disk) -> io::Result<()> {
     let names = disk.list_unsealed()?;
-    if !names.iter().any(|name| name == FORMAT) {
+    if !is_upgraded(&names) {
         return Ok(());
     }
     [STAMPS_3, TIES_3].iter().try_for_each(|name| Register::discard(disk, name))?;
