@@ -376,7 +376,7 @@ mod tests {
 
     /// If this has to change, so does the version in [`KEY_PURPOSE`].
     #[test]
-    fn version_12_is_sealed_as_it_always_was() {
+    fn version_13_is_sealed_as_it_always_was() {
         let (ticket, status) = (Ticket(1), Status { version: 2, session: 16, bytes: "status".into() });
         let (line, exclusion) =
             (LineState { rate: 12.0, spare_rate: 18.0, queue: 13.0, is_full: true }, Some((NodeId::relay(6), 7)));
@@ -390,7 +390,7 @@ mod tests {
             Envelope { address, cumulative_ack: 8, pieces, shard, status, proof, exclusion, echo: Stamp(15) };
         let sealed =
             seal(NodeId::SENDER, 1, &[3, 4]).seal(Readers::All, None, &(envelope, ack), |plain| plain.push(10));
-        assert_eq!(&blake3::hash(&sealed).to_hex()[..16], "7f93880a155ee51a");
+        assert_eq!(&blake3::hash(&sealed).to_hex()[..16], "0fbb6ad3cf5c131f");
     }
 
     #[test]
