@@ -41,7 +41,7 @@ pub use limits::{
     WRITER_EPOCHS_MAX,
 };
 pub use mark::{Digest, Mark, ShortDigest, StreamId};
-pub use message::{Attributes, Content, Draft, Message};
+pub use message::{Attributes, Content, Created, Draft, Message};
 pub use outbox::MeshCall;
 pub use producers::{Count, Hashed, ProducerId};
 pub use reader::{Horizon, NeedsMark, Question, ReadError, Reader, Seen};
@@ -54,4 +54,6 @@ pub use revision::{Revision, Revisions};
 pub use seated::{ReadIndex, Seated};
 pub use sender::{Answer, Bookmark, Fill, Locator, Placement, Reason, Refusal, Resend, Sender, Verification, Verifier};
 pub use settings::Settings;
-pub use store::{FORMAT, OpenError, Store, allow_plain_clients, found, found_keeping, overrule, ring_bytes_max};
+pub use store::{
+    ANCHORED_FORMATS, FORMAT, OpenError, Store, allow_plain_clients, found, found_keeping, overrule, ring_bytes_max,
+};
