@@ -292,6 +292,7 @@ impl Receiver {
 
     pub(super) fn grant(&self) -> Option<Grant> {
         let session_state = self.session_state.as_ref()?;
+        let inquiry = self.backfiller.inquiry().map_or(Remark::None, Remark::Inquiry);
         let has_joined = self.anchoring.synced_lineage.folder == session_state.claim.generation();
         let is_agreed = self.gate.agreed_epoch() == session_state.claim.ballot.epoch;
         // A batch that finds no room bars the next session, so none may come before confirmations can be taken.
@@ -299,7 +300,6 @@ impl Receiver {
             is_agreed && !self.backfiller.awaits_refusals() && !self.tenure.as_ref().is_some_and(Tenure::is_cold);
         // Not for those that may yet come, since the backfill is longer by all that the sender keeps.
         let are_readers_waiting = !self.has_reached(|target| target.due) || self.backfiller.has_delayed_readers();
-        let inquiry = self.backfiller.inquiry().map_or(Remark::None, Remark::Inquiry);
         Some(Grant {
             session: session_state.leg.session(),
             receipt: self.ledger.receipt().cloned(),
