@@ -4,6 +4,7 @@
 
 use std::fs;
 use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
@@ -25,6 +26,8 @@ const FORMAT_PREFIX: &str = "format-";
 /// Such a folder is carried on in the new format, after which its own version refuses it.
 const EARLIER_FORMATS: [&str; 3] = ["format-1", "format-2", "format-3"];
 const UNUSABLE_ANCHOR: &str = "cannot use the anchor's folder, which `anchor` in [endpoint] can put elsewhere";
+/// Where the systemd unit makes an endpoint's folders before each start.
+const UNITS_FOLDER: &str = "var/lib/scree";
 /// A start waits so many times for read errors in the anchor to pass, as they do when a path to the storage fails over.
 const ANCHOR_RETRIES: u32 = 10;
 const ANCHOR_RETRY_GAP: Duration = Duration::from_secs(1);
@@ -87,13 +90,34 @@ pub fn anchor_path(config: &Config) -> Result<PathBuf> {
     }
     let beside_config = config.path.with_extension("anchor");
     let beside_data = Some(endpoint.data.with_extension("anchor")).filter(|path| *path != endpoint.data);
+    let mut found = Vec::new();
     for path in beside_data.iter().chain([&beside_config]) {
         let is_there = or_if_gone(fs::metadata(path).map(|found| found.is_dir()), false);
         if is_there.with_context(|| format!("cannot look for an anchor in {}", path.display()))? {
-            return Ok(path.clone());
+            // The unit makes an empty folder, which must not hide the anchor that the node has had without it.
+            if folder::list(path).context(UNUSABLE_ANCHOR)?.iter().any(|name| !path.join(name).is_dir()) {
+                return Ok(path.clone());
+            }
+            found.push(path.clone());
         }
     }
-    Ok(beside_data.filter(|_| is_read_only(&beside_config.with_file_name("."))).unwrap_or(beside_config))
+    let new = || beside_data.filter(|_| is_read_only(&beside_config.with_file_name(".")));
+    Ok(found.into_iter().next().or_else(new).unwrap_or(beside_config))
+}
+
+/// Makes the anchor's folder where the unit would, for an order that comes before the unit's first start. The unit
+/// could not use one beside the config.
+pub fn make_units_anchor(config: &Config) -> Result<()> {
+    let endpoint = config.endpoint()?;
+    let is_units = endpoint.anchor.is_none() && endpoint.data.parent().is_some_and(|it| it.ends_with(UNITS_FOLDER));
+    if !is_units || anchor_path(config)?.exists() {
+        return Ok(());
+    }
+    let owner = endpoint.data.metadata().or_else(|_| config.key.metadata()).context("cannot use the data folder")?;
+    let path = endpoint.data.with_extension("anchor");
+    fs::DirBuilder::new().mode(0o700).create(&path).with_context(|| format!("cannot make {}", path.display()))?;
+    std::os::unix::fs::chown(&path, Some(owner.uid()), None)?;
+    Ok(fs::File::open(path.with_file_name("."))?.sync_all()?)
 }
 
 fn is_read_only(folder: &Path) -> bool {
@@ -161,7 +185,7 @@ fn mark(disk: &dyn Disk, files: &[String], marker: &str) {
     }
 }
 
-fn is_earlier(files: &[String]) -> bool {
+pub fn is_earlier(files: &[String]) -> bool {
     let latest = files.iter().filter(|name| name.starts_with(FORMAT_PREFIX)).max_by_key(|name| (name.len(), *name));
     latest.is_some_and(|name| EARLIER_FORMATS.contains(&name.as_str()))
 }

@@ -15,6 +15,8 @@ pub struct Leadership<E> {
     pub seated: Seated<E>,
     /// The far end waits to hear how this end's copies are.
     pub asked: Arc<Notify>,
+    /// When a call was last refused for lack of a bookmark or a mark.
+    pub plain_refused_at: Option<scree_base::Instant>,
     node: NodeId,
     pub peers: Option<Arc<Peers>>,
     /// Of the roster that `peers` go by.
@@ -35,7 +37,16 @@ pub struct Lead {
 impl<E: Machine> Leadership<E> {
     pub fn new(node: NodeId, seated: Seated<E>, peers: Option<Arc<Peers>>) -> Leadership<E> {
         let lead = watch::Sender::new(Lead { term: seated.term(), is_running: false });
-        Leadership { seated, asked: Arc::default(), node, peers, roster_serial: None, lead, reads: VecDeque::new() }
+        Leadership {
+            seated,
+            asked: Arc::default(),
+            plain_refused_at: None,
+            node,
+            peers,
+            roster_serial: None,
+            lead,
+            reads: VecDeque::new(),
+        }
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Lead> {

@@ -27,6 +27,7 @@ mod peers;
 mod read;
 mod readers;
 mod receiving;
+mod rehearsal;
 mod sending;
 mod service;
 mod stranding;
@@ -53,7 +54,9 @@ use tonic::service::Routes;
 
 use self::admin::Admin;
 use self::data::open_stream;
-pub use self::data::{anchor_path, check_data, lock_anchor, lock_data, lock_folders, lock_used_anchor};
+pub use self::data::{
+    anchor_path, check_data, lock_anchor, lock_data, lock_folders, lock_used_anchor, make_units_anchor,
+};
 use self::driver::{Driver, Role};
 use self::exclusions::Exclusions;
 use self::intake_switch::IntakeSwitch;
@@ -62,6 +65,7 @@ use self::leadership::Leadership;
 use self::member::{Joining, Parts};
 use self::papers::Papers;
 use self::peers::Peers;
+pub use self::rehearsal::rehearse_start;
 use self::watch::Watch;
 pub use self::watch::{Finding, Group, Health, Summary, VERDICT_WAIT_MAX, warning};
 use crate::access::{Guests, Handles, for_admins};

@@ -157,6 +157,9 @@ impl Call {
 
     /// A named reader from another history stays refused, whatever it says next.
     pub async fn turn_away(&self, name: &str, error: ReadError) -> CallError {
+        if matches!(error, ReadError::NeedsMark(_)) {
+            self.service.driver.inspect(|role, now| role.leadership.plain_refused_at = Some(now));
+        }
         let ReadError::OtherHistory { position } = error else { return error.into() };
         match self.once_past(&[ConfirmError::Unsynced], |receiver| receiver.refuse_reader(name, position)).await {
             Ok(Err(refusal @ ConfirmError::Refused(_))) => refusal.into(),

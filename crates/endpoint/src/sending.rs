@@ -25,6 +25,9 @@ impl Sending {
         let answer = answer?;
         let refusal = answer.refusal.clone();
         refusal.iter().filter(|_| !self.is_closed).for_each(|it| self.gauge.handle_refusal(now, it, is_behind));
+        if refusal.as_ref().is_some_and(|refusal| refusal.reason == scree_stream::Reason::NeedsBookmark) {
+            self.leadership.plain_refused_at = Some(now);
+        }
         to.put(answer);
         refusal
     }

@@ -29,6 +29,8 @@ pub struct Census {
     uncalled: Vec<Name>,
     /// An operator waits for those.
     is_urgent: bool,
+    /// When an operator last asked: by this process's clock, and in Unix milliseconds.
+    asked: Option<(Instant, u64)>,
     /// The latest roll call of any endpoint, and when it came: by this process's clock, and in Unix milliseconds.
     latest: (RollId, Instant, u64),
 }
@@ -40,6 +42,9 @@ pub struct Contact {
     pub last_contact_unix_ms: Option<u64>,
     /// It has missed a later one.
     pub silent: bool,
+    /// When the last roll call that named it was made.
+    #[serde(default)]
+    pub last_call_unix_ms: Option<u64>,
     pub own_word: Option<Report>,
 }
 
@@ -61,7 +66,7 @@ pub struct Turnout {
 impl Census {
     pub fn new(reloader: Handle) -> Census {
         let latest = (RollId::default(), Instant::now(), 0);
-        Census { reloader, contacts: BTreeMap::new(), uncalled: Vec::new(), is_urgent: false, latest }
+        Census { reloader, contacts: BTreeMap::new(), uncalled: Vec::new(), is_urgent: false, asked: None, latest }
     }
 
     /// Call it about once a second.
@@ -75,7 +80,8 @@ impl Census {
             self.call_next(charter)?;
         }
         let silent = self.contacts.values().filter(|contact| contact.silent).count();
-        Ok(Turnout { answering: self.contacts.len() - silent, silent })
+        let answering = self.contacts.values().filter(|it| !it.silent && it.own_word.is_some()).count();
+        Ok(Turnout { answering, silent })
     }
 
     /// Calls all nodes now. Returns the time, in Unix milliseconds.
@@ -83,7 +89,15 @@ impl Census {
         let now = unix_ms();
         self.gather()?;
         (self.uncalled, self.is_urgent) = (Vec::new(), true);
-        self.call_next(charter).map(|()| now)
+        self.call_next(charter)?;
+        self.asked = Some((Instant::now(), now));
+        Ok(now)
+    }
+
+    /// The same for a viewer, who must not be able to load the relays. It shares a round that is under way or recent.
+    pub fn call_all_unless_recent(&mut self, charter: &Charter) -> Result<u64> {
+        let recent = self.asked.filter(|(at, _)| self.is_urgent || at.elapsed() < GAP);
+        recent.map_or_else(|| self.call_all(charter), |(_, unix_ms)| Ok(unix_ms))
     }
 
     pub fn contact(&self, node: NodeId) -> Contact {
@@ -117,10 +131,11 @@ impl Census {
         }
         let last_contact_unix_ms = Some(self.latest.2);
         for (node, reports) in BTreeMap::from_iter(reports) {
+            let contact = self.contacts.entry(node).or_default();
+            contact.last_call_unix_ms = last_contact_unix_ms;
             match reports.into_iter().flatten().next() {
-                None if self.latest.1.elapsed() < ROLL_TIME => {}
-                None => self.contacts.entry(node).or_default().silent = true,
-                own_word => _ = self.contacts.insert(node, Contact { last_contact_unix_ms, silent: false, own_word }),
+                None => contact.silent |= self.latest.1.elapsed() >= ROLL_TIME,
+                own_word => *contact = Contact { last_contact_unix_ms, silent: false, own_word, ..*contact },
             }
         }
         Ok(())

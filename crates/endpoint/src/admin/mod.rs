@@ -43,6 +43,7 @@ const INDEX: &str = "\
 /relays/NAME   one relay, with the reason for its standing
 /layout        where those relays lie between the endpoints
 /fleet         what each node has last said of itself. PUT calls them all now
+/fleet/call    calls them, unless that was done in the last 30 s
 /labels        the operator's names for the nodes
 /exclusions    every exclusion so far
 /evidence/ID   the file that `scree evidence verify` checks
@@ -99,6 +100,7 @@ impl<R: Role> Admin<R> {
             .route("/relays/{name}", get(Self::relay))
             .route("/layout", get(Self::layout))
             .route("/fleet", get(Self::fleet).put(Self::call_fleet))
+            .route("/fleet/call", get(Self::call_fleet))
             .route("/labels", get(Self::labels))
             .route("/exclusions", get(Self::exclusions))
             .route("/evidence/{id}", get(Self::evidence))

@@ -70,10 +70,13 @@ impl<R: Role> Admin<R> {
         Json(admin.watch.fleet().await)
     }
 
-    pub(super) async fn call_fleet(State(admin): State<Arc<Self>>) -> Result<Json<u64>, Failure> {
+    pub(super) async fn call_fleet(
+        State(admin): State<Arc<Self>>,
+        method: axum::http::Method,
+    ) -> Result<Json<u64>, Failure> {
         admin
             .watch
-            .call_fleet()
+            .call_fleet(!method.is_safe())
             .await
             .map(Json)
             .map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}\n")))

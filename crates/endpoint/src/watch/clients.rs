@@ -2,15 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use itertools::Itertools;
+use scree_base::NodeId;
 use scree_stream::{Report, State, Store};
 
 use super::findings::{Finding, critical, warning};
 use super::{SAMPLE_GAP, Watch};
 use crate::driver::Role;
 use crate::lag::ReaderLag;
+
+/// Such a client ends with an error, and may not come again. This outlasts the gap between two checks of a monitor.
+const PLAIN_REFUSAL_MEMORY: Duration = Duration::from_secs(300);
 
 impl<R: Role> Watch<R> {
     pub async fn follow_readers(self: Arc<Self>, store: Store) {
@@ -32,6 +36,20 @@ impl<R: Role> Watch<R> {
             self.samples().arrivals.accepted_unix_us = times.unwrap_or_default();
             tokio::time::sleep(SAMPLE_GAP).await;
         }
+    }
+
+    /// The demand alone is no finding, since it may have to stand for good, and Scree's own clients meet it.
+    pub(super) fn refused_plain_client(&self, report: &Report) -> Option<Finding> {
+        let age = self.driver.inspect(|role, now| Some(now - role.leadership().plain_refused_at?));
+        age.filter(|&age| report.refuses_plain_clients && age < PLAIN_REFUSAL_MEMORY)?;
+        let cause = if self.node.end() == NodeId::SENDER {
+            "A producer without a bookmark was refused. This sender has new keys or a new anchor, so an earlier one may \
+             still give out old counts. Once none can ever run again"
+        } else {
+            "A reader without a mark was refused, since positions have gone to other messages in a rollback. Once no \
+             reader from before that is left"
+        };
+        Some(warning("plain_client_refused", format!("{cause}, run `scree reinstate --allow-plain-clients` here.")))
     }
 
     pub(super) fn reader_lags(&self, report: &Report) -> Vec<ReaderLag> {

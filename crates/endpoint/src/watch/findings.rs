@@ -71,6 +71,7 @@ pub struct Facts<'a> {
     /// Without it the scheduled mode is no fallback.
     pub has_fast_router: bool,
     pub closed_intake: Option<Finding>,
+    pub refused_plain_client: Option<Finding>,
     pub lagging_readers: Option<Finding>,
 }
 
@@ -114,6 +115,7 @@ impl Facts<'_> {
             self.closed_intake.clone().or_else(|| self.refusal()),
             self.loss(),
             self.refused_reader(),
+            self.refused_plain_client.clone(),
             self.lagging_readers.clone(),
         ];
         let last =
@@ -244,8 +246,10 @@ impl Facts<'_> {
         if let Some(detail) = window.refusal(Reason::TooLarge) {
             return Some(warning("too_large", format!("A producer was refused for sending too much: {detail}.")));
         }
-        if let Some(detail) = window.refusal(Reason::Conflict) {
-            return Some(warning("conflict", format!("A producer was refused: {detail}.")));
+        let kinds =
+            [(Reason::Conflict, "conflict"), (Reason::Unverifiable, "unverifiable"), (Reason::Forgotten, "forgotten")];
+        if let Some((detail, name)) = kinds.iter().find_map(|&(reason, name)| Some((window.refusal(reason)?, name))) {
+            return Some(warning(name, format!("A producer was refused: {detail}.")));
         }
         let detail = window.refusal(Reason::OutOfSequence)?;
         Some(warning("out_of_sequence", format!("A producer was refused for skipping a number: {detail}.")))
@@ -346,6 +350,7 @@ mod tests {
             awaited: "mesh",
             has_fast_router: true,
             closed_intake: None,
+            refused_plain_client: None,
             lagging_readers: None,
         };
         facts.findings().into_iter().map(|finding| finding.reason).join(" ")

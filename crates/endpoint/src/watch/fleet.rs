@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use scree_base::NodeId;
-use scree_node::census::{Contact, Row};
+use scree_node::census::{Census, Contact, Row};
 use tokio::task::block_in_place;
 
 use super::{Role, SAMPLE_GAP, Watch};
@@ -20,9 +20,10 @@ impl<R: Role> Watch<R> {
         }
     }
 
-    pub async fn call_fleet(&self) -> Result<u64> {
+    pub async fn call_fleet(&self, is_order: bool) -> Result<u64> {
         let mut census = self.census.lock().await;
-        block_in_place(|| census.call_all(&self.papers.charter()))
+        let call = if is_order { Census::call_all } else { Census::call_all_unless_recent };
+        block_in_place(|| call(&mut census, &self.papers.charter()))
     }
 
     pub async fn fleet(&self) -> Vec<Row> {

@@ -208,7 +208,7 @@ impl<R: Role> Watch<R> {
         let group = self.group_report().map(|report| Group::new(self.node, report, roll));
         let [commit_s, chore_s, read_s] = self.driver.job_ages().map(|age| age.as_secs_f64());
         let (readers, intake_closed) = (self.reader_lags(&report), self.papers.intake.is_closed());
-        let probe = self.probe.read();
+        let (probe, refused_plain_client) = (self.probe.read(), self.refused_plain_client(&report));
         let [sample_s, probe_s] = [self.samples().taken_at, probe.taken_at].map(|at| at.elapsed().as_secs_f64());
         let (first_expiry, samples) = (self.papers.first_expiry(), self.samples());
         let delivered_s = samples.delivered_since.map_or(0.0, |since| (samples.taken_at - since).as_secs_f64());
@@ -226,6 +226,7 @@ impl<R: Role> Watch<R> {
             awaited: samples.awaited,
             has_fast_router: self.has_fast_router,
             closed_intake: intake_closed.then(clients::closed_intake),
+            refused_plain_client,
             lagging_readers: clients::lagging(&readers, self.reader_lag_s_max),
         }
         .findings();

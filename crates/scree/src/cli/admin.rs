@@ -55,6 +55,18 @@ pub struct Status {
     pub synced_through: u64,
     pub saved_through: u64,
     pub log_bytes: u64,
+    #[serde(default)]
+    pub refuses_plain_clients: bool,
+    #[serde(default)]
+    pub rolled_back: Vec<Positions>,
+    #[serde(default)]
+    pub unsaved_lost: Vec<Positions>,
+}
+
+#[derive(Deserialize)]
+pub struct Positions {
+    pub first: u64,
+    pub last: u64,
 }
 
 /// What every version's status has.

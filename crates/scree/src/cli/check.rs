@@ -2,21 +2,27 @@
 
 use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::UdpSocket;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use rustix::process::geteuid;
 use scree_base::{Charter, Labels, Topology};
 use scree_endpoint::access::Policy;
+use scree_net::Identity;
 use scree_node::expiry::Expiry;
 use scree_node::membership::topology_file::TopologyFile;
 use scree_node::membership::{serials, strength};
 use scree_node::{Config, EndpointConfig, config, labels, process};
 
+use super::port_holder;
+use super::reinstate::become_owner_of;
+
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
 pub struct Check {
-    /// A node's config, with the files, folders and addresses that it names. Run this as the node's user
+    /// A node's config, with the files, folders and addresses that it names. Root is taken to ask for the owner of its key
     #[arg(long)]
     config: Option<PathBuf>,
     /// A topology by itself, as for `scree init`
@@ -37,20 +43,18 @@ impl Check {
     }
 }
 
-/// Takes the steps of a start, up to the recovery of the log. An expiry is no failure, since the node would run.
+/// Takes the steps of a start. An expiry is no failure, since the node would run.
 fn check_node(path: &Path) -> Result<()> {
     process::log_to_stderr();
     let config = Config::load(path)?;
-    let identity = config.identity()?;
+    let (identity, expiries) = check_files(&config)?;
     let charter = &identity.charter;
-    let mut expiries = vec![Expiry::of_charter(charter)];
-    if let Some(endpoint) = &config.endpoint {
-        endpoint.check_exposure()?;
-        endpoint.kafka.iter().try_for_each(|kafka| kafka.check_members(charter.members(config.node).count()))?;
-        scree_endpoint::check_data(&config, charter)?;
-        expiries.extend(Policy::of(endpoint)?.into_iter().flat_map(|policy| policy.expiries));
-    } else {
-        serials::check_relay(&config, charter)?;
+    check_as_owner(path, &config.key)?;
+    // The files of one that runs change meanwhile, and it has opened them.
+    let runs = |endpoint| config::bind(config.listen, "neighbours").is_err() && is_running(endpoint);
+    if let Some(endpoint) = config.endpoint.as_ref().filter(|&endpoint| !runs(endpoint)) {
+        let rehearsal = scree_endpoint::rehearse_start(&config, &identity);
+        rehearsal.or_else(|error| if runs(endpoint) { Ok(()) } else { Err(error) })?;
     }
     outln!("node: {}\nkey: {}\nserial: {}", config.node, identity.key.public().signing, charter.edition.serial)?;
     outln!("neighbours: {}", charter.neighbours.len())?;
@@ -65,23 +69,58 @@ fn check_node(path: &Path) -> Result<()> {
     charter.topology.as_ref().map_or(Ok(()), |topology| check_topology(topology, &labels::load(&config, charter)))
 }
 
-fn check_addresses(config: &Config, charter: &Charter) -> Result<()> {
-    // A relay locks nothing, so its own port looks like another program's.
-    let may_be_running = || config.endpoint.as_ref().is_none_or(is_running);
-    let is_free = |address: SocketAddr, callers| match config::bind(address, callers) {
-        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::AddrInUse) && may_be_running() => {
-            outln!("note: {address} is in use, which stops a start unless this node is what uses it").map(|()| false)
-        }
-        bound => bound.map(|_| true),
-    };
-    if is_free(config.listen, "neighbours")? {
-        UdpSocket::bind(config.listen).with_context(|| format!("cannot listen for UDP on {}", config.listen))?;
-    }
+fn check_files(config: &Config) -> Result<(Identity, Vec<Expiry>)> {
+    let identity = config.identity()?;
+    let charter = &identity.charter;
+    let mut expiries = vec![Expiry::of_charter(charter)];
     if let Some(endpoint) = &config.endpoint {
-        is_free(endpoint.api, "clients")?;
-        is_free(endpoint.admin, "operators")?;
+        endpoint.check_exposure()?;
+        endpoint.kafka.iter().try_for_each(|kafka| kafka.check_members(charter.members(config.node).count()))?;
+        scree_endpoint::check_data(config, charter)?;
+        expiries.extend(Policy::of(endpoint)?.into_iter().flat_map(|policy| policy.expiries));
+    } else {
+        serials::check_relay(config, charter)?;
     }
-    config.group_address(charter).map(|address| is_free(address, "the other members")).transpose()?;
+    Ok((identity, expiries))
+}
+
+/// Root may use files that the node's user may not.
+fn check_as_owner(config: &Path, key: &Path) -> Result<()> {
+    let owner = key.metadata()?.uid();
+    if !geteuid().is_root() || owner == 0 {
+        return Ok(());
+    }
+    let check = || become_owner_of(key).map_err(Into::into).and_then(|()| check_files(&Config::load(config)?));
+    let outcome = std::thread::scope(|scope| scope.spawn(check).join()).expect("it does not panic");
+    outcome.map(drop).with_context(|| format!("the node cannot start as user {owner}, who owns its key"))
+}
+
+fn check_addresses(config: &Config, charter: &Charter) -> Result<()> {
+    let mut addresses = vec![(config.listen, "neighbours")];
+    if let Some(endpoint) = &config.endpoint {
+        addresses.extend([(endpoint.api, "clients"), (endpoint.admin, "operators")]);
+        addresses.extend(endpoint.kafka.as_ref().map(|kafka| (kafka.listen, "Kafka's clients")));
+    }
+    addresses.extend(config.group_address(charter).map(|address| (address, "the other members")));
+    // A relay locks nothing.
+    let may_be_running = || match &config.endpoint {
+        Some(endpoint) => is_running(endpoint),
+        None => !port_holder::is_other_than(config.node, config.listen.port()),
+    };
+    for (address, callers) in addresses {
+        match config::bind(address, callers) {
+            Err(error)
+                if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::AddrInUse) && may_be_running() =>
+            {
+                outln!("note: {address} is in use, which stops a start unless this node is what uses it")?;
+                continue;
+            }
+            bound => drop(bound?),
+        }
+        if address == config.listen {
+            UdpSocket::bind(address).with_context(|| format!("cannot listen for UDP on {address}"))?;
+        }
+    }
     Ok(())
 }
 

@@ -24,7 +24,10 @@ pub struct Fleet {
 impl Fleet {
     pub fn run(self) -> Result<()> {
         let (admin, start) = (self.admins.ask()?.remove(0).admin, Instant::now());
-        let called_ms: Option<u64> = (self.wait > 0).then(|| admin.exchange("/fleet", Some(&[]))).transpose()?;
+        // The first is an order, which a viewer may not give.
+        let call =
+            || admin.exchange("/fleet", Some(&[])).or_else(|error| admin.exchange("/fleet/call", None).or(Err(error)));
+        let called_ms: Option<u64> = (self.wait > 0).then(call).transpose()?;
         loop {
             let rows: Vec<Row> = admin.exchange("/fleet", None)?;
             if start.elapsed().as_secs() >= self.wait
@@ -40,9 +43,14 @@ impl Fleet {
 }
 
 fn cells(Row { node, label, contact }: Row, called_ms: Option<u64>) -> [String; 8] {
-    let (label, Contact { last_contact_unix_ms, silent, own_word }) = (label.unwrap_or_default(), contact);
+    let (label, Contact { last_contact_unix_ms, silent, last_call_unix_ms, own_word }) =
+        (label.unwrap_or_default(), contact);
     let age = |ms: u64| format!("{} s ago", scree_node::expiry::unix_s().saturating_sub(ms / 1000));
-    let silence = if silent || last_contact_unix_ms < called_ms { ", SILENT" } else { "" };
+    let silence = match (last_call_unix_ms >= called_ms, last_contact_unix_ms >= called_ms) {
+        (_, true) if !silent => "",
+        (false, _) if !silent => ", not called yet",
+        _ => ", SILENT",
+    };
     let contact = last_contact_unix_ms.map_or("none".to_owned(), age) + silence;
     let words = own_word
         .map(|it| [it.version.iter().join("."), it.serial.to_string(), format!("{} of {}", it.links_up, it.links)]);

@@ -2,15 +2,20 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use scree_base::NodeId;
 use scree_node::key_file::read_node_key;
 use scree_node::membership::{Member, Roster};
+use scree_stream::State;
 
-use super::admin::{Admin, Admins, Answer};
+use super::admin::{Admins, Answer, Status};
 use super::values;
+
+const ELECTION_WAIT_MAX: Duration = Duration::from_secs(20);
+const LOOK_GAP: Duration = Duration::from_millis(50);
 
 #[derive(clap::Subcommand)]
 pub enum Group {
@@ -51,24 +56,25 @@ impl Group {
         match self {
             Group::Handover { to, admins } => {
                 let path = to.map_or("/group/handover".to_owned(), |heir| format!("/group/handover/{heir}"));
-                outln!("{}", find_leader(&admins)?.order(&path).context("the lead was not handed over")?)
+                outln!("{}", find_leader(&admins)?.admin.order(&path).context("the lead was not handed over")?)
             }
-            Group::Excuse { members, admins } => excuse(&admins.ask()?, &members),
+            Group::Excuse { members, admins } => excuse(&admins, &members),
         }
     }
 }
 
-pub fn find_leader(admins: &Admins) -> Result<Admin> {
+fn find_leader(admins: &Admins) -> Result<Answer> {
     let first = admins.ask()?.swap_remove(0);
     match group_of(&first)?.leader {
-        Some(_) if first.leads() => Ok(first.admin),
+        Some(_) if first.leads() => Ok(first),
         Some(leader) => bail!("{leader} leads, and none of these addresses is its own"),
         None => bail!("no member leads; `scree status` says why"),
     }
 }
 
 /// It counts only once all the others have been told.
-fn excuse(answers: &[Answer], excused: &[NodeId]) -> Result<()> {
+fn excuse(admins: &Admins, excused: &[NodeId]) -> Result<()> {
+    let answers = admins.ask()?;
     let group = group_of(&answers[0])?;
     if let Some(other) = excused.iter().find(|member| !group.waits_for.contains(member)) {
         bail!("the group does not wait for {other}");
@@ -86,7 +92,32 @@ fn excuse(answers: &[Answer], excused: &[NodeId]) -> Result<()> {
             answer.admin.order(&format!("/group/excuse/{member}")).with_context(|| format!("{node} refuses"))?;
         outln!("{node}: {words}")?;
     }
-    Ok(())
+    await_leader(admins, |_, _| true).context("the others have elected no leader")
+}
+
+/// Gives the leader an order that only its successor acts on, and waits for that one.
+pub fn order_next_leader(admins: &Admins, path: &str, has_effect: impl Fn(&Status) -> bool) -> Result<()> {
+    let leader = find_leader(admins)?;
+    let term = group_of(&leader)?.term;
+    leader.admin.order(path)?;
+    await_leader(admins, |first, group| group.term > term && has_effect(&first.status))
+        .context("the leader has taken the order, but it has had no effect yet")?;
+    outln!("The group has a new leader, which acts on the order.")
+}
+
+fn await_leader(admins: &Admins, fits: impl Fn(&Answer, &scree_endpoint::Group) -> bool) -> Result<()> {
+    let deadline = Instant::now() + ELECTION_WAIT_MAX;
+    loop {
+        let first = admins.ask()?.swap_remove(0);
+        let group = group_of(&first)?;
+        // One that has only just won has yet to load what its predecessor has left.
+        let is_in_office = !first.leads() || first.status.state != State::Following;
+        if group.leader.is_some() && is_in_office && fits(&first, group) {
+            return Ok(());
+        }
+        ensure!(Instant::now() < deadline, "`scree status` says why");
+        std::thread::sleep(LOOK_GAP);
+    }
 }
 
 fn group_of(answer: &Answer) -> Result<&scree_endpoint::Group> {

@@ -22,6 +22,7 @@ mod node;
 mod offsets;
 mod place;
 mod plan;
+mod port_holder;
 mod publish;
 mod read;
 mod readers;

@@ -43,7 +43,7 @@ impl Reinstate {
     fn tell_group(&self) -> Result<()> {
         ensure!(self.overrule != self.allow_plain_clients, "give a group one order at a time");
         let path = if self.overrule { "/group/overrule" } else { "/group/allow-plain-clients" };
-        outln!("{}", group::find_leader(&self.admins)?.order(path)?)
+        group::order_next_leader(&self.admins, path, |status| self.overrule || !status.refuses_plain_clients)
     }
 
     fn tell_lone_end(&self, config: &Path) -> Result<()> {
@@ -55,6 +55,7 @@ impl Reinstate {
             config.node
         );
         let data = &config.endpoint()?.data;
+        scree_endpoint::make_units_anchor(&config)?;
         become_owner_of(data).with_context(|| format!("cannot act as the owner of {}", data.display()))?;
         let (disk, node) = (scree_endpoint::lock_data(data)?, config.node);
         let anchor = scree_endpoint::lock_used_anchor(&config, &disk)?;
@@ -71,7 +72,7 @@ impl Reinstate {
 }
 
 /// The endpoint's user could not open a file that root has made.
-fn become_owner_of(folder: &Path) -> rustix::io::Result<()> {
+pub fn become_owner_of(folder: &Path) -> rustix::io::Result<()> {
     let Some(owner) = folder.metadata().ok().filter(|owner| geteuid().is_root() && owner.uid() != 0) else {
         return Ok(());
     };

@@ -108,7 +108,7 @@ impl admin::Status {
             Some(leader) => format!("OK: This member follows {leader}, which says that the stream is healthy."),
             None => "OK: The stream is healthy.".to_owned(),
         });
-        let rows = [self.group_rows(), self.stream_rows(), self.mesh_rows()].concat();
+        let rows = [self.group_rows(), self.stream_rows(), self.disaster_rows(), self.mesh_rows()].concat();
         let rows = rows.into_iter().map(|(label, text)| format!("{label:<8} {}", self.summary.labels.annotate(&text)));
         findings.chain(all_well).chain([String::new()]).chain(rows).join("\n")
     }
@@ -146,6 +146,16 @@ impl admin::Status {
         rows.push(("disk", format!("{:.1} GB of log{free}", self.log_bytes as f64 / 1e9)));
         rows.push(("charter", format!("serial {}; {}", self.summary.charter_serial, self.summary.first_expiry)));
         rows
+    }
+
+    /// What a disaster has left behind.
+    fn disaster_rows(&self) -> Vec<(&str, String)> {
+        let losses = [(&self.rolled_back, "may have been saved and read"), (&self.unsaved_lost, "were never saved")];
+        let losses = losses.into_iter().flat_map(|(spans, fate)| {
+            spans.iter().map(move |it| ("given up", format!("positions {} to {}, which {fate}", it.first, it.last)))
+        });
+        let demand = "need a bookmark or a mark, until `scree reinstate --allow-plain-clients`";
+        losses.chain(self.refuses_plain_clients.then(|| ("clients", demand.to_owned()))).collect()
     }
 
     /// The receiver plans routes only while it backfills the sender.

@@ -129,6 +129,11 @@ impl Applied {
         self.later.back().map_or(self.saved_point, |last| last.point)
     }
 
+    /// The end of the last whole request. The front of a torn one is never accepted.
+    pub fn whole_through(&self) -> u64 {
+        self.later.iter().rfind(|it| !it.is_inside_request).map_or(self.saved_point, |last| last.point).position
+    }
+
     pub fn compaction(&self) -> Option<GroupState> {
         let (notes, checkpoint) = (encode(&self.saved_notes), self.saved.clone()?);
         Some(GroupState { purpose: Purpose::Compaction, point: self.saved_point, notes, checkpoint })

@@ -256,7 +256,7 @@ impl<E: Machine> Replica<E> {
         let saved = self.applied.saved();
         Report {
             stream: saved.map(|saved| saved.stream.to_string()),
-            synced_through: self.applied.point().position,
+            synced_through: self.applied.whole_through(),
             saved_through: self.applied.saved_point().position,
             producers: saved.map_or(0, |saved| saved.counts.producers()),
             permanent_producers: saved.map_or(0, |saved| saved.counts.permanent()),
