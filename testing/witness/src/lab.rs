@@ -53,13 +53,17 @@ impl Lab {
         self.list(&format!("{end}_apis")).join(",")
     }
 
-    pub fn status(&self, member: &str) -> Value {
+    pub fn admin(&self, member: &str) -> String {
         let (end, seat) = member.split_once('.').unwrap_or((member, "0"));
-        system::status(self.list(&format!("{end}_admins"))[seat.parse::<usize>().expect("a seat is a number")])
+        self.list(&format!("{end}_admins"))[seat.parse::<usize>().expect("a seat is a number")].to_owned()
+    }
+
+    pub fn status(&self, member: &str) -> Value {
+        system::status(&self.admin(member))
     }
 
     pub fn await_two_copies(&self) -> Result<()> {
-        system::await_two_copies(|endpoint| self.status(endpoint))
+        system::await_verdict(&self.admin(SENDER)).map(drop)
     }
 
     /// The record is told of each corruption first, so that the judge knows whom the sender may exclude.

@@ -73,7 +73,7 @@ impl Mesh {
     }
 
     pub fn await_two_copies(&self) -> Result<()> {
-        system::await_two_copies(|node| self.status(node))
+        system::await_verdict(&self.admin(SENDER)).map(drop)
     }
 
     /// Sets a dotted key in a node's config, for its next start.

@@ -13,6 +13,9 @@ pub const RECEIVER: &str = "receiver";
 pub const ENDPOINTS: [&str; 2] = [SENDER, RECEIVER];
 /// Far longer than anything waited for should take, so that only a real stall reaches it.
 pub const PATIENCE: Duration = Duration::from_secs(90);
+/// The warnings that the drills' attacks and clients cause on purpose. None is about a copy.
+const PROVOKED: [&str; 6] =
+    ["fallback", "few_paths", "behind", "reader_lags", "reader_refused", "plain_client_refused"];
 
 pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) -> Result<()> {
     let start = Instant::now();
@@ -93,8 +96,17 @@ pub fn is_whole(status: &Value) -> bool {
     is_running(status) && status["only_one_copy"] == false && status["lost_messages"] == 0
 }
 
-pub fn await_two_copies(status_of: impl Fn(&str) -> Value) -> Result<()> {
-    wait_until("both endpoints hold the stream", || ENDPOINTS.iter().all(|endpoint| is_whole(&status_of(endpoint))))
+/// Waits as an operator does, on `scree status` at one end, and gives the status that lets the next disk go.
+pub fn await_verdict(admins: &str) -> Result<Value> {
+    let mut status = Value::Null;
+    let waited = wait_until("the status is good", || {
+        let output = program("scree").and_then(|mut it| Ok(it.args(["status", "--json", "--at", admins]).output()?));
+        status = output.ok().and_then(|output| serde_json::from_slice(&output.stdout).ok()).unwrap_or_default();
+        let is_provoked = |finding: &Value| PROVOKED.iter().any(|reason| finding["reason"] == *reason);
+        status["findings"].as_array().is_some_and(|findings| findings.iter().all(is_provoked))
+    });
+    waited.with_context(|| format!("it last found {}", status["findings"]))?;
+    Ok(status)
 }
 
 /// The names in a group of three.
@@ -102,19 +114,10 @@ pub fn members(end: &str) -> [String; 3] {
     [end.to_owned(), format!("{end}.1"), format!("{end}.2")]
 }
 
-/// Waits until the stream is whole at a leader that can spare a member, and gives its name.
-pub fn await_full_group(end: &str, status_of: impl Fn(&str) -> Value) -> Result<String> {
-    let leads_all = |member: &String| {
-        // Each must say so itself. A new leader counts one that has only just died, until it has missed its heartbeats.
-        let agrees = |status: Value| status["group"]["leader"] == *member && status["group"]["may_fail"] == 1;
-        is_whole(&status_of(member)) && members(end).iter().map(|it| status_of(it)).all(agrees)
-    };
-    let mut leader = None;
-    wait_until(&format!("all of the {end}'s members are current"), || {
-        leader = members(end).into_iter().find(leads_all);
-        leader.is_some()
-    })?;
-    Ok(leader.expect("the wait has ended"))
+/// Waits until any member may go, and gives the name of this end's leader.
+pub fn await_full_group(end: &str, admin_of: impl Fn(&str) -> String) -> Result<String> {
+    let status = await_verdict(&members(end).map(|member| admin_of(&member)).join(","))?;
+    Ok(status["group"]["leader"].as_str().context("the status is good without a leader")?.to_owned())
 }
 
 /// Checks proofs offline, with the mesh's public root key.

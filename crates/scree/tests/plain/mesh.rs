@@ -27,6 +27,8 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Mesh {
     pub first_port: u16,
+    /// Further addresses on the producers' list.
+    pub spare_senders: Vec<SocketAddr>,
     links: &'static str,
     nodes: BTreeMap<&'static str, Process>,
     dir: TempDir,
@@ -34,7 +36,13 @@ pub struct Mesh {
 
 impl Mesh {
     pub fn empty(links: &'static str) -> Mesh {
-        let mesh = Mesh { first_port: free_ports(), links, nodes: BTreeMap::new(), dir: tempfile::tempdir().unwrap() };
+        let mesh = Mesh {
+            first_port: free_ports(),
+            spare_senders: Vec::new(),
+            links,
+            nodes: BTreeMap::new(),
+            dir: tempfile::tempdir().unwrap(),
+        };
         fs::write(mesh.path("topology.json"), TOPOLOGY).unwrap();
         mesh
     }
@@ -56,14 +64,19 @@ impl Mesh {
     }
 
     pub fn start(&mut self, node: &'static str) {
+        self.spawn(node);
+        wait_until(&format!("{node} listens"), || {
+            ["serving", "relaying"].iter().any(|word| self.log(node).contains(word))
+        });
+    }
+
+    /// Returns at once, as a service manager does.
+    pub fn spawn(&mut self, node: &'static str) {
         let role = ["sender", "receiver"].into_iter().find(|end| node.contains(end)).unwrap_or("relay");
         let links = self.links;
         let mut command = self.command(&format!("{role} --config {node}/config.toml --links {links}"));
         let log = fs::File::create(self.path(&format!("{node}.log"))).unwrap();
         self.nodes.insert(node, Process(command.stderr(log).spawn().unwrap()));
-        wait_until(&format!("{node} listens"), || {
-            ["serving", "relaying"].iter().any(|word| self.log(node).contains(word))
-        });
     }
 
     /// Waits until the node has logged `outcome`.
@@ -121,6 +134,7 @@ impl Mesh {
         members
             .filter(|member| self.path(member).join("config.toml").exists())
             .map(|member| self.api(&member))
+            .chain(self.spare_senders.iter().copied().filter(|_| end == "sender"))
             .join(",")
     }
 

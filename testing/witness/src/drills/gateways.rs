@@ -36,7 +36,7 @@ pub fn in_groups(scene: &mut Scene) -> Result<()> {
     clients.add_gateways(READER, 3);
     restart_receivers(&mut mesh, |mesh, member| mesh.copy(member, &backup_of(member)))?;
     for end in ENDPOINTS {
-        let leader = |mesh: &Mesh| await_full_group(end, |member| mesh.status(member));
+        let leader = |mesh: &Mesh| await_full_group(end, |member| mesh.admin(member));
         for restart in [Mesh::restart, Mesh::restart_empty] {
             clients.hang_gateway()?;
             let victim = leader(&mesh)?;
@@ -63,7 +63,7 @@ fn restart_receivers(mesh: &mut Mesh, meanwhile: impl Fn(&Mesh, &str) -> Result<
     let all = members(RECEIVER);
     all.iter().try_for_each(|member| mesh.kill(member))?;
     all.iter().try_for_each(|member| meanwhile(mesh, member).and_then(|()| mesh.start(member)))?;
-    await_full_group(RECEIVER, |member| mesh.status(member)).map(drop)
+    await_full_group(RECEIVER, |member| mesh.admin(member)).map(drop)
 }
 
 /// Heartbeats must show it, and a standby must take over even so.

@@ -36,11 +36,11 @@ pub fn failovers(scene: &mut Scene) -> Result<()> {
         [json!({"do": "stop"}), json!({"do": "start", "disk": "kept"})],
     ];
     for ([fault, cure], end) in faults.iter().flat_map(|pair| ENDPOINTS.map(|end| (pair, end))) {
-        let (leader, listed) = (await_full_group(end, |member| lab.status(member))?, lab.exclusions()?);
+        let (leader, listed) = (await_full_group(end, |member| lab.admin(member))?, lab.exclusions()?);
         strike(&lab, &clients, fault, &[&leader])?;
         clients.await_progress(3000)?;
         strike(&lab, &clients, cure, &[&leader])?;
-        await_full_group(end, |member| lab.status(member))?;
+        await_full_group(end, |member| lab.admin(member))?;
         let now_listed = lab.exclusions()?;
         ensure!(listed.iter().all(|it| now_listed.contains(it)), "{fault} turned {listed:?} into {now_listed:?}");
     }
@@ -70,7 +70,7 @@ pub fn member_replaced(scene: &mut Scene) -> Result<()> {
             mesh.configure(member, "endpoint.api", std::mem::replace(&mut spare_api, mesh.api(LEFT)))?;
             mesh.start(member)?;
             offline_ca.distribute(named, &mut |node| mesh.reload(node))?;
-            await_full_group(end, |member| mesh.status(member))?;
+            await_full_group(end, |member| mesh.admin(member))?;
             clients.await_progress(2000)?;
             mesh.discard(LEFT)?;
         }
@@ -100,7 +100,7 @@ pub fn grow_both_ends(scene: &mut Scene, mut mesh: Mesh) -> Result<(Mesh, Arc<Cl
         clients.await_progress(1000)?;
         newcomers.iter().try_for_each(|(name, _)| mesh.start(name))?;
         mesh.restart(end)?;
-        await_full_group(end, |member| mesh.status(member))?;
+        await_full_group(end, |member| mesh.admin(member))?;
     }
     Ok((mesh, clients, offline_ca))
 }
@@ -112,7 +112,7 @@ fn spare_api(mesh: &Mesh, end: &str) -> String {
 
 /// The judge sees to it that nothing new is saved meanwhile.
 fn leave_the_receivers_leader_alone(lab: &Lab, clients: &Clients) -> Result<()> {
-    let (leader, all) = (await_full_group(RECEIVER, |member| lab.status(member))?, members(RECEIVER));
+    let (leader, all) = (await_full_group(RECEIVER, |member| lab.admin(member))?, members(RECEIVER));
     let followers = Vec::from_iter(all.iter().filter(|&member| *member != leader));
     strike(lab, clients, &json!({"do": "pause"}), &followers)?;
     clients.note(Event::ReceiverAway(true));

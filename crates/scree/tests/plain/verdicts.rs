@@ -1,0 +1,197 @@
+//! `scree status` exits with 0 only on fresh word from every holder of a copy, and an order succeeds only if it holds.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use rustix::process::Signal;
+
+use crate::clients::{request, submit};
+use crate::groups::{RECEIVERS, SENDERS};
+use crate::load::Load;
+use crate::mesh::{Mesh, lines, wait_until};
+
+impl Mesh {
+    /// The exit code and the words of `scree status`.
+    fn verdict(&self, members: &[&str]) -> (i32, String) {
+        let output = self.run(&format!("status {}", self.at(members)), "");
+        (output.status.code().unwrap(), String::from_utf8(output.stdout).unwrap())
+    }
+
+    /// Gives the first words of `scree status` that come with 0.
+    #[track_caller]
+    pub fn await_ok(&self, members: &[&str]) -> String {
+        let mut last = String::new();
+        wait_until("the status is good", || {
+            let (code, words) = self.verdict(members);
+            if words.lines().next() != last.lines().next() {
+                eprintln!("{}", words.lines().next().unwrap_or_default());
+            }
+            last = words;
+            code == 0
+        });
+        last
+    }
+
+    /// Whether that one of [`lines`] is in the node's data folder.
+    fn holds(&self, node: &str, number: u32) -> bool {
+        let files = fs::read_dir(self.path(node).join("data")).unwrap().filter_map(|it| fs::read(it.ok()?.path()).ok());
+        files.into_iter().any(|bytes| String::from_utf8_lossy(&bytes).contains(&lines(number..=number)[..100]))
+    }
+}
+
+#[test]
+fn the_last_words_of_a_far_end_are_no_evidence() {
+    let mut mesh = Mesh::running();
+    for (asked, frozen) in [("sender", "receiver"), ("receiver", "sender")] {
+        mesh.await_ok(&[asked]);
+        mesh.signal(frozen, Signal::STOP);
+        assert_ne!(mesh.verdict(&[asked]).0, 0);
+        mesh.signal(frozen, Signal::CONT);
+    }
+}
+
+#[test]
+fn nor_are_those_of_any_member_at_any_address() {
+    let mut mesh = Mesh::running_groups();
+    let all = [SENDERS, RECEIVERS].concat();
+    for (&frozen, distance) in all.iter().flat_map(|frozen| [(frozen, 1), (frozen, 2), (frozen, 3)]) {
+        let asked = all[(all.iter().position(|&it| it == frozen).unwrap() + distance) % all.len()];
+        mesh.await_ok(&[asked]);
+        mesh.signal(frozen, Signal::STOP);
+        assert_ne!(mesh.verdict(&[asked]).0, 0, "{asked} has not missed {frozen}");
+        mesh.signal(frozen, Signal::CONT);
+    }
+}
+
+#[test]
+fn an_emptied_member_has_the_stream_at_the_first_good_status() {
+    let mut mesh = Mesh::running_groups();
+    mesh.succeed("send", &lines(1..=20_000));
+    for asked in [SENDERS, RECEIVERS, SENDERS] {
+        let [_, follower, _] = mesh.await_whole(SENDERS);
+        crate::storage::replace_disk(&mut mesh, follower);
+        mesh.await_ok(&asked);
+        mesh.signal(follower, Signal::STOP);
+        assert!([1, 10_000, 20_000].iter().all(|&number| mesh.holds(follower, number)));
+        mesh.signal(follower, Signal::CONT);
+    }
+}
+
+#[test]
+fn a_listed_address_that_does_not_answer_is_a_warning() {
+    let mesh = Mesh::running();
+    mesh.await_ok(&["sender"]);
+    let unused = format!("127.0.0.1:{}", mesh.first_port + 10);
+    wait_until("it is named", || {
+        let output = mesh.run(&format!("status {},{unused}", mesh.at(&["sender"])), "");
+        assert!(!output.status.success());
+        String::from_utf8(output.stdout).unwrap().contains(&unused)
+    });
+}
+
+#[test]
+fn a_member_that_answers_but_falls_behind_is_no_spare() {
+    let (mut mesh, slow) = (Mesh::init_with_members(3), "receiver.2");
+    let [inner, outer] = [8495, 8496].map(|port| SocketAddr::new(mesh.api(slow).ip(), port));
+    mesh.configure(slow, |config| config.endpoint.as_mut().unwrap().group_listen = Some(inner));
+    let is_narrow = line(outer, inner);
+    mesh.succeed(&format!("member replace {slow} --key {} --peer-address {outer}", mesh.make_key(slow)), "");
+    mesh.start_groups();
+    mesh.await_ok(&RECEIVERS);
+    mesh.succeed(&format!("group handover --to receiver {}", mesh.at(&RECEIVERS)), "");
+    let load = Load::start(&mesh, "");
+    is_narrow.store(true, Ordering::Relaxed);
+    wait_until("it is behind", || {
+        let (code, words) = mesh.verdict(&RECEIVERS);
+        code == 1 && words.contains(&format!("Member {slow} is ")) && words.contains("0 more of 3 may fail")
+    });
+    assert_ne!(mesh.verdict(&SENDERS).0, 0);
+    is_narrow.store(false, Ordering::Relaxed);
+    assert!(mesh.await_ok(&RECEIVERS).contains("1 more of 3 may fail"));
+    load.finish();
+}
+
+/// While the switch is on, each connection from `outer` to `inner` carries at most 400 kB a second.
+fn line(outer: SocketAddr, inner: SocketAddr) -> Arc<AtomicBool> {
+    let (listener, is_narrow) = (TcpListener::bind(outer).unwrap(), Arc::<AtomicBool>::default());
+    let switch = is_narrow.clone();
+    let pass_on = move |mut from: TcpStream, mut to: TcpStream| {
+        let (is_narrow, mut buffer) = (is_narrow.clone(), [0; 4096]);
+        thread::spawn(move || {
+            while let Ok(length @ 1..) = from.read(&mut buffer)
+                && to.write_all(&buffer[..length]).is_ok()
+            {
+                if is_narrow.load(Ordering::Relaxed) {
+                    thread::sleep(Duration::from_nanos(2500) * length as u32);
+                }
+            }
+            to.shutdown(Shutdown::Both).ok();
+        });
+    };
+    thread::spawn(move || {
+        for (caller, called) in listener.incoming().filter_map(|it| Some((it.ok()?, TcpStream::connect(inner).ok()?))) {
+            pass_on(caller.try_clone().unwrap(), called.try_clone().unwrap());
+            pass_on(called, caller);
+        }
+    });
+    switch
+}
+
+#[tokio::test]
+async fn a_plain_producer_that_is_refused_is_a_warning_until_an_order_has_ended_that() {
+    let mut mesh = Mesh::running_groups();
+    mesh.succeed("send", "first\n");
+    SENDERS.into_iter().for_each(|member| mesh.kill(member));
+    for member in SENDERS {
+        mesh.succeed(&format!("member replace {member} --key {}", mesh.make_key(member)), "");
+    }
+    ["r0", "r1", "r2", "r3"].into_iter().chain(RECEIVERS).for_each(|node| mesh.hang_up(node, "reloaded"));
+    SENDERS.into_iter().for_each(|member| mesh.start(member));
+    assert!(mesh.await_ok(&SENDERS).contains("need a bookmark"));
+    let hand_over = format!("group handover --to sender {}", mesh.at(&SENDERS));
+    mesh.succeed(&hand_over, "");
+    mesh.await_ok(&SENDERS);
+    submit(&mesh, vec![request("plain", 1, 1, 1)]).await.unwrap_err();
+    assert!(mesh.await_findings("sender", &["plain_client_refused"]).1.contains("--allow-plain-clients"));
+
+    mesh.succeed(&format!("reinstate --allow-plain-clients {}", mesh.at(&SENDERS)), "");
+    // The order is committed by now.
+    SENDERS.into_iter().for_each(|member| mesh.kill(member));
+    SENDERS.into_iter().for_each(|member| mesh.start(member));
+    assert!(!mesh.await_ok(&SENDERS).contains("need a bookmark"));
+}
+
+#[test]
+fn an_order_is_not_hidden_by_the_empty_folder_that_the_unit_makes() {
+    for state in ["var/lib/scree", "elsewhere"] {
+        let mut mesh = Mesh::running();
+        mesh.succeed("send", "first\n");
+        mesh.kill("sender");
+        let data = mesh.path(state).join("sender");
+        fs::remove_dir_all(mesh.path("sender/config.anchor")).and_then(|()| fs::create_dir_all(&data)).unwrap();
+        mesh.configure("sender", |config| config.endpoint.as_mut().unwrap().data = data.clone());
+        mesh.succeed("reinstate --overrule --allow-plain-clients --config sender/config.toml", "");
+        assert_eq!(mesh.path("sender/config.anchor").exists(), state == "elsewhere");
+        fs::create_dir_all(data.with_extension("anchor")).unwrap();
+        mesh.start("sender");
+        assert!(!mesh.await_ok(&["sender"]).contains("need a bookmark"));
+    }
+}
+
+#[test]
+fn an_endpoint_of_another_version_is_named_as_that() {
+    let (mesh, admin) = (Mesh::empty("tcp"), TcpListener::bind("127.0.0.1:0").unwrap());
+    let status = format!("status --at {}", admin.local_addr().unwrap());
+    thread::spawn(move || {
+        let (mut caller, _) = admin.accept().unwrap();
+        assert!(caller.read(&mut [0; 4096]).unwrap() > 0);
+        caller.write_all(b"HTTP/1.0 200 OK\r\n\r\n{\"node\": \"sender\", \"health\": \"ok\", \"findings\": []}")
+    });
+    let output = mesh.run(&status, "");
+    assert!(output.status.code() == Some(1) && String::from_utf8_lossy(&output.stdout).contains("another version"));
+}
