@@ -1,4 +1,4 @@
-# Restarts the nodes on a new package while the stream goes on. It stops at the first that does not come back.
+# Restarts the nodes on a new package while the stream goes on. It stops unless the status is good before and after each step.
 - name: Upgrade the relays
   hosts: scree_relays
   become: true

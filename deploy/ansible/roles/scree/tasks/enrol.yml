@@ -11,12 +11,12 @@
 
 - name: Make the endpoint's folders
   ansible.builtin.command:
-    argv: [install, -d, -o, scree, -g, scree, -m, "700", "{{ scree_data }}", "{{ scree_data }}.anchor"]
+    argv: [install, -d, -o, scree, -g, scree, -m, "700", "{{ scree_chosen_data }}", "{{ scree_data }}.anchor"]
   changed_when: true
   when: not scree_is_relay
 
 - name: Copy the beginning of the stream
-  ansible.builtin.copy: {src: "{{ scree_source }}/data/", dest: "{{ scree_data }}/", owner: scree, mode: "600", force: false}
+  ansible.builtin.copy: {src: "{{ scree_source }}/data/", dest: "{{ scree_chosen_data }}/", owner: scree, mode: "600", force: false}
   when: (scree_source ~ '/data') is directory
 
 # It marks the node as enrolled, and so is not put in place unless all else is right.

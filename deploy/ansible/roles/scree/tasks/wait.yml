@@ -1,28 +1,28 @@
-- name: Read the node's config
-  ansible.builtin.slurp: {src: "{{ scree_config }}"}
+# Waits for the verdict of `scree status`, at the endpoint on the host `scree_asked`. That speaks for both ends.
+- name: Read that endpoint's config
+  ansible.builtin.slurp: {src: "{{ scree_folders }}/{{ hostvars[scree_asked].scree_node.split('.')[0] }}/config.toml"}
+  delegate_to: "{{ scree_asked }}"
   register: scree_slurped
+  run_once: true
 
-- name: Wait until the relay listens
+- name: Wait until the status is good
   vars:
-    address: "{{ scree_slurped.content | b64decode | regex_findall(scree_address_pattern % 'listen') | first | list }}"
-  ansible.builtin.wait_for: {host: "{{ address[0].strip('[]') }}", port: "{{ address[1] }}", timeout: 60}
-  when: scree_is_relay
-
-- name: Wait until the endpoint's status is good
-  vars:
-    address: "{{ scree_slurped.content | b64decode | regex_findall(scree_address_pattern % 'admin') | first | join(':') }}"
-    has_tls: "{{ scree_slurped.content | b64decode is search('(?m)^ *.endpoint.tls') }}"
+    config: "{{ scree_slurped.content | b64decode }}"
+    has_tls: "{{ config is search('(?m)^ *.endpoint.tls') }}"
+    admin: "{{ config | regex_findall(scree_address_pattern % 'admin') | first | list }}"
+    # A wildcard says where the endpoint listens, and not how to reach it.
+    host: "{{ hostvars[scree_asked].ansible_host | default(scree_asked) if admin[0] in ['0.0.0.0', '[::]'] else admin[0].strip('[]') }}"
   # The operator's certificate stays where Ansible runs.
-  delegate_to: "{{ 'localhost' if has_tls else inventory_hostname }}"
+  delegate_to: "{{ 'localhost' if has_tls else scree_asked }}"
   become: false
   ansible.builtin.uri:
-    url: "{{ 'https' if has_tls else 'http' }}://{{ address }}/status"
+    url: "{{ 'https' if has_tls else 'http' }}://{{ '[' ~ host ~ ']' if ':' in host else host }}:{{ admin[1] }}/status?fresh"
     ca_path: "{{ scree_pki ~ '/ca.crt' if has_tls else omit }}"
     client_cert: "{{ scree_operator ~ '.crt' if has_tls else omit }}"
     client_key: "{{ scree_operator ~ '.key' if has_tls else omit }}"
     use_proxy: false
   register: scree_status
   until: scree_status.json.health | default('') == 'ok'
-  retries: 60
+  retries: "{{ scree_status_retries }}"
   delay: 2
-  when: not scree_is_relay
+  run_once: true

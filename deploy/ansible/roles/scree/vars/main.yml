@@ -1,10 +1,17 @@
 scree_is_relay: "{{ scree_node is match('r[0-9]') }}"
 scree_instance: "{{ scree_node.split('.')[0] }}"
 scree_unit: "scree-{{ 'relay' if scree_is_relay else 'endpoint' }}@{{ scree_instance }}"
-scree_folder: /etc/scree/{{ scree_instance }}
+scree_folders: /etc/scree
+scree_folder: "{{ scree_folders }}/{{ scree_instance }}"
 scree_config: "{{ scree_folder }}/config.toml"
 scree_data: /var/lib/scree/{{ scree_instance }}
+# That, unless the offline CA's config names another.
+scree_chosen_data: >-
+  {{ [scree_folder, lookup('template', 'config.toml.j2') | regex_findall(scree_data_pattern) | first] | path_join }}
+scree_data_pattern: '(?m)^ *data *= *["''](.+?)["'']'
 scree_source: "{{ scree_mesh }}/{{ scree_node }}"
 scree_has_tls: "{{ (scree_pki ~ '/' ~ scree_instance ~ '.crt') is file }}"
 # Finds the host and the port of one setting.
 scree_address_pattern: '(?m)^ *%s *= *.(\S+):(\d+)'
+# Whose status an upgrade goes by.
+scree_asked: "{{ groups.scree_senders[0] if scree_is_relay else inventory_hostname }}"
