@@ -1,11 +1,13 @@
 """Only an operator moves a consumer group backwards or over a gap."""
 
+import shutil
+
 import pytest
 from confluent_kafka import KafkaError, KafkaException, TopicPartition
 from conftest import PATIENCE_S, eventually, run_scree
-from kafka_site import ADMIN, ENDS, TOPIC, Site, partition, text
+from kafka_site import ADMIN, ENDS, TOPIC, Site, batch, partition, text
 from test_kafka_clients import await_leader, take
-from test_kafka_protocol import EARLIEST, PRUNING, fill
+from test_kafka_protocol import EARLIEST, PRUNING, REFUSED, fill, settled
 
 
 def test_a_lower_commit_is_refused_aloud_whoever_sends_it(stack, folder):
@@ -70,3 +72,51 @@ def test_nor_before_the_sender_is_heard(stack, folder):
         site.kill(node)
     site.start("receiver")
     assert site.bare("receiver").committed("scada")[0] == KafkaError.COORDINATOR_LOAD_IN_PROGRESS
+
+
+def test_groups_are_refused_if_the_senders_revision_is_gone_and_the_receiver_is_put_back(stack, folder):
+    site = Site(stack, folder)
+    fill(site, 10)
+    assert site.bare("receiver").commit("scada", 3) == 0
+    files = [path for name in ["kafka-groups", "revision"] for path in (folder / "receiver").rglob(f"{name}.[01]")]
+    backup = {path: path.read_bytes() for path in files}
+    assert site.bare("receiver").commit("scada", 10) == 0
+    for node in ENDS:
+        site.kill(node)
+    for path in folder.glob("sender/config.anchor/revision.*"):
+        path.unlink()
+    for path, content in backup.items():
+        path.write_bytes(content)
+    for node in ENDS:
+        site.start(node)
+    assert settled(site.bare("receiver").committed, "scada") == REFUSED
+
+
+def test_a_group_from_before_a_rollback_stays_refused_when_the_stream_has_grown_past_it(stack, folder):
+    site = Site(stack, folder)
+
+    def copy_data(source, target):
+        for node in ENDS:
+            site.kill(node)
+        for node in ENDS:
+            shutil.rmtree(folder / node / target, ignore_errors=True)
+            shutil.copytree(folder / node / source, folder / node / target)
+            site.start(node)
+
+    fill(site, 50)
+    assert site.bare("receiver").commit("scada", 50) == 0
+    copy_data("data", "backup")
+    fill(site, 50)
+    assert site.bare("receiver").commit("scada", 100) == 0
+    copy_data("backup", "data")
+    eventually(lambda: "has stopped" in run_scree("status", "--at", site.address("receiver", ADMIN)).stdout)
+    site.kill("receiver")
+    run_scree("reinstate", "--overrule", "--config", folder / "receiver/config.toml").check_returncode()
+    site.start("receiver")
+    sender = site.bare("sender")
+    anew = batch(sender.new_id(), 0, [b"new"] * 100)
+    eventually(lambda: sender.produce(anew) == (0, 50))
+    receiver = site.bare("receiver")
+    assert settled(receiver.committed, "scada") == REFUSED
+    site.offsets("--set", "scada", "--to", "50")
+    assert receiver.committed("scada") == (0, 50)

@@ -9,6 +9,7 @@ use std::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::StreamId;
+use crate::recovery::admission::{Meeting, Terms};
 use crate::recovery::lineage::Generation;
 
 /// One process gives out all revisions of a generation and a term, so no restore makes one come twice.
@@ -36,6 +37,31 @@ impl Revision {
     /// Reads the last field of a record, which is left out where none has ever been stored.
     pub fn read_if_any(reader: &mut impl Read) -> io::Result<Option<Revision>> {
         Option::deserialize_reader(&mut reader.chain(&[0][..]))
+    }
+
+    /// What a sender that has `kept` must store before a session begins. `self` precedes that session's revisions, and
+    /// outdates all earlier ones.
+    pub(crate) fn first_to_keep(self, kept: Option<Revision>, meeting: &Meeting, terms: &Terms) -> Option<Revision> {
+        // A rollback gives the positions in that state to other messages.
+        if terms.rolled_back.is_some()
+            || (meeting.has_sender_forgotten() || kept.is_none()) && !meeting.is_vouched_for()
+        {
+            return Some(self);
+        }
+        match kept {
+            Some(_) => None,
+            // Every stream begins with one, so that the lack of one means that it is lost.
+            None if meeting.output_through().max(terms.accepted.position) == 0 => {
+                Some(Revision { generation: Generation::default(), ..self })
+            }
+            // Only a receiver that has run throughout is sure to have the last, and sends it.
+            None => (!meeting.receiver.has_caught_up).then_some(self),
+        }
+    }
+
+    /// It is a new stream's, and stands for no change.
+    pub(crate) fn is_origin(self) -> bool {
+        self.generation == Generation::default()
     }
 
     /// Whether one process has given out both, and this one no earlier.

@@ -24,7 +24,7 @@ impl RevisionSync {
         if !self.latest.is_some_and(|latest| latest.covers(base)) {
             self.latest = self.latest.filter(|latest| latest.stream == base.stream).max(kept);
         }
-        self.heard = Some(Revisions { base, kept, known: self.latest });
+        self.heard = Some(Revisions { base, kept, known: self.latest.filter(|latest| !latest.is_origin()) });
         self.sent.take_if(|(_, sent)| Some(*sent) == kept);
     }
 

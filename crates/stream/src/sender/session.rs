@@ -549,10 +549,10 @@ impl Sender {
         // receiver whose disk is old is to catch up in full before it answers.
         let head = self.backlog.synced_position();
         let due = if self.intake.is_none() || is_far_old { head } else { self.backlog.saved_position() };
-        if (meeting.has_sender_forgotten() || self.revision.is_none()) && !meeting.is_vouched_for() {
-            // The last revision may be gone from both ends, so all earlier ones are outdated.
-            let (generation, stream) = (session_state.generation, self.backlog.saved().map(|saved| saved.stream));
-            self.unsynced_revision = stream.map(|stream| Revision { stream, generation, term: 0, count: 0 });
+        if let Some(stream) = self.backlog.saved().map(|saved| saved.stream) {
+            let opening = Revision { stream, generation: session_state.generation, term: 0, count: 0 };
+            let first = opening.first_to_keep(self.revision, meeting, &terms);
+            self.unsynced_revision = first.or(self.unsynced_revision);
         }
         terms.rolled_back.into_iter().for_each(|span| self.rolled_back.insert(span));
         terms.unsaved_lost.into_iter().for_each(|span| self.unsaved_lost.insert(span));

@@ -25,17 +25,24 @@ fn a_full_disk_is_refused_until_there_is_room() -> Outcome {
 /// The disk fills between the two copies of a checkpoint that has grown. Only a running receiver can prune.
 #[test]
 fn a_receiver_starts_on_a_full_disk() -> Outcome {
-    let world = &mut world()?;
-    world.followers.clear();
-    let disk = world.receiver.disk.clone();
-    let size = |name| disk.open(name).unwrap().size().unwrap();
-    assert_eq!(sender(world).handle_submit("early", 1, &[b"x"]), None);
-    disk.remove("reserve").unwrap();
-    disk.set_capacity(Some(disk.used_bytes() + 60));
-    world.run_for(A_WHILE)?;
-    assert_ne!(size("checkpoint.0"), size("checkpoint.1"));
-    world.start_receiver().unwrap();
-    world.run_until("service", |world| receiver(world).horizon().caught_up)
+    let mut filled_between = 0;
+    for room in (0..=120).step_by(10) {
+        let world = &mut world()?;
+        world.followers.clear();
+        let disk = world.receiver.disk.clone();
+        let size = |name| disk.open(name).unwrap().size().unwrap();
+        assert_eq!(sender(world).handle_submit("early", 1, &[b"x"]), None);
+        disk.remove("reserve").unwrap();
+        disk.set_capacity(Some(disk.used_bytes() + room));
+        world.run_for(A_WHILE)?;
+        if size("checkpoint.0") != size("checkpoint.1") {
+            filled_between += 1;
+            world.start_receiver().unwrap();
+            world.run_until("service", |world| receiver(world).horizon().caught_up)?;
+        }
+    }
+    assert!(filled_between > 0);
+    Ok(())
 }
 
 #[test]
