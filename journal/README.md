@@ -168,6 +168,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 
 - [What operators type and save](operators-input.md). One reader for files, strict addresses, and a check that follows the start.
 - [Watching without slowing the stream](watching.md). One sample a second, and a limit on requests.
+- [A good status needs fresh evidence](fresh-status.md). Every holder of a copy answers the question itself.
 - [A manual that can be read](manual.md). What stayed, where the rest went, and what a new user met.
 - [The Python client](python-client.md). Pure Python, and no producer's name twice.
 - [Clients on ordinary networks](clients-and-proxies.md). Only a refusal ends a client; forks, names and Windows text.

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use itertools::Itertools;
 use scree_base::NodeId;
+use scree_log::Spans;
 use scree_stream::{Report, State, Store};
 
 use super::findings::{Finding, critical, warning};
@@ -15,6 +16,8 @@ use crate::lag::ReaderLag;
 
 /// Such a client ends with an error, and may not come again. This outlasts the gap between two checks of a monitor.
 const PLAIN_REFUSAL_MEMORY: Duration = Duration::from_secs(300);
+/// Nothing is left to mend, so the status must become good again. The report and the log keep the positions.
+const GIVEN_UP_MEMORY: Duration = Duration::from_secs(10);
 
 impl<R: Role> Watch<R> {
     pub async fn follow_readers(self: Arc<Self>, store: Store) {
@@ -50,6 +53,18 @@ impl<R: Role> Watch<R> {
              reader from before that is left"
         };
         Some(warning("plain_client_refused", format!("{cause}, run `scree reinstate --allow-plain-clients` here.")))
+    }
+
+    pub(super) fn given_up(&self, report: &Report) -> Option<Finding> {
+        let spans: Spans = report.rolled_back.iter().chain(report.unsaved_lost.iter()).collect();
+        let known = &mut self.samples().given_up;
+        known.take_if(|(known, _)| *known != spans);
+        let (spans, since) = known.get_or_insert((spans, Instant::now()));
+        let words = || {
+            let remedy = "Producers must resend what was accepted there, and readers may have seen it.";
+            format!("Positions {} have just been given up, and go to other messages. {remedy}", spans.iter().join(", "))
+        };
+        (!spans.is_empty() && since.elapsed() < GIVEN_UP_MEMORY).then(|| warning("given_up", words()))
     }
 
     pub(super) fn reader_lags(&self, report: &Report) -> Vec<ReaderLag> {

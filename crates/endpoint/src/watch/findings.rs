@@ -71,6 +71,7 @@ pub struct Facts<'a> {
     /// Without it the scheduled mode is no fallback.
     pub has_fast_router: bool,
     pub closed_intake: Option<Finding>,
+    pub given_up: Option<Finding>,
     pub refused_plain_client: Option<Finding>,
     pub lagging_readers: Option<Finding>,
 }
@@ -115,6 +116,7 @@ impl Facts<'_> {
             self.closed_intake.clone().or_else(|| self.refusal()),
             self.loss(),
             self.refused_reader(),
+            self.given_up.clone(),
             self.refused_plain_client.clone(),
             self.lagging_readers.clone(),
         ];
@@ -350,6 +352,7 @@ mod tests {
             awaited: "mesh",
             has_fast_router: true,
             closed_intake: None,
+            given_up: None,
             refused_plain_client: None,
             lagging_readers: None,
         };

@@ -39,10 +39,14 @@ impl Group {
             let words = "This member knows of no leader. If that lasts, check the network between the members.";
             return self.leader.is_none().then(|| critical("no_leader", words.to_owned()));
         }
-        let excuse = if self.may_excuse { "excused (`scree group excuse`) or " } else { "" };
+        // A minority cannot tell whether the others are down, or have yet to reach it.
+        let (caveat, excuse) = match self.may_excuse {
+            true => ("", "excused (`scree group excuse`) or "),
+            false => ("This member hears no majority, so ask the others first. Unless they serve: ", ""),
+        };
         let words = format!(
-            "The group waits for {}, which may have the only copy of accepted messages. It goes on once each runs on \
-             a working disk and reaches this member, or, at the risk of those messages, is {excuse}replaced \
+            "{caveat}The group waits for {}, which may have the only copy of accepted messages. It goes on once each \
+             runs on a working disk and reaches this member, or, at the risk of those messages, is {excuse}replaced \
              (`scree member replace`).",
             self.waits_for.iter().join(" and ")
         );

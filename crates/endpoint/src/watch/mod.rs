@@ -102,6 +102,8 @@ struct Samples {
     history: VecDeque<Second>,
     arrivals: Arrivals,
     profiles: Profiles,
+    /// What the report last named as given up, and since when.
+    given_up: Option<(scree_log::Spans, Instant)>,
     /// Since the start.
     waits: Waits,
 }
@@ -136,6 +138,7 @@ impl<R: Role> Watch<R> {
             history: VecDeque::new(),
             arrivals: Arrivals::default(),
             profiles: Profiles::default(),
+            given_up: None,
             waits: Waits::default(),
         });
         let (noted, stream) = (papers.clone(), driver.clone());
@@ -208,7 +211,8 @@ impl<R: Role> Watch<R> {
         let group = self.group_report().map(|report| Group::new(self.node, report, roll));
         let [commit_s, chore_s, read_s] = self.driver.job_ages().map(|age| age.as_secs_f64());
         let (readers, intake_closed) = (self.reader_lags(&report), self.papers.intake.is_closed());
-        let (probe, refused_plain_client) = (self.probe.read(), self.refused_plain_client(&report));
+        let (refused_plain_client, given_up) = (self.refused_plain_client(&report), self.given_up(&report));
+        let probe = self.probe.read();
         let [sample_s, probe_s] = [self.samples().taken_at, probe.taken_at].map(|at| at.elapsed().as_secs_f64());
         let (first_expiry, samples) = (self.papers.first_expiry(), self.samples());
         let delivered_s = samples.delivered_since.map_or(0.0, |since| (samples.taken_at - since).as_secs_f64());
@@ -227,6 +231,7 @@ impl<R: Role> Watch<R> {
             has_fast_router: self.has_fast_router,
             closed_intake: intake_closed.then(clients::closed_intake),
             refused_plain_client,
+            given_up,
             lagging_readers: clients::lagging(&readers, self.reader_lag_s_max),
         }
         .findings();

@@ -66,3 +66,17 @@ fn table(lines: &[[String; 8]]) -> String {
     let pad = |line: &[String; 8]| columns.iter().map(|&(column, width)| format!("{:width$}", line[column])).join("  ");
     lines.iter().map(|line| scree_node::process::printable(pad(line).trim_end())).join("\n")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_is_silent_only_once_it_has_been_called() {
+        let shown = [None, Some(5), Some(10)].map(|last_call_unix_ms| {
+            let contact = Contact { last_call_unix_ms, ..Contact::default() };
+            cells(Row { node: "r0".parse().unwrap(), label: None, contact }, Some(10))[4].clone()
+        });
+        assert_eq!(shown, ["none, not called yet", "none, not called yet", "none, SILENT"]);
+    }
+}

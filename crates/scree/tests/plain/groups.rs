@@ -447,6 +447,7 @@ fn every_member_asks_for_certificates_and_rights() {
         mesh.fail(&format!("read {plant}"), "", "lacks scree:read");
         assert_eq!(mesh.succeed(&format!("read {scada}"), ""), "open\n".repeat(seat + 1));
     }
+    assert!(mesh.succeed(&format!("fleet {} {monitor}", mesh.at(&SENDERS)), "").contains("s ago"));
 }
 
 #[test]

@@ -83,6 +83,13 @@ fn an_emptied_member_has_the_stream_at_the_first_good_status() {
 }
 
 #[test]
+fn a_member_that_hears_no_majority_says_to_ask_the_others_first() {
+    let mut mesh = Mesh::init_with_members(3);
+    mesh.start("sender.1");
+    assert!(mesh.verdict(&["sender.1"]).1.contains("ask the others first"));
+}
+
+#[test]
 fn a_listed_address_that_does_not_answer_is_a_warning() {
     let mesh = Mesh::running();
     mesh.await_ok(&["sender"]);
@@ -181,6 +188,26 @@ fn an_order_is_not_hidden_by_the_empty_folder_that_the_unit_makes() {
         mesh.start("sender");
         assert!(!mesh.await_ok(&["sender"]).contains("need a bookmark"));
     }
+}
+
+#[test]
+fn messages_that_have_just_been_given_up_are_a_warning() {
+    let (mut mesh, ends) = (Mesh::running(), ["sender", "receiver"]);
+    for (from, to) in [("data", "backup"), ("backup", "data")] {
+        mesh.succeed("send", "one more\n");
+        ends.into_iter().for_each(|end| mesh.kill(end));
+        for end in ends {
+            fs::remove_dir_all(mesh.path(end).join(to)).ok();
+            mesh.copy_folder(&mesh.path(end).join(from), &mesh.path(end).join(to));
+            mesh.start(end);
+        }
+    }
+    mesh.await_findings("sender", &["stopped"]);
+    mesh.await_findings("receiver", &["stopped"]);
+    mesh.kill("sender");
+    mesh.succeed("reinstate --overrule --config sender/config.toml", "");
+    mesh.start("sender");
+    assert!(mesh.await_findings("sender", &["given_up"]).1.contains("Positions 2 to 2"));
 }
 
 #[test]

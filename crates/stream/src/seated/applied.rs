@@ -192,3 +192,19 @@ impl Notes {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_front_of_a_request_does_not_count_as_synced() {
+        let mut applied = Applied::default();
+        let ends = [(5, true), (10, false), (42, true)].map(|(position, is_inside_request)| {
+            let point = Point { position, ..Point::default() };
+            applied.later.push_back(Later { point, change: Change::None, is_inside_request });
+            applied.whole_through()
+        });
+        assert_eq!(ends, [0, 10, 10]);
+    }
+}
