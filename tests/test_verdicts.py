@@ -22,6 +22,14 @@ def test_a_disk_that_has_just_died_at_the_far_end_is_missed(mesh: Mesh, stack: E
     mesh.await_findings()
 
 
+def test_the_receiver_is_not_well_while_it_lacks_what_was_accepted_long_ago(mesh: Mesh) -> None:
+    mesh.await_findings()
+    mesh.inject("shape", links="all", mbit_s=1)
+    mesh.keep_sending()
+    eventually(lambda: mesh.get("/status")["window"]["oldest_s"] > 4)
+    assert run_scree("status", "--at", mesh.receiver_admin).returncode != 0
+
+
 def test_an_idle_follower_with_a_dead_disk_is_no_spare(stack: ExitStack, folder: Path) -> None:
     groups = Groups(stack, folder)
     leader, at = groups.await_leader("sender"), ",".join(map(groups.admin, MEMBERS[:3]))
@@ -43,6 +51,7 @@ def test_the_files_that_a_start_finds_are_synced_before_they_count(stack: ExitSt
     config.write_text(re.sub(r"segment_bytes = \d+", "segment_bytes = 1048576", config.read_text()))
     for node in ["r0", "sender", "receiver"]:
         mesh.start(stack, node)
+    eventually(lambda: run_scree("status", "--at", mesh.sender_admin).returncode == 0)
     send(mesh, "plant", 6000)
     sealed = eventually(lambda: list(mesh.path("receiver", "data").glob("*.log")))
     mesh.processes["receiver"].send_signal(signal.SIGKILL)

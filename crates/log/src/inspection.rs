@@ -13,12 +13,20 @@ impl Log {
         own.find_map(|segment| Cursor::find(self, segment, position).transpose()).transpose()
     }
 
-    /// Fails if one of the first `count` files that begin at `first` or later may not be read. Gives where to go on.
+    /// Fails if one of the first `count` files that begin at `first` or later may not be read, and notes the
+    /// damage in any that is shorter than its name says. Gives where to go on.
     pub fn check_access(&self, first: u64, count: usize) -> io::Result<Option<u64>> {
         let segments: Vec<Segment> = self.index().range(SegmentId::new(first, 0)..).take(count).cloned().collect();
-        let mut errors = segments.iter().filter_map(|it| self.disk().open_to_read(&it.sealed_name()).err());
-        let denied = errors.find(|error| error.kind() == ErrorKind::PermissionDenied);
-        denied.map_or(Ok(segments.get(count - 1).map(|last| last.id.first.max(first + 1))), Err)
+        for segment in &segments {
+            match self.disk().open_to_read(&segment.sealed_name()).and_then(|file| file.size()) {
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => return Err(error),
+                Ok(size) if size < segment.bytes => {
+                    Cursor::of_writer(self, segment.id.writer()).survey(segment.span(), |_| Ok(()))?
+                }
+                _ => {}
+            }
+        }
+        Ok(segments.get(count - 1).map(|last| last.id.first.max(first + 1)))
     }
 
     /// Takes the sealed files that are gone from the folder for damage, without waiting for a cursor to get there.

@@ -223,6 +223,8 @@ pub enum Condition {
     Unconfirmed,
     /// This end, or the other as this one sees it, is yet to be backfilled.
     OneCopy,
+    /// Messages that the sender accepted seconds ago are still unsaved.
+    Behind,
     /// Anything else that puts a copy in doubt.
     Troubled,
     MemberIncomplete,

@@ -159,15 +159,15 @@ impl Facts<'_> {
             let cause = format!("the {end}'s disk has yet to finish a write");
             return Some(critical("disk_hangs", format!("Nothing new can be saved: after {commit_s:.0} s, {cause}.")));
         }
+        if read_s > READ_S_MAX {
+            let cause = format!("the {end}'s disk has yet to finish a read");
+            return Some(critical("disk_hangs", format!("A client is held up: after {read_s:.0} s, {cause}.")));
+        }
         if probe_s > PROBE_S_MAX {
             return Some(critical(
                 "disk_hangs",
                 format!("The {end}'s disk has not answered a probe for {probe_s:.0} s."),
             ));
-        }
-        if read_s > READ_S_MAX {
-            let cause = format!("the {end}'s disk has yet to finish a read");
-            return Some(critical("disk_hangs", format!("A client is held up: after {read_s:.0} s, {cause}.")));
         }
         let words = format!("One step of the log's upkeep has taken {chore_s:.0} s. Check the {end}'s disk.");
         (chore_s > CHORE_S_MAX).then(|| warning("upkeep_hangs", words))

@@ -145,6 +145,7 @@ fn far_finding(node: NodeId, condition: Option<Condition>) -> Option<Finding> {
             return Some(unconfirmed(&format!("A disk or a member of the {far_end} has not answered in time.")));
         }
         Some(Condition::OneCopy) => ("one_copy", "some saved messages may be at one end alone"),
+        Some(Condition::Behind) => ("behind", "messages that it accepted seconds ago are still unsaved"),
         Some(Condition::Troubled) => ("far_end_unwell", "a finding puts its copy in doubt"),
         Some(Condition::MemberIncomplete) => ("far_end_unwell", "one of its members lacks messages"),
         Some(Condition::MemberAbsent) => ("far_end_unwell", "one of its members is absent"),
@@ -166,10 +167,10 @@ pub fn condition_of(finding: &Finding) -> Condition {
         "member_refilling" | "member_behind" => Condition::MemberIncomplete,
         "one_copy" | "catching_up" => Condition::OneCopy,
         "unconfirmed" => Condition::Unconfirmed,
+        // The receiver cannot know what it has yet to get.
+        "behind" | "trickle" | "awaiting_receipt" | "receiver_not_saving" => Condition::Behind,
         // Of the mesh. An end that hears the answer has a path.
-        "no_path" | "no_neighbours" | "trickle" | "behind" | "fallback" | "few_paths" | "member_cut_off" => {
-            Condition::Sound
-        }
+        "no_path" | "no_neighbours" | "fallback" | "few_paths" | "member_cut_off" => Condition::Sound,
         // Of the clients and the settings.
         "window_full"
         | "intake_closed"
@@ -184,7 +185,7 @@ pub fn condition_of(finding: &Finding) -> Condition {
         | "readers_differ"
         | "expiring" => Condition::Sound,
         // Both ends know of these.
-        "data_lost" | "reader_refused" | "awaiting_receipt" | "receiver_not_saving" => Condition::Sound,
+        "data_lost" | "reader_refused" => Condition::Sound,
         // The member's own findings count in its place.
         "member_unwell" => Condition::Sound,
         _ => Condition::Troubled,

@@ -14,6 +14,7 @@ use crate::clients::{request, submit};
 use crate::groups::{RECEIVERS, SENDERS};
 use crate::load::Load;
 use crate::mesh::{Mesh, lines, wait_until};
+use crate::status::{checkpoint_position, segments};
 
 impl Mesh {
     /// The exit code and the words of `scree status`.
@@ -87,6 +88,22 @@ fn a_member_that_hears_no_majority_says_to_ask_the_others_first() {
     let mut mesh = Mesh::init_with_members(3);
     mesh.start("sender.1");
     assert!(mesh.verdict(&["sender.1"]).1.contains("ask the others first"));
+}
+
+#[test]
+fn a_file_that_came_back_short_is_mended_before_the_first_good_status() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| stream.segment_bytes = 1 << 20);
+    mesh.start_all();
+    (0..20).for_each(|round| drop(mesh.succeed("send", &lines(1000 * round + 1..=1000 * round + 1000))));
+    wait_until("a checkpoint", || checkpoint_position(&mesh, "receiver") == Some(20_000));
+    mesh.kill("receiver");
+    let newest = fs::File::options().write(true).open(segments(&mesh, "receiver").iter().nth_back(1).unwrap());
+    newest.unwrap().set_len(1 << 18).unwrap();
+    mesh.start("receiver");
+    mesh.await_ok(&["sender"]);
+    crate::storage::replace_disk(&mut mesh, "sender");
+    assert!(mesh.succeed("read", "") == lines(1..=20_000));
 }
 
 #[test]

@@ -129,7 +129,7 @@ impl Backfiller {
     /// How many positions this member has yet to get. `None` until its snapshot is stored, and the log before that has
     /// been synced and searched.
     pub fn missing_here(&self) -> Option<u64> {
-        let group = self.group.as_ref().filter(|_| self.has_looked_for_holes && !self.is_unsynced)?;
+        let group = self.group.as_ref().filter(|_| self.has_looked_for_holes && !self.is_unproven())?;
         (self.inventory.checkpoint_position >= group.restored)
             .then(|| self.holes.positions() + group.damaged.positions())
     }

@@ -404,15 +404,20 @@ impl Backfiller {
             only_one_copy: !self.has_looked_for_holes
                 || !self.open_holes().without(&self.offered()).is_empty()
                 || self.inventory.is_overtaken
-                || self.is_unsynced
+                || self.is_unproven()
                 || !self.exchange.as_ref().is_some_and(is_shared),
             refilled_bytes: self.refilled_bytes,
             ..Report::default()
         }
     }
 
+    /// The files that this start has found do not count as a copy yet.
+    fn is_unproven(&self) -> bool {
+        self.is_unsynced || self.inventory.is_opening_files
+    }
+
     fn may_have_holes(&self) -> bool {
-        !self.has_looked_for_holes || self.is_unsynced || !self.open_holes().is_empty()
+        !self.has_looked_for_holes || self.is_unproven() || !self.open_holes().is_empty()
     }
 
     fn first_unconfirmed_hole(&self) -> Option<u64> {

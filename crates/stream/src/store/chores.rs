@@ -135,6 +135,7 @@ impl Chores {
             last_hidden: extents.last_hidden(&self.log.held().gaps_in(Span::new(1, checkpoint_position))),
             ages: self.ages.list(),
             is_overtaken: self.is_overtaken,
+            is_opening_files: self.scrubber.is_opening_files(),
             lacks_room: store.0.reserve.lacks_room(),
             watermarks: self.memory.watermarks(),
             refusals: self.memory.refusals(),

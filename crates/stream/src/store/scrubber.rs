@@ -24,6 +24,8 @@ pub struct Scrubber {
     until_listing: usize,
     /// The files from this position on have yet to be opened in this start.
     unopened: Option<u64>,
+    /// The last try at them has failed, which is reported as that.
+    is_barred: bool,
 }
 
 pub enum Scrubbed {
@@ -45,6 +47,7 @@ impl Scrubber {
             rest: 0,
             until_listing: log.files() / SCRUB_LISTED_FILES,
             unopened: Some(1),
+            is_barred: false,
         }
     }
 
@@ -52,11 +55,17 @@ impl Scrubber {
         &self.suspects
     }
 
+    pub fn is_opening_files(&self) -> bool {
+        self.unopened.is_some() && !self.is_barred
+    }
+
     /// Does one tending's share.
     pub fn scrub(&mut self, appended_bytes: usize) -> io::Result<Scrubbed> {
         let bytes = SCRUB_BYTES + appended_bytes.min(SCRUB_APPENDED_BYTES_MAX);
         if let Some(first) = self.unopened {
-            self.unopened = self.log.check_access(first, SCRUB_OPENED_FILES)?;
+            let rest = self.log.check_access(first, SCRUB_OPENED_FILES);
+            self.is_barred = rest.is_err();
+            self.unopened = rest?;
         }
         if self.until_listing == 0 {
             self.log.notice_missing_files()?;

@@ -6,8 +6,8 @@ scree_folder: "{{ scree_folders }}/{{ scree_instance }}"
 scree_config: "{{ scree_folder }}/config.toml"
 scree_data: /var/lib/scree/{{ scree_instance }}
 # That, unless the offline CA's config names another.
-scree_chosen_data: >-
-  {{ [scree_folder, lookup('template', 'config.toml.j2') | regex_findall(scree_data_pattern) | first] | path_join }}
+scree_chosen_data: "{{ scree_data if scree_named_data == 'data' else [scree_folder, scree_named_data] | path_join }}"
+scree_named_data: "{{ lookup('file', scree_source ~ '/config.toml') | regex_findall(scree_data_pattern) | first }}"
 scree_data_pattern: '(?m)^ *data *= *["''](.+?)["'']'
 scree_source: "{{ scree_mesh }}/{{ scree_node }}"
 scree_has_tls: "{{ (scree_pki ~ '/' ~ scree_instance ~ '.crt') is file }}"
