@@ -9,6 +9,7 @@ import sys
 from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
 from conftest import ROOT, Mesh, PlainMesh, eventually, run_scree, start
 from test_groups import MEMBERS, Groups
 from test_watching import send, tampering, threads
@@ -30,7 +31,13 @@ def test_the_receiver_is_not_well_while_it_lacks_what_was_accepted_long_ago(mesh
     assert run_scree("status", "--at", mesh.receiver_admin).returncode != 0
 
 
-def test_an_idle_follower_with_a_dead_disk_is_no_spare(stack: ExitStack, folder: Path) -> None:
+@pytest.mark.parametrize(
+    ("injection", "reason"),
+    [("fsync,fdatasync:error=EIO", "storage_failed"), (f"statfs:poke_exit=@arg2={'00' * 40}", "disk_full")],
+)
+def test_an_idle_follower_with_a_dead_disk_is_no_spare(
+    stack: ExitStack, folder: Path, injection: str, reason: str
+) -> None:
     groups = Groups(stack, folder)
     leader, at = groups.await_leader("sender"), ",".join(map(groups.admin, MEMBERS[:3]))
     follower = next(member for member in MEMBERS if member != leader)
@@ -38,9 +45,9 @@ def test_an_idle_follower_with_a_dead_disk_is_no_spare(stack: ExitStack, folder:
     def is_named() -> bool:
         status = run_scree("status", "--at", at)
         assert status.returncode != 0
-        return f"{follower} reports `storage_failed`" in status.stdout and "0 more of 3 may fail" in status.stdout
+        return f"{follower} reports `{reason}`" in status.stdout and "0 more of 3 may fail" in status.stdout
 
-    with tampering(stack, "fsync,fdatasync:error=EIO", "-p", *threads(groups.processes[follower].pid, "probe")):
+    with tampering(stack, injection, "-p", *threads(groups.processes[follower].pid, "probe")):
         eventually(is_named)
     groups.await_leader("sender")
 

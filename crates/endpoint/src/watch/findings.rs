@@ -26,6 +26,8 @@ const READ_S_MAX: f64 = 10.0;
 const PROBE_S_MAX: f64 = 7.0;
 /// A mesh that will take longer over what it has been handed is choked, however evenly it delivers.
 const DELIVERY_S_MAX: f64 = 60.0;
+/// A file system may call a few blocks free that it gives to nobody.
+const FREE_BYTES_MIN: u64 = 64 << 10;
 /// Of the spans that were lost. The rest are in the report.
 const SPANS_SHOWN_MAX: usize = 3;
 /// At one new name a second, this leaves five weeks.
@@ -66,6 +68,7 @@ pub struct Facts<'a> {
     pub ages: Ages,
     pub probe_failure: Option<&'a str>,
     pub has_anchor_moved: bool,
+    pub disk_free_bytes: Option<u64>,
     /// The thread that the next sample waits for.
     pub awaited: &'a str,
     /// Without it the scheduled mode is no fallback.
@@ -109,7 +112,7 @@ impl Facts<'_> {
             _ => self.silence().or_else(|| self.catching_up()).or_else(|| self.stall()),
         });
         let first = [
-            self.storage(),
+            self.storage().or_else(|| self.full_disk()),
             self.hung_disk(),
             self.refused_far_end(),
             hold_up,
@@ -138,6 +141,12 @@ impl Facts<'_> {
             ));
         }
         Some(warning("upkeep_failed", format!("The stream goes on, but the log's {}.", self.report.detail.as_ref()?)))
+    }
+
+    /// Nothing fails while the stream is idle, but this member could not stand in for another for long.
+    fn full_disk(&self) -> Option<Finding> {
+        self.group.and(self.disk_free_bytes).filter(|&bytes| bytes < FREE_BYTES_MIN)?;
+        Some(warning("disk_full", "This member's disk is full, and will soon refuse messages. Make room.".to_owned()))
     }
 
     fn refused_far_end(&self) -> Option<Finding> {
@@ -349,6 +358,7 @@ mod tests {
             ages,
             probe_failure: None,
             has_anchor_moved: false,
+            disk_free_bytes: None,
             awaited: "mesh",
             has_fast_router: true,
             closed_intake: None,

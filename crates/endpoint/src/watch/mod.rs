@@ -227,6 +227,7 @@ impl<R: Role> Watch<R> {
             ages: Ages { sample_s, commit_s, chore_s, read_s, probe_s, delivered_s },
             probe_failure: probe.failure.as_deref(),
             has_anchor_moved: probe.has_anchor_moved,
+            disk_free_bytes: probe.free_bytes,
             awaited: samples.awaited,
             has_fast_router: self.has_fast_router,
             closed_intake: intake_closed.then(clients::closed_intake),

@@ -149,7 +149,7 @@ fn far_finding(node: NodeId, condition: Option<Condition>) -> Option<Finding> {
         Some(Condition::Troubled) => ("far_end_unwell", "a finding puts its copy in doubt"),
         Some(Condition::MemberIncomplete) => ("far_end_unwell", "one of its members lacks messages"),
         Some(Condition::MemberAbsent) => ("far_end_unwell", "one of its members is absent"),
-        Some(Condition::DiskFails) => ("far_end_unwell", "a disk there fails or hangs"),
+        Some(Condition::DiskFails) => ("far_end_unwell", "a disk there fails, hangs or is full"),
     };
     Some(warning(reason, format!("The {far_end} says that {trouble}. See its status, and keep this end's disks.")))
 }
@@ -162,7 +162,7 @@ fn condition_of_end(summary: &Summary) -> Condition {
 /// A finding puts a copy in doubt unless it is known not to.
 pub fn condition_of(finding: &Finding) -> Condition {
     match finding.reason.as_str() {
-        "storage_failed" | "disk_hangs" => Condition::DiskFails,
+        "storage_failed" | "disk_hangs" | "disk_full" => Condition::DiskFails,
         "member_absent" => Condition::MemberAbsent,
         "member_refilling" | "member_behind" => Condition::MemberIncomplete,
         "one_copy" | "catching_up" => Condition::OneCopy,
