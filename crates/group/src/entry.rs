@@ -1,5 +1,7 @@
 //! What the log is made of.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use scree_base::Incarnation;
@@ -9,7 +11,7 @@ use crate::limits::{ENTRY_OVERHEAD_BYTES, NOTE_BYTES_MAX, NUMBER_MAX, RECOVERY_E
 
 /// The log as it stands after an entry. Two logs with one point are equal up to there, which index and term alone
 /// do not show: after a majority has lost its disks, a term can be won twice.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Point {
     pub index: u64,
     pub term: u64,
@@ -19,6 +21,16 @@ pub struct Point {
     pub granted: u32,
     /// Of all entries so far. It guards against accidents, and not against a member that lies.
     pub digest: u64,
+    /// From a cold election until the log is renewed, the rank that it had before.
+    pub inherited: Option<Rank>,
+}
+
+/// The last entry of a log that the far end had agreed with. Elections compare that first, since old or empty disks can
+/// win any number of terms among themselves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Rank {
+    pub term: u64,
+    pub index: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -44,6 +56,8 @@ pub enum Kind {
     Join(Incarnation),
     /// The far end has granted this number.
     RecoveryEpoch(u32),
+    /// The same as a cold [`Kind::Elected`], which only logs of format 4 have, but the log keeps its [`Rank`].
+    ElectedCold { term: u64, id: u64 },
 }
 
 /// The application's state at a committed point.
@@ -73,6 +87,11 @@ impl Point {
             }
             Kind::Elected { term, is_cold, .. } => {
                 (point.term, point.granted) = (term, if is_cold { 0 } else { self.granted });
+                point.inherited = self.inherited.filter(|_| !point.is_renewed());
+                term > self.term && body.is_empty()
+            }
+            Kind::ElectedCold { term, .. } => {
+                (point.term, point.granted, point.inherited) = (term, 0, Some(self.rank()));
                 term > self.term && body.is_empty()
             }
             Kind::Join(_) => body.is_empty(),
@@ -97,6 +116,47 @@ impl Point {
     /// Its term is of a recovery epoch that was granted after the last cold election.
     pub(crate) fn is_renewed(self) -> bool {
         (1..=recovery_epoch_of(self.term)).contains(&self.granted)
+    }
+
+    /// Whether this log has all that was committed of one that begins to differ in `term`. Raft promises that only
+    /// within a recovery epoch, since a majority's disks may have gone back between two.
+    pub(crate) fn supersedes(self, term: u64) -> bool {
+        self.recovery_epoch() > 0 && self.recovery_epoch() == recovery_epoch_of(term) && self.rank().term >= term
+    }
+
+    /// The last in which this log could take batches, or 0.
+    pub fn recovery_epoch(self) -> u32 {
+        let is_known = self.is_renewed() || self.inherited.is_some();
+        if is_known { recovery_epoch_of(self.rank().term) } else { 0 }
+    }
+
+    pub(crate) fn rank(self) -> Rank {
+        self.inherited.unwrap_or(Rank { term: self.term, index: self.index })
+    }
+
+    /// The far end has not agreed with this log since its last cold election.
+    pub(crate) fn is_provisional(self) -> bool {
+        self.granted == 0
+    }
+}
+
+/// Set in a stored `granted` if an inherited rank follows the digest.
+const HAS_INHERITED: u32 = 1 << 31;
+const _: () = assert!(RECOVERY_EPOCH_MAX < HAS_INHERITED);
+
+impl BorshSerialize for Point {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let granted = self.granted | self.inherited.map_or(0, |_| HAS_INHERITED);
+        (self.index, self.term, self.position, granted, self.digest).serialize(writer)?;
+        self.inherited.iter().try_for_each(|rank| rank.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Point {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Point> {
+        let (index, term, position, granted, digest) = <(_, _, _, u32, _)>::deserialize_reader(reader)?;
+        let inherited = (granted & HAS_INHERITED != 0).then(|| Rank::deserialize_reader(reader)).transpose()?;
+        Ok(Point { index, term, position, granted: granted & !HAS_INHERITED, digest, inherited })
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 
 use scree_base::Signed;
-use scree_log::{Record, Tag};
+use scree_log::{Cut, Record, Tag};
 
 use crate::entry::{Entry, Point, Snapshot};
 use crate::roster::Roster;
@@ -89,6 +89,7 @@ pub enum Step {
     Cut {
         index: u64,
         position: Option<u64>,
+        cut: Cut,
     },
     /// Forgets all entries after the stored snapshot, and lets none with a lower version follow.
     Clear {

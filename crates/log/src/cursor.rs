@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 
 use crate::record::{Entry, Record, Scanner, Tag};
 use crate::segment::{Segment, SegmentId, open_name};
-use crate::{File, Log, Span, Writer, salvage};
+use crate::{Cut, File, Log, Span, Writer, salvage};
 
 /// Most records are shorter.
 const TAIL_BYTES: u64 = 128 << 10;
@@ -28,8 +28,8 @@ enum Place {
 
 impl Log {
     /// Cuts each file before its first record that ends after `position`, and `is_dead`. No appender may be at work there.
-    pub fn cut_where(&self, position: u64, is_dead: impl Fn(&Record) -> bool) -> io::Result<()> {
-        self.cut_each(position, |segment| {
+    pub fn cut_where(&self, position: u64, cut: Cut, is_dead: impl Fn(&Record) -> bool) -> io::Result<()> {
+        self.cut_each(position, cut, |segment| {
             let found = Cursor::find_in(self, segment, position + 1, &is_dead)?;
             Ok(found.map(|record| record.span.first - 1))
         })

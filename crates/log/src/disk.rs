@@ -2,7 +2,7 @@
 
 use std::io;
 
-use crate::Syncing;
+use crate::{Syncing, salvage};
 
 /// The page cache reads no less, and direct reads that are aligned to it suit every device.
 pub(crate) const PAGE_BYTES: usize = 4096;
@@ -29,6 +29,10 @@ pub trait Disk: Send + Sync {
     }
     /// Open files stay usable.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Gives a file that no longer changes a second name. Without hard links that is a copy.
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        salvage::copy_to(&*self.open_to_read(from)?, self, to)
+    }
     fn remove(&self, name: &str) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
     /// A hint that the file will not be read soon, so that the memory that caches it can be used again.

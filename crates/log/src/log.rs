@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::index::Index;
@@ -10,7 +11,7 @@ use crate::lock::lock;
 use crate::recovery::recover;
 use crate::segment::{Segment, SegmentId, open_name};
 use crate::spare::Spares;
-use crate::{Disk, Files, Origin, Span, Spans, Writer, or_if_gone};
+use crate::{Cut, Disk, Files, Origin, Span, Spans, Writer, or_if_gone};
 
 /// A walk through all segments takes this many from the index at a time.
 const WALK_SEGMENTS: usize = 256;
@@ -29,6 +30,7 @@ struct Shared {
     doubted: Vec<SegmentId>,
     /// Segments that their appenders have left, waiting to be sealed.
     finished: Mutex<VecDeque<SegmentId>>,
+    may_have_offcuts: AtomicBool,
 }
 
 impl Log {
@@ -82,6 +84,7 @@ impl Log {
             unread_through,
             doubted,
             finished: Mutex::default(),
+            may_have_offcuts: true.into(),
         })))
     }
 
@@ -195,8 +198,8 @@ impl Log {
     }
 
     /// Forgets all after `position`, which must end a record. No appender may be at work above it.
-    pub fn cut_after(&self, position: u64) -> io::Result<()> {
-        self.cut_each(position, |_| Ok(Some(position)))
+    pub fn cut_after(&self, position: u64, cut: Cut) -> io::Result<()> {
+        self.cut_each(position, cut, |_| Ok(Some(position)))
     }
 
     /// Seals the files that the start has left as unconfirmed.
@@ -255,6 +258,10 @@ impl Log {
 
     pub(crate) fn spares(&self) -> &Spares {
         &self.0.spares
+    }
+
+    pub(crate) fn may_have_offcuts(&self) -> &AtomicBool {
+        &self.0.may_have_offcuts
     }
 
     pub(crate) fn index(&self) -> MutexGuard<'_, Index> {
@@ -321,6 +328,7 @@ impl Log {
     pub(crate) fn cut_each(
         &self,
         position: u64,
+        cut: Cut,
         last_kept: impl Fn(&Segment) -> io::Result<Option<u64>>,
     ) -> io::Result<()> {
         self.seal_finished()?;
@@ -330,6 +338,7 @@ impl Log {
         doomed.sort_by_key(|segment| segment.last);
         while let Some(old) = doomed.pop() {
             if let Some(last) = last_kept(&old)? {
+                self.set_aside(&old, last, cut)?;
                 self.shorten(old, last)?;
                 self.0.disk.sync()?;
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use scree_log::{Appender, Cursor, Disk, Files, Folder, Log, Origin, Record, Register, SimDisk, Span, Spans};
+use scree_log::{Appender, Cursor, Cut, Disk, Files, Folder, Log, Origin, Record, Register, SimDisk, Span, Spans};
 
 const SEGMENT_BYTES: u64 = 400;
 
@@ -118,7 +118,7 @@ fn a_file_that_was_in_doubt_takes_no_more_room_than_is_counted() {
             |_, _| true,
         )
         .unwrap();
-        if is_cut { log.cut_after(2) } else { log.confirm_tail() }.unwrap();
+        if is_cut { log.cut_after(2, Cut::Void) } else { log.confirm_tail() }.unwrap();
         assert_eq!(disk.used_bytes(), log.bytes());
     }
 }
@@ -190,7 +190,7 @@ fn a_cut_and_a_prune_last() {
     let log = open(&disk, 1);
     let first = log.oldest().unwrap() + 1;
     log.drop_oldest().unwrap();
-    log.cut_after(28).unwrap();
+    log.cut_after(28, Cut::Void).unwrap();
     disk.cut_power(&mut ChaCha8Rng::seed_from_u64(0));
     let log = open(&disk, 2);
     assert_eq!(log.held(), Spans::from_iter([Span::new(first, 28)]));

@@ -146,3 +146,6 @@ pub fn group_log_bytes_max(settings: &Settings) -> usize {
 const _: () = assert!(PAYLOAD_BYTES_MAX + ATTRIBUTES_BYTES_MAX + PRODUCER_NAME_BYTES_MAX + 128 <= BATCH_BYTES_TARGET);
 const _: () = assert!(BATCH_BYTES_TARGET <= BATCH_BYTES_MAX && PIECE_BYTES <= BATCH_BYTES_MAX);
 const _: () = assert!(BATCH_BYTES_MAX <= scree_log::RECORD_BYTES_MAX && BATCH_BYTES_MAX <= COMMIT_BYTES_MAX);
+
+/// A tending reads no further file that a cut has set aside, once it has read this much of them.
+pub const OFFCUT_BYTES_PER_TENDING: u64 = 32 << 20;

@@ -45,6 +45,8 @@ pub struct Report {
     pub unsaved_lost: Spans,
     /// The same if both folders had gone back. Those messages may have been saved and read.
     pub rolled_back: Spans,
+    /// Positions at which this disk keeps messages that may have been accepted, and that the stream may lack.
+    pub set_aside: Spans,
     /// One end lacks what it should have and the other may, or the far end has not been heard to deny that.
     pub only_one_copy: bool,
     /// The last that was heard of the far end came from a machine that has its key, and not its anchor.

@@ -277,7 +277,7 @@ impl Replica {
     }
 
     fn install(&mut self, committed: u64, snapshot: Snapshot) {
-        self.cut_after(committed);
+        self.cut_after(committed, snapshot.point);
         self.raft.raft_log.stable_snap(snapshot.point.index);
         self.raft.mut_store().tail = Tail::new(snapshot.clone());
         self.writes.install(snapshot);
@@ -290,8 +290,9 @@ impl Replica {
             let kind = Kind::Elected { term: self.term(), id: self.rng.random(), is_cold: self.is_cold };
             offered.push(self.tail().end().next(kind, Bytes::new()).expect("the term is new"));
         }
-        self.cut_after(first - 1);
-        for entry in offered.into_iter().filter(|entry| entry.point.index >= first) {
+        offered.retain(|entry| entry.point.index >= first);
+        self.cut_after(first - 1, offered[0].point);
+        for entry in offered {
             self.adopt_if_committed();
             self.join = self.join.or((entry.kind == Kind::Join(self.incarnation)).then_some(entry.point.index));
             self.writes.append(&entry);
@@ -314,10 +315,10 @@ impl Replica {
         }
     }
 
-    fn cut_after(&mut self, index: u64) {
+    fn cut_after(&mut self, index: u64, successor: Point) {
         if index < self.tail().end().index {
             self.join.take_if(|join| *join > index);
-            self.writes.push(self.raft.mut_store().tail.cut_after(index));
+            self.writes.push(self.raft.mut_store().tail.cut_after(index, successor));
         }
     }
 

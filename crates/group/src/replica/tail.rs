@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use scree_log::Cut;
+
 use crate::entry::{Entry, Kind, Point, Snapshot};
 use crate::job::Step;
 
@@ -67,13 +69,22 @@ impl Tail {
         self.entries.push_back((before, entry));
     }
 
-    /// Gives the step that does the same on disk.
-    pub fn cut_after(&mut self, index: u64) -> Step {
+    /// Gives the step that does the same on disk. `successor` is a point of the log that takes their place.
+    pub fn cut_after(&mut self, index: u64, successor: Point) -> Step {
         assert!(index >= self.snapshot.point.index, "what is committed stays");
+        let end = self.end().rank();
         self.bytes -= self.bytes_after(index) as u64;
         self.adoptions.retain(|&adoption| adoption <= index);
-        let first_batch = self.entries.drain((index - self.start.index) as usize..).find_map(|(_, entry)| entry.span());
-        Step::Cut { index, position: first_batch.map(|span| span.first - 1) }
+        let mut dropped = self.entries.drain((index - self.start.index) as usize..).map(|(_, entry)| entry);
+        let first_batch = dropped.find_map(|entry| Some((entry.span()?.first - 1, entry.point.term)));
+        let cut =
+            match first_batch.is_some_and(|(_, term)| successor.supersedes(term) && successor.supersedes(end.term)) {
+                true if successor.index == index + 1 => Cut::Void,
+                // A snapshot covers batches that it does not bring.
+                true => Cut::Superseded,
+                false => Cut::Doubtful,
+            };
+        Step::Cut { index, position: first_batch.map(|(position, _)| position), cut }
     }
 
     /// Of the entries that the snapshot covers it keeps `slack_bytes`, and those after `synced`.

@@ -23,11 +23,11 @@ use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 
 use bytes::Bytes;
 use scree_base::Signed;
-use scree_log::{Appender, BadFile, Disk, Log, Record, Slate, Span, is_full};
+use scree_log::{Appender, BadFile, Cut, Disk, Log, Record, Slate, Span, is_full};
 
 use self::head::Head;
 use self::snapshots::Snapshots;
-use crate::entry::{Entry, Kind, Point, Snapshot};
+use crate::entry::{Entry, Kind, Point, Snapshot, recovery_epoch_of};
 use crate::job::{Batches, Done, Job, Step, Worker};
 use crate::limits::WRITE_BYTES;
 use crate::roster::Roster;
@@ -55,7 +55,7 @@ pub struct Recovered {
     pub snapshot: Snapshot,
     pub entries: Vec<Entry>,
     pub vouched: Point,
-    /// The positions that were given up since they are damaged, or follow damage.
+    /// The positions that were set aside since they are damaged, or follow damage.
     pub dropped: Option<Span>,
 }
 
@@ -87,7 +87,7 @@ impl Hooks for () {}
 /// What a start does if the batches after the snapshot are damaged. Read errors fail it in either case.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OnDamage {
-    /// Keeps what comes before. To a group that is just an old disk.
+    /// Keeps what comes before, and sets the rest aside. To a group that is just an old disk.
     Truncate,
     /// For a lone member, which may have the only copy.
     Refuse,
@@ -194,17 +194,23 @@ impl Store {
             return Err(OpenError::Damaged(position));
         }
         let dropped = Some(Span::new(position + 1, log.reach())).filter(|_| is_damaged);
-        recovery::cut_dead_copies(&log, snapshot.point, &entries)?;
         let (index, (term, roster)) = (snapshot.point.index + entries.len() as u64, head.promises());
+        // In a backup the snapshot can be later than the register.
+        let end = entries.last().map_or(snapshot.point, |entry| entry.point);
+        let term = term.max(end.term);
+        let cut = match is_damaged {
+            true if end.recovery_epoch() == recovery_epoch_of(term) => Cut::Stranded(end.recovery_epoch()),
+            true => Cut::Doubtful,
+            false => cut_for_adoption(snapshot.point),
+        };
+        recovery::cut_dead_copies(&log, snapshot.point, &entries, cut)?;
         let (head, snapshots, compacted) = (head.into(), snapshots.into(), snapshot.point.index.into());
         let commit_marker = Mutex::new((slate, vouched));
         let store =
             Store(Arc::new(Shared { log, head, snapshots, commit_marker, compacted, sealing: RwLock::default() }));
         // What is left over would otherwise be counted into the log that grows over it.
-        store.take(&Step::Cut { index, position: Some(position) }, &())?;
+        store.take(&Step::Cut { index, position: Some(position), cut }, &())?;
         lock(&store.0.head).sync(snapshot.point.index)?;
-        // In a backup the snapshot can be later than the register.
-        let term = term.max(entries.last().map_or(snapshot.point, |entry| entry.point).term);
         Ok((store, Recovered { term, roster, snapshot, entries, vouched, dropped }))
     }
 
@@ -300,16 +306,16 @@ impl Store {
                 appender.finish();
             }
             // The term that orders it goes first, and then the segments. Dead batches would pass for damage.
-            Step::Cut { index, position } => {
+            Step::Cut { index, position, cut } => {
                 if let Some(position) = position {
                     head().sync(0)?;
-                    self.cut_segments(*position)?;
+                    self.cut_segments(*position, *cut)?;
                 }
                 head().cut_after(*index);
             }
             Step::Clear { version } => {
                 let position = lock(&self.0.snapshots).settle(*version)?.position;
-                self.take(&Step::Cut { index: 0, position: Some(position) }, hooks)?;
+                self.take(&Step::Cut { index: 0, position: Some(position), cut: Cut::Doubtful }, hooks)?;
             }
             Step::Compact { version, snapshot } => {
                 if let Some(_snapshots) = self.store_snapshot(*version, snapshot)? {
@@ -320,11 +326,11 @@ impl Store {
             Step::Adopt { version, snapshot } => {
                 head().sync(0)?;
                 self.store_snapshot(*version, snapshot)?;
-                self.cut_segments(snapshot.point.position)?;
+                self.cut_segments(snapshot.point.position, cut_for_adoption(snapshot.point))?;
                 self.begin_history(snapshot, hooks)?;
             }
             Step::Install { version, snapshot } => {
-                self.cut_segments(snapshot.point.position)?;
+                self.cut_segments(snapshot.point.position, Cut::Doubtful)?;
                 self.sync_register()?;
                 self.store_snapshot(*version, snapshot)?;
                 self.begin_history(snapshot, hooks)?;
@@ -351,7 +357,7 @@ impl Store {
         Ok(is_latest.then_some(snapshots))
     }
 
-    fn cut_segments(&self, position: u64) -> io::Result<()> {
+    fn cut_segments(&self, position: u64, cut: Cut) -> io::Result<()> {
         let log = &self.0.log;
         let goes_further = !log.files_in(Span::new(position + 1, u64::MAX)).is_empty();
         let _sealing = self.0.sealing.write();
@@ -360,10 +366,15 @@ impl Store {
             // A backup may have these files as they were, beside the next.
             log.change_writer();
             // A position of another history can lie within a batch of this one.
-            log.cut_where(position, |_| true)?;
+            log.cut_where(position, cut, |_| true)?;
         }
-        log.cut_after(position)
+        log.cut_after(position, cut)
     }
+}
+
+/// A log that the far end has agreed with adopts only to drop what was never accepted.
+fn cut_for_adoption(point: Point) -> Cut {
+    if point.is_renewed() { Cut::Superseded } else { Cut::Doubtful }
 }
 
 /// One that is damaged makes an old disk.

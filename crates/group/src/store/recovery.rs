@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use scree_log::{Cursor, Log, Record};
+use scree_log::{Cursor, Cut, Log, Record};
 
 use super::OpenError;
 use crate::entry::{Entry, Kind, Point};
@@ -46,9 +46,9 @@ pub fn replay(log: &Log, start: Point, registered: &[Entry], mut bytes_left: usi
 }
 
 /// Beside the batches that were replayed, such a backup can have others at the same positions. No reader may find those.
-pub fn cut_dead_copies(log: &Log, start: Point, entries: &[Entry]) -> io::Result<()> {
+pub fn cut_dead_copies(log: &Log, start: Point, entries: &[Entry], cut: Cut) -> io::Result<()> {
     let bodies: BTreeMap<u64, _> = entries.iter().filter_map(|it| Some((it.span()?.first, &it.body))).collect();
-    log.cut_where(start.position, |record| bodies.get(&record.span.first) != Some(&&record.body))
+    log.cut_where(start.position, cut, |record| bodies.get(&record.span.first) != Some(&&record.body))
 }
 
 pub fn batch_after(point: Point, Record { span, body }: Record) -> Option<Entry> {

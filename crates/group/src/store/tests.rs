@@ -128,7 +128,7 @@ fn an_append_leaves_a_prefix() {
 fn a_new_term_never_claims_the_batches_that_it_replaces() {
     check(|log| {
         let first = extend(log[1].point, &[elected(4)]).remove(0);
-        let cut = Step::Cut { index: 3, position: Some(3) };
+        let cut = Step::Cut { index: 3, position: Some(3), cut: Cut::Doubtful };
         going_on(vec![Step::Term(4), cut, Step::Entry(first.clone())], points(&log[1..]), first.point)
     });
 }
@@ -146,7 +146,7 @@ fn a_snapshot_from_the_leader_is_never_followed_by_the_old_tail() {
         check(|log| {
             let point = Point { index: 5, term: 4, position, ..log[0].point };
             let install = Step::Install { version: 1, snapshot: snapshot(point) };
-            going_on(vec![Step::Cut { index: 3, position: Some(3) }, install], points(log), point)
+            going_on(vec![Step::Cut { index: 3, position: Some(3), cut: Cut::Doubtful }, install], points(log), point)
         });
     }
 }
@@ -187,7 +187,7 @@ fn no_entry_is_cut_before_the_term_that_orders_it_is_stored() {
         let rng = &mut ChaCha8Rng::seed_from_u64(changes.into());
         let (disk, store, log) = folder(rng);
         disk.crash_after(Some(changes));
-        drop(run(&store, vec![Step::Term(4), Step::Cut { index: 3, position: Some(3) }]));
+        drop(run(&store, vec![Step::Term(4), Step::Cut { index: 3, position: Some(3), cut: Cut::Doubtful }]));
         disk.cut_power(rng);
         disk.crash_after(None);
         let recovered = open(&disk, OnDamage::Refuse, rng).unwrap().1;
@@ -274,7 +274,12 @@ fn backup_of_two_moments(rng: &mut impl Rng, are_later: &[&str]) -> (SimDisk, Ve
     let (disk, store, log) = folder(rng);
     let (backup, new) = (disk.snapshot(), extend(log[1].point, &[elected(4), BATCH, BATCH, BATCH]));
     let compact = Step::Compact { version: 1, snapshot: snapshot(new[1].point) };
-    run(&store, [Step::Cut { index: 3, position: Some(3) }].into_iter().chain(appends(&new)).collect()).result.unwrap();
+    run(
+        &store,
+        [Step::Cut { index: 3, position: Some(3), cut: Cut::Doubtful }].into_iter().chain(appends(&new)).collect(),
+    )
+    .result
+    .unwrap();
     run(&store, vec![compact]).result.unwrap();
     for name in disk.list().unwrap().iter().filter(|name| are_later.iter().any(|part| name.contains(part))) {
         let (from, to) = (disk.open(name).unwrap(), backup.create(name).unwrap());

@@ -2,7 +2,7 @@
 
 mod content;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -26,6 +26,7 @@ struct State {
     capacity_bytes: Option<u64>,
     /// The capacity is a quota, which allows no new file either.
     is_quota: bool,
+    has_links: bool,
     syncs_to_fail: u32,
     changes_until_crash: Option<u32>,
 }
@@ -110,7 +111,9 @@ impl SimDisk {
 
 impl State {
     fn used_bytes(&self) -> u64 {
-        self.names.values().map(|content| lock(content).size()).sum()
+        let mut counted = BTreeSet::new();
+        let is_new = |content: &&Arc<_>| !self.has_links || counted.insert(Arc::as_ptr(content));
+        self.names.values().filter(is_new).map(|content| lock(content).size()).sum()
     }
 
     fn find(&self, name: &str) -> io::Result<Arc<Mutex<Content>>> {
@@ -158,6 +161,14 @@ impl Disk for SimDisk {
         let names = state.change_names();
         names.remove(from);
         names.insert(to.to_owned(), content);
+        Ok(())
+    }
+
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.begin_change()?;
+        let content = state.find(from)?;
+        state.change_names().entry(to.to_owned()).or_insert(content);
+        state.has_links = true;
         Ok(())
     }
 

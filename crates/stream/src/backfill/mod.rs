@@ -388,6 +388,7 @@ impl Backfiller {
             refusals: readers,
             detail: self.failure.clone(),
             log_bytes: self.inventory.bytes,
+            set_aside: self.inventory.set_aside.clone(),
             pruned_through: self.inventory.watermarks.of(self.node),
             missing: self.holes.clone(),
             lost_messages: lost.positions().max(self.far_loss.map_or(0, |loss| loss.messages)),

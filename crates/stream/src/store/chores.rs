@@ -11,12 +11,14 @@ use scree_log::{Appender, Cursor, Log, Span, Spans};
 use super::ages::Ages;
 use super::extents::VerifiedExtents;
 use super::memory::Memory;
+use super::offcuts::{Offcuts, Yardstick};
 use super::retries::Retries;
 use super::scrubber::{Scrubbed, Scrubber};
 use super::stamps::Released;
-use super::{Store, invalid, lock};
+use super::{Head, Store, invalid, lock};
 use crate::batch::Batch;
 use crate::job::{Chore, Inventory, Kinship, Replacement, Tend, Yield};
+use crate::recovery::base::Base;
 use crate::retention::{Limits, Retention, Watermarks};
 use crate::wire::Backfill;
 use crate::{Mark, Settings};
@@ -27,6 +29,7 @@ pub struct Chores {
     limits: Limits,
     memory: Memory,
     ages: Ages,
+    offcuts: Offcuts,
     prunable_through: u64,
     filler: Appender,
     /// Spares reading back the batch that was last filled in.
@@ -54,6 +57,7 @@ impl Chores {
         let (prunable_through, filled, bypassed, retries) = (0, None, None, Retries::default());
         Chores {
             node,
+            offcuts: Offcuts::open(&log),
             log,
             limits,
             memory,
@@ -133,6 +137,7 @@ impl Chores {
             bytes: self.log.bytes(),
             finds: self.finds(&extents),
             last_hidden: extents.last_hidden(&self.log.held().gaps_in(Span::new(1, checkpoint_position))),
+            set_aside: self.offcuts.reported.clone(),
             ages: self.ages.list(),
             is_overtaken: self.is_overtaken,
             lacks_room: store.0.reserve.lacks_room(),
@@ -181,6 +186,7 @@ impl Chores {
             store.watch_head(),
             self.memory.watch(is_current).and(store.watch_registers(is_current)),
             self.ages.keep(),
+            if self.is_suspended { Ok(()) } else { self.tend_offcuts(store) },
             self.scrub(store),
             reserve.spend_on(|| self.memory.keep_alarms(&self.damaged(), &tend.retention)),
         ];
@@ -220,6 +226,22 @@ impl Chores {
         let exceeded = limits.keep_bytes().filter(|&bytes| bytes <= self.log.bytes_after_oldest());
         let by_size = exceeded.map(|bytes| self.log.followed_by(bytes, saved_position));
         by_size.max(limits.keep_age().map(|age| self.ages.older_than(age))).unwrap_or(0)
+    }
+
+    fn tend_offcuts(&mut self, store: &Store) -> io::Result<()> {
+        let (saved, recovery_epoch) = match &store.0.head {
+            Head::Member(member) => (member.base().mark, member.group.compacted().recovery_epoch()),
+            Head::Lone(lone) => (lone.checkpoint_mark().unwrap_or(Base::of(None).mark), 0),
+        };
+        let (log, pruned_through, mut bytes_read) = (self.log.clone(), self.memory.watermarks().of(self.node), 0);
+        loop {
+            let held = log.held().without(self.scrubber.suspects());
+            let yardstick = Yardstick { log: &log, held, pruned_through, saved, recovery_epoch };
+            let Some(batches) = self.offcuts.tend(&yardstick, &mut bytes_read)? else { return Ok(()) };
+            let filled = self.fill(store, batches.into_iter().map(|batch| batch.bytes).collect(), saved);
+            self.filler.finish();
+            filled?;
+        }
     }
 
     fn scrub(&mut self, store: &Store) -> io::Result<()> {

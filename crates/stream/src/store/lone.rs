@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use scree_base::NodeId;
-use scree_log::{Appender, BadFile, Disk, Log, Origin, Record, Span};
+use scree_log::{Appender, BadFile, Cut, Disk, Log, Origin, Record, Span};
 
 use super::ages::Ages;
 use super::anchor::{Anchor, of_anchor};
@@ -206,7 +206,7 @@ impl Lone {
                 lock(&self.extents).note_true(trusted.iter().copied().collect());
                 if let Some(position) = *cut_after {
                     lock(&self.head).finish();
-                    self.log.cut_after(position)?;
+                    self.log.cut_after(position, Cut::Superseded)?;
                 }
                 self.keep_checkpoint(checkpoint)
             }
@@ -272,8 +272,12 @@ impl Lone {
         self.reach.mend()
     }
 
+    pub fn checkpoint_mark(&self) -> Option<Mark> {
+        lock(&self.checkpoint).get().map(|checkpoint| checkpoint.mark)
+    }
+
     pub fn checkpoint_position(&self) -> u64 {
-        lock(&self.checkpoint).get().map_or(0, |checkpoint| checkpoint.mark.position)
+        self.checkpoint_mark().map_or(0, |mark| mark.position)
     }
 
     pub fn leave(&self, file: BadFile) -> io::Result<()> {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use scree_log::{Appender, Disk, Log, Record, Ring, Span, is_full};
+use scree_log::{Appender, Cut, Disk, Log, Record, Ring, Span, is_full};
 
 use super::anchor::of_anchor;
 use super::reach::{Reach, RingMarks, Standing};
@@ -113,7 +113,7 @@ impl Mirror {
         let mut lacked = &batches[batches.iter().take_while(is_logged).count()..];
         if let Some(first) = lacked.first().filter(|_| self.has_dead_branch) {
             head.finish();
-            log.cut_after(first.before.position)?;
+            log.cut_after(first.before.position, Cut::Superseded)?;
             self.has_dead_branch = false;
         }
         while !lacked.is_empty() {
