@@ -16,6 +16,8 @@
 //! 6. Members work together only under the same [`Roster`], and pass on the newest. That retires a key at once. A new
 //!    key counts only for a member whose config has it, and a cold election needs that of every voter.
 //! 7. The far end keeps a [`Witness`], and gives no session to a roster that it has seen replaced.
+//! 8. Elections compare each log's [`Rank`] first, so terms that were won without the far end only break ties.
+//! 9. A cut deletes only what was never committed. It sets all else aside, for the application to judge.
 //!
 //! So a committed batch lasts as long as the members that have lost data, and are not yet current again, are a minority.
 #![forbid(unsafe_code)]
@@ -35,5 +37,5 @@ pub use job::{Done, Job, Worker};
 pub use limits::{DIRECT_BYTES_MAX, FRAME_BYTES_MAX, NOTE_BYTES_MAX, SOFT_STATE_BYTES_MAX, STATE_BYTES_MAX};
 pub use member::{BadFrame, Config, Event, Member, MemberReport, Read, Refusal, Report, Standing, Transmit, Wait};
 pub use roster::{BadRoster, Holder, Roster, Seat};
-pub use store::{Hooks, OnDamage, OpenError, Recovered, Store, found, found_with_batches, is_founded};
+pub use store::{Hooks, OnDamage, OpenError, Recovered, Store, check_end, found, found_with_batches, is_founded};
 pub use witness::{Introduction, RecoveryEpoch, Superseded, Witness};

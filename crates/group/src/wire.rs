@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use scree_base::{Incarnation, Lane, Malformed, Rope, Signed};
 
-use crate::entry::{Kind, Point};
+use crate::entry::{Kind, Point, Rank};
 use crate::limits::{APPEND_ENTRIES_MAX, DIRECT_BYTES_MAX, NUMBER_MAX, SOFT_STATE_BYTES_MAX, STATE_BYTES_MAX};
 use crate::roster::Roster;
 pub use crate::roster::RosterId;
@@ -38,6 +38,7 @@ pub enum Body {
     Roster(Signed<Roster>),
     VoteRequest {
         campaign: Campaign,
+        rank: Rank,
         last_index: u64,
         last_term: u64,
     },
@@ -96,6 +97,7 @@ pub enum Campaign {
 pub struct Status {
     /// Orders the statuses of one incarnation.
     pub number: u64,
+    pub stream: Option<[u8; 16]>,
     pub synced: Point,
     /// The commit marker that the author has synced, and the one that it asks for as the leader.
     pub vouched: Point,
@@ -144,7 +146,7 @@ impl Body {
         let has_shape = match self {
             Body::Status(_) => has_one_blob(SOFT_STATE_BYTES_MAX),
             Body::Append { after, entries, .. } => {
-                let is_later = |kind: &Kind| matches!(*kind, Kind::Elected { term: won, .. } if won > term);
+                let is_later = |kind: &Kind| matches!(*kind, Kind::Elected { term: won, .. } | Kind::ElectedCold { term: won, .. } if won > term);
                 let has_blobs = entries.len() == blobs.len() && entries.len() <= APPEND_ENTRIES_MAX;
                 fits(after) && has_blobs && !entries.iter().any(is_later)
             }

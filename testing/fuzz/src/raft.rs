@@ -7,7 +7,7 @@ use bytes::Bytes;
 use scree_base::{Instant, NodeId, PublicKey, SecretKey, Verified};
 use scree_group::wire::{Body, Campaign, Header, Message, RosterId, Status};
 use scree_group::{
-    Config, Event, Holder, Kind, Member, OnDamage, Point, RecoveryEpoch, Roster, Snapshot, Store, Worker,
+    Config, Event, Holder, Kind, Member, OnDamage, Point, Rank, RecoveryEpoch, Roster, Snapshot, Store, Worker,
 };
 use scree_log::{Log, SimDisk};
 
@@ -122,7 +122,8 @@ impl Liar<'_> {
             }),
             1 => {
                 let campaign = *self.input.choose(&[Campaign::PreVote, Campaign::Election, Campaign::Handover])?;
-                Body::VoteRequest { campaign, last_index: self.index()?, last_term: self.term()? }
+                let rank = Rank { index: self.index()?, term: self.term()? };
+                Body::VoteRequest { campaign, rank, last_index: rank.index, last_term: rank.term }
             }
             2 => {
                 let (is_pre_vote, is_granted, excused) = (self.flag()?, self.flag()?, self.input.arbitrary()?);

@@ -92,12 +92,17 @@ pub fn is_all_delivered(survey: &Survey) -> bool {
     survey.undelivered_bytes == 0 && survey.silence_s <= SILENCE_S
 }
 
+fn list(spans: impl Iterator<Item = (u64, u64)>) -> Option<String> {
+    let spans = spans.take(SPANS_SHOWN_MAX).map(|(first, last)| format!("{first} to {last}")).join(", ");
+    (!spans.is_empty()).then_some(spans)
+}
+
 impl Facts<'_> {
     /// The gravest first, and among those a cause before its effect.
     pub fn findings(&self) -> Vec<Finding> {
         if self.report.state == State::Stopped {
             let words = format!("The stream has stopped, and needs an operator: {}.", self.detail());
-            return [Some(critical("stopped", words)), self.loss(), self.refused_reader()]
+            return [Some(critical("stopped", words)), self.loss(), self.set_aside(), self.refused_reader()]
                 .into_iter()
                 .flatten()
                 .collect();
@@ -113,6 +118,7 @@ impl Facts<'_> {
             hold_up,
             self.closed_intake.clone().or_else(|| self.refusal()),
             self.loss(),
+            self.set_aside(),
             self.refused_reader(),
             self.lagging_readers.clone(),
         ];
@@ -252,13 +258,21 @@ impl Facts<'_> {
     }
 
     fn loss(&self) -> Option<Finding> {
-        let spans = self.report.lost.iter().map(|span| format!("{} to {}", span.first, span.last));
-        let spans = Some(spans.take(SPANS_SHOWN_MAX).join(", ")).filter(|spans| !spans.is_empty())?;
+        let spans = list(self.report.lost.iter().map(|span| (span.first, span.last)))?;
         let count = self.report.lost_messages;
         Some(warning(
             "data_lost",
             format!("{count} saved messages are lost, and on neither disk, among them positions {spans}."),
         ))
+    }
+
+    fn set_aside(&self) -> Option<Finding> {
+        let spans = list(self.report.set_aside.iter().map(|span| (span.first, span.last)))?;
+        let words = format!(
+            "Messages that may have been accepted are set aside, and the stream may lack them: positions {spans}. If \
+             this outlasts the catching up, have the producers resend, and move the `.aside` files out of the data folder."
+        );
+        Some(warning("set_aside", words))
     }
 
     fn refused_reader(&self) -> Option<Finding> {

@@ -58,6 +58,7 @@ pub enum MemberState {
     Silent,
     Excused,
     OtherRoster,
+    OtherStream,
     NotConfigured,
     Retired,
 }
@@ -127,6 +128,7 @@ impl MemberState {
             Standing::Silent => MemberState::Silent,
             Standing::Excused => MemberState::Excused,
             Standing::OtherRoster(_) => MemberState::OtherRoster,
+            Standing::OtherStream => MemberState::OtherStream,
             Standing::NotConfigured => MemberState::NotConfigured,
             Standing::Retired => MemberState::Retired,
         }
@@ -149,6 +151,9 @@ impl fmt::Display for MemberState {
             MemberState::Silent => "does not answer",
             MemberState::Excused => "is excused",
             MemberState::OtherRoster => "knows of other members: give all the newest charter, and restart them",
+            MemberState::OtherStream => {
+                "has a data folder of another stream. Move the wrong folder aside, and start its member on an empty one"
+            }
             MemberState::NotConfigured => {
                 "has replaced another, and is not in this member's charter: install the new one"
             }

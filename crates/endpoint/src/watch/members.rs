@@ -35,6 +35,14 @@ impl Group {
                 format!("Another machine has replaced this one as {own}. Switch it off."),
             ));
         }
+        let strangers = self.members.iter().filter(|it| self.leader.is_none() && it.state == MemberState::OtherStream);
+        if let Some(names) = names(strangers) {
+            let words = format!(
+                "The data folders of {own} and of {names} belong to different streams. Move the wrong one aside, and \
+                 start its member on an empty one."
+            );
+            return Some(critical("group_waits", words));
+        }
         if self.waits_for.is_empty() {
             let words = "This member knows of no leader. If that lasts, check the network between the members.";
             return self.leader.is_none().then(|| critical("no_leader", words.to_owned()));

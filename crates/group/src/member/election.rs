@@ -5,6 +5,7 @@ use scree_base::PublicKey;
 
 use super::peer::{Grant, is_within};
 use super::{Member, Refusal};
+use crate::entry::{Point, Rank};
 use crate::limits::{ABSTAIN_TICKS, ELECTION_DOUBLINGS_MAX, ELECTION_TICKS, HEARTBEAT_TICKS, LEASE_TICKS, NUMBER_MAX};
 use crate::replica::{Barrier, Cargo, Id, Round};
 use crate::roster::Seat;
@@ -123,8 +124,8 @@ impl Member {
                 let refusal = Body::vote(campaign == Campaign::PreVote, false);
                 return self.send(seat, refusal, Vec::new());
             }
-            Body::VoteRequest { campaign: Campaign::PreVote, last_index, last_term } => {
-                self.weigh_rival(seat, (last_term, last_index));
+            Body::VoteRequest { campaign: Campaign::PreVote, rank, last_index, last_term } => {
+                self.weigh_rival(seat, (rank, last_term, last_index));
             }
             _ => {}
         }
@@ -150,16 +151,34 @@ impl Member {
         }
     }
 
+    /// The group went on from old or empty disks, and a better log has turned up before the far end has agreed. That one
+    /// needs every vote.
+    pub(super) fn must_make_way(&self) -> bool {
+        self.others().any(|seat| self.is_outranked_by(seat))
+            && self.others().all(|seat| self.peers[seat].is_working(self.tick))
+    }
+
+    fn is_outranked_by(&self, seat: Seat) -> bool {
+        self.end().is_provisional() && self.peers[seat].end().is_some_and(|end| end.rank() > self.end().rank())
+    }
+
+    /// A leader that the far end has yet to agree with replaces no log that may be better.
+    pub(super) fn may_overwrite(&self, seat: Seat) -> bool {
+        let is_known = self.peers[seat].status.is_some() || self.id_of(seat).is_voter;
+        !self.end().is_provisional() || is_known && !self.is_outranked_by(seat)
+    }
+
     fn has_lease(&self) -> bool {
         self.replica.leads() || is_within(self.election.leader_heard_at, LEASE_TICKS, self.tick)
     }
 
     /// A member with a better log need not wait for its own timeout. Of two that ask at once, one gives way.
-    fn weigh_rival(&mut self, seat: Seat, rank: (u64, u64)) {
+    fn weigh_rival(&mut self, seat: Seat, rival: (Rank, u64, u64)) {
         let end = self.replica.tail().end();
+        let own = (end.rank(), end.term, end.index);
         match self.replica.round() {
-            None if rank < (end.term, end.index) => self.election.ticks_left = 0,
-            Some(round) if round.is_pre_vote && (rank, self.seat) > ((end.term, end.index), seat) => {
+            None if rival < own => self.election.ticks_left = 0,
+            Some(round) if round.is_pre_vote && (rival, self.seat) > (own, seat) => {
                 self.replica.stand_down();
             }
             _ => {}
@@ -168,7 +187,14 @@ impl Member {
 
     /// A cold election is the last resort, since the group then needs the far end before it takes a batch.
     fn could_win(&self) -> bool {
-        if self.sound_members() >= self.config.roster.majority() {
+        if self.must_make_way() {
+            return false;
+        }
+        let is_outranked = |end: Point| end.is_provisional() && end.rank() < self.end().rank();
+        let mut sound = self.others().filter(|&seat| self.peers[seat].is_sound(self.tick));
+        let outranks_them =
+            !self.replica.is_current() && sound.all(|seat| self.peers[seat].end().is_some_and(is_outranked));
+        if self.sound_members() >= self.config.roster.majority() && !outranks_them {
             return self.replica.is_current();
         }
         self.others().all(|seat| self.peers[seat].is_working(self.tick) || self.election.is_excused(seat))

@@ -57,6 +57,8 @@ impl Member {
     pub(super) fn tick_leader(&mut self) {
         if self.is_stuck() {
             return self.abstain();
+        } else if self.must_make_way() {
+            return self.replica.stand_down();
         }
         let tick = self.tick;
         let is_followed =
@@ -116,11 +118,11 @@ impl Member {
         }
     }
 
-    /// A reset destroys what may be the last copy of another history. So it waits until the far end has agreed with
+    /// A reset sets aside what may be the last copy of another history. So it waits until the far end has agreed with
     /// this one, unless the leader may need that follower to get so far.
     fn reset_if_diverged(&mut self, seat: Seat) {
         let Follower { has_diverged, reset_at, .. } = self.peers[seat].follower;
-        let is_due = has_diverged && !is_within(reset_at, RESET_RETRY_TICKS, self.tick);
+        let is_due = has_diverged && self.may_overwrite(seat) && !is_within(reset_at, RESET_RETRY_TICKS, self.tick);
         if is_due && (self.replica.committed().is_renewed() || self.id_of(seat).is_voter) {
             self.peers[seat].follower.reset_at = Some(self.tick);
             let snapshot = self.replica.tail().snapshot().clone();

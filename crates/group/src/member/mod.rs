@@ -55,6 +55,7 @@ pub struct Member {
     /// The incarnation that was running at the last change of keys.
     carried_over: Option<Incarnation>,
     seat: Seat,
+    stream: Option<[u8; 16]>,
     replica: Replica,
     /// By seat. This member's own stays blank.
     peers: Vec<Peer>,
@@ -87,6 +88,7 @@ impl Member {
             configured,
             carried_over: None,
             seat,
+            stream: None,
             election: Election::new(replica.term()),
             replica,
             peers: vec![Peer::default(); seats],
@@ -103,6 +105,12 @@ impl Member {
 
     pub fn seat(&self) -> Seat {
         self.seat
+    }
+
+    /// Names what the log is of, after each [`Event::Restore`]. Members of different streams ignore each other, since
+    /// neither terms nor a majority can tell which one is meant.
+    pub fn set_stream(&mut self, stream: Option<[u8; 16]>) {
+        self.stream = stream;
     }
 
     /// The member that this one takes for the leader, which may be itself.

@@ -62,6 +62,7 @@ impl Member {
         let writes = &self.replica.writes;
         let status = Status {
             number: self.statuses_sent,
+            stream: self.stream,
             vouched: writes.vouched(),
             to_vouch: self.reign.as_ref().and_then(|reign| reign.to_vouch),
             synced: writes.synced(),
@@ -79,11 +80,12 @@ impl Member {
     pub(super) fn send_outgoing(&mut self) {
         while let Some(Outgoing { to, term, mut body, blobs }) = self.replica.poll_outgoing() {
             let is_in_use = to == self.id_of(to.seat);
+            let may_overwrite = self.may_overwrite(to.seat);
             let peer = &mut self.peers[to.seat];
             let takes_entries = is_in_use && !peer.follower.has_diverged && !peer.status.is_some_and(|it| it.is_full);
             match &mut body {
                 Body::Heartbeat { .. } if !is_in_use => continue,
-                Body::Append { .. } | Body::Snapshot(_) if !takes_entries => continue,
+                Body::Append { .. } | Body::Snapshot(_) if !takes_entries || !may_overwrite => continue,
                 // It may cover the entry that names the peer's incarnation, which the peer would then never see.
                 Body::Snapshot(point) => peer.follower.join = peer.follower.join.filter(|&join| join > point.index),
                 Body::Vote { excused, is_configured, .. } => {

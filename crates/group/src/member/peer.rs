@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use scree_base::Incarnation;
 
+use crate::entry::Point;
 use crate::limits::SILENCE_TICKS;
 use crate::replica::Round;
 use crate::wire::Status;
@@ -15,6 +16,8 @@ pub struct Peer {
     pub heard_at: Option<u64>,
     /// The serial in its last message, if that was under another roster.
     pub other_roster: Option<u64>,
+    /// The tick of its last status, if that named another stream.
+    pub other_stream_at: Option<u64>,
     pub status: Option<Status>,
     pub soft_state: Bytes,
     pub grant: Option<Grant>,
@@ -43,6 +46,15 @@ pub struct Follower {
 }
 
 impl Peer {
+    /// Of the log on its disk.
+    pub fn end(&self) -> Option<Point> {
+        self.status.map(|status| status.synced)
+    }
+
+    pub fn has_other_stream(&self, tick: u64) -> bool {
+        is_within(self.other_stream_at, SILENCE_TICKS, tick)
+    }
+
     pub fn is_heard(&self, tick: u64) -> bool {
         is_within(self.heard_at, SILENCE_TICKS, tick)
     }

@@ -46,6 +46,9 @@ impl Member {
         if !self.shares_roster(seat, header, &body) || !self.has_in_config(seat) {
             return Ok(());
         }
+        if !self.shares_stream(seat, &body) {
+            return Ok(());
+        }
         self.check_recovery_epoch(header.term);
         self.meet(seat, header);
         match body {
@@ -59,6 +62,17 @@ impl Member {
             _ => self.handle_order(seat, header.term, &body, blobs)?,
         }
         Ok(())
+    }
+
+    fn shares_stream(&mut self, seat: Seat, body: &Body) -> bool {
+        match body {
+            Body::Status(status) if self.stream.zip(status.stream).is_some_and(|(own, other)| own != other) => {
+                self.peers[seat] = Peer { other_stream_at: Some(self.tick), ..Peer::default() };
+            }
+            Body::Status(_) => self.peers[seat].other_stream_at = None,
+            _ => {}
+        }
+        self.peers[seat].other_stream_at.is_none()
     }
 
     fn meet(&mut self, seat: Seat, header: Header) {

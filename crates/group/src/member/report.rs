@@ -46,6 +46,8 @@ pub enum Standing {
     Excused,
     /// It runs under the roster with this serial. If that lasts, the one with the older roster needs a restart.
     OtherRoster(u64),
+    /// Its data folder is of another stream than this member's.
+    OtherStream,
     /// It has replaced another, and this member's config has yet to get that roster.
     NotConfigured,
     /// Only ever this member itself.
@@ -112,6 +114,7 @@ impl Member {
             _ if !self.has_in_config(seat) => return Standing::NotConfigured,
             _ if peer.is_heard(self.tick) => (!peer.is_working(self.tick), peer.is_current),
             _ if self.election.is_excused(seat) => return Standing::Excused,
+            _ if peer.has_other_stream(self.tick) => return Standing::OtherStream,
             Some(serial) => return Standing::OtherRoster(serial),
             None => return Standing::Silent,
         };

@@ -5,6 +5,8 @@
 //! Its configuration never changes. It has each peer twice, as a voter and as a learner, and a peer whose answers must
 //! not count is fed to it as the learner.
 
+use std::cmp::Ordering;
+
 use bytes::Bytes;
 use raft::eraftpb::{self, ConfState, HardState, Message, MessageType::*};
 use raft::{CAMPAIGN_TRANSFER, GetEntriesContext, Raft, RaftState, Storage, StorageError};
@@ -78,7 +80,13 @@ impl View {
     pub fn incoming(&self, body: &Body, entries: &[Entry]) -> Option<Message> {
         let blank = Message::default();
         Some(match *body {
-            Body::VoteRequest { campaign, last_index: index, last_term: log_term } => {
+            Body::VoteRequest { campaign, rank, last_index, last_term } => {
+                // The library's own comparison only breaks ties.
+                let (log_term, index) = match rank.cmp(&self.tail.end().rank()) {
+                    Ordering::Less => (0, 0),
+                    Ordering::Equal => (last_term, last_index),
+                    Ordering::Greater => (u64::MAX, u64::MAX),
+                };
                 let msg_type = if campaign == Campaign::PreVote { MsgRequestPreVote } else { MsgRequestVote };
                 Message { msg_type, index, log_term, ..blank }
             }
@@ -113,7 +121,8 @@ impl View {
     pub fn outgoing(&self, message: &Message) -> Option<(Body, Vec<Bytes>)> {
         let &Message { msg_type, index, log_term, commit, reject, reject_hint, .. } = message;
         let (tail, mut blobs) = (&self.tail, Vec::new());
-        let request = |campaign| Body::VoteRequest { campaign, last_index: index, last_term: log_term };
+        let request =
+            |campaign| Body::VoteRequest { campaign, rank: tail.end().rank(), last_index: index, last_term: log_term };
         let body = match msg_type {
             MsgRequestPreVote => request(Campaign::PreVote),
             MsgRequestVote if message.context == CAMPAIGN_TRANSFER => request(Campaign::Handover),

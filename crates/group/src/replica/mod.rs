@@ -12,6 +12,7 @@ use raft::{Raft, StateRole};
 use rand::Rng;
 use rand_chacha::ChaCha20Rng;
 use scree_base::Incarnation;
+use scree_log::Cut;
 
 pub use self::library::Id;
 use self::library::View;
@@ -277,7 +278,8 @@ impl Replica {
     }
 
     fn install(&mut self, committed: u64, snapshot: Snapshot) {
-        self.cut_after(committed, snapshot.point);
+        // It covers batches that it does not bring.
+        self.cut_after(committed, snapshot.point, Cut::Superseded);
         self.raft.raft_log.stable_snap(snapshot.point.index);
         self.raft.mut_store().tail = Tail::new(snapshot.clone());
         self.writes.install(snapshot);
@@ -287,11 +289,13 @@ impl Replica {
     fn take_entries(&mut self, mut offered: Vec<Entry>) {
         let Some(first) = self.raft.raft_log.unstable_entries().first().map(|entry| entry.index) else { return };
         if offered.is_empty() {
-            let kind = Kind::Elected { term: self.term(), id: self.rng.random(), is_cold: self.is_cold };
+            let (term, id) = (self.term(), self.rng.random());
+            let kind =
+                if self.is_cold { Kind::ElectedCold { term, id } } else { Kind::Elected { term, id, is_cold: false } };
             offered.push(self.tail().end().next(kind, Bytes::new()).expect("the term is new"));
         }
         offered.retain(|entry| entry.point.index >= first);
-        self.cut_after(first - 1, offered[0].point);
+        self.cut_after(first - 1, offered[0].point, Cut::Void);
         for entry in offered {
             self.adopt_if_committed();
             self.join = self.join.or((entry.kind == Kind::Join(self.incarnation)).then_some(entry.point.index));
@@ -315,10 +319,10 @@ impl Replica {
         }
     }
 
-    fn cut_after(&mut self, index: u64, successor: Point) {
+    fn cut_after(&mut self, index: u64, successor: Point, cut: Cut) {
         if index < self.tail().end().index {
             self.join.take_if(|join| *join > index);
-            self.writes.push(self.raft.mut_store().tail.cut_after(index, successor));
+            self.writes.push(self.raft.mut_store().tail.cut_after(index, successor, cut));
         }
     }
 

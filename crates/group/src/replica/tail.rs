@@ -69,22 +69,16 @@ impl Tail {
         self.entries.push_back((before, entry));
     }
 
-    /// Gives the step that does the same on disk. `successor` is a point of the log that takes their place.
-    pub fn cut_after(&mut self, index: u64, successor: Point) -> Step {
+    /// Gives the step that does the same on disk. `successor` is a point of the log that takes their place, and
+    /// `cut` holds only if that log is sure to have whatever was committed.
+    pub fn cut_after(&mut self, index: u64, successor: Point, cut: Cut) -> Step {
         assert!(index >= self.snapshot.point.index, "what is committed stays");
-        let end = self.end().rank();
         self.bytes -= self.bytes_after(index) as u64;
         self.adoptions.retain(|&adoption| adoption <= index);
-        let mut dropped = self.entries.drain((index - self.start.index) as usize..).map(|(_, entry)| entry);
-        let first_batch = dropped.find_map(|entry| Some((entry.span()?.first - 1, entry.point.term)));
-        let cut =
-            match first_batch.is_some_and(|(_, term)| successor.supersedes(term) && successor.supersedes(end.term)) {
-                true if successor.index == index + 1 => Cut::Void,
-                // A snapshot covers batches that it does not bring.
-                true => Cut::Superseded,
-                false => Cut::Doubtful,
-            };
-        Step::Cut { index, position: first_batch.map(|(position, _)| position), cut }
+        let dropped = self.entries.drain((index - self.start.index) as usize..);
+        let batches: Vec<_> = dropped.filter_map(|(_, entry)| Some((entry.span()?, entry.point.term))).collect();
+        let cut = if batches.iter().all(|&(_, term)| successor.supersedes(term)) { cut } else { Cut::Doubtful };
+        Step::Cut { index, position: batches.first().map(|(span, _)| span.first - 1), cut }
     }
 
     /// Of the entries that the snapshot covers it keeps `slack_bytes`, and those after `synced`.

@@ -27,9 +27,12 @@ struct Value {
 
 impl Head {
     pub fn open(disk: Arc<dyn Disk>, log: &Log) -> io::Result<Head> {
-        let (register, stored) = Register::open(disk, "raft")?;
-        let value = stored.map(|bytes| borsh::from_slice(&bytes)).transpose()?.unwrap_or_default();
+        let (register, value) = read(disk)?;
         Ok(Head { appender: Appender::urgent(log), register, value, is_synced: true })
+    }
+
+    pub fn stored_roster(disk: Arc<dyn Disk>) -> io::Result<Option<Signed<Roster>>> {
+        Ok(read(disk)?.1.roster)
     }
 
     pub fn promises(&self) -> (u64, Option<Signed<Roster>>) {
@@ -85,4 +88,9 @@ impl Head {
         self.is_synced = false;
         &mut self.value
     }
+}
+
+fn read(disk: Arc<dyn Disk>) -> io::Result<(Register, Value)> {
+    let (register, stored) = Register::open(disk, "raft")?;
+    Ok((register, stored.map(|bytes| borsh::from_slice(&bytes)).transpose()?.unwrap_or_default()))
 }

@@ -22,12 +22,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 
 use bytes::Bytes;
-use scree_base::Signed;
+use scree_base::{NodeId, Signed};
 use scree_log::{Appender, BadFile, Cut, Disk, Log, Record, Slate, Span, is_full};
 
 use self::head::Head;
 use self::snapshots::Snapshots;
-use crate::entry::{Entry, Kind, Point, Snapshot, recovery_epoch_of};
+use crate::entry::{Entry, Kind, Point, Rank, Snapshot, recovery_epoch_of};
 use crate::job::{Batches, Done, Job, Step, Worker};
 use crate::limits::WRITE_BYTES;
 use crate::roster::Roster;
@@ -100,6 +100,10 @@ pub enum OpenError {
     #[error("the data folder already belongs to a group")]
     AlreadyFounded,
     #[error(
+        "the data folder is that of the {0}; put this end's own in its place, or an empty one to catch up from the others"
+    )]
+    OtherEnd(NodeId),
+    #[error(
         "far more of the log follows the snapshot than the window allows; if a backup was restored over this data folder, \
          restore it into an empty one, and otherwise start once with the earlier window_bytes"
     )]
@@ -118,18 +122,20 @@ pub enum OpenError {
 /// Makes a folder a member's, with the application's `state` at `position`. Its log then beats an empty one in any
 /// election. It may be called again after a crash.
 pub fn found(disk: Arc<dyn Disk>, position: u64, state: Bytes) -> Result<(), OpenError> {
-    found_after(disk, position, state, |_| Ok(()))
+    found_after(disk, position, state, None, |_| Ok(()))
 }
 
 /// The same for a folder that has a `log`, with the batches that follow `position`. They are written again, with tags.
-/// The first start cuts all others beyond that position.
+/// The first start cuts all others beyond that position. Of two such folders, the one with the higher `age` wins.
 pub fn found_with_batches(
     disk: Arc<dyn Disk>,
     log: &Log,
     (position, state): (u64, Bytes),
+    age: (u32, u64),
     records: impl IntoIterator<Item = Record>,
 ) -> Result<(), OpenError> {
-    found_after(disk, position, state, |mut end| {
+    let rank = Rank { term: age.0.into(), index: age.1 + 1 };
+    found_after(disk, position, state, Some(rank), |mut end| {
         let (mut appender, mut records) = (Appender::background(log), records.into_iter().peekable());
         while records.peek().is_some() {
             let mut batches = Batches::default();
@@ -150,9 +156,10 @@ fn found_after(
     disk: Arc<dyn Disk>,
     position: u64,
     state: Bytes,
+    inherited: Option<Rank>,
     prepare: impl FnOnce(Point) -> io::Result<()>,
 ) -> Result<(), OpenError> {
-    let first = Point { term: 1, ..Point::default() }.next(Kind::Adopt { position }, state);
+    let first = Point { term: 1, inherited, ..Point::default() }.next(Kind::Adopt { position }, state);
     let Entry { point, body: state, .. } = first.ok_or_else(|| io::Error::other("the state is too large"))?;
     match Snapshots::open(disk)? {
         (_, Some(stored)) if stored.point != point => Err(OpenError::AlreadyFounded),
@@ -160,6 +167,12 @@ fn found_after(
             Ok(prepare(point).and_then(|()| snapshots.store(0, &Snapshot { point, state })).map(drop)?)
         }
     }
+}
+
+/// Precedes whatever else a start does. Both ends have the same stream, so only the roster tells their folders apart.
+pub fn check_end(disk: Arc<dyn Disk>, end: NodeId) -> Result<(), OpenError> {
+    let stored = Head::stored_roster(disk)?.map(|roster| roster.unverified().end);
+    stored.filter(|&stored| stored != end).map_or(Ok(()), |other| Err(OpenError::OtherEnd(other)))
 }
 
 /// Whether the folder has a snapshot.

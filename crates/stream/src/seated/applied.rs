@@ -86,7 +86,7 @@ impl Applied {
             Kind::Batch { .. } => Change::Batch(parsed.unwrap_or_else(|| Batch::parse(body).expect(OWN))),
             Kind::Note => Change::Note(decode(&body).expect(OWN)),
             // All disks may have gone back, so the two ends must compare their logs.
-            Kind::Elected { is_cold: true, .. } => Change::Note(Note::Handoff(None)),
+            Kind::Elected { is_cold: true, .. } | Kind::ElectedCold { .. } => Change::Note(Note::Handoff(None)),
             _ => Change::None,
         };
         let mut is_inside_request = self.is_inside_request();

@@ -132,6 +132,7 @@ impl<E: Machine> Replica<E> {
         match event {
             Event::Restore(snapshot) => {
                 (self.applied, self.compacted) = (Applied::restore(&snapshot), snapshot.point.index);
+                self.member.set_stream(self.applied.saved().map(|saved| saved.stream.0));
                 backfiller_of(&mut self.role).note_adopted(snapshot.point.position, None);
                 self.note_refusals();
             }

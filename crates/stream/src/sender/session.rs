@@ -153,7 +153,8 @@ impl SessionState {
         &self,
         backfiller: &Backfiller,
         asked: u32,
-        may_grant: bool,
+        backlog: &Backlog,
+        is_witness_synced: bool,
         revision: Option<Revision>,
     ) -> Option<Standing> {
         let verdict = match self.phase {
@@ -164,6 +165,8 @@ impl SessionState {
             Phase::Stopped(stop) => Verdict::Stopped(stop),
         };
         let (is_anchored, echo) = (self.is_anchored, Echo { senders: asked, receivers: self.asked });
+        // A group that is renewed outranks its members' earlier logs, so it must first have adopted what is saved.
+        let may_grant = is_witness_synced && self.position() >= Some(backlog.saved_position());
         Some(Standing {
             session: self.session(),
             generation: self.generation,

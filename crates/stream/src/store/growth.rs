@@ -88,7 +88,9 @@ fn found(node: NodeId, disk: &Arc<dyn Disk>, store: &Store, lone: &Recovered, no
         whole_requests(&std::mem::take(&mut batches)).iter().for_each(|batch| checkpoint.advance(batch));
     }
     let start = (checkpoint.mark.position, encode_state(notes, &checkpoint));
-    Ok(scree_group::found_with_batches(disk.clone(), store.log(), start, batches.iter().map(Batch::record))?)
+    // Another member may have been given a backup of this folder.
+    let age = (lone.lineage.folder.epoch.try_into().unwrap_or(u32::MAX), end);
+    Ok(scree_group::found_with_batches(disk.clone(), store.log(), start, age, batches.iter().map(Batch::record))?)
 }
 
 /// The ring goes only to give its room back.

@@ -48,6 +48,7 @@ impl Store {
         notes_of: impl FnOnce(&Recovered) -> Vec<u8>,
     ) -> Result<(Store, scree_group::Recovered, Backfiller), OpenError> {
         let mut rng = ChaCha20Rng::from_seed(seed);
+        scree_group::check_end(disk.clone(), node)?;
         growth::grow_if_lone(node, &disk, anchor, settings, rng.random(), notes_of)?;
         let files = scree_log::drop_earlier_versions(&*disk)?;
         let log = Log::open_with_unconfirmed(
