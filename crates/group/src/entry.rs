@@ -114,14 +114,14 @@ impl Point {
     }
 
     /// Its term is of a recovery epoch that was granted after the last cold election.
-    pub(crate) fn is_renewed(self) -> bool {
+    pub fn is_renewed(self) -> bool {
         (1..=recovery_epoch_of(self.term)).contains(&self.granted)
     }
 
-    /// Whether this log has all that was committed of one that begins to differ in `term`. Raft promises that only
+    /// Whether this log has all that was committed of the one that ends in `other`. Raft promises that only
     /// within a recovery epoch, since a majority's disks may have gone back between two.
-    pub(crate) fn supersedes(self, term: u64) -> bool {
-        self.recovery_epoch() > 0 && self.recovery_epoch() == recovery_epoch_of(term) && self.rank().term >= term
+    pub(crate) fn supersedes(self, other: Point) -> bool {
+        self.recovery_epoch() > 0 && self.recovery_epoch() == other.recovery_epoch() && self.rank() >= other.rank()
     }
 
     /// The last in which this log could take batches, or 0.

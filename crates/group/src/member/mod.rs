@@ -107,7 +107,7 @@ impl Member {
         self.seat
     }
 
-    /// Names what the log is of, after each [`Event::Restore`]. Members of different streams ignore each other, since
+    /// Names what the log is of, after each [`Event::Restore`]. Members of different streams hold no election, since
     /// neither terms nor a majority can tell which one is meant.
     pub fn set_stream(&mut self, stream: Option<[u8; 16]>) {
         self.stream = stream;

@@ -46,7 +46,7 @@ impl Member {
         if !self.shares_roster(seat, header, &body) || !self.has_in_config(seat) {
             return Ok(());
         }
-        if !self.shares_stream(seat, &body) {
+        if !self.admits_stream(seat, header, &body) {
             return Ok(());
         }
         self.check_recovery_epoch(header.term);
@@ -64,12 +64,19 @@ impl Member {
         Ok(())
     }
 
-    fn shares_stream(&mut self, seat: Seat, body: &Body) -> bool {
+    /// A folder of another stream may follow a group that the far end has agreed with, and has no say otherwise.
+    fn admits_stream(&mut self, seat: Seat, header: Header, body: &Body) -> bool {
+        let is_other = |status: &Status| self.stream.zip(status.stream).is_some_and(|(own, other)| own != other);
         match body {
-            Body::Status(status) if self.stream.zip(status.stream).is_some_and(|(own, other)| own != other) => {
-                self.peers[seat] = Peer { other_stream_at: Some(self.tick), ..Peer::default() };
+            Body::Status(status) => {
+                let is_agreed = self.leader().is_some() && self.replica.is_current() && self.end().is_renewed();
+                if !is_other(status) || is_agreed || header.is_current && status.synced.is_renewed() {
+                    self.peers[seat].other_stream_at = None;
+                } else {
+                    self.peers[seat] = Peer { other_stream_at: Some(self.tick), ..Peer::default() };
+                }
             }
-            Body::Status(_) => self.peers[seat].other_stream_at = None,
+            Body::VoteRequest { .. } if self.peers[seat].status.as_ref().is_some_and(is_other) => return false,
             _ => {}
         }
         self.peers[seat].other_stream_at.is_none()

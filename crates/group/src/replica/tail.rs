@@ -76,8 +76,8 @@ impl Tail {
         self.bytes -= self.bytes_after(index) as u64;
         self.adoptions.retain(|&adoption| adoption <= index);
         let dropped = self.entries.drain((index - self.start.index) as usize..);
-        let batches: Vec<_> = dropped.filter_map(|(_, entry)| Some((entry.span()?, entry.point.term))).collect();
-        let cut = if batches.iter().all(|&(_, term)| successor.supersedes(term)) { cut } else { Cut::Doubtful };
+        let batches: Vec<_> = dropped.filter_map(|(_, entry)| Some((entry.span()?, entry.point))).collect();
+        let cut = if batches.iter().all(|&(_, point)| successor.supersedes(point)) { cut } else { Cut::Doubtful };
         Step::Cut { index, position: batches.first().map(|(span, _)| span.first - 1), cut }
     }
 

@@ -230,7 +230,10 @@ impl Chores {
 
     fn tend_offcuts(&mut self, store: &Store) -> io::Result<()> {
         let (saved, recovery_epoch) = match &store.0.head {
-            Head::Member(member) => (member.base().mark, member.group.compacted().recovery_epoch()),
+            Head::Member(member) => {
+                let point = member.group.compacted();
+                (member.base().mark, if point.is_renewed() { point.recovery_epoch() } else { 0 })
+            }
             Head::Lone(lone) => (lone.checkpoint_mark().unwrap_or(Base::of(None).mark), 0),
         };
         let (log, pruned_through, mut bytes_read) = (self.log.clone(), self.memory.watermarks().of(self.node), 0);

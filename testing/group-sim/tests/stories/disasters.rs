@@ -102,7 +102,7 @@ fn entries_of_a_term_that_was_won_twice_are_told_apart() {
 }
 
 #[test]
-fn a_checkpoint_of_an_abandoned_history_is_replaced_but_only_once_the_far_end_has_agreed() {
+fn an_excused_member_that_returns_before_the_far_end_has_agreed_brings_its_history_back() {
     tell(|world, all @ [first, excused, third]| {
         world.far.is_cut_off = true;
         win_a_term_twice(world, all, true);
@@ -113,6 +113,17 @@ fn a_checkpoint_of_an_abandoned_history_is_replaced_but_only_once_the_far_end_ha
         world.run(2000);
         assert_eq!(world.process(excused).application.state, abandoned);
         world.far.is_cut_off = false;
+        ends_with(world, abandoned);
+    });
+}
+
+#[test]
+fn a_checkpoint_of_an_abandoned_history_is_replaced_once_the_far_end_has_agreed() {
+    tell(|world, all @ [first, excused, third]| {
+        win_a_term_twice(world, all, true);
+        commit(world, &[first, third]);
+        let abandoned = world.process(excused).application.state;
+        world.network.heal();
         world.recover(5000);
         assert!(world.checker.committed().count < abandoned.count);
     });

@@ -7,11 +7,11 @@ use scree_trial::clients::Follower;
 
 use crate::*;
 
-fn backups<E: Side>(world: &mut World) -> Vec<SimDisk> {
+pub fn backups<E: Side>(world: &mut World) -> Vec<SimDisk> {
     E::of(world).hosts.iter().map(|host| host.disk.snapshot()).collect()
 }
 
-fn restore<E: Side>(world: &mut World, disks: &[SimDisk]) {
+pub fn restore<E: Side>(world: &mut World, disks: &[SimDisk]) {
     world.lost_sites += 1;
     for (host, disk) in E::of(world).hosts.iter_mut().zip(disks) {
         host.kill();
@@ -19,7 +19,7 @@ fn restore<E: Side>(world: &mut World, disks: &[SimDisk]) {
     }
 }
 
-fn read_all(world: &mut World) {
+pub fn read_all(world: &mut World) {
     world.followers.splice(1.., [Follower::new(1, false)]);
     world.run_until("a second read", |world| world.followers[1].position() > world.checker.output()).unwrap();
 }

@@ -6,6 +6,7 @@ mod failovers;
 mod seeds;
 mod storage;
 mod successors;
+mod wrong_folders;
 
 use std::time::Duration;
 

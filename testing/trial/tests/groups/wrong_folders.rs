@@ -1,0 +1,163 @@
+//! Old, empty, foreign and damaged folders beside one that has the last copy.
+
+use scree_base::NodeId;
+use scree_log::{Disk, SimDisk};
+use scree_stream::{OpenError, Stop};
+
+use crate::disks::{backups, read_all, restore};
+use crate::*;
+
+fn restart<E: Side>(world: &mut World) {
+    E::of(world).hosts.iter_mut().for_each(|host| host.kill());
+    world.start_all();
+    world.run_for(3 * SECOND).unwrap();
+}
+
+fn put_back<E: Side>(world: &mut World, seat: usize, disk: &SimDisk) {
+    E::of(world).hosts[seat].kill();
+    E::of(world).hosts[seat].disk = disk.snapshot();
+    world.start_all();
+    world.run_for(3 * SECOND).unwrap();
+}
+
+fn set_aside<E: Side>(world: &mut World, seat: usize) -> u64 {
+    E::of(world).hosts[seat].report().unwrap().set_aside.positions()
+}
+
+/// The files that have these bytes, each with the offset.
+fn find(disk: &SimDisk, wanted: &[u8]) -> Vec<(String, u64)> {
+    let search = |name: String| {
+        let file = disk.open(&name).unwrap();
+        let mut bytes = vec![0; file.size().unwrap() as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        Some((name, bytes.windows(wanted.len()).position(|it| it == wanted)? as u64))
+    };
+    disk.list().unwrap().into_iter().filter_map(search).collect()
+}
+
+#[test]
+fn the_newest_folder_of_one_member_ends_a_stop_whether_or_not_the_others_restart() {
+    for restarts in [false, true] {
+        let mut world = running([1, 3]);
+        let newest = backups::<Receiver>(&mut world);
+        restore::<Sender>(&mut world, &[SimDisk::default()]);
+        restore::<Receiver>(&mut world, &vec![SimDisk::default(); 3]);
+        restart::<Receiver>(&mut world);
+        assert_eq!(world.senders.report().unwrap().stop, Some(Stop::BothEmpty));
+        world.forward.weather.is_blocked = restarts;
+        put_back::<Receiver>(&mut world, 1, &newest[1]);
+        if restarts {
+            restart::<Receiver>(&mut world);
+        }
+        recover(&mut world);
+        read_all(&mut world);
+    }
+}
+
+#[test]
+fn members_that_start_before_their_volumes_are_mounted_lose_nothing_that_was_accepted() {
+    let mut world = running([3, 3]);
+    accept_unsaved(&mut world);
+    world.run_for(SECOND).unwrap();
+    let volumes = backups::<Sender>(&mut world);
+    restore::<Sender>(&mut world, &vec![SimDisk::default(); 3]);
+    restart::<Sender>(&mut world);
+    volumes.iter().enumerate().for_each(|(seat, volume)| put_back::<Sender>(&mut world, seat, volume));
+    restart::<Sender>(&mut world);
+    recover(&mut world);
+    assert_eq!(guests_output(&world), 1);
+}
+
+#[test]
+fn a_folder_of_another_stream_changes_nothing() {
+    let mut other = World::new(2, [3, 3], Settings::default(), 2);
+    for _ in 0..3 {
+        restart::<Sender>(&mut other);
+        settle(&mut other);
+    }
+    let mut world = running([3, 3]);
+    accept_unsaved(&mut world);
+    world.run_for(SECOND).unwrap();
+    world.senders.hosts.iter_mut().for_each(|host| host.kill());
+    put_back::<Sender>(&mut world, 2, &other.senders.hosts[2].disk);
+    assert_eq!(world.senders.leader(), None);
+    put_back::<Sender>(&mut world, 2, &SimDisk::default());
+    recover(&mut world);
+    assert_eq!(guests_output(&world), 1);
+}
+
+#[test]
+fn a_folder_of_the_other_end_is_refused() {
+    let mut world = running([3, 3]);
+    world.senders.hosts[2].kill();
+    world.senders.hosts[2].disk = world.receivers.hosts[2].disk.snapshot();
+    let refusal = world.senders.start(2, &world.keys, &world.settings, &mut world.dice);
+    assert!(matches!(refusal, Err(OpenError::Member(scree_group::OpenError::OtherEnd(NodeId::RECEIVER)))));
+}
+
+#[test]
+fn an_accepted_message_that_the_stream_went_on_without_is_kept_and_reported_until_its_file_is_removed() {
+    let mut world = running([3, 3]);
+    let old = backups::<Sender>(&mut world);
+    accept_unsaved(&mut world);
+    world.run_for(SECOND).unwrap();
+    let newest = backups::<Sender>(&mut world);
+    restore::<Sender>(&mut world, &old);
+    world.forward.forget();
+    recover(&mut world);
+    put_back::<Sender>(&mut world, 1, &newest[1]);
+    restart::<Sender>(&mut world);
+    recover(&mut world);
+    assert_eq!(set_aside::<Sender>(&mut world, 1), 1);
+    let disk = world.senders.hosts[1].disk.clone();
+    let [(name, _)] = &find(&disk, b"open breaker 7")[..] else { panic!("it is in one file") };
+    disk.remove(name).unwrap();
+    world.run_for(3 * SECOND).unwrap();
+    assert_eq!(set_aside::<Sender>(&mut world, 1), 0);
+}
+
+#[test]
+fn what_a_snapshot_has_cut_comes_back_if_no_other_copy_is_left() {
+    let mut world = running([3, 3]);
+    accept_unsaved(&mut world);
+    world.run_for(SECOND).unwrap();
+    let newest = backups::<Sender>(&mut world);
+    recover(&mut world);
+    let disks = world.senders.hosts.iter().map(|it| &it.disk).chain(world.receivers.hosts.iter().map(|it| &it.disk));
+    for disk in disks {
+        find(disk, b"open breaker 7").iter().for_each(|(name, offset)| disk.flip_bit(name, offset * 8));
+    }
+    // No member has the batch in memory afterwards.
+    restart::<Sender>(&mut world);
+    put_back::<Sender>(&mut world, 1, &newest[1]);
+    recover(&mut world);
+    read_all(&mut world);
+    assert!(world.senders.hosts[1].disk.list().unwrap().iter().all(|name| !name.ends_with(".aside")));
+}
+
+/// Six messages are accepted one by one. The site then loses power, and each seat finds one of them damaged.
+fn rot(world: &mut World, victims: [u64; 3]) {
+    world.forward.weather.is_blocked = true;
+    let payload = |seq| format!("open breaker {seq}");
+    for seq in 1..=6 {
+        machine::<Sender>(world).handle_submit(GUEST, seq, &[payload(seq).as_bytes()]);
+        world.run_for(MOMENT).unwrap();
+    }
+    assert_eq!(guests_counts(world).accepted_through, 6);
+    for (host, seq) in world.senders.hosts.iter_mut().zip(victims) {
+        host.kill();
+        find(&host.disk, payload(seq).as_bytes())
+            .iter()
+            .for_each(|(name, offset)| host.disk.flip_bit(name, offset * 8));
+    }
+    world.forward.forget();
+}
+
+#[test]
+fn what_follows_a_batch_that_is_damaged_everywhere_is_kept_and_reported() {
+    let mut world = running([3, 3]);
+    rot(&mut world, [3; 3]);
+    recover(&mut world);
+    assert_eq!((guests_output(&world), set_aside::<Sender>(&mut world, 0)), (2, 3));
+    assert!(find(&world.senders.hosts[0].disk, b"open breaker 6").iter().any(|(name, _)| name.ends_with(".aside")));
+}
