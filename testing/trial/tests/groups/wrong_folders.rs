@@ -110,8 +110,8 @@ fn an_accepted_message_that_the_stream_went_on_without_is_kept_and_reported_unti
     recover(&mut world);
     assert_eq!(set_aside::<Sender>(&mut world, 1), 1);
     let disk = world.senders.hosts[1].disk.clone();
-    let [(name, _)] = &find(&disk, b"open breaker 7")[..] else { panic!("it is in one file") };
-    disk.remove(name).unwrap();
+    let (name, _) = find(&disk, b"open breaker 7").into_iter().find(|(name, _)| name.ends_with(".aside")).unwrap();
+    disk.remove(&name).unwrap();
     world.run_for(3 * SECOND).unwrap();
     assert_eq!(set_aside::<Sender>(&mut world, 1), 0);
 }

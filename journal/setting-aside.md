@@ -1,0 +1,33 @@
+# Set aside, and delete later
+
+**Summary.** A cut deletes only batches that were never committed. All others are renamed, and judged later against the log.
+
+## The problem
+
+Independent tests made a group delete the last copy of saved messages in six ways. Resets, conflicting appends, snapshots, adoptions
+and starts on damaged logs all cut, and each trusted that another copy existed. [Choosing the right log](ranking-logs.md) cannot be
+enough, since the right one may turn up after the far end has agreed with another.
+
+## The decision
+
+Every cut states a [reason](../crates/log/src/offcut.rs), and [one chore](../crates/stream/src/store/offcuts.rs) judges the files.
+
+| option | verdict |
+|---|---|
+| Cut only once the far end has agreed | It may have pruned, and a start cuts on nobody's word |
+| Copy what is cut | A full disk could then never follow its leader |
+| Keep and report everything | Each member that returns from maintenance gets a snapshot, and would raise an alarm |
+| **Rename, with the reason in the name** | It needs no room, and the reason outlasts a crash. A file whose front stays gets a hard link |
+
+A file fills a hole only if its *end* meets a mark of the stream, since a dead branch begins at a true mark too.
+
+**A wrong guess.** The first version took any leader of the same recovery epoch and no lower term as proof that a batch was never
+committed. A restored site's first entry inherits just such a term, so an accepted batch was deleted. The test of a returning
+folder caught that, and whole ranks are now compared.
+
+## Limits
+
+- A member cannot always know whether a batch was committed. After a cold election, `set_aside` may name one that never was.
+- A file whose positions are pruned before it can be compared goes with them.
+- A single end relies on its anchor to name what it gives up, so its files raise no finding.
+- If a file fills a hole that no other disk can, the hole may be reported as lost until the next tending.
