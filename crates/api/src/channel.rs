@@ -3,6 +3,7 @@
 use std::error::Error;
 use std::io;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, FutureExt, pending, select_ok};
@@ -11,11 +12,13 @@ use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_util::either::Either;
-use tonic::transport::{Channel, Endpoint, Uri};
+use tonic::body::Body;
+use tonic::codegen::http::{Request, Response};
+use tonic::transport::{self, Endpoint, Uri};
 use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_client::HealthClient;
-use tower::service_fn;
-use tower::util::BoxService;
+use tower::util::{BoxService, Oneshot};
+use tower::{Service, ServiceExt, service_fn};
 
 use crate::address::{Address, BadAddress};
 use crate::leader::Leadership;
@@ -48,6 +51,38 @@ pub struct Unreachable {
 
 type Failure = Box<dyn Error + Send + Sync>;
 
+/// The way to an endpoint, for the clients here and for those in [`v1`](crate::v1).
+///
+/// A reader's short calls have a connection of their own, which is made at the first. On that of the read, their answers
+/// would wait behind a backlog of messages, in the kernel or in a proxy.
+#[derive(Clone, Debug)]
+pub struct Channel {
+    bulk: transport::Channel,
+    control: transport::Channel,
+}
+
+/// All calls then share one connection.
+impl From<transport::Channel> for Channel {
+    fn from(channel: transport::Channel) -> Channel {
+        Channel { bulk: channel.clone(), control: channel }
+    }
+}
+
+impl Service<Request<Body>> for Channel {
+    type Response = Response<Body>;
+    type Error = transport::Error;
+    type Future = Oneshot<transport::Channel, Request<Body>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), transport::Error>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, request: Request<Body>) -> Self::Future {
+        let is_short = matches!(request.uri().path(), "/scree.v1.Receiver/Confirm" | "/scree.v1.Receiver/Poll");
+        if is_short { &self.control } else { &self.bulk }.clone().oneshot(request)
+    }
+}
+
 /// `address` is `HOST:PORT`, or those of a group's members with commas between them. The first connection must succeed.
 /// After that the channel reconnects by itself, and follows the group's leader.
 pub async fn connect(address: &str) -> Result<Channel, Unreachable> {
@@ -68,7 +103,7 @@ async fn connect_to_list(list: &str, tls: Option<&Tls>) -> Result<Channel, Failu
     let tls = tls.map(Tls::connector).transpose()?;
     let servers = addresses.into_iter().map(|address| Server::new(address, tls.clone()));
     match &servers.collect::<Result<Vec<_>, _>>()?[..] {
-        [lone] => lone.clone().connect().await,
+        [lone] => Ok(Channel { bulk: lone.clone().connect().await?, control: lone.connect_lazily() }),
         members => connect_to_group(members.into()).await,
     }
 }
@@ -77,10 +112,11 @@ async fn connect_to_list(list: &str, tls: Option<&Tls>) -> Result<Channel, Failu
 async fn connect_to_group(members: Arc<[Server]>) -> Result<Channel, Failure> {
     select_ok(members.iter().map(|member| member.clone().connect().boxed())).await?;
     let watched = members.iter().cloned().map(|member| {
-        (member.address.host_and_port.clone(), move || member.endpoint.connect_with_connector_lazy(member.connector()))
+        (member.address.host_and_port.clone(), move || member.connect_lazily())
     });
     let leadership = Arc::new(Leadership::watch(watched.collect()));
-    Ok(members[0].endpoint.clone().connect_with_connector_lazy(service_fn(move |_| {
+    let endpoint = members[0].endpoint.clone();
+    let connector = service_fn(move |_| {
         let (members, leadership) = (members.clone(), leadership.clone());
         async move {
             let leader = leadership.leader().await?;
@@ -89,7 +125,9 @@ async fn connect_to_group(members: Arc<[Server]>) -> Result<Channel, Failure> {
                 error = leadership.succession(leader) => Err(error),
             }
         }
-    })))
+    });
+    let [bulk, control] = [connector.clone(), connector].map(|it| endpoint.connect_with_connector_lazy(it));
+    Ok(Channel { bulk, control })
 }
 
 /// A lone endpoint, or one member of a group.
@@ -117,7 +155,11 @@ impl Server {
         Ok(Server { endpoint, dialler: Dialler::new(address.host_and_port.clone()), address, tls })
     }
 
-    async fn connect(self) -> Result<Channel, Failure> {
+    fn connect_lazily(&self) -> transport::Channel {
+        self.endpoint.connect_with_connector_lazy(self.connector())
+    }
+
+    async fn connect(self) -> Result<transport::Channel, Failure> {
         loop {
             match self.connect_once().await {
                 Err(_) if self.dialler.has_untried_address() => {}
@@ -126,7 +168,7 @@ impl Server {
         }
     }
 
-    async fn connect_once(&self) -> Result<Channel, Failure> {
+    async fn connect_once(&self) -> Result<transport::Channel, Failure> {
         let channel = self.endpoint.connect_with_connector(self.connector()).await?;
         // TLS ends its handshake before the endpoint judges the client, so only a call shows that it was let in.
         let mut health = HealthClient::new(screened(channel.clone()));

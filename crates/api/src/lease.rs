@@ -6,6 +6,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::LEASE;
+use crate::control::within;
 use crate::reply::{Screened, is_transient};
 use crate::v1::ConfirmRequest;
 use crate::v1::receiver_client::ReceiverClient;
@@ -14,23 +15,20 @@ use crate::v1::receiver_client::ReceiverClient;
 const RENEWAL_GAP: Duration = Duration::from_millis(250);
 
 pub(crate) struct Lease {
-    pub token: String,
     /// Until then no other can have it. The channel closes once a renewal is refused.
     certain_until: watch::Receiver<Instant>,
     _renewal: JoinSet<()>,
 }
 
 impl Lease {
-    /// The grant may have been under way for any time, so only a renewal makes it certain, and none within `delay`.
-    pub fn new(mut client: ReceiverClient<Screened>, reader: String, token: String, delay: Duration) -> Lease {
-        let begins_at = Instant::now() + delay;
-        let request = ConfirmRequest { reader, fencing_token: token.clone(), ..ConfirmRequest::default() };
+    /// The grant may have been under way for any time, so only a renewal makes it certain.
+    pub fn new(mut client: ReceiverClient<Screened>, reader: String, token: String) -> Lease {
+        let request = ConfirmRequest { reader, fencing_token: token, ..ConfirmRequest::default() };
         let ((report, certain_until), mut renewal) = (watch::channel(Instant::now()), JoinSet::new());
         renewal.spawn(async move {
             loop {
                 let sent_at = Instant::now();
-                match client.confirm(request.clone()).await {
-                    Ok(_) if sent_at < begins_at => {}
+                match within(LEASE, client.confirm(request.clone())).await {
                     Ok(_) => report.send_modify(|until| *until = sent_at + LEASE),
                     Err(status) if is_transient(&status) && !is_fenced(&status) => {}
                     Err(_) => return,
@@ -38,10 +36,10 @@ impl Lease {
                 tokio::time::sleep_until((sent_at + RENEWAL_GAP).into()).await;
             }
         });
-        Lease { token, certain_until, _renewal: renewal }
+        Lease { certain_until, _renewal: renewal }
     }
 
-    /// Whether no standby can have taken over. After a failover the token is void even so.
+    /// Whether no standby can have taken over.
     pub fn is_running(&self) -> bool {
         Instant::now() < *self.certain_until.borrow()
     }
@@ -52,6 +50,7 @@ impl Lease {
     }
 }
 
-pub(crate) fn is_fenced(status: &tonic::Status) -> bool {
+/// Whether the call failed because another exclusive reader has taken over.
+pub fn is_fenced(status: &tonic::Status) -> bool {
     status.code() == tonic::Code::Aborted
 }

@@ -24,6 +24,7 @@
 mod address;
 mod backlog;
 mod channel;
+mod control;
 mod leader;
 mod lease;
 mod line;
@@ -35,8 +36,9 @@ mod ticket;
 mod tls;
 
 pub use address::{Address, BadAddress};
-pub use channel::{CONNECTION_WINDOW_BYTES, FRAME_BYTES, STREAM_WINDOW_BYTES, Unreachable, connect, connect_with};
+pub use channel::{CONNECTION_WINDOW_BYTES, Channel, FRAME_BYTES, STREAM_WINDOW_BYTES, Unreachable, connect, connect_with};
 pub use leader::LEADER_SERVICE;
+pub use lease::is_fenced;
 pub use message::Draft;
 pub use producer::{Producer, ProducerError, Progress, dated_name};
 pub use reader::{Event, Reader, describe};

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::transport::Channel;
 use tonic::{Code, Status};
 
 use crate::backlog::Backlog;
@@ -80,19 +79,19 @@ pub enum ProducerError {
 
 impl Producer {
     /// Must be called within a Tokio runtime.
-    pub fn start(channel: Channel, name: String) -> Producer {
+    pub fn start(channel: impl Into<Channel>, name: String) -> Producer {
         Producer::start_after(channel, name, 0)
     }
 
     /// Like [`Producer::resume`], for a program that has kept only the number. To compare the messages that follow it,
     /// the sender needs them in its log, so after pruning this can fail with [`ProducerError::Unverifiable`].
-    pub fn start_after(channel: Channel, name: String, saved_through: u64) -> Producer {
+    pub fn start_after(channel: impl Into<Channel>, name: String, saved_through: u64) -> Producer {
         Producer::resume(channel, name, Bookmark { seq: saved_through, checksum: Bytes::new() })
     }
 
     /// For a program that has restarted. It gives the messages after the bookmark again in the same order, and the
     /// sender skips those that it has.
-    pub fn resume(channel: Channel, name: String, bookmark: Bookmark) -> Producer {
+    pub fn resume(channel: impl Into<Channel>, name: String, bookmark: Bookmark) -> Producer {
         let (queue, input) = mpsc::channel(QUEUED_MESSAGES_MAX);
         let (given, saved_through) = (bookmark.seq, bookmark.seq);
         let (report, progress) =

@@ -3,18 +3,21 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use futures_util::future::{BoxFuture, FutureExt, OptionFuture};
 use tokio::task::JoinSet;
-use tonic::transport::Channel;
-use tonic::{Status, Streaming};
+use tonic::{Response, Status, Streaming};
 
 use crate::channel::RETRY_GAP;
+use crate::control::{ANSWER_WAIT_MAX, Pulse, within};
 use crate::lease::{Lease, is_fenced};
 use crate::reply::{Screened, is_transient, root_cause, screened};
 use crate::v1::receiver_client::ReceiverClient;
-use crate::v1::{ConfirmRequest, DescribeRequest, DescribeResponse, Heartbeat, Message, ReadRequest, ReadResponse};
-use crate::{END_TRAILER, LEASE};
+use crate::v1::{
+    ConfirmRequest, DescribeRequest, DescribeResponse, Heartbeat, Message, PollRequest, ReadRequest, ReadResponse,
+};
+use crate::{Channel, END_TRAILER};
 
-/// A receiver that crashes or loses its disk can forget a confirmation. A full disk would wait for the next, and the next
+/// A receiver that loses its whole site can forget a confirmation. A full disk would wait for the next, and the next
 /// for a new message. So each name's highest is repeated after this long without another.
 const RECONFIRM_GAP: Duration = Duration::from_secs(5);
 /// The warning of an outage is repeated, since its cause can change.
@@ -22,25 +25,41 @@ const WARNING_GAP: Duration = Duration::from_secs(10);
 
 /// It fails rather than read on in a stream that lacks what it has had: see [`ReadRequest::after`].
 pub struct Reader {
+    feed: Feed,
+    pulse: Option<Pulse>,
+    /// What is repeated for each name. The receiver takes only the names in its config.
+    reminders: BTreeMap<String, (u64, JoinSet<()>)>,
+}
+
+/// One `Read` call after another.
+struct Feed {
     client: ReceiverClient<Screened>,
     /// Its position and its mark move on with each batch. The mark never goes back, so it covers all that it once did.
     request: ReadRequest,
-    call: Option<Streaming<ReadResponse>>,
-    /// The receiver has said that it names the end. Status OK without that is then a proxy's.
-    is_end_named: bool,
-    /// What is repeated for each name. The receiver takes only the names in its config.
-    reminders: BTreeMap<String, (u64, JoinSet<()>)>,
+    call: Call,
+    warned: Option<Instant>,
     lease: Option<Lease>,
+    /// The token of a lease that went to another, and the last position that was handed out before.
+    displaced: Option<(String, u64)>,
     /// Messages that wait until the lease is known to be held.
     withheld: Option<Vec<Message>>,
+}
+
+enum Call {
+    None,
+    Opening(BoxFuture<'static, Result<Response<Streaming<ReadResponse>>, Status>>),
+    Open(Box<Streaming<ReadResponse>>),
+    Ended,
 }
 
 #[derive(Debug)]
 pub enum Event {
     Messages(Vec<Message>),
-    /// If [`ReadRequest::heartbeat_ms`] asks for them. None come while the receiver is away.
+    /// If [`ReadRequest::heartbeat_ms`] asks for them. Each is as of the moment at which it is returned, however
+    /// many messages wait. None come while the receiver is away.
     Heartbeat(Heartbeat),
-    /// An exclusive reader is the active one, and goes on from there. If it loses that, it is a standby again.
+    /// An exclusive reader is the active one, and goes on from there. If it loses that, it is a standby again. Its
+    /// next lease begins after what is confirmed, and so may bring messages that it has had before.
     Lease {
         fencing_token: String,
         from_position: u64,
@@ -48,16 +67,12 @@ pub enum Event {
 }
 
 impl Reader {
-    pub fn new(channel: Channel, request: ReadRequest) -> Reader {
-        Reader {
-            client: ReceiverClient::new(screened(channel)),
-            request,
-            call: None,
-            is_end_named: false,
-            reminders: BTreeMap::new(),
-            lease: None,
-            withheld: None,
-        }
+    /// An exclusive reader takes all before `from_position` for done, unless `done_through` says otherwise.
+    pub fn new(channel: impl Into<Channel>, mut request: ReadRequest) -> Reader {
+        request.done_through.get_or_insert(request.from_position.saturating_sub(1));
+        let client = ReceiverClient::new(screened(channel));
+        let feed = Feed { client, request, call: Call::None, warned: None, lease: None, displaced: None, withheld: None };
+        Reader { feed, pulse: None, reminders: BTreeMap::new() }
     }
 
     /// Waits out any outage. `None` is the end that `stop_at_end` asks for. Nothing is lost if the future is dropped.
@@ -72,56 +87,88 @@ impl Reader {
 
     /// Like [`Reader::next_batch`], with heartbeats and leases too.
     pub async fn next_event(&mut self) -> Result<Option<Event>, Status> {
-        let mut warned = None;
-        loop {
-            // A call that has failed would pass for one that has ended.
-            match self.receive().await.inspect_err(|_| (self.call, self.withheld) = (None, None)) {
-                Err(status) if is_transient(&status) => pause(&status, &mut warned).await,
-                result => return result,
-            }
+        let Reader { feed, pulse, .. } = self;
+        if let gap_ms @ 1.. = feed.request.heartbeat_ms {
+            pulse.get_or_insert_with(|| Pulse::new(feed.client.clone(), gap_ms));
+        }
+        tokio::select! {
+            Some(heartbeat) = OptionFuture::from(pulse.as_mut().map(Pulse::next)) => Ok(Some(Event::Heartbeat(heartbeat?))),
+            event = feed.next() => event,
         }
     }
 
     /// Lets both endpoints prune through `position`, as far as the reader of this name is concerned. Call it only
-    /// once those messages have had their effect. Waits out any outage. Each name's highest is repeated while this
-    /// reader lasts, in case the receiver has forgotten it. An exclusive reader that is without its lease keeps
-    /// the confirmation until it has that again.
+    /// once those messages have had their effect. It waits out any outage, and succeeds once the receiver has synced
+    /// the confirmation.
+    ///
+    /// It fails with `Aborted` if another exclusive reader has taken over, which then gets those messages again. This
+    /// one may go on as a standby.
     pub async fn confirm(&mut self, name: &str, position: u64) -> Result<(), Status> {
-        let (request, mut warned) = (self.confirmation(name, position), None);
-        let is_exclusive = self.request.exclusive && name == self.request.reader;
-        while !(is_exclusive && self.lease.is_none())
-            && let Err(status) = self.client.confirm(request.clone()).await
-        {
-            match is_fenced(&status) && !request.fencing_token.is_empty() {
-                true if is_exclusive => break,
-                false if is_transient(&status) => pause(&status, &mut warned).await,
-                _ => return Err(status),
+        let (request, mut warned) = (self.feed.confirmation(name, position), None);
+        let (client, is_exclusive) = (&mut self.feed.client, self.feed.request.exclusive);
+        while let Err(status) = try_confirm(client, &request, is_exclusive).await {
+            if !is_transient(&status) || is_fenced(&status) && !request.fencing_token.is_empty() {
+                return Err(status);
             }
+            pause(&status, &mut warned).await;
         }
-        self.repeat(request, RECONFIRM_GAP);
+        if name == self.feed.request.reader {
+            self.feed.request.done_through = self.feed.request.done_through.max(Some(position));
+        }
+        self.repeat(request);
         Ok(())
     }
 
     /// The token under which the last messages came, if the read is exclusive. Whatever acts on them is to refuse one
     /// that is lower, as text, than any that it has seen.
     pub fn fencing_token(&self) -> Option<&str> {
-        self.lease.as_ref().map(|lease| lease.token.as_str())
+        Some(self.feed.request.fencing_token.as_str()).filter(|token| !token.is_empty())
     }
 
-    /// Whether no standby can have taken over by now. If not, give up the rest of the batch, and make a new reader.
+    /// Whether no standby can have taken over by now. If not, [hand back](Reader::hand_back) the rest of the batch.
     pub fn has_lease(&self) -> bool {
-        self.lease.as_ref().is_some_and(Lease::is_running)
+        self.feed.lease.as_ref().is_some_and(Lease::is_running)
+    }
+
+    /// Takes back the end of the last batch, before the next event is asked for. It comes again once the lease is
+    /// certain, unless another reader has confirmed it by then.
+    pub fn hand_back(&mut self, rest: Vec<Message>) {
+        if let Some(first) = rest.first() {
+            self.feed.request.from_position = first.position;
+            self.feed.withheld = Some(rest);
+        }
+    }
+
+    fn repeat(&mut self, ConfirmRequest { reader, position, after, .. }: ConfirmRequest) {
+        // Only a mark shows that the positions are still of the history that was read.
+        if after.is_some_and(|mark| mark.position >= position) {
+            let (highest, reminder) = self.reminders.entry(reader.clone()).or_default();
+            *highest = position.max(*highest);
+            *reminder = JoinSet::from_iter([remind(self.feed.client.clone(), self.feed.confirmation(&reader, *highest))]);
+        }
+    }
+}
+
+impl Feed {
+    async fn next(&mut self) -> Result<Option<Event>, Status> {
+        loop {
+            // A call that has failed would pass for one that has ended.
+            match self.receive().await.inspect_err(|_| (self.call, self.withheld) = (Call::None, None)) {
+                Err(status) if is_transient(&status) => pause(&status, &mut self.warned).await,
+                outcome => {
+                    self.warned = None;
+                    // A reader that cannot go on must not keep its standby waiting.
+                    return outcome.inspect_err(|_| self.lease = None);
+                }
+            }
+        }
     }
 
     async fn receive(&mut self) -> Result<Option<Event>, Status> {
         if self.withheld.is_none() {
-            let Some(ReadResponse { messages, heartbeat, fencing_token, from_position }) = self.next_response().await?
-            else {
+            let Some(ReadResponse { messages, fencing_token, from_position, .. }) = self.next_response().await? else {
                 return Ok(None);
             };
-            if let Some(heartbeat) = heartbeat {
-                return Ok(Some(Event::Heartbeat(heartbeat)));
-            }
             if self.request.exclusive && !fencing_token.is_empty() {
                 self.take_lease(fencing_token.clone(), from_position);
                 return Ok(Some(Event::Lease { fencing_token, from_position }));
@@ -138,38 +185,50 @@ impl Reader {
         self.advance(&messages).map(|()| Some(Event::Messages(messages)))
     }
 
+    /// Status OK may be a proxy's. So the end counts only if the receiver has named it, and it has been reached.
     async fn next_response(&mut self) -> Result<Option<ReadResponse>, Status> {
-        let call = match &mut self.call {
-            Some(call) => call,
-            None => {
-                let held = self.lease.as_ref().filter(|lease| lease.is_running());
-                let fencing_token = held.map(|lease| lease.token.clone()).unwrap_or_default();
-                // Or it would stand by for itself.
-                self.lease.take_if(|_| fencing_token.is_empty());
-                let response = self.client.read(ReadRequest { fencing_token, ..self.request.clone() }).await?;
-                self.is_end_named |= response.metadata().contains_key(END_TRAILER);
-                self.call.insert(response.into_inner())
-            }
-        };
-        let response = call.message().await?;
-        if response.is_none() {
-            let is_whole = !self.is_end_named || call.trailers().await?.is_some_and(|it| it.contains_key(END_TRAILER));
-            if !(self.request.stop_at_end && is_whole) {
-                return Err(Status::unavailable("the call was cut short"));
+        loop {
+            self.call = match &mut self.call {
+                Call::None => {
+                    let wants_end_position = self.request.stop_at_end;
+                    let request = ReadRequest { heartbeat_ms: 0, wants_end_position, ..self.request.clone() };
+                    let mut client = self.client.clone();
+                    Call::Opening(async move { client.read(request).await }.boxed())
+                }
+                Call::Opening(opening) => Call::Open(opening.await?.into_inner().into()),
+                Call::Open(call) => {
+                    let end = match call.message().await? {
+                        Some(response @ ReadResponse { end_position: None, .. }) => return Ok(Some(response)),
+                        Some(response) => response.end_position,
+                        None => call.trailers().await?.and_then(|it| it.get(END_TRAILER)?.to_str().ok()?.parse().ok()),
+                    };
+                    let is_whole = self.request.stop_at_end && end.is_some_and(|end| end < self.request.from_position);
+                    is_whole.then_some(Call::Ended).ok_or_else(|| Status::unavailable("the call was cut short"))?
+                }
+                Call::Ended => return Ok(None),
             }
         }
-        Ok(response)
     }
 
     fn take_lease(&mut self, token: String, from_position: u64) {
-        self.request.from_position = self.request.from_position.max(from_position);
-        // After a failover the receiver takes a call's token on trust. If that ran out on the way, another may be active.
-        let is_late = self.lease.as_ref().is_some_and(|given| given.token != token && !given.is_running());
-        let delay = if is_late { LEASE } else { Duration::ZERO };
-        self.lease = Some(Lease::new(self.client.clone(), self.request.reader.clone(), token, delay));
-        if let Some(&(highest, _)) = self.reminders.get(&self.request.reader) {
-            self.repeat(self.confirmation(&self.request.reader, highest), Duration::ZERO);
+        self.lease = Some(Lease::new(self.client.clone(), self.request.reader.clone(), token.clone()));
+        let last_token = std::mem::replace(&mut self.request.fencing_token, token);
+        let next = std::mem::replace(&mut self.request.from_position, from_position);
+        if from_position < next {
+            self.displaced = Some((last_token, self.displaced.as_ref().map_or(0, |it| it.1).max(next - 1)));
         }
+    }
+
+    /// It has the token under which that position was handed out, since a later one would pass fenced work for done.
+    fn confirmation(&self, name: &str, position: u64) -> ConfirmRequest {
+        let ReadRequest { reader, exclusive, after, fencing_token, from_position, done_through, .. } = &self.request;
+        let done_earlier = *exclusive && name == reader && Some(position) <= *done_through;
+        let token = match &self.displaced {
+            _ if done_earlier || *exclusive && name != reader => "",
+            Some((token, last)) if (*from_position..=*last).contains(&position) => token,
+            _ => fencing_token,
+        };
+        ConfirmRequest { reader: name.into(), position, after: after.clone(), fencing_token: token.into(), done_earlier }
     }
 
     fn advance(&mut self, messages: &[Message]) -> Result<(), Status> {
@@ -185,24 +244,10 @@ impl Reader {
         }
         Ok(())
     }
-
-    fn confirmation(&self, name: &str, position: u64) -> ConfirmRequest {
-        let token = self.fencing_token().filter(|_| name == self.request.reader).unwrap_or(&self.request.fencing_token);
-        ConfirmRequest { reader: name.into(), position, after: self.request.after.clone(), fencing_token: token.into() }
-    }
-
-    fn repeat(&mut self, request: ConfirmRequest, delay: Duration) {
-        // Only a mark shows that the positions are still of the history that was read.
-        if request.after.as_ref().is_some_and(|mark| mark.position >= request.position) {
-            let (highest, reminder) = self.reminders.entry(request.reader.clone()).or_default();
-            (*highest, *reminder) = (request.position.max(*highest), JoinSet::new());
-            reminder.spawn(remind(self.client.clone(), ConfirmRequest { position: *highest, ..request }, delay));
-        }
-    }
 }
 
 /// Where the stream begins and ends. Waits out any outage, also the sender's.
-pub async fn describe(channel: Channel) -> Result<DescribeResponse, Status> {
+pub async fn describe(channel: impl Into<Channel>) -> Result<DescribeResponse, Status> {
     let (mut client, mut warned) = (ReceiverClient::new(screened(channel)), None);
     loop {
         match client.describe(DescribeRequest {}).await {
@@ -212,11 +257,23 @@ pub async fn describe(channel: Channel) -> Result<DescribeResponse, Status> {
     }
 }
 
+/// A displaced reader has nothing to report if the name has confirmed that position all the same.
+async fn try_confirm(client: &mut ReceiverClient<Screened>, request: &ConfirmRequest, is_exclusive: bool) -> Result<(), Status> {
+    match within(ANSWER_WAIT_MAX, client.confirm(request.clone())).await {
+        Err(status) if is_fenced(&status) && is_exclusive => {
+            let poll = client.poll(PollRequest { reader: request.reader.clone(), heartbeat: false });
+            if within(ANSWER_WAIT_MAX, poll).await?.confirmed_through >= request.position { Ok(()) } else { Err(status) }
+        }
+        outcome => outcome.map(drop),
+    }
+}
+
 /// A refusal ends it. The read reports that.
-async fn remind(mut client: ReceiverClient<Screened>, request: ConfirmRequest, mut delay: Duration) {
+async fn remind(mut client: ReceiverClient<Screened>, request: ConfirmRequest) {
     loop {
-        tokio::time::sleep(std::mem::replace(&mut delay, RECONFIRM_GAP)).await;
-        if client.confirm(request.clone()).await.is_err_and(|status| !is_transient(&status)) {
+        tokio::time::sleep(RECONFIRM_GAP).await;
+        let outcome = within(ANSWER_WAIT_MAX, client.confirm(request.clone())).await;
+        if outcome.is_err_and(|status| !is_transient(&status) || is_fenced(&status)) {
             return;
         }
     }

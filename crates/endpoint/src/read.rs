@@ -3,15 +3,15 @@
 use std::future::pending;
 use std::time::{Duration, Instant};
 
-use scree_api::SILENCE_MAX;
 use scree_log::Span;
-use scree_stream::{Attributes, ConfirmError, Content, Horizon, Message, Question, Reader, Receiver, Seen};
+use scree_stream::{Applicant, Appointment, Attributes, ConfirmError, Content, FencingToken, Horizon, Message, Question, Reader, Receiver, Seen};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, sleep_until, timeout};
 
 use super::call_error::{CallError, Cause};
 use super::leadership::stepped_down;
-use super::leases::{Caller, Grant, STANDBY_CHECK_GAP, fenced, taken};
+use super::leases::{STANDBY_CHECK_GAP, fenced, taken};
+use super::liveness::Heartbeat;
 use super::readers::{Call, Service};
 use super::service::Allowance;
 use crate::access::{Right, Rights};
@@ -39,15 +39,12 @@ pub struct Request {
     pub heartbeat_gap: Option<Duration>,
     pub is_exclusive: bool,
     pub token: Option<String>,
+    pub done_through: Option<u64>,
 }
 
 pub enum Event {
     Messages(Vec<Message>),
-    Heartbeat {
-        end: u64,
-        sender_heard_at: Option<Instant>,
-        is_catching_up: bool,
-    },
+    Heartbeat(Heartbeat),
     Lease {
         token: String,
         from_position: u64,
@@ -85,7 +82,7 @@ pub async fn open(
         let last = tokio::select! {
             () = responses.closed() => return,
             error = call.term.clone().await_end() => Err(error),
-            Err(error) = beat(&call, request.heartbeat_gap, subscription.clone(), &responses) => Err(error),
+            Err(error) = beat(&call, request.heartbeat_gap, &responses) => Err(error),
             end = take_turn(&call, &request, (rights, allowance), displaced, subscription, &responses) => end,
         };
         responses.send(last.map(Event::End)).await.ok();
@@ -108,30 +105,30 @@ async fn check_standing(call: &Call, request: &Request) -> Result<(), CallError>
 }
 
 /// Goes on while the reader is held, or is a standby.
-async fn beat(
-    call: &Call,
-    gap: Option<Duration>,
-    (mut horizons, question): (watch::Receiver<Horizon>, Question),
-    responses: &mpsc::Sender<Outcome>,
-) -> Result<(), CallError> {
+async fn beat(call: &Call, gap: Option<Duration>, responses: &mpsc::Sender<Outcome>) -> Result<(), CallError> {
     let Some(gap) = gap.map(|gap| gap.max(HEARTBEAT_GAP_MIN)) else { return Ok(()) };
-    // Nobody may have asked for the sender lately, and the first heartbeat is not to raise a false alarm.
-    timeout(SILENCE_MAX, horizons.wait_for(|horizon| horizon.has_answered(question))).await.ok();
-    let mut beat_at = Instant::now();
-    loop {
-        let (now, horizon) = (Instant::now(), horizons.borrow().clone());
-        let (ask_at, sender_heard_at) = call.service.driver.drive(|it, _| {
-            let receiver = it.leadership.machine(call.term.number)?;
-            Ok::<_, CallError>((it.liveness.ask_if_due(now, receiver), it.liveness.heard_at(&horizon)))
-        })?;
-        if now >= beat_at {
-            let sender_heard_at = sender_heard_at.max(horizon.has_answered(question).then_some(call.began_at));
-            let heartbeat =
-                Event::Heartbeat { end: horizon.through, sender_heard_at, is_catching_up: !horizon.caught_up };
-            responses.send(Ok(heartbeat)).await.map_err(|_| gone())?;
-            beat_at = now + gap;
+    // The questions go on while a heartbeat waits for room behind the messages.
+    let ask = async {
+        loop {
+            let ask_at = call.service.driver.drive(|it, _| {
+                let receiver = it.leadership.machine(call.term.number)?;
+                Ok::<_, CallError>(it.liveness.ask_if_due(Instant::now(), Duration::ZERO, receiver))
+            })?;
+            sleep_until(ask_at.into()).await;
         }
-        sleep_until(beat_at.min(ask_at).into()).await;
+    };
+    let tell = async {
+        // The first may wait for the sender, and must not keep the messages' room meanwhile.
+        call.heartbeat().await?;
+        loop {
+            let next_at = Instant::now() + gap;
+            responses.reserve().await.map_err(|_| gone())?.send(Ok(Event::Heartbeat(call.heartbeat().await?)));
+            sleep_until(next_at.into()).await;
+        }
+    };
+    tokio::select! {
+        outcome = ask => outcome,
+        outcome = tell => outcome,
     }
 }
 
@@ -144,21 +141,15 @@ async fn take_turn(
     (horizons, question): (watch::Receiver<Horizon>, Question),
     responses: &mpsc::Sender<Outcome>,
 ) -> Result<u64, CallError> {
-    let mut reader = call.service.store.reader(request.from_position, request.allow_behind).after(request.after);
+    let reader_from = |position| call.service.store.reader(position, request.allow_behind).after(request.after);
+    let mut reader = reader_from(request.from_position);
     if request.is_exclusive {
-        let (grant, confirmed) = await_lease(call, request).await?;
-        if request.token.as_ref() != Some(&grant.token) {
-            tracing::info!(
-                reader = request.reader,
-                token = grant.token,
-                confirmed,
-                "an exclusive reader has the lease"
-            );
-        }
+        let (Appointment { token, from_position, confirmed }, grants) = await_lease(call, request).await?;
+        // A start right after the confirmation rests on that, and not on where the reader has been.
+        reader = reader_from(if from_position > confirmed + 1 { from_position } else { 1 });
         reader.skip_through(confirmed, &horizons.borrow());
-        let lease = Event::Lease { token: grant.token, from_position: reader.position() };
-        responses.send(Ok(lease)).await.map_err(|_| gone())?;
-        displaced = Some(grant.displaced);
+        responses.send(Ok(Event::Lease { token: token.to_string(), from_position })).await.map_err(|_| gone())?;
+        displaced = Some(grants);
     }
     let displacement = async {
         match &mut displaced {
@@ -174,23 +165,40 @@ async fn take_turn(
     }
 }
 
-/// Also gives how far the name has confirmed.
-async fn await_lease(call: &Call, request: &Request) -> Result<(Grant, u64), CallError> {
-    let caller = Caller { from_position: request.from_position, token: request.token.as_deref() };
-    let name = &request.reader;
-    loop {
+/// Also gives what changes at the next grant.
+async fn await_lease(call: &Call, request: &Request) -> Result<(Appointment, watch::Receiver<()>), CallError> {
+    let (name, token) = (&request.reader, request.token.as_deref().and_then(FencingToken::parse));
+    let applicant = Applicant { token, from_position: request.from_position, done_through: request.done_through };
+    let (appointment, is_new, grants) = loop {
         let granted = call.with_leases(|leases, receiver| {
             receiver.check_running()?;
-            let session = receiver.generation().filter(|_| receiver.horizon().is_serving).zip(Some(call.term.number));
-            let Some((session, confirmed)) = session.zip(receiver.recalled_confirmation(name)) else { return Ok(None) };
-            Ok::<_, ConfirmError>(leases.acquire(Instant::now(), name, caller, session).zip(Some(confirmed)))
+            let is_new = !receiver.keeps_place(name, applicant);
+            // The holder can renew only at a receiver that is ready, so its lease is timed from then.
+            let is_free = receiver.may_appoint(name) && leases.is_free(Instant::now(), name) && receiver.is_holder_synced(name);
+            if is_new && !is_free {
+                return Ok(None);
+            }
+            let Some(appointment) = receiver.appoint(name, applicant)? else { return Ok(None) };
+            Ok::<_, ConfirmError>(Some((appointment, is_new, leases.displace(Instant::now(), name))))
         })??;
         match granted {
-            // A deposed leader's token may be lower than one that its successor has given.
-            Some(granted) => return call.term.confirm(&call.service.driver).await.map(|()| granted),
+            Some(granted) => break granted,
             None => sleep(STANDBY_CHECK_GAP).await,
         }
+    };
+    call.await_sync(|receiver| receiver.is_holder_synced(name)).await?;
+    // A deposed leader's token may be lower than one that its successor has given.
+    call.term.confirm(&call.service.driver).await?;
+    call.with_leases(|leases, _| match grants.has_changed() {
+        Ok(false) if is_new => leases.begin(Instant::now(), name),
+        Ok(false) => leases.renew(Instant::now(), name),
+        _ => {}
+    })?;
+    if token != Some(appointment.token) {
+        let (token, confirmed) = (appointment.token.to_string(), appointment.confirmed);
+        tracing::info!(reader = name, token, confirmed, "an exclusive reader has the lease");
     }
+    Ok((appointment, grants))
 }
 
 /// Every reader is served from the log at its own pace, so the receiver buffers nothing for a slow one.

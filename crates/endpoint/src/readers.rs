@@ -4,14 +4,15 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use scree_stream::{ConfirmError, Horizon, Question, ReadError, Receiver, Seen, Store};
+use scree_stream::{ConfirmError, FencingToken, Horizon, Question, ReadError, Receiver, Seen, Store};
 use tokio::sync::{Semaphore, watch};
 
 use super::call_error::{CallError, Cause};
 use super::driver::Driver;
 use super::history::History;
 use super::leadership::stepped_down;
-use super::leases::Leases;
+use super::leases::{Leases, fenced};
+use super::liveness::{Heartbeat, POLL_JITTER_MAX};
 use super::receiving::Receiving;
 use super::term::Term;
 use crate::access::{Right, Rights};
@@ -21,6 +22,7 @@ static LOG_READS: Semaphore = Semaphore::const_new(8);
 /// A change of a reader's standing is answered once it is on disk. That is looked for this often, for 5 s.
 const SYNC_CHECK_GAP: Duration = Duration::from_millis(10);
 const SYNC_CHECKS_MAX: usize = 500;
+const SYNC_WAIT_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub struct Service {
@@ -34,6 +36,7 @@ pub struct Confirmation {
     pub position: u64,
     pub after: Option<Seen>,
     pub token: Option<String>,
+    pub is_done_earlier: bool,
 }
 
 impl Service {
@@ -42,17 +45,44 @@ impl Service {
     }
 
     pub async fn confirm(&self, rights: &Rights, confirmation: Confirmation) -> Result<(), CallError> {
-        let Confirmation { reader, position, after, token } = confirmation;
+        let Confirmation { reader, position, after, token, is_done_earlier } = confirmation;
         rights.require(Right::Confirm(&reader))?;
         let call = Call::begin(self).await?;
-        let check_lease = || call.with_leases(|leases, _| leases.check(Instant::now(), &reader, token.as_deref()))?;
-        check_lease()?;
+        let check_lease = |leases: &mut Leases, receiver: &mut Receiver| match token.as_deref().map(FencingToken::parse) {
+            None if is_done_earlier || position == 0 => Ok(()),
+            None => leases.check_untaken(Instant::now(), &reader),
+            Some(Some(token)) if receiver.is_holder(&reader, token)? => {
+                leases.renew(Instant::now(), &reader);
+                Ok(())
+            }
+            Some(_) => Err(fenced()),
+        };
         if let Some(seen) = after {
+            call.with_leases(check_lease)??;
             call.check_confirm(&reader, position, seen).await?;
-            check_lease()?;
         }
-        let confirm = |receiver: &mut Receiver| receiver.handle_confirm_after(&reader, position, after);
-        Ok(call.once_past(&[ConfirmError::Unsynced], confirm).await??)
+        // Under one lock, or a standby could take over in between and be given what this confirms.
+        let confirm = |leases: &mut Leases, receiver: &mut Receiver| {
+            check_lease(leases, receiver).map(|()| receiver.handle_confirm_after(&reader, position, after))
+        };
+        retry_while(&[ConfirmError::Unsynced], || call.with_leases(confirm)?).await??;
+        call.await_sync(|receiver| receiver.synced_confirmation(&reader) >= position).await
+    }
+
+    /// Gives a heartbeat if one is wanted, and how far that reader has confirmed if one is named.
+    pub async fn poll(
+        &self,
+        rights: &Rights,
+        wants_heartbeat: bool,
+        reader: &str,
+    ) -> Result<(Option<Heartbeat>, u64), CallError> {
+        rights.require(Right::Read)?;
+        if !reader.is_empty() {
+            rights.require(Right::Confirm(reader))?;
+        }
+        let call = Call::begin(self).await?;
+        let heartbeat = if wants_heartbeat { Some(call.heartbeat().await?) } else { None };
+        Ok((heartbeat, call.drive(|receiver| receiver.synced_confirmation(reader))?))
     }
 
     pub async fn reset_reader(&self, rights: &Rights, reader: &str) -> Result<(), CallError> {
@@ -65,6 +95,7 @@ impl Service {
         if !is_unshared {
             outcome?;
         }
+        call.await_sync(|receiver| receiver.is_reset_synced(reader)).await?;
         tracing::info!(client = rights.to_string(), reader, "an operator has reset a reader");
         if is_unshared {
             return Err(Cause::Unavailable.with(
@@ -90,14 +121,13 @@ impl Service {
 pub struct Call {
     pub service: Service,
     pub term: Term,
-    pub began_at: Instant,
 }
 
 impl Call {
     pub async fn begin(service: &Service) -> Result<Call, CallError> {
         let term = Term::current(&service.driver)?;
         term.confirm(&service.driver).await?;
-        Ok(Call { service: service.clone(), term, began_at: Instant::now() })
+        Ok(Call { service: service.clone(), term })
     }
 
     pub fn drive<T>(&self, feed: impl FnOnce(&mut Receiver) -> T) -> Result<T, CallError> {
@@ -123,13 +153,35 @@ impl Call {
         passing: &[ConfirmError],
         question: impl Fn(&mut Receiver) -> Result<(), ConfirmError>,
     ) -> Result<Result<(), ConfirmError>, CallError> {
-        for _ in 0..SYNC_CHECKS_MAX {
-            match self.drive(&question)? {
-                Err(error) if passing.contains(&error) => tokio::time::sleep(SYNC_CHECK_GAP).await,
-                answer => return Ok(answer),
+        retry_while(passing, || self.drive(&question)).await
+    }
+
+    /// Waits for the receiver's anchor, or for a majority of its group.
+    pub async fn await_sync(&self, is_synced: impl Fn(&mut Receiver) -> bool) -> Result<(), CallError> {
+        let mut syncs = self.service.driver.inspect(|receiving, _| receiving.reader_syncs.subscribe());
+        let synced = async {
+            while !self.drive(&is_synced)? {
+                syncs.changed().await.map_err(|_| stepped_down())?;
+            }
+            Ok(())
+        };
+        let late = |_| Cause::Unavailable.with("the receiver has yet to write this reader's progress to its disk");
+        tokio::time::timeout(SYNC_WAIT_MAX, synced).await.map_err(late)?
+    }
+
+    /// Waits only if nobody has asked for the sender lately.
+    pub async fn heartbeat(&self) -> Result<Heartbeat, CallError> {
+        loop {
+            let heartbeat = self.service.driver.drive(|Receiving { leadership, liveness, .. }, _| {
+                let (now, receiver) = (Instant::now(), leadership.machine(self.term.number)?);
+                liveness.ask_if_due(now, POLL_JITTER_MAX, receiver);
+                Ok::<_, CallError>(liveness.heartbeat(now, &receiver.horizon()))
+            })?;
+            match heartbeat {
+                Some(heartbeat) => return Ok(heartbeat),
+                None => tokio::time::sleep(SYNC_CHECK_GAP).await,
             }
         }
-        self.drive(question)
     }
 
     pub fn subscribe(&self) -> Result<(watch::Receiver<Horizon>, Question), CallError> {
@@ -164,6 +216,19 @@ impl Call {
             Err(deposed) => deposed,
         }
     }
+}
+
+async fn retry_while(
+    passing: &[ConfirmError],
+    ask: impl Fn() -> Result<Result<(), ConfirmError>, CallError>,
+) -> Result<Result<(), ConfirmError>, CallError> {
+    for _ in 0..SYNC_CHECKS_MAX {
+        match ask()? {
+            Err(error) if passing.contains(&error) => tokio::time::sleep(SYNC_CHECK_GAP).await,
+            answer => return Ok(answer),
+        }
+    }
+    ask()
 }
 
 impl From<ReadError> for CallError {

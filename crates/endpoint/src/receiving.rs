@@ -14,6 +14,8 @@ pub struct Receiving {
     pub leadership: Leadership<Receiver>,
     /// Once the term has had a reader.
     pub horizon: Option<watch::Sender<Horizon>>,
+    /// Changes when a confirmation or a holder has been synced, and with the term.
+    pub reader_syncs: watch::Sender<Option<(u64, u64)>>,
     pub leases: Leases,
     pub liveness: Liveness,
     kept_revision: Option<Revision>,
@@ -28,6 +30,7 @@ impl Role for Receiving {
         Receiving {
             leadership,
             horizon: None,
+            reader_syncs: watch::Sender::default(),
             kept_revision: None,
             on_revision: Box::new(|| ()),
             leases: Leases::default(),
@@ -70,6 +73,8 @@ impl Driven for Receiving {
         if self.leadership.publish() {
             (self.horizon, self.leases, self.liveness) = Default::default();
         }
+        let syncs = self.leadership.seated.term().zip(self.leadership.seated.leader().map(Receiver::reader_syncs));
+        self.reader_syncs.send_if_modified(|published| std::mem::replace(published, syncs) != syncs);
         if let Some((published, receiver)) = self.horizon.as_ref().zip(self.leadership.seated.leader()) {
             let horizon = receiver.horizon();
             if *published.borrow() != horizon {

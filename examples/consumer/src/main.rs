@@ -17,7 +17,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::Parser;
 use rusqlite::{Connection, OptionalExtension, Transaction, TransactionBehavior};
 use scree_api::v1::{Mark, Message, ReadRequest};
-use scree_api::{Event, HEARTBEAT_MS, Reader, reason};
+use scree_api::{Event, HEARTBEAT_MS, Reader, is_fenced, reason};
 
 const SCHEMA: &str = "
     PRAGMA journal_mode = WAL;
@@ -59,7 +59,7 @@ async fn main() -> Result<()> {
         .with_context(|| format!("cannot open the database {}", arguments.database.display()))?;
     loop {
         consume(&arguments, &mut database).await?;
-        writeln!(stderr(), "the database has seen a higher fencing token, so this consumer stands by again").ok();
+        writeln!(stderr(), "another consumer has taken over, so this one stands by again").ok();
     }
 }
 
@@ -103,7 +103,10 @@ async fn consume(arguments: &Arguments, database: &mut Connection) -> Result<()>
         writeln!(stdout(), "applied through {position}").ok();
         // Only after the commit.
         if let Some((name, last)) = arguments.name.as_ref().zip(messages.last()) {
-            reader.confirm(name, last.position).await.map_err(refused)?;
+            match reader.confirm(name, last.position).await {
+                Err(status) if is_fenced(&status) => break,
+                outcome => outcome.map_err(refused)?,
+            }
         }
     }
     Ok(())

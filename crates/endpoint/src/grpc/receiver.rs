@@ -1,13 +1,13 @@
 //! The service `scree.v1.Receiver`.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant, SystemTime};
 
-use futures_util::stream::{BoxStream, StreamExt};
+use futures_util::stream::{self, BoxStream, StreamExt};
 use scree_api::END_TRAILER;
 use scree_api::v1::receiver_server::{self, ReceiverServer};
 use scree_api::v1::{
-    self, ConfirmRequest, ConfirmResponse, DescribeRequest, DescribeResponse, ReadRequest, ReadResponse,
+    self, ConfirmRequest, ConfirmResponse, DescribeRequest, DescribeResponse, PollRequest, PollResponse, ReadRequest, ReadResponse,
     ResetReaderRequest, ResetReaderResponse,
 };
 use scree_stream::{Message, Seen, ShortDigest, Store};
@@ -18,6 +18,7 @@ use tonic::{Request, Response, Status};
 
 use super::{attributes, caller};
 use crate::driver::Driver;
+use crate::liveness::Heartbeat;
 use crate::read::{self, Event};
 use crate::readers::{Confirmation, Service};
 use crate::receiving::Receiving;
@@ -33,17 +34,25 @@ impl receiver_server::Receiver for Api {
     type ReadStream = BoxStream<'static, Result<ReadResponse, Status>>;
 
     async fn read(&self, request: Request<ReadRequest>) -> Result<Response<Self::ReadStream>, Status> {
+        let wants_end_position = request.get_ref().wants_end_position;
         let events = read::open(&self.0, caller(&request), decode_read(request.into_inner())?).await?;
-        let mut response = Response::new(ReceiverStream::new(events).map(|event| encode_event(event?)).boxed());
+        let responses = ReceiverStream::new(events).flat_map(move |event| {
+            let end = match event {
+                Ok(Event::End(end)) if wants_end_position => Some(ReadResponse { end_position: Some(end), ..Default::default() }),
+                _ => None,
+            };
+            stream::iter(end.map(Ok).into_iter().chain([event.map_err(Status::from).and_then(encode_event)]))
+        });
+        let mut response = Response::new(responses.boxed());
         response.metadata_mut().insert(END_TRAILER, MetadataValue::from_static("follows"));
         Ok(response)
     }
 
     async fn confirm(&self, request: Request<ConfirmRequest>) -> Result<Response<ConfirmResponse>, Status> {
         let rights = super::rights(&request);
-        let ConfirmRequest { reader, position, after, fencing_token } = request.into_inner();
+        let ConfirmRequest { reader, position, after, fencing_token, done_earlier } = request.into_inner();
         let (after, token) = (after.map(decode_mark).transpose()?, decode_token(fencing_token));
-        self.0.confirm(&rights, Confirmation { reader, position, after, token }).await?;
+        self.0.confirm(&rights, Confirmation { reader, position, after, token, is_done_earlier: done_earlier }).await?;
         Ok(Response::new(ConfirmResponse {}))
     }
 
@@ -59,6 +68,12 @@ impl receiver_server::Receiver for Api {
         let (first_position, end_position) = self.0.kept_positions(&super::rights(&request)).await?.into_inner();
         Ok(Response::new(DescribeResponse { first_position, end_position }))
     }
+
+    async fn poll(&self, request: Request<PollRequest>) -> Result<Response<PollResponse>, Status> {
+        let (arrived_at, PollRequest { heartbeat, reader }) = (Instant::now(), request.get_ref());
+        let (heartbeat, confirmed_through) = self.0.poll(&super::rights(&request), *heartbeat, reader).await?;
+        Ok(Response::new(PollResponse { heartbeat: heartbeat.map(|it| encode_heartbeat(it, arrived_at)), confirmed_through }))
+    }
 }
 
 fn decode_read(request: ReadRequest) -> Result<read::Request, Status> {
@@ -71,6 +86,7 @@ fn decode_read(request: ReadRequest) -> Result<read::Request, Status> {
         heartbeat_gap: (request.heartbeat_ms > 0).then(|| Duration::from_millis(request.heartbeat_ms.into())),
         is_exclusive: request.exclusive,
         token: decode_token(request.fencing_token),
+        done_through: request.done_through,
     })
 }
 
@@ -87,11 +103,7 @@ fn encode_event(event: Event) -> Result<ReadResponse, Status> {
     let mut response = ReadResponse::default();
     match event {
         Event::Messages(messages) => response.messages = messages.into_iter().map(encode_message).collect(),
-        Event::Heartbeat { end, sender_heard_at, is_catching_up } => {
-            let sender_heard_ms_ago = sender_heard_at.map(|at| at.elapsed().as_micros().div_ceil(1000) as u64);
-            response.heartbeat =
-                Some(v1::Heartbeat { end_position: end, sender_heard_ms_ago, catching_up: is_catching_up });
-        }
+        Event::Heartbeat(heartbeat) => response.heartbeat = Some(encode_heartbeat(heartbeat, Instant::now())),
         Event::Lease { token, from_position } => {
             (response.fencing_token, response.from_position) = (token, from_position)
         }
@@ -103,6 +115,16 @@ fn encode_event(event: Event) -> Result<ReadResponse, Status> {
         }
     }
     Ok(response)
+}
+
+fn encode_heartbeat(Heartbeat { end, sender_heard_at, is_catching_up }: Heartbeat, as_of: Instant) -> v1::Heartbeat {
+    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(as_of.elapsed());
+    v1::Heartbeat {
+        end_position: end,
+        sender_heard_ms_ago: sender_heard_at.map(|at| (as_of - at).as_micros().div_ceil(1000) as u64),
+        catching_up: is_catching_up,
+        sent_unix_us: since_1970.as_micros() as u64,
+    }
 }
 
 fn encode_message(message: Message) -> v1::Message {

@@ -95,7 +95,9 @@ impl Read {
         let mut is_sender_alive = true;
         while let Some(event) = self.next_event(&mut reader).await.map_err(refused)? {
             let printed = match event {
-                Event::Messages(messages) => self.print(&messages, reader.fencing_token()),
+                Event::Messages(mut messages) => {
+ self.print(&messages, &reader).map(|printed| reader.hand_back(messages.split_off(printed)))
+}
                 Event::Heartbeat(heartbeat) => self.tell(&heartbeat, &mut is_sender_alive),
                 Event::Lease { from_position, .. } => {
                     say(&format!("this is the active reader, from position {from_position}"));
@@ -136,9 +138,18 @@ impl Read {
         whole_lines::print(line.unwrap_or_default().as_bytes())
     }
 
-    fn print(&self, messages: &[Message], token: Option<&str>) -> io::Result<()> {
-        let mut output = Vec::new();
-        for message @ Message { position, producer, seq, payload, .. } in messages {
+    /// Gives how many it has dealt with, which is fewer than all once the lease is in doubt.
+    fn print(&self, messages: &[Message], reader: &Reader) -> io::Result<usize> {
+        let (mut output, token) = (Vec::new(), reader.fencing_token());
+        for (index, message @ Message { position, producer, seq, payload, .. }) in messages.iter().enumerate() {
+            // A slow consumer holds this up, and the rest are judged only afterwards.
+            let needs_judging = self.exclusive || self.max_age.is_some() || message.attributes.is_some();
+            if output.len() >= JUDGED_AHEAD_BYTES_MAX && needs_judging {
+                whole_lines::print(&std::mem::take(&mut output))?;
+                if self.exclusive && !reader.has_lease() {
+                    return Ok(index);
+                }
+            }
             let is_stale = message.is_stale(self.max_age);
             let place = |mark: Option<_>| Place { position: *position, mark, token: token.map(str::to_owned) };
             if self.json {
@@ -158,12 +169,8 @@ impl Read {
                 output.write_all(payload)?;
             }
             output.write_all(b"\n")?;
-            // A slow consumer holds this up, and the rest are judged only afterwards.
-            if output.len() >= JUDGED_AHEAD_BYTES_MAX && (self.max_age.is_some() || message.attributes.is_some()) {
-                whole_lines::print(&std::mem::take(&mut output))?;
-            }
         }
-        whole_lines::print(&output)
+        whole_lines::print(&output).map(|()| messages.len())
     }
 }
 

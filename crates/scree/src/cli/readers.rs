@@ -1,6 +1,6 @@
 //! `scree confirm` and `scree reset-reader`
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use scree_api::Reader;
 use scree_api::v1::receiver_client::ReceiverClient;
 use scree_api::v1::{ReadRequest, ResetReaderRequest};
@@ -30,24 +30,38 @@ pub struct Confirm {
 impl Confirm {
     pub async fn run(self) -> Result<()> {
         let channel = self.tls.connect(&self.at).await?;
-        let confirm = async |Place { position, mark, token }| {
-            let request = ReadRequest { after: mark, fencing_token: token.unwrap_or_default(), ..Default::default() };
+        let confirm = async |Place { position, mark, token }, is_start: bool| {
+            let request = ReadRequest {
+                reader: self.reader.clone(),
+                // A pipeline opens with what it had done before it began, even if it begins as a standby.
+                exclusive: is_start && token.is_none(),
+                done_through: Some(position),
+                after: mark,
+                fencing_token: token.unwrap_or_default(),
+                ..Default::default()
+            };
             let mut client = Reader::new(channel.clone(), request);
             client.confirm(&self.reader, position).await.map(|()| client)
         };
         if let Some(place) = self.position.clone() {
-            return confirm(place).await.map(drop).map_err(refused);
+            return confirm(place, false).await.map(drop).map_err(refused);
         }
         let mut lines = Lines::of_stdin();
-        // It repeats its confirmation while the next line is awaited.
-        let mut _last = None;
+        // The last client repeats its confirmation while the next line is awaited.
+        let (mut _last, mut highest, mut confirmed) = (None, None, 0);
         while let Some(place) = next_place(&mut lines).await.with_context(|| lines.place())? {
-            match confirm(place).await {
-                // The read is a standby again, or has a new token since a failover. Later lines will have that.
-                Err(status) if status.code() == Code::Aborted => say(&refused(status).to_string()),
-                outcome => _last = Some(outcome.map_err(refused)?),
+            let (position, is_start) = (place.position, highest.is_none());
+            highest = highest.max(Some(position));
+            match confirm(place, is_start).await {
+                // The read is a standby again, and must still have somebody to confirm for it at its next turn.
+                Err(status) if status.code() == Code::Aborted => {
+                    say(&format!("position {position} is not confirmed: {}", refused(status)));
+                }
+                outcome => (_last, confirmed) = (Some(outcome.map_err(refused)?), position.max(confirmed)),
             }
         }
+        let highest = highest.unwrap_or(0);
+        ensure!(confirmed >= highest, "position {highest} was not confirmed, since this reader's lease had ended");
         Ok(())
     }
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use scree_api::Tls;
 use scree_node::pem_file::{read_certificates, read_key};
-use tonic::transport::Channel;
+use scree_api::Channel;
 
 #[derive(clap::Args)]
 pub struct TlsOptions {

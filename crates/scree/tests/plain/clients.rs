@@ -6,7 +6,7 @@ use scree_api::v1::refusal::Reason;
 use scree_api::v1::sender_client::SenderClient;
 use scree_api::v1::{ReadRequest, SubmitRequest, SubmitResponse};
 use scree_api::{PAYLOAD_BYTES_MAX, Producer, ProducerError, connect};
-use tonic::transport::Channel;
+use scree_api::Channel;
 use tonic::{Code, Status};
 
 use crate::mesh::{Mesh, lines};

@@ -1,12 +1,17 @@
 //! What named readers say that they have got to.
 
 use std::collections::BTreeMap;
+use std::io;
+
+use scree_base::Instant;
 
 use super::Receiver;
-use crate::Question;
+use super::token::FencingToken;
 use crate::backfill::Backfiller;
+use crate::job::{Commit, Task};
 use crate::retention::Overreach;
-use crate::wire::Generation;
+use crate::wire::{Extent, Generation, Reused};
+use crate::{Job, Question};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ConfirmError {
@@ -25,6 +30,21 @@ pub enum ConfirmError {
     Refused(Overreach),
     #[error("the stream has stopped: {0}")]
     Stopped(crate::Stop),
+    #[error(
+        "the stream was rolled back, so this name's consumers may have carried out messages that are gone; set their \
+         store back, and run `scree reset-reader`"
+    )]
+    RolledBack,
+    #[error(
+        "the receiver's site was lost or restored, so positions {first} to {last} may have been confirmed already; \
+         `scree confirm` what is done, or run `scree reset-reader` to have them delivered again"
+    )]
+    Forgotten { first: u64, last: u64 },
+    #[error(
+        "the lease has changed hands, so what this reader was given after position {confirmed} may never have been \
+         carried out; say in `done_through` how far it was, confirm that, or read from the first that is unconfirmed"
+    )]
+    MayBeFenced { confirmed: u64 },
     #[error(transparent)]
     NeedsMark(#[from] crate::NeedsMark),
 }
@@ -41,6 +61,8 @@ pub struct Readers {
     pub answered: u64,
     /// This incarnation or term has taken in the sender's copy of the confirmations.
     pub has_recalled: bool,
+    /// How many fencing tokens it has given.
+    pub tokens: u64,
 }
 
 /// How far the stream goes.
@@ -59,7 +81,84 @@ impl Receiver {
 
     /// How far that reader has confirmed. `None` until the sender has made up for what this disk may have forgotten.
     pub fn recalled_confirmation(&self, reader: &str) -> Option<u64> {
-        self.confirmations().get(reader).copied().filter(|_| self.readers.has_recalled)
+        let is_whole = |&confirmed: &u64| self.readers.has_recalled && confirmed >= self.progress.latest(reader).confirmed;
+        self.confirmations().get(reader).copied().filter(is_whole)
+    }
+
+    /// How far that reader's confirmations outlast a crash, a failover and the loss of a data folder.
+    pub fn synced_confirmation(&self, reader: &str) -> u64 {
+        let [synced, latest] = [self.progress.synced(reader), self.progress.latest(reader)];
+        if self.progress.is_judged { synced.confirmed.min(latest.confirmed) } else { 0 }
+    }
+
+    pub fn is_reset_synced(&self, reader: &str) -> bool {
+        let synced = self.progress.synced(reader);
+        !synced.is_rolled_back && synced.forgotten_through == 0
+    }
+
+    /// Changes whenever a confirmation or a holder has been synced.
+    pub fn reader_syncs(&self) -> u64 {
+        self.progress.syncs
+    }
+
+    /// Comes before the anchor takes in a session. `is_new` unless it has had that one already.
+    pub(super) fn judge_progress(&mut self, generation: Generation, extent: Extent, is_new: bool) {
+        let (state, fence) = (&self.anchoring.state, FencingToken { generation, term: 0, count: 0 });
+        let output = state.output.max(self.written);
+        let is_continued = extent.output.position >= output.position
+            && output.writer_epoch.is_none_or(|own| extent.output.writer_epoch == Some(own));
+        // A second rollback may lie within the positions that the first has given up.
+        let is_rollback = |it: &Reused| {
+            let positions = it.first..=it.last;
+            state.reused != Some(*it) && !positions.is_empty() || positions.contains(&output.position) && !is_continued
+        };
+        if let Some(reused) = extent.reused.filter(|it| is_new && is_rollback(it)) {
+            self.progress.note_rollback(reused.first, fence);
+        }
+        if is_new && extent.has_far_forgotten || self.progress.are_lost() {
+            self.progress.note_forgotten(extent.head, fence);
+        }
+        self.progress.is_judged = true;
+    }
+
+    /// The data folder may have forgotten what the anchor has.
+    pub(super) fn recall_progress(&mut self) {
+        if self.progress.is_judged {
+            for (name, confirmed) in &mut self.backfiller.retention.confirmations {
+                *confirmed = self.progress.latest(name).confirmed.min(self.ledger.position()).max(*confirmed);
+            }
+            self.recount_confirmed();
+        }
+    }
+
+    /// The records take turns with the stream's commits.
+    pub(super) fn poll_commit(&mut self) -> Option<Job> {
+        let is_urgent = self.progress.has_unsynced_verdict();
+        if self.progress.is_writing && (is_urgent || self.tenure.is_none()) {
+            return None;
+        }
+        let may_write = if self.progress.is_failing { self.commits.is_free() } else { self.commits.has_idle_worker() };
+        let records = |it: &mut Receiver| {
+            Some(Job(Task::Commit(Commit::Readers(may_write.then(|| it.progress.begin_commit())??))))
+        };
+        let stream = |it: &mut Receiver| it.poll_stream_commit().inspect(|_| it.progress.has_had_turn = false);
+        match (is_urgent, self.progress.has_had_turn) {
+            (true, _) => records(self),
+            (false, true) => stream(self).or_else(|| records(self)),
+            (false, false) => records(self).or_else(|| stream(self)),
+        }
+    }
+
+    /// Gives the commit if it has succeeded. A failure to write the records is the disk's like any other.
+    pub(super) fn end_commit(&mut self, now: Instant, result: io::Result<Commit>) -> Option<Commit> {
+        let is_of_records = result.as_ref().map_or(self.progress.is_writing, |it| matches!(it, Commit::Readers(_)));
+        if is_of_records {
+            self.progress.is_writing = false;
+            if !std::mem::replace(&mut self.progress.is_failing, result.is_err()) && result.is_ok() {
+                return result.ok();
+            }
+        }
+        self.commits.end(now, result)
     }
 
     /// Of the last session that this machine has had, once both ends are sure to remember it. No other incarnation of a

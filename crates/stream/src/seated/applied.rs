@@ -10,6 +10,7 @@ use crate::Revision;
 use crate::batch::{Batch, whole_requests};
 use crate::checkpoint::Checkpoint;
 use crate::job::{GroupState, Purpose, Term};
+use crate::receiver::ReaderRecords;
 use crate::recovery::anchored::AnchorState;
 use crate::recovery::lineage::Lineage;
 use crate::recovery::tenure::Handoff;
@@ -41,6 +42,8 @@ pub struct Notes {
     pub refusals: Refusals,
     #[borsh(deserialize_with = "Revision::read_if_any")]
     revision: Option<Revision>,
+    #[borsh(deserialize_with = "ReaderRecords::read_if_any")]
+    readers: ReaderRecords,
 }
 
 /// Replaces one of the [`Notes`].
@@ -54,6 +57,7 @@ pub enum Note {
     /// Stored, and without meaning.
     Reserved(u64),
     Revision(Revision),
+    Readers(ReaderRecords),
 }
 
 struct Later {
@@ -155,6 +159,7 @@ impl Applied {
             lineage: self.notes.lineage,
             anchor: self.notes.anchor,
             revision: self.notes.revision,
+            readers: self.notes.readers.clone(),
             has_anchored_refusals: true,
             checkpoint: self.saved.clone(),
             batches,
@@ -172,7 +177,7 @@ impl Notes {
         if anchor.partner.is_some() && !anchor.has_missed_sessions {
             anchor.id = AnchorState::id_of_group(Introduction::first(roster));
         }
-        Notes { term, lineage, anchor, handoff: None, refusals: lone.retention.refusals.clone(), revision }
+        Notes { term, lineage, anchor, handoff: None, refusals: lone.retention.refusals.clone(), revision, readers: lone.readers.clone() }
     }
 
     fn apply(&mut self, note: Note) {
@@ -183,6 +188,7 @@ impl Notes {
             Note::Handoff(handoff) => self.handoff = handoff,
             Note::Refusals(refusals) => self.refusals = refusals,
             Note::Revision(revision) => self.revision = Some(revision),
+            Note::Readers(readers) => self.readers = readers,
             Note::Reserved(_) => {}
         }
     }

@@ -99,6 +99,7 @@ impl Proposals {
             Commit::Lineage(lineage) => note(member, Note::Lineage(*lineage)),
             Commit::Anchor(state) => note(member, Note::Anchor(state.clone())),
             Commit::Revision(revision) => note(member, Note::Revision(*revision)),
+            Commit::Readers(records) => note(member, Note::Readers(records.clone())),
             Commit::Handoff(handoff) => note(member, Note::Handoff(*handoff)),
             Commit::Adopt { checkpoint, .. } => self.adopt(member, applied, checkpoint),
             Commit::Append(batches, _) => {

@@ -28,6 +28,7 @@ use crate::batch::{Batch, chain};
 use crate::checkpoint::Checkpoint;
 use crate::job::{Commit, Term};
 use crate::limits::{MILESTONE_SEGMENTS, REPLAY_BYTES};
+use crate::receiver::ReaderRecords;
 use crate::recovery::admission::Tip;
 use crate::recovery::lineage::Lineage;
 use crate::recovery::writer_epochs::Saved;
@@ -46,6 +47,8 @@ pub struct Lone {
     pruned: Mutex<Pruned>,
     /// The sender's. If it is lost, the receiver gives it again.
     revision: Mutex<Kept<Revision>>,
+    /// The receiver's.
+    readers: Mutex<Kept<ReaderRecords>>,
     checkpoint: Mutex<Kept<Checkpoint>>,
     milestones: Mutex<Milestones>,
     milestone_bytes: u64,
@@ -91,6 +94,7 @@ impl Store {
         let gone = gone_through(&log);
         memory.cut_watermarks(checkpoint.get().map(|it| stamps.watermarks_in(it, gone)).unwrap_or_default())?;
         let revision = Kept::open(anchor_disk.clone(), "revision").map_err(Anchor::refuse)?;
+        let readers = open_readers(&anchor_disk).map_err(Anchor::refuse)?;
         let pruned = Pruned::open(anchor_disk.clone())?;
         if let Some(checkpoint) = checkpoint.get() {
             memory.raise_watermarks(pruned.watermarks_in(checkpoint).at_most(gone.min(checkpoint_position)))?;
@@ -150,6 +154,7 @@ impl Store {
             anchored_agreement: anchor.agreed(),
             has_anchored_refusals,
             revision: revision.get().copied(),
+            readers: readers.get().map(|it| if anchor.is_foreign() { ReaderRecords::lost() } else { it.clone() }).unwrap_or_default(),
             is_foreign: anchor.is_foreign(),
             retention,
             checkpoint: checkpoint.get().cloned(),
@@ -176,11 +181,23 @@ impl Store {
             reach: anchored_reach,
             pruned: pruned.into(),
             revision: revision.into(),
+            readers: readers.into(),
             mirror,
             checkpoint: checkpoint.into(),
         };
         let (reserve, chores) = (Reserve::open(disk, node, settings), Chores::new(node, &log, settings, memory, ages));
         Ok((Store::new(log, Head::Lone(lone.into()), extents, reserve, chores), recovered))
+    }
+}
+
+/// The stream can do without them, so damage only keeps exclusive readers waiting for an operator.
+fn open_readers(anchor: &Arc<dyn Disk>) -> io::Result<Kept<ReaderRecords>> {
+    match Kept::open(anchor.clone(), "readers") {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+            let mut kept = Kept::open_or_discard(anchor.clone(), "readers")?;
+            kept.set(ReaderRecords::lost()).map(|()| kept)
+        }
+        opened => opened,
     }
 }
 
@@ -194,6 +211,7 @@ impl Lone {
             Commit::Lineage(lineage) => self.keep_lineage(*lineage),
             Commit::Anchor(state) => lock(&self.anchor).keep_state(**state),
             Commit::Revision(revision) => lock(&self.revision).set(*revision).map_err(of_anchor),
+            Commit::Readers(records) => lock(&self.readers).set(records.clone()).map_err(of_anchor),
             Commit::ConfirmTail => self.log.confirm_tail().and_then(|()| lock(&self.unconfirmed_tail).end()),
             Commit::Append(batches, saved) => self.append(&Vec::from_iter(batches.iter().map(Batch::record)), *saved),
             Commit::Handoff(_) => unreachable!("a lone end has no successor"),
@@ -244,6 +262,7 @@ impl Lone {
         self.reach.put_back_if_removed()?;
         lock(&self.anchor).put_back_if_removed()?;
         lock(&self.revision).put_back_if_removed().map_err(of_anchor)?;
+        lock(&self.readers).put_back_if_removed().map_err(of_anchor)?;
         self.mirror.iter().try_for_each(|mirror| lock(mirror).tend())
     }
 
@@ -269,6 +288,7 @@ impl Lone {
         lock(&self.checkpoint).mend()?;
         lock(&self.anchor).mend()?;
         lock(&self.revision).mend().map_err(of_anchor)?;
+        lock(&self.readers).mend().map_err(of_anchor)?;
         self.reach.mend()
     }
 

@@ -73,7 +73,7 @@ impl Gateway {
                 let (position, sent_at) = (self.position, Instant::now());
                 shared.recorder.note(Event::ConfirmAsked { gateway, position });
                 let request =
-                    ConfirmRequest { reader: reader.into(), position, after: None, fencing_token: token.into() };
+                    ConfirmRequest { reader: reader.into(), position, fencing_token: token.into(), ..Default::default() };
                 timeout(SILENCE_MAX, client.confirm(request)).await??;
                 shared.recorder.note(Event::Confirmed { gateway, token: token.into() });
                 (self.held, renewal_at) = (Some((token.into(), sent_at)), sent_at + RENEWAL_GAP);

@@ -1,0 +1,67 @@
+//! A reader's short calls. Each has a deadline, and none waits behind messages: see [`Channel`](crate::Channel).
+
+use std::time::{Duration, Instant};
+
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{sleep_until, timeout};
+use tonic::{Response, Status};
+
+use crate::HEARTBEAT_MS;
+use crate::reply::{Screened, is_transient};
+use crate::v1::receiver_client::ReceiverClient;
+use crate::v1::{Heartbeat, PollRequest};
+
+/// The receiver itself gives up waiting for its disk sooner.
+pub const ANSWER_WAIT_MAX: Duration = Duration::from_secs(10);
+/// The first may wait 1.5 s for the sender.
+const HEARTBEAT_WAIT_MAX: Duration = Duration::from_secs(4);
+const HEARTBEAT_MS_MIN: u32 = 50;
+
+/// A proxy answers pings, even if the endpoint behind it is silent.
+pub async fn within<T>(wait: Duration, call: impl Future<Output = Result<Response<T>, Status>>) -> Result<T, Status> {
+    timeout(wait, call).await.map_err(|_| Status::unavailable("it does not answer"))?.map(Response::into_inner)
+}
+
+/// Asks for heartbeats, and keeps only the newest.
+pub struct Pulse {
+    /// With the time at which it was asked for.
+    newest: watch::Receiver<Option<Result<(Heartbeat, Instant), Status>>>,
+    _asking: JoinSet<()>,
+}
+
+impl Pulse {
+    pub fn new(mut client: ReceiverClient<Screened>, gap_ms: u32) -> Pulse {
+        // The receiver questions the sender only while it is being asked.
+        let calls_per_beat = gap_ms.div_ceil(HEARTBEAT_MS);
+        let gap = Duration::from_millis((gap_ms / calls_per_beat).max(HEARTBEAT_MS_MIN).into());
+        let (report, newest) = watch::channel(None);
+        let asking = async move {
+            for index in (0..calls_per_beat).cycle() {
+                let asked_at = Instant::now();
+                let call = client.poll(PollRequest { heartbeat: true, ..PollRequest::default() });
+                match within(HEARTBEAT_WAIT_MAX, call).await.map(|answer| answer.heartbeat) {
+                    Ok(Some(heartbeat)) if index == 0 => _ = report.send(Some(Ok((heartbeat, asked_at)))),
+                    Err(status) if !is_transient(&status) => _ = report.send(Some(Err(status))),
+                    _ => {}
+                }
+                sleep_until((asked_at + gap).into()).await;
+            }
+        };
+        Pulse { newest, _asking: JoinSet::from_iter([asking]) }
+    }
+
+    /// Its age is as of now. One that only its own delay would turn into an alarm is left out.
+    pub async fn next(&mut self) -> Result<Heartbeat, Status> {
+        loop {
+            self.newest.changed().await.map_err(|_| Status::cancelled("the runtime is shutting down"))?;
+            let Some((given, asked_at)) = self.newest.borrow_and_update().clone().transpose()? else { continue };
+            let delay_ms = asked_at.elapsed().as_micros().div_ceil(1000) as u64;
+            let sender_heard_ms_ago = given.sender_heard_ms_ago.map(|ms| ms.saturating_add(delay_ms));
+            let aged = Heartbeat { sender_heard_ms_ago, ..given };
+            if aged.is_sender_alive() == given.is_sender_alive() {
+                return Ok(aged);
+            }
+        }
+    }
+}

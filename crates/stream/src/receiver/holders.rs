@@ -1,0 +1,94 @@
+//! Who holds each exclusive name, and where its read begins. When a lease may change hands is for the caller to time.
+//!
+//! A holder that nobody has displaced keeps its place, also through restarts and failovers. Anybody else begins after
+//! what is done, since what a displaced holder had in hand was refused at the plant.
+
+use super::Receiver;
+use super::readers::ConfirmError;
+use super::token::FencingToken;
+
+/// An exclusive reader that asks for the lease.
+#[derive(Clone, Copy, Debug)]
+pub struct Applicant {
+    /// The last that it has had.
+    pub token: Option<FencingToken>,
+    /// It has been given all before this.
+    pub from_position: u64,
+    /// How far its program says that it has carried out the stream.
+    pub done_through: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Appointment {
+    pub token: FencingToken,
+    pub from_position: u64,
+    pub confirmed: u64,
+}
+
+impl Receiver {
+    /// Whether nobody else has had the lease since that token was given.
+    pub fn is_holder(&self, reader: &str, token: FencingToken) -> Result<bool, ConfirmError> {
+        self.check_running()?;
+        if !self.progress.is_judged {
+            return Err(ConfirmError::CatchingUp);
+        }
+        Ok(self.progress.latest(reader).holder.is_some_and(|first| (first..=self.last_token()).contains(&token)))
+    }
+
+    /// Whether it is known how far the name has confirmed, and that no later token can be lower.
+    pub fn may_appoint(&self, reader: &str) -> bool {
+        self.generation().is_some() && self.horizon().is_serving && self.recalled_confirmation(reader).is_some()
+    }
+
+    /// Where that applicant's read would begin.
+    fn start_for(&self, reader: &str, applicant: Applicant, confirmed: u64) -> Result<u64, ConfirmError> {
+        let (record, received) = (self.progress.latest(reader), applicant.from_position.saturating_sub(1));
+        if self.keeps_place(reader, applicant) {
+            return Ok(confirmed.max(received) + 1);
+        }
+        let done = applicant.done_through.map_or(received, |done| done.min(received));
+        let may_be_fenced = record.fenced.is_some_and(|(first, last)| (first.max(confirmed + 1)..=last).contains(&done));
+        match confirmed.max(done) {
+            _ if record.is_rolled_back => Err(ConfirmError::RolledBack),
+            start if start < record.forgotten_through => {
+                Err(ConfirmError::Forgotten { first: start + 1, last: record.forgotten_through })
+            }
+            _ if may_be_fenced && applicant.done_through.is_none() => Err(ConfirmError::MayBeFenced { confirmed }),
+            start => Ok(start + 1),
+        }
+    }
+
+    /// Displaces any other holder. The applicant may hear of it only once [`Receiver::is_holder_synced`].
+    pub fn appoint(&mut self, reader: &str, applicant: Applicant) -> Result<Option<Appointment>, ConfirmError> {
+        let Some(confirmed) = self.recalled_confirmation(reader).filter(|_| self.may_appoint(reader)) else { return Ok(None) };
+        let from_position = self.start_for(reader, applicant, confirmed)?;
+        let (keeps_place, last) = (self.keeps_place(reader, applicant), self.last_token());
+        let is_current = |token: &FencingToken| keeps_place && FencingToken { count: last.count, ..*token } == last;
+        let token = applicant.token.filter(is_current).unwrap_or_else(|| {
+            self.readers.tokens += 1;
+            self.last_token()
+        });
+        if !keeps_place {
+            let given = self.bounds().end.unwrap_or_default();
+            self.progress.change(reader, |record| {
+                let first = record.fenced.filter(|&(_, last)| last > confirmed).map_or(u64::MAX, |(first, _)| first);
+                record.fenced = record.holder.replace(token).map(|_| (first.min(from_position), given));
+            });
+        }
+        Ok(Some(Appointment { token, from_position, confirmed }))
+    }
+
+    pub fn is_holder_synced(&self, reader: &str) -> bool {
+        self.progress.synced(reader).holder == self.progress.latest(reader).holder
+    }
+
+    pub fn keeps_place(&self, reader: &str, applicant: Applicant) -> bool {
+        applicant.token.is_some_and(|token| self.is_holder(reader, token) == Ok(true))
+    }
+
+    /// No higher one has been given.
+    pub(super) fn last_token(&self) -> FencingToken {
+        let term = self.tenure.as_ref().map_or(0, |tenure| tenure.term);
+        FencingToken { generation: self.anchoring.state.generation, term, count: self.readers.tokens }
+    }
+}

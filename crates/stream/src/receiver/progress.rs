@@ -1,0 +1,123 @@
+//! What the receiver's anchor, or its group, remembers of each named reader (`journal/durable-confirmations.md`).
+
+use std::collections::BTreeMap;
+use std::io::{self, Read};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::token::FencingToken;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReaderRecords {
+    /// The anchor's copy was damaged or another stream's, and no session has drawn the consequences yet.
+    pub are_lost: bool,
+    names: BTreeMap<String, Record>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Record {
+    pub confirmed: u64,
+    /// The first token of the lease's last holder. All later ones are that holder's too.
+    pub holder: Option<FencingToken>,
+    /// The first and last position that earlier holders may have been given, and not have carried out.
+    pub fenced: Option<(u64, u64)>,
+    /// Confirmations up to here may have been answered, and then lost with the receiver's whole site.
+    pub forgotten_through: u64,
+    /// The name's consumers may have carried out other messages than the stream now has.
+    pub is_rolled_back: bool,
+}
+
+impl ReaderRecords {
+    pub fn lost() -> ReaderRecords {
+        ReaderRecords { are_lost: true, names: BTreeMap::new() }
+    }
+
+    /// Reads the last field of a record, which formats before 5 lack.
+    pub fn read_if_any(reader: &mut impl Read) -> io::Result<ReaderRecords> {
+        ReaderRecords::deserialize_reader(&mut reader.chain(&[0; 5][..]))
+    }
+
+    fn get(&self, name: &str) -> Record {
+        self.names.get(name).copied().unwrap_or_default()
+    }
+}
+
+/// The records on their way to the disk.
+///
+/// Their commits are counted apart from the stream's. Confirmations are what cures a full disk, so they must neither
+/// wait for the next try of a batch that has found no room, nor pass for its success.
+pub struct Progress {
+    latest: ReaderRecords,
+    synced: ReaderRecords,
+    pub syncs: u64,
+    pub is_writing: bool,
+    /// The last commit was theirs, so the next is the stream's if it has one.
+    pub has_had_turn: bool,
+    /// The last write has failed.
+    pub is_failing: bool,
+    /// A session has shown whether the anchor was old, and whether the stream was rolled back.
+    pub is_judged: bool,
+}
+
+impl Progress {
+    pub fn new(stored: ReaderRecords, names: &[String]) -> Progress {
+        let names = names.iter().map(|name| (name.clone(), stored.get(name))).collect();
+        let synced = ReaderRecords { names, ..stored };
+        let latest = synced.clone();
+        Progress { latest, synced, syncs: 0, is_writing: false, has_had_turn: false, is_failing: false, is_judged: false }
+    }
+
+    pub fn latest(&self, name: &str) -> Record {
+        self.latest.get(name)
+    }
+
+    pub fn synced(&self, name: &str) -> Record {
+        self.synced.get(name)
+    }
+
+    pub fn change(&mut self, name: &str, change: impl FnOnce(&mut Record)) {
+        self.latest.names.get_mut(name).map(change);
+    }
+
+    pub fn are_lost(&self) -> bool {
+        self.latest.are_lost
+    }
+
+    /// No reader had seen more than `head`. Whoever has a token below `fence` may have been displaced.
+    pub fn note_forgotten(&mut self, head: u64, fence: FencingToken) {
+        self.latest.are_lost = false;
+        for record in self.latest.names.values_mut() {
+            (record.forgotten_through, record.holder) = (head, Some(fence));
+        }
+    }
+
+    /// Positions from `first` on may go to other messages.
+    pub fn note_rollback(&mut self, first: u64, fence: FencingToken) {
+        for record in self.latest.names.values_mut() {
+            let confirmed = record.confirmed.min(first.saturating_sub(1));
+            *record = Record { confirmed, holder: Some(fence), is_rolled_back: true, ..Record::default() };
+        }
+    }
+
+    /// Once the anchor has the session, nothing else shows what that has found. So this goes to the disk first.
+    pub fn has_unsynced_verdict(&self) -> bool {
+        let is_news = |(name, latest): (&String, &Record)| {
+            let synced = self.synced(name);
+            latest.forgotten_through > synced.forgotten_through
+                || latest.confirmed < synced.confirmed
+                || latest.is_rolled_back && !synced.is_rolled_back
+        };
+        self.latest.are_lost != self.synced.are_lost || self.latest.names.iter().any(is_news)
+    }
+
+    pub fn begin_commit(&mut self) -> Option<ReaderRecords> {
+        (!self.is_writing && self.latest != self.synced).then(|| {
+            (self.is_writing, self.has_had_turn) = (true, true);
+            self.latest.clone()
+        })
+    }
+
+    pub fn note_synced(&mut self, records: ReaderRecords) {
+        (self.synced, self.syncs, self.is_writing) = (records, self.syncs + 1, false);
+    }
+}
