@@ -1,6 +1,6 @@
 """A client for Scree that rides out the restarts of either endpoint."""
 
-from ._errors import Error, Refused, Unreachable
+from ._errors import Displaced, Error, Refused, Unreachable
 from ._message import ATTRIBUTES_BYTES_MAX, age, attributes, is_sender_alive, is_stale
 from ._producer import PAYLOAD_BYTES_MAX, Producer, Ticket, dated_name
 from ._reader import Reader
@@ -12,6 +12,7 @@ __all__ = [
     "PAYLOAD_BYTES_MAX",
     "Attributes",
     "Bookmark",
+    "Displaced",
     "Error",
     "Heartbeat",
     "Mark",

@@ -81,6 +81,8 @@ class Connection:
         ]
         self._unclosed.add(self)
         open_watched = partial(_open, credentials=credentials, wait_s=self._wait_s, sizes_window=False)
+        # For a reader's short calls, whose answers would otherwise wait behind a backlog of messages.
+        self._controls = [open_watched(target) for target in targets]
         watched = {target: open_watched(target) for target in targets}
         self._leadership = Leadership([(target, watched[target]) for target in targets], open_watched)
         if outage := _find_outage(list(watched.values()) if len(targets) > 1 else [self.channel]):
@@ -89,7 +91,10 @@ class Connection:
 
     @property
     def channel(self) -> grpc.Channel:
-        return self._members[self._leadership.leader][self._wait_s]
+        return self._channel_to(self._leadership.leader, is_short=False)
+
+    def _channel_to(self, member: int, is_short: bool) -> grpc.Channel:
+        return self._controls[member] if is_short else self._members[member][self._wait_s]
 
     def is_inherited(self) -> bool:
         """A forked child has none of the parent's threads, and would wait for them and for their locks."""
@@ -99,17 +104,17 @@ class Connection:
         if self.is_inherited():
             raise Error("this client works only in the process that made it: make a new one after a fork")
 
-    def recover(self) -> None:
+    def recover(self, *, is_short: bool = False) -> None:
         """Follows each failed call. The clients' own calls do not wait for a connection, since only one that fails is
         told what is in the way."""
         self._leadership.set_serving(False)
         time.sleep(RETRY_GAP_S)
         self._leadership.await_leader()
-        await_connection(self.channel)
+        await_connection(self._channel_to(self._leadership.leader, is_short))
 
-    def call(self, start: Callable[[grpc.Channel], AnyCall]) -> AnyCall:
+    def call(self, start: Callable[[grpc.Channel], AnyCall], *, is_short: bool = False) -> AnyCall:
         """Starts a call at the leader. It is cancelled once another member leads."""
-        return spare_at_exit(self._leadership.call(lambda member: start(self._members[member][self._wait_s])))
+        return spare_at_exit(self._leadership.call(lambda member: start(self._channel_to(member, is_short))))
 
     def explain(self, error: grpc.RpcError) -> str:
         return self._leadership.vacancy() or error.details() or ""
@@ -135,6 +140,8 @@ class Connection:
         for channels in self._members:
             for channel in channels.values():
                 channel.close()
+        for channel in self._controls:
+            channel.close()
         self._unclosed.discard(self)
 
 

@@ -19,3 +19,7 @@ class Refused(Error):
     def __reduce__(self) -> tuple[type["Refused"], tuple[str, str]]:
         """A pool of processes hangs on an exception that it cannot unpickle."""
         return type(self), (self.code, self._detail)
+
+
+class Displaced(Refused):
+    """Another exclusive reader has taken over, so a confirmation was refused. This reader may go on as a standby."""

@@ -6,22 +6,21 @@ import time
 from collections.abc import Callable
 
 # It may go to a standby this long after it was last renewed.
-_LEASE_S = 1.5
+LEASE_S = 1.5
 _RENEWAL_GAP_S = 0.25
 
 
 class Lease:
-    """`renew` says whether it has succeeded, and raises once it never will. One that `is_late` waits out any other."""
+    """`renew` says whether it has succeeded, and raises once it never will."""
 
-    def __init__(self, token: str, renew: Callable[[], bool], is_late: bool):
-        self.token, self._begins_at = token, time.monotonic() + _LEASE_S * is_late
+    def __init__(self, renew: Callable[[], bool]):
         # The grant may have been under way for any time, so only a renewal makes it certain.
         self._certain_until, self._is_over = -math.inf, False
         self._changed = threading.Condition()
         threading.Thread(target=self._run, args=[renew], name="scree lease", daemon=True).start()
 
     def is_running(self) -> bool:
-        """Whether no standby can have taken over. After a failover the token is void even so."""
+        """Whether no standby can have taken over."""
         return time.monotonic() < self._certain_until
 
     def is_held(self) -> bool:
@@ -39,9 +38,9 @@ class Lease:
         try:
             while not self._is_over:
                 sent_at = time.monotonic()
-                if renew() and sent_at >= self._begins_at:
+                if renew():
                     with self._changed:
-                        self._certain_until = sent_at + _LEASE_S
+                        self._certain_until = sent_at + LEASE_S
                         self._changed.notify_all()
                 time.sleep(max(0, sent_at + _RENEWAL_GAP_S - time.monotonic()))
         except Exception:  # noqa: BLE001 - the read reports a refusal, and a closed channel has an exception of its own.

@@ -6,27 +6,28 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Generator, Iterator, Sequence
+from functools import partial
 from queue import Empty, SimpleQueue
 from typing import Self
 
 import grpc
 
 from ._channel import Connection, raise_unless_transient
-from ._errors import Error, Refused
+from ._control import Control, is_fenced
+from ._errors import Displaced, Error, Refused
 from ._lease import Lease
 from ._tls import Tls
 from .scree_pb2 import ConfirmRequest, Heartbeat, Mark, Message, ReadRequest, ReadResponse
 
 _READ = "/scree.v1.Receiver/Read", ReadRequest.SerializeToString, ReadResponse.FromString
-_CONFIRM = "/scree.v1.Receiver/Confirm", ConfirmRequest.SerializeToString
-# The trailer that names the last position. A header of this name says that it will come.
+# The trailer that names the last position.
 _END = "scree-end"
-# A receiver that crashes or loses its disk can forget a confirmation, so each name's highest is repeated this often.
+# A receiver that loses its whole site can forget a confirmation, so each name's highest is repeated this often.
 _RECONFIRM_GAP_S = 5
 # The warning of an outage is repeated, since its cause can change.
 _WARNING_GAP_S = 10
 # With heartbeats this often, a dead sender shows within 2 s.
-_HEARTBEAT_MS = 250
+_HEARTBEAT_GAP_S = 0.25
 _log = logging.getLogger("scree")
 
 
@@ -43,8 +44,11 @@ class Reader:
     stream lacks the last message that was read: it is another stream, or both of its disks were rolled back.
 
     Of the `exclusive` readers under one name, one gets messages and the rest stand by. The one that takes over goes on
-    after what the name has confirmed. `on_heartbeat` is called four times a second while the iteration waits, on
-    another thread. No heartbeat comes while the receiver is away.
+    after what the name has confirmed, or after its own start if that is later. So a reader that was displaced may be
+    given messages again at its next turn.
+
+    Once the iteration has begun, `on_heartbeat` is called four times a second on another thread, however many messages
+    wait. What it raises is raised by the iteration. No heartbeat comes while the receiver is away.
 
     A `for` loop may go on after a signal's handler has raised. One that is raised in the caller's own code, as just
     after `next` has returned, finds that message already yielded.
@@ -76,6 +80,9 @@ class Reader:
         self.position = from_position
         self._after = after
         self._last: Message | None = None
+        self._token = ""
+        # The token of a lease that went to another, and the last position that was yielded before.
+        self._displaced = "", 0
         self._batch: Sequence[Message] = ()
         self._index = 0
         self._turn = threading.Lock()
@@ -86,7 +93,7 @@ class Reader:
             allow_behind=allow_behind,
             reader=name,
             exclusive=exclusive,
-            heartbeat_ms=_HEARTBEAT_MS if on_heartbeat else 0,
+            wants_end_position=stop_at_end,
         )
         self._connection = Connection(address, tls, sizes_window=True)
         self._feed = _Feed(self._connection, request, on_heartbeat)
@@ -99,6 +106,7 @@ class Reader:
     def __next__(self) -> Message:
         self._connection.refuse_if_inherited()
         while True:
+            self._feed.raise_if_interrupted()
             batch, index = self._batch, self._index
             if index == len(batch) or self._feed.is_closed:
                 with self._turn:
@@ -110,10 +118,13 @@ class Reader:
                 if batch is self._batch and index == self._index:
                     self._feed.handed_back, self._index = rest, end
                 continue
-            message, position = batch[index], batch[index].position + 1
+            message, position, token, displaced = batch[index], batch[index].position + 1, self._feed.token, self._displaced
+            if position <= self.position:
+                displaced = self._token, max(displaced[1], self.position - 1)
             # Signals' handlers and other threads run only at calls and loops, so none may come before the `return`.
             if batch is self._batch and index == self._index:
                 self.position, self._last, self._index = position, message, index + 1
+                self._token, self._displaced = token, displaced
                 return message
 
     @property
@@ -125,15 +136,20 @@ class Reader:
     def fencing_token(self) -> str | None:
         """Of the last message yielded, if the reader is exclusive. Whatever acts on that is to refuse a token that is
         lower than any that it has seen."""
-        return lease.token if (lease := self._feed.lease) else None
+        return self._token or self._feed.token or None
 
     def confirm(self, name: str, position: int) -> None:
-        """Lets both endpoints prune through `position`, as far as the reader of this name is concerned. An exclusive
-        reader that is without its lease keeps the confirmation until it has that again."""
+        """Lets both endpoints prune through `position`, as far as the reader of this name is concerned. It waits out
+        any outage, and returns once the receiver has synced that.
+
+        It raises `Displaced` if another exclusive reader has taken over, which then gets those messages again."""
         self._connection.refuse_if_inherited()
         # A reader that began before its own `after` has had that message too.
         after = self._after if self._after and self._after.position >= self.position else self.mark
-        self._feed.confirm(ConfirmRequest(reader=name, position=position, after=after))
+        # The token is that under which the position was yielded, since a later one would pass fenced work for done.
+        token, last = self._displaced
+        token = token if self.position <= position <= last else self.fencing_token or ""
+        self._feed.confirm(ConfirmRequest(reader=name, position=position, after=after, fencing_token=token))
 
     def close(self) -> None:
         """Ends the iteration. Another thread may call it."""
@@ -153,10 +169,17 @@ class _Feed:
         self, connection: Connection, request: ReadRequest, on_heartbeat: Callable[[Heartbeat], object] | None
     ):
         self.lease: Lease | None = None
+        #: The last that it has had.
+        self.token = ""
         #: The rest of a batch during which the lease ran out.
         self.handed_back: Sequence[Message] = ()
-        self.is_closed, self._is_end_named, self._warned_at = False, False, -math.inf
+        self.is_closed, self._warned_at = False, -math.inf
         self._connection, self._request, self._on_heartbeat = connection, request, on_heartbeat
+        self._control = Control(connection)
+        # By the program's own word: where it began, and what it has confirmed since.
+        self._done_through = max(0, request.from_position - 1)
+        # What `on_heartbeat` has raised.
+        self._interruption: BaseException | None = None
         # A batch or an exception. The thread sets it only while it is `None`, and the reader only while it is not.
         self._outcome: Sequence[Message] | Exception | None = None
         # Only to wake the other side, so a token too many does no harm. These queues are safe against such exceptions.
@@ -169,6 +192,7 @@ class _Feed:
     def after(self, finished: Sequence[Message]) -> Sequence[Message]:
         """The next batch. It may be asked again after any exception."""
         while True:
+            self.raise_if_interrupted()
             outcome = self._outcome
             if isinstance(outcome, StopIteration) or self.is_closed:
                 raise StopIteration
@@ -181,6 +205,11 @@ class _Feed:
                 return outcome
             self._asked.put(None)
             self._answered.get()
+
+    def raise_if_interrupted(self) -> None:
+        if error := self._interruption:
+            self._interruption = None
+            raise error
 
     def confirm(self, request: ConfirmRequest) -> None:
         outcome: SimpleQueue[Exception | None] = SimpleQueue()
@@ -225,51 +254,33 @@ class _Feed:
         """Says whether to go on. A refusal is left to the read to report."""
         try:
             try:
-                if signed := self._with_token(request):
-                    self._call_confirm(signed)
+                self._control.confirm(self._signed(request))
             except grpc.RpcError as error:
                 raise_unless_transient(error)
-                self._connection.recover()
+                self._control.recover()
         except Exception:  # noqa: BLE001 - a closed channel has an exception of its own.
             return False
         return True
 
-    def _with_token(self, request: ConfirmRequest) -> ConfirmRequest | None:
-        """`None` if it needs one, and there is none."""
-        if self._request.exclusive and request.reader == self._request.reader:
-            if not (lease := self.lease):
-                return None
-            request.fencing_token = lease.token
+    def _signed(self, request: ConfirmRequest) -> ConfirmRequest:
+        is_own = self._request.exclusive and request.reader == self._request.reader
+        request.done_earlier = is_own and request.position <= self._done_through
+        if request.done_earlier or not is_own:
+            request.fencing_token = ""
         return request
-
-    def _renew(self, token: str) -> bool:
-        try:
-            return self._call_confirm(ConfirmRequest(reader=self._request.reader, fencing_token=token))
-        except grpc.RpcError as error:
-            if _is_fenced(error):
-                raise
-            raise_unless_transient(error)
-            return False
-
-    def _call_confirm(self, request: ConfirmRequest) -> bool:
-        """Says whether a whole answer came."""
-        call: grpc.Future[bytes]
-        call = self._connection.call(lambda channel: channel.unary_unary(*_CONFIRM).future(request))
-        try:
-            return call.result() is not None
-        except grpc.FutureCancelledError:
-            return False
 
     def _confirm(self, request: ConfirmRequest) -> None:
         while not self.is_closed:
             try:
-                if not self._with_token(request) or self._call_confirm(request):
+                if self._control.confirm(self._signed(request)):
+                    if request.reader == self._request.reader:
+                        self._done_through = max(self._done_through, request.position)
                     return
             except grpc.RpcError as error:
-                if _is_fenced(error) and request.fencing_token:
-                    return
+                if is_fenced(error) and request.fencing_token:
+                    raise Displaced("ABORTED", error.details() or "") from None
                 self._handle_failure(error)
-            self._connection.recover()
+            self._control.recover()
         raise Error("the reader is closed")
 
     def _handle_failure(self, error: grpc.RpcError) -> None:
@@ -278,7 +289,22 @@ class _Feed:
             self._warned_at = time.monotonic()
             _log.warning("waiting for the receiver: %s", self._connection.explain(error))
 
+    def _run_heartbeats(self, on_heartbeat: Callable[[Heartbeat], object]) -> None:
+        while not self.is_closed:
+            next_at = time.monotonic() + _HEARTBEAT_GAP_S
+            try:
+                if not self._interruption and (heartbeat := self._control.heartbeat()) and not self.is_closed:
+                    on_heartbeat(heartbeat)
+            except BaseException as error:  # noqa: BLE001 - it is raised again in the reader's thread, `SystemExit` too.
+                self._interruption = None if self.is_closed else error
+                self._answered.put(None)
+            time.sleep(max(0, next_at - time.monotonic()))
+
     def _run_reads(self) -> None:
+        self._asked.put(self._asked.get())
+        if self._on_heartbeat:
+            arguments = [self._on_heartbeat]
+            threading.Thread(target=self._run_heartbeats, args=arguments, name="scree heartbeats", daemon=True).start()
         batches = self._follow()
         while not self.is_closed:
             self._asked.get()
@@ -286,39 +312,35 @@ class _Feed:
                 try:
                     self._outcome = next(batches)
                 except Exception as error:  # noqa: BLE001 - it is raised again in the reader's thread.
+                    # A reader that cannot go on must not keep its standby waiting.
+                    self._set_lease(None)
                     self._outcome, batches = error, self._follow()
             self._answered.put(None)
 
     def _follow(self) -> Iterator[Sequence[Message]]:
-        """grpcio takes a message that is cut short before status OK for a clean end. So an end counts only if the
-        position that the receiver names has been reached. If it promises none, it takes a second call that ends well."""
-        has_ended = False
+        """Status OK may be a proxy's, and grpcio takes a message that is cut short before it for a clean end. So the
+        end counts only if the receiver has named it, and it has been reached."""
         while not self.is_closed:
             try:
                 end = yield from self._call()
-                is_whole = has_ended and not self._is_end_named if end is None else self._request.from_position > end
-                if self._request.stop_at_end and is_whole:
+                if self._request.stop_at_end and end is not None and end < self._request.from_position:
                     return
-                has_ended = True
             except grpc.RpcError as error:
                 self._handle_failure(error)
             self._connection.recover()
 
     def _call(self) -> Generator[Sequence[Message], None, int | None]:
         """Returns the position that the receiver names as the end."""
-        if self.lease and not self.lease.is_running():
-            # Or it would stand by for itself.
-            self._set_lease(None)
-        self._request.fencing_token = self.lease.token if self.lease else ""
+        if self._request.exclusive:
+            self._request.fencing_token, self._request.done_through = self.token, self._done_through
         responses = self._connection.call(lambda channel: channel.unary_stream(*_READ)(self._request))
         with self._connection.watch(responses):
-            self._is_end_named |= _END in dict(responses.initial_metadata() or ())
             for response in responses:
-                if self._on_heartbeat and response.HasField("heartbeat"):
-                    self._on_heartbeat(response.heartbeat)
+                if response.HasField("end_position"):
+                    return int(response.end_position)
                 if self._request.exclusive and response.fencing_token:
-                    self._request.from_position = max(self._request.from_position, response.from_position)
-                    self._set_lease(response.fencing_token)
+                    self.token, self._request.from_position = response.fencing_token, response.from_position
+                    self._set_lease(Lease(partial(self._control.renew, self._request.reader, self.token)))
                 if messages := list(response.messages):
                     for due, message in enumerate(messages, self._request.from_position):
                         if message.position != due:
@@ -344,16 +366,10 @@ class _Feed:
             messages, self.handed_back = self.handed_back, ()
         return True
 
-    def _set_lease(self, token: str | None) -> None:
-        # After a failover the receiver takes a call's token on trust. If it ran out meanwhile, another may be active.
-        is_late = self.lease is not None and self.lease.token != token and not self.lease.is_running()
+    def _set_lease(self, lease: Lease | None) -> None:
         if self.lease:
             self.lease.release()
-        self.lease = Lease(token, lambda: self._renew(token), is_late) if token else None
-
-
-def _is_fenced(error: grpc.RpcError) -> bool:
-    return error.code() == grpc.StatusCode.ABORTED
+        self.lease = lease
 
 
 def _mark_of(message: Message | None) -> Mark | None:

@@ -107,7 +107,7 @@ class Refusal(_message.Message):
     def __init__(self, reason: _Optional[_Union[Refusal.Reason, str]] = ..., next_seq: _Optional[int] = ..., detail: _Optional[str] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
-    __slots__ = ("from_position", "allow_behind", "stop_at_end", "reader", "after", "heartbeat_ms", "exclusive", "fencing_token")
+    __slots__ = ("from_position", "allow_behind", "stop_at_end", "reader", "after", "heartbeat_ms", "exclusive", "fencing_token", "done_through", "wants_end_position")
     FROM_POSITION_FIELD_NUMBER: _ClassVar[int]
     ALLOW_BEHIND_FIELD_NUMBER: _ClassVar[int]
     STOP_AT_END_FIELD_NUMBER: _ClassVar[int]
@@ -116,6 +116,8 @@ class ReadRequest(_message.Message):
     HEARTBEAT_MS_FIELD_NUMBER: _ClassVar[int]
     EXCLUSIVE_FIELD_NUMBER: _ClassVar[int]
     FENCING_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    DONE_THROUGH_FIELD_NUMBER: _ClassVar[int]
+    WANTS_END_POSITION_FIELD_NUMBER: _ClassVar[int]
     from_position: int
     allow_behind: bool
     stop_at_end: bool
@@ -124,7 +126,9 @@ class ReadRequest(_message.Message):
     heartbeat_ms: int
     exclusive: bool
     fencing_token: str
-    def __init__(self, from_position: _Optional[int] = ..., allow_behind: bool = ..., stop_at_end: bool = ..., reader: _Optional[str] = ..., after: _Optional[_Union[Mark, _Mapping]] = ..., heartbeat_ms: _Optional[int] = ..., exclusive: bool = ..., fencing_token: _Optional[str] = ...) -> None: ...
+    done_through: int
+    wants_end_position: bool
+    def __init__(self, from_position: _Optional[int] = ..., allow_behind: bool = ..., stop_at_end: bool = ..., reader: _Optional[str] = ..., after: _Optional[_Union[Mark, _Mapping]] = ..., heartbeat_ms: _Optional[int] = ..., exclusive: bool = ..., fencing_token: _Optional[str] = ..., done_through: _Optional[int] = ..., wants_end_position: bool = ...) -> None: ...
 
 class Mark(_message.Message):
     __slots__ = ("position", "digest")
@@ -135,26 +139,30 @@ class Mark(_message.Message):
     def __init__(self, position: _Optional[int] = ..., digest: _Optional[bytes] = ...) -> None: ...
 
 class ReadResponse(_message.Message):
-    __slots__ = ("messages", "heartbeat", "fencing_token", "from_position")
+    __slots__ = ("messages", "heartbeat", "fencing_token", "from_position", "end_position")
     MESSAGES_FIELD_NUMBER: _ClassVar[int]
     HEARTBEAT_FIELD_NUMBER: _ClassVar[int]
     FENCING_TOKEN_FIELD_NUMBER: _ClassVar[int]
     FROM_POSITION_FIELD_NUMBER: _ClassVar[int]
+    END_POSITION_FIELD_NUMBER: _ClassVar[int]
     messages: _containers.RepeatedCompositeFieldContainer[Message]
     heartbeat: Heartbeat
     fencing_token: str
     from_position: int
-    def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., heartbeat: _Optional[_Union[Heartbeat, _Mapping]] = ..., fencing_token: _Optional[str] = ..., from_position: _Optional[int] = ...) -> None: ...
+    end_position: int
+    def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., heartbeat: _Optional[_Union[Heartbeat, _Mapping]] = ..., fencing_token: _Optional[str] = ..., from_position: _Optional[int] = ..., end_position: _Optional[int] = ...) -> None: ...
 
 class Heartbeat(_message.Message):
-    __slots__ = ("end_position", "sender_heard_ms_ago", "catching_up")
+    __slots__ = ("end_position", "sender_heard_ms_ago", "catching_up", "sent_unix_us")
     END_POSITION_FIELD_NUMBER: _ClassVar[int]
     SENDER_HEARD_MS_AGO_FIELD_NUMBER: _ClassVar[int]
     CATCHING_UP_FIELD_NUMBER: _ClassVar[int]
+    SENT_UNIX_US_FIELD_NUMBER: _ClassVar[int]
     end_position: int
     sender_heard_ms_ago: int
     catching_up: bool
-    def __init__(self, end_position: _Optional[int] = ..., sender_heard_ms_ago: _Optional[int] = ..., catching_up: bool = ...) -> None: ...
+    sent_unix_us: int
+    def __init__(self, end_position: _Optional[int] = ..., sender_heard_ms_ago: _Optional[int] = ..., catching_up: bool = ..., sent_unix_us: _Optional[int] = ...) -> None: ...
 
 class Message(_message.Message):
     __slots__ = ("position", "producer", "seq", "payload", "digest", "accepted_unix_us", "attributes")
@@ -175,16 +183,18 @@ class Message(_message.Message):
     def __init__(self, position: _Optional[int] = ..., producer: _Optional[str] = ..., seq: _Optional[int] = ..., payload: _Optional[bytes] = ..., digest: _Optional[bytes] = ..., accepted_unix_us: _Optional[int] = ..., attributes: _Optional[_Union[Attributes, _Mapping]] = ...) -> None: ...
 
 class ConfirmRequest(_message.Message):
-    __slots__ = ("reader", "position", "after", "fencing_token")
+    __slots__ = ("reader", "position", "after", "fencing_token", "done_earlier")
     READER_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     FENCING_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    DONE_EARLIER_FIELD_NUMBER: _ClassVar[int]
     reader: str
     position: int
     after: Mark
     fencing_token: str
-    def __init__(self, reader: _Optional[str] = ..., position: _Optional[int] = ..., after: _Optional[_Union[Mark, _Mapping]] = ..., fencing_token: _Optional[str] = ...) -> None: ...
+    done_earlier: bool
+    def __init__(self, reader: _Optional[str] = ..., position: _Optional[int] = ..., after: _Optional[_Union[Mark, _Mapping]] = ..., fencing_token: _Optional[str] = ..., done_earlier: bool = ...) -> None: ...
 
 class ConfirmResponse(_message.Message):
     __slots__ = ()
@@ -199,6 +209,22 @@ class ResetReaderRequest(_message.Message):
 class ResetReaderResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
+
+class PollRequest(_message.Message):
+    __slots__ = ("heartbeat", "reader")
+    HEARTBEAT_FIELD_NUMBER: _ClassVar[int]
+    READER_FIELD_NUMBER: _ClassVar[int]
+    heartbeat: bool
+    reader: str
+    def __init__(self, heartbeat: bool = ..., reader: _Optional[str] = ...) -> None: ...
+
+class PollResponse(_message.Message):
+    __slots__ = ("heartbeat", "confirmed_through")
+    HEARTBEAT_FIELD_NUMBER: _ClassVar[int]
+    CONFIRMED_THROUGH_FIELD_NUMBER: _ClassVar[int]
+    heartbeat: Heartbeat
+    confirmed_through: int
+    def __init__(self, heartbeat: _Optional[_Union[Heartbeat, _Mapping]] = ..., confirmed_through: _Optional[int] = ...) -> None: ...
 
 class DescribeRequest(_message.Message):
     __slots__ = ()
