@@ -25,6 +25,7 @@ mod address;
 mod backlog;
 mod channel;
 mod control;
+mod flight;
 mod leader;
 mod lease;
 mod line;

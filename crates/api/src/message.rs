@@ -47,7 +47,7 @@ impl Draft {
         self.attributes.as_deref().map_or(0, Attributes::bytes)
     }
 
-    pub(crate) fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         self.payload.len() + self.attributes_bytes()
     }
 }

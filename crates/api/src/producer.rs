@@ -10,7 +10,8 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Code, Status};
 
 use crate::backlog::Backlog;
-use crate::channel::RETRY_GAP;
+use crate::channel::{Channel, RETRY_GAP};
+use crate::flight::Flight;
 use crate::reply::{Screened, is_transient, root_cause, screened};
 use crate::ticket::{Saved, Ticket, Tickets};
 use crate::v1::refusal::Reason;
@@ -99,7 +100,7 @@ impl Producer {
         let (client, backlog) = (SenderClient::new(screened(channel)), Backlog::after(saved_through));
         let tickets = Tickets::default();
         let submitter =
-            Submitter { client, name, input: Some(input), bookmark, backlog, tickets, batch_max: usize::MAX, report };
+            Submitter { client, name, input: Some(input), bookmark, backlog, tickets, batch_max: usize::MAX, flight: Flight::default(), report };
         Producer { queue, progress, task: tokio::spawn(submitter.run()) }
     }
 
@@ -150,12 +151,15 @@ struct Submitter {
     tickets: Tickets,
     /// Shrinks if the sender's window turns out to be smaller than a request.
     batch_max: usize,
+    flight: Flight,
     report: watch::Sender<Progress>,
 }
 
 /// Why a call ended early.
 enum Interruption {
     Passing(String),
+    /// By the line, or by a proxy.
+    Cut(String),
     Final(ProducerError),
 }
 
@@ -163,7 +167,7 @@ impl From<Status> for Interruption {
     fn from(status: Status) -> Interruption {
         let words = root_cause(&status);
         match status.code() {
-            _ if is_transient(&status) => Interruption::Passing(format!("the sender does not answer: {words}")),
+            _ if is_transient(&status) => Interruption::Cut(format!("the sender does not answer: {words}")),
             Code::AlreadyExists => Interruption::Final(ProducerError::Conflict(words)),
             Code::NotFound => Interruption::Final(ProducerError::Forgotten(words)),
             _ => Interruption::Final(ProducerError::Refused(words)),
@@ -207,10 +211,15 @@ impl Call {
 impl Submitter {
     async fn run(mut self) -> Result<(), ProducerError> {
         loop {
-            match self.call().await {
+            let (mut call, start) = (Call { sent_through: self.bookmark.seq, ..Call::default() }, self.bookmark.seq);
+            match self.call(&mut call).await {
                 Ok(()) => return Ok(()),
                 Err(Interruption::Final(error)) => return Err(error),
                 Err(Interruption::Passing(why)) => self.pause(why).await,
+                Err(Interruption::Cut(why)) => {
+                    self.flight.note_cut(call.sent_through.saturating_sub(start), self.bookmark.seq - start);
+                    self.pause(why).await;
+                }
             }
         }
     }
@@ -220,10 +229,9 @@ impl Submitter {
         tokio::time::sleep(RETRY_GAP).await;
     }
 
-    async fn call(&mut self) -> Result<(), Interruption> {
+    async fn call(&mut self, call: &mut Call) -> Result<(), Interruption> {
         let (requests, outgoing) = mpsc::channel(1);
-        let mut call = Call { sent_through: self.bookmark.seq, ..Call::default() };
-        let first = SubmitRequest { after: Some(self.bookmark.clone()), ..self.request(1, Vec::new(), &mut call) };
+        let first = SubmitRequest { after: Some(self.bookmark.clone()), ..self.request(1, Vec::new(), call) };
         requests.try_send(first).expect("a new channel has room");
         let mut client = self.client.clone();
         let opening = async {
@@ -231,17 +239,18 @@ impl Submitter {
             Ok::<_, Status>((answers.message().await?, answers))
         };
         let Some((first, mut answers)) = self.take_input_during(opening).await.transpose()? else { return Ok(()) };
-        self.handle_answer(first, &mut call).await?;
-        while !self.is_finished(&call)? {
+        self.handle_answer(first, call).await?;
+        while !self.is_finished(call)? {
             // Whatever an answer has asked for, the backlog begins after the bookmark.
             call.sent_through = call.sent_through.max(self.bookmark.seq);
+            let room = call.room().min(self.flight.room(call.sent_through - self.bookmark.seq));
             tokio::select! {
                 biased;
-                answer = answers.message() => self.handle_answer(answer?, &mut call).await?,
-                Ok(slot) = requests.reserve(), if call.sent_through < self.backlog.last_seq() && call.room() > 0 => {
-                    let drafts = self.backlog.batch(call.sent_through + 1, self.batch_max.min(call.room()));
+                answer = answers.message() => self.handle_answer(answer?, call).await?,
+                Ok(slot) = requests.reserve(), if call.sent_through < self.backlog.last_seq() && room > 0 => {
+                    let drafts = self.backlog.batch(call.sent_through + 1, self.batch_max.min(room));
                     let count = drafts.len();
-                    slot.send(self.request(call.sent_through + 1, drafts, &mut call));
+                    slot.send(self.request(call.sent_through + 1, drafts, call));
                     call.sent_through += count as u64;
                     call.batch_largest = call.batch_largest.max(count);
                 }
@@ -265,7 +274,9 @@ impl Submitter {
     }
 
     fn wants_input(&self) -> bool {
-        self.input.is_some() && self.backlog.has_room() && self.tickets.has_room()
+        // Once the log is pruned, no repeat's ticket is answered before the last repeat has been compared.
+        let is_repeating = self.report.borrow().skipped > Some(self.backlog.last_seq());
+        self.input.is_some() && self.backlog.has_room() && (is_repeating || self.tickets.has_room())
     }
 
     fn is_all_saved(&self) -> bool {
@@ -348,6 +359,7 @@ impl Submitter {
         self.tickets.answer(&answer.positions);
         if let Some(bookmark) = answer.bookmark.filter(|bookmark| bookmark.seq >= self.bookmark.seq) {
             self.backlog.release_through(bookmark.seq);
+            self.flight.note_passed(bookmark.seq - self.bookmark.seq);
             self.bookmark = bookmark;
         }
         self.report.send_modify(|progress| {

@@ -9,15 +9,19 @@ use anyhow::{Context, Result, anyhow, ensure};
 use scree_api::{Draft, PAYLOAD_BYTES_MAX, Producer, ProducerError, Progress, Ticket, dated_name};
 use tokio::io::AsyncReadExt;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc, watch};
 use tokio::time::timeout;
 
 use super::lines::{Line, Lines};
 use super::tls::TlsOptions;
 use super::{say, values};
 
-/// As many as a producer leaves unsaved.
-const TICKETS_MAX: usize = 64 << 10;
+/// Input is read as it comes, whatever the sender does, since a deadline counts from then. Only this much may wait.
+const READ_AHEAD_LINES_MAX: usize = 64 << 10;
+static READ_AHEAD_BYTES: Semaphore = Semaphore::const_new(16 << 20);
+
+/// An error is the last.
+type Input = mpsc::Receiver<Result<(Draft, SemaphorePermit<'static>)>>;
 
 #[derive(clap::Args)]
 pub struct Send {
@@ -70,22 +74,42 @@ struct Outdated;
 
 impl Send {
     pub async fn run(self) -> Result<()> {
+        let (drafts, input) = mpsc::channel(READ_AHEAD_LINES_MAX);
+        let reading = async {
+            let mut lines = Lines::of_stdin();
+            while let Some(next) = self.next_draft(&mut lines).await.with_context(|| lines.place()).transpose() {
+                let is_last = next.is_err();
+                if drafts.send(next).await.is_err() || is_last {
+                    break;
+                }
+            }
+            drop(drafts);
+            std::future::pending().await
+        };
+        tokio::select! {
+            outcome = self.run_with(input) => outcome,
+            never = reading => never,
+        }
+    }
+
+    async fn run_with(&self, mut input: Input) -> Result<()> {
         let name = self.resume.clone().unwrap_or_else(|| dated_name(&self.label));
-        match self.run_as(&name).await {
+        match self.run_as(&name, &mut input).await {
             Err(error) if error.is::<Outdated>() => {
                 say(&format!("{Outdated}, so this run takes a name that is kept for good"));
-                self.run_as(&name.replace('@', "-")).await
+                self.run_as(&name.replace('@', "-"), &mut input).await
             }
             outcome => outcome,
         }
     }
 
-    async fn run_as(&self, name: &str) -> Result<()> {
+    async fn run_as(&self, name: &str, input: &mut Input) -> Result<()> {
         let producer = Producer::start(self.tls.connect(&self.to).await?, name.to_owned());
         let (progress, mut terminations) = (producer.progress(), signal(SignalKind::terminate())?);
-        let (tickets, issued) = mpsc::channel(TICKETS_MAX);
+        // The producer bounds the tickets that have no answer.
+        let (tickets, issued) = mpsc::unbounded_channel();
         let outcome = tokio::select! {
-            (outcome, printed) = async { tokio::join!(self.submit(producer, name, tickets), print_positions(issued)) } => {
+            (outcome, printed) = async { tokio::join!(self.submit(producer, name, input, tickets), print_positions(issued)) } => {
                 outcome.and(printed)
             }
             stall = stall(progress.clone(), Duration::from_secs(self.patience.into())) => Err(stall),
@@ -117,8 +141,8 @@ impl Send {
     }
 
     /// What precedes a bad line is still saved, so that the count in the error is exact.
-    async fn submit(&self, producer: Producer, name: &str, tickets: mpsc::Sender<Ticket>) -> Result<()> {
-        // No input is read for a name that the sender refuses.
+    async fn submit(&self, producer: Producer, name: &str, input: &mut Input, tickets: mpsc::UnboundedSender<Ticket>) -> Result<()> {
+        // No input is used up for a name that the sender refuses.
         let is_answered = producer.progress().wait_for(|progress| progress.skipped.is_some()).await.is_ok();
         if is_answered && self.resume.is_none() {
             // Before anything is sent, since not every end of a process leaves it time for last words.
@@ -126,7 +150,7 @@ impl Send {
         }
         let mut progress = producer.progress();
         let fed = tokio::select! {
-            fed = self.feed(&producer, tickets), if is_answered => fed,
+            fed = self.feed(&producer, input, tickets), if is_answered => fed,
             // The producer has failed, however quiet the input is.
             _ = progress.wait_for(|_| false) => Ok(()),
         };
@@ -134,14 +158,13 @@ impl Send {
         fed
     }
 
-    async fn feed(&self, producer: &Producer, tickets: mpsc::Sender<Ticket>) -> Result<()> {
-        let mut lines = Lines::of_stdin();
-        while let Some(message) = self.next_message(&mut lines).await.with_context(|| lines.place())? {
+    async fn feed(&self, producer: &Producer, input: &mut Input, tickets: mpsc::UnboundedSender<Ticket>) -> Result<()> {
+        while let Some((draft, _room)) = input.recv().await.transpose()? {
             if self.positions {
                 // If printing has failed, that is reported at the end.
-                tickets.send(producer.submit(self.draft(message)).await?).await.ok();
+                tickets.send(producer.submit(draft).await?).await.ok();
             } else {
-                producer.send_draft(self.draft(message)).await?;
+                producer.send_draft(draft).await?;
             }
         }
         Ok(())
@@ -153,13 +176,15 @@ impl Send {
         self.header.iter().cloned().fold(draft, |draft, (name, value)| draft.header(name, value))
     }
 
-    async fn next_message(&self, lines: &mut Lines) -> Result<Option<Vec<u8>>> {
+    async fn next_draft(&self, lines: &mut Lines) -> Result<Option<(Draft, SemaphorePermit<'static>)>> {
         let Some(Line { bytes, is_whole }) = lines.next().await? else { return Ok(None) };
         ensure!(
             is_whole || self.unterminated,
             "it has no newline and may have been cut off, so it was left out; `--unterminated` sends such a line"
         );
-        Ok(Some(if self.files { read_file(Path::new(OsStr::from_bytes(&bytes))).await? } else { bytes }))
+        let draft = self.draft(if self.files { read_file(Path::new(OsStr::from_bytes(&bytes))).await? } else { bytes });
+        let room = READ_AHEAD_BYTES.acquire_many(draft.bytes() as u32).await?;
+        Ok(Some((draft, room)))
     }
 }
 
@@ -168,7 +193,7 @@ fn header(text: &str) -> Result<(String, String)> {
 }
 
 /// It ends early if the producer fails.
-async fn print_positions(mut tickets: mpsc::Receiver<Ticket>) -> Result<()> {
+async fn print_positions(mut tickets: mpsc::UnboundedReceiver<Ticket>) -> Result<()> {
     while let Some(ticket) = tickets.recv().await
         && let Ok(saved) = ticket.saved().await
     {
