@@ -1,5 +1,6 @@
 """The connection under both clients."""
 
+import math
 import os
 import re
 import time
@@ -19,6 +20,8 @@ from ._leader import AnyCall, Leadership, await_connection, health_check
 from ._tls import Tls, load_credentials
 
 RETRY_GAP_S = 0.05
+# The pause grows to this in a long outage. grpcio aborts the process at one in many thousands of a proxy's error pages.
+_RETRY_GAP_MAX_S, _RETRY_SHARE = 1, 0.125
 # A proxy answers pings, even if the endpoint behind it is silent.
 _FIRST_CALL_WAIT_MAX_S = 10
 # The longest message needs the last at 7 kbit/s.
@@ -69,6 +72,7 @@ class Connection:
             raise Error(f"a client was open when this process was forked, which needs {need}; or else {_FORK_ADVICE}")
         address = address if isinstance(address, str) else ",".join(address)
         self._wait_s, self._pid = _ANSWER_WAITS_S[0], os.getpid()
+        self._failed_at = self._failing_since = -math.inf
         try:
             targets = [_target(one, tls) for one in address.split(",")]
             credentials = load_credentials(tls) if tls else None
@@ -108,7 +112,11 @@ class Connection:
         """Follows each failed call. The clients' own calls do not wait for a connection, since only one that fails is
         told what is in the way."""
         self._leadership.set_serving(False)
-        time.sleep(RETRY_GAP_S)
+        if time.monotonic() - self._failed_at > _RETRY_GAP_MAX_S:
+            self._failing_since = time.monotonic()
+        outage_s = time.monotonic() - self._failing_since
+        time.sleep(min(max(RETRY_GAP_S, _RETRY_SHARE * outage_s), _RETRY_GAP_MAX_S))
+        self._failed_at = time.monotonic()
         self._leadership.await_leader()
         await_connection(self._channel_to(self._leadership.leader, is_short))
 

@@ -19,6 +19,8 @@ AnyCall = TypeVar("AnyCall", bound=grpc.Call)
 # `grpc.health.v1` says SERVING for this name while a member leads, even if it cannot serve yet. These are the request
 # and that answer, which spares programs a package for two fields.
 _QUESTION, _LEADS = b"\x0a\x0fscree.v1.Leader", b"\x08\x01"
+# UNKNOWN, from a single endpoint that the far end has not admitted. It may be retired, so any other goes first.
+_MAY_LEAD = b""
 # An election is over long before this. A call then fails, so that its client can say what is in the way.
 _LEADER_WAIT_MAX_S = 3
 # A member that has restarted may be handed the lead as soon as it has caught up.
@@ -37,6 +39,7 @@ class _Claim:
     #: Why the member cannot be heard.
     failure: str | None = _UNHEARD
     is_serving: bool = False
+    is_last_resort: bool = False
 
 
 class Leadership:
@@ -89,10 +92,10 @@ class Leadership:
         threading.Thread(target=self._listen, args=[claim, claim.channel], name="scree leader", daemon=True).start()
 
     def _listen(self, claim: _Claim, channel: grpc.Channel) -> None:
-        def note(leads_since: float | None, failure: str | None) -> None:
+        def note(leads_since: float | None, failure: str | None, is_last_resort: bool = False) -> None:
             with self._changed:
                 if claim.channel is channel:
-                    claim.leads_since, claim.failure = leads_since, failure
+                    claim.leads_since, claim.failure, claim.is_last_resort = leads_since, failure, is_last_resort
                     self._review()
 
         with suppress(ValueError):  # The channel has been closed.
@@ -101,7 +104,7 @@ class Leadership:
             while not self._is_closed and claim.channel is channel:
                 try:
                     for answer in watch(_QUESTION):
-                        note((claim.leads_since or time.monotonic()) if answer == _LEADS else None, None)
+                        note((claim.leads_since or time.monotonic()) if answer == _LEADS else None, None, answer == _MAY_LEAD)
                     note(claim.leads_since, "it ended the call")
                 except grpc.RpcError as error:
                     note(claim.leads_since, error.details() or error.code().name)
@@ -113,8 +116,9 @@ class Leadership:
         if self._is_closed or len(self._claims) == 1:
             return
         heard = [(it.leads_since, index) for index, it in enumerate(self._claims) if it.leads_since and not it.failure]
-        self._is_led = bool(heard)
-        if heard and (newest := max(heard)[1]) != self.leader:
+        last_resorts = [(float(index == self.leader), index) for index, it in enumerate(self._claims) if it.is_last_resort]
+        self._is_led = bool(heard or last_resorts)
+        if self._is_led and (newest := max(heard or last_resorts)[1]) != self.leader:
             self.leader = newest
             for call in list(self._calls):
                 call.cancel()

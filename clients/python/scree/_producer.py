@@ -14,6 +14,7 @@ import grpc
 
 from ._channel import RETRY_GAP_S, Connection, raise_unless_transient
 from ._errors import Error, Refused
+from ._flight import Flight
 from ._message import ATTRIBUTES_BYTES_MAX, stored_bytes
 from ._tls import Tls
 from .scree_pb2 import Attributes, Bookmark, Refusal, SubmitRequest, SubmitResponse
@@ -24,6 +25,8 @@ _SUBMIT = "/scree.v1.Sender/Submit", SubmitRequest.SerializeToString, SubmitResp
 # keep coming, and each request has one. So a request is small, or else what the line has shown to carry in this time.
 _REQUEST_TIME_S = 0.25
 _SMALL_REQUEST_BYTES, _REQUEST_BYTES_MAX = 16 << 10, 1 << 20
+# The sender takes no more in one request if any has attributes.
+_REQUEST_MESSAGES_MAX = 64 << 10
 # More than gRPC takes before the line has carried any of it.
 _BUFFERED_BYTES_MAX = 4 << 20
 # What protobuf adds to a short payload.
@@ -80,7 +83,9 @@ class Producer:
         self._tickets: deque[Ticket] = deque()
         # Positions that take a search of the sender's log come late, and then this pushes back.
         self._tickets_max = 2 * unsaved_max
-        self._batch_max = _REQUEST_BYTES_MAX // _FRAMING_BYTES
+        # What the sender had under this name when it first answered.
+        self._repeats_through: int | None = None
+        self._batch_max, self._flight = _REQUEST_MESSAGES_MAX, Flight()
         self._failure: Exception | None = None
         # A signal's handler can raise between a Condition's taking of its lock and the block, but not a bare lock's.
         self._lock = threading.RLock()
@@ -145,7 +150,9 @@ class Producer:
             raise self._failure or TimeoutError(self.obstacle or "no receipt has come back")
 
     def _has_room(self) -> bool:
-        return not self._failure and self._backlog.has_room() and len(self._tickets) < self._tickets_max
+        # Once the log is pruned, no repeat's ticket is answered before the last repeat has been compared.
+        is_repeating = self._backlog.last_seq < (self._repeats_through or 0)
+        return not self._failure and self._backlog.has_room() and (is_repeating or len(self._tickets) < self._tickets_max)
 
     def _has_answers_for(self, seq: int) -> bool:
         return self._has_proof_of(seq) and not (self._tickets and self._tickets[0].seq <= seq)
@@ -177,7 +184,8 @@ class Producer:
 
     def _call(self) -> str:
         """Returns why it ended."""
-        call = _Call(sent_through=self._start.seq)
+        start = self._start.seq
+        call = _Call(sent_through=start)
         answers = self._connection.call(lambda channel: channel.stream_stream(*_SUBMIT)(self._requests(call)))
         try:
             with self._connection.watch(answers):
@@ -195,6 +203,7 @@ class Producer:
             return "the sender ended the call"
         except grpc.RpcError as error:
             raise_unless_transient(error)
+            self._flight.note_cut(call.sent_through - start, self._start.seq - start)
             return f"the sender does not answer: {self._connection.explain(error)}"
         finally:
             with self._lock:
@@ -250,9 +259,11 @@ class Producer:
         call.note_accepted(accepted)
         call.may_send = True
         if answer.HasField("bookmark") and answer.bookmark.seq >= self._start.seq:
+            self._flight.note_passed(answer.bookmark.seq - self._start.seq)
             self._start = answer.bookmark
             self._backlog.release_through(self._start.seq)
             call.sent_through = max(call.sent_through, self._start.seq)
+        call.seq_max = self._start.seq + self._flight.limit
         # A number alone claims only that so many are saved. A checksum also says which.
         proven_through = answer.verified_through if self.bookmark.checksum else answer.saved_through
         if answer.verified_through > self.saved_through:
@@ -315,6 +326,7 @@ class _Call:
     #: How many may be sent beyond that. It halves with each WINDOW_FULL and grows with each message accepted, so that
     #: other producers cannot keep a request from ever fitting.
     allowance: int = sys.maxsize
+    seq_max: int = sys.maxsize
     batch_largest: int = 0
     sent_bytes: int = 0
     began: float = field(default_factory=time.monotonic)
@@ -335,7 +347,7 @@ class _Call:
         return self.may_send and self.sent_through < seq and self.room() > 0
 
     def room(self) -> int:
-        return self.accepted_through + self.allowance - self.sent_through
+        return min(self.accepted_through + self.allowance, self.seq_max) - self.sent_through
 
     def request_bytes(self) -> float:
         rate = (self.sent_bytes - _BUFFERED_BYTES_MAX) / (time.monotonic() - self.began + _REQUEST_TIME_S)

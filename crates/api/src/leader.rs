@@ -18,7 +18,8 @@ use tonic_health::pb::health_client::HealthClient;
 
 use crate::reply::{root_cause, screened};
 
-/// `grpc.health.v1` says `SERVING` for this name while a member leads, even if it cannot serve yet.
+/// `grpc.health.v1` says `SERVING` for this name while a member leads, even if it cannot serve yet. A single endpoint
+/// that the far end has not admitted says `UNKNOWN`. It may be retired, so any other goes first.
 pub const LEADER_SERVICE: &str = "scree.v1.Leader";
 
 /// An election is over long before this. A call then fails, so that its client can say what is in the way.
@@ -37,6 +38,7 @@ struct Claim {
     address: String,
     /// It outlasts a lost connection, so that a leader which wakes from a pause does not pass for the newest.
     leads_since: Option<Instant>,
+    is_last_resort: bool,
     /// Why the member cannot be heard.
     failure: Option<String>,
     /// The client's connections to it for calls.
@@ -53,7 +55,7 @@ impl Leadership {
     /// Takes each member's address, and what opens a channel to it.
     pub fn watch(members: Vec<(String, impl Fn() -> Channel + Send + 'static)>) -> Leadership {
         let (addresses, openers): (Vec<_>, Vec<_>) = members.into_iter().unzip();
-        let unheard = |address| Claim { address, leads_since: None, failure: Some(UNHEARD.to_owned()), uses: 0 };
+        let unheard = |address| Claim { address, leads_since: None, is_last_resort: false, failure: Some(UNHEARD.to_owned()), uses: 0 };
         let claims = Arc::new(watch::Sender::new(addresses.into_iter().map(unheard).collect()));
         let watchers =
             openers.into_iter().enumerate().map(|(index, open)| listen_while_needed(open, claims.clone(), index));
@@ -105,7 +107,8 @@ fn is_spared(claims: &[Claim], member: usize) -> bool {
 
 fn newest(claims: &[Claim]) -> Option<usize> {
     let heard = claims.iter().enumerate().filter(|(_, claim)| claim.failure.is_none());
-    heard.filter_map(|(index, claim)| Some((claim.leads_since?, index))).max().map(|(_, index)| index)
+    let candidates = heard.filter(|(_, claim)| claim.leads_since.is_some() || claim.is_last_resort);
+    candidates.map(|(index, claim)| ((claim.leads_since, claim.uses > 0), index)).max().map(|(_, index)| index)
 }
 
 async fn listen_while_needed(open: impl Fn() -> Channel, claims: Arc<watch::Sender<Vec<Claim>>>, index: usize) {
@@ -129,7 +132,7 @@ async fn listen(channel: Channel, claims: &watch::Sender<Vec<Claim>>, index: usi
                 claims.send_modify(|claims| {
                     let (claim, leads) = (&mut claims[index], answer.status() == ServingStatus::Serving);
                     claim.leads_since = leads.then(|| claim.leads_since.unwrap_or_else(Instant::now));
-                    claim.failure = None;
+                    (claim.failure, claim.is_last_resort) = (None, answer.status() == ServingStatus::Unknown);
                 });
             }
             Ok::<_, Status>(())

@@ -28,11 +28,13 @@ pub struct Lead {
     pub term: Option<u64>,
     /// It leads, and has caught up. A later failure of the disk, or a stop, shows only from the next report on.
     pub is_running: bool,
+    /// The same, but for a disk that is full or failing. Only its readers can cure a full one.
+    pub is_admitted: bool,
 }
 
 impl<E: Machine> Leadership<E> {
     pub fn new(node: NodeId, seated: Seated<E>, peers: Option<Arc<Peers>>) -> Leadership<E> {
-        let lead = watch::Sender::new(Lead { term: seated.term(), is_running: false });
+        let lead = watch::Sender::new(Lead { term: seated.term(), ..Lead::default() });
         Leadership { seated, node, peers, roster_serial: None, lead, reads: VecDeque::new() }
     }
 
@@ -73,7 +75,9 @@ impl<E: Machine> Leadership<E> {
     pub fn report(&self) -> Report {
         let report = self.seated.report();
         let is_running = report.state == State::Running && self.seated.term().is_some();
-        self.lead.send_if_modified(|lead| std::mem::replace(&mut lead.is_running, is_running) != is_running);
+        let is_admitted = is_running || report.state == State::StorageFailed && report.sessions > 0;
+        let now = Lead { is_running, is_admitted, ..*self.lead.borrow() };
+        self.lead.send_if_modified(|lead| std::mem::replace(lead, now) != now);
         report
     }
 
@@ -85,7 +89,7 @@ impl<E: Machine> Leadership<E> {
             before.term.inspect(|term| tracing::info!(term, "stepped down"));
             term.inspect(|term| tracing::info!(term, "leading"));
             self.reads.clear();
-            self.lead.send_replace(Lead { term, is_running: false });
+            self.lead.send_replace(Lead { term, ..Lead::default() });
         }
         if term.is_some() && !self.lead.borrow().is_running {
             self.report();

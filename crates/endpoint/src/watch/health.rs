@@ -40,24 +40,38 @@ impl<R: Role> Health for Service<R> {
 
 impl<R: Role> Service<R> {
     /// Neither takes the stream's lock, since anybody may ask.
-    fn test_for(&self, request: Request<HealthCheckRequest>) -> Result<fn(&Watch<R>) -> bool, Status> {
+    fn test_for(&self, request: Request<HealthCheckRequest>) -> Result<fn(&Watch<R>) -> ServingStatus, Status> {
         match request.get_ref().service.as_str() {
-            LEADER_SERVICE => Ok(claims_lead),
+            LEADER_SERVICE => Ok(Watch::claim),
             name if ["", self.0.grpc_service()].contains(&name) => {
-                Ok(|watch| watch.is_live() && watch.lead.borrow().is_running)
+                Ok(|watch| serving_if(watch.is_live() && watch.lead.borrow().is_running))
             }
             _ => Err(Status::not_found("service not registered")),
         }
     }
 }
 
-/// A lone end that has been restored beside its group never catches up, and must not draw the leader's clients.
-fn claims_lead<R: Role>(watch: &Watch<R>) -> bool {
-    let (is_group, lead) = (watch.papers.charter().is_group(watch.node), watch.lead.borrow());
-    let is_alone = lead.term == Some(0);
-    if is_alone && is_group { lead.is_running } else { lead.term.is_some() }
+impl<R: Role> Watch<R> {
+    /// Whether clients are to come here. It takes no lock that the stream holds.
+    pub fn claims_lead(&self) -> bool {
+        self.claim() == ServingStatus::Serving
+    }
+
+    /// A lone end that is retired, or has been restored beside its group, never catches up, and must draw no clients.
+    fn claim(&self) -> ServingStatus {
+        let (is_group, lead) = (self.papers.charter().is_group(self.node), *self.lead.borrow());
+        match lead.term {
+            Some(0) if is_group => serving_if(lead.is_running),
+            Some(0) if !lead.is_admitted => ServingStatus::Unknown,
+            term => serving_if(term.is_some()),
+        }
+    }
 }
 
-fn answer(is_serving: bool) -> HealthCheckResponse {
-    HealthCheckResponse { status: if is_serving { ServingStatus::Serving } else { ServingStatus::NotServing }.into() }
+fn serving_if(is_serving: bool) -> ServingStatus {
+    if is_serving { ServingStatus::Serving } else { ServingStatus::NotServing }
+}
+
+fn answer(status: ServingStatus) -> HealthCheckResponse {
+    HealthCheckResponse { status: status.into() }
 }
