@@ -1,6 +1,9 @@
 //! Standard input as lines. A line ends with LF or CRLF, has no byte order mark, and may hold any other bytes.
 
+use std::io::{self, ErrorKind};
+
 use anyhow::{Result, ensure};
+use rustix::event::{PollFd, PollFlags, poll};
 use scree_api::PAYLOAD_BYTES_MAX;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader, Stdin};
 
@@ -29,7 +32,11 @@ impl Lines {
     pub async fn next(&mut self) -> Result<Option<Line>> {
         self.number += 1;
         let mut bytes = Vec::new();
-        (&mut self.input).take(RAW_BYTES_MAX as u64).read_until(b'\n', &mut bytes).await?;
+        while let Err(error) = (&mut self.input).take((RAW_BYTES_MAX - bytes.len()) as u64).read_until(b'\n', &mut bytes).await {
+            // Another program may have made the input non-blocking, as Node.js does.
+            ensure!(error.kind() == ErrorKind::WouldBlock, error);
+            tokio::task::spawn_blocking(|| poll(&mut [PollFd::new(&io::stdin(), PollFlags::IN)], None)).await?.ok();
+        }
         // On any line, since `cat` keeps the mark of each file.
         if bytes.starts_with(UTF8_BOM) {
             bytes.drain(..UTF8_BOM.len());

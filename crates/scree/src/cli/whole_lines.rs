@@ -2,10 +2,10 @@
 //!
 //! A pipe takes a write whole if it is short, or if it fits without a wait.
 
-use std::io::{self, Stdout, Write};
+use std::io::{self, Stdout};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::ioctl_fionread;
+use rustix::io::{Errno, ioctl_fionread, write};
 use rustix::param::page_size;
 use rustix::pipe::{PIPE_BUF, fcntl_getpipe_size, fcntl_setpipe_size};
 
@@ -15,12 +15,23 @@ const LOOK_GAP_NS_MAX: i64 = 20_000_000;
 
 /// `lines` ends with a newline, or is empty.
 pub fn print(mut lines: &[u8]) -> io::Result<()> {
-    let mut output = io::stdout();
+    let output = io::stdout();
     while let Some(first) = lines.iter().position(|&byte| byte == b'\n') {
         let room = await_room(&output, first + 1)?.min(lines.len());
         let last = lines[..room].iter().rposition(|&byte| byte == b'\n').unwrap_or(first);
-        output.write_all(&lines[..=last])?;
+        write_all(&output, &lines[..=last])?;
         lines = &lines[last + 1..];
+    }
+    Ok(())
+}
+
+/// Waits for room even if another program has made the output non-blocking, as Node.js does.
+fn write_all(output: &Stdout, mut bytes: &[u8]) -> io::Result<()> {
+    while !bytes.is_empty() {
+        match write(output, bytes) {
+            Err(Errno::AGAIN | Errno::INTR) => _ = poll(&mut [PollFd::new(output, PollFlags::OUT)], None),
+            written => bytes = &bytes[written?..],
+        }
     }
     Ok(())
 }
