@@ -55,7 +55,13 @@ impl Leadership {
     /// Takes each member's address, and what opens a channel to it.
     pub fn watch(members: Vec<(String, impl Fn() -> Channel + Send + 'static)>) -> Leadership {
         let (addresses, openers): (Vec<_>, Vec<_>) = members.into_iter().unzip();
-        let unheard = |address| Claim { address, leads_since: None, is_last_resort: false, failure: Some(UNHEARD.to_owned()), uses: 0 };
+        let unheard = |address| Claim {
+            address,
+            leads_since: None,
+            is_last_resort: false,
+            failure: Some(UNHEARD.to_owned()),
+            uses: 0,
+        };
         let claims = Arc::new(watch::Sender::new(addresses.into_iter().map(unheard).collect()));
         let watchers =
             openers.into_iter().enumerate().map(|(index, open)| listen_while_needed(open, claims.clone(), index));

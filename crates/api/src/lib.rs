@@ -37,7 +37,9 @@ mod ticket;
 mod tls;
 
 pub use address::{Address, BadAddress};
-pub use channel::{CONNECTION_WINDOW_BYTES, Channel, FRAME_BYTES, STREAM_WINDOW_BYTES, Unreachable, connect, connect_with};
+pub use channel::{
+    CONNECTION_WINDOW_BYTES, Channel, FRAME_BYTES, STREAM_WINDOW_BYTES, Unreachable, connect, connect_with,
+};
 pub use leader::LEADER_SERVICE;
 pub use lease::is_fenced;
 pub use message::Draft;

@@ -99,8 +99,17 @@ impl Producer {
             watch::channel(Progress { given, saved_through, bookmark: bookmark.clone(), ..Progress::default() });
         let (client, backlog) = (SenderClient::new(screened(channel)), Backlog::after(saved_through));
         let tickets = Tickets::default();
-        let submitter =
-            Submitter { client, name, input: Some(input), bookmark, backlog, tickets, batch_max: usize::MAX, flight: Flight::default(), report };
+        let submitter = Submitter {
+            client,
+            name,
+            input: Some(input),
+            bookmark,
+            backlog,
+            tickets,
+            batch_max: usize::MAX,
+            flight: Flight::default(),
+            report,
+        };
         Producer { queue, progress, task: tokio::spawn(submitter.run()) }
     }
 

@@ -71,7 +71,8 @@ impl Reader {
     pub fn new(channel: impl Into<Channel>, mut request: ReadRequest) -> Reader {
         request.done_through.get_or_insert(request.from_position.saturating_sub(1));
         let client = ReceiverClient::new(screened(channel));
-        let feed = Feed { client, request, call: Call::None, warned: None, lease: None, displaced: None, withheld: None };
+        let feed =
+            Feed { client, request, call: Call::None, warned: None, lease: None, displaced: None, withheld: None };
         Reader { feed, pulse: None, reminders: BTreeMap::new() }
     }
 
@@ -144,7 +145,8 @@ impl Reader {
         if after.is_some_and(|mark| mark.position >= position) {
             let (highest, reminder) = self.reminders.entry(reader.clone()).or_default();
             *highest = position.max(*highest);
-            *reminder = JoinSet::from_iter([remind(self.feed.client.clone(), self.feed.confirmation(&reader, *highest))]);
+            *reminder =
+                JoinSet::from_iter([remind(self.feed.client.clone(), self.feed.confirmation(&reader, *highest))]);
         }
     }
 }
@@ -228,7 +230,13 @@ impl Feed {
             Some((token, last)) if (*from_position..=*last).contains(&position) => token,
             _ => fencing_token,
         };
-        ConfirmRequest { reader: name.into(), position, after: after.clone(), fencing_token: token.into(), done_earlier }
+        ConfirmRequest {
+            reader: name.into(),
+            position,
+            after: after.clone(),
+            fencing_token: token.into(),
+            done_earlier,
+        }
     }
 
     fn advance(&mut self, messages: &[Message]) -> Result<(), Status> {
@@ -258,11 +266,19 @@ pub async fn describe(channel: impl Into<Channel>) -> Result<DescribeResponse, S
 }
 
 /// A displaced reader has nothing to report if the name has confirmed that position all the same.
-async fn try_confirm(client: &mut ReceiverClient<Screened>, request: &ConfirmRequest, is_exclusive: bool) -> Result<(), Status> {
+async fn try_confirm(
+    client: &mut ReceiverClient<Screened>,
+    request: &ConfirmRequest,
+    is_exclusive: bool,
+) -> Result<(), Status> {
     match within(ANSWER_WAIT_MAX, client.confirm(request.clone())).await {
         Err(status) if is_fenced(&status) && is_exclusive => {
             let poll = client.poll(PollRequest { reader: request.reader.clone(), heartbeat: false });
-            if within(ANSWER_WAIT_MAX, poll).await?.confirmed_through >= request.position { Ok(()) } else { Err(status) }
+            if within(ANSWER_WAIT_MAX, poll).await?.confirmed_through >= request.position {
+                Ok(())
+            } else {
+                Err(status)
+            }
         }
         outcome => outcome.map(drop),
     }

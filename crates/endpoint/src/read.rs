@@ -4,7 +4,10 @@ use std::future::pending;
 use std::time::{Duration, Instant};
 
 use scree_log::Span;
-use scree_stream::{Applicant, Appointment, Attributes, ConfirmError, Content, FencingToken, Horizon, Message, Question, Reader, Receiver, Seen};
+use scree_stream::{
+    Applicant, Appointment, Attributes, ConfirmError, Content, FencingToken, Horizon, Message, Question, Reader,
+    Receiver, Seen,
+};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, sleep_until, timeout};
 
@@ -174,7 +177,8 @@ async fn await_lease(call: &Call, request: &Request) -> Result<(Appointment, wat
             receiver.check_running()?;
             let is_new = !receiver.keeps_place(name, applicant);
             // The holder can renew only at a receiver that is ready, so its lease is timed from then.
-            let is_free = receiver.may_appoint(name) && leases.is_free(Instant::now(), name) && receiver.is_holder_synced(name);
+            let is_free =
+                receiver.may_appoint(name) && leases.is_free(Instant::now(), name) && receiver.is_holder_synced(name);
             if is_new && !is_free {
                 return Ok(None);
             }

@@ -48,7 +48,8 @@ impl Service {
         let Confirmation { reader, position, after, token, is_done_earlier } = confirmation;
         rights.require(Right::Confirm(&reader))?;
         let call = Call::begin(self).await?;
-        let check_lease = |leases: &mut Leases, receiver: &mut Receiver| match token.as_deref().map(FencingToken::parse) {
+        let check_lease = |leases: &mut Leases, receiver: &mut Receiver| match token.as_deref().map(FencingToken::parse)
+        {
             None if is_done_earlier || position == 0 => Ok(()),
             None => leases.check_untaken(Instant::now(), &reader),
             Some(Some(token)) if receiver.is_holder(&reader, token)? => {
@@ -251,7 +252,12 @@ impl From<ConfirmError> for CallError {
         let cause = match error {
             ConfirmError::UnknownReader(_) => Cause::UnknownName,
             ConfirmError::CatchingUp | ConfirmError::Unsynced => Cause::Unavailable,
-            ConfirmError::Refused(_) | ConfirmError::Stopped(_) | ConfirmError::NeedsMark(_) => Cause::Refused,
+            ConfirmError::Refused(_)
+            | ConfirmError::Stopped(_)
+            | ConfirmError::NeedsMark(_)
+            | ConfirmError::RolledBack
+            | ConfirmError::Forgotten { .. }
+            | ConfirmError::MayBeFenced { .. } => Cause::Refused,
         };
         cause.with(error)
     }

@@ -7,8 +7,8 @@ use futures_util::stream::{self, BoxStream, StreamExt};
 use scree_api::END_TRAILER;
 use scree_api::v1::receiver_server::{self, ReceiverServer};
 use scree_api::v1::{
-    self, ConfirmRequest, ConfirmResponse, DescribeRequest, DescribeResponse, PollRequest, PollResponse, ReadRequest, ReadResponse,
-    ResetReaderRequest, ResetReaderResponse,
+    self, ConfirmRequest, ConfirmResponse, DescribeRequest, DescribeResponse, PollRequest, PollResponse, ReadRequest,
+    ReadResponse, ResetReaderRequest, ResetReaderResponse,
 };
 use scree_stream::{Message, Seen, ShortDigest, Store};
 use tokio_stream::wrappers::ReceiverStream;
@@ -38,7 +38,9 @@ impl receiver_server::Receiver for Api {
         let events = read::open(&self.0, caller(&request), decode_read(request.into_inner())?).await?;
         let responses = ReceiverStream::new(events).flat_map(move |event| {
             let end = match event {
-                Ok(Event::End(end)) if wants_end_position => Some(ReadResponse { end_position: Some(end), ..Default::default() }),
+                Ok(Event::End(end)) if wants_end_position => {
+                    Some(ReadResponse { end_position: Some(end), ..Default::default() })
+                }
                 _ => None,
             };
             stream::iter(end.map(Ok).into_iter().chain([event.map_err(Status::from).and_then(encode_event)]))
@@ -72,7 +74,10 @@ impl receiver_server::Receiver for Api {
     async fn poll(&self, request: Request<PollRequest>) -> Result<Response<PollResponse>, Status> {
         let (arrived_at, PollRequest { heartbeat, reader }) = (Instant::now(), request.get_ref());
         let (heartbeat, confirmed_through) = self.0.poll(&super::rights(&request), *heartbeat, reader).await?;
-        Ok(Response::new(PollResponse { heartbeat: heartbeat.map(|it| encode_heartbeat(it, arrived_at)), confirmed_through }))
+        Ok(Response::new(PollResponse {
+            heartbeat: heartbeat.map(|it| encode_heartbeat(it, arrived_at)),
+            confirmed_through,
+        }))
     }
 }
 

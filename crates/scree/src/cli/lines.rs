@@ -32,7 +32,9 @@ impl Lines {
     pub async fn next(&mut self) -> Result<Option<Line>> {
         self.number += 1;
         let mut bytes = Vec::new();
-        while let Err(error) = (&mut self.input).take((RAW_BYTES_MAX - bytes.len()) as u64).read_until(b'\n', &mut bytes).await {
+        while let Err(error) =
+            (&mut self.input).take((RAW_BYTES_MAX - bytes.len()) as u64).read_until(b'\n', &mut bytes).await
+        {
             // Another program may have made the input non-blocking, as Node.js does.
             ensure!(error.kind() == ErrorKind::WouldBlock, error);
             tokio::task::spawn_blocking(|| poll(&mut [PollFd::new(&io::stdin(), PollFlags::IN)], None)).await?.ok();

@@ -96,8 +96,8 @@ impl Read {
         while let Some(event) = self.next_event(&mut reader).await.map_err(refused)? {
             let printed = match event {
                 Event::Messages(mut messages) => {
- self.print(&messages, &reader).map(|printed| reader.hand_back(messages.split_off(printed)))
-}
+                    self.print(&messages, &reader).map(|printed| reader.hand_back(messages.split_off(printed)))
+                }
                 Event::Heartbeat(heartbeat) => self.tell(&heartbeat, &mut is_sender_alive),
                 Event::Lease { from_position, .. } => {
                     say(&format!("this is the active reader, from position {from_position}"));

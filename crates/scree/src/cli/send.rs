@@ -141,7 +141,13 @@ impl Send {
     }
 
     /// What precedes a bad line is still saved, so that the count in the error is exact.
-    async fn submit(&self, producer: Producer, name: &str, input: &mut Input, tickets: mpsc::UnboundedSender<Ticket>) -> Result<()> {
+    async fn submit(
+        &self,
+        producer: Producer,
+        name: &str,
+        input: &mut Input,
+        tickets: mpsc::UnboundedSender<Ticket>,
+    ) -> Result<()> {
         // No input is used up for a name that the sender refuses.
         let is_answered = producer.progress().wait_for(|progress| progress.skipped.is_some()).await.is_ok();
         if is_answered && self.resume.is_none() {
@@ -162,7 +168,7 @@ impl Send {
         while let Some((draft, _room)) = input.recv().await.transpose()? {
             if self.positions {
                 // If printing has failed, that is reported at the end.
-                tickets.send(producer.submit(draft).await?).await.ok();
+                tickets.send(producer.submit(draft).await?).ok();
             } else {
                 producer.send_draft(draft).await?;
             }

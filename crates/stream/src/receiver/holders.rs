@@ -47,7 +47,8 @@ impl Receiver {
             return Ok(confirmed.max(received) + 1);
         }
         let done = applicant.done_through.map_or(received, |done| done.min(received));
-        let may_be_fenced = record.fenced.is_some_and(|(first, last)| (first.max(confirmed + 1)..=last).contains(&done));
+        let may_be_fenced =
+            record.fenced.is_some_and(|(first, last)| (first.max(confirmed + 1)..=last).contains(&done));
         match confirmed.max(done) {
             _ if record.is_rolled_back => Err(ConfirmError::RolledBack),
             start if start < record.forgotten_through => {
@@ -60,7 +61,9 @@ impl Receiver {
 
     /// Displaces any other holder. The applicant may hear of it only once [`Receiver::is_holder_synced`].
     pub fn appoint(&mut self, reader: &str, applicant: Applicant) -> Result<Option<Appointment>, ConfirmError> {
-        let Some(confirmed) = self.recalled_confirmation(reader).filter(|_| self.may_appoint(reader)) else { return Ok(None) };
+        let Some(confirmed) = self.recalled_confirmation(reader).filter(|_| self.may_appoint(reader)) else {
+            return Ok(None);
+        };
         let from_position = self.start_for(reader, applicant, confirmed)?;
         let (keeps_place, last) = (self.keeps_place(reader, applicant), self.last_token());
         let is_current = |token: &FencingToken| keeps_place && FencingToken { count: last.count, ..*token } == last;

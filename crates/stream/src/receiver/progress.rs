@@ -64,7 +64,15 @@ impl Progress {
         let names = names.iter().map(|name| (name.clone(), stored.get(name))).collect();
         let synced = ReaderRecords { names, ..stored };
         let latest = synced.clone();
-        Progress { latest, synced, syncs: 0, is_writing: false, has_had_turn: false, is_failing: false, is_judged: false }
+        Progress {
+            latest,
+            synced,
+            syncs: 0,
+            is_writing: false,
+            has_had_turn: false,
+            is_failing: false,
+            is_judged: false,
+        }
     }
 
     pub fn latest(&self, name: &str) -> Record {

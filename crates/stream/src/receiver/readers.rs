@@ -81,7 +81,8 @@ impl Receiver {
 
     /// How far that reader has confirmed. `None` until the sender has made up for what this disk may have forgotten.
     pub fn recalled_confirmation(&self, reader: &str) -> Option<u64> {
-        let is_whole = |&confirmed: &u64| self.readers.has_recalled && confirmed >= self.progress.latest(reader).confirmed;
+        let is_whole =
+            |&confirmed: &u64| self.readers.has_recalled && confirmed >= self.progress.latest(reader).confirmed;
         self.confirmations().get(reader).copied().filter(is_whole)
     }
 

@@ -112,7 +112,9 @@ impl Receiver {
     /// The sender has anchored this session's generation. This end does so ahead of the first batch.
     fn anchor(&mut self) {
         let Some(SessionState { claim, holder, extent: Some(extent), .. }) = self.session_state else { return };
-        if self.anchoring.state.generation != claim.generation() {
+        let is_new = self.anchoring.state.generation != claim.generation();
+        self.judge_progress(claim.generation(), extent, is_new);
+        if is_new {
             self.anchoring.anchor(claim.generation(), holder, extent.output, extent.reused);
             self.anchoring.state.confirm();
             (self.written, self.is_foreign) = (Tip::default(), false);
@@ -160,6 +162,7 @@ impl Receiver {
     }
 
     pub(super) fn exchange_confirmations(&mut self) {
+        self.recall_progress();
         if let Some(SessionState { extent: Some(extent), .. }) = self.session_state
             && self.backfiller.recall_confirmations(self.ledger.position(), extent.head)
         {

@@ -20,7 +20,8 @@ impl FencingToken {
     pub fn parse(text: &str) -> Option<FencingToken> {
         let mut parts = text.split('-').map(|part| u64::from_str_radix(part, 16).ok());
         let generation = Generation { epoch: parts.next()??, turn: parts.next()??.try_into().ok()? };
-        Some(FencingToken { generation, term: parts.next()??, count: parts.next()?? }).filter(|it| it.to_string() == text)
+        Some(FencingToken { generation, term: parts.next()??, count: parts.next()?? })
+            .filter(|it| it.to_string() == text)
     }
 }
 

@@ -177,7 +177,15 @@ impl Notes {
         if anchor.partner.is_some() && !anchor.has_missed_sessions {
             anchor.id = AnchorState::id_of_group(Introduction::first(roster));
         }
-        Notes { term, lineage, anchor, handoff: None, refusals: lone.retention.refusals.clone(), revision, readers: lone.readers.clone() }
+        Notes {
+            term,
+            lineage,
+            anchor,
+            handoff: None,
+            refusals: lone.retention.refusals.clone(),
+            revision,
+            readers: lone.readers.clone(),
+        }
     }
 
     fn apply(&mut self, note: Note) {

@@ -154,7 +154,10 @@ impl Store {
             anchored_agreement: anchor.agreed(),
             has_anchored_refusals,
             revision: revision.get().copied(),
-            readers: readers.get().map(|it| if anchor.is_foreign() { ReaderRecords::lost() } else { it.clone() }).unwrap_or_default(),
+            readers: readers
+                .get()
+                .map(|it| if anchor.is_foreign() { ReaderRecords::lost() } else { it.clone() })
+                .unwrap_or_default(),
             is_foreign: anchor.is_foreign(),
             retention,
             checkpoint: checkpoint.get().cloned(),
