@@ -61,7 +61,7 @@ def sound_reply(method, request):
         return [saved(request.first_seq + len(request.payloads) - 1)] if request.payloads else [head(), saved(0)]
     if method == "Read":
         rest = STREAM[ReadRequest.FromString(request).from_position - 1 :]
-        return [head(), message(ReadResponse(messages=rest)), trailers(0)]
+        return [head(), message(ReadResponse(messages=rest)), trailers(0, ("scree-end", str(len(STREAM))))]
     return [head(), message(ConfirmResponse()), trailers(0)]
 
 

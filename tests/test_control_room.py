@@ -1,18 +1,16 @@
 """Deadlines, positions, heartbeats and exclusive readers, in the Python client."""
 
 import re
+import select
 import signal
 import subprocess
 import sys
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 
-import grpc
 import pytest
 import scree
 from conftest import PATIENCE_S, ROOT, eventually, start
-from scree.scree_pb2 import ConfirmRequest, Message, ReadRequest, ReadResponse
 
 # It stops itself in the midst of a batch.
 GATEWAY = """
@@ -23,6 +21,18 @@ for message in reader:
     reader.confirm("scada", message.position)
     if message.position == 1:
         os.kill(os.getpid(), signal.SIGSTOP)
+"""
+# It stops itself before it has carried out its message.
+SLEEPER = """
+import os, signal, sys, scree
+reader = scree.Reader(sys.argv[1], name="scada", exclusive=True)
+print(next(reader).position, flush=True)
+os.kill(os.getpid(), signal.SIGSTOP)
+try:
+    reader.confirm("scada", 1)
+except scree.Displaced:
+    print("displaced", flush=True)
+print(next(reader).position, flush=True)
 """
 
 
@@ -82,30 +92,22 @@ def test_a_reader_that_wakes_up_displaced_yields_nothing_more_until_its_next_tur
     assert first_token < second.fencing_token < third_token
 
 
-def test_a_reader_whose_token_ran_out_on_its_way_waits_out_whoever_has_taken_over(stack):
-    """The receiver is that of crates/api/tests/late_token.rs."""
-    calls_s = []
-
-    def read(request, _):
-        calls_s.append(time.monotonic())
-        time.sleep(0 if request.from_position == 1 else 1.5 if request.fencing_token else 3)
-        yield ReadResponse(fencing_token=str(request.from_position))
-        yield ReadResponse(messages=[Message(position=request.from_position)])
-
-    def confirm(request, call):
-        return call.abort(grpc.StatusCode.ABORTED, "") if request.fencing_token == "1" and calls_s[1:] else b""
-
-    methods = {
-        "Read": grpc.unary_stream_rpc_method_handler(read, ReadRequest.FromString, ReadResponse.SerializeToString),
-        "Confirm": grpc.unary_unary_rpc_method_handler(confirm, ConfirmRequest.FromString),
-    }
-    server = grpc.server(ThreadPoolExecutor(4), [grpc.method_handlers_generic_handler("scree.v1.Receiver", methods)])
-    address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
-    server.start()
-    stack.callback(server.stop, 0)
-    with scree.Reader(address, name="scada", exclusive=True) as reader:
-        assert (next(reader).position, next(reader).position) == (1, 2)
-        assert time.monotonic() - calls_s[1] >= 3
+def test_a_displaced_readers_confirmation_fails_and_it_gets_the_message_again(plant, stack):
+    with scree.Producer(plant.sender_api, "plant") as producer:
+        producer.send(b"")
+    first = start(stack, [sys.executable, "-c", SLEEPER, plant.receiver_api], stdout=subprocess.PIPE, text=True)
+    stack.callback(first.kill)
+    assert first.stdout.readline() == "1\n"
+    with scree.Reader(plant.receiver_api, name="scada", exclusive=True) as second:
+        assert next(second).position == 1
+        # The receiver must still know which of the two tokens is the holder's.
+        plant.processes["receiver"].kill()
+        plant.processes["receiver"].wait()
+        plant.start(stack, "receiver")
+        first.send_signal(signal.SIGCONT)
+        assert first.stdout.readline() == "displaced\n"
+        assert not select.select([first.stdout], [], [], 3)[0], "both are active"
+    assert first.stdout.readline() == "1\n"
 
 
 def test_the_guides_programs_work(plant, stack, folder):

@@ -83,8 +83,8 @@ class Producer:
         self._tickets: deque[Ticket] = deque()
         # Positions that take a search of the sender's log come late, and then this pushes back.
         self._tickets_max = 2 * unsaved_max
-        # What the sender had under this name when it first answered.
-        self._repeats_through: int | None = None
+        # The highest that any call has sent, and the highest that the sender had before it was sent.
+        self._sent_through = self._repeats_through = 0
         self._batch_max, self._flight = _REQUEST_MESSAGES_MAX, Flight()
         self._failure: Exception | None = None
         # A signal's handler can raise between a Condition's taking of its lock and the block, but not a bare lock's.
@@ -233,6 +233,7 @@ class Producer:
                 messages_max, call.is_asked = min(self._batch_max, call.room()) if is_due else 0, not is_due
                 payloads = self._backlog.batch(first_seq, messages_max, call.request_bytes())
                 call.sent_through += len(payloads)
+                self._sent_through = max(self._sent_through, call.sent_through)
                 call.sent_bytes += sum(map(len, payloads))
                 call.batch_largest = max(call.batch_largest, len(payloads))
                 attributes = self._backlog.attributes(range(first_seq, first_seq + len(payloads)))
@@ -251,11 +252,12 @@ class Producer:
             raise Error("the sender is too old to tell whose messages it has saved")
         if max(answer.bookmark.seq, answer.verified_through) > self._backlog.last_seq:
             raise Error("the sender vouches for messages that it was never sent")
-        if self._must_be_new and accepted:
+        if self._must_be_new and accepted > self._sent_through:
             raise Error(f"the sender already has {accepted} messages from {self.name}: take a new name, or resume")
         if accepted < saved:
             raise Error(f"{saved} messages should be saved, but the sender knows of only {accepted}")
-        self._must_be_new = False
+        if accepted > self._sent_through:
+            self._repeats_through = accepted
         call.note_accepted(accepted)
         call.may_send = True
         if answer.HasField("bookmark") and answer.bookmark.seq >= self._start.seq:

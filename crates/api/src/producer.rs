@@ -42,7 +42,7 @@ pub struct Producer {
 pub struct Progress {
     /// The number of the last message that the producer has taken on.
     pub given: u64,
-    /// How many the sender already had under this name when it first answered.
+    /// How many the sender already had under this name before this producer sent them.
     pub skipped: Option<u64>,
     /// This producer's own messages up to here are in the stream.
     pub saved_through: u64,
@@ -107,7 +107,7 @@ impl Producer {
             backlog,
             tickets,
             batch_max: usize::MAX,
-            flight: Flight::default(),
+            flight: Flight::default(), sent_through: 0,
             report,
         };
         Producer { queue, progress, task: tokio::spawn(submitter.run()) }
@@ -161,6 +161,8 @@ struct Submitter {
     /// Shrinks if the sender's window turns out to be smaller than a request.
     batch_max: usize,
     flight: Flight,
+    /// The highest that any call has sent.
+    sent_through: u64,
     report: watch::Sender<Progress>,
 }
 
@@ -261,6 +263,7 @@ impl Submitter {
                     let count = drafts.len();
                     slot.send(self.request(call.sent_through + 1, drafts, call));
                     call.sent_through += count as u64;
+                    self.sent_through = self.sent_through.max(call.sent_through);
                     call.batch_largest = call.batch_largest.max(count);
                 }
                 () = self.take_input(), if self.wants_input() => {}
@@ -372,7 +375,7 @@ impl Submitter {
             self.bookmark = bookmark;
         }
         self.report.send_modify(|progress| {
-            progress.skipped.get_or_insert(accepted);
+            progress.skipped = progress.skipped.filter(|_| accepted <= self.sent_through).or(Some(accepted));
             progress.passed_through = self.bookmark.seq;
             // A number alone claims only that so many are saved. A checksum also says which.
             let proven = if progress.bookmark.checksum.is_empty() { answer.saved_through } else { verified };

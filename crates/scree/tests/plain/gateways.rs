@@ -111,6 +111,25 @@ fn a_standby_takes_over_and_the_displaced_reader_is_fenced() {
 }
 
 #[test]
+fn a_reader_that_gets_the_lease_back_prints_again_what_is_unconfirmed() {
+    let mut mesh = Mesh::init();
+    name_reader(&mesh, &["receiver"]);
+    mesh.start_all();
+    let returning = Gateway::start(&mesh, "--as scada --exclusive");
+    let fenced = returning.await_mark(&mesh, 1);
+    returning.signal(Signal::STOP);
+    let other = Gateway::start(&mesh, "--as scada --exclusive");
+    other.await_last(|line| line["position"] == 1);
+    // As a standby's pipeline opens.
+    mesh.succeed("confirm --as scada", "0\n");
+    mesh.fail("confirm --as scada", &format!("{fenced}\n"), "position 1 was not confirmed");
+    drop(other);
+    returning.signal(Signal::CONT);
+    returning.await_mark(&mesh, 2);
+    assert_eq!(returning.lines().iter().map(|line| line["position"].clone()).collect_vec(), [1, 1, 2]);
+}
+
+#[test]
 fn a_standby_repeats_nothing_when_the_holder_is_lost_with_the_receivers_disk() {
     let mut mesh = Mesh::init();
     name_reader(&mesh, &["receiver"]);
@@ -137,6 +156,12 @@ fn lose_holder_and_disks(mesh: &mut Mesh, receivers: &[&'static str]) {
     }
     drop(holder);
     receivers.iter().for_each(|node| mesh.start(node));
+    if receivers.len() > 1 {
+        // A group has no anchor, so later confirmations may have gone with its disks.
+        mesh.fail("read --json --as scada --exclusive", "", "positions 2 to 4 may have been confirmed");
+        let [leader, ..] = mesh.await_whole(RECEIVERS);
+        mesh.succeed(&format!("reset-reader scada --at {}", mesh.api(leader)), "");
+    }
     let standby = Gateway::start(mesh, "--as scada --exclusive");
     standby.await_mark(mesh, 5);
     assert_eq!(standby.lines()[0]["position"], 2);
@@ -156,6 +181,7 @@ fn the_token_rises_with_each_failover() {
         mesh.start(leader);
     }
     assert!(marks.is_sorted_by(|a, b| token_of(a) < token_of(b)) && gateway.lines().len() == 3, "{marks:?}");
+    mesh.succeed(&format!("confirm --as scada {}", marks[0]), "");
 }
 
 #[test]

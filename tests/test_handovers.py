@@ -1,0 +1,177 @@
+"""Where an exclusive reader begins, and what becomes of its confirmations."""
+
+import shutil
+import signal
+import sys
+import threading
+
+import grpc
+import pytest
+import scree
+from conftest import PATIENCE_S, eventually, run_scree
+from scree.scree_pb2 import ConfirmRequest, ReadRequest, ReadResponse
+
+
+class PlainReader:
+    """It never renews its lease."""
+
+    def __init__(self, stack, plant):
+        channel = stack.enter_context(grpc.insecure_channel(plant.receiver_api))
+        self._read = channel.unary_stream(
+            "/scree.v1.Receiver/Read", ReadRequest.SerializeToString, ReadResponse.FromString
+        )
+        self._confirm = channel.unary_unary("/scree.v1.Receiver/Confirm", ConfirmRequest.SerializeToString)
+
+    def lease(self, **fields):
+        return next(self._read(ReadRequest(reader="scada", exclusive=True, **fields), PATIENCE_S, wait_for_ready=True))
+
+    def confirm(self, **fields):
+        return self._confirm.future(ConfirmRequest(reader="scada", **fields), PATIENCE_S).code()
+
+
+def send(plant, count):
+    await_listener(plant.sender_api)
+    with scree.Producer(plant.sender_api, scree.dated_name("desk")) as producer:
+        for _ in range(count):
+            producer.send(b"open")
+
+
+def await_listener(address):
+    with grpc.insecure_channel(address, [("grpc.initial_reconnect_backoff_ms", 100)]) as channel:
+        channel.unary_unary("/grpc.health.v1.Health/Check")(b"", PATIENCE_S, wait_for_ready=True)
+
+
+def gateway(plant, **options):
+    await_listener(plant.receiver_api)
+    return scree.Reader(plant.receiver_api, name="scada", exclusive=True, **options)
+
+
+def kill(plant, node):
+    plant.processes[node].kill()
+    plant.processes[node].wait()
+
+
+def first_position(plant, **options):
+    with gateway(plant, **options) as reader:
+        return next(reader).position
+
+
+def reset(plant):
+    assert run_scree("reset-reader", "scada", "--at", plant.receiver_api).returncode == 0
+
+
+def test_a_displaced_holder_begins_after_what_is_done_or_is_refused(plant, stack):
+    send(plant, 9)
+    plain = PlainReader(stack, plant)
+    first = plain.lease(from_position=1).fencing_token
+    assert plain.confirm(position=2, fencing_token=first) == grpc.StatusCode.OK
+    assert plain.lease(from_position=1).from_position == 3
+    assert plain.confirm(position=9, fencing_token=first) == grpc.StatusCode.ABORTED
+    with pytest.raises(grpc.RpcError, match="done_through"):
+        plain.lease(from_position=10, fencing_token=first)
+    assert plain.lease(from_position=10, fencing_token=first, done_through=0).from_position == 3
+    assert plain.lease(from_position=10, fencing_token=first, done_through=5).from_position == 6
+
+
+def test_only_the_last_holder_keeps_its_place_through_a_restart(plant, stack):
+    send(plant, 9)
+    plain = PlainReader(stack, plant)
+    displaced, last = (plain.lease(from_position=1).fencing_token for _ in range(2))
+    kill(plant, "receiver")
+    plant.start(stack, "receiver")
+    again = plain.lease(from_position=8, fencing_token=last, done_through=0)
+    assert (again.from_position, again.fencing_token > last) == (8, True)
+    codes = [plain.confirm(position=3, fencing_token=token).name for token in (displaced, "f" + last[1:], "x", last)]
+    assert codes == ["ABORTED", "ABORTED", "ABORTED", "OK"]
+    kill(plant, "receiver")
+    plant.start(stack, "receiver")
+    assert plain.lease(from_position=8, fencing_token=displaced, done_through=0).from_position == 4
+
+
+def test_a_confirmation_outlasts_the_data_folder_although_the_sender_never_heard_of_it(plant, stack):
+    send(plant, 3)
+    with gateway(plant) as holder:
+        next(holder)
+        kill(plant, "r0")
+        holder.confirm("scada", next(holder).position)
+    kill(plant, "receiver")
+    shutil.rmtree(plant.path("receiver", "data"))
+    for node in ["receiver", "r0"]:
+        plant.start(stack, node)
+    assert first_position(plant) == 3
+
+
+def test_after_the_anchors_record_is_lost_nobody_repeats_without_an_operator(plant, stack):
+    send(plant, 3)
+    with gateway(plant) as holder:
+        holder.confirm("scada", next(holder).position)
+    kill(plant, "receiver")
+    for copy in ["readers.0", "readers.1"]:
+        next(plant.path("receiver", "").rglob(copy)).write_bytes(b"rot")
+    plant.start(stack, "receiver")
+    with pytest.raises(scree.Refused, match="to 3 may have been confirmed"):
+        first_position(plant)
+    send(plant, 1)
+    assert first_position(plant, from_position=4) == 4
+    reset(plant)
+    assert first_position(plant) <= 2
+
+
+def test_a_standby_is_refused_after_a_rollback_until_the_name_is_reset(plant, stack, folder):
+    ends = ["sender", "receiver"]
+    send(plant, 2)
+    for node in ends:
+        kill(plant, node)
+        shutil.copytree(plant.path(node, "data"), folder / f"{node}.backup")
+        plant.start(stack, node)
+    send(plant, 2)
+    for node in ends:
+        kill(plant, node)
+        shutil.rmtree(plant.path(node, "data"))
+        shutil.move(folder / f"{node}.backup", plant.path(node, "data"))
+    assert run_scree("reinstate", "--overrule", "--config", plant.path("sender", "config.toml")).returncode == 0
+    for node in ends:
+        plant.start(stack, node)
+    send(plant, 3)
+    for _ in range(2):
+        with pytest.raises(scree.Refused, match="rolled back"):
+            first_position(plant)
+        kill(plant, "receiver")
+        plant.start(stack, "receiver")
+        send(plant, 1)
+    reset(plant)
+    assert first_position(plant) == 1
+    kill(plant, "sender")
+    plant.start(stack, "sender")
+    send(plant, 1)
+    assert first_position(plant) == 1
+
+
+def test_a_standby_may_confirm_what_it_had_done_before_it_began(plant):
+    send(plant, 3)
+    with gateway(plant) as holder:
+        next(holder)
+        with gateway(plant, after=holder.mark) as standby:
+            standby.confirm("scada", 1)
+            with pytest.raises(scree.Refused, match="an exclusive reader holds this name"):
+                standby.confirm("scada", 2)
+    assert first_position(plant) == 2
+
+
+def test_heartbeats_do_not_wait_behind_messages(plant):
+    send(plant, 3)
+    beats = []
+    with scree.Reader(plant.receiver_api, on_heartbeat=beats.append) as reader:
+        next(reader)
+        for is_alive, sign in [(True, signal.SIGSTOP), (False, signal.SIGCONT), (True, signal.SIGCONT)]:
+            eventually(lambda is_alive=is_alive: beats and scree.is_sender_alive(beats[-1]) == is_alive)
+            plant.processes["sender"].send_signal(sign)
+
+
+def test_an_exit_in_the_heartbeats_callback_ends_the_iteration(plant):
+    with gateway(plant, on_heartbeat=lambda _: sys.exit("enough")) as reader:
+        rescue = threading.Timer(PATIENCE_S, reader.close)
+        rescue.start()
+        with pytest.raises(SystemExit, match="enough"):
+            next(reader)
+        rescue.cancel()
