@@ -117,7 +117,7 @@ class Leadership:
             return
         heard = [(it.leads_since, index) for index, it in enumerate(self._claims) if it.leads_since and not it.failure]
         last_resorts = [(float(index == self.leader), index) for index, it in enumerate(self._claims) if it.is_last_resort]
-        self._is_led = bool(heard or last_resorts)
+        self._is_led = bool(heard or (last_resorts and all(it.failure != _UNHEARD for it in self._claims)))
         if self._is_led and (newest := max(heard or last_resorts)[1]) != self.leader:
             self.leader = newest
             for call in list(self._calls):

@@ -43,11 +43,13 @@ struct Claim {
     failure: Option<String>,
     /// The client's connections to it for calls.
     uses: usize,
+    /// How often the last of those has ended. What it had said is void then, so it is asked anew.
+    lapses: u64,
 }
 
 /// Counts one of those while it lasts.
-struct Use<'a> {
-    claims: &'a watch::Sender<Vec<Claim>>,
+struct Use {
+    claims: Arc<watch::Sender<Vec<Claim>>>,
     member: usize,
 }
 
@@ -60,7 +62,7 @@ impl Leadership {
             leads_since: None,
             is_last_resort: false,
             failure: Some(UNHEARD.to_owned()),
-            uses: 0,
+            uses: 0, lapses: 0,
         };
         let claims = Arc::new(watch::Sender::new(addresses.into_iter().map(unheard).collect()));
         let watchers =
@@ -81,25 +83,29 @@ impl Leadership {
 
     /// Waits until another member leads. One that is paused, or has lost power, cannot end its calls itself.
     /// Keep it for as long as the connection for those calls.
-    pub async fn succession(self: Arc<Self>, member: usize) -> io::Error {
-        let _use = Use::begin(&self.claims, member);
-        let _ = self.claims.subscribe().wait_for(|claims| newest(claims).is_some_and(|leader| leader != member)).await;
-        io::Error::new(io::ErrorKind::ConnectionAborted, "another member leads")
+    pub fn succession(self: Arc<Self>, member: usize) -> impl Future<Output = io::Error> {
+        let in_use = Use::begin(self.claims.clone(), member);
+        async move {
+            let _ = self.claims.subscribe().wait_for(|claims| newest(claims).is_some_and(|leader| leader != member)).await;
+            drop(in_use);
+            io::Error::new(io::ErrorKind::ConnectionAborted, "another member leads")
+        }
     }
 }
 
-impl<'a> Use<'a> {
-    fn begin(claims: &'a watch::Sender<Vec<Claim>>, member: usize) -> Use<'a> {
+impl Use {
+    fn begin(claims: Arc<watch::Sender<Vec<Claim>>>, member: usize) -> Use {
         claims.send_modify(|claims| claims[member].uses += 1);
         Use { claims, member }
     }
 }
 
-impl Drop for Use<'_> {
+impl Drop for Use {
     fn drop(&mut self) {
         self.claims.send_modify(|claims| {
             if is_spared(claims, self.member) && claims[self.member].uses == 1 {
                 claims[self.member].failure = Some(UNHEARD.to_owned());
+                claims[self.member].lapses += 1;
             }
             claims[self.member].uses -= 1;
         });
@@ -113,17 +119,18 @@ fn is_spared(claims: &[Claim], member: usize) -> bool {
 
 fn newest(claims: &[Claim]) -> Option<usize> {
     let heard = claims.iter().enumerate().filter(|(_, claim)| claim.failure.is_none());
-    let candidates = heard.filter(|(_, claim)| claim.leads_since.is_some() || claim.is_last_resort);
+    let are_all_asked = claims.iter().all(|claim| claim.failure.as_deref() != Some(UNHEARD));
+    let candidates = heard.filter(|(_, claim)| claim.leads_since.is_some() || claim.is_last_resort && are_all_asked);
     candidates.map(|(index, claim)| ((claim.leads_since, claim.uses > 0), index)).max().map(|(_, index)| index)
 }
 
 async fn listen_while_needed(open: impl Fn() -> Channel, claims: Arc<watch::Sender<Vec<Claim>>>, index: usize) {
     let mut changes = claims.subscribe();
     loop {
-        let listening = listen(open(), &claims, index);
+        let (listening, lapses) = (listen(open(), &claims, index), claims.borrow()[index].lapses);
         tokio::select! {
             () = listening => {}
-            _ = changes.wait_for(|claims| is_spared(claims, index)) => {}
+            _ = changes.wait_for(|claims| is_spared(claims, index) || claims[index].lapses != lapses) => {}
         }
         let _ = changes.wait_for(|claims| !is_spared(claims, index)).await;
     }
