@@ -12,6 +12,7 @@ use scree_group::{Config, Event, Member, Roster};
 use scree_log::Disk;
 
 use super::applied::{Applied, Notes};
+use super::headroom::Headroom;
 use super::reign::Reign;
 use crate::backfill::Backfiller;
 use crate::endpoint::{Machine, Parts};
@@ -31,6 +32,7 @@ pub struct Replica<E> {
     compacted: u64,
     /// Of the last term in which this member led.
     farewell: Option<Farewell>,
+    headroom: Headroom,
     /// Whether each worker has a job.
     is_writing: bool,
     is_tending: bool,
@@ -49,6 +51,7 @@ struct SoftState {
     /// In which it leads, or 0.
     term: u64,
     saved_position: u64,
+    lacks_headroom: bool,
     farewell: Option<Farewell>,
 }
 
@@ -83,6 +86,7 @@ impl<E: Machine> Replica<E> {
             applied: Applied::default(),
             compacted: 0,
             farewell: None,
+            headroom: Headroom::new(E::END, &settings),
             is_writing: false,
             is_tending: false,
             calls: VecDeque::new(),
@@ -108,6 +112,10 @@ impl<E: Machine> Replica<E> {
             Role::Follower(backfiller) => backfiller,
             Role::Leader(reign) => reign.machine.backfiller(),
         }
+    }
+
+    pub fn backfiller_mut(&mut self) -> &mut Backfiller {
+        backfiller_of(&mut self.role)
     }
 
     /// Ends every input.
@@ -209,11 +217,20 @@ impl<E: Machine> Replica<E> {
 
     fn renew_soft_state(&mut self) {
         let (term, saved_position) = (self.reign().map_or(0, |reign| reign.term), self.applied.saved_point().position);
-        let state = SoftState { term, saved_position, farewell: self.farewell.clone() };
+        let state = SoftState { term, saved_position, lacks_headroom: self.headroom.is_lacking, farewell: self.farewell.clone() };
         self.member.set_soft_state(encode(&state).into()).expect("it is short");
     }
 
+    fn review_headroom(&mut self, now: Instant) {
+        self.headroom.review(now, &self.member, self.backfiller().is_reserve_short());
+        if let Some(Role::Leader(reign)) = &mut self.role {
+            let lacks = |seat| decode::<SoftState>(self.member.soft_state(seat)).is_ok_and(|it| it.lacks_headroom);
+            reign.machine.shared().tenure.headroom_bytes = self.headroom.bytes(&self.member, lacks);
+        }
+    }
+
     fn tick(&mut self, now: Instant) {
+        self.review_headroom(now);
         self.renew_soft_state();
         self.member.handle_timeout(now);
         if let Some(Role::Leader(reign)) = &mut self.role {
