@@ -62,7 +62,8 @@ impl Leadership {
             leads_since: None,
             is_last_resort: false,
             failure: Some(UNHEARD.to_owned()),
-            uses: 0, lapses: 0,
+            uses: 0,
+            lapses: 0,
         };
         let claims = Arc::new(watch::Sender::new(addresses.into_iter().map(unheard).collect()));
         let watchers =
@@ -86,7 +87,8 @@ impl Leadership {
     pub fn succession(self: Arc<Self>, member: usize) -> impl Future<Output = io::Error> {
         let in_use = Use::begin(self.claims.clone(), member);
         async move {
-            let _ = self.claims.subscribe().wait_for(|claims| newest(claims).is_some_and(|leader| leader != member)).await;
+            let _ =
+                self.claims.subscribe().wait_for(|claims| newest(claims).is_some_and(|leader| leader != member)).await;
             drop(in_use);
             io::Error::new(io::ErrorKind::ConnectionAborted, "another member leads")
         }

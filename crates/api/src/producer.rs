@@ -107,7 +107,8 @@ impl Producer {
             backlog,
             tickets,
             batch_max: usize::MAX,
-            flight: Flight::default(), sent_through: 0,
+            flight: Flight::default(),
+            sent_through: 0,
             report,
         };
         Producer { queue, progress, task: tokio::spawn(submitter.run()) }

@@ -50,7 +50,16 @@ impl Tenure {
     pub fn new(term: u64, member: &Member, committed: Option<Handoff>, has_torn_request: bool) -> Tenure {
         let introduction = member.introduction();
         let holder = Holder::of_group(member.roster(), introduction.recovery_epoch);
-        Tenure { introduction, holder, granted: None, has_torn_request, stored: 0, headroom_bytes: usize::MAX, term, committed: Some(committed) }
+        Tenure {
+            introduction,
+            holder,
+            granted: None,
+            has_torn_request,
+            stored: 0,
+            headroom_bytes: usize::MAX,
+            term,
+            committed: Some(committed),
+        }
     }
 
     /// All of the group's disks may be old. It anchors no session before it has led in a new recovery epoch.

@@ -217,7 +217,12 @@ impl<E: Machine> Replica<E> {
 
     fn renew_soft_state(&mut self) {
         let (term, saved_position) = (self.reign().map_or(0, |reign| reign.term), self.applied.saved_point().position);
-        let state = SoftState { term, saved_position, lacks_headroom: self.headroom.is_lacking, farewell: self.farewell.clone() };
+        let state = SoftState {
+            term,
+            saved_position,
+            lacks_headroom: self.headroom.is_lacking,
+            farewell: self.farewell.clone(),
+        };
         self.member.set_soft_state(encode(&state).into()).expect("it is short");
     }
 
