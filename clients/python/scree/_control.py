@@ -67,9 +67,13 @@ class Control:
     def recover(self) -> None:
         self._connection.recover(is_short=True)
 
-    def _call(self, method: tuple[str, Callable[..., bytes], Callable[..., Any]], request: object, wait_s: float) -> Any:
+    def _call(
+        self, method: tuple[str, Callable[..., bytes], Callable[..., Any]], request: object, wait_s: float
+    ) -> Any:
         """`None` unless a whole answer came."""
-        call = self._connection.call(lambda channel: channel.unary_unary(*method).future(request, wait_s), is_short=True)
+        call = self._connection.call(
+            lambda channel: channel.unary_unary(*method).future(request, wait_s), is_short=True
+        )
         try:
             return call.result()
         except grpc.FutureCancelledError:

@@ -104,7 +104,11 @@ class Leadership:
             while not self._is_closed and claim.channel is channel:
                 try:
                     for answer in watch(_QUESTION):
-                        note((claim.leads_since or time.monotonic()) if answer == _LEADS else None, None, answer == _MAY_LEAD)
+                        note(
+                            (claim.leads_since or time.monotonic()) if answer == _LEADS else None,
+                            None,
+                            answer == _MAY_LEAD,
+                        )
                     note(claim.leads_since, "it ended the call")
                 except grpc.RpcError as error:
                     note(claim.leads_since, error.details() or error.code().name)
@@ -116,7 +120,9 @@ class Leadership:
         if self._is_closed or len(self._claims) == 1:
             return
         heard = [(it.leads_since, index) for index, it in enumerate(self._claims) if it.leads_since and not it.failure]
-        last_resorts = [(float(index == self.leader), index) for index, it in enumerate(self._claims) if it.is_last_resort]
+        last_resorts = [
+            (float(index == self.leader), index) for index, it in enumerate(self._claims) if it.is_last_resort
+        ]
         self._is_led = bool(heard or (last_resorts and all(it.failure != _UNHEARD for it in self._claims)))
         if self._is_led and (newest := max(heard or last_resorts)[1]) != self.leader:
             self.leader = newest

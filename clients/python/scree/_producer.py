@@ -152,7 +152,9 @@ class Producer:
     def _has_room(self) -> bool:
         # Once the log is pruned, no repeat's ticket is answered before the last repeat has been compared.
         is_repeating = self._backlog.last_seq < (self._repeats_through or 0)
-        return not self._failure and self._backlog.has_room() and (is_repeating or len(self._tickets) < self._tickets_max)
+        return (
+            not self._failure and self._backlog.has_room() and (is_repeating or len(self._tickets) < self._tickets_max)
+        )
 
     def _has_answers_for(self, seq: int) -> bool:
         return self._has_proof_of(seq) and not (self._tickets and self._tickets[0].seq <= seq)

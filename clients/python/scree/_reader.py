@@ -118,7 +118,12 @@ class Reader:
                 if batch is self._batch and index == self._index:
                     self._feed.handed_back, self._index = rest, end
                 continue
-            message, position, token, displaced = batch[index], batch[index].position + 1, self._feed.token, self._displaced
+            message, position, token, displaced = (
+                batch[index],
+                batch[index].position + 1,
+                self._feed.token,
+                self._displaced,
+            )
             if position <= self.position:
                 displaced = self._token, max(displaced[1], self.position - 1)
             # Signals' handlers and other threads run only at calls and loops, so none may come before the `return`.

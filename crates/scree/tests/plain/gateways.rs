@@ -175,7 +175,8 @@ fn the_token_rises_with_each_failover() {
     let gateway = Gateway::start(&mesh, "--as scada --exclusive");
     let mut marks = vec![gateway.await_mark(&mesh, 1)];
     for position in 2..=3 {
-        let [leader, ..] = mesh.await_whole(RECEIVERS);
+        let members @ [leader, ..] = mesh.await_whole(RECEIVERS);
+        assert_eq!(members.map(|member| mesh.get(member, "/leaderz").0), [200, 503, 503]);
         mesh.kill(leader);
         marks.push(gateway.await_mark(&mesh, position));
         mesh.start(leader);

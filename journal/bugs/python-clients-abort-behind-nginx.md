@@ -1,0 +1,8 @@
+# Python clients aborted behind nginx
+
+- **Found by** an independent test of the clients.
+- **How it showed.** Two to four of 12 programs died within 90 s of an outage, in an assertion of grpcio.
+- **Cause.** grpcio fails at a small share of a proxy's error pages, and the client drew 40 a second.
+- **Fix.** The pause between tries grows to 1 s. That makes the abort about twenty times rarer, and does not rule it out.
+- **Test.** None, since it is a matter of chance. All 12 programs outlasted the original case.
+- **Cost.** Up to 1 s more after a long outage.

@@ -1,0 +1,139 @@
+"""Clients beside proxies, pruning, outages and endpoints that cannot serve."""
+
+import os
+import socket
+import ssl
+import subprocess
+import time
+
+import pytest
+import scree
+from conftest import PATIENCE_S, PlainMesh, eventually, run_scree, start
+from either import PYTHON, RUST, both_clients
+from scree.scree_pb2 import Refusal, SubmitRequest
+from scripted import Scripted, head, saved, status, trailers
+
+
+@pytest.fixture
+def pruning(stack, folder):
+    """A running mesh that keeps next to nothing once scada has confirmed it."""
+    mesh = PlainMesh(folder)
+    for node in ["receiver", "sender"]:
+        config = mesh.path(node, "config.toml")
+        lines = [line for line in config.read_text().splitlines() if not line.startswith("segment_bytes")]
+        readers = ["scada"] if node == "receiver" else []
+        limits = f"readers = {readers}\nsegment_bytes = 65536\nkeep_bytes = 200000"
+        config.write_text("\n".join(lines).replace("readers = []", limits))
+        mesh.start(stack, node)
+    mesh.start(stack, "r0")
+    eventually(lambda: '"running"' in run_scree("status", "--json", "--at", mesh.sender_admin).stdout)
+    return mesh
+
+
+def prune(mesh):
+    """Returns the last position, which is confirmed."""
+    with scree.Producer(mesh.sender_api, "filler") as filler:
+        end = max(filler.submit(bytes(60_000)).position(PATIENCE_S) for _ in range(30))
+    assert run_scree("confirm", "--as", "scada", "--at", mesh.receiver_api, str(end)).returncode == 0
+    eventually(lambda: "no longer kept" in run_scree("read", "--from", str(end - 20), "--at", mesh.receiver_api).stderr)
+    return end
+
+
+def submitted(server):
+    return [SubmitRequest.FromString(request) for method, request in server.requests if method == "Submit"]
+
+
+def test_a_start_after_the_confirmation_needs_no_pruned_mark(pruning, stack):
+    producer = stack.enter_context(scree.Producer(pruning.sender_api, "desk"))
+    producer.send(b"open")
+    with scree.Reader(pruning.receiver_api) as first:
+        next(first)
+    end = prune(pruning)
+    producer.send(b"close")
+    with scree.Reader(pruning.receiver_api, end + 1, after=first.mark, name="scada", exclusive=True) as reader:
+        assert next(reader).payload == b"close"
+
+
+def test_a_resume_with_tickets_gets_through_pruned_repeats(pruning):
+    def produce(count):
+        with scree.Producer(pruning.sender_api, "desk", after=scree.Bookmark(), unsaved_max=5) as producer:
+            return [producer.submit(b"%d" % n, PATIENCE_S) for n in range(count)][-1].position(PATIENCE_S)
+
+    produce(30)
+    end = prune(pruning)
+    assert produce(31) == end + 1
+
+
+def test_a_name_that_is_taken_later_is_noticed(plant, stack):
+    late = scree.Producer(plant.sender_api, "desk")
+    stack.callback(late.close)
+    with scree.Producer(plant.sender_api, "desk") as early:
+        early.flush(early.send(b"open"))
+        early.send(b"close")
+    with pytest.raises(scree.Error, match="already has"):
+        late.submit(b"open").position(PATIENCE_S)
+
+
+@both_clients
+def test_status_ok_without_a_position_is_no_end(stack, client):
+    assert client.run("read", Scripted(stack, Read=[status(0)] * 3).address).stdout == "1\n2\n3\n"
+
+
+class Cutting(Scripted):
+    """It cuts a call that has more than ten messages in one request."""
+
+    def _reply(self, h2, call, method, request):
+        if method == "Submit" and len(SubmitRequest.FromString(request).payloads) > 10:
+            return trailers(14)(h2, call)
+        return super()._reply(h2, call, method, request)
+
+
+@both_clients
+def test_a_producer_that_is_cut_before_any_answer_sends_less(stack, client):
+    command = client.command("send", Cutting(stack).address)
+    subprocess.run(command, input=b"open\n" * 200, timeout=PATIENCE_S, check=True)
+
+
+def test_a_deadline_counts_although_the_sender_is_catching_up(stack):
+    refusals = [[head(), saved(0, refusal=Refusal(reason=Refusal.CATCHING_UP))]] * 100_000
+    server = Scripted(stack, Submit=refusals)
+    send = RUST.start(stack, "send", server.address, "--valid-for", "1")
+    send.stdin.write("open\n")
+    send.stdin.close()
+    tries = len(server.requests)
+    eventually(lambda: len(server.requests) > tries + 20)
+    caught_up_at = time.time()
+    del refusals[1:]
+    assert send.wait(PATIENCE_S) == 0
+    assert submitted(server)[-1].attributes[0].deadline_unix_us < (caught_up_at + 1) * 1e6
+
+
+def test_clients_prefer_the_endpoint_that_is_admitted(plant, stack, folder):
+    stray = PlainMesh(folder / "stray")
+    both = f"{plant.sender_api},{stray.sender_api}"
+    with scree.Producer(both, "desk") as running:
+        running.submit(b"open").position(PATIENCE_S)
+        stray.start(stack, "sender")
+        eventually(lambda: "catching_up" in run_scree("status", "--json", "--at", stray.sender_admin).stdout)
+        assert [client.run("send", both).returncode for client in [RUST, PYTHON] * 3] == [0] * 6
+        running.submit(b"close").position(PATIENCE_S)
+
+
+def test_the_api_prefers_http2(guarded, folder):
+    eventually(lambda: "serving" in guarded.path("sender", "log").read_text())
+    context = ssl.create_default_context(cafile=folder / "ca.crt")
+    context.set_alpn_protocols(["http/1.1", "h2"])
+    host, port = guarded.sender_api.split(":")
+    with context.wrap_socket(socket.create_connection((host, port)), server_hostname=host) as line:
+        assert line.selected_alpn_protocol() == "h2"
+
+
+def test_send_waits_on_a_non_blocking_pipe(stack):
+    server, (far, near) = Scripted(stack), os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+    send = start(stack, RUST.command("send", server.address), stdin=far)
+    os.close(far)
+    for count in [1, 2]:
+        os.write(near, b"open\n")
+        eventually(lambda count=count: sum(len(it.payloads) for it in submitted(server)) == count)
+    os.close(near)
+    assert send.wait(PATIENCE_S) == 0
