@@ -85,6 +85,8 @@ class Cutting(Scripted):
     def _reply(self, h2, call, method, request):
         if method == "Submit" and len(SubmitRequest.FromString(request).payloads) > 10:
             return trailers(14)(h2, call)
+        if method == "Submit" and (opening := SubmitRequest.FromString(request)).HasField("after"):
+            return [step(h2, call) for step in (head(), saved(opening.after.seq))]
         return super()._reply(h2, call, method, request)
 
 
