@@ -18,7 +18,8 @@ use tonic_health::pb::health_client::HealthClient;
 
 use crate::reply::{root_cause, screened};
 
-/// `grpc.health.v1` says `SERVING` for this name while a member leads, even if it cannot serve yet.
+/// `grpc.health.v1` says `SERVING` for this name while a member leads, even if it cannot serve yet. A single endpoint
+/// that the far end has not admitted says `UNKNOWN`. It may be retired, so any other goes first.
 pub const LEADER_SERVICE: &str = "scree.v1.Leader";
 
 /// An election is over long before this. A call then fails, so that its client can say what is in the way.
@@ -37,15 +38,18 @@ struct Claim {
     address: String,
     /// It outlasts a lost connection, so that a leader which wakes from a pause does not pass for the newest.
     leads_since: Option<Instant>,
+    is_last_resort: bool,
     /// Why the member cannot be heard.
     failure: Option<String>,
     /// The client's connections to it for calls.
     uses: usize,
+    /// How often the last of those has ended. What it had said is void then, so it is asked anew.
+    lapses: u64,
 }
 
 /// Counts one of those while it lasts.
-struct Use<'a> {
-    claims: &'a watch::Sender<Vec<Claim>>,
+struct Use {
+    claims: Arc<watch::Sender<Vec<Claim>>>,
     member: usize,
 }
 
@@ -53,7 +57,14 @@ impl Leadership {
     /// Takes each member's address, and what opens a channel to it.
     pub fn watch(members: Vec<(String, impl Fn() -> Channel + Send + 'static)>) -> Leadership {
         let (addresses, openers): (Vec<_>, Vec<_>) = members.into_iter().unzip();
-        let unheard = |address| Claim { address, leads_since: None, failure: Some(UNHEARD.to_owned()), uses: 0 };
+        let unheard = |address| Claim {
+            address,
+            leads_since: None,
+            is_last_resort: false,
+            failure: Some(UNHEARD.to_owned()),
+            uses: 0,
+            lapses: 0,
+        };
         let claims = Arc::new(watch::Sender::new(addresses.into_iter().map(unheard).collect()));
         let watchers =
             openers.into_iter().enumerate().map(|(index, open)| listen_while_needed(open, claims.clone(), index));
@@ -73,25 +84,30 @@ impl Leadership {
 
     /// Waits until another member leads. One that is paused, or has lost power, cannot end its calls itself.
     /// Keep it for as long as the connection for those calls.
-    pub async fn succession(self: Arc<Self>, member: usize) -> io::Error {
-        let _use = Use::begin(&self.claims, member);
-        let _ = self.claims.subscribe().wait_for(|claims| newest(claims).is_some_and(|leader| leader != member)).await;
-        io::Error::new(io::ErrorKind::ConnectionAborted, "another member leads")
+    pub fn succession(self: Arc<Self>, member: usize) -> impl Future<Output = io::Error> {
+        let in_use = Use::begin(self.claims.clone(), member);
+        async move {
+            let _ =
+                self.claims.subscribe().wait_for(|claims| newest(claims).is_some_and(|leader| leader != member)).await;
+            drop(in_use);
+            io::Error::new(io::ErrorKind::ConnectionAborted, "another member leads")
+        }
     }
 }
 
-impl<'a> Use<'a> {
-    fn begin(claims: &'a watch::Sender<Vec<Claim>>, member: usize) -> Use<'a> {
+impl Use {
+    fn begin(claims: Arc<watch::Sender<Vec<Claim>>>, member: usize) -> Use {
         claims.send_modify(|claims| claims[member].uses += 1);
         Use { claims, member }
     }
 }
 
-impl Drop for Use<'_> {
+impl Drop for Use {
     fn drop(&mut self) {
         self.claims.send_modify(|claims| {
             if is_spared(claims, self.member) && claims[self.member].uses == 1 {
                 claims[self.member].failure = Some(UNHEARD.to_owned());
+                claims[self.member].lapses += 1;
             }
             claims[self.member].uses -= 1;
         });
@@ -105,16 +121,18 @@ fn is_spared(claims: &[Claim], member: usize) -> bool {
 
 fn newest(claims: &[Claim]) -> Option<usize> {
     let heard = claims.iter().enumerate().filter(|(_, claim)| claim.failure.is_none());
-    heard.filter_map(|(index, claim)| Some((claim.leads_since?, index))).max().map(|(_, index)| index)
+    let are_all_asked = claims.iter().all(|claim| claim.failure.as_deref() != Some(UNHEARD));
+    let candidates = heard.filter(|(_, claim)| claim.leads_since.is_some() || claim.is_last_resort && are_all_asked);
+    candidates.map(|(index, claim)| ((claim.leads_since, claim.uses > 0), index)).max().map(|(_, index)| index)
 }
 
 async fn listen_while_needed(open: impl Fn() -> Channel, claims: Arc<watch::Sender<Vec<Claim>>>, index: usize) {
     let mut changes = claims.subscribe();
     loop {
-        let listening = listen(open(), &claims, index);
+        let (listening, lapses) = (listen(open(), &claims, index), claims.borrow()[index].lapses);
         tokio::select! {
             () = listening => {}
-            _ = changes.wait_for(|claims| is_spared(claims, index)) => {}
+            _ = changes.wait_for(|claims| is_spared(claims, index) || claims[index].lapses != lapses) => {}
         }
         let _ = changes.wait_for(|claims| !is_spared(claims, index)).await;
     }
@@ -129,7 +147,7 @@ async fn listen(channel: Channel, claims: &watch::Sender<Vec<Claim>>, index: usi
                 claims.send_modify(|claims| {
                     let (claim, leads) = (&mut claims[index], answer.status() == ServingStatus::Serving);
                     claim.leads_since = leads.then(|| claim.leads_since.unwrap_or_else(Instant::now));
-                    claim.failure = None;
+                    (claim.failure, claim.is_last_resort) = (None, answer.status() == ServingStatus::Unknown);
                 });
             }
             Ok::<_, Status>(())

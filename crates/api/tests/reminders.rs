@@ -2,8 +2,8 @@
 
 use scree_api::v1::receiver_server::{Receiver, ReceiverServer};
 use scree_api::v1::{
-    ConfirmRequest, ConfirmResponse, DescribeRequest, DescribeResponse, Message, ReadRequest, ReadResponse,
-    ResetReaderRequest, ResetReaderResponse,
+    ConfirmRequest, ConfirmResponse, DescribeRequest, DescribeResponse, Message, PollRequest, PollResponse,
+    ReadRequest, ReadResponse, ResetReaderRequest, ResetReaderResponse,
 };
 use scree_api::{Reader, connect};
 use tokio::sync::mpsc;
@@ -29,6 +29,10 @@ impl Receiver for Recorder {
 
     async fn reset_reader(&self, _: Request<ResetReaderRequest>) -> Result<Response<ResetReaderResponse>> {
         Err(Status::unimplemented("a reader never calls this"))
+    }
+
+    async fn poll(&self, _: Request<PollRequest>) -> Result<Response<PollResponse>> {
+        Ok(Response::new(PollResponse::default()))
     }
 
     async fn describe(&self, _: Request<DescribeRequest>) -> Result<Response<DescribeResponse>> {

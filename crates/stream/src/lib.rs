@@ -46,7 +46,7 @@ pub use outbox::MeshCall;
 pub use producers::{Count, Hashed, ProducerId};
 pub use reader::{Horizon, NeedsMark, Question, ReadError, Reader, Seen};
 pub use receipt::{BadReceipt, Receipt, verify_receipt};
-pub use receiver::{ConfirmError, Receiver};
+pub use receiver::{Applicant, Appointment, ConfirmError, FencingToken, Receiver};
 pub use recovery::admission::Meeting;
 pub use report::{Report, State, Stop};
 pub use retention::Overreach;

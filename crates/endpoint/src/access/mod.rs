@@ -69,11 +69,18 @@ impl Access {
         clients.chain(state.policy.expiries.iter().cloned()).collect()
     }
 
-    async fn admit(&self, stream: TcpStream, has_greeted: &AtomicBool) -> Result<(TlsStream<TcpStream>, Arc<Pass>)> {
+    async fn admit(
+        &self,
+        stream: TcpStream,
+        protocol: &[u8],
+        has_greeted: &AtomicBool,
+    ) -> Result<(TlsStream<TcpStream>, Arc<Pass>)> {
         let greeting = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
         has_greeted.store(true, Ordering::Relaxed);
-        let handshake = greeting.into_stream(self.lock().policy.acceptor.config().clone());
-        let stream = handshake.await?;
+        // A proxy may offer both, and each listener speaks only one.
+        let mut config = Arc::unwrap_or_clone(self.lock().policy.acceptor.config().clone());
+        config.alpn_protocols.sort_by_key(|offered| offered != protocol);
+        let stream = greeting.into_stream(config.into()).await?;
         let credential = Credential::new(stream.get_ref().1.peer_certificates().unwrap_or_default())?;
         // The policy may have changed during the handshake.
         let mut state = self.lock();

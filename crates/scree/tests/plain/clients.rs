@@ -1,12 +1,12 @@
 //! gRPC clients that break the rules, stall or restart.
 
 use bytes::Bytes;
+use scree_api::Channel;
 use scree_api::v1::receiver_client::ReceiverClient;
 use scree_api::v1::refusal::Reason;
 use scree_api::v1::sender_client::SenderClient;
 use scree_api::v1::{ReadRequest, SubmitRequest, SubmitResponse};
 use scree_api::{PAYLOAD_BYTES_MAX, Producer, ProducerError, connect};
-use tonic::transport::Channel;
 use tonic::{Code, Status};
 
 use crate::mesh::{Mesh, lines};

@@ -22,6 +22,8 @@ pub struct Tenure {
     pub has_torn_request: bool,
     /// How far this member's own segments have what is committed. A majority may be ahead of its disk.
     pub stored: u64,
+    /// How much a receiver may have under way, so that no full disk blocks a confirmation behind it.
+    pub headroom_bytes: usize,
     pub term: u64,
     /// What a successor would find. The outer `None` stands for a commit that is under way.
     committed: Option<Option<Handoff>>,
@@ -48,7 +50,16 @@ impl Tenure {
     pub fn new(term: u64, member: &Member, committed: Option<Handoff>, has_torn_request: bool) -> Tenure {
         let introduction = member.introduction();
         let holder = Holder::of_group(member.roster(), introduction.recovery_epoch);
-        Tenure { introduction, holder, granted: None, has_torn_request, stored: 0, term, committed: Some(committed) }
+        Tenure {
+            introduction,
+            holder,
+            granted: None,
+            has_torn_request,
+            stored: 0,
+            headroom_bytes: usize::MAX,
+            term,
+            committed: Some(committed),
+        }
     }
 
     /// All of the group's disks may be old. It anchors no session before it has led in a new recovery epoch.
