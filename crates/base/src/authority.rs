@@ -134,6 +134,7 @@ impl Authority {
             successors: self.successors.clone(),
             groups: BTreeMap::new(),
             labels: Default::default(),
+            lineage: Default::default(),
         }
     }
 

@@ -1,12 +1,12 @@
 //! What one issue of charters has changed, in a form from which every node can work out its own.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, BufRead, Write};
+use std::io::{self, BufRead};
 use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Certificate, Charter, Edition, Labels, NodeId, Signed, Topology};
+use crate::{Certificate, Charter, Edition, Labels, Lineage, NodeId, Signed, Topology};
 
 /// It states values and not differences, so applying it to a charter that already has a part of it does no harm.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
@@ -21,9 +21,10 @@ pub struct Change {
     pub successors: Vec<Signed<Certificate>>,
     /// The signed roster of each end that is a group, encoded.
     pub groups: BTreeMap<NodeId, Vec<u8>>,
-    /// Those that are new. Without any, the change ends before them.
-    #[borsh(serialize_with = "write_labels")]
+    /// Those that are new. A change of format 4 or earlier may end before them, and does before the lineage.
     pub labels: Labels,
+    /// Likewise what is new.
+    pub lineage: Lineage,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,7 +36,14 @@ pub struct Enrolment {
 }
 
 impl Change {
-    /// Leaves out what it says of the nodes that are not `wanted`. What follows the known fields is for later versions.
+    /// What follows the known fields is for later versions.
+    pub(crate) fn read_whole(reader: &mut impl BufRead) -> io::Result<Change> {
+        let change = Change::read(reader, &|_| true)?;
+        let lineage = (!reader.fill_buf()?.is_empty()).then(|| Lineage::deserialize_reader(reader)).transpose()?;
+        Ok(Change { lineage: lineage.unwrap_or_default(), ..change })
+    }
+
+    /// Leaves out the lineage, and what it says of the nodes that are not `wanted`.
     pub(crate) fn read(reader: &mut impl BufRead, wanted: &impl Fn(NodeId) -> bool) -> io::Result<Change> {
         Ok(Change {
             edition: Edition::deserialize_reader(reader)?,
@@ -45,6 +53,7 @@ impl Change {
             successors: Vec::deserialize_reader(reader)?,
             groups: read_map(reader, wanted)?,
             labels: if reader.fill_buf()?.is_empty() { Labels::default() } else { Labels(read_map(reader, wanted)?) },
+            lineage: Lineage::default(),
         })
     }
 
@@ -56,10 +65,11 @@ impl Change {
         self.members
             .retain(|&node, now| !node.is_relay() || gains_link(node) || earlier.members.get(&node) != Some(now));
         self.labels.0.retain(|node, label| earlier.labels.0.get(node) != Some(label));
+        self.lineage = self.lineage.since(&earlier.lineage);
         self
     }
 
-    /// One change with the effect of both.
+    /// One change with the effect of both on a charter.
     pub(crate) fn then(mut self, later: Change) -> Change {
         self.members.retain(|node, _| node.is_relay());
         self.members.extend(later.members);
@@ -95,10 +105,6 @@ impl Change {
         let links = kept.chain(stated.filter(|(node, peer)| node < peer)).collect();
         Topology { relays: self.relays.max(old.relays), links }
     }
-}
-
-fn write_labels(labels: &Labels, writer: &mut impl Write) -> io::Result<()> {
-    if labels.is_empty() { Ok(()) } else { labels.serialize(writer) }
 }
 
 fn read_map<T: BorshDeserialize>(

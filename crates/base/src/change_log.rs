@@ -7,8 +7,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BadSignature, Change, Charter, NodeId, PublicKey, SecretKey, Shelf, Shelved, Signable, Signed, Verified, decode,
-    encode,
+    BadSignature, Change, Charter, Lineage, NodeId, PublicKey, SecretKey, Shelf, Shelved, Signable, Signed, Verified,
+    decode, encode,
 };
 
 const FILE_MAGIC: &[u8] = b"scree membership 1\n";
@@ -178,14 +178,39 @@ impl ChangeLog {
     }
 
     pub fn changes(&self) -> impl Iterator<Item = Change> {
-        self.changes_after(0, |_| true).map_while(Result::ok)
+        self.readers().map_while(|(_, mut reader)| Change::read_whole(&mut reader).ok())
     }
 
-    /// Brings a charter up to date, unless the shelf fails. This log must have been checked against the charter's own
-    /// root key.
+    /// Of its last whole change. A key that has been restored is still among the withdrawn ones.
+    pub fn lineage(&self) -> io::Result<Lineage> {
+        self.readers().try_fold(Lineage::default(), |mut sum, (serial, mut reader)| {
+            sum.extend(Change::read_whole(&mut reader)?.lineage.or_serial(serial));
+            Ok(sum)
+        })
+    }
+
+    /// Brings a charter up to date, unless the shelf fails. Where the two disagree, the log holds. It must have been
+    /// checked against the charter's own root key.
     pub fn amend(&self, charter: Verified<Charter>) -> Verified<Charter> {
+        let amended = (self.serial() >= charter.edition.serial).then(|| self.apply_through(self.serial(), &charter));
+        match amended.flatten().filter(|it| it.edition != charter.edition || !it.says_same(&charter)) {
+            Some(amended) => charter.derive(|_| amended),
+            None => charter,
+        }
+    }
+
+    /// Whether a charter says all that this log had said by that serial, if it has that serial.
+    pub fn agrees_with(&self, charter: &Charter) -> bool {
+        let serial = charter.edition.serial;
+        self.whole_blocks().iter().all(|entry| entry.position.serial != serial)
+            || self.apply_through(serial, charter).is_some_and(|amended| amended.says_same(charter))
+    }
+
+    fn apply_through(&self, last_serial: u64, charter: &Charter) -> Option<Charter> {
         let sum = |wanted: &dyn Fn(NodeId) -> bool| {
-            self.changes_after(charter.edition.serial, wanted).reduce(|sum, next| Ok(sum?.then(next?)))?.ok()
+            let readers = self.readers().filter(|&(serial, _)| serial <= last_serial);
+            let changes = readers.map(|(_, mut reader)| Change::read(&mut reader, &wanted));
+            changes.reduce(|sum, next| Ok(sum?.then(next?)))?.ok()
         };
         // A relay first finds out who its neighbours are, so as to hold nothing of the rest of the mesh.
         let of_relay = |own| {
@@ -193,17 +218,13 @@ impl ChangeLog {
             let links = BTreeSet::from_iter(links.as_deref().unwrap_or(charter.links()));
             sum(&|node| node == own || !node.is_relay() || links.contains(&node))
         };
-        match if charter.node.is_relay() { of_relay(charter.node) } else { sum(&|_| true) } {
-            Some(change) => charter.derive(|old| change.apply(old)),
-            None => charter,
-        }
+        Some(if charter.node.is_relay() { of_relay(charter.node) } else { sum(&|_| true) }?.apply(charter))
     }
 
-    fn changes_after(&self, serial: u64, wanted: impl Fn(NodeId) -> bool) -> impl Iterator<Item = io::Result<Change>> {
+    /// For each whole change, with its serial.
+    fn readers(&self) -> impl Iterator<Item = (u64, impl BufRead)> {
         let changes = self.whole_blocks().split_inclusive(|entry| entry.ends_change);
-        changes
-            .filter(move |entries| entries[0].position.serial > serial)
-            .map(move |entries| Change::read(&mut BufReader::new(Pieces { entries, piece: VecDeque::new() }), &wanted))
+        changes.map(|entries| (entries[0].position.serial, BufReader::new(Pieces { entries, piece: VecDeque::new() })))
     }
 
     fn starts_with(&self, other: &ChangeLog) -> bool {

@@ -34,6 +34,13 @@ pub enum BadLabel {
     Text(String),
 }
 
+impl Label {
+    /// What two spellings of one region or provider have in common.
+    pub fn fold(text: &str) -> String {
+        text.to_lowercase().split_whitespace().collect()
+    }
+}
+
 impl Labels {
     const CHARS_MAX: usize = 63;
 
@@ -64,10 +71,26 @@ impl Labels {
         self.0.get(&node).map_or_else(|| node.to_string(), |label| label.name.clone())
     }
 
-    /// By either of its names.
+    /// By either of its names. Where those of two nodes differ only in case, Scree's own must be spelt exactly.
     pub fn find(&self, name: &str) -> Option<NodeId> {
+        name.parse().ok().or_else(|| self.bearer_of(name)).or_else(|| name.to_lowercase().parse().ok())
+    }
+
+    /// By the operator's name, in any case.
+    pub fn bearer_of(&self, name: &str) -> Option<NodeId> {
         let name = name.to_lowercase();
-        name.parse().ok().or_else(|| Some(*self.0.iter().find(|(_, label)| label.name.to_lowercase() == name)?.0))
+        Some(*self.0.iter().find(|(_, label)| label.name.to_lowercase() == name)?.0)
+    }
+
+    /// Spells each region and provider as it first comes, whatever its case and spacing elsewhere.
+    pub fn with_one_spelling(mut self) -> Labels {
+        let (mut regions, mut providers) = (BTreeMap::new(), BTreeMap::new());
+        for Label { region, provider, .. } in self.0.values_mut() {
+            for (text, first) in [(region, &mut regions), (provider, &mut providers)] {
+                *text = first.entry(Label::fold(text)).or_insert_with(|| text.clone()).clone();
+            }
+        }
+        self
     }
 
     pub fn only(&self, nodes: impl IntoIterator<Item = NodeId>) -> Labels {

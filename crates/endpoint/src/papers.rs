@@ -2,18 +2,19 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use scree_base::{Charter, Labels, Verified};
 use scree_log::Disk;
 use scree_mesh::MeshEndpoint;
 use scree_net::{Handle, Identity};
 use scree_node::expiry::Expiry;
-use scree_node::{Config, labels};
+use scree_node::reload::Aside;
+use scree_node::{Config, EndpointConfig, labels};
 use scree_stream::Endpoint;
 use tokio::sync::watch;
 
 use super::data;
-use super::driver::{Driver, Role};
+use super::driver::{Driver, Role, order};
 use super::intake_switch::IntakeSwitch;
 use crate::access::{Access, Policy};
 
@@ -23,6 +24,7 @@ pub struct Papers {
     pub labels: watch::Sender<Arc<Labels>>,
     pub intake: Arc<IntakeSwitch>,
     charter: watch::Sender<Arc<Verified<Charter>>>,
+    is_retired: watch::Sender<bool>,
     disk: Arc<dyn Disk>,
     /// A member has none.
     anchor: Option<Arc<dyn Disk>>,
@@ -43,7 +45,15 @@ impl Papers {
         }
         let labels = watch::Sender::new(labels::load(config, &charter).into());
         let intake = IntakeSwitch::open(anchor.as_ref().unwrap_or(&disk).clone())?.into();
-        Ok(Papers { access, intake, labels, charter: watch::Sender::new(charter.into()), disk, anchor })
+        Ok(Papers {
+            access,
+            intake,
+            labels,
+            charter: watch::Sender::new(charter.into()),
+            is_retired: watch::Sender::new(false),
+            disk,
+            anchor,
+        })
     }
 
     pub fn charter(&self) -> Arc<Verified<Charter>> {
@@ -66,6 +76,12 @@ impl Papers {
         certificates.fold(Expiry::of_charter(&self.charter()), Ord::min)
     }
 
+    /// Whether the mesh has withdrawn the key that this endpoint runs on.
+    pub fn is_retired(&self) -> bool {
+        *self.is_retired.borrow()
+    }
+
+    /// Neither the charter nor the TLS policy waits for the other, since each may shut out a thief.
     pub fn reload(
         &self,
         config: &Config,
@@ -73,32 +89,59 @@ impl Papers {
         driver: &Driver<impl Role>,
         mesh_endpoint: &Handle<MeshEndpoint>,
     ) -> Result<()> {
-        let labels = labels::load(config, &identity.charter);
-        let (roster, config) = (config.group(&identity.charter).transpose(), config.endpoint()?);
-        let own_key = |charter: &Charter| charter.keys(charter.node).copied();
-        let is_same_member = roster.is_some() && own_key(&identity.charter) == own_key(&self.charter());
-        ensure!(self.anchor.is_some() || is_same_member, "it takes a restart to give a member another key");
-        ensure!(config.tls.is_some() == self.access.is_some(), "it takes a restart to turn TLS on or off");
-        let policy = Policy::of(config)?;
-        data::claim(&*self.disk, self.anchor.as_deref(), &identity.charter)?;
-        if let Some((access, policy)) = self.access.as_ref().zip(policy) {
-            access.reload(policy);
-        }
-        self.labels.send_replace(labels.into());
-        self.charter.send_replace(identity.charter.clone().into());
-        // The stream first, so that it knows the key of whatever the mesh endpoint lets in.
-        driver.drive(|role, _| role.machine().reload(&identity.charter, identity.key.clone()));
-        mesh_endpoint.reload(identity, MeshEndpoint::reload);
-        if let Some(roster) = roster {
-            let take = |roster| Ok(super::driver::order(driver, |member| member.handle_roster(roster))??);
-            match roster.and_then(take) {
-                Ok(()) => {}
-                Err(_) if self.anchor.is_some() => {
-                    tracing::warn!("this endpoint goes on alone, and joins its group at its next start")
-                }
-                Err(error) => tracing::warn!("the group keeps its members: {error:#}"),
-            }
-        }
-        Ok(())
+        let taken = self.take_identity(config, identity, driver, mesh_endpoint);
+        taken.and(self.reload_access(config.endpoint()?).context(Aside("kept its TLS files")))
     }
+
+    fn reload_access(&self, config: &EndpointConfig) -> Result<()> {
+        ensure!(config.tls.is_some() == self.access.is_some(), "it takes a restart to turn TLS on or off");
+        self.access.as_ref().zip(config.tls.as_ref()).map_or(Ok(()), |(access, tls)| access.reload(tls))
+    }
+
+    fn take_identity(
+        &self,
+        config: &Config,
+        identity: Identity,
+        driver: &Driver<impl Role>,
+        mesh_endpoint: &Handle<MeshEndpoint>,
+    ) -> Result<()> {
+        let charter = Arc::new(identity.charter.clone());
+        let is_retired = !charter.accepts(charter.node, &identity.key.public());
+        let own_key = |charter: &Charter| charter.keys(charter.node).copied();
+        let is_same_member = charter.is_group(charter.node) && own_key(&charter) == own_key(&self.charter());
+        let needs_restart = self.anchor.is_none() && !is_same_member;
+        if is_retired || needs_restart {
+            self.set_retired(true, driver);
+            ensure!(is_retired, "it takes a restart to give a member another key");
+            return Ok(());
+        }
+        self.labels.send_replace(labels::load(config, &charter).into());
+        self.charter.send_replace(charter.clone());
+        // The stream first, so that it knows the key of whatever the mesh endpoint lets in.
+        driver.drive(|role, _| role.machine().reload(&charter, identity.key.clone()));
+        mesh_endpoint.reload(identity, MeshEndpoint::reload);
+        self.set_retired(false, driver);
+        if self.anchor.is_none() {
+            take_roster(config, &charter, driver)?;
+        } else if charter.is_group(charter.node) {
+            tracing::warn!("this endpoint goes on alone, and joins its group at its next start");
+        }
+        data::claim(&*self.disk, self.anchor.as_deref(), &charter).context(Aside("cannot note its charter"))
+    }
+
+    fn set_retired(&self, is_retired: bool, _driver: &Driver<impl Role>) {
+        self.is_retired.send_replace(is_retired);
+    }
+}
+
+/// A group that is to grow keeps its members until they restart, which is a failure only if one has lost its key.
+fn take_roster(config: &Config, charter: &Verified<Charter>, driver: &Driver<impl Role>) -> Result<()> {
+    let roster = config.group(charter)?.context("the charter names no group")?;
+    if let Err(error) = order(driver, |member| member.handle_roster(roster))? {
+        let counts = |key| charter.accepted_of_end(charter.node).any(|it| it.unverified().keys.signing == key);
+        let words = format!("the group keeps its members: {error}");
+        ensure!(order(driver, |member| member.roster().seats.iter().all(|holder| counts(holder.key)))?, words);
+        tracing::warn!("{words}");
+    }
+    Ok(())
 }

@@ -1,8 +1,8 @@
 //! The sockets of a node's [`Gossip`]. They share its TCP port, and nothing else with its links.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
 use std::os::fd::AsRawFd;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -18,6 +18,8 @@ use scree_net::Tcp;
 use crate::call_limit::CallLimit;
 
 const WAKER: Token = Token(0);
+/// How often a courier that is alone looks for callers.
+const DOOR_GAP: Duration = Duration::from_millis(10);
 const EVENTS_PER_WAIT_MAX: usize = 64;
 /// What one socket may bring before the others have had their turn.
 const READ_BYTES: usize = 8 << 10;
@@ -48,8 +50,9 @@ pub struct Courier {
     waker: Arc<Waker>,
     route: Box<dyn Route>,
     listen: SocketAddr,
-    /// With the bytes that the listener has read.
-    arrivals: mpsc::Receiver<(std::net::TcpStream, Vec<u8>)>,
+    arrivals: mpsc::Receiver<Arrival>,
+    /// Of a courier that has the port to itself, with the calls that are yet to say what they are.
+    door: Option<(TcpListener, VecDeque<std::net::TcpStream>)>,
     limit: CallLimit,
     sockets: BTreeMap<Call, Socket>,
     calls: BTreeMap<Token, Call>,
@@ -60,6 +63,9 @@ pub struct Courier {
     silent_dials: BTreeMap<NodeId, u64>,
 }
 
+/// With the bytes that the listener has read.
+type Arrival = (std::net::TcpStream, Vec<u8>);
+
 struct Socket {
     stream: TcpStream,
     token: Token,
@@ -68,10 +74,22 @@ struct Socket {
 
 impl Courier {
     pub fn beside(tcp: &mut Tcp, listen: SocketAddr, route: impl Route) -> io::Result<Courier> {
+        let (arrived, arrivals) = mpsc::sync_channel(CALLERS_MAX);
+        let courier = Courier::new(listen, route, arrivals)?;
+        let bell = courier.waker();
+        tcp.divert(MAGIC, move |stream, bytes| _ = arrived.try_send((stream, bytes)).map(|()| bell.wake()));
+        Ok(courier)
+    }
+
+    /// For a node that has no links yet. It hangs up on those.
+    pub(crate) fn alone(listener: TcpListener, listen: SocketAddr) -> io::Result<Courier> {
+        listener.set_nonblocking(true)?;
+        Ok(Courier { door: Some((listener, VecDeque::new())), ..Courier::new(listen, Direct, mpsc::channel().1)? })
+    }
+
+    fn new(listen: SocketAddr, route: impl Route, arrivals: mpsc::Receiver<Arrival>) -> io::Result<Courier> {
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
-        let ((arrived, arrivals), bell) = (mpsc::sync_channel(CALLERS_MAX), waker.clone());
-        tcp.divert(MAGIC, move |stream, bytes| _ = arrived.try_send((stream, bytes)).map(|()| bell.wake()));
         let (sockets, calls, ready, silent_dials) = Default::default();
         let (events, route, next_token) = (Events::with_capacity(EVENTS_PER_WAIT_MAX), Box::new(route), WAKER);
         Ok(Courier {
@@ -81,6 +99,7 @@ impl Courier {
             route,
             listen,
             arrivals,
+            door: None,
             limit: CallLimit::new(),
             sockets,
             calls,
@@ -100,12 +119,13 @@ impl Courier {
 
     /// It may return early.
     pub(crate) fn wait(&mut self, patience: Duration) {
+        let patience = if self.door.is_some() { patience.min(DOOR_GAP) } else { patience };
         self.poll.poll(&mut self.events, Some(if self.ready.is_empty() { patience } else { Duration::ZERO })).ok();
         self.ready.extend(self.events.iter().filter_map(|event| self.calls.get(&event.token())));
     }
 
     pub(crate) fn receive(&mut self, now: Instant, gossip: &mut Gossip, addresses: &BTreeMap<NodeId, SocketAddr>) {
-        for (stream, bytes) in Vec::from_iter(self.arrivals.try_iter().take(CALLERS_MAX)) {
+        for (stream, bytes) in self.take_arrivals() {
             let is_taken = |at: &SocketAddr| self.route.takes_calls() && self.limit.allow(now, at.ip(), addresses);
             let Some(source) = stream.peer_addr().ok().filter(is_taken) else { continue };
             let call = gossip.handle_accepted(now, source.ip());
@@ -145,6 +165,26 @@ impl Courier {
                 Action::Close(call) => self.close(call),
             }
         }
+    }
+
+    fn take_arrivals(&mut self) -> Vec<Arrival> {
+        let Some((listener, unknown)) = &mut self.door else {
+            return self.arrivals.try_iter().take(CALLERS_MAX).collect();
+        };
+        let callers = listener.incoming().take(CALLERS_MAX).map_while(Result::ok);
+        unknown.extend(callers.filter(|stream| stream.set_nonblocking(true).is_ok()));
+        unknown.drain(..unknown.len().saturating_sub(CALLERS_MAX));
+        let (mut arrivals, mut start) = (Vec::new(), [0; MAGIC.len()]);
+        for mut stream in std::mem::take(unknown) {
+            match unless_blocked(stream.peek(&mut start)) {
+                Ok(count) if count < MAGIC.len() => unknown.push_back(stream),
+                Ok(_) if start == MAGIC && stream.read_exact(&mut start).is_ok() => {
+                    arrivals.push((stream, MAGIC.into()))
+                }
+                _ => {}
+            }
+        }
+        arrivals
     }
 
     fn dial(&mut self, peer: NodeId, addresses: &BTreeMap<NodeId, SocketAddr>) -> io::Result<()> {

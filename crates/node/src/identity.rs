@@ -2,39 +2,46 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use scree_base::{ChangeLog, Charter, NodeId, SecretKey, Verified};
+use scree_base::{Charter, NodeId, SecretKey, Verified};
 use scree_net::Identity;
 
-use crate::{Config, charter_file, key_file, next_key, published};
+use crate::charter_file::{self, CharterFile};
+use crate::membership::FOUNDING_SERIAL;
+use crate::{Config, Standing, issue_notes, key_file, next_key, published};
 
 impl Config {
     /// Reads the key, the charter and the changes that have been published since.
     pub fn identity(&self) -> Result<Identity> {
-        let (installed, key) = (self.installed_charter()?, key_file::read_secret(&self.key)?);
-        let log = published::load(self, &installed)?;
-        self.identity_under(installed, key, &log)
+        self.identity_under(&self.standing()?, key_file::read_secret(&self.key)?)
     }
 
-    pub fn installed_charter(&self) -> Result<Verified<Charter>> {
-        let (node, charter) = (self.node, charter_file::read(&self.charter, &self.root_key)?);
-        ensure!(charter.node == node, "{} is the charter of {}, not of {node}", self.charter.display(), charter.node);
-        Ok(charter)
+    pub fn standing(&self) -> Result<Standing> {
+        let installed = self.installed_charter()?;
+        Standing::resolve(installed.clone(), published::load(self, &installed.charter)?)
+    }
+
+    pub fn installed_charter(&self) -> Result<Arc<CharterFile>> {
+        let file = CharterFile::read(&self.charter, &key_file::read_public(&self.root_key)?, &self.root_key)?;
+        let (node, holder) = (self.node, file.charter.node);
+        ensure!(holder == node, "{} is the charter of {holder}, not of {node}", self.charter.display());
+        Ok(file.into())
     }
 
     /// Checks that all belong together. Nothing in the log keeps a relay from starting, and so from getting more of it.
-    pub fn identity_under(&self, installed: Verified<Charter>, key: SecretKey, log: &ChangeLog) -> Result<Identity> {
-        let (node, installed_neighbours) = (self.node, installed.neighbours.clone());
-        let outdated = next_key::held(self, &installed, key.clone()).into_iter().filter(|_| node.is_relay());
-        let charter = log.amend(installed);
+    pub fn identity_under(&self, standing: &Standing, key: SecretKey) -> Result<Identity> {
+        let (node, installed, charter) = (self.node, &standing.installed.charter, standing.charter.clone());
+        let outdated = next_key::held(self, installed, key.clone()).into_iter().filter(|_| node.is_relay());
         let key = next_key::held(self, &charter, key).into_iter().chain(outdated).next();
         let key = key.with_context(|| next_key::explain_lack(self, &charter))?;
-        self.group(&charter)?;
-        let is_stranger = |other: &&NodeId| !charter.is_neighbour(**other) && !installed_neighbours.contains(other);
-        if let Some(stranger) = self.neighbours.keys().find(is_stranger) {
+        issue_notes::check(self, standing)?;
+        standing.group()?;
+        // A change may have taken that link away since the entry was made.
+        for stranger in self.neighbours.keys().filter(|&&other| !charter.is_neighbour(other)) {
             let words = format!("{stranger} is listed under [neighbours], but the charter does not link {node} to it");
-            ensure!(node.is_relay(), words);
+            ensure!(node.is_relay() || charter.edition.serial > FOUNDING_SERIAL, words);
             tracing::warn!("{words}");
         }
         Ok(Identity { addresses: self.addresses(&charter), charter, key })
@@ -51,7 +58,7 @@ impl Config {
         match (charter.is_group(self.node), charter.is_derived()) {
             (false, _) => Ok(None),
             (true, false) => charter_file::read_group(&self.charter, charter).map(Some),
-            (true, true) => published::read_group(self, charter.signer()).map(Some),
+            (true, true) => published::read_group(self, self.installed_charter()?).map(Some),
         }
     }
 

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use hex::FromHex;
-use scree_base::{PublicKey, PublicKeys, SecretKey, decode, encode};
+use scree_base::{Fingerprint, PublicKey, PublicKeys, SecretKey, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{input, output};
@@ -14,9 +14,15 @@ pub const PUBLIC: &str = "scree-public-key";
 const NODE: &str = "scree-node-key";
 
 /// The public half of a node's key, from which it is enrolled. As a string it is the line of its file.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct NodeKey(pub PublicKeys);
+
+impl NodeKey {
+    pub(crate) fn fingerprint(&self) -> Fingerprint {
+        Fingerprint::of_key(&self.0.signing)
+    }
+}
 
 impl TryFrom<String> for NodeKey {
     type Error = anyhow::Error;

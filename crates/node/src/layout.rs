@@ -9,6 +9,7 @@ pub const ROOT_PUBLIC: &str = "root.pub";
 pub const ROSTER: &str = "roster.json";
 /// The log that `scree publish` takes.
 pub const MEMBERSHIP: &str = "membership";
+pub const CONFIG: &str = "config.toml";
 pub const KEY: &str = "node.key";
 pub const CHARTER: &str = "charter";
 /// In an endpoint's folder, if the operator has named the nodes.
@@ -16,7 +17,7 @@ pub const LABELS: &str = "labels.json";
 pub const DATA: &str = "data";
 
 pub fn config_path(dir: &Path, node: NodeId) -> PathBuf {
-    dir.join(node.to_string()).join("config.toml")
+    dir.join(node.to_string()).join(CONFIG)
 }
 
 pub fn key_path(dir: &Path, node: NodeId) -> PathBuf {

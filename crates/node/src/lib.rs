@@ -3,15 +3,18 @@
 
 pub mod address;
 mod call_limit;
+pub mod catch_up;
 pub mod census;
 pub mod charter_file;
 pub mod config;
 pub mod courier;
 mod disk_shelf;
+mod dossier;
 pub mod expiry;
 pub mod folder;
 mod identity;
 pub mod input;
+pub mod issue_notes;
 mod kafka_config;
 pub mod key_file;
 pub mod labels;
@@ -26,7 +29,9 @@ pub mod published;
 pub mod publisher;
 pub mod reload;
 mod roll_call;
+mod standing;
 
 pub use config::{Config, EndpointConfig, TlsConfig};
 pub use kafka_config::KafkaConfig;
 pub use layout::{config_path, data_path, key_path, root_key_path};
+pub use standing::Standing;

@@ -7,7 +7,17 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 
+/// Beyond so many it is quicker to wait for all that any program has written to the disk.
+const FOLDERS_SYNCED_SINGLY_MAX: usize = 1000;
+
+/// The names of those that it makes outlast a power cut.
 pub fn create_folder(path: &Path) -> Result<()> {
+    let missing: Vec<_> = path.ancestors().take_while(|it| it.file_name().is_some() && !it.exists()).collect();
+    create_folder_unsynced(path)?;
+    missing.into_iter().try_for_each(sync)
+}
+
+pub(crate) fn create_folder_unsynced(path: &Path) -> Result<()> {
     let created = DirBuilder::new().recursive(true).mode(0o755).create(path);
     created.with_context(|| format!("cannot create {}", path.display()))
 }
@@ -38,6 +48,22 @@ pub fn sync(path: &Path) -> Result<()> {
     synced.with_context(|| format!("cannot sync {}", path.display()))
 }
 
+/// The same for these folders, which lie on one disk, and for each file in them.
+pub fn sync_folders(folders: &[PathBuf]) -> Result<()> {
+    if folders.len() > FOLDERS_SYNCED_SINGLY_MAX {
+        let synced = File::open(&folders[0]).and_then(|folder| Ok(rustix::fs::syncfs(folder)?));
+        return synced.with_context(|| format!("cannot sync the disk of {}", folders[0].display()));
+    }
+    folders.iter().try_for_each(|folder| {
+        for path in crate::folder::list(folder)?.iter().map(|name| folder.join(name)).filter(|path| path.is_file()) {
+            File::open(&path)
+                .and_then(|it| it.sync_all())
+                .with_context(|| format!("cannot sync {}", path.display()))?;
+        }
+        sync(folder)
+    })
+}
+
 pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
     Draft::write(path, "new", bytes)?.commit()
 }
@@ -52,6 +78,21 @@ pub fn put_with(path: &Path, write: impl FnOnce(&mut dyn Write) -> io::Result<()
     write_public_with(&draft.path, write)?;
     sync(&draft.path)?;
     draft.commit()
+}
+
+/// Like [`put`], but leaves a file that is there, even one that comes meanwhile.
+pub fn put_new(path: &Path, bytes: &[u8]) -> Result<()> {
+    let put = || {
+        let mut draft = tempfile::NamedTempFile::new_in(path.with_file_name("."))?;
+        draft.as_file().set_permissions(Permissions::from_mode(0o644)).ok();
+        draft.write_all(bytes).and_then(|()| draft.as_file().sync_all())?;
+        match draft.persist_noclobber(path) {
+            Err(failure) if failure.error.kind() != io::ErrorKind::AlreadyExists => Err(failure.error),
+            _ => Ok(()),
+        }
+    };
+    put().with_context(|| format!("cannot write {}", path.display()))?;
+    sync(path)
 }
 
 /// The next content of a file that a node may read at any moment. Dropping it leaves the file as it was.

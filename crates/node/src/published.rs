@@ -1,15 +1,17 @@
 //! A node's copies of the membership log.
 
 use std::fs::File;
+use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use scree_base::{ChangeLog, Charter, PublicKey, Verified, decode};
+use scree_base::{ChangeLog, Charter, PublicKey, Verified};
 
+use crate::charter_file::CharterFile;
 use crate::disk_shelf::DiskShelf;
 use crate::membership::serials;
-use crate::{Config, charter_file, input, output};
+use crate::{Config, Standing, input, output};
 
 /// Beside an endpoint's config.
 const FOLDER: &str = "published";
@@ -44,7 +46,17 @@ pub fn load(config: &Config, charter: &Verified<Charter>) -> Result<ChangeLog> {
     let (mut newest, mut failure) = (empty.clone(), None);
     for path in paths(config, charter) {
         match fill_if_there(empty.clone(), &path, charter.signer()) {
-            Ok(log) => newest = std::cmp::max_by_key(newest, log, ChangeLog::serial),
+            Ok(log) => {
+                let (earlier, later) = if log.serial() < newest.serial() { (log, newest) } else { (newest, log) };
+                ensure!(
+                    config.node.is_relay()
+                        || earlier.check_succession(&later).is_ok() && later.lineage()?.builds_on(&earlier.lineage()?),
+                    "{} contradicts this node's other copy of the membership log: give both to `scree member \
+                     restate --published`, and put the offline CA's new log in the place of either",
+                    path.display()
+                );
+                newest = later;
+            }
             Err(error) => failure = Some(error),
         }
     }
@@ -58,32 +70,34 @@ pub fn load(config: &Config, charter: &Verified<Charter>) -> Result<ChangeLog> {
     Ok(newest)
 }
 
-/// Brings the charter from `path` up to date, if an endpoint has its config in the same folder.
-pub fn amend_from_beside(path: &Path, charter: Verified<Charter>) -> Result<Verified<Charter>> {
-    let folder = path.with_file_name(FOLDER);
-    let log = folder.is_dir().then(|| read_if_there(&folder.join(name(&charter)), charter.signer()));
-    Ok(log.transpose()?.unwrap_or_default().amend(charter))
+/// The copy in or above the folder of the charter at `path`, or else an empty log.
+pub fn find_above(path: &Path, charter: &Verified<Charter>) -> Result<ChangeLog> {
+    let whole = std::path::absolute(path)?;
+    let copy = whole.ancestors().map(|folder| folder.join(FOLDER).join(name(charter))).find(|copy| copy.exists());
+    Ok(copy.map(|copy| read(&copy, charter.signer())).transpose()?.unwrap_or_default())
 }
 
 /// A member's newest roster that would outlast its data folder. It must work with no later key, or it could one day
 /// elect a leader together with the machines that were replaced.
-pub(crate) fn read_group(config: &Config, root: &PublicKey) -> Result<Verified<scree_group::Roster>> {
-    let installed = charter_file::read_signed_by(&config.charter, root, &config.root_key)?;
+pub(crate) fn read_group(config: &Config, installed: Arc<CharterFile>) -> Result<Verified<scree_group::Roster>> {
+    let (folder, charter) = (config.path.with_file_name(FOLDER), &installed.charter);
+    let log = folder.is_dir().then(|| read_if_there(&folder.join(name(charter)), charter.signer())).transpose()?;
+    let roster = Standing::resolve(installed, log.unwrap_or_default())?.group()?;
+    roster.with_context(|| format!("install this member's charter, since {} lacks the change", folder.display()))
+}
+
+/// Writes an empty log unless the endpoint has one. It says that the charter was the newest, which a missing log does not.
+pub fn begin(config: &Config, charter: &Verified<Charter>) -> Result<()> {
     let folder = config.path.with_file_name(FOLDER);
-    let log =
-        folder.is_dir().then(|| read_if_there(&folder.join(name(&installed)), root)).transpose()?.unwrap_or_default();
-    let charter = log.amend(installed);
-    ensure!(
-        charter.is_group(config.node),
-        "install this member's charter, since {} lacks the change",
-        folder.display()
-    );
-    if !charter.is_derived() {
-        return charter_file::read_group(&config.charter, &charter);
+    if config.node.is_relay() || has_copy(config, charter) {
+        return Ok(());
     }
-    let change = log.changes().find(|change| change.edition == charter.edition);
-    let roster = change.and_then(|change| decode(change.groups.get(&config.node.end())?).ok());
-    charter_file::check_group(roster, &charter).context("the stored membership log lacks the group's members")
+    if !folder.is_dir() {
+        output::create_folder(&folder)?;
+        // The endpoint has to write there, even if root runs this.
+        chown(&folder, config.key.metadata().ok().map(|key| key.uid()), None).ok();
+    }
+    output::put_new(&folder.join(name(charter)), &ChangeLog::default().to_file())
 }
 
 /// Writes the copies that differ, and gives the outcome for each.
@@ -107,10 +121,18 @@ pub(crate) fn is_stored(config: &Config, charter: &Verified<Charter>) -> bool {
     paths(config, charter).iter().all(|path| path.exists())
 }
 
+pub(crate) fn has_copy(config: &Config, charter: &Verified<Charter>) -> bool {
+    paths(config, charter).iter().any(|path| path.exists())
+}
+
+fn paths(config: &Config, charter: &Verified<Charter>) -> Vec<PathBuf> {
+    folders(config, charter).iter().map(|folder| folder.join(name(charter))).collect()
+}
+
 /// An endpoint keeps one beside its config, so that whatever has its key and its charter has the log too. That folder
 /// may be read-only or come from a backup, so another is in its anchor, or in a member's data folder.
-fn paths(config: &Config, charter: &Verified<Charter>) -> Vec<PathBuf> {
-    let folders = match &config.endpoint {
+pub(crate) fn folders(config: &Config, charter: &Verified<Charter>) -> Vec<PathBuf> {
+    match &config.endpoint {
         None => vec![serials::relay_folder(config)],
         Some(endpoint) => {
             let usual = [&endpoint.data, &config.path].map(|path| path.with_extension("anchor"));
@@ -118,8 +140,7 @@ fn paths(config: &Config, charter: &Verified<Charter>) -> Vec<PathBuf> {
             let lasting = endpoint.anchor.clone().into_iter().chain(usual).chain(own_data).find(|path| path.is_dir());
             lasting.into_iter().chain([config.path.with_file_name(FOLDER)]).collect()
         }
-    };
-    folders.iter().map(|folder| folder.join(name(charter))).collect()
+    }
 }
 
 fn name(charter: &Verified<Charter>) -> String {

@@ -9,8 +9,11 @@ use scree_base::{ChangeLog, Charter, NodeId};
 use scree_mesh::fleet::tuning::ROLL_NAMES_MAX;
 use serde::{Deserialize, Serialize};
 
-use crate::reload::Handle;
+use crate::dossier;
+use crate::membership::FOUNDING_SERIAL;
+use crate::reload::{Handle, Reloader};
 use crate::roll_call::{self, Name, ROLL_TIME, end_members, names, names_of};
+use crate::standing::{RESTATE_ADVICE, Standing};
 
 /// For the holders of keys that are about to be withdrawn to say that they still use them.
 const OBJECTION_TIME: Duration = Duration::from_secs(5);
@@ -49,22 +52,27 @@ impl Publisher {
         Publisher { reloader, digest, uncalled, present, called_at, replaced }
     }
 
+    /// For `scree member restate`.
     pub fn file(&self) -> Result<Vec<u8>> {
-        self.reloader.call(|node| node.log.to_file())
+        self.reloader.call(|Reloader { standing: Standing { installed, log, .. }, gossip, .. }| {
+            let refused = (gossip.log().serial() > log.serial()).then(|| gossip.log().to_file());
+            let is_ahead = installed.charter.edition.serial > log.serial().max(FOUNDING_SERIAL);
+            let files = [Some(log.to_file()), refused, is_ahead.then(|| installed.to_bytes())];
+            dossier::to_bytes(files.into_iter().flatten().collect())
+        })
     }
 
     /// The same file again only calls the roll afresh.
     pub fn publish(&mut self, file: &[u8], is_forced: bool) -> Result<Progress> {
-        let (log, charter) = self.reloader.call(|node| (node.gossip.log().clone(), node.charter.clone()))?;
-        let next_log = ChangeLog::from_file(file, charter.signer())?;
-        check_succession(&log, &next_log)?;
-        let next = next_log.amend(charter.clone());
+        let (log, standing) = self.reloader.call(|node| (node.gossip.log().clone(), node.standing.clone()))?;
+        let next_log = ChangeLog::from_file(file, standing.charter.signer())?;
+        let (next, charter) = (succeed(&standing, &log, &next_log)?.charter, standing.charter);
         let losers: Vec<_> = end_members(&charter).filter(|&member| next.revokes(&charter, member)).collect();
         if !is_forced {
             self.check_unused(&losers, &charter, &next)?;
         }
         self.reloader.call(|node| {
-            check_succession(node.gossip.log(), &next_log)?;
+            succeed(&node.standing, node.gossip.log(), &next_log)?;
             node.gossip.publish(next_log);
             node.follow_log();
             anyhow::Ok(())
@@ -79,9 +87,18 @@ impl Publisher {
     /// Also calls the next names, if their time has come.
     pub fn progress(&mut self) -> Result<Progress> {
         let (digest, serial, names, successors) = self.reloader.call(|node| {
-            let successors =
-                node.charter.successors.iter().map(|it| (it.unverified().node, it.unverified().keys.signing.0));
-            (node.log.digest(), node.log.serial(), names(&node.charter), Vec::from_iter(successors))
+            let successors = node
+                .standing
+                .charter
+                .successors
+                .iter()
+                .map(|it| (it.unverified().node, it.unverified().keys.signing.0));
+            (
+                node.standing.log.digest(),
+                node.standing.log.serial(),
+                names(&node.standing.charter),
+                Vec::from_iter(successors),
+            )
         })?;
         if digest != self.digest {
             self.begin()?;
@@ -101,13 +118,16 @@ impl Publisher {
             lagging: nodes.into_iter().filter(|&node| !is_present(node)).collect(),
             lacking_next_key: lacking.map(|(node, _)| node).collect(),
             replaced: self.replaced.clone(),
-            is_shut_out: self.reloader.call(|node| !node.charter.accepts(node.charter.node, &node.key.public()))?,
+            is_shut_out: self
+                .reloader
+                .call(|node| !node.standing.charter.accepts(node.standing.charter.node, &node.key.public()))?,
         })
     }
 
     fn begin(&mut self) -> Result<()> {
         *self = Publisher::new(self.reloader.clone());
-        (self.digest, self.uncalled) = self.reloader.call(|node| (node.log.digest(), names(&node.charter)))?;
+        (self.digest, self.uncalled) =
+            self.reloader.call(|node| (node.standing.log.digest(), names(&node.standing.charter)))?;
         Ok(())
     }
 
@@ -151,7 +171,8 @@ impl Publisher {
     }
 }
 
-fn check_succession(log: &ChangeLog, next: &ChangeLog) -> Result<()> {
-    let advice = "If the offline CA has come from a backup, see `scree member restate --help`";
-    log.check_succession(next).map_err(|refusal| anyhow!("{refusal}. {advice}"))
+/// `heard` is the log that the mesh has.
+fn succeed(standing: &Standing, heard: &ChangeLog, next: &ChangeLog) -> Result<Standing> {
+    heard.check_succession(next).map_err(|refusal| anyhow!("{refusal}. {RESTATE_ADVICE}"))?;
+    standing.with_log(next.clone())
 }

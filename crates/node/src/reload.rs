@@ -1,52 +1,65 @@
 //! Keeps a running node up to date, on a thread of its own: with the changes that the mesh brings, and with its files
-//! on SIGHUP. It takes all of those files, or none.
+//! on SIGHUP. A file that is bad holds up nothing that does not depend on it.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
-use scree_base::{ChangeLog, Charter, Instant, NodeId, SecretKey, Verified};
+use anyhow::{Context, Result, ensure};
+use scree_base::{Instant, NodeId, SecretKey};
 use scree_mesh::fleet::Gossip;
 use scree_net::{Clock, Identity};
 
 use crate::courier::Courier;
 use crate::expiry::{DAY_S, Expiry};
-use crate::{Config, charter_file, key_file, next_key, process, published};
+use crate::{Config, Standing, charter_file, issue_notes, key_file, next_key, process, published};
 
 /// A charter that is due for renewal earns one line in the log a day.
 const EXPIRY_CHECK_GAP: Duration = Duration::from_secs(DAY_S);
 /// For a change that could not be stored or applied.
 const RETRY_GAP: Duration = Duration::from_secs(10);
 
-/// Hands each new identity to `apply`. That may still refuse, as long as it has changed nothing.
+/// The context of a failure that has not kept the node from taking up its identity.
+#[derive(Debug)]
+pub struct Aside(pub &'static str);
+
+impl fmt::Display for Aside {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// Hands each new identity to `apply`, even one whose charter no longer has its key. That is tried again if it fails,
+/// unless it does with an [`Aside`].
 pub fn start(
     config: &Config,
     identity: Identity,
     courier: Courier,
     apply: impl FnMut(&Config, Identity) -> Result<()> + Send + 'static,
 ) -> Result<Handle> {
-    let Identity { charter, key, addresses } = identity;
-    let (log, (calls, called)) = (published::load(config, &charter)?, mpsc::channel());
-    let gossip = Gossip::new(Instant::START, &charter, next_key::held(config, &charter, key.clone()), log.clone());
+    let (standing, (calls, called)) = (config.standing()?, mpsc::channel());
+    let gossip = Gossip::new(Instant::START, &standing.charter, Vec::new(), standing.log.clone());
     process::hangups().into_iter().try_for_each(|hangups| courier.wake_on(hangups))?;
     let handle = Handle { calls, waker: courier.waker() };
-    let reloader = Reloader {
+    let mut reloader = Reloader {
         is_stored: false,
         has_copy: true,
-        is_applied: charter.accepts(config.node, &key.public()),
+        is_applied: standing.charter == identity.charter
+            && standing.charter.accepts(config.node, &identity.key.public()),
         gossip,
-        charter,
-        key,
-        addresses,
-        log,
+        followed: standing.log.serial(),
+        standing,
+        key: identity.key,
+        addresses: identity.addresses,
         started_with: config.clone(),
         config: config.clone(),
         apply: Box::new(apply),
         complaints: BTreeMap::new(),
     };
+    reloader.settle();
     thread::Builder::new().name("reload".into()).spawn(|| reloader.run(courier, called))?;
     Ok(handle)
 }
@@ -74,12 +87,12 @@ impl Handle {
 pub(crate) struct Reloader {
     pub gossip: Gossip,
     /// The newest, even if the node could not take it. Gossip follows it all the same, or no undoing could get here.
-    pub charter: Verified<Charter>,
+    pub standing: Standing,
     /// The one in use.
     pub key: SecretKey,
     addresses: BTreeMap<NodeId, SocketAddr>,
-    /// As of its last whole change. The gossip's own may have begun a new volume.
-    pub log: ChangeLog,
+    /// The serial of the last whole log that the gossip has had, which an endpoint may have refused.
+    followed: u64,
     started_with: Config,
     /// As of the last SIGHUP. A published change reads no file that the operator may be editing.
     config: Config,
@@ -104,7 +117,7 @@ impl Reloader {
             if process::take_hangup() {
                 warn_at = now;
                 if let Err(error) = self.reload() {
-                    tracing::error!(serial = self.charter.edition.serial, "reloaded nothing: {error:#}");
+                    tracing::error!(serial = self.serial(), "the reload has failed in part: {error:#}");
                 }
             }
             if now >= warn_at {
@@ -113,7 +126,7 @@ impl Reloader {
             }
             if now >= retry_at {
                 retry_at = now + RETRY_GAP;
-                self.is_stored = self.is_stored && published::is_stored(&self.started_with, &self.charter);
+                self.is_stored = self.is_stored && published::is_stored(&self.started_with, &self.standing.charter);
                 self.settle();
             }
             courier.transmit(now, &mut self.gossip, &self.addresses);
@@ -123,78 +136,118 @@ impl Reloader {
 
     /// Takes up any further change that the gossip has.
     pub fn follow_log(&mut self) {
-        if self.gossip.log().serial() > self.log.serial() {
-            (self.log, self.is_stored) = (self.gossip.log().clone(), false);
-            self.is_applied &= self.log.serial() <= self.charter.edition.serial;
-            self.charter = self.log.amend(self.charter.clone());
-            self.addresses = self.config.addresses(&self.charter);
+        if self.gossip.log().serial() > self.followed {
+            self.followed = self.gossip.log().serial();
             self.settle();
         }
     }
 
-    /// A withdrawal holds even if it cannot be stored.
-    fn settle(&mut self) {
-        if self.log.serial() == 0 || self.is_stored && self.is_applied {
-            return;
+    /// Does whatever is left to do, and has the gossip confirm what is done. A withdrawal holds even if it cannot be
+    /// stored.
+    pub fn settle(&mut self) {
+        if self.gossip.log().serial() > self.standing.log.serial() {
+            let taken = self.standing.with_log(self.gossip.log().clone()).map(|next| self.adopt(next));
+            self.complain("refuses the membership log that the mesh has", taken);
         }
-        let serial = self.charter.edition.serial;
         if !self.is_stored {
-            let stored = published::store(&self.started_with, &self.charter, &self.log);
-            self.has_copy = stored.iter().any(Result::is_ok);
-            self.is_stored = self.complain("lacks a copy of the membership log", stored.into_iter().collect());
+            self.store();
         }
         if !self.is_applied {
             let applied = self.apply_charter();
-            self.is_applied = self.complain("cannot take up a published change", applied);
-            self.is_applied
-                .then(|| tracing::info!(serial, key = %self.key.public().signing, "took a published change"));
+            self.complain(
+                if self.is_applied { "has not reloaded all" } else { "cannot take up a published change" },
+                applied,
+            );
+            let (serial, key) = (self.serial(), self.key.public().signing);
+            self.is_applied.then(|| tracing::info!(serial, %key, "took a published change"));
         }
         self.tell_gossip();
     }
 
-    /// A relay without its key takes the charter all the same. An endpoint goes on as it was.
+    fn adopt(&mut self, next: Standing) {
+        self.is_applied &= next.charter == self.standing.charter;
+        (self.addresses, self.standing, self.is_stored) = (self.config.addresses(&next.charter), next, false);
+    }
+
+    fn store(&mut self) {
+        let (config, Standing { charter, log, .. }) = (&self.started_with, &self.standing);
+        let had_roster = self.has_lasting_roster();
+        let stored = match log.serial() {
+            // Only a published change needs that folder.
+            0 => vec![published::begin(config, charter).or(Ok(()))],
+            _ => published::store(config, charter, log),
+        };
+        issue_notes::write(config, &self.standing);
+        self.is_applied &= had_roster || !self.has_lasting_roster();
+        self.has_copy = stored.iter().any(Result::is_ok);
+        self.is_stored = self.complain("lacks a copy of the membership log", stored.into_iter().collect());
+    }
+
+    /// A member is given only a roster that would outlast its data folder.
+    fn has_lasting_roster(&self) -> bool {
+        let Standing { installed, charter, .. } = &self.standing;
+        let lasting = || published::read_group(&self.started_with, installed.clone());
+        !charter.is_group(charter.node)
+            || !charter.is_derived()
+            || lasting().is_ok_and(|roster| roster.seats == charter_file::seats(charter))
+    }
+
+    /// A node that lacks its key takes the charter all the same. An endpoint then serves nobody.
     fn apply_charter(&mut self) -> Result<()> {
-        let (config, charter) = (&self.config, &self.charter);
+        let (config, charter) = (&self.config, &self.standing.charter);
         let first_held = |key| next_key::held(config, charter, key).into_iter().next();
         let held = first_held(self.key.clone()).or_else(|| first_held(key_file::read_secret(&config.key).ok()?));
         let key = held.clone().unwrap_or_else(|| self.key.clone());
-        if held.is_some() || config.node.is_relay() {
-            (self.apply)(
-                config,
-                Identity { charter: charter.clone(), key: key.clone(), addresses: self.addresses.clone() },
-            )?;
+        let identity = Identity { charter: charter.clone(), key: key.clone(), addresses: self.addresses.clone() };
+        let applied = (self.apply)(config, identity);
+        let is_taken = applied.as_ref().err().is_none_or(|error| error.is::<Aside>());
+        self.is_applied = is_taken && held.is_some();
+        if is_taken {
             self.key = key;
         }
-        held.map(drop).ok_or_else(|| anyhow!(next_key::explain_lack(config, charter)))
+        ensure!(held.is_some(), next_key::explain_lack(config, charter));
+        applied
     }
 
     fn reload(&mut self) -> Result<()> {
-        let config = Config::load(&self.started_with.path)?;
-        let identity =
-            config.identity_under(config.installed_charter()?, key_file::read_secret(&config.key)?, &self.log)?;
-        charter_file::check_succession(&self.charter, &identity.charter)?;
-        (self.apply)(&config, identity.clone())?;
-        Identity { charter: self.charter, key: self.key, addresses: self.addresses } = identity;
-        tracing::info!(serial = self.charter.edition.serial, key = %self.key.public().signing, "reloaded");
-        let ignored = config.changes_needing_restart(&self.started_with);
+        let loaded = Config::load(&self.started_with.path).map(|config| self.config = config);
+        let read = self.read_identity();
+        let applied = self.apply_charter();
+        self.tell_gossip();
+        loaded.context("kept its config").and(read).and(applied)?;
+        tracing::info!(serial = self.serial(), key = %self.key.public().signing, "reloaded");
+        let ignored = self.config.changes_needing_restart(&self.started_with);
         if !ignored.is_empty() {
             tracing::warn!("it takes a restart to change {}", ignored.join(", "));
         }
-        (self.config, self.is_applied) = (config, true);
-        self.tell_gossip();
         Ok(())
     }
 
-    /// An endpoint does not confirm what a restart would undo.
+    /// A charter holds even if the key that goes with it cannot be read.
+    fn read_identity(&mut self) -> Result<()> {
+        let next = self.config.installed_charter().and_then(|installed| self.standing.with_installed(installed));
+        self.adopt(next.context("kept its charter")?);
+        self.store();
+        self.key = self.config.identity_under(&self.standing, key_file::read_secret(&self.config.key)?)?.key;
+        Ok(())
+    }
+
+    /// A node confirms only the log that it runs under, and an endpoint nothing that a restart would undo.
     fn tell_gossip(&mut self) {
-        let confirms = self.is_applied && (self.has_copy || self.config.node.is_relay());
-        let keys = confirms.then(|| next_key::held(&self.config, &self.charter, self.key.clone()));
-        self.gossip.reload(&self.charter, keys.unwrap_or_default());
+        let Standing { charter, log, .. } = &self.standing;
+        let lasts = self.config.node.is_relay() || self.has_copy && (self.is_stored || self.has_lasting_roster());
+        let confirms = self.is_applied && lasts && log == self.gossip.log();
+        let keys = confirms.then(|| next_key::held(&self.config, charter, self.key.clone()));
+        self.gossip.reload(charter, keys.unwrap_or_default());
+    }
+
+    fn serial(&self) -> u64 {
+        self.standing.charter.edition.serial
     }
 
     /// Logs a failure unless it is the same as at the last try, and returns whether there was none.
     fn complain(&mut self, what: &'static str, outcome: Result<()>) -> bool {
-        let complaint = outcome.err().map(|error| (self.charter.edition.serial, format!("{error:#}")));
+        let complaint = outcome.err().map(|error| (self.serial(), format!("{error:#}")));
         if let Some((serial, words)) = &complaint
             && self.complaints.get(what) != Some(&complaint)
         {
@@ -205,7 +258,7 @@ impl Reloader {
     }
 
     fn warn_of_expiry(&self) {
-        let expiry = Expiry::of_charter(&self.charter);
+        let expiry = Expiry::of_charter(&self.standing.charter);
         if expiry.is_near() {
             tracing::warn!("{expiry}; the node goes on, but wants one from `scree member renew`");
         }

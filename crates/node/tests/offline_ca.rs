@@ -37,6 +37,7 @@ fn found(relays: u32, rng: &mut impl Rng) -> (TempDir, Vec<Verified<Charter>>) {
         labels: Default::default(),
         retired_keys: Vec::new(),
         topology,
+        lineage: Default::default(),
     };
     key_file::write_secret(&dir.path().join(ROOT_SECRET), &root()).unwrap();
     key_file::write_public(&dir.path().join(ROOT_PUBLIC), &root().public().signing).unwrap();

@@ -10,8 +10,8 @@ use scree_node::expiry::{self, VALID_DAYS};
 use scree_node::layout::{
     CHARTER, DATA, ROOT_PUBLIC, ROOT_SECRET, ROSTER, config_path, data_path, key_path, root_key_path,
 };
-use scree_node::membership::{CharterFiles, Member, OfflineCa, Roster, write_public_files};
-use scree_node::{Config, EndpointConfig, folder, key_file, output};
+use scree_node::membership::{CharterFiles, FOUNDING_SERIAL, Member, OfflineCa, Roster, write_public_files};
+use scree_node::{Config, EndpointConfig, folder, key_file, output, published};
 
 use crate::Plan;
 
@@ -21,6 +21,12 @@ pub fn init(dir: &Path, plan: &Plan) -> Result<Roster> {
     ensure_absent(dir, plan.nodes().map(|node| key_path(dir, node)))?;
     let roster = enrol(dir, plan, keys.iter().map(SecretKey::public).collect())?;
     plan.nodes().zip(&keys).try_for_each(|(node, key)| key_file::write_secret(&key_path(dir, node), key))?;
+    // These folders are the endpoints' own. One that is to be deployed may be deployed again after any change.
+    for &node in plan.apis.keys() {
+        let config = Config::load(&config_path(dir, node))?;
+        published::begin(&config, &config.installed_charter()?.charter)?;
+    }
+    sync_nodes(dir, plan)?;
     Ok(roster)
 }
 
@@ -39,12 +45,13 @@ pub fn enrol(dir: &Path, plan: &Plan, keys: Vec<PublicKeys>) -> Result<Roster> {
         (node, Member { peer_address, ..Member::new(plan.addresses[&node], key) })
     };
     let roster = Roster {
-        serial: 1,
+        serial: FOUNDING_SERIAL,
         expires_unix_s: expiry::in_days(VALID_DAYS).as_secs(),
         members: plan.nodes().zip(keys).map(member).collect(),
         labels: plan.labels.clone(),
         retired_keys: Vec::new(),
         topology: plan.topology.clone(),
+        lineage: Default::default(),
     };
     let root = SecretKey::generate(&mut rand::rng());
     let authority = roster.authority(root.clone())?;
@@ -55,7 +62,12 @@ pub fn enrol(dir: &Path, plan: &Plan, keys: Vec<PublicKeys>) -> Result<Roster> {
     OfflineCa::found(dir, &roster)?;
     Founding { dir, plan, root, authority }.write_nodes(plan.nodes())?;
     found_stream(dir, rand::random())?;
+    sync_nodes(dir, plan)?;
     Ok(roster)
+}
+
+fn sync_nodes(dir: &Path, plan: &Plan) -> Result<()> {
+    output::sync_folders(&Vec::from_iter(plan.nodes().map(|node| dir.join(node.to_string()))))
 }
 
 fn ensure_absent(dir: &Path, files: impl IntoIterator<Item = PathBuf>) -> Result<()> {

@@ -14,6 +14,8 @@ use scree_node::membership::topology_file::TopologyFile;
 use serde::Deserialize;
 
 const COLUMNS: [&str; 5] = ["name", "role", "address", "region", "provider"];
+/// What spreadsheets save with, by their language.
+const DELIMITERS: [u8; 3] = *b"\t;,";
 /// More would cost an endpoint connections, and add no path that it uses.
 const END_LINKS_MAX: usize = 64;
 
@@ -43,7 +45,12 @@ impl Inventory {
     }
 
     fn parse(text: &str) -> Result<Inventory> {
-        let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_reader(text.as_bytes());
+        let open = |delimiter| {
+            csv::ReaderBuilder::new().delimiter(delimiter).trim(csv::Trim::All).from_reader(text.as_bytes())
+        };
+        let is_known = |column: &&str| COLUMNS.contains(&column.to_lowercase().as_str());
+        let known = |delimiter: &u8| open(*delimiter).headers().map_or(0, |all| all.iter().filter(is_known).count());
+        let mut reader = open(DELIMITERS.into_iter().max_by_key(known).expect("there are some"));
         let columns: csv::StringRecord = reader.headers()?.iter().map(str::to_lowercase).collect();
         if let Some(column) = COLUMNS.iter().find(|&column| !columns.iter().contains(column)) {
             bail!("it has no column `{column}`. Its first line must name {}, with commas between", COLUMNS.join(", "));
@@ -60,7 +67,7 @@ impl Inventory {
             "it has {senders} senders and {receivers} receivers, and needs 1, 3 or 5 of each, as many at both ends"
         );
         inventory.labels.check()?;
-        Ok(inventory)
+        Ok(Inventory { labels: inventory.labels.with_one_spelling(), ..inventory })
     }
 
     fn add(&mut self, Row { name, role, address, region, provider }: Row) -> Result<()> {
@@ -120,11 +127,14 @@ impl Inventory {
         }
         let (named, known) = (route.concat(), BTreeSet::from_iter(relays().map(region)));
         ensure!(
-            named.iter().sorted().eq(known.iter().copied()),
+            fold(&named).eq(fold(known.iter().copied())),
             "--route must name each region that has relays once, and no other: {}",
             known.iter().map(|region| format!("{region:?}")).join(", ")
         );
-        Ok(route.iter().map(|regions| relays().filter(|&relay| regions.contains(region(relay))).collect()).collect())
+        Ok(route
+            .iter()
+            .map(|regions| relays().filter(|&relay| fold(regions).contains(&Label::fold(region(relay)))).collect())
+            .collect())
     }
 
     /// One relay of each provider in each region, then a second of each, and so on.
@@ -140,6 +150,10 @@ impl Inventory {
     fn by_provider(&self, relays: &[NodeId]) -> BTreeMap<&str, Vec<NodeId>> {
         BTreeMap::from_iter(relays.iter().copied().into_group_map_by(|relay| self.labels.0[relay].provider.as_str()))
     }
+}
+
+fn fold<'a>(regions: impl IntoIterator<Item = &'a String>) -> impl Iterator<Item = String> {
+    regions.into_iter().map(|region| Label::fold(region)).sorted()
 }
 
 /// Each relay of the longer list with one of the shorter, in turn.

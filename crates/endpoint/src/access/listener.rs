@@ -16,6 +16,7 @@ use axum::http::header::HOST;
 use axum::http::uri::Authority;
 use axum::middleware::{Next, from_fn};
 use axum::serve::{IncomingStream, Listener};
+use futures_util::task::AtomicWaker;
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use scree_base::NodeId;
@@ -75,6 +76,8 @@ pub(crate) struct Client {
     pub from: SocketAddr,
     pub rights: Rights,
     pub holder: Holder,
+    /// Is woken if its pass is withdrawn.
+    task: Option<Arc<AtomicWaker>>,
     /// The one that hears its socket, and is to serve it.
     pub thread: Handle,
     /// Set by each read that brings something.
@@ -221,7 +224,20 @@ impl Client {
     pub fn in_memory(pipe: DuplexStream, from: SocketAddr, rights: Rights, holder: Holder) -> Client {
         let (stream, refusals, (is_heard, refusal)) = (Box::pin(pipe), Quota::new(0), Default::default());
         let (seat, thread, turn) = (Some(refusals.empty_lease(&holder)), Handle::current(), (0, TURN_BYTES));
-        Client { stream, rights, holder, from, thread, is_heard, tls_bytes: 0, turn, seat, refusal, refusals }
+        Client {
+            stream,
+            rights,
+            holder,
+            task: None,
+            from,
+            thread,
+            is_heard,
+            tls_bytes: 0,
+            turn,
+            seat,
+            refusal,
+            refusals,
+        }
     }
 
     /// Many light producers fill a thread with their requests and answers long before its bytes do. A busy one among
@@ -267,13 +283,26 @@ impl Client {
         let refusal =
             seat.is_none().then(|| refusals.take(&holder, 1).context("too many connections are already open"));
         let (refusal, is_heard, turn) = (refusal.transpose()?, Arc::default(), (0, TURN_BYTES));
-        Ok(Client { stream, from, rights, holder, thread, is_heard, tls_bytes, turn, seat, refusal, refusals })
+        Ok(Client {
+            stream,
+            from,
+            rights,
+            holder,
+            task: None,
+            thread,
+            is_heard,
+            tls_bytes,
+            turn,
+            seat,
+            refusal,
+            refusals,
+        })
     }
 
     /// Once its pass is withdrawn, not another byte goes either way.
     fn stream(&mut self, context: &Context) -> io::Result<Pin<&mut dyn Duplex>> {
         if let Rights::Of(pass) = &self.rights {
-            pass.task.register(context.waker());
+            self.task.get_or_insert_with(|| pass.add_task()).register(context.waker());
             if pass.withdrawn.load(Ordering::Relaxed) {
                 return Err(ErrorKind::ConnectionAborted.into());
             }

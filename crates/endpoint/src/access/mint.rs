@@ -67,5 +67,7 @@ fn write(dir: &Path, name: &str, key: &KeyPair, certificate: &str) -> Result<()>
     // Its key may well have been taken away. A client's certificate is then renewed, but all of them rest on this one.
     ensure!(name != AUTHORITY || !path.try_exists()?, "{} is already an authority", path.display());
     output::create_private(&dir.join(format!("{name}.key")), key.serialize_pem().as_bytes())?;
-    output::write_public(&path, certificate.as_bytes())
+    output::sync(&dir.join(format!("{name}.key")))?;
+    output::write_public(&path, certificate.as_bytes())?;
+    output::sync(&path)
 }

@@ -19,6 +19,7 @@ pub use policy::Policy;
 pub(crate) use quota::{Holder, Lease, Quota};
 pub use rights::Right;
 pub(crate) use rights::Rights;
+use scree_node::TlsConfig;
 use scree_node::expiry::Expiry;
 pub(crate) use threads::{Handles, Threads};
 use tokio::net::TcpStream;
@@ -40,8 +41,27 @@ struct State {
 pub(crate) struct Pass {
     credential: Credential,
     withdrawn: AtomicBool,
-    /// The connection's task, which must find out even if the client is quiet.
-    task: AtomicWaker,
+    /// The task of each connection that it admits to, which must find out even if the client is quiet. A Kafka client
+    /// has further ones in memory.
+    tasks: Mutex<Vec<Weak<AtomicWaker>>>,
+}
+
+impl Pass {
+    fn add_task(&self) -> Arc<AtomicWaker> {
+        let (mut tasks, task) = (self.tasks(), Arc::default());
+        tasks.retain(|task| task.strong_count() > 0);
+        tasks.push(Arc::downgrade(&task));
+        task
+    }
+
+    fn withdraw(&self) {
+        self.withdrawn.store(true, Ordering::Relaxed);
+        self.tasks().iter().filter_map(Weak::upgrade).for_each(|task| task.wake());
+    }
+
+    fn tasks(&self) -> MutexGuard<'_, Vec<Weak<AtomicWaker>>> {
+        self.tasks.lock().expect("nothing panics under this lock")
+    }
 }
 
 impl Access {
@@ -49,17 +69,18 @@ impl Access {
         Access(Mutex::new(State { policy, passes: Vec::new() }))
     }
 
-    /// Connections stay, but for those of clients that the new policy would have turned away.
-    pub fn reload(&self, policy: Policy) {
-        let mut state = self.lock();
+    /// Connections stay, but for those of clients that the new policy would have turned away. What is revoked
+    /// is so even if the files cannot be used.
+    pub fn reload(&self, config: &TlsConfig) -> Result<()> {
+        let (loaded, mut state) = (Policy::load(config), self.lock());
+        let outcome = loaded.map(|policy| state.policy = policy).inspect_err(|_| state.policy.revoke(config));
         for pass in state.passes.iter().filter_map(Weak::upgrade) {
-            if let Err(why) = policy.check(&pass.credential) {
+            if let Err(why) = state.policy.check(&pass.credential) {
                 tracing::warn!("cut off the client {}: {why}", pass.credential.name);
-                pass.withdrawn.store(true, Ordering::Relaxed);
-                pass.task.wake();
+                pass.withdraw();
             }
         }
-        state.policy = policy;
+        outcome
     }
 
     /// Includes those of connected clients, who would otherwise find out at their next reconnection.
@@ -78,7 +99,7 @@ impl Access {
         // The policy may have changed during the handshake.
         let mut state = self.lock();
         state.policy.check(&credential)?;
-        let pass = Arc::new(Pass { credential, withdrawn: AtomicBool::new(false), task: AtomicWaker::new() });
+        let pass = Arc::new(Pass { credential, withdrawn: AtomicBool::new(false), tasks: Mutex::default() });
         if state.passes.len() == state.passes.capacity() {
             state.passes.retain(|pass| pass.strong_count() > 0);
         }

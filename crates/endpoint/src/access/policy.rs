@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use scree_node::expiry::Expiry;
 use scree_node::{EndpointConfig, TlsConfig, pem_file};
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::crypto::ring;
+use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use tokio_rustls::rustls::server::danger::ClientCertVerifier;
@@ -20,7 +20,10 @@ pub struct Policy {
     /// Of the endpoint's own certificate and of the clients' authorities.
     pub expiries: Vec<Expiry>,
     pub(super) acceptor: TlsAcceptor,
-    verifier: Arc<dyn ClientCertVerifier>,
+    authorities: Vec<CertificateDer<'static>>,
+    /// For those of them that are not revoked, if any.
+    verifier: Option<Arc<dyn ClientCertVerifier>>,
+    /// Serial numbers, and SHA-256 fingerprints for where two authorities have given out the same number.
     revoked: Vec<String>,
 }
 
@@ -44,29 +47,63 @@ impl Policy {
         let (chain, authorities) = (read_certificates(&config.certificate)?, read_certificates(&config.client_ca)?);
         let expiries = chain.iter().chain(&authorities).map(|der| Ok(expiry(&parse(der)?))).collect::<Result<_>>()?;
 
-        #[allow(deprecated, reason = "a post-quantum exchange would need a second library of ciphers")]
-        let (provider, mut roots) = (Arc::new(ring::default_provider()), RootCertStore::empty());
-        authorities.into_iter().try_for_each(|authority| roots.add(authority))?;
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
-        let mut server = ServerConfig::builder_with_provider(provider)
+        let mut server = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(verifier.clone())
+            .with_client_cert_verifier(verifier_for(authorities.iter())?)
             .with_single_cert(chain, read_key(&config.key)?)
             .with_context(|| format!("{} is not the key of {}", config.key.display(), config.certificate.display()))?;
         server.session_storage = Arc::new(NoServerSessionStorage {});
         // gRPC offers only the second. The admin address speaks only the first.
         server.alpn_protocols = vec![b"http/1.1".into(), b"h2".into()];
 
-        let revoked = config.revoked.iter().map(|serial| plain_serial(serial)).collect::<Result<_>>()?;
-        Ok(Policy { expiries, acceptor: Arc::new(server).into(), verifier, revoked })
+        config.revoked.iter().try_for_each(|serial| plain_serial(serial).map(drop))?;
+        let acceptor = Arc::new(server).into();
+        let mut policy = Policy { expiries, acceptor, authorities, verifier: None, revoked: Vec::new() };
+        policy.revoke(config);
+        Ok(policy)
+    }
+
+    /// Adds those entries of the config's list that are well formed.
+    pub(super) fn revoke(&mut self, config: &TlsConfig) {
+        self.revoked.extend(config.revoked.iter().filter_map(|serial| plain_serial(serial).ok()));
+        self.verifier = verifier_for(self.authorities.iter().filter(|it| self.check_unrevoked(it).is_ok())).ok();
     }
 
     /// Judges by the time that the credential was shown, so that no clock ever ends a connection.
-    pub(super) fn check(&self, Credential { serial, chain, shown_at, .. }: &Credential) -> Result<()> {
-        ensure!(!self.revoked.contains(serial), "its certificate {serial} is revoked");
-        self.verifier.verify_client_cert(&chain[0], &chain[1..], *shown_at)?;
+    pub(super) fn check(&self, Credential { chain, shown_at, .. }: &Credential) -> Result<()> {
+        chain.iter().try_for_each(|certificate| self.check_unrevoked(certificate))?;
+        let verifier = self.verifier.as_ref().context("its authority is revoked")?;
+        verifier.verify_client_cert(&chain[0], &chain[1..], *shown_at)?;
         Ok(())
     }
+
+    fn check_unrevoked(&self, certificate: &CertificateDer) -> Result<()> {
+        let serial = plain_serial(&parse(certificate)?.raw_serial_as_string())?;
+        let fingerprint = plain_serial(&x509_parser::utils::format_serial(sha256(certificate).as_ref()))?;
+        ensure!(
+            ![&serial, &fingerprint].iter().any(|it| self.revoked.contains(it)),
+            "its certificate {serial} is revoked"
+        );
+        Ok(())
+    }
+}
+
+#[allow(deprecated, reason = "a post-quantum exchange would need a second library of ciphers")]
+fn provider() -> Arc<CryptoProvider> {
+    ring::default_provider().into()
+}
+
+fn sha256(bytes: &[u8]) -> impl AsRef<[u8]> {
+    let suite = ring::cipher_suite::TLS13_AES_128_GCM_SHA256.tls13().expect("it is one of TLS 1.3");
+    suite.common.hash_provider.hash(bytes)
+}
+
+fn verifier_for<'a>(
+    authorities: impl Iterator<Item = &'a CertificateDer<'static>>,
+) -> Result<Arc<dyn ClientCertVerifier>> {
+    let mut roots = RootCertStore::empty();
+    authorities.cloned().try_for_each(|authority| roots.add(authority))?;
+    Ok(WebPkiClientVerifier::builder_with_provider(roots.into(), provider()).build()?)
 }
 
 impl Credential {

@@ -28,6 +28,8 @@ pub struct Gossip {
     /// Of the charter in force.
     serial: u64,
     keys: Vec<SecretKey>,
+    /// Of the log that the node had when it gave those. They confirm no other.
+    confirmed_digest: [u8; 32],
     /// Those who may call the roll.
     endpoint_keys: Vec<(NodeId, PublicKey)>,
     neighbours: BTreeMap<NodeId, Neighbour>,
@@ -74,6 +76,7 @@ impl Gossip {
             now,
             serial: 0,
             keys: Vec::new(),
+            confirmed_digest: [0; 32],
             endpoint_keys: Vec::new(),
             neighbours: BTreeMap::new(),
             dials: BTreeMap::new(),
@@ -190,7 +193,7 @@ impl Gossip {
     }
 
     fn adopt(&mut self, charter: &Charter, keys: Vec<SecretKey>) {
-        (self.serial, self.keys) = (charter.edition.serial, keys);
+        (self.serial, self.keys, self.confirmed_digest) = (charter.edition.serial, keys, self.log.digest());
         let ends = [NodeId::SENDER, NodeId::RECEIVER].into_iter().flat_map(|end| charter.accepted_of_end(end));
         self.endpoint_keys = ends.map(|it| (it.unverified().node, it.unverified().keys.signing)).collect();
         self.neighbours.retain(|&peer, _| charter.is_neighbour(peer));
@@ -278,7 +281,8 @@ impl Gossip {
             links: self.neighbours.len() as u32,
             links_up: self.neighbours.values().filter(|neighbour| neighbour.is_up(self.now)).count() as u32,
         };
-        if let Some(roll) = self.roll.as_mut().filter(|_| self.serial >= self.log.serial() && self.reply_at.is_none())
+        let is_current = self.serial >= self.log.serial() && self.confirmed_digest == self.log.digest();
+        if let Some(roll) = self.roll.as_mut().filter(|_| is_current && self.reply_at.is_none())
             && self.keys.iter().filter(|key| roll.answer(key, &report)).count() > 0
         {
             self.tell_all();

@@ -4,16 +4,18 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use itertools::Itertools;
-use scree_base::{Authority, Charter, NodeId, SecretKey, Signed};
+use scree_base::{Authority, Charter, Lineage, NodeId, SecretKey, Signed};
 use scree_group::Roster;
 
-use crate::charter_file::{self, seats};
+use crate::charter_file::{Parts, seats};
 use crate::layout::charter_path;
 
 /// Makes the charter files of one issue.
 pub struct CharterFiles {
     /// By end.
     rosters: BTreeMap<NodeId, Signed<Roster>>,
+    root: SecretKey,
+    lineage: Lineage,
 }
 
 impl CharterFiles {
@@ -28,14 +30,18 @@ impl CharterFiles {
         let roster = |end: NodeId| {
             let charter = Some(authority.charter(end)).filter(|charter| charter.unverified().is_group(end))?;
             let (serial, seats) = (charter.unverified().edition.serial, seats(charter.unverified()));
-            let on_file =
-                end.seats().filter_map(|member| charter_file::read_parts(&charter_path(dir?, member)).ok()?.1);
+            let on_file = end.seats().filter_map(|member| Parts::read(&charter_path(dir?, member)).ok()?.group);
             let newest = on_file.filter_map(|it| it.verify(&root.public().signing).ok()).max_by_key(|it| it.serial);
             let serial = newest.filter(|roster| roster.seats == seats).map_or(serial, |roster| roster.serial);
             Some((end, root.sign(Roster { end, serial, seats })))
         };
         let ends = nodes.filter(|node| !node.is_relay()).map(NodeId::end).unique();
-        CharterFiles { rosters: ends.filter_map(roster).collect() }
+        CharterFiles { rosters: ends.filter_map(roster).collect(), root: root.clone(), lineage: Lineage::default() }
+    }
+
+    /// For any issue but the founding one.
+    pub(super) fn with_lineage(self, lineage: Lineage) -> CharterFiles {
+        CharterFiles { lineage, ..self }
     }
 
     /// By end, for the membership log.
@@ -44,6 +50,7 @@ impl CharterFiles {
     }
 
     pub fn bytes(&self, charter: &Signed<Charter>) -> Vec<u8> {
-        charter_file::to_bytes(charter, self.rosters.get(&charter.unverified().node.end()))
+        let group = self.rosters.get(&charter.unverified().node.end()).cloned();
+        Parts::new(charter.clone(), group, &self.lineage, &self.root).to_bytes()
     }
 }

@@ -5,19 +5,17 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use itertools::Itertools;
-use scree_base::{Change, ChangeLog, PublicKey, SecretKey, encode};
+use scree_base::{Change, ChangeLog, Lineage, PublicKey, SecretKey, encode};
 
-use super::Roster;
+use super::{FOUNDING_SERIAL, Roster};
 use crate::layout::{MEMBERSHIP, ROSTER};
-use crate::{folder, input, output, published};
+use crate::{folder, output, published};
 
 const FOLDER: &str = "history";
-/// How far back `undo` reaches.
-const ROSTERS_KEPT: usize = 20;
+/// The present one, and one for each change that `undo` can take back.
+const ROSTERS_KEPT: usize = 1 + 20;
 /// A log that is longer than twice the whole mesh, and this much, makes way for a new volume.
 const SLACK_BYTES: usize = 256 << 10;
-/// No node has an earlier charter, so the first change needs to say only what differs from it.
-const FOUNDING_SERIAL: u64 = 1;
 
 pub(super) struct History {
     dir: PathBuf,
@@ -49,12 +47,16 @@ impl History {
     /// Adds what is new in `statement`, which states all of `roster`.
     pub fn record(&mut self, roster: &Roster, statement: Change, root: &SecretKey) -> Result<()> {
         let is_short = self.log.bytes() <= 2 * encode(&statement).len() + SLACK_BYTES;
-        // Otherwise the log has been lost, and nodes may have any of the charters since.
-        let is_whole = self.log.serial() > 0 || roster.serial == FOUNDING_SERIAL + 1;
-        let base = self.base_serial.filter(|_| is_short && is_whole).map(|serial| self.roster(serial));
-        let change = match base.transpose()?.flatten() {
+        // Otherwise the log is not that of the last issue, and nodes may have any of the charters that it lacks. None
+        // has a charter from before the founding, so the first change needs to say only what differs from that.
+        let logged = self.log.lineage()?.or_serial(FOUNDING_SERIAL);
+        let is_last = |base: &Roster| base.serial + 1 == roster.serial && base.lineage.head() == logged.head();
+        let base = self.base_serial.filter(|_| is_short).map(|serial| self.roster(serial));
+        let change = match base.transpose()?.flatten().filter(is_last) {
             Some(base) => {
-                statement.since(&Change { labels: base.labels.clone(), ..base.authority(root.clone())?.statement() })
+                let whole = base.authority(root.clone())?.statement();
+                let lineage = if self.log.serial() > 0 { logged } else { Lineage::default() };
+                statement.since(&Change { labels: base.labels, lineage, ..whole })
             }
             None => {
                 self.log = ChangeLog::default();
@@ -76,7 +78,12 @@ impl History {
 
     pub fn roster(&self, serial: u64) -> Result<Option<Roster>> {
         let path = roster_path(&self.dir, serial);
-        path.try_exists()?.then(|| input::ROSTER.read_json(&path)).transpose()
+        path.try_exists()?.then(|| Roster::read(&path)).transpose()
+    }
+
+    pub fn newest_roster(&self, fits: impl Fn(&Roster) -> bool) -> Result<Option<Roster>> {
+        let mut rosters = self.serials()?.into_iter().rev().filter_map(|serial| self.roster(serial).transpose());
+        rosters.find(|roster| roster.as_ref().map_or(true, &fits)).transpose()
     }
 }
 

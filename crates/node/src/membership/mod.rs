@@ -3,10 +3,12 @@
 mod claim;
 mod groups;
 mod history;
+mod merge;
 mod offline_ca;
 mod outages;
 mod paths;
 mod recovery;
+mod restate;
 mod roster;
 pub mod serials;
 pub mod topology_file;
@@ -16,3 +18,5 @@ pub use groups::CharterFiles;
 pub use offline_ca::{Issued, OfflineCa, write_public_files};
 pub use paths::{Paths, strength};
 pub use roster::{Member, Roster};
+
+pub const FOUNDING_SERIAL: u64 = 1;

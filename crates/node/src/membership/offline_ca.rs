@@ -6,14 +6,17 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
 use scree_base::{Change, Charter, NodeId, PublicKey, SecretKey, Signed, Verified};
 
 use super::history::{self, History};
-use super::{CharterFiles, Claim, Roster};
+use super::{CharterFiles, Claim, Roster, restate};
+use crate::charter_file::Parts;
 use crate::layout::{CHARTER, ROOT_PUBLIC, ROOT_SECRET, ROSTER, charter_path, config_path};
-use crate::{Config, charter_file, input, key_file, labels, output, published};
+use crate::{Config, dossier, input, key_file, labels, output};
 
-/// Holds the first serial whose charters the operator has not been told of. It outlasts a command that fails.
+/// Holds the first serial whose charters the operator has not been told of. After an `undo` it also holds the
+/// serial that this goes back to. It outlasts a command that fails.
 const UNREPORTED: &str = "unreported";
 
 pub struct OfflineCa {
@@ -21,6 +24,10 @@ pub struct OfflineCa {
     dir: PathBuf,
     root: SecretKey,
     history: History,
+    /// The serial that this command goes back to.
+    undo_target: Option<u64>,
+    /// The roster with what this command has taken over, which no `undo` of this command may take back.
+    caught_up: Option<Roster>,
     /// Or two commands could give out one serial.
     _lock: File,
 }
@@ -41,9 +48,9 @@ impl OfflineCa {
         ensure!(is_pair, "{ROOT_SECRET} is not the key of {}, so no node would take its charters", public.display());
         let lock = File::open(dir)?;
         lock.lock()?;
-        let roster = input::ROSTER.read_json(&dir.join(ROSTER))?;
+        let roster = Roster::read(&dir.join(ROSTER))?;
         let history = History::open(dir, &root.public().signing)?;
-        Ok(OfflineCa { roster, dir: dir.into(), root, history, _lock: lock })
+        Ok(OfflineCa { roster, dir: dir.into(), root, history, undo_target: None, caught_up: None, _lock: lock })
     }
 
     pub fn found(dir: &Path, roster: &Roster) -> Result<()> {
@@ -58,26 +65,28 @@ impl OfflineCa {
         self.dir.join(UNREPORTED).try_exists()
     }
 
-    /// Takes the roster back to that of `serial`, or else to the one before the last.
+    /// Takes the roster back to that of `serial`, or else to the one before the last. An undoing that was interrupted
+    /// is done again, and not itself undone.
     pub fn undo(&mut self, serial: Option<u64>, restores_keys: bool) -> Result<()> {
         let earlier: Vec<_> = self.history.serials()?.into_iter().filter(|&it| it < self.roster.serial).collect();
         let (first, last) = earlier.first().zip(earlier.last()).context("the offline CA has kept no earlier roster")?;
-        let roster = self.history.roster(serial.unwrap_or(*last))?;
+        let target = serial.or(self.unreported().get(1).copied()).unwrap_or(*last);
+        self.undo_target = Some(target);
+        let roster = self.history.roster(target)?;
         self.roster
             .revert(roster.with_context(|| format!("it can go back to serials {first} to {last}"))?, restores_keys)
     }
 
-    /// Has the next issue state the whole mesh. First it takes over what the `published` log has and the offline CA
-    /// lacks.
-    pub fn restate(&mut self, published: Option<&Path>) -> Result<()> {
-        if let Some(path) = published {
-            let (log, own) = (published::read(path, &self.root.public().signing)?, &self.history.log);
-            let known: Vec<_> = own.changes().collect();
-            let first = known.first().map_or(self.roster.serial + 1, |change| change.edition.serial);
-            let missed = log.changes().filter(|change| change.edition.serial >= first && !known.contains(change));
-            missed.for_each(|change| self.roster.adopt(&change));
-            self.roster.serial = self.roster.serial.max(log.serial());
+    /// Has the next issue state the whole mesh. First it takes over what the `published` logs and charters have and the
+    /// offline CA lacks.
+    pub fn restate<'a>(&mut self, published: impl IntoIterator<Item = &'a Path>) -> Result<()> {
+        let mut papers = Vec::new();
+        for path in published {
+            let parsed = dossier::parse(input::MEMBERSHIP.read(path)?, &self.root.public().signing);
+            papers.extend(parsed.with_context(|| format!("cannot use {} ({})", path.display(), input::BINARY))?);
         }
+        restate::take_over(&mut self.roster, &self.history, &papers)?;
+        self.caught_up = (!papers.is_empty()).then(|| self.roster.clone());
         self.history.begin_volume();
         Ok(())
     }
@@ -86,23 +95,25 @@ impl OfflineCa {
     pub fn issue(&mut self) -> Result<Issued> {
         let before = self.claims_on_file()?;
         self.history.check(&self.roster)?;
-        self.roster.serial = self.roster.serial.checked_add(1).context("the roster's serial is too large")?;
+        self.roster.advance()?;
         let authority = self.roster.authority(self.root.clone())?;
         // A group may have had later rosters than a restated offline CA has on file, and its far end refuses an earlier
         // one.
         let on_file = Some(self.dir.as_path()).filter(|_| !self.history.has_begun_volume());
-        let files = CharterFiles::new(on_file, &self.root, &authority, self.roster.members.keys().copied());
+        let files = CharterFiles::new(on_file, &self.root, &authority, self.roster.members.keys().copied())
+            .with_lineage(self.roster.lineage.clone());
         let unreported_serial = self.begin().context("cannot write in the offline CA's folder")?;
         // An offline CA from before the log has kept no roster to go back to, and this one may have been edited since.
-        let unkept = self.history.serials()?.is_empty().then(|| input::ROSTER.read_json(&self.dir.join(ROSTER)));
+        let unkept = self.history.serials()?.is_empty().then(|| Roster::read(&self.dir.join(ROSTER)));
         // First, so that no crash can make one serial stand for two things.
         output::replace(&self.dir.join(ROSTER), &serde_json::to_vec_pretty(&self.roster)?)?;
         if let Some(roster) = unkept {
             history::keep_roster(&self.dir, &roster?)?;
             self.history.begin_volume();
         }
-        let statement =
-            Change { groups: files.encoded_rosters(), labels: self.roster.labels.clone(), ..authority.statement() };
+        self.caught_up.iter().try_for_each(|roster| history::keep_roster(&self.dir, roster))?;
+        let (labels, lineage) = (self.roster.labels.clone(), self.roster.lineage.clone());
+        let statement = Change { groups: files.encoded_rosters(), labels, lineage, ..authority.statement() };
         self.history.record(&self.roster, statement, &self.root)?;
         let (mut nodes, mut after) = (Vec::new(), BTreeSet::new());
         for &node in self.roster.members.keys() {
@@ -119,17 +130,22 @@ impl OfflineCa {
 
     /// The operator has been told which nodes need their charters.
     pub fn finish(self) -> Result<()> {
-        Ok(fs::remove_file(self.dir.join(UNREPORTED))?)
+        fs::remove_file(self.dir.join(UNREPORTED))?;
+        output::sync(&self.dir.join(ROSTER))
     }
 
     /// Returns the first serial that is unreported. If a crash has spoilt that, all are.
-    fn begin(&self) -> io::Result<u64> {
-        let path = self.dir.join(UNREPORTED);
-        if !self.is_unfinished()? {
-            fs::write(&path, self.roster.serial.to_string())?;
-            File::open(&path)?.sync_all()?;
-        }
-        Ok(fs::read_to_string(path).ok().and_then(|serial| serial.parse().ok()).unwrap_or(0))
+    fn begin(&self) -> Result<u64> {
+        let first =
+            if self.is_unfinished()? { self.unreported().first().map_or(0, |&it| it) } else { self.roster.serial };
+        let serials = [first].iter().chain(&self.undo_target).join(" ");
+        output::write_public(&self.dir.join(UNREPORTED), serials.as_bytes())?;
+        output::sync(&self.dir.join(UNREPORTED)).map(|()| first)
+    }
+
+    fn unreported(&self) -> Vec<u64> {
+        let serials = fs::read_to_string(self.dir.join(UNREPORTED)).unwrap_or_default();
+        serials.split(' ').map_while(|serial| serial.parse().ok()).collect()
     }
 
     /// Refuses a roster that has come from a backup, since it would undo later changes and reuse their serials.
@@ -150,7 +166,7 @@ impl OfflineCa {
     /// None if it is missing or spoilt, and so has to be written again.
     fn charter_on_file(&self, node: NodeId) -> Result<Option<Verified<Charter>>> {
         let is_unread = |error: &io::Error| error.kind() != ErrorKind::NotFound;
-        match charter_file::read_unverified(&charter_path(&self.dir, node)) {
+        match Parts::read(&charter_path(&self.dir, node)).map(|parts| parts.charter) {
             Err(error) if error.downcast_ref().is_some_and(is_unread) => Err(error),
             read => Ok(read.ok().and_then(|charter| charter.verify(&self.root.public().signing).ok())),
         }
@@ -166,7 +182,7 @@ impl OfflineCa {
             return Ok(old.edition.serial);
         }
         if path.try_exists()? {
-            output::replace(&path, file)?;
+            return output::replace(&path, file).map(|()| self.roster.serial);
         } else if node.is_relay() && !config_path(&self.dir, node).try_exists()? {
             let config = Config::new(node, self.roster.members[&node].address, None);
             write_public_files(&self.dir, &self.root.public().signing, file, &config)?;
@@ -174,13 +190,14 @@ impl OfflineCa {
             output::create_folder(&path.with_file_name(""))?;
             output::write_public(&path, file)?;
         }
-        Ok(self.roster.serial)
+        output::sync_folders(&[self.dir.join(node.to_string())]).map(|()| self.roster.serial)
     }
 }
 
+/// The caller syncs them.
 pub fn write_public_files(dir: &Path, root: &PublicKey, charter_file: &[u8], config: &Config) -> Result<()> {
     let path = config_path(dir, config.node);
-    output::create_folder(&path.with_file_name(""))?;
+    output::create_folder_unsynced(&path.with_file_name(""))?;
     key_file::write_public(&path.with_file_name(ROOT_PUBLIC), root)?;
     output::write_public(&path, toml::to_string(config)?.as_bytes())?;
     output::write_public(&path.with_file_name(CHARTER), charter_file)

@@ -20,6 +20,7 @@ const RELAYS_MAX: u32 = 1_000_000;
 /// Says what must fall to cut the stream. It refuses a topology that is not fit to be signed.
 pub fn strength(topology: &Topology, labels: &Labels) -> Result<String> {
     let paths = labels.annotate(&Paths::require(topology)?.to_string());
+    let labels = &labels.clone().with_one_spelling();
     let outages = [
         ("providers", Outage::find(topology, labels, |label| &label.provider)),
         ("regions", Outage::find(topology, labels, |label| &label.region)),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use itertools::Itertools;
-use scree_base::{Change, NodeId};
+use scree_base::{Change, Fingerprint, NodeId};
 
 use super::{Member, Roster};
 use crate::key_file::NodeKey;
@@ -15,8 +15,12 @@ impl Roster {
         let seats = |roster: &Roster| roster.members.keys().filter(|node| !node.is_relay()).count();
         ensure!(seats(self) == seats(&earlier), "an end has grown since serial {}, which is final", earlier.serial);
         let in_use = self.keys_in_use();
-        let revived =
-            earlier.keys().filter(|(_, key)| !in_use.contains(&id(key))).map(|(node, _)| node).dedup().join(" ");
+        let revived = earlier
+            .keys()
+            .filter(|(_, key)| !in_use.contains(&key.fingerprint()))
+            .map(|(node, _)| node)
+            .dedup()
+            .join(" ");
         ensure!(
             restores_keys || revived.is_empty(),
             "that would bring back the withdrawn keys of {revived}. If nobody else has them, add --restore-keys"
@@ -39,25 +43,25 @@ impl Roster {
             };
             self.retired_keys.extend(self.members.insert(node, member).iter().flat_map(Member::keys));
         }
+        self.serial = self.serial.max(change.edition.serial);
+        self.lineage.extend(change.lineage.clone().or_serial(change.edition.serial));
         self.forget_retirement_of_keys_in_use();
         self.labels.0.extend(change.labels.0.clone());
         (self.topology, self.expires_unix_s) = (change.redraw(&self.topology), change.edition.expires_unix_s);
     }
 
-    fn forget_retirement_of_keys_in_use(&mut self) {
+    pub(super) fn forget_retirement_of_keys_in_use(&mut self) {
         let in_use = self.keys_in_use();
-        self.retired_keys.retain(|key| !in_use.contains(&id(key)));
+        self.lineage.withdrawn.retain(|key| !in_use.contains(key));
+        let mut seen = in_use;
+        self.retired_keys.retain(|key| seen.insert(key.fingerprint()));
     }
 
-    fn keys_in_use(&self) -> BTreeSet<[u8; 32]> {
-        self.keys().map(|(_, key)| id(&key)).collect()
+    fn keys_in_use(&self) -> BTreeSet<Fingerprint> {
+        self.keys().map(|(_, key)| key.fingerprint()).collect()
     }
 
     fn keys(&self) -> impl Iterator<Item = (NodeId, NodeKey)> {
         self.members.iter().flat_map(|(&node, member)| member.keys().map(move |key| (node, key)))
     }
-}
-
-fn id(NodeKey(keys): &NodeKey) -> [u8; 32] {
-    keys.signing.0
 }

@@ -3,17 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::SocketAddr;
+use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use scree_base::{Authority, Edition, Labels, NodeId, PublicKeys, Seat, SecretKey, Topology};
+use scree_base::{
+    Authority, Edition, Fingerprint, Issue, Labels, Lineage, NodeId, PublicKeys, Seat, SecretKey, Topology,
+};
 use serde::de::{Error, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::topology_file;
-use crate::address;
 use crate::key_file::NodeKey;
+use crate::{address, input};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Roster {
     pub serial: u64,
@@ -26,9 +29,11 @@ pub struct Roster {
     pub retired_keys: Vec<NodeKey>,
     #[serde(deserialize_with = "topology_file::Strict::deserialize")]
     pub topology: Topology,
+    #[serde(default, skip_serializing_if = "Lineage::is_empty")]
+    pub lineage: Lineage,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
     pub address: SocketAddr,
@@ -42,6 +47,28 @@ pub struct Member {
 }
 
 impl Roster {
+    pub(super) fn read(path: &Path) -> Result<Roster> {
+        let roster: Roster = input::ROSTER.read_json(path)?;
+        Ok(Roster { lineage: roster.lineage.or_serial(roster.serial), ..roster })
+    }
+
+    /// Makes it the next issue.
+    pub(super) fn advance(&mut self) -> Result<()> {
+        self.serial = self.serial.checked_add(1).context("the roster's serial is too large")?;
+        self.lineage.withdrawn = self.withdrawn_keys();
+        let digest = Some(Fingerprint::of_bytes(&serde_json::to_vec(self)?));
+        self.lineage.issues.insert(Issue { serial: self.serial, digest });
+        Ok(())
+    }
+
+    pub(super) fn withdrawn_keys(&self) -> BTreeSet<Fingerprint> {
+        self.retired_keys.iter().map(NodeKey::fingerprint).chain(self.lineage.withdrawn.iter().copied()).collect()
+    }
+
+    pub(super) fn linked_nodes(&self) -> BTreeSet<NodeId> {
+        self.topology.links.iter().flat_map(|&(a, b)| [a, b]).collect()
+    }
+
     /// Gives it the next name. It has no links yet.
     pub fn add(&mut self, address: SocketAddr, key: PublicKeys) -> NodeId {
         let relay = NodeId::relay(self.topology.relays);
@@ -88,9 +115,17 @@ impl Roster {
         self.members.get_mut(&node).with_context(|| format!("the mesh has no {node}"))
     }
 
-    /// By either of its names.
+    /// By either of its names, or as `node:r17` by Scree's alone.
     pub fn find(&self, name: &str) -> Result<NodeId> {
-        self.labels.find(name.trim()).with_context(|| format!("the mesh has no node {name:?}"))
+        if let Some(own_name) = name.trim().strip_prefix("node:") {
+            return Ok(own_name.parse()?);
+        }
+        let node = self.labels.find(name.trim()).with_context(|| format!("the mesh has no node {name:?}"))?;
+        if let Some(bearer) = self.labels.bearer_of(name.trim()).filter(|&bearer| bearer != node) {
+            let (yours, other) = (self.labels.name(bearer), self.labels.name(node));
+            bail!("{name} could mean two nodes: write {yours} for your {yours}, or node:{node} for your {other}");
+        }
+        Ok(node)
     }
 
     /// Checks the whole roster, which may have been edited by hand.
@@ -140,7 +175,7 @@ impl Roster {
 
     /// A removed relay's address is in no charter, and may go to another.
     fn check_addresses(&self) -> Result<()> {
-        let linked: BTreeSet<_> = self.topology.links.iter().flat_map(|&(a, b)| [a, b]).collect();
+        let linked = self.linked_nodes();
         let mut holders = BTreeMap::new();
         let in_use = self.members.iter().filter(|(node, _)| linked.contains(&node.end()));
         let addresses = |member: &Member| [member.address].into_iter().chain(member.peer_address);
@@ -158,11 +193,9 @@ impl Roster {
     }
 
     fn check_keys(&self) -> Result<()> {
-        let mut taken: BTreeSet<_> = self.retired_keys.iter().map(|NodeKey(keys)| keys.signing.0).collect();
-        for member in self.members.values() {
-            for NodeKey(PublicKeys { signing, .. }) in member.keys() {
-                ensure!(taken.insert(signing.0), "the key {signing} has been enrolled before");
-            }
+        let mut taken = self.withdrawn_keys();
+        for key in self.members.values().flat_map(Member::keys) {
+            ensure!(taken.insert(key.fingerprint()), "the key {} has been enrolled before", key.0.signing);
         }
         Ok(())
     }
@@ -236,6 +269,7 @@ mod tests {
             labels: Labels::default(),
             retired_keys: Vec::new(),
             topology,
+            lineage: Lineage::default(),
         }
     }
 

@@ -32,10 +32,17 @@ pub fn claim_for_relay(config: &Config, charter: &Verified<Charter>) -> Result<(
 }
 
 pub fn check(files: &[String], charter: &Verified<Charter>) -> Result<()> {
-    let (prefix, serial) = (prefix(charter), charter.edition.serial);
-    let newest = files.iter().filter_map(|name| name.strip_prefix(&prefix)?.parse().ok()).max().unwrap_or(serial);
-    ensure!(serial >= newest, "this node has had charter {newest}, and does not go back to charter {serial}");
+    let newest = files.iter().filter_map(|name| parse(name, charter)).max();
+    check_serial(newest.unwrap_or(0), charter.edition.serial)
+}
+
+pub(crate) fn check_serial(noted: u64, serial: u64) -> Result<()> {
+    ensure!(serial >= noted, "this node has had charter {noted}, and does not go back to charter {serial}");
     Ok(())
+}
+
+pub(crate) fn parse(name: &str, charter: &Verified<Charter>) -> Option<u64> {
+    name.strip_prefix(&prefix(charter))?.parse().ok()
 }
 
 pub fn note(charter: &Verified<Charter>) -> String {

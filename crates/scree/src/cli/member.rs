@@ -104,10 +104,10 @@ enum Change {
     },
     /// Sign the whole mesh afresh, as an offline CA must that has come from a backup
     Restate {
-        /// What an endpoint's admin address gives at /membership. The offline CA first takes over the changes that it
-        /// lacks
+        /// What an endpoint's admin address gives at /membership, or a charter that was installed by hand. Give one
+        /// for each end. The offline CA first takes over the changes that it lacks, and keeps its own
         #[arg(long, value_name = "FILE")]
-        published: Option<PathBuf>,
+        published: Vec<PathBuf>,
     },
 }
 
@@ -187,7 +187,7 @@ impl Change {
             }
             Change::Renew { days } => roster.expires_unix_s = expiry::in_days(days).as_secs(),
             Change::Undo { to, restore_keys } => offline_ca.undo(to, restore_keys)?,
-            Change::Restate { published } => offline_ca.restate(published.as_deref())?,
+            Change::Restate { published } => offline_ca.restate(published.iter().map(PathBuf::as_path))?,
         }
         Ok(None)
     }

@@ -37,7 +37,7 @@ enum Links {
 impl Node {
     pub fn run_endpoint(self, role: NodeId) -> Result<()> {
         let config = self.prepare(|node| node.end() == role)?;
-        let identity = config.identity()?;
+        let identity = scree_node::catch_up::identity(&config)?;
         config.endpoint()?.check_exposure()?;
         // Before any port, so that a second process on the same folder is told just that.
         if identity.charter.is_group(role) {

@@ -39,7 +39,7 @@ impl Plan {
         }
         output::create_folder(&dir)?;
         for (path, text) in files {
-            output::write_public(&path, (text + "\n").as_bytes())?;
+            output::put(&path, (text + "\n").as_bytes())?;
             outln!("written: {}", path.display())?;
         }
         Ok(())

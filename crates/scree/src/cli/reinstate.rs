@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Gid, Uid, geteuid};
 use rustix::thread::{set_thread_gid, set_thread_uid};
-use scree_node::{Config, charter_file};
+use scree_node::{Config, issue_notes};
 
 use super::admin::Admins;
 use super::group;
@@ -48,10 +48,17 @@ impl Reinstate {
 
     fn tell_lone_end(&self, config: &Path) -> Result<()> {
         let config = Config::load(config)?;
-        let is_member = charter_file::read(&config.charter, &config.root_key).is_ok_and(|it| it.is_group(config.node));
+        let standing = config.standing().ok();
+        let is_member = standing.as_ref().is_some_and(|it| it.charter.is_group(config.node));
         ensure!(
             !is_member,
             "{} is a member of a group: start it, and name the group's admin addresses with --at",
+            config.node
+        );
+        ensure!(
+            !self.overrule || standing.is_none_or(|standing| issue_notes::has_record(&config, &standing)),
+            "this {} has lost all record of the membership, and its charter may list keys that have been withdrawn \
+             since: first give it the offline CA's newest with `scree install --charter`",
             config.node
         );
         let data = &config.endpoint()?.data;

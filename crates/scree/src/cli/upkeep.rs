@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use scree_base::SecretKey;
 use scree_node::key_file::{self, NodeKey};
 use scree_node::output::{self, Draft};
-use scree_node::{Config, charter_file, next_key, published};
+use scree_node::{Config, Standing, next_key, published};
 
 /// Not `new`, which is what people call the files that they bring.
 const DRAFT_EXTENSION: &str = "installing";
@@ -67,19 +67,17 @@ impl Install {
         next.charter = self.charter.clone().unwrap_or(next.charter);
         next.key = self.key.clone().unwrap_or(next.key);
         let (installed, secret) = (next.installed_charter()?, key_file::read_secret(&next.key)?);
-        let log = published::load(&config, &installed)?;
-        let identity = next.identity_under(installed.clone(), secret.clone(), &log)?;
+        let (current, log) = (config.installed_charter()?, published::load(&config, &installed.charter)?);
+        let standing = Standing::install(&current, installed.clone(), log)?;
+        let identity = next.identity_under(&standing, secret.clone())?;
         // A relay has to start without its log too.
-        let judge = if config.node.is_relay() { &installed } else { &identity.charter };
+        let judge = if config.node.is_relay() { &installed.charter } else { &identity.charter };
         let is_accepted = self.key.is_none() || judge.accepts(config.node, &secret.public());
         ensure!(is_accepted, "{} is not the key of {}", next.key.display(), config.node);
-        let current = charter_file::read(&config.charter, &config.root_key)?;
-        charter_file::check_succession(&current, &installed)?;
 
         // Both are written before either takes effect, since a node does not start with just one.
-        let group = next.group(&installed)?;
-        let bytes = charter_file::to_bytes(installed.signed(), group.as_ref().map(|roster| roster.signed()));
-        let charter = (current != installed).then(|| Draft::write(&config.charter, DRAFT_EXTENSION, &bytes));
+        let bytes = installed.to_bytes();
+        let charter = (current.to_bytes() != bytes).then(|| Draft::write(&config.charter, DRAFT_EXTENSION, &bytes));
         let (charter, key) = (charter.transpose()?, draft_key(&config.key, &next.key, &secret)?);
         charter.map(Draft::commit).transpose()?;
         if let Some(key) = key {
@@ -87,6 +85,10 @@ impl Install {
             if let Err(error) = remove_source(&next.key) {
                 super::say(&format!("warning: a copy of the new key stays at {}: {error}", next.key.display()));
             }
+        }
+        if self.charter.is_some() {
+            // A read-only folder does without.
+            published::begin(&config, &standing.charter).ok();
         }
         let (serial, key) = (identity.charter.edition.serial, identity.key.public().signing);
         outln!("{} has charter {serial} and key {key}, for its next SIGHUP or start", config.node)?;

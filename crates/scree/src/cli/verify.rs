@@ -1,11 +1,13 @@
 //! `scree receipt verify` and `scree evidence verify`
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use scree_base::{NodeId, PublicKey};
+use scree_base::{Charter, NodeId, PublicKey, Verified};
 use scree_mesh::Evidence;
-use scree_node::{charter_file, input, published};
+use scree_node::charter_file::CharterFile;
+use scree_node::layout::CONFIG;
+use scree_node::{Config, Standing, input, issue_notes, published};
 
 #[derive(clap::Args)]
 pub struct Verify {
@@ -16,6 +18,9 @@ pub struct Verify {
     /// been replaced
     #[arg(long)]
     charter: Option<PathBuf>,
+    /// That endpoint's config, unless it is a config.toml in or above the charter's folder
+    #[arg(long, requires = "charter")]
+    config: Option<PathBuf>,
     file: PathBuf,
 }
 
@@ -45,10 +50,28 @@ impl Verify {
 
     fn check_current(&self, node: NodeId, key: &PublicKey, root: &PublicKey) -> Result<()> {
         let Some(path) = &self.charter else { return Ok(()) };
-        let charter = published::amend_from_beside(path, charter_file::read_signed_by(path, root, &self.root_key)?)?;
+        let charter = self.newest_charter(path, root)?;
         let is_current = charter.accepted_of_end(node).any(|it| it.unverified().keys.signing == *key);
         ensure!(is_current, "it is signed by the key {key}, which {} does not list for {node}", path.display());
         Ok(())
+    }
+
+    /// With all that its endpoint has learned since.
+    fn newest_charter(&self, path: &Path, root: &PublicKey) -> Result<Verified<Charter>> {
+        let file = CharterFile::read(path, root, &self.root_key)?;
+        let config = self.config.as_deref().map(Config::load).transpose()?.or_else(|| find_config(path));
+        let Some(config) = config else {
+            let log = published::find_above(path, &file.charter)?;
+            let charter = Standing::resolve(file.into(), log)?.charter;
+            let serial = charter.edition.serial;
+            super::say(&format!("note: keys withdrawn after serial {serial} are not known here; --config adds those"));
+            return Ok(charter);
+        };
+        ensure!(config.node == file.charter.node, "{} is not the charter of {}", path.display(), config.node);
+        let log = published::load(&config, &file.charter)?;
+        let standing = Standing::resolve(file.into(), log)?;
+        issue_notes::check(&config, &standing).context("cannot tell which keys count")?;
+        Ok(standing.charter)
     }
 
     fn read(&self) -> Result<(Vec<u8>, PublicKey)> {
@@ -59,4 +82,10 @@ impl Verify {
     fn is_no(&self, kind: &str) -> String {
         format!("{} is not valid as {kind} ({})", self.file.display(), input::BINARY)
     }
+}
+
+fn find_config(charter: &Path) -> Option<Config> {
+    let (whole, real) = (std::path::absolute(charter).ok()?, charter.canonicalize().ok()?);
+    let mut configs = whole.ancestors().skip(1).filter_map(|folder| Config::load(&folder.join(CONFIG)).ok());
+    configs.find(|config| config.charter.canonicalize().is_ok_and(|named| named == real))
 }

@@ -1,0 +1,70 @@
+//! The last issue that an endpoint has run under, so that no restart takes one that does not build on it.
+//!
+//! It is noted beside each copy of the membership log as the name of an empty file, which needs no room.
+
+use std::fs::{self, File};
+use std::path::Path;
+
+use anyhow::Result;
+use scree_base::Issue;
+
+use crate::membership::{FOUNDING_SERIAL, serials};
+use crate::{Config, Standing, folder, output, published};
+
+/// Whether the node has had nothing that `standing` lacks.
+pub fn check(config: &Config, standing: &Standing) -> Result<()> {
+    if config.node.is_relay() {
+        return serials::check_relay(config, &standing.charter);
+    }
+    let (names, serial) = (names(config, standing), standing.charter.edition.serial);
+    serials::check(&names, &standing.charter)?;
+    for noted in names.iter().filter_map(|name| parse(name, standing)) {
+        serials::check_serial(noted.serial, serial)?;
+        standing.check_has(noted)?;
+    }
+    Ok(())
+}
+
+/// Whether anything tells how far an endpoint had come. If not, its charter may be from before any withdrawal.
+pub fn has_record(config: &Config, standing: &Standing) -> bool {
+    let is_note = |name: &String| parse(name, standing).is_some() || serials::parse(name, &standing.charter).is_some();
+    published::has_copy(config, &standing.charter) || names(config, standing).iter().any(is_note)
+}
+
+pub(crate) fn has_had_change(config: &Config, standing: &Standing) -> bool {
+    let serial = |name: &String| parse(name, standing).map(|it| it.serial).or(serials::parse(name, &standing.charter));
+    standing.log.serial() > 0 || names(config, standing).iter().any(|name| serial(name) > Some(FOUNDING_SERIAL))
+}
+
+/// Wherever it can.
+pub(crate) fn write(config: &Config, standing: &Standing) {
+    let Some(head @ Issue { serial, digest: Some(digest) }) = standing.lineage.head() else { return };
+    let write = |folder: &Path| {
+        let note = folder.join(format!("{}{serial}-{digest}", prefix(standing)));
+        if !note.exists() {
+            File::create(&note)?;
+            output::sync(&note)?;
+            let is_stale =
+                |name: &&String| parse(name, standing).is_some_and(|it| it != head && standing.lineage.has(it));
+            folder::list(folder)?.iter().filter(is_stale).try_for_each(|name| fs::remove_file(folder.join(name)))?;
+        }
+        anyhow::Ok(())
+    };
+    published::folders(config, &standing.charter).iter().for_each(|folder| _ = write(folder));
+}
+
+/// A folder that cannot be listed is for the start to refuse, which can tell what it is needed for.
+fn names(config: &Config, standing: &Standing) -> Vec<String> {
+    let data = config.endpoint.iter().map(|endpoint| endpoint.data.clone());
+    let folders = published::folders(config, &standing.charter).into_iter().chain(data);
+    folders.flat_map(|folder| folder::list(&folder).unwrap_or_default()).collect()
+}
+
+fn parse(name: &str, standing: &Standing) -> Option<Issue> {
+    let (serial, digest) = name.strip_prefix(&prefix(standing))?.split_once('-')?;
+    Some(Issue { serial: serial.parse().ok()?, digest: Some(digest.parse().ok()?) })
+}
+
+fn prefix(Standing { charter, .. }: &Standing) -> String {
+    format!("issue-{}-{}-", charter.signer(), charter.node)
+}

@@ -1,0 +1,112 @@
+//! How an offline CA takes over what the mesh has and it lacks.
+
+use anyhow::{Context, Result};
+use scree_base::{Change, Charter, Enrolment, Lineage, NodeId};
+
+use super::Roster;
+use super::history::History;
+use crate::dossier::Paper;
+
+pub(super) fn take_over(own: &mut Roster, history: &History, papers: &[Paper]) -> Result<()> {
+    // Each paper's own roster may be the base of a later one.
+    let (mut learned, mut missed) = (Vec::new(), Vec::new());
+    for paper in papers {
+        match paper {
+            Paper::Log(log) => missed.push((log.lineage()?, paper)),
+            Paper::Charter(file) if file.charter.node.is_relay() => {}
+            Paper::Charter(file) => missed.push((file.lineage(), paper)),
+        }
+    }
+    missed.sort_by_key(|(lineage, paper)| (lineage.head(), matches!(paper, Paper::Charter(_))));
+    for (lineage, paper) in missed {
+        let Some(head) = lineage.head() else { continue };
+        if head.digest.is_some() && own.lineage.builds_on(&lineage) {
+            continue;
+        }
+        let is_base = |roster: &Roster| lineage.builds_on(&roster.lineage) && agrees(roster, paper);
+        let is_behind = is_base(own);
+        let kept = if is_behind { Some(own.clone()) } else { history.newest_roster(is_base)? };
+        let base = kept.into_iter().chain(learned.iter().filter(|it| is_base(it)).cloned()).max_by_key(|it| it.serial);
+        // Without a digest, an issue that is older than all kept rosters can only be taken on trust.
+        if base.is_none() && own.lineage.builds_on(&lineage) && head.serial < own.serial {
+            continue;
+        }
+        let base = base.context(
+            "the offline CA has kept no roster from before it parted from the mesh: restore its backup again, and \
+             restate before you sign anything",
+        )?;
+        let mut theirs = base.clone();
+        match paper {
+            Paper::Log(log) => log.changes().for_each(|change| theirs.adopt(&change)),
+            Paper::Charter(file) => theirs.adopt(&statement(&file.charter, lineage.clone(), &base, papers)?),
+        }
+        if is_behind {
+            *own = theirs.clone();
+        } else {
+            own.merge(&base, theirs.clone())?;
+        }
+        learned.push(theirs);
+    }
+    Ok(())
+}
+
+/// Whether a roster says all that the paper had said by its serial. Only an issue without a digest can fail in that.
+fn agrees(roster: &Roster, paper: &Paper) -> bool {
+    let mut amended = roster.clone();
+    match paper {
+        _ if roster.lineage.head().is_some_and(|head| head.digest.is_some()) => {}
+        Paper::Log(log) if log.changes().any(|change| change.edition.serial == roster.serial) => {
+            log.changes().filter(|it| it.edition.serial <= roster.serial).for_each(|change| amended.adopt(&change))
+        }
+        Paper::Charter(file) if file.charter.edition.serial == roster.serial => {
+            let Ok(change) = statement(&file.charter, Lineage::default(), roster, &[]) else { return false };
+            amended.adopt(&change);
+        }
+        _ => {}
+    }
+    amended.members == roster.members && amended.links() == roster.links()
+}
+
+/// An endpoint's charter states the whole mesh, but for the addresses of nodes that are not its neighbours. Those come
+/// from the latest of the other charters, or else from `base`.
+fn statement(charter: &Charter, lineage: Lineage, base: &Roster, papers: &[Paper]) -> Result<Change> {
+    let mut charters: Vec<&Charter> = vec![charter];
+    for paper in papers {
+        if let Paper::Charter(file) = paper
+            && (base.serial + 1..=charter.edition.serial).contains(&file.charter.edition.serial)
+        {
+            charters.push(&file.charter);
+        }
+    }
+    charters.sort_by_key(|charter| std::cmp::Reverse(charter.edition.serial));
+    let enrol = |node: NodeId, certificate| {
+        let earlier = base.members.get(&node);
+        let address = charters.iter().find_map(|it| it.addresses.get(it.neighbours.binary_search(&node).ok()?));
+        let address = *address.or(earlier.map(|member| &member.address)).with_context(|| {
+            format!("{node} was added by hand: give the charter of one of its neighbours as a further --published")
+        })?;
+        let peer_address = charters.iter().flat_map(|it| it.peer_addresses()).find(|&(member, _)| member == node);
+        let peer_address = peer_address.map(|(_, address)| address).or(earlier.and_then(|it| it.peer_address));
+        anyhow::ensure!(
+            peer_address.is_some() || !charter.is_group(node),
+            "the {} was made a group by hand: give what one of its members has as a further --published",
+            node.end()
+        );
+        Ok((node, Enrolment { certificate, address, peer_address }))
+    };
+    let topology = charter.topology.as_ref().context("an endpoint's charter lacks the topology")?;
+    Ok(Change {
+        edition: charter.edition,
+        relays: topology.relays,
+        members: charter
+            .certificates
+            .iter()
+            .map(|it| enrol(it.unverified().node, it.clone()))
+            .collect::<Result<_>>()?,
+        links: topology.nodes().zip(topology.neighbours()).collect(),
+        successors: charter.successors.clone(),
+        groups: Default::default(),
+        labels: Default::default(),
+        lineage,
+    })
+}

@@ -1,0 +1,110 @@
+//! The one membership that a node runs under, reports and confirms. Every start, reload and command derives it here.
+//!
+//! An endpoint takes only what builds on all that it has had, so nothing that has missed a withdrawal can bring the
+//! key back. A relay takes whatever is newest: nothing is safer for its refusal, and nobody could mend one that had
+//! followed a fork which the endpoints never saw.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use scree_base::{ChangeLog, Charter, Issue, Lineage, Verified, decode};
+use scree_group::Roster;
+
+use crate::charter_file::{self, CharterFile};
+
+pub(crate) const RESTATE_ADVICE: &str = "If the offline CA has come from a backup, see `scree member restate --help`";
+
+#[derive(Clone)]
+pub struct Standing {
+    pub installed: Arc<CharterFile>,
+    pub log: ChangeLog,
+    /// What those two come to.
+    pub charter: Verified<Charter>,
+    /// A relay's is empty.
+    pub lineage: Lineage,
+}
+
+impl Standing {
+    /// `log` must have been checked against the charter's root key.
+    pub fn resolve(installed: Arc<CharterFile>, log: ChangeLog) -> Result<Standing> {
+        let charter = log.amend(installed.charter.clone());
+        ensure!(charter.edition.serial >= log.serial(), "cannot read the membership log back from the disk");
+        let mut standing = Standing { installed, log, charter, lineage: Lineage::default() };
+        if !standing.charter.node.is_relay() {
+            let mut both = [standing.installed.lineage(), standing.log.lineage()?];
+            both.sort_by_key(Lineage::head);
+            let [earlier, later] = both;
+            ensure!(later.builds_on(&earlier) && standing.is_agreed(), standing.contradiction());
+            standing.lineage = later;
+        }
+        Ok(standing)
+    }
+
+    /// What a node would start under, once the file `next` has taken the place of `current`.
+    pub fn install(current: &CharterFile, next: Arc<CharterFile>, log: ChangeLog) -> Result<Standing> {
+        charter_file::check_succession(&current.charter, &next.charter)?;
+        let standing = Standing::resolve(next, log)?;
+        standing.check_newly_installed(current)?;
+        standing.check_builds_on(&current.lineage()).map(|()| standing)
+    }
+
+    /// What a node would go on to with this log.
+    pub fn with_log(&self, log: ChangeLog) -> Result<Standing> {
+        let next = Standing::resolve(self.installed.clone(), log)?;
+        next.check_builds_on(&self.lineage).map(|()| next)
+    }
+
+    /// Likewise with a charter that is installed by hand.
+    pub fn with_installed(&self, installed: Arc<CharterFile>) -> Result<Standing> {
+        let next = Standing::resolve(installed, self.log.clone())?;
+        next.check_newly_installed(&self.installed)?;
+        charter_file::check_succession(&self.charter, &next.charter)?;
+        next.check_builds_on(&self.lineage).map(|()| next)
+    }
+
+    /// The roster of this node's group, if it is a member of one.
+    pub fn group(&self) -> Result<Option<Verified<Roster>>> {
+        let Standing { installed, log, charter, .. } = self;
+        if !charter.is_group(charter.node) {
+            Ok(None)
+        } else if charter.is_derived() {
+            let change = log.changes().find(|change| change.edition == charter.edition);
+            let roster = change.and_then(|change| decode(change.groups.get(&charter.node.end())?).ok());
+            charter_file::check_group(roster, charter).map(Some).context("the membership log lacks the group's members")
+        } else {
+            installed.group().map(Some).context("the charter lacks the signed list of its group's members")
+        }
+    }
+
+    fn is_agreed(&self) -> bool {
+        self.log.agrees_with(&self.installed.charter)
+    }
+
+    fn contradiction(&self) -> String {
+        let (installed, log) = (self.installed.charter.edition.serial, self.log.serial());
+        format!(
+            "charter {installed}, given by hand, and the membership log up to serial {log} contradict each other. \
+             {RESTATE_ADVICE}"
+        )
+    }
+
+    /// A relay may have had a charter of another fork before the log came, but is given none afterwards.
+    fn check_newly_installed(&self, before: &CharterFile) -> Result<()> {
+        ensure!(self.installed.charter == before.charter || self.is_agreed(), self.contradiction());
+        Ok(())
+    }
+
+    fn check_builds_on(&self, earlier: &Lineage) -> Result<()> {
+        earlier.issues.iter().rev().try_for_each(|&issue| self.check_has(issue))
+    }
+
+    pub(crate) fn check_has(&self, issue: Issue) -> Result<()> {
+        ensure!(
+            self.charter.node.is_relay() || self.lineage.has(issue),
+            "serial {} was signed without knowledge of the charter {} that this node has had. {RESTATE_ADVICE}",
+            self.charter.edition.serial,
+            issue.serial
+        );
+        Ok(())
+    }
+}
