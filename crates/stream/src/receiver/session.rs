@@ -11,8 +11,8 @@ use crate::job::Kinship;
 use crate::recovery::tenure::{Handoff, Leg, Tenure};
 use crate::transfer::Assembly;
 use crate::wire::{
-    Claim, Echo, Extent, Grant, Holder, Item, Kind, Lineage, Partial, Session, Speaker, Standing, Testimony, Tip,
-    Verdict,
+    Claim, Echo, Extent, Grant, Holder, Item, Kind, Lineage, Partial, Remark, Session, Speaker, Standing, Testimony,
+    Tip, Verdict,
 };
 use crate::{Mark, Revision, Stop};
 
@@ -56,6 +56,7 @@ impl Receiver {
         (self.is_left, self.is_out_of_step) = (false, false);
         self.outbox.handle_probed(standing.probed);
         session_state.asked = standing.echo.senders;
+        standing.inquiry.into_iter().for_each(|inquiry| self.backfiller.handle_inquiry(inquiry));
         self.anchoring.state.follow_key(holder, self.identity.far_keys());
         // A session outlasts the replacement of a minority, and of no more.
         if holder.is_group() && self.anchoring.state.generation == session_state.claim.generation() {
@@ -291,6 +292,7 @@ impl Receiver {
 
     pub(super) fn grant(&self) -> Option<Grant> {
         let session_state = self.session_state.as_ref()?;
+        let inquiry = self.backfiller.inquiry().map_or(Remark::None, Remark::Inquiry);
         let has_joined = self.anchoring.synced_lineage.folder == session_state.claim.generation();
         let is_agreed = self.gate.agreed_epoch() == session_state.claim.ballot.epoch;
         // A batch that finds no room bars the next session, so none may come before confirmations can be taken.
@@ -320,7 +322,7 @@ impl Receiver {
             confirmed: self.backfiller.confirmed,
             limits: self.backfiller.receivers_limits,
             holds_pruning: self.backfiller.cleared_through == 0 && are_readers_waiting,
-            stop: self.backfiller.stop().or(session_state.stop),
+            remark: self.backfiller.stop().or(session_state.stop).map_or(inquiry, Remark::Stop),
             partial: session_state.partial,
             probed: session_state.inbox.probed(),
             holdings: self.backfiller.holdings(),
