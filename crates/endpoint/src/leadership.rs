@@ -15,6 +15,8 @@ pub struct Leadership<E> {
     pub seated: Seated<E>,
     /// The far end waits to hear how this end's copies are.
     pub asked: Arc<Notify>,
+    /// Its key has been withdrawn, so nothing that it told a client would hold. That can be undone.
+    pub is_retired: bool,
     node: NodeId,
     pub peers: Option<Arc<Peers>>,
     /// Of the roster that `peers` go by.
@@ -35,7 +37,16 @@ pub struct Lead {
 impl<E: Machine> Leadership<E> {
     pub fn new(node: NodeId, seated: Seated<E>, peers: Option<Arc<Peers>>) -> Leadership<E> {
         let lead = watch::Sender::new(Lead { term: seated.term(), is_running: false });
-        Leadership { seated, asked: Arc::default(), node, peers, roster_serial: None, lead, reads: VecDeque::new() }
+        Leadership {
+            seated,
+            asked: Arc::default(),
+            is_retired: false,
+            node,
+            peers,
+            roster_serial: None,
+            lead,
+            reads: VecDeque::new(),
+        }
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Lead> {
@@ -44,15 +55,16 @@ impl<E: Machine> Leadership<E> {
 
     /// Each term has a new one, which knows nothing of the calls of the last.
     pub fn machine(&mut self, term: u64) -> Result<&mut E, CallError> {
-        if self.seated.term() != Some(term) {
-            return Err(stepped_down());
+        if self.served_term() != Some(term) {
+            return Err(self.term().err().filter(|_| self.is_retired).unwrap_or_else(stepped_down));
         }
         self.seated.leader_mut().ok_or_else(stepped_down)
     }
 
     pub fn term(&self) -> Result<u64, CallError> {
-        self.seated.term().ok_or_else(|| {
+        self.served_term().ok_or_else(|| {
             Cause::Unavailable.with(match self.leader().filter(|&leader| leader != self.node) {
+                _ if self.is_retired => format!("this machine has been retired as {}", self.node),
                 Some(leader) => format!("{} does not lead its group; {leader} does", self.node),
                 None => format!("{} does not lead its group, and knows of no leader", self.node),
             })
@@ -74,7 +86,7 @@ impl<E: Machine> Leadership<E> {
 
     pub fn report(&self) -> Report {
         let report = self.seated.report();
-        let is_running = report.state == State::Running && self.seated.term().is_some();
+        let is_running = report.state == State::Running && self.served_term().is_some();
         self.lead.send_if_modified(|lead| std::mem::replace(&mut lead.is_running, is_running) != is_running);
         report
     }
@@ -82,7 +94,7 @@ impl<E: Machine> Leadership<E> {
     /// Tells peers and calls what has changed. Returns whether the term has.
     pub fn publish(&mut self) -> bool {
         self.send_to_peers();
-        let (before, term) = (*self.lead.borrow(), self.seated.term());
+        let (before, term) = (*self.lead.borrow(), self.served_term());
         if term != before.term {
             before.term.inspect(|term| tracing::info!(term, "stepped down"));
             term.inspect(|term| tracing::info!(term, "leading"));
@@ -99,6 +111,10 @@ impl<E: Machine> Leadership<E> {
             self.asked.notify_one();
         }
         term != before.term
+    }
+
+    fn served_term(&self) -> Option<u64> {
+        self.seated.term().filter(|_| !self.is_retired)
     }
 
     fn send_to_peers(&mut self) {

@@ -9,7 +9,7 @@ use scree_mesh::MeshEndpoint;
 use scree_net::{Handle, Identity};
 use scree_node::expiry::Expiry;
 use scree_node::reload::Aside;
-use scree_node::{Config, EndpointConfig, labels};
+use scree_node::{Config, EndpointConfig, labels, published};
 use scree_stream::Endpoint;
 use tokio::sync::watch;
 
@@ -43,6 +43,8 @@ impl Papers {
             None => data::check_claim(&*disk, &charter)?,
             anchor => data::claim(&*disk, anchor, &charter)?,
         }
+        // A member takes its roster from just one of the copies.
+        published::mend(config)?;
         let labels = watch::Sender::new(labels::load(config, &charter).into());
         let intake = IntakeSwitch::open(anchor.as_ref().unwrap_or(&disk).clone())?.into();
         Ok(Papers {
@@ -129,7 +131,8 @@ impl Papers {
         data::claim(&*self.disk, self.anchor.as_deref(), &charter).context(Aside("cannot note its charter"))
     }
 
-    fn set_retired(&self, is_retired: bool, _driver: &Driver<impl Role>) {
+    fn set_retired(&self, is_retired: bool, driver: &Driver<impl Role>) {
+        driver.drive(|role, _| role.leadership().is_retired = is_retired);
         self.is_retired.send_replace(is_retired);
     }
 }

@@ -100,6 +100,15 @@ pub fn begin(config: &Config, charter: &Verified<Charter>) -> Result<()> {
     output::put_new(&folder.join(name(charter)), &ChangeLog::default().to_file())
 }
 
+/// Brings each copy up to the newest, as far as it can.
+pub fn mend(config: &Config) -> Result<()> {
+    let Standing { charter, log, .. } = config.standing()?;
+    if log.serial() > 0 {
+        store(config, &charter, &log);
+    }
+    Ok(())
+}
+
 /// Writes the copies that differ, and gives the outcome for each.
 pub(crate) fn store(config: &Config, charter: &Verified<Charter>, log: &ChangeLog) -> Vec<Result<()>> {
     let store = |path: &PathBuf| {

@@ -15,8 +15,11 @@ use crate::reload::{Handle, Reloader};
 use crate::roll_call::{self, Name, ROLL_TIME, end_members, names, names_of};
 use crate::standing::{RESTATE_ADVICE, Standing};
 
-/// For the holders of keys that are about to be withdrawn to say that they still use them.
-const OBJECTION_TIME: Duration = Duration::from_secs(5);
+/// For the holders of keys that are about to be withdrawn to say that they still use them, once all their neighbours
+/// have answered. Those call four times in it.
+const OBJECTION_TIME: Duration = Duration::from_secs(8);
+/// The neighbours may have been lost with the site, or be corrupt.
+const OBJECTION_TIME_MAX: Duration = Duration::from_secs(20);
 const LOOK_GAP: Duration = Duration::from_millis(100);
 
 /// Each method blocks.
@@ -69,7 +72,12 @@ impl Publisher {
         let (next, charter) = (succeed(&standing, &log, &next_log)?.charter, standing.charter);
         let losers: Vec<_> = end_members(&charter).filter(|&member| next.revokes(&charter, member)).collect();
         if !is_forced {
-            self.check_unused(&losers, &charter, &next)?;
+            let silent = self.check_unused(&losers, &charter, &next)?;
+            if let Some(member) = silent.into_iter().find(|&member| is_rotation(member, &charter, &next_log, &next)) {
+                bail!(
+                    "the {member} has not said that it holds its next key, and might be shut out. To go on, add --force"
+                );
+            }
         }
         self.reloader.call(|node| {
             succeed(&node.standing, node.gossip.log(), &next_log)?;
@@ -131,22 +139,28 @@ impl Publisher {
         Ok(())
     }
 
-    /// Asks the members that are to lose a key which ones they hold.
-    fn check_unused(&mut self, losers: &[NodeId], charter: &Charter, next: &Charter) -> Result<()> {
+    /// Asks the members that are to lose a key which ones they hold. Returns those that do not answer.
+    fn check_unused(&mut self, losers: &[NodeId], charter: &Charter, next: &Charter) -> Result<Vec<NodeId>> {
         if losers.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
+        let links = charter.topology.iter().flat_map(|topology| &topology.links).flat_map(|&(a, b)| [(a, b), (b, a)]);
+        let neighbours = links.filter(|(end, _)| losers.iter().any(|loser| loser.end() == *end)).map(|link| link.1);
+        let neighbours: Vec<_> =
+            neighbours.filter(|node| !losers.contains(node)).unique().take(ROLL_NAMES_MAX / 2).collect();
         self.begin()?;
-        self.call_roll(losers.iter().flat_map(|&member| names_of(charter, member)).collect())?;
-        let asked_at = self.called_at.take().unwrap_or_else(Instant::now);
+        self.call_roll(losers.iter().chain(&neighbours).flat_map(|&node| names_of(charter, node)).collect())?;
+        let mut deadline = self.called_at.take().unwrap_or_else(Instant::now) + OBJECTION_TIME_MAX;
         loop {
             self.gather()?;
             let holds_key = |charter, member| names_of(charter, member).any(|name| self.present.contains(&name));
             let in_doubt: Vec<_> = losers.iter().copied().filter(|&member| !holds_key(next, member)).collect();
-            if in_doubt.is_empty() || asked_at.elapsed() > OBJECTION_TIME {
-                let Some(member) = in_doubt.into_iter().find(|&member| holds_key(charter, member)) else {
-                    return Ok(());
-                };
+            let objector = in_doubt.iter().find(|&&member| holds_key(charter, member));
+            if objector.is_some() || neighbours.iter().all(|&node| holds_key(charter, node)) {
+                deadline = deadline.min(Instant::now() + OBJECTION_TIME);
+            }
+            if in_doubt.is_empty() || Instant::now() > deadline {
+                let Some(member) = objector else { return Ok(in_doubt) };
                 bail!("it would shut out the {member} that is running now. If that is meant, add --force");
             }
             std::thread::sleep(LOOK_GAP);
@@ -169,6 +183,12 @@ impl Publisher {
         self.present.extend(present.iter().map(|&(node, key)| (node, key.0)));
         Ok(present.len() == called)
     }
+}
+
+/// Whether the member's machine is to go on with a second key. `member replace` says that it is gone.
+fn is_rotation(member: NodeId, charter: &Charter, log: &ChangeLog, next: &Charter) -> bool {
+    let mut successors = log.changes().flat_map(|change| change.successors).chain(charter.successors.clone());
+    successors.any(|successor| next.certificate(member) == Some(&successor))
 }
 
 /// `heard` is the log that the mesh has.

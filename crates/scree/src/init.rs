@@ -21,8 +21,9 @@ pub fn init(dir: &Path, plan: &Plan) -> Result<Roster> {
     ensure_absent(dir, plan.nodes().map(|node| key_path(dir, node)))?;
     let roster = enrol(dir, plan, keys.iter().map(SecretKey::public).collect())?;
     plan.nodes().zip(&keys).try_for_each(|(node, key)| key_file::write_secret(&key_path(dir, node), key))?;
-    // These folders are the endpoints' own. One that is to be deployed may be deployed again after any change.
-    for &node in plan.apis.keys() {
+    // An overrule asks a lone end for this. A folder that is to be deployed gets none, since it may be deployed again
+    // after any change.
+    for &node in plan.apis.keys().filter(|node| !plan.peer_addresses.contains_key(node)) {
         let config = Config::load(&config_path(dir, node))?;
         published::begin(&config, &config.installed_charter()?.charter)?;
     }

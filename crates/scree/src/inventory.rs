@@ -67,7 +67,7 @@ impl Inventory {
             "it has {senders} senders and {receivers} receivers, and needs 1, 3 or 5 of each, as many at both ends"
         );
         inventory.labels.check()?;
-        Ok(Inventory { labels: inventory.labels.with_one_spelling(), ..inventory })
+        Ok(inventory)
     }
 
     fn add(&mut self, Row { name, role, address, region, provider }: Row) -> Result<()> {
@@ -92,8 +92,9 @@ impl Inventory {
     ///
     /// Neighbouring stages are joined by `links` random matchings, so there are as many disjoint paths as the smallest
     /// has relays. A further one for each provider gives it a path of its own, if it is in every stage.
-    pub fn propose(self, route: &[Vec<String>], links: usize) -> Result<TopologyFile> {
+    pub fn propose(mut self, route: &[Vec<String>], links: usize) -> Result<TopologyFile> {
         let (mut stages, mut rng, mut all) = (self.stages(route)?, ChaCha8Rng::seed_from_u64(0), Vec::new());
+        self.labels = self.labels.with_one_spelling();
         stages.iter_mut().for_each(|stage| *stage = self.mix(stage));
         for (end, stage) in [(NodeId::SENDER, &stages[0]), (NodeId::RECEIVER, &stages[stages.len() - 1])] {
             all.extend(stage.iter().take(END_LINKS_MAX).map(|&relay| (end, relay)));
@@ -127,14 +128,11 @@ impl Inventory {
         }
         let (named, known) = (route.concat(), BTreeSet::from_iter(relays().map(region)));
         ensure!(
-            fold(&named).eq(fold(known.iter().copied())),
+            named.iter().sorted().eq(known.iter().copied()),
             "--route must name each region that has relays once, and no other: {}",
             known.iter().map(|region| format!("{region:?}")).join(", ")
         );
-        Ok(route
-            .iter()
-            .map(|regions| relays().filter(|&relay| fold(regions).contains(&Label::fold(region(relay)))).collect())
-            .collect())
+        Ok(route.iter().map(|regions| relays().filter(|&relay| regions.contains(region(relay))).collect()).collect())
     }
 
     /// One relay of each provider in each region, then a second of each, and so on.
@@ -150,10 +148,6 @@ impl Inventory {
     fn by_provider(&self, relays: &[NodeId]) -> BTreeMap<&str, Vec<NodeId>> {
         BTreeMap::from_iter(relays.iter().copied().into_group_map_by(|relay| self.labels.0[relay].provider.as_str()))
     }
-}
-
-fn fold<'a>(regions: impl IntoIterator<Item = &'a String>) -> impl Iterator<Item = String> {
-    regions.into_iter().map(|region| Label::fold(region)).sorted()
 }
 
 /// Each relay of the longer list with one of the shorter, in turn.

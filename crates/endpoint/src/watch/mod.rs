@@ -229,6 +229,7 @@ impl<R: Role> Watch<R> {
             lagging_readers: clients::lagging(&readers, self.reader_lag_s_max),
         }
         .findings();
+        let findings = if self.papers.is_retired() { vec![clients::retired(self.node)] } else { findings };
         let summary = Summary {
             node: self.node,
             health: findings.first().map_or(Health::Ok, |finding| finding.health),

@@ -75,7 +75,7 @@ fn the_links_proposed_for_600_relays_outlast_all_providers_but_one() {
 fn a_mistake_in_an_inventory_is_named_and_nothing_is_written() {
     let mesh = Mesh::empty("tcp");
     for (right, wrong, complaint) in [
-        (",", ";", "with commas between"),
+        (",", "|", "with commas between"),
         ("waw-2,", "AMS-1,", "two nodes have the name"),
         ("waw-2,", "r0,", "what Scree calls another node"),
         ("waw-2,", "{{ x }},", "must be 1 to 63 letters"),
@@ -91,4 +91,34 @@ fn a_mistake_in_an_inventory_is_named_and_nothing_is_written() {
     }
     fs::write(mesh.path("inventory.csv"), INVENTORY).unwrap();
     mesh.fail("plan inventory.csv --dir .", "", "topology.json exists");
+}
+
+fn plan(mesh: &Mesh, inventory: &str, options: &str) -> String {
+    fs::write(mesh.path("inventory.csv"), inventory).unwrap();
+    mesh.succeed(&format!("plan inventory.csv {options}"), "")
+}
+
+#[test]
+fn semicolons_and_tabs_are_read_like_commas() {
+    let (mesh, inventory) = (Mesh::empty("tcp"), INVENTORY.replace(", Inc.", ""));
+    for delimiter in [";", "\t"] {
+        assert_eq!(plan(&mesh, &inventory.replace(',', delimiter), ""), plan(&mesh, &inventory, ""));
+    }
+}
+
+#[test]
+fn a_provider_counts_once_however_it_is_spelt() {
+    let said = plan(&Mesh::empty("tcp"), &INVENTORY.replace("Birch", "\"ACME,  inc.\""), "");
+    assert!(said.contains("providers that must fall: 1 (Acme, Inc.)"), "{said}");
+}
+
+#[test]
+fn a_name_that_is_like_one_of_screes_own_signs_for_no_other_relay() {
+    let mesh = Mesh::empty("tcp");
+    plan(&mesh, &INVENTORY.replace("ams-1", "R1"), "--dir site");
+    mesh.succeed("init --topology site/topology.json --dir .", "");
+    let moved = |name: &str, port: u16| mesh.succeed(&format!("member move {name} 10.0.0.1:{port}"), "");
+    assert!(moved("R1", 1).starts_with("signed: R1 (r0) is at"));
+    assert!(moved("node:r1", 2).starts_with("signed: waw-1 (r1) is at"));
+    mesh.fail("member remove r1", "", "could mean two nodes");
 }
