@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, bail};
 use itertools::Itertools;
 use scree_base::{ChangeLog, Charter, NodeId};
+use scree_mesh::fleet::Report;
 use scree_mesh::fleet::tuning::ROLL_NAMES_MAX;
 use serde::{Deserialize, Serialize};
 
@@ -177,7 +178,12 @@ impl Publisher {
         let digest = self.digest;
         let replies = self.reloader.call(move |node| {
             let roll = node.gossip.roll().filter(|roll| roll.call.log_digest == digest)?;
-            Some((Vec::from_iter(roll.present()), roll.call.names.len()))
+            // A relay cannot tell whether a later charter, installed by hand, builds on the log.
+            let is_ahead = |report: Report| report.serial > node.standing.charter.edition.serial;
+            let ahead = roll.reports().filter(|&(node, report)| node.is_relay() && report.is_some_and(is_ahead));
+            let ahead: BTreeSet<_> = ahead.map(|(node, _)| node).collect();
+            let present = roll.present().filter(|(node, _)| !ahead.contains(node));
+            Some((Vec::from_iter(present), roll.call.names.len() - ahead.len()))
         })?;
         let (present, called) = replies.unwrap_or_default();
         self.present.extend(present.iter().map(|&(node, key)| (node, key.0)));

@@ -9,11 +9,11 @@ use crate::dossier::Paper;
 
 pub(super) fn take_over(own: &mut Roster, history: &History, papers: &[Paper]) -> Result<()> {
     // Each paper's own roster may be the base of a later one.
-    let (mut learned, mut missed) = (Vec::new(), Vec::new());
+    let (mut learned, mut missed, mut highest) = (Vec::new(), Vec::new(), 0);
     for paper in papers {
         match paper {
             Paper::Log(log) => missed.push((log.lineage()?, paper)),
-            Paper::Charter(file) if file.charter.node.is_relay() => {}
+            Paper::Charter(file) if file.charter.node.is_relay() => highest = highest.max(file.charter.edition.serial),
             Paper::Charter(file) => missed.push((file.lineage(), paper)),
         }
     }
@@ -47,6 +47,8 @@ pub(super) fn take_over(own: &mut Roster, history: &History, papers: &[Paper]) -
         }
         learned.push(theirs);
     }
+    // A relay heeds no log below the serial of its charter.
+    own.serial = own.serial.max(highest);
     Ok(())
 }
 

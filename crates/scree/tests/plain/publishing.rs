@@ -11,18 +11,18 @@ use crate::load::Load;
 use crate::membership::{deploy, enrolled_mesh, finish, install, keygen, member};
 use crate::mesh::{Mesh, NODES, Process, wait_until};
 
-fn publish(mesh: &Mesh, at: &str, options: &str) -> String {
+pub fn publish(mesh: &Mesh, at: &str, options: &str) -> String {
     format!("publish office/membership --at {} {options}", mesh.config(at).endpoint.unwrap().admin)
 }
 
 #[track_caller]
-fn publish_to_all(mesh: &Mesh, options: &str) {
+pub fn publish_to_all(mesh: &Mesh, options: &str) {
     let said = mesh.succeed(&publish(mesh, "sender", &format!("--wait 60 {options}")), "");
     assert!(!said.contains("not confirmed"), "{said}");
 }
 
 /// Signs new keys for these nodes.
-fn rekey(mesh: &Mesh, nodes: &[&str]) {
+pub fn rekey(mesh: &Mesh, nodes: &[&str]) {
     fs::create_dir(mesh.path("keys")).unwrap();
     for node in nodes {
         let public = mesh.succeed(&format!("rekey --config {node}/config.toml"), "");
@@ -32,12 +32,12 @@ fn rekey(mesh: &Mesh, nodes: &[&str]) {
     fs::remove_dir_all(mesh.path("keys")).unwrap();
 }
 
-fn file_in(mesh: &Mesh, folder: &str, prefix: &str) -> String {
+pub fn file_in(mesh: &Mesh, folder: &str, prefix: &str) -> String {
     let names = scree_node::folder::list(&mesh.path(folder)).unwrap();
     format!("{folder}/{}", names.iter().find(|name| name.starts_with(prefix)).unwrap())
 }
 
-fn rotate(mesh: &Mesh, end: &str) {
+pub fn rotate(mesh: &Mesh, end: &str) {
     rekey(mesh, &[end]);
     publish_to_all(mesh, "");
     mesh.succeed(&format!("install --config {end}/config.toml --key {}", file_in(mesh, end, "next-")), "");

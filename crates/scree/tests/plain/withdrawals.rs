@@ -1,0 +1,154 @@
+//! A withdrawal holds whatever files an endpoint has lost or cannot use, and keeps no healthy one from starting.
+
+use std::fs;
+
+use scree_base::NodeId;
+
+use crate::access::{client, guarded_mesh};
+use crate::membership::{enrolled_mesh, install, keygen, member};
+use crate::mesh::{Mesh, NODES, wait_until};
+use crate::publishing::{file_in, publish, publish_to_all, rekey, rotate};
+
+/// For a mesh whose nodes run in the folders that `init` has made.
+fn open_office(mesh: &Mesh) {
+    fs::create_dir(mesh.path("office")).unwrap();
+    ["root.key", "roster.json", "history"].iter().for_each(|it| mesh.copy_folder(&mesh.path(it), &mesh.path("office")));
+}
+
+#[test]
+fn a_sender_that_has_lost_its_key_accepts_nothing_and_says_so_until_that_is_undone() {
+    let mesh = enrolled_mesh("tcp");
+    mesh.succeed("send", "first\n");
+    keygen(&mesh, "spare");
+    member(&mesh, "replace sender --key spare.pub");
+    mesh.fail(&publish(&mesh, "sender", "--force"), "", "an endpoint that keeps its key");
+    mesh.fail("send --patience 2", "lost\n", "");
+    assert_eq!((mesh.status("sender")["synced_through"].as_u64(), mesh.get("sender", "/readyz").0), (Some(1), 503));
+    assert_eq!(mesh.status("sender")["findings"][0]["reason"], "retired");
+
+    member(&mesh, "undo --restore-keys");
+    publish_to_all(&mesh, "--force");
+    mesh.succeed("send", "second\n");
+    assert_eq!(mesh.succeed("read", ""), "first\nsecond\n");
+}
+
+#[test]
+fn an_endpoint_that_has_lost_all_record_is_overruled_only_with_a_charter_installed() {
+    let mut mesh = enrolled_mesh("tcp");
+    rotate(&mesh, "sender");
+    NODES.into_iter().for_each(|node| mesh.kill(node));
+    for folder in ["data", "config.anchor", "published"] {
+        fs::remove_dir_all(mesh.path("receiver").join(folder)).unwrap();
+    }
+    let overrule = "reinstate --overrule --config receiver/config.toml";
+    mesh.fail(overrule, "", "has lost all record");
+    // A start alone tells it nothing.
+    mesh.start("receiver");
+    mesh.kill("receiver");
+    mesh.fail(overrule, "", "has lost all record");
+    mesh.succeed(&install("receiver"), "");
+    mesh.succeed(overrule, "");
+    mesh.start("receiver");
+    assert_eq!(mesh.status("receiver")["charter_serial"], 3);
+}
+
+/// So a full disk leaves it, since a note needs no room.
+#[test]
+fn an_endpoint_that_has_only_noted_a_change_fetches_it_before_it_starts() {
+    let mut mesh = enrolled_mesh("tcp");
+    rekey(&mesh, &["r0"]);
+    publish_to_all(&mesh, "");
+    mesh.kill("receiver");
+    for folder in ["receiver/config.anchor", "receiver/published"] {
+        fs::remove_file(mesh.path(&file_in(&mesh, folder, "membership-"))).unwrap();
+    }
+    mesh.start("receiver");
+    assert_eq!(mesh.status("receiver")["charter_serial"], 2);
+    mesh.succeed("send", "first\n");
+}
+
+#[test]
+fn an_address_for_a_link_that_has_come_and_gone_bars_no_start() {
+    let mut mesh = enrolled_mesh("tcp");
+    member(&mesh, "link r0 receiver");
+    mesh.configure("receiver", |config| config.neighbours = [(NodeId::relay(0), mesh.config("r0").listen)].into());
+    member(&mesh, "unlink r0 receiver");
+    publish_to_all(&mesh, "");
+    mesh.kill("receiver");
+    mesh.start("receiver");
+    mesh.succeed("send", "first\n");
+}
+
+#[test]
+fn a_receipt_is_judged_by_the_log_wherever_the_charter_lies() {
+    let mesh = enrolled_mesh("tcp");
+    mesh.succeed("send --receipt old", "first\n");
+    rotate(&mesh, "receiver");
+    for (folder, option) in [("sender/signed", ""), ("mount", "--config sender/config.toml")] {
+        fs::create_dir(mesh.path(folder)).unwrap();
+        fs::copy(mesh.path("sender/charter"), mesh.path(folder).join("charter")).unwrap();
+        mesh.configure("sender", |config| config.charter = mesh.path(folder).join("charter"));
+        let verify = format!("receipt verify --root-key office/root.pub --charter {folder}/charter {option} old");
+        mesh.fail(&verify, "", "does not list");
+    }
+    for folder in ["sender/config.anchor", "sender/published"] {
+        fs::write(mesh.path(&file_in(&mesh, folder, "membership-")), "scree membership 1\n").unwrap();
+    }
+    let verify = "receipt verify --root-key office/root.pub --charter mount/charter --config sender/config.toml old";
+    mesh.fail(verify, "", "cannot tell which keys count");
+}
+
+#[test]
+fn a_rotation_is_finished_only_on_the_word_of_an_endpoint_that_has_the_key_on_its_disk() {
+    let mut mesh = enrolled_mesh("tcp");
+    rekey(&mesh, &["receiver"]);
+    publish_to_all(&mesh, "");
+    fs::remove_file(mesh.path(&file_in(&mesh, "receiver", "next-"))).unwrap();
+    member(&mesh, "retire receiver");
+    mesh.fail(&publish(&mesh, "sender", ""), "", "add --force");
+    mesh.kill("receiver");
+    mesh.fail(&publish(&mesh, "sender", ""), "", "has not said that it holds its next key");
+    assert_eq!(mesh.status("sender")["charter_serial"], 2);
+}
+
+#[test]
+fn a_bad_file_delays_no_withdrawal_and_no_revocation() {
+    let mut mesh = guarded_mesh();
+    open_office(&mesh);
+    mesh.start_all();
+    let operator = client(&mesh, "operator", "--admin");
+    let serial = mesh.succeed("access issue stolen --dir pki --submit *", "")["serial ".len()..].trim().to_owned();
+    let send = format!("send {}", operator.replace("operator", "stolen"));
+    mesh.succeed(&send, "first\n");
+    fs::write(mesh.path("pki/sender.crt"), "half written").unwrap();
+    member(&mesh, "remove r0");
+    publish_to_all(&mesh, &operator);
+
+    fs::write(mesh.path("sender/charter"), "half written").unwrap();
+    mesh.configure("sender", |config| config.endpoint.as_mut().unwrap().tls.as_mut().unwrap().revoked.push(serial));
+    mesh.hang_up("sender", "kept its charter");
+    mesh.fail(&format!("{send} --patience 1"), "second\n", "");
+    wait_until("it is turned away", || mesh.log("sender").contains("is revoked"));
+}
+
+#[test]
+fn a_member_whose_lasting_copy_is_damaged_or_gone_works_with_a_successor() {
+    let mut mesh = Mesh::init_with_members(3);
+    open_office(&mesh);
+    mesh.start_groups();
+    mesh.succeed("send", "first\n");
+    mesh.kill("sender.2");
+    fs::remove_dir_all(mesh.path("sender.2/data")).unwrap();
+    member(&mesh, &format!("replace sender.2 --key {}", mesh.make_key("sender.2")));
+    fs::copy(mesh.path("office/sender.2/charter"), mesh.path("sender.2/charter")).unwrap();
+    mesh.run(&publish(&mesh, "sender", "--force --wait 0"), "");
+    wait_until("it has the change", || mesh.log("sender.1").contains("took a published change"));
+    let copy = mesh.path(&file_in(&mesh, "sender.1/published", "membership-"));
+    mesh.kill("sender.1");
+    fs::write(&copy, "rot").unwrap();
+    mesh.start("sender.1");
+    mesh.kill("sender.1");
+    fs::remove_dir_all(mesh.path("sender.1/published")).unwrap();
+    ["sender.1", "sender.2"].into_iter().for_each(|member| mesh.start(member));
+    mesh.await_whole(["sender", "sender.1", "sender.2"]);
+}
