@@ -8,7 +8,7 @@ use scree_mesh::fleet::Gossip;
 use scree_net::{Clock, Identity};
 
 use crate::courier::Courier;
-use crate::{Config, Standing, key_file, published};
+use crate::{Config, Standing, issue_notes, key_file, published};
 
 /// Then it exits, so that its supervisor reports the cause and tries again.
 const PATIENCE: Duration = Duration::from_secs(8);
@@ -16,10 +16,12 @@ const PATIENCE: Duration = Duration::from_secs(8);
 /// Like [`Config::identity`].
 pub fn identity(config: &Config) -> Result<Identity> {
     let (standing, key) = (config.standing()?, key_file::read_secret(&config.key)?);
+    // The start itself complains of a folder that it cannot use.
+    issue_notes::note_loss(config, &standing).ok();
     let is_enough = |standing: &Standing| config.identity_under(standing, key.clone());
     is_enough(&standing).or_else(|error| {
         // On a machine that has never run, nothing can have been lost.
-        if !crate::issue_notes::has_had_change(config, &standing) {
+        if config.node.is_relay() || !issue_notes::has_had_change(config, &standing) {
             return Err(error);
         }
         tracing::warn!("asking the neighbours for a later membership log, since {error:#}");

@@ -31,6 +31,12 @@ fn write_public_with(path: &Path, write: impl FnOnce(&mut dyn Write) -> io::Resu
     file.and_then(|mut file| write(&mut file)).with_context(|| format!("cannot write {}", path.display()))
 }
 
+/// Like [`write_public`], and syncs the file unless it is a pipe or a device.
+pub fn write_synced(path: &Path, bytes: &[u8]) -> Result<()> {
+    write_public(path, bytes)?;
+    fs::canonicalize(path).ok().filter(|real| real.is_file()).map_or(Ok(()), |real| sync(&real))
+}
+
 /// Never overwrites a key, and leaves no part of one.
 pub fn create_private(path: &Path, bytes: &[u8]) -> Result<()> {
     let create = || {

@@ -80,7 +80,7 @@ pub fn find_above(path: &Path, charter: &Verified<Charter>) -> Result<ChangeLog>
 /// A member's newest roster that would outlast its data folder. It must work with no later key, or it could one day
 /// elect a leader together with the machines that were replaced.
 pub(crate) fn read_group(config: &Config, installed: Arc<CharterFile>) -> Result<Verified<scree_group::Roster>> {
-    let (folder, charter) = (config.path.with_file_name(FOLDER), &installed.charter);
+    let (folder, charter) = (own_folder(config), &installed.charter);
     let log = folder.is_dir().then(|| read_if_there(&folder.join(name(charter)), charter.signer())).transpose()?;
     let roster = Standing::resolve(installed, log.unwrap_or_default())?.group()?;
     roster.with_context(|| format!("install this member's charter, since {} lacks the change", folder.display()))
@@ -88,16 +88,23 @@ pub(crate) fn read_group(config: &Config, installed: Arc<CharterFile>) -> Result
 
 /// Writes an empty log unless the endpoint has one. It says that the charter was the newest, which a missing log does not.
 pub fn begin(config: &Config, charter: &Verified<Charter>) -> Result<()> {
-    let folder = config.path.with_file_name(FOLDER);
-    if config.node.is_relay() || has_copy(config, charter) {
-        return Ok(());
-    }
+    let put =
+        |path: &PathBuf| if path.exists() { Ok(()) } else { output::put_new(path, &ChangeLog::default().to_file()) };
+    if config.node.is_relay() { Ok(()) } else { put(&create_own_folder(config)?.join(name(charter))) }
+}
+
+pub(crate) fn create_own_folder(config: &Config) -> Result<PathBuf> {
+    let folder = own_folder(config);
     if !folder.is_dir() {
         output::create_folder(&folder)?;
         // The endpoint has to write there, even if root runs this.
         chown(&folder, config.key.metadata().ok().map(|key| key.uid()), None).ok();
     }
-    output::put_new(&folder.join(name(charter)), &ChangeLog::default().to_file())
+    Ok(folder)
+}
+
+pub(crate) fn own_folder(config: &Config) -> PathBuf {
+    config.path.with_file_name(FOLDER)
 }
 
 /// Brings each copy up to the newest, as far as it can.
@@ -147,7 +154,7 @@ pub(crate) fn folders(config: &Config, charter: &Verified<Charter>) -> Vec<PathB
             let usual = [&endpoint.data, &config.path].map(|path| path.with_extension("anchor"));
             let own_data = charter.is_group(config.node).then(|| endpoint.data.clone());
             let lasting = endpoint.anchor.clone().into_iter().chain(usual).chain(own_data).find(|path| path.is_dir());
-            lasting.into_iter().chain([config.path.with_file_name(FOLDER)]).collect()
+            lasting.into_iter().chain([own_folder(config)]).collect()
         }
     }
 }

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddr;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -21,6 +21,8 @@ use crate::{Config, Standing, charter_file, issue_notes, key_file, next_key, pro
 const EXPIRY_CHECK_GAP: Duration = Duration::from_secs(DAY_S);
 /// For a change that could not be stored or applied.
 const RETRY_GAP: Duration = Duration::from_secs(10);
+const REFUSES_LOG: &str = "refuses the membership log that the mesh has";
+const CANNOT_APPLY: &str = "cannot take up a published change";
 
 /// The context of a failure that has not kept the node from taking up its identity.
 #[derive(Debug)]
@@ -43,7 +45,7 @@ pub fn start(
     let (standing, (calls, called)) = (config.standing()?, mpsc::channel());
     let gossip = Gossip::new(Instant::START, &standing.charter, Vec::new(), standing.log.clone());
     process::hangups().into_iter().try_for_each(|hangups| courier.wake_on(hangups))?;
-    let handle = Handle { calls, waker: courier.waker() };
+    let handle = Handle { calls, waker: courier.waker(), complaints: Arc::default() };
     let mut reloader = Reloader {
         is_stored: false,
         has_copy: true,
@@ -57,7 +59,7 @@ pub fn start(
         started_with: config.clone(),
         config: config.clone(),
         apply: Box::new(apply),
-        complaints: BTreeMap::new(),
+        complaints: handle.complaints.clone(),
     };
     reloader.settle();
     thread::Builder::new().name("reload".into()).spawn(|| reloader.run(courier, called))?;
@@ -69,12 +71,29 @@ pub fn start(
 pub struct Handle {
     calls: mpsc::Sender<Request>,
     waker: Arc<mio::Waker>,
+    complaints: Arc<Complaints>,
+}
+
+/// By subject, with the serial of the time.
+#[derive(Default)]
+struct Complaints(Mutex<BTreeMap<&'static str, (u64, String)>>);
+
+impl Complaints {
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<&'static str, (u64, String)>> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
 }
 
 type Request = Box<dyn FnOnce(&mut Reloader) + Send>;
 type Apply = Box<dyn FnMut(&Config, Identity) -> Result<()> + Send>;
 
 impl Handle {
+    /// Why the node does not run under the newest change that it has heard of, if so. It does not block.
+    pub fn obstacle(&self) -> Option<String> {
+        let complaints = self.complaints.lock();
+        [REFUSES_LOG, CANNOT_APPLY].into_iter().find_map(|what| Some(format!("{what}: {}", complaints.get(what)?.1)))
+    }
+
     /// Blocks until it is done.
     pub(crate) fn call<T: Send + 'static>(&self, call: impl FnOnce(&mut Reloader) -> T + Send + 'static) -> Result<T> {
         let (done, outcome) = mpsc::channel();
@@ -101,8 +120,7 @@ pub(crate) struct Reloader {
     is_stored: bool,
     has_copy: bool,
     is_applied: bool,
-    /// By subject, with the serial of the time.
-    complaints: BTreeMap<&'static str, Option<(u64, String)>>,
+    complaints: Arc<Complaints>,
 }
 
 impl Reloader {
@@ -110,6 +128,10 @@ impl Reloader {
         let (clock, mut warn_at, mut retry_at) = (Clock::start(), Instant::START, Instant::START);
         loop {
             let now = clock.now();
+            // It claims a next key only while that is on its disk.
+            if self.standing.charter.accepted(self.config.node).count() > 1 {
+                self.tell_gossip();
+            }
             courier.receive(now, &mut self.gossip, &self.addresses);
             self.follow_log();
             self.gossip.handle_timeout(now);
@@ -145,19 +167,17 @@ impl Reloader {
     /// Does whatever is left to do, and has the gossip confirm what is done. A withdrawal holds even if it cannot be
     /// stored.
     pub fn settle(&mut self) {
-        if self.gossip.log().serial() > self.standing.log.serial() {
-            let taken = self.standing.with_log(self.gossip.log().clone()).map(|next| self.adopt(next));
-            self.complain("refuses the membership log that the mesh has", taken);
-        }
+        let heard = (self.gossip.log().serial() > self.standing.log.serial()).then(|| self.gossip.log().clone());
+        let taken = heard.map_or(Ok(()), |log| self.standing.with_log(log).map(|next| self.adopt(next)));
+        self.complain(REFUSES_LOG, taken);
         if !self.is_stored {
             self.store();
         }
         if !self.is_applied {
             let applied = self.apply_charter();
-            self.complain(
-                if self.is_applied { "has not reloaded all" } else { "cannot take up a published change" },
-                applied,
-            );
+            let (aside, failure) = if self.is_applied { (applied, Ok(())) } else { (Ok(()), applied) };
+            self.complain("has taken up only a part of its files", aside);
+            self.complain(CANNOT_APPLY, failure);
             let (serial, key) = (self.serial(), self.key.public().signing);
             self.is_applied.then(|| tracing::info!(serial, %key, "took a published change"));
         }
@@ -213,7 +233,8 @@ impl Reloader {
         let loaded = Config::load(&self.started_with.path).map(|config| self.config = config);
         let read = self.read_identity();
         let applied = self.apply_charter();
-        self.tell_gossip();
+        self.is_applied.then(|| self.complain(CANNOT_APPLY, Ok(())));
+        self.settle();
         loaded.context("kept its config").and(read).and(applied)?;
         tracing::info!(serial = self.serial(), key = %self.key.public().signing, "reloaded");
         let ignored = self.config.changes_needing_restart(&self.started_with);
@@ -247,14 +268,16 @@ impl Reloader {
 
     /// Logs a failure unless it is the same as at the last try, and returns whether there was none.
     fn complain(&mut self, what: &'static str, outcome: Result<()>) -> bool {
-        let complaint = outcome.err().map(|error| (self.serial(), format!("{error:#}")));
-        if let Some((serial, words)) = &complaint
-            && self.complaints.get(what) != Some(&complaint)
-        {
+        let Err(error) = outcome else {
+            self.complaints.lock().remove(what);
+            return true;
+        };
+        let (serial, words) = (self.serial(), format!("{error:#}"));
+        let last = self.complaints.lock().insert(what, (serial, words.clone()));
+        if last != Some((serial, words.clone())) {
             tracing::warn!(serial, "this node {what}: {words}");
         }
-        self.complaints.insert(what, complaint.clone());
-        complaint.is_none()
+        false
     }
 
     fn warn_of_expiry(&self) {

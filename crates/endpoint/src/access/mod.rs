@@ -6,6 +6,8 @@ pub mod mint;
 mod policy;
 mod quota;
 mod rights;
+#[cfg(test)]
+mod tests;
 mod threads;
 mod visitors;
 

@@ -49,11 +49,6 @@ pub fn lagging(readers: &[ReaderLag], lag_s_max: u64) -> Option<Finding> {
     (!words.is_empty()).then(|| warning("reader_lags", words))
 }
 
-pub fn retired(node: scree_base::NodeId) -> Finding {
-    let remedy = "Switch it off, or install the key that has taken its place and restart it.";
-    critical("retired", format!("This machine's key no longer counts for {node}, so it serves nobody. {remedy}"))
-}
-
 pub fn closed_intake() -> Finding {
     critical(
         "intake_closed",

@@ -11,6 +11,7 @@ mod gauge;
 mod group;
 mod health;
 mod members;
+mod membership;
 mod metrics;
 mod probe;
 mod profiles;
@@ -73,6 +74,7 @@ const ANSWERS_MAX: usize = 64;
 pub struct Watch<R> {
     node: NodeId,
     papers: Papers,
+    reloader: reload::Handle,
     driver: Arc<Driver<R>>,
     lead: watch::Receiver<Lead>,
     exclusions: Exclusions,
@@ -155,7 +157,8 @@ impl<R: Role> Watch<R> {
             exclusions,
             probe: Probe::start(endpoint.data.clone(), anchor, move || noted.note_again())?,
             has_fast_router: endpoint.mesh.fast_router,
-            census: Census::new(reloader).into(),
+            census: Census::new(reloader.clone()).into(),
+            reloader,
             samples,
         }))
     }
@@ -229,7 +232,7 @@ impl<R: Role> Watch<R> {
             lagging_readers: clients::lagging(&readers, self.reader_lag_s_max),
         }
         .findings();
-        let findings = if self.papers.is_retired() { vec![clients::retired(self.node)] } else { findings };
+        let findings = self.with_membership(findings);
         let summary = Summary {
             node: self.node,
             health: findings.first().map_or(Health::Ok, |finding| finding.health),

@@ -70,6 +70,13 @@ impl History {
         Ok(stale.try_for_each(|serial| fs::remove_file(roster_path(&self.dir, serial)))?)
     }
 
+    /// A command that is run again is one change, which one `undo` takes back.
+    pub fn forget_earlier_try(&self, roster: &Roster) -> Result<()> {
+        let content = |it: &Roster| (it.members.clone(), it.links());
+        let earlier = self.roster(roster.serial - 1)?.filter(|earlier| content(earlier) == content(roster));
+        Ok(earlier.into_iter().try_for_each(|earlier| fs::remove_file(roster_path(&self.dir, earlier.serial)))?)
+    }
+
     /// Those whose rosters are kept, in order.
     pub fn serials(&self) -> Result<Vec<u64>> {
         let names = folder::list(&self.dir.join(FOLDER))?;

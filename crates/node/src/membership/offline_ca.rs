@@ -115,6 +115,9 @@ impl OfflineCa {
         let (labels, lineage) = (self.roster.labels.clone(), self.roster.lineage.clone());
         let statement = Change { groups: files.encoded_rosters(), labels, lineage, ..authority.statement() };
         self.history.record(&self.roster, statement, &self.root)?;
+        if unreported_serial < self.roster.serial && self.caught_up.is_none() {
+            self.history.forget_earlier_try(&self.roster)?;
+        }
         let (mut nodes, mut after) = (Vec::new(), BTreeSet::new());
         for &node in self.roster.members.keys() {
             let charter = authority.charter(node);

@@ -109,7 +109,7 @@ impl Send {
             skipped => say(&format!("{saved}; skipped the first {skipped}, which the sender had")),
         }
         match &self.receipt {
-            Some(path) => std::fs::write(path, receipt).with_context(|| {
+            Some(path) => scree_node::output::write_synced(path, &receipt).with_context(|| {
                 format!("cannot write {}; for the receipt, repeat with `--resume {name}`", path.display())
             }),
             None => Ok(()),

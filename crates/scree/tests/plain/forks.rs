@@ -158,19 +158,29 @@ fn undo_takes_back_the_last_20_changes() {
 #[test]
 fn no_key_counts_after_its_withdrawal_was_published_amid_random_restores_installs_and_kills() {
     for seed in 0..std::env::var("SCREE_FORK_SEEDS").map_or(3, |count| count.parse().unwrap()) {
-        let (mut mesh, mut rng, mut withdrawn) = (enrolled_mesh("tcp"), ChaCha8Rng::seed_from_u64(seed), BTreeSet::new());
+        let (mut mesh, mut rng) = (enrolled_mesh("tcp"), ChaCha8Rng::seed_from_u64(seed));
+        let mut withdrawn = ENDS.map(|end| (end, BTreeSet::new()));
         ["backup-0", "backup-1"].into_iter().for_each(|backup| copy(&mesh, "office", backup));
         for step in 1..=60 {
             let is_published = if step % 20 == 0 { recover(&mesh) } else { act_at_random(&mut mesh, &mut rng) };
-            withdrawn.extend(retired_keys(&mesh).into_iter().filter(|_| is_published));
-            for end in ENDS {
-                assert!(keys_that_count(&mesh, end).is_disjoint(&withdrawn), "seed {seed}, step {step}, {end}");
+            for &mut (end, ref mut withdrawn) in &mut withdrawn {
+                if is_published && !is_replaced(&mesh, end) {
+                    withdrawn.extend(retired_keys(&mesh));
+                }
+                assert!(keys_that_count(&mesh, end).is_disjoint(withdrawn), "seed {seed}, step {step}, {end}");
                 let on_disk = || mesh.config(end).identity().unwrap().charter.edition.serial;
                 wait_until("it runs under what it has stored", || mesh.status(end)["charter_serial"] == on_disk());
             }
         }
-        assert!(!withdrawn.is_empty(), "seed {seed}");
+        assert!(withdrawn.iter().all(|(_, keys)| !keys.is_empty()), "seed {seed}");
     }
+}
+
+/// `publish` does not wait for a machine whose place has gone to another key.
+fn is_replaced(mesh: &Mesh, end: &str) -> bool {
+    let (node, key) = (end.parse().unwrap(), mesh.config(end).identity().unwrap().key.public());
+    let member = &OfflineCa::open(&mesh.path("office")).unwrap().roster.members[&node];
+    [Some(member.key), member.next_key].into_iter().flatten().all(|listed| listed.0 != key)
 }
 
 /// Returns whether a `publish` has succeeded. Anything may be refused.

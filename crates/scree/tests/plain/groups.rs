@@ -86,7 +86,7 @@ impl Mesh {
     }
 
     /// Gives the file with the public half.
-    fn make_key(&self, node: &str) -> String {
+    pub fn make_key(&self, node: &str) -> String {
         fs::create_dir_all(self.path(node)).unwrap();
         fs::remove_file(self.path(node).join("node.key")).ok();
         fs::write(self.path(&format!("{node}.pub")), self.succeed(&format!("keygen {node}/node.key"), "")).unwrap();

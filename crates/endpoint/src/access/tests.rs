@@ -1,0 +1,52 @@
+use std::task::{Wake, Waker};
+
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use tempfile::TempDir;
+
+use super::*;
+
+/// A client with serial number 3, under an intermediate authority with 2, under a root with 1.
+fn chain() -> (TempDir, TlsConfig, Credential) {
+    let params = |serial: u8| {
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, serial.to_string());
+        params.serial_number = Some(vec![serial].into());
+        params.is_ca = if serial < 3 { IsCa::Ca(BasicConstraints::Unconstrained) } else { IsCa::NoCa };
+        params
+    };
+    let (dir, key) = (tempfile::tempdir().unwrap(), || KeyPair::generate().unwrap());
+    let root = CertifiedIssuer::self_signed(params(1), key()).unwrap();
+    let branch = CertifiedIssuer::signed_by(params(2), key(), &root).unwrap();
+    let client = params(3).signed_by(&key(), &branch).unwrap();
+    mint::found(dir.path()).unwrap();
+    let [certificate, key, client_ca] = ["ca.crt", "ca.key", "root.crt"].map(|name| dir.path().join(name));
+    std::fs::write(&client_ca, root.pem()).unwrap();
+    let credential = Credential::new(&[client.der().clone(), branch.der().clone()]).unwrap();
+    (dir, TlsConfig { certificate, key, client_ca, revoked: Vec::new() }, credential)
+}
+
+#[test]
+fn a_client_is_refused_once_any_certificate_of_its_chain_is_revoked() {
+    let (_dir, config, credential) = chain();
+    let admits = |serial: &&str| {
+        let policy = Policy::load(&TlsConfig { revoked: vec![serial.to_string()], ..config.clone() });
+        policy.unwrap().check(&credential).is_ok()
+    };
+    assert!(["01", "02", "03", "04"].into_iter().filter(admits).eq(["04"]));
+}
+
+#[test]
+fn a_withdrawn_pass_wakes_each_of_its_connections() {
+    #[derive(Default)]
+    struct Sleeper(AtomicBool);
+    impl Wake for Sleeper {
+        fn wake(self: Arc<Self>) {
+            self.0.store(true, Ordering::Relaxed);
+        }
+    }
+    let pass = Pass { credential: chain().2, withdrawn: false.into(), tasks: Mutex::default() };
+    let connections = [(); 2].map(|()| (pass.add_task(), Arc::new(Sleeper::default())));
+    connections.iter().for_each(|(task, sleeper)| task.register(&Waker::from(sleeper.clone())));
+    pass.withdraw();
+    assert!(connections.iter().all(|(_, sleeper)| sleeper.0.load(Ordering::Relaxed)));
+}

@@ -1,0 +1,19 @@
+//! What the status says of an endpoint that has lost its key, or does not run under the newest membership.
+
+use super::Watch;
+use super::findings::{Finding, critical};
+use crate::driver::Role;
+
+impl<R: Role> Watch<R> {
+    /// Nothing else matters at an endpoint that is retired.
+    pub(super) fn with_membership(&self, others: Vec<Finding>) -> Vec<Finding> {
+        if self.papers.is_retired() {
+            let remedy = "Switch it off, or install the key that has taken its place and restart it.";
+            let words = format!("This machine's key no longer counts for {}, so it serves nobody. {remedy}", self.node);
+            return vec![critical("retired", words)];
+        }
+        let words = |obstacle| format!("Withdrawn keys may still count here, because this endpoint {obstacle}.");
+        let behind = self.reloader.obstacle().map(|obstacle| critical("membership_behind", words(obstacle)));
+        behind.into_iter().chain(others).collect()
+    }
+}
