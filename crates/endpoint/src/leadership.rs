@@ -17,6 +17,8 @@ pub struct Leadership<E> {
     pub asked: Arc<Notify>,
     /// When a call was last refused for lack of a bookmark or a mark.
     pub plain_refused_at: Option<scree_base::Instant>,
+    /// Its key has been withdrawn, so nothing that it told a client would hold. That can be undone.
+    pub is_retired: bool,
     node: NodeId,
     pub peers: Option<Arc<Peers>>,
     /// Of the roster that `peers` go by.
@@ -43,6 +45,7 @@ impl<E: Machine> Leadership<E> {
             seated,
             asked: Arc::default(),
             plain_refused_at: None,
+            is_retired: false,
             node,
             peers,
             roster_serial: None,
@@ -57,15 +60,16 @@ impl<E: Machine> Leadership<E> {
 
     /// Each term has a new one, which knows nothing of the calls of the last.
     pub fn machine(&mut self, term: u64) -> Result<&mut E, CallError> {
-        if self.seated.term() != Some(term) {
-            return Err(stepped_down());
+        if self.served_term() != Some(term) {
+            return Err(self.term().err().filter(|_| self.is_retired).unwrap_or_else(stepped_down));
         }
         self.seated.leader_mut().ok_or_else(stepped_down)
     }
 
     pub fn term(&self) -> Result<u64, CallError> {
-        self.seated.term().ok_or_else(|| {
+        self.served_term().ok_or_else(|| {
             Cause::Unavailable.with(match self.leader().filter(|&leader| leader != self.node) {
+                _ if self.is_retired => format!("this machine has been retired as {}", self.node),
                 Some(leader) => format!("{} does not lead its group; {leader} does", self.node),
                 None => format!("{} does not lead its group, and knows of no leader", self.node),
             })
@@ -87,8 +91,8 @@ impl<E: Machine> Leadership<E> {
 
     pub fn report(&self) -> Report {
         let report = self.seated.report();
-        let is_running = report.state == State::Running && self.seated.term().is_some();
-        let is_admitted = is_running || report.state == State::StorageFailed && report.sessions > 0;
+        let is_running = report.state == State::Running && self.served_term().is_some();
+        let is_admitted = is_running || report.state == State::StorageFailed && report.sessions > 0 && !self.is_retired;
         let now = Lead { is_running, is_admitted, ..*self.lead.borrow() };
         self.lead.send_if_modified(|lead| std::mem::replace(lead, now) != now);
         report
@@ -97,7 +101,7 @@ impl<E: Machine> Leadership<E> {
     /// Tells peers and calls what has changed. Returns whether the term has.
     pub fn publish(&mut self) -> bool {
         self.send_to_peers();
-        let (before, term) = (*self.lead.borrow(), self.seated.term());
+        let (before, term) = (*self.lead.borrow(), self.served_term());
         if term != before.term {
             before.term.inspect(|term| tracing::info!(term, "stepped down"));
             term.inspect(|term| tracing::info!(term, "leading"));
@@ -114,6 +118,10 @@ impl<E: Machine> Leadership<E> {
             self.asked.notify_one();
         }
         term != before.term
+    }
+
+    fn served_term(&self) -> Option<u64> {
+        self.seated.term().filter(|_| !self.is_retired)
     }
 
     fn send_to_peers(&mut self) {

@@ -6,14 +6,21 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, bail};
 use itertools::Itertools;
 use scree_base::{ChangeLog, Charter, NodeId};
+use scree_mesh::fleet::Report;
 use scree_mesh::fleet::tuning::ROLL_NAMES_MAX;
 use serde::{Deserialize, Serialize};
 
-use crate::reload::Handle;
+use crate::dossier;
+use crate::membership::FOUNDING_SERIAL;
+use crate::reload::{Handle, Reloader};
 use crate::roll_call::{self, Name, ROLL_TIME, end_members, names, names_of};
+use crate::standing::{RESTATE_ADVICE, Standing};
 
-/// For the holders of keys that are about to be withdrawn to say that they still use them.
-const OBJECTION_TIME: Duration = Duration::from_secs(5);
+/// For the holders of keys that are about to be withdrawn to say that they still use them, once all their neighbours
+/// have answered. Those call four times in it.
+const OBJECTION_TIME: Duration = Duration::from_secs(8);
+/// The neighbours may have been lost with the site, or be corrupt.
+const OBJECTION_TIME_MAX: Duration = Duration::from_secs(20);
 const LOOK_GAP: Duration = Duration::from_millis(100);
 
 /// Each method blocks.
@@ -49,22 +56,32 @@ impl Publisher {
         Publisher { reloader, digest, uncalled, present, called_at, replaced }
     }
 
+    /// For `scree member restate`.
     pub fn file(&self) -> Result<Vec<u8>> {
-        self.reloader.call(|node| node.log.to_file())
+        self.reloader.call(|Reloader { standing: Standing { installed, log, .. }, gossip, .. }| {
+            let refused = (gossip.log().serial() > log.serial()).then(|| gossip.log().to_file());
+            let is_ahead = installed.charter.edition.serial > log.serial().max(FOUNDING_SERIAL);
+            let files = [Some(log.to_file()), refused, is_ahead.then(|| installed.to_bytes())];
+            dossier::to_bytes(files.into_iter().flatten().collect())
+        })
     }
 
     /// The same file again only calls the roll afresh.
     pub fn publish(&mut self, file: &[u8], is_forced: bool) -> Result<Progress> {
-        let (log, charter) = self.reloader.call(|node| (node.gossip.log().clone(), node.charter.clone()))?;
-        let next_log = ChangeLog::from_file(file, charter.signer())?;
-        check_succession(&log, &next_log)?;
-        let next = next_log.amend(charter.clone());
+        let (log, standing) = self.reloader.call(|node| (node.gossip.log().clone(), node.standing.clone()))?;
+        let next_log = ChangeLog::from_file(file, standing.charter.signer())?;
+        let (next, charter) = (succeed(&standing, &log, &next_log)?.charter, standing.charter);
         let losers: Vec<_> = end_members(&charter).filter(|&member| next.revokes(&charter, member)).collect();
         if !is_forced {
-            self.check_unused(&losers, &charter, &next)?;
+            let silent = self.check_unused(&losers, &charter, &next)?;
+            if let Some(member) = silent.into_iter().find(|&member| is_rotation(member, &charter, &next_log, &next)) {
+                bail!(
+                    "the {member} has not said that it holds its next key, and might be shut out. To go on, add --force"
+                );
+            }
         }
         self.reloader.call(|node| {
-            check_succession(node.gossip.log(), &next_log)?;
+            succeed(&node.standing, node.gossip.log(), &next_log)?;
             node.gossip.publish(next_log);
             node.follow_log();
             anyhow::Ok(())
@@ -79,9 +96,18 @@ impl Publisher {
     /// Also calls the next names, if their time has come.
     pub fn progress(&mut self) -> Result<Progress> {
         let (digest, serial, names, successors) = self.reloader.call(|node| {
-            let successors =
-                node.charter.successors.iter().map(|it| (it.unverified().node, it.unverified().keys.signing.0));
-            (node.log.digest(), node.log.serial(), names(&node.charter), Vec::from_iter(successors))
+            let successors = node
+                .standing
+                .charter
+                .successors
+                .iter()
+                .map(|it| (it.unverified().node, it.unverified().keys.signing.0));
+            (
+                node.standing.log.digest(),
+                node.standing.log.serial(),
+                names(&node.standing.charter),
+                Vec::from_iter(successors),
+            )
         })?;
         if digest != self.digest {
             self.begin()?;
@@ -101,32 +127,41 @@ impl Publisher {
             lagging: nodes.into_iter().filter(|&node| !is_present(node)).collect(),
             lacking_next_key: lacking.map(|(node, _)| node).collect(),
             replaced: self.replaced.clone(),
-            is_shut_out: self.reloader.call(|node| !node.charter.accepts(node.charter.node, &node.key.public()))?,
+            is_shut_out: self
+                .reloader
+                .call(|node| !node.standing.charter.accepts(node.standing.charter.node, &node.key.public()))?,
         })
     }
 
     fn begin(&mut self) -> Result<()> {
         *self = Publisher::new(self.reloader.clone());
-        (self.digest, self.uncalled) = self.reloader.call(|node| (node.log.digest(), names(&node.charter)))?;
+        (self.digest, self.uncalled) =
+            self.reloader.call(|node| (node.standing.log.digest(), names(&node.standing.charter)))?;
         Ok(())
     }
 
-    /// Asks the members that are to lose a key which ones they hold.
-    fn check_unused(&mut self, losers: &[NodeId], charter: &Charter, next: &Charter) -> Result<()> {
+    /// Asks the members that are to lose a key which ones they hold. Returns those that do not answer.
+    fn check_unused(&mut self, losers: &[NodeId], charter: &Charter, next: &Charter) -> Result<Vec<NodeId>> {
         if losers.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
+        let links = charter.topology.iter().flat_map(|topology| &topology.links).flat_map(|&(a, b)| [(a, b), (b, a)]);
+        let neighbours = links.filter(|(end, _)| losers.iter().any(|loser| loser.end() == *end)).map(|link| link.1);
+        let neighbours: Vec<_> =
+            neighbours.filter(|node| !losers.contains(node)).unique().take(ROLL_NAMES_MAX / 2).collect();
         self.begin()?;
-        self.call_roll(losers.iter().flat_map(|&member| names_of(charter, member)).collect())?;
-        let asked_at = self.called_at.take().unwrap_or_else(Instant::now);
+        self.call_roll(losers.iter().chain(&neighbours).flat_map(|&node| names_of(charter, node)).collect())?;
+        let mut deadline = self.called_at.take().unwrap_or_else(Instant::now) + OBJECTION_TIME_MAX;
         loop {
             self.gather()?;
             let holds_key = |charter, member| names_of(charter, member).any(|name| self.present.contains(&name));
             let in_doubt: Vec<_> = losers.iter().copied().filter(|&member| !holds_key(next, member)).collect();
-            if in_doubt.is_empty() || asked_at.elapsed() > OBJECTION_TIME {
-                let Some(member) = in_doubt.into_iter().find(|&member| holds_key(charter, member)) else {
-                    return Ok(());
-                };
+            let objector = in_doubt.iter().find(|&&member| holds_key(charter, member));
+            if objector.is_some() || neighbours.iter().all(|&node| holds_key(charter, node)) {
+                deadline = deadline.min(Instant::now() + OBJECTION_TIME);
+            }
+            if in_doubt.is_empty() || Instant::now() > deadline {
+                let Some(member) = objector else { return Ok(in_doubt) };
                 bail!("it would shut out the {member} that is running now. If that is meant, add --force");
             }
             std::thread::sleep(LOOK_GAP);
@@ -143,7 +178,12 @@ impl Publisher {
         let digest = self.digest;
         let replies = self.reloader.call(move |node| {
             let roll = node.gossip.roll().filter(|roll| roll.call.log_digest == digest)?;
-            Some((Vec::from_iter(roll.present()), roll.call.names.len()))
+            // A relay cannot tell whether a later charter, installed by hand, builds on the log.
+            let is_ahead = |report: Report| report.serial > node.standing.charter.edition.serial;
+            let ahead = roll.reports().filter(|&(node, report)| node.is_relay() && report.is_some_and(is_ahead));
+            let ahead: BTreeSet<_> = ahead.map(|(node, _)| node).collect();
+            let present = roll.present().filter(|(node, _)| !ahead.contains(node));
+            Some((Vec::from_iter(present), roll.call.names.len() - ahead.len()))
         })?;
         let (present, called) = replies.unwrap_or_default();
         self.present.extend(present.iter().map(|&(node, key)| (node, key.0)));
@@ -151,7 +191,14 @@ impl Publisher {
     }
 }
 
-fn check_succession(log: &ChangeLog, next: &ChangeLog) -> Result<()> {
-    let advice = "If the offline CA has come from a backup, see `scree member restate --help`";
-    log.check_succession(next).map_err(|refusal| anyhow!("{refusal}. {advice}"))
+/// Whether the member's machine is to go on with a second key. `member replace` says that it is gone.
+fn is_rotation(member: NodeId, charter: &Charter, log: &ChangeLog, next: &Charter) -> bool {
+    let mut successors = log.changes().flat_map(|change| change.successors).chain(charter.successors.clone());
+    successors.any(|successor| next.certificate(member) == Some(&successor))
+}
+
+/// `heard` is the log that the mesh has.
+fn succeed(standing: &Standing, heard: &ChangeLog, next: &ChangeLog) -> Result<Standing> {
+    heard.check_succession(next).map_err(|refusal| anyhow!("{refusal}. {RESTATE_ADVICE}"))?;
+    standing.with_log(next.clone())
 }

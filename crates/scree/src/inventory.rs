@@ -14,6 +14,8 @@ use scree_node::membership::topology_file::TopologyFile;
 use serde::Deserialize;
 
 const COLUMNS: [&str; 5] = ["name", "role", "address", "region", "provider"];
+/// What spreadsheets save with, by their language.
+const DELIMITERS: [u8; 3] = *b"\t;,";
 /// More would cost an endpoint connections, and add no path that it uses.
 const END_LINKS_MAX: usize = 64;
 
@@ -43,7 +45,12 @@ impl Inventory {
     }
 
     fn parse(text: &str) -> Result<Inventory> {
-        let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_reader(text.as_bytes());
+        let open = |delimiter| {
+            csv::ReaderBuilder::new().delimiter(delimiter).trim(csv::Trim::All).from_reader(text.as_bytes())
+        };
+        let is_known = |column: &&str| COLUMNS.contains(&column.to_lowercase().as_str());
+        let known = |delimiter: &u8| open(*delimiter).headers().map_or(0, |all| all.iter().filter(is_known).count());
+        let mut reader = open(DELIMITERS.into_iter().max_by_key(known).expect("there are some"));
         let columns: csv::StringRecord = reader.headers()?.iter().map(str::to_lowercase).collect();
         if let Some(column) = COLUMNS.iter().find(|&column| !columns.iter().contains(column)) {
             bail!("it has no column `{column}`. Its first line must name {}, with commas between", COLUMNS.join(", "));
@@ -85,8 +92,9 @@ impl Inventory {
     ///
     /// Neighbouring stages are joined by `links` random matchings, so there are as many disjoint paths as the smallest
     /// has relays. A further one for each provider gives it a path of its own, if it is in every stage.
-    pub fn propose(self, route: &[Vec<String>], links: usize) -> Result<TopologyFile> {
+    pub fn propose(mut self, route: &[Vec<String>], links: usize) -> Result<TopologyFile> {
         let (mut stages, mut rng, mut all) = (self.stages(route)?, ChaCha8Rng::seed_from_u64(0), Vec::new());
+        self.labels = self.labels.with_one_spelling();
         stages.iter_mut().for_each(|stage| *stage = self.mix(stage));
         for (end, stage) in [(NodeId::SENDER, &stages[0]), (NodeId::RECEIVER, &stages[stages.len() - 1])] {
             all.extend(stage.iter().take(END_LINKS_MAX).map(|&relay| (end, relay)));
