@@ -21,6 +21,12 @@ they always did, since members whose snapshots lie on either side of one must st
 A single end's folder that becomes a member's is ranked by its generation and its last position. So a backup at a new member loses
 to the original.
 
+## Checks
+
+[The model](../crates/group/tests/model/site.rs) elects by rank, and its earlier promises hold in all five stories. It also demands that
+a winner have whatever a voter had accepted before the disaster, and has a counterexample without ranks. Making way is not modelled,
+and the long searches have not been repeated.
+
 ## Limits
 
 - Notes that were committed without a recovery epoch can be lost to a better log. An operator then repeats an overrule.

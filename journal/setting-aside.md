@@ -25,6 +25,11 @@ A file fills a hole only if its *end* meets a mark of the stream, since a dead b
 committed. A restored site's first entry inherits just such a term, so an accepted batch was deleted. The test of a returning
 folder caught that, and whole ranks are now compared.
 
+## Checks
+
+The simulated disk notes each intact record that a removal or a truncation takes. `testing/group-sim` fails if that was the last copy of
+an accepted batch, also after a disaster. The bug `cuts-delete` is planted against that. The judging of the files has only stories.
+
 ## Limits
 
 - A member cannot always know whether a batch was committed. After a cold election, `set_aside` may name one that never was.

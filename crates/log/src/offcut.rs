@@ -28,7 +28,7 @@ pub enum Cut {
 #[derive(Clone, Debug)]
 pub struct Offcut {
     pub cut: Cut,
-    segment: Segment,
+    pub(crate) segment: Segment,
 }
 
 impl Offcut {

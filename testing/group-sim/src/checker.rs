@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use scree_group::{Point, Recovered};
+use scree_log::Record;
 
 use crate::State;
 
@@ -30,6 +31,8 @@ pub struct Checker {
     digests: BTreeSet<u64>,
     /// What is committed, by count.
     history: Vec<State>,
+    /// The body of each entry that was ever committed, with its last position. No disaster forgives destroying one.
+    accepted: BTreeSet<(u64, Bytes)>,
     leaders: BTreeMap<u64, usize>,
     /// The lowest term that the promises cover.
     first_term: u64,
@@ -44,6 +47,7 @@ impl Default for Checker {
             proposals: BTreeMap::new(),
             digests: BTreeSet::new(),
             history: vec![State::default()],
+            accepted: BTreeSet::new(),
             leaders: BTreeMap::new(),
             first_term: 1 << 32,
             is_recovering: true,
@@ -118,6 +122,7 @@ impl Checker {
                 // An adoption covers entries that nobody may have applied.
                 self.check_commit(term, self.proposals[&state].0);
                 self.history.push(state);
+                self.accepted.insert((state.position, self.proposals[&state].1.clone()));
                 self.count("entries committed");
             }
         }
@@ -135,6 +140,12 @@ impl Checker {
             batches.all(|batch| self.digests.contains(&batch.point.digest)),
             "a batch has changed its index or term"
         );
+    }
+
+    /// A disk has removed or truncated an intact record.
+    pub fn check_destroyed(&self, record: &Record, has_copy: impl FnOnce() -> bool) {
+        let is_accepted = self.accepted.contains(&(record.span.last, record.body.clone()));
+        assert!(!is_accepted || has_copy(), "the last copy of an accepted batch is destroyed");
     }
 
     pub fn check_read(&mut self, committed_at_begin: State, state: State) {

@@ -195,6 +195,9 @@ impl World {
             self.deliver(frame);
         }
         (0..self.machines.len()).for_each(|machine| self.run_machine(machine));
+        for record in self.machines.iter().flat_map(|machine| machine.disk.take_destroyed()) {
+            self.checker.check_destroyed(&record, || self.machines.iter().any(|machine| machine.disk.holds(&record)));
+        }
     }
 
     fn deliver(&mut self, frame: Frame) {

@@ -12,7 +12,7 @@ use rosters::Rosters;
 use search::{Outcome, search};
 use sessions::{STALE_END, STALE_SESSION, Sessions};
 use site::Fault::{self, Any, Excuse, FarSiteLost, OldDisk, OldSite};
-use site::{LOSS, MISMATCH, Rule, Site};
+use site::{LOSS, MISMATCH, Rule, Site, WRONG_WINNER};
 
 /// The faults of the counterexamples below.
 const STORIES: [&[Fault]; 5] = [
@@ -95,6 +95,11 @@ fn dropping_the_log_on_meeting_a_higher_recovery_epoch_loses_messages() {
 #[test]
 fn an_excuse_without_a_new_recovery_epoch_loses_to_the_excused() {
     assert_eq!(site(Rule::ExcuseIsWarm, &[OldSite, Excuse, OldDisk]), Err(LOSS));
+}
+
+#[test]
+fn terms_that_empty_disks_have_won_among_themselves_beat_the_newest_folder() {
+    assert_eq!(site(Rule::NoRanks, &[OldSite, OldDisk]), Err(WRONG_WINNER));
 }
 
 #[test]

@@ -6,6 +6,7 @@
 use crate::search::{Model, Outcome};
 
 pub const LOSS: &str = "an accepted message is lost";
+pub const WRONG_WINNER: &str = "a log wins that lacks what a voter had accepted before the disaster";
 pub const MISMATCH: &str = "a member acknowledges a log that it does not hold";
 
 /// The rules, or what is left out of them.
@@ -30,6 +31,8 @@ pub enum Rule {
     NoEntryIds,
     /// A follower's checkpoint is taken to be of the leader's history.
     TrustsCheckpoints,
+    /// Terms that were won without the far end count like any others.
+    NoRanks,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -101,6 +104,8 @@ pub struct State {
     far_number: u8,
     lost: Lost,
     accepted: History,
+    /// The last message that was accepted before a first fault that was a disaster, until the far end is met.
+    recoverable: Option<u8>,
     backup: Option<Disk>,
     elections: u8,
     messages: u8,
@@ -152,8 +157,11 @@ impl Disk {
         Disk { term: (1, 1), log: vec![((1, 1), Payload::RecoveryEpoch(1))], checkpoint: 1 }
     }
 
-    fn rank(&self) -> (Option<Term>, usize) {
-        (self.log.last().map(|entry| entry.0), self.log.len())
+    /// The last renewed entry, and then the last of all.
+    fn rank(&self, rule: Rule) -> [(Option<Term>, usize); 2] {
+        let is_renewed = |&length: &usize| self.granted_in(length).is_some_and(|it| it <= self.log[length - 1].0.0);
+        let renewed = (1..=self.log.len()).rfind(is_renewed).filter(|_| rule != Rule::NoRanks).unwrap_or(0);
+        [renewed, self.log.len()].map(|length| (self.log[..length].last().map(|entry| entry.0), length))
     }
 
     fn push(&mut self, payload: Payload) {
@@ -174,7 +182,11 @@ impl Disk {
 
     /// The number that was granted after the last cold election.
     fn granted(&self) -> Option<u8> {
-        self.log.iter().fold(None, |granted, entry| match entry.1 {
+        self.granted_in(self.log.len())
+    }
+
+    fn granted_in(&self, length: usize) -> Option<u8> {
+        self.log[..length].iter().fold(None, |granted, entry| match entry.1 {
             Payload::RecoveryEpoch(number) => Some(number),
             Payload::Elected { is_cold: true, .. } => None,
             _ => granted,
@@ -189,6 +201,7 @@ impl State {
     }
 
     fn forgive(&mut self) {
+        self.recoverable = self.accepted.checked_ilog2().filter(|_| self.faults == 1).map(|last| last as u8);
         (self.accepted, self.lost) = (self.far_history, Lost::ThisSite);
     }
 
@@ -221,8 +234,9 @@ impl Site {
         let may_excuse = self.allows(state, Fault::Excuse) && state.lost != Lost::FarSite;
         for without in [None, Some(0), Some(1), Some(2)] {
             let is_warm = state.voters(without).all(|voter| voter.is_current);
-            let best = state.voters(without).map(|voter| voter.disk.rank()).max();
-            let may_win = |&seat: &usize| Some(seat) != without && Some(state.members[seat].disk.rank()) == best;
+            let best = state.voters(without).map(|voter| voter.disk.rank(self.rule)).max();
+            let may_win =
+                |&seat: &usize| Some(seat) != without && Some(state.members[seat].disk.rank(self.rule)) == best;
             if without.map_or(!is_warm, |_| is_warm || may_excuse) {
                 steps.extend((0..3).filter(may_win).map(|candidate| Step::Elect { candidate, without }));
             }
@@ -294,6 +308,7 @@ impl Site {
     }
 
     fn open_session(&self, state: &mut State) {
+        state.recoverable = None;
         let Member { disk, is_elector, .. } = &mut state.members[LEADER];
         let adopts = !starts_with(disk.history(), state.far_history);
         if adopts {
@@ -354,7 +369,17 @@ impl Model for Site {
         let mut state = before.clone();
         state.faults += usize::from(step.fault().is_some());
         match step {
-            Step::Elect { candidate, without } => self.elect(&mut state, candidate, without),
+            Step::Elect { candidate, without } => {
+                let has_it = |member: &Member| {
+                    member.disk.log.iter().any(|entry| Some(entry.1) == before.recoverable.map(Payload::Message))
+                };
+                // Rules that hide a cold election break this too, and must go on to show their own loss.
+                let is_checked = matches!(self.rule, Rule::Whole | Rule::NoRanks);
+                if is_checked && before.voters(without).any(has_it) && !has_it(&before.members[candidate]) {
+                    return Err(WRONG_WINNER);
+                }
+                self.elect(&mut state, candidate, without)
+            }
             Step::Replicate(seat) => self.replicate(&mut state, seat)?,
             Step::Meet(seat) => {
                 state.members[seat] = Member { is_old: state.members[seat].is_old, ..Member::default() }

@@ -1,6 +1,7 @@
 //! A disk in memory that fails in the ways that real ones do.
 
 mod content;
+mod losses;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -10,7 +11,7 @@ use rand::Rng;
 
 use self::content::{Content, SECTOR_BYTES};
 use crate::lock::lock;
-use crate::{Disk, File};
+use crate::{Disk, File, Record};
 
 /// Clones are handles to the same disk. Every fault is asked for by a call, so a seed replays it.
 #[derive(Clone, Default)]
@@ -27,6 +28,8 @@ struct State {
     /// The capacity is a quota, which allows no new file either.
     is_quota: bool,
     has_links: bool,
+    /// `None` until somebody asks.
+    destroyed: Option<Vec<Record>>,
     syncs_to_fail: u32,
     changes_until_crash: Option<u32>,
 }
@@ -173,10 +176,13 @@ impl Disk for SimDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        let mut state = self.begin_change()?;
-        state.find(name)?;
-        state.change_names().remove(name);
-        Ok(())
+        let remove = || {
+            let mut state = self.begin_change()?;
+            state.find(name)?;
+            state.change_names().remove(name);
+            Ok(())
+        };
+        self.watching(|| Some(name.to_owned()), remove)
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -217,7 +223,9 @@ impl File for SimFile {
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.disk.begin_change().map(|_| lock(&self.content).truncate(size as usize))
+        let is_own = |(_, content): &(&String, &Arc<_>)| Arc::ptr_eq(content, &self.content);
+        let name = || self.disk.state().names.iter().find(is_own).map(|(name, _)| name.clone());
+        self.disk.watching(name, || self.disk.begin_change().map(|_| lock(&self.content).truncate(size as usize)))
     }
 
     fn sync(&self) -> io::Result<()> {
