@@ -2,15 +2,22 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use itertools::Itertools;
+use scree_base::NodeId;
+use scree_log::Spans;
 use scree_stream::{Report, State, Store};
 
 use super::findings::{Finding, critical, warning};
 use super::{SAMPLE_GAP, Watch};
 use crate::driver::Role;
 use crate::lag::ReaderLag;
+
+/// Such a client ends with an error, and may not come again. This outlasts the gap between two checks of a monitor.
+const PLAIN_REFUSAL_MEMORY: Duration = Duration::from_secs(300);
+/// Nothing is left to mend, so the status must become good again. The report and the log keep the positions.
+const GIVEN_UP_MEMORY: Duration = Duration::from_secs(10);
 
 impl<R: Role> Watch<R> {
     pub async fn follow_readers(self: Arc<Self>, store: Store) {
@@ -32,6 +39,32 @@ impl<R: Role> Watch<R> {
             self.samples().arrivals.accepted_unix_us = times.unwrap_or_default();
             tokio::time::sleep(SAMPLE_GAP).await;
         }
+    }
+
+    /// The demand alone is no finding, since it may have to stand for good, and Scree's own clients meet it.
+    pub(super) fn refused_plain_client(&self, report: &Report) -> Option<Finding> {
+        let age = self.driver.inspect(|role, now| Some(now - role.leadership().plain_refused_at?));
+        age.filter(|&age| report.refuses_plain_clients && age < PLAIN_REFUSAL_MEMORY)?;
+        let cause = if self.node.end() == NodeId::SENDER {
+            "A producer without a bookmark was refused. This sender has new keys or a new anchor, so an earlier one may \
+             still give out old counts. Once none can ever run again"
+        } else {
+            "A reader without a mark was refused, since positions have gone to other messages in a rollback. Once no \
+             reader from before that is left"
+        };
+        Some(warning("plain_client_refused", format!("{cause}, run `scree reinstate --allow-plain-clients` here.")))
+    }
+
+    pub(super) fn given_up(&self, report: &Report) -> Option<Finding> {
+        let spans: Spans = report.rolled_back.iter().chain(report.unsaved_lost.iter()).collect();
+        let known = &mut self.samples().given_up;
+        known.take_if(|(known, _)| *known != spans);
+        let (spans, since) = known.get_or_insert((spans, Instant::now()));
+        let words = || {
+            let remedy = "Producers must resend what was accepted there, and readers may have seen it.";
+            format!("Positions {} have just been given up, and go to other messages. {remedy}", spans.iter().join(", "))
+        };
+        (!spans.is_empty() && since.elapsed() < GIVEN_UP_MEMORY).then(|| warning("given_up", words()))
     }
 
     pub(super) fn reader_lags(&self, report: &Report) -> Vec<ReaderLag> {

@@ -26,6 +26,8 @@ const READ_S_MAX: f64 = 10.0;
 const PROBE_S_MAX: f64 = 7.0;
 /// A mesh that will take longer over what it has been handed is choked, however evenly it delivers.
 const DELIVERY_S_MAX: f64 = 60.0;
+/// A file system may call a few blocks free that it gives to nobody.
+const FREE_BYTES_MIN: u64 = 64 << 10;
 /// Of the spans that were lost. The rest are in the report.
 const SPANS_SHOWN_MAX: usize = 3;
 /// At one new name a second, this leaves five weeks.
@@ -66,11 +68,14 @@ pub struct Facts<'a> {
     pub ages: Ages,
     pub probe_failure: Option<&'a str>,
     pub has_anchor_moved: bool,
+    pub disk_free_bytes: Option<u64>,
     /// The thread that the next sample waits for.
     pub awaited: &'a str,
     /// Without it the scheduled mode is no fallback.
     pub has_fast_router: bool,
     pub closed_intake: Option<Finding>,
+    pub given_up: Option<Finding>,
+    pub refused_plain_client: Option<Finding>,
     pub lagging_readers: Option<Finding>,
 }
 
@@ -112,7 +117,7 @@ impl Facts<'_> {
             _ => self.silence().or_else(|| self.catching_up()).or_else(|| self.stall()),
         });
         let first = [
-            self.storage(),
+            self.storage().or_else(|| self.full_disk()),
             self.hung_disk(),
             self.refused_far_end(),
             hold_up,
@@ -120,6 +125,8 @@ impl Facts<'_> {
             self.loss(),
             self.set_aside(),
             self.refused_reader(),
+            self.given_up.clone(),
+            self.refused_plain_client.clone(),
             self.lagging_readers.clone(),
         ];
         let last =
@@ -142,6 +149,12 @@ impl Facts<'_> {
         Some(warning("upkeep_failed", format!("The stream goes on, but the log's {}.", self.report.detail.as_ref()?)))
     }
 
+    /// Nothing fails while the stream is idle, but this member could not stand in for another for long.
+    fn full_disk(&self) -> Option<Finding> {
+        self.group.and(self.disk_free_bytes).filter(|&bytes| bytes < FREE_BYTES_MIN)?;
+        Some(warning("disk_full", "This member's disk is full, and will soon refuse messages. Make room.".to_owned()))
+    }
+
     fn refused_far_end(&self) -> Option<Finding> {
         let far_end = if self.is_sender() { "receiver" } else { "sender" };
         let words = format!("A {far_end} was refused, since its key has served with another anchor. See its status.");
@@ -161,15 +174,15 @@ impl Facts<'_> {
             let cause = format!("the {end}'s disk has yet to finish a write");
             return Some(critical("disk_hangs", format!("Nothing new can be saved: after {commit_s:.0} s, {cause}.")));
         }
+        if read_s > READ_S_MAX {
+            let cause = format!("the {end}'s disk has yet to finish a read");
+            return Some(critical("disk_hangs", format!("A client is held up: after {read_s:.0} s, {cause}.")));
+        }
         if probe_s > PROBE_S_MAX {
             return Some(critical(
                 "disk_hangs",
                 format!("The {end}'s disk has not answered a probe for {probe_s:.0} s."),
             ));
-        }
-        if read_s > READ_S_MAX {
-            let cause = format!("the {end}'s disk has yet to finish a read");
-            return Some(critical("disk_hangs", format!("A client is held up: after {read_s:.0} s, {cause}.")));
         }
         let words = format!("One step of the log's upkeep has taken {chore_s:.0} s. Check the {end}'s disk.");
         (chore_s > CHORE_S_MAX).then(|| warning("upkeep_hangs", words))
@@ -250,8 +263,10 @@ impl Facts<'_> {
         if let Some(detail) = window.refusal(Reason::TooLarge) {
             return Some(warning("too_large", format!("A producer was refused for sending too much: {detail}.")));
         }
-        if let Some(detail) = window.refusal(Reason::Conflict) {
-            return Some(warning("conflict", format!("A producer was refused: {detail}.")));
+        let kinds =
+            [(Reason::Conflict, "conflict"), (Reason::Unverifiable, "unverifiable"), (Reason::Forgotten, "forgotten")];
+        if let Some((detail, name)) = kinds.iter().find_map(|&(reason, name)| Some((window.refusal(reason)?, name))) {
+            return Some(warning(name, format!("A producer was refused: {detail}.")));
         }
         let detail = window.refusal(Reason::OutOfSequence)?;
         Some(warning("out_of_sequence", format!("A producer was refused for skipping a number: {detail}.")))
@@ -357,9 +372,12 @@ mod tests {
             ages,
             probe_failure: None,
             has_anchor_moved: false,
+            disk_free_bytes: None,
             awaited: "mesh",
             has_fast_router: true,
             closed_intake: None,
+            given_up: None,
+            refused_plain_client: None,
             lagging_readers: None,
         };
         facts.findings().into_iter().map(|finding| finding.reason).join(" ")

@@ -129,6 +129,11 @@ impl Applied {
         self.later.back().map_or(self.saved_point, |last| last.point)
     }
 
+    /// The end of the last whole request. The front of a torn one is never accepted.
+    pub fn whole_through(&self) -> u64 {
+        self.later.iter().rfind(|it| !it.is_inside_request).map_or(self.saved_point, |last| last.point).position
+    }
+
     pub fn compaction(&self) -> Option<GroupState> {
         let (notes, checkpoint) = (encode(&self.saved_notes), self.saved.clone()?);
         Some(GroupState { purpose: Purpose::Compaction, point: self.saved_point, notes, checkpoint })
@@ -185,5 +190,21 @@ impl Notes {
             Note::Revision(revision) => self.revision = Some(revision),
             Note::Reserved(_) => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_front_of_a_request_does_not_count_as_synced() {
+        let mut applied = Applied::default();
+        let ends = [(5, true), (10, false), (42, true)].map(|(position, is_inside_request)| {
+            let point = Point { position, ..Point::default() };
+            applied.later.push_back(Later { point, change: Change::None, is_inside_request });
+            applied.whole_through()
+        });
+        assert_eq!(ends, [0, 10, 10]);
     }
 }

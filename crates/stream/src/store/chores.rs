@@ -140,6 +140,7 @@ impl Chores {
             set_aside: self.offcuts.reported.clone(),
             ages: self.ages.list(),
             is_overtaken: self.is_overtaken,
+            is_opening_files: self.scrubber.is_opening_files(),
             lacks_room: store.0.reserve.lacks_room(),
             watermarks: self.memory.watermarks(),
             refusals: self.memory.refusals(),
