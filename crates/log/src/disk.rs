@@ -2,7 +2,7 @@
 
 use std::io;
 
-use crate::{Syncing, salvage};
+use crate::Syncing;
 
 /// The page cache reads no less, and direct reads that are aligned to it suit every device.
 pub(crate) const PAGE_BYTES: usize = 4096;
@@ -29,9 +29,9 @@ pub trait Disk: Send + Sync {
     }
     /// Open files stay usable.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
-    /// Gives a file that no longer changes a second name. Without hard links that is a copy.
-    fn link(&self, from: &str, to: &str) -> io::Result<()> {
-        salvage::copy_to(&*self.open_to_read(from)?, self, to)
+    /// Gives a file that no longer changes a second name. Not every file system can.
+    fn link(&self, _from: &str, _to: &str) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
     }
     fn remove(&self, name: &str) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;

@@ -180,13 +180,7 @@ impl Disk for Folder {
 
     fn link(&self, from: &str, to: &str) -> io::Result<()> {
         self.follow_path()?;
-        match fs::hard_link(self.path.join(from), self.path.join(to)) {
-            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
-                crate::salvage::copy_to(&*self.open_to_read(from)?, self, to)?;
-            }
-            _ => lock(&self.listing).note_made(to),
-        }
-        Ok(())
+        fs::hard_link(self.path.join(from), self.path.join(to)).map(|()| lock(&self.listing).note_made(to))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

@@ -8,6 +8,7 @@
 
 mod appender;
 mod archive;
+mod aside;
 mod cursor;
 mod disk;
 mod files;

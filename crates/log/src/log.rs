@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::ops::Bound::{Excluded, Unbounded};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::index::Index;
@@ -11,7 +11,7 @@ use crate::lock::lock;
 use crate::recovery::recover;
 use crate::segment::{Segment, SegmentId, open_name};
 use crate::spare::Spares;
-use crate::{Cut, Disk, Files, Origin, Span, Spans, Writer, or_if_gone};
+use crate::{Cut, Disk, Files, Offcut, Origin, Span, Spans, Writer, or_if_gone, salvage};
 
 /// A walk through all segments takes this many from the index at a time.
 const WALK_SEGMENTS: usize = 256;
@@ -344,6 +344,30 @@ impl Log {
             }
         }
         self.0.disk.sync()
+    }
+
+    /// Precedes the cut of `old` after `last`.
+    fn set_aside(&self, old: &Segment, last: u64, cut: Cut) -> io::Result<()> {
+        if cut == Cut::Void {
+            return Ok(());
+        }
+        let id = SegmentId { first: old.id.first.max(last + 1), ..old.id };
+        let (disk, name) = (self.disk(), Offcut { cut, segment: Segment::new(id, old.last, old.bytes) }.name());
+        let kept = match id == old.id {
+            true => disk.rename(&old.sealed_name(), &name),
+            false => match disk.link(&old.sealed_name(), &name) {
+                Err(error) if error.kind() != ErrorKind::AlreadyExists => {
+                    disk.open_to_read(&old.sealed_name()).and_then(|file| salvage::copy_to(&*file, disk, &name))
+                }
+                _ => disk.sync(),
+            },
+        };
+        self.note_offcut();
+        or_if_gone(kept, ())
+    }
+
+    pub(crate) fn note_offcut(&self) {
+        self.may_have_offcuts().store(true, Ordering::Release);
     }
 
     fn shorten(&self, old: Segment, last: u64) -> io::Result<()> {

@@ -86,7 +86,7 @@ pub(crate) fn overwrite(
     write().or_else(|error| if is_damage(&error) { renew().and_then(|()| write()) } else { Err(error) })
 }
 
-pub(crate) fn copy_to(old: &dyn File, disk: &(impl Disk + ?Sized), name: &str) -> io::Result<()> {
+pub(crate) fn copy_to(old: &dyn File, disk: &dyn Disk, name: &str) -> io::Result<()> {
     replace(disk, name, |new| {
         let mut buffer = vec![0; COPY_BYTES];
         (0..old.size()?).step_by(COPY_BYTES).try_for_each(|offset| {
@@ -97,11 +97,7 @@ pub(crate) fn copy_to(old: &dyn File, disk: &(impl Disk + ?Sized), name: &str) -
 }
 
 /// Replaces whatever has that name in one step, and returns once that is synced.
-pub fn replace(
-    disk: &(impl Disk + ?Sized),
-    name: &str,
-    fill: impl FnOnce(&dyn File) -> io::Result<()>,
-) -> io::Result<()> {
+pub fn replace(disk: &dyn Disk, name: &str, fill: impl FnOnce(&dyn File) -> io::Result<()>) -> io::Result<()> {
     let new_name = format!("{name}.new");
     let new = disk.create(&new_name)?;
     let filled = new.truncate(0).and_then(|()| fill(&*new)).and_then(|()| new.sync());

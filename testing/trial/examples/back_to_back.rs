@@ -35,7 +35,7 @@ struct Args {
 enum Input {
     /// What the other end has asked of its mesh endpoint.
     Far(MeshCall),
-    Done(Done),
+    Done(Box<Done>),
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -104,7 +104,9 @@ impl<E: Endpoint> Runner<E> {
         far: mpsc::Sender<Input>,
     ) -> Self {
         let ((chores, jobs), (done, inbox), background) = (mpsc::channel(), own, store.clone());
-        thread::spawn(move || jobs.into_iter().try_for_each(|job| done.send(Input::Done(background.run(job))).ok()));
+        thread::spawn(move || {
+            jobs.into_iter().try_for_each(|job| done.send(Input::Done(background.run(job).into())).ok())
+        });
         Runner { endpoint, store, inbox, far, chores, start: Instant::now(), wait: Duration::ZERO }
     }
 
@@ -123,7 +125,7 @@ impl<E: Endpoint> Runner<E> {
                 }
                 Input::Far(MeshCall::SetStatus(status)) => self.endpoint.handle_status(now, status),
                 Input::Far(_) => {}
-                Input::Done(done) => self.endpoint.handle_done(now, done),
+                Input::Done(done) => self.endpoint.handle_done(now, *done),
             }
         }
         self.endpoint.handle_timeout(now);
