@@ -13,6 +13,7 @@ mod casebook;
 mod data;
 mod driver;
 mod exclusions;
+mod finding;
 mod grpc;
 mod history;
 mod intake_switch;

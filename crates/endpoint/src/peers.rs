@@ -12,7 +12,7 @@ use scree_group::{Roster, Transmit};
 use scree_group_net::{Arrival, Transport};
 
 use super::case_exchange::Update;
-use super::watch::Finding;
+use super::finding::Finding;
 
 /// Nothing is sent before [`Peers::connect`]. No call blocks.
 pub struct Peers {

@@ -1,6 +1,5 @@
 //! Says in words what is wrong. `docs/watching.md` lists the reasons.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use scree_base::NodeId;
 use scree_mesh::Survey;
@@ -8,11 +7,11 @@ use scree_mesh::mode::Layer;
 use scree_node::expiry::Expiry;
 use scree_node::process::printable;
 use scree_stream::{Overreach, PRODUCERS_MAX, Reason, Report, State};
-use serde::{Deserialize, Serialize};
 
 use super::gauge::Window;
 use super::group::Group;
 use super::spares::DisjointPaths;
+pub use crate::finding::{Finding, Health};
 
 /// Longer than the mesh takes to find its way round a failure.
 const SILENCE_S: f32 = 1.5;
@@ -32,28 +31,6 @@ const FREE_BYTES_MIN: u64 = 64 << 10;
 const SPANS_SHOWN_MAX: usize = 3;
 /// At one new name a second, this leaves five weeks.
 const PRODUCERS_WARNING: usize = PRODUCERS_MAX / 4;
-
-/// The values are the exit codes that monitoring systems expect of a check.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
-)]
-#[borsh(use_discriminant = true)]
-#[serde(rename_all = "snake_case")]
-pub enum Health {
-    Ok = 0,
-    /// The stream moves, but somebody should look.
-    Warning = 1,
-    /// Messages cannot be saved, or are being refused.
-    Critical = 2,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
-pub struct Finding {
-    /// For programs. It stays the same while the words change.
-    pub reason: String,
-    pub health: Health,
-    pub words: String,
-}
 
 pub struct Facts<'a> {
     pub report: &'a Report,

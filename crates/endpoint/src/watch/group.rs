@@ -7,9 +7,9 @@ use scree_group::{MemberReport, Report};
 use scree_stream::wire::Condition;
 use serde::{Deserialize, Serialize};
 
+use super::condition::condition_of;
 use super::findings::Finding;
 use super::roll_call::Roll;
-use super::verdict::condition_of;
 use crate::leadership::member_at;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,6 +4,7 @@
 //! for no viewer as for a hundred.
 
 mod clients;
+mod condition;
 mod findings;
 mod fleet;
 mod flush;

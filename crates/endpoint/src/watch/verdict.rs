@@ -8,6 +8,7 @@ use scree_base::NodeId;
 use scree_stream::wire::Condition;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::condition::condition_of;
 use super::findings::{Finding, Health, warning};
 use super::roll_call::{LOOK_GAP, Roll};
 use super::{Status, Summary, Watch};
@@ -157,37 +158,4 @@ fn far_finding(node: NodeId, condition: Option<Condition>) -> Option<Finding> {
 fn condition_of_end(summary: &Summary) -> Condition {
     let members = summary.group.iter().flat_map(|group| &group.members).flat_map(|member| &member.findings);
     summary.findings.iter().chain(members).map(condition_of).max().unwrap_or(Condition::Sound)
-}
-
-/// A finding puts a copy in doubt unless it is known not to.
-pub fn condition_of(finding: &Finding) -> Condition {
-    match finding.reason.as_str() {
-        "storage_failed" | "disk_hangs" | "disk_full" => Condition::DiskFails,
-        "member_absent" => Condition::MemberAbsent,
-        "member_refilling" | "member_behind" => Condition::MemberIncomplete,
-        "one_copy" | "catching_up" => Condition::OneCopy,
-        "unconfirmed" => Condition::Unconfirmed,
-        // The receiver cannot know what it has yet to get.
-        "behind" | "trickle" | "awaiting_receipt" | "receiver_not_saving" => Condition::Behind,
-        // Of the mesh. An end that hears the answer has a path.
-        "no_path" | "no_neighbours" | "fallback" | "few_paths" | "member_cut_off" => Condition::Sound,
-        // Of the clients and the settings.
-        "window_full"
-        | "intake_closed"
-        | "too_large"
-        | "conflict"
-        | "out_of_sequence"
-        | "unverifiable"
-        | "forgotten"
-        | "plain_client_refused"
-        | "many_names"
-        | "reader_lags"
-        | "readers_differ"
-        | "expiring" => Condition::Sound,
-        // Both ends know of these.
-        "data_lost" | "reader_refused" => Condition::Sound,
-        // The member's own findings count in its place.
-        "member_unwell" => Condition::Sound,
-        _ => Condition::Troubled,
-    }
 }

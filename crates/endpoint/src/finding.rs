@@ -1,0 +1,26 @@
+//! One thing that is wrong, as the operator and the other members are told.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// The values are the exit codes that monitoring systems expect of a check.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+#[borsh(use_discriminant = true)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    Ok = 0,
+    /// The stream moves, but somebody should look.
+    Warning = 1,
+    /// Messages cannot be saved, or are being refused.
+    Critical = 2,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Finding {
+    /// For programs. It stays the same while the words change.
+    pub reason: String,
+    pub health: Health,
+    pub words: String,
+}
