@@ -376,7 +376,7 @@ async fn a_lone_end_that_has_heard_of_its_group_and_is_behind_draws_no_clients()
     wait_until("it answers", || mesh.get("sender", "/livez").0 == 200);
     let mut health = HealthClient::new(channel(&mesh, "sender").await);
     let question = HealthCheckRequest { service: scree_api::LEADER_SERVICE.into() };
-    assert_eq!(health.check(question.clone()).await.unwrap().into_inner().status(), ServingStatus::Serving);
+    assert_eq!(health.check(question.clone()).await.unwrap().into_inner().status(), ServingStatus::Unknown);
 
     let keys = SENDERS[1..].iter().map(|member| mesh.make_key(member)).join(",");
     let host = mesh.api("sender").ip();

@@ -93,7 +93,15 @@ async fn a_confirmation_that_the_receiver_has_forgotten_is_repeated() {
     mesh.kill("sender");
     bare.confirm("scada", 2).await.unwrap();
     wait_until("that is confirmed", || mesh.status("receiver")["confirmed_through"] == 2);
-    crate::storage::replace_disk(&mut mesh, "receiver");
+    let forget = |mesh: &mut Mesh| {
+        mesh.kill("receiver");
+        std::fs::remove_dir_all(mesh.path("receiver/data")).unwrap();
+        for copy in 0..2 {
+            std::fs::remove_file(mesh.path(&format!("receiver/config.anchor/readers.{copy}"))).unwrap();
+        }
+        mesh.start("receiver");
+    };
+    forget(&mut mesh);
     mesh.start("sender");
     std::thread::sleep(std::time::Duration::from_secs(7));
     assert_eq!(mesh.status("receiver")["confirmed_through"], 0);
@@ -101,7 +109,9 @@ async fn a_confirmation_that_the_receiver_has_forgotten_is_repeated() {
     let mut confirm = Process::start(&mesh, "confirm --as scada");
     confirm.feed(&format!("{mark}\n"));
     wait_until("it is confirmed", || mesh.status("receiver")["confirmed_through"] == 1);
-    crate::storage::replace_disk(&mut mesh, "receiver");
+    // This returns once the anchor has it.
+    mesh.succeed(&format!("confirm --as scada {mark}"), "");
+    forget(&mut mesh);
     wait_until("it is confirmed again", || mesh.status("receiver")["confirmed_through"] == 1);
     confirm.succeed();
 }

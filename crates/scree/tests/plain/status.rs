@@ -168,8 +168,9 @@ fn a_failure_of_work_that_the_stream_does_not_wait_for_is_a_warning() {
     mesh.configure_stream(|stream| stream.readers = vec!["scada".into()]);
     mesh.start_all();
     mesh.succeed("send", "first\n");
-    fail_writes(&mut mesh, "receiver", true);
     mesh.succeed("confirm --as scada 1", "");
+    fail_writes(&mut mesh, "receiver", true);
+    fs::remove_file(mesh.path("receiver/data/term.0")).unwrap();
     expect(&mesh, "receiver", &["upkeep_failed"], 1, "File too large");
 }
 

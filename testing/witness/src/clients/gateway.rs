@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::api::receiver_client::ReceiverClient;
-use super::api::{ConfirmRequest, Heartbeat, ReadRequest};
+use super::api::{ConfirmRequest, Heartbeat, ReadRequest, ResetReaderRequest};
 use super::reader::note_output;
 use super::{RETRY_PAUSE, SILENCE_MAX, Shared};
 use crate::record::Event;
@@ -28,12 +28,21 @@ struct Gateway {
 pub async fn run(shared: Arc<Shared>, reader: &'static str, number: u32) {
     let mut gateway = Gateway { shared, reader, number, held: None, position: 0 };
     loop {
-        gateway.call().await.ok();
+        if gateway.call().await.is_err_and(|error| error.to_string().contains("may have been confirmed already")) {
+            gateway.reset().await.ok();
+        }
         sleep(RETRY_PAUSE).await;
     }
 }
 
 impl Gateway {
+    /// As an operator does once the receiver's site is lost.
+    async fn reset(&self) -> Result<()> {
+        let mut client = ReceiverClient::new(self.shared.connect(&self.shared.receiver).await?);
+        timeout(SILENCE_MAX, client.reset_reader(ResetReaderRequest { reader: self.reader.into() })).await??;
+        Ok(())
+    }
+
     async fn call(&mut self) -> Result<()> {
         let (shared, gateway, reader) = (self.shared.clone(), self.number, self.reader);
         let mut client = ReceiverClient::new(shared.connect(&shared.receiver).await?);
@@ -42,6 +51,7 @@ impl Gateway {
             from_position: self.position + 1,
             reader: reader.into(),
             exclusive: true,
+            done_through: Some(self.position),
             heartbeat_ms: RENEWAL_GAP.as_millis() as u32,
             fencing_token: self.held.clone().map(|(token, _)| token).unwrap_or_default(),
             ..ReadRequest::default()
