@@ -59,7 +59,7 @@ async fn main() -> Result<()> {
         .with_context(|| format!("cannot open the database {}", arguments.database.display()))?;
     loop {
         consume(&arguments, &mut database).await?;
-        writeln!(stderr(), "another consumer has taken over, so this one stands by again").ok();
+        writeln!(stderr(), "another consumer has a higher fencing token, so this one stands by again").ok();
     }
 }
 
