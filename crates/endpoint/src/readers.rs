@@ -175,7 +175,7 @@ impl From<ReadError> for CallError {
             | ReadError::OtherHistory { .. }
             | ReadError::NeedsMark(_)
             | ReadError::Unproven { .. } => Cause::Refused,
-            ReadError::Disk(..) => Cause::Unavailable,
+            ReadError::Disk(..) | ReadError::Unreadable { .. } => Cause::Unavailable,
         };
         cause.with(error)
     }

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 
 use crate::record::{Entry, Record, Scanner, Tag};
 use crate::segment::{Segment, SegmentId, open_name};
-use crate::{File, Log, Span, Writer, salvage};
+use crate::{File, Log, Sought, Span, Writer, salvage};
 
 /// Most records are shorter.
 const TAIL_BYTES: u64 = 128 << 10;
@@ -19,6 +19,8 @@ pub struct Cursor {
     uses_cache: bool,
     writer: Option<Writer>,
     has_read_errors: bool,
+    /// One of them may have hidden a record from the last scan.
+    was_scan_blind: bool,
 }
 
 enum Place {
@@ -38,7 +40,15 @@ impl Log {
 
 impl Cursor {
     pub fn new(log: &Log, position: u64) -> Cursor {
-        Cursor { log: log.clone(), position, place: None, uses_cache: true, writer: None, has_read_errors: false }
+        Cursor {
+            log: log.clone(),
+            position,
+            place: None,
+            uses_cache: true,
+            writer: None,
+            has_read_errors: false,
+            was_scan_blind: false,
+        }
     }
 
     /// Reads what the device holds, and so finds the damage beneath cached pages.
@@ -70,7 +80,7 @@ impl Cursor {
     }
 
     /// The record that contains the cursor's position, or `None` if the log does not hold it.
-    /// Damage that turns up on the way is taken out of [`Log::held`].
+    /// Damage that turns up on the way is taken out of [`Log::held`], and [`Log::unreadable`] tells whether it may pass.
     pub fn read(&mut self) -> io::Result<Option<Record>> {
         Ok(self.read_entry()?.map(|entry| entry.record))
     }
@@ -112,23 +122,32 @@ impl Cursor {
         Ok(())
     }
 
-    /// Reads again where the segment was found damaged. Gives what follows from the first record that is intact now.
-    pub(crate) fn retry(log: &Log, segment: &Segment, damaged: Span) -> io::Result<Option<Span>> {
-        let found = Cursor::uncached(log, damaged.first).scan(segment)?;
-        let rest = found.map(|entry| Span::new(entry.record.span.first.max(damaged.first), damaged.last));
-        Ok(rest.filter(|rest| !rest.is_empty()))
+    /// Reads again where the segment was found damaged, and notes what it finds. All from the first record that is intact
+    /// now is held again. Says whether there is one.
+    pub(crate) fn retry(log: &Log, segment: &Segment, damaged: Span) -> io::Result<bool> {
+        let mut cursor = Cursor::uncached(log, damaged.first);
+        let found = cursor.scan(segment)?.map_or(u64::MAX, |entry| entry.record.span.first);
+        let intact = Span::new(found.clamp(damaged.first, damaged.last + 1), damaged.last);
+        if damaged.first < intact.first {
+            log.index().note_damage(segment.id, Span::new(damaged.first, intact.first - 1), cursor.was_scan_blind);
+        }
+        if !intact.is_empty() {
+            log.index().clear_damage(segment.id, intact);
+        }
+        Ok(!intact.is_empty())
     }
 
     /// Looks for the record with `position` in an ever longer tail of the segment, and notes no damage.
-    pub(crate) fn find(log: &Log, segment: &Segment, position: u64) -> io::Result<Option<Record>> {
+    pub(crate) fn find(log: &Log, segment: &Segment, position: u64) -> io::Result<Sought> {
         let mut tail_bytes = if position == segment.id.first { segment.bytes } else { TAIL_BYTES };
         loop {
             let offset = segment.bytes.saturating_sub(tail_bytes);
             let place = Some((segment.id, Place::Closed { offset }));
-            let found = Cursor { place, ..Cursor::new(log, position) }.scan(segment)?;
-            match found.map(|entry| entry.record).filter(|record| record.span.contains(position)) {
+            let mut cursor = Cursor { place, ..Cursor::new(log, position) };
+            match cursor.scan(segment)?.map(|entry| entry.record).filter(|record| record.span.contains(position)) {
+                Some(record) => return Ok(Sought::Found(record)),
                 None if offset > 0 => tail_bytes = tail_bytes.saturating_mul(4),
-                found => return Ok(found),
+                None => return Ok(if cursor.was_scan_blind { Sought::Unreadable } else { Sought::Absent }),
             }
         }
     }
@@ -159,7 +178,7 @@ impl Cursor {
                 }
                 later => {
                     let last = later.map_or(segment.last, |entry| segment.last.min(entry.record.span.first - 1));
-                    self.log.index().note_damage(segment.id, Span::new(self.position, last));
+                    self.log.index().note_damage(segment.id, Span::new(self.position, last), self.was_scan_blind);
                     self.place = None;
                 }
             }
@@ -193,6 +212,7 @@ impl Cursor {
 
     /// The first intact record that is not wholly before the position.
     fn scan(&mut self, segment: &Segment) -> io::Result<Option<Entry>> {
+        self.was_scan_blind = false;
         if self.place.as_ref().is_none_or(|(id, _)| *id != segment.id) {
             self.place.take().into_iter().for_each(|(left, _)| self.log.note_read(left));
             self.place = Some((segment.id, Place::Closed { offset: 0 }));
@@ -201,11 +221,17 @@ impl Cursor {
             self.place = self.open(id)?.map(|file| (id, Place::Open(Scanner::new(file, id.salt).at(offset))));
         }
         let Some((_, Place::Open(scanner))) = &mut self.place else { return Ok(None) };
+        let mut intact_until = scanner.offset();
         loop {
             let entry = scanner.next(segment.bytes)?;
             self.has_read_errors |= scanner.bad_until > 0;
-            if entry.as_ref().is_none_or(|it| !it.record.span.is_empty() && it.record.span.last >= self.position) {
-                return Ok(entry);
+            match entry.as_ref().map(|entry| entry.record.span) {
+                Some(span) if span.is_empty() => {}
+                Some(span) if span.last < self.position => intact_until = scanner.offset(),
+                _ => {
+                    self.was_scan_blind = scanner.bad_until > intact_until;
+                    return Ok(entry);
+                }
             }
         }
     }
@@ -225,7 +251,8 @@ impl Cursor {
     fn open_if_there(&mut self, name: &str) -> io::Result<Option<Box<dyn File>>> {
         match if self.uses_cache { self.log.disk().open_to_read(name) } else { self.log.disk().open_uncached(name) } {
             Err(error) if error.kind() == ErrorKind::NotFound || salvage::is_damage(&error) => {
-                self.has_read_errors |= salvage::is_damage(&error);
+                self.was_scan_blind |= salvage::is_damage(&error);
+                self.has_read_errors |= self.was_scan_blind;
                 Ok(None)
             }
             opened => opened.map(Some),

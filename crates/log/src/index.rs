@@ -99,15 +99,21 @@ impl Index {
         self.segments.entry(id).and_modify(|segment| segment.is_away = true);
     }
 
-    pub fn note_damage(&mut self, id: SegmentId, span: Span) {
-        self.segments.entry(id).and_modify(|segment| segment.damaged.insert(span));
+    pub fn note_damage(&mut self, id: SegmentId, span: Span, is_unreadable: bool) {
+        if let Some(segment) = self.segments.get_mut(&id) {
+            segment.damaged.insert(span);
+            if is_unreadable { segment.unreadable.insert(span) } else { segment.unreadable.remove(span) }
+        }
         self.damaged.insert(span);
         self.harmed.insert(id);
         self.recount(span);
     }
 
     pub fn clear_damage(&mut self, id: SegmentId, span: Span) {
-        self.segments.entry(id).and_modify(|segment| segment.damaged.remove(span));
+        if let Some(segment) = self.segments.get_mut(&id) {
+            segment.damaged.remove(span);
+            segment.unreadable.remove(span);
+        }
         self.recount(span);
     }
 

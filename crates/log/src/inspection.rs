@@ -5,12 +5,27 @@ use std::io::{self, ErrorKind};
 use crate::segment::{Segment, SegmentId};
 use crate::{Cursor, Files, Log, Record, Span, Writer};
 
+/// What a search for one record came to.
+pub enum Sought {
+    Found(Record),
+    Absent,
+    /// A read error may have hidden it.
+    Unreadable,
+}
+
 impl Log {
     /// The writer's record that contains `position`, even if it is hidden. That is quick at either end of a file.
-    pub fn record_of(&self, writer: Writer, position: u64) -> io::Result<Option<Record>> {
+    pub fn record_of(&self, writer: Writer, position: u64) -> io::Result<Sought> {
         let segments: Vec<Segment> = self.index().overlapping(Span::new(position, position)).cloned().collect();
-        let mut own = segments.iter().filter(|segment| segment.id.writer() == writer);
-        own.find_map(|segment| Cursor::find(self, segment, position).transpose()).transpose()
+        let mut outcome = Sought::Absent;
+        for segment in segments.iter().filter(|segment| segment.id.writer() == writer) {
+            match Cursor::find(self, segment, position)? {
+                Sought::Absent => {}
+                Sought::Unreadable => outcome = Sought::Unreadable,
+                found => return Ok(found),
+            }
+        }
+        Ok(outcome)
     }
 
     /// Fails if one of the first `count` files that begin at `first` or later may not be read. Gives where to go on.
@@ -36,7 +51,7 @@ impl Log {
     /// Looks again at the first damage within `span` that no other segment makes up for, since read errors can pass.
     /// What is readable is held again. Gives the positions that it has looked at, and whether any of them is.
     pub fn retry_damage(&self, span: Span) -> io::Result<Option<(Span, bool)>> {
-        let Some(missing) = self.unreadable().at_or_after(span.first) else { return Ok(None) };
+        let Some(missing) = self.unmended().at_or_after(span.first) else { return Ok(None) };
         let first = missing.first.max(span.first);
         let (mut last, mut is_found) = (missing.last.min(span.last), false);
         if first > last {
@@ -49,10 +64,7 @@ impl Log {
             last = last.min(if segment.id.first > first { segment.id.first - 1 } else { segment.shown().last });
         }
         for segment in segments.iter().filter(|segment| segment.id.first <= first) {
-            if let Some(intact) = Cursor::retry(self, segment, Span::new(first, last))? {
-                self.index().clear_damage(segment.id, intact);
-                is_found = true;
-            }
+            is_found |= Cursor::retry(self, segment, Span::new(first, last))?;
         }
         Ok(Some((Span::new(first, last), is_found)))
     }

@@ -38,6 +38,7 @@ pub use cursor::Cursor;
 pub use disk::{Disk, File};
 pub use files::Files;
 pub use folder::Folder;
+pub use inspection::Sought;
 pub use log::Log;
 pub use open_files::{BadFile, OpenFiles};
 pub use origin::Origin;

@@ -106,9 +106,18 @@ impl Log {
     }
 
     /// Those of them whose segments have not been removed.
+    pub fn unmended(&self) -> Spans {
+        self.lacked(|segment| &segment.damaged)
+    }
+
+    /// Those of them that the device has failed to read. They may be intact, so they are not known to be absent.
     pub fn unreadable(&self) -> Spans {
+        self.lacked(|segment| &segment.unreadable)
+    }
+
+    fn lacked(&self, part: fn(&Segment) -> &Spans) -> Spans {
         let index = self.index();
-        index.harmed().flat_map(|segment| segment.damaged.iter()).collect::<Spans>().without(index.held())
+        index.harmed().flat_map(|segment| part(segment).iter()).collect::<Spans>().without(index.held())
     }
 
     /// The positions around this one that one segment holds, which a cursor can read without a search.
@@ -185,7 +194,7 @@ impl Log {
 
     /// What [`Log::drop_oldest`] would leave.
     pub fn bytes_after_oldest(&self) -> u64 {
-        self.bytes().saturating_sub(self.oldest_sealed().map_or(0, |oldest| oldest.bytes))
+        self.bytes().saturating_sub(self.oldest_sealed(&Spans::default()).map_or(0, |oldest| oldest.bytes))
     }
 
     /// Does a slice of the work that is kept off the appenders' path, and says whether more is waiting.
@@ -212,7 +221,12 @@ impl Log {
 
     /// The last position of the segment that [`Log::drop_oldest`] would remove. `None` while that is being written.
     pub fn oldest(&self) -> Option<u64> {
-        self.oldest_sealed().map(|segment| segment.last)
+        self.oldest_but(&Spans::default())
+    }
+
+    /// The same among those that have none of the `spared` positions.
+    pub fn oldest_but(&self, spared: &Spans) -> Option<u64> {
+        self.oldest_sealed(spared).map(|segment| segment.last)
     }
 
     /// The highest position that is followed by `bytes` of whole segments which end by `through`, or 0. Of segments
@@ -246,7 +260,11 @@ impl Log {
     }
 
     pub fn drop_oldest(&self) -> io::Result<()> {
-        self.oldest_sealed().map_or(Ok(()), |segment| self.shorten(segment, 0))
+        self.drop_oldest_but(&Spans::default())
+    }
+
+    pub fn drop_oldest_but(&self, spared: &Spans) -> io::Result<()> {
+        self.oldest_sealed(spared).map_or(Ok(()), |segment| self.shorten(segment, 0))
     }
 
     pub(crate) fn disk(&self) -> &dyn Disk {
@@ -285,8 +303,9 @@ impl Log {
         next.into_iter().for_each(|next| self.evict_before(next));
     }
 
-    fn oldest_sealed(&self) -> Option<Segment> {
-        self.index().range(..).next().filter(|segment| segment.sealed).cloned()
+    fn oldest_sealed(&self, spared: &Spans) -> Option<Segment> {
+        let is_free = |it: &&Segment| spared.at_or_after(it.id.first).is_none_or(|span| span.first > it.last);
+        self.index().range(..).find(is_free).filter(|segment| segment.sealed).cloned()
     }
 
     fn seal_finished(&self) -> io::Result<()> {
@@ -339,8 +358,13 @@ impl Log {
 
     fn shorten(&self, old: Segment, last: u64) -> io::Result<()> {
         assert!(old.sealed, "an appender is still at work in {}", old.span());
-        let kept =
-            (old.id.first <= last).then(|| Segment { last, is_aside: false, damaged: Spans::default(), ..old.clone() });
+        let kept = (old.id.first <= last).then(|| Segment {
+            last,
+            is_aside: false,
+            damaged: Spans::default(),
+            unreadable: Spans::default(),
+            ..old.clone()
+        });
         let changed = match &kept {
             Some(kept) => self.0.disk.rename(&old.sealed_name(), &kept.sealed_name()),
             None => self.0.disk.remove(&old.sealed_name()),

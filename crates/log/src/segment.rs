@@ -40,6 +40,8 @@ pub(crate) struct Segment {
     pub is_away: bool,
     /// Found by readers in this run of the process.
     pub damaged: Spans,
+    /// The part of that which the device failed to read, and which so may be intact.
+    pub unreadable: Spans,
     /// What follows is not held, and yet no damage.
     pub shown_through: u64,
 }
@@ -54,6 +56,7 @@ impl Segment {
             is_aside: false,
             is_away: false,
             damaged: Spans::default(),
+            unreadable: Spans::default(),
             shown_through: u64::MAX,
         }
     }

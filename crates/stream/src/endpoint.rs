@@ -99,6 +99,7 @@ pub fn open<E: Machine>(
     let identity = Identity::new(E::END, charter, key)?;
     let mut rng = ChaCha20Rng::from_seed(seed);
     let (store, recovered) = Store::open(E::END, disk, anchor, &settings, rng.random())?;
-    let backfiller = Backfiller::new(E::END, recovered.retention.clone(), recovered.holes.clone());
+    let backfiller =
+        Backfiller::new(E::END, recovered.retention.clone(), recovered.held.clone(), recovered.holes.clone());
     Ok((E::new(Parts { identity, settings, recovered, backfiller, tenure: None, rng }), store))
 }

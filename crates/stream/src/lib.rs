@@ -5,6 +5,7 @@
 //! answer, batch or receipt out until the job behind it is [`Done`]. `crates/stream/README.md` has the rules.
 #![forbid(unsafe_code)]
 
+mod absence;
 mod backfill;
 mod batch;
 mod checkpoint;

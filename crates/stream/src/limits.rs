@@ -80,6 +80,13 @@ pub const RING_SCRUB_REST: u32 = 50;
 pub const RETRY_REST_MIN: u32 = 10;
 pub const RETRY_REST_MAX: u32 = 1200;
 pub const RETRY_FILES: u32 = 64;
+/// The same after a read error, for which clients wait.
+pub const RETRY_UNREADABLE_REST_MAX: u32 = 100;
+/// How soon the far end is asked again for what it could not read.
+pub const DEFERRAL_REST: Duration = Duration::from_secs(5);
+/// A search that goes back into a hole has so many positions backfilled first, and more the further it has come.
+pub const SEARCH_POSITIONS_MIN: u64 = 64;
+pub const SEARCH_POSITIONS_MAX: u64 = 8192;
 /// A start replays the log from the last checkpoint. One is taken after this long, or after this much was appended.
 pub const CHECKPOINT_PERIOD: Duration = Duration::from_secs(1);
 pub const REPLAY_BYTES: u64 = 32 << 20;

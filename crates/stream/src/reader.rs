@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use scree_log::{Cursor, Record, Span, Spans};
+use scree_log::{Cursor, Record, Span};
 
+use crate::absence::{Absence, Absences};
 use crate::backfill::Unwritten;
 use crate::batch::{Batch, unpack};
 use crate::store::invalid;
@@ -37,8 +38,8 @@ pub struct Horizon {
     /// Nothing from here on is read before a sender has agreed.
     pub(crate) unproven_from: Option<u64>,
     pub(crate) reused: Option<Reused>,
-    pub(crate) watermark: u64,
-    pub(crate) lost: Spans,
+    pub(crate) pruned_through: u64,
+    pub(crate) absences: Absences,
     pub refilled_bytes: u64,
     /// Backfills that have found no room, and batches that a group has committed ahead of its leader's disk.
     pub(crate) unwritten: [Unwritten; 2],
@@ -78,7 +79,7 @@ impl Horizon {
 
     /// From here on nothing is pruned.
     pub fn first_kept(&self) -> u64 {
-        self.watermark + 1
+        self.pruned_through + 1
     }
 
     /// A reader has had all up to `position`. If that has gone to another message, only a mark shows which one it had.
@@ -115,6 +116,8 @@ pub enum ReadError {
     NeedsMark(#[from] NeedsMark),
     #[error("positions {span} were saved, and are lost: neither end has them intact any more")]
     Lost { span: Span },
+    #[error("positions {span} cannot be read for now: the only disk that may have them gives read errors")]
+    Unreadable { span: Span },
     #[error("the stream has stopped: {0}")]
     Stopped(Stop),
     #[error("the log cannot be read: {0}")]
@@ -191,7 +194,7 @@ impl Reader {
     pub fn skip_through(&mut self, confirmed: u64, horizon: &Horizon) {
         if confirmed >= self.position() {
             self.cursor.seek(confirmed + 1);
-            self.unchecked.take_if(|seen| seen.position < horizon.watermark);
+            self.unchecked.take_if(|seen| seen.position < horizon.pruned_through);
         }
     }
 
@@ -256,7 +259,9 @@ impl Reader {
             self.unchecked = None;
         }
         // One that may be beyond the end is left to hear that. One that begins with all that is kept skips nothing.
-        if start - 1 <= horizon.through && self.resumed.0 > horizon.watermark {
+        let skips =
+            || self.resumed.0 > horizon.pruned_through || self.store.log().segment_around(self.resumed.0).is_some();
+        if start - 1 <= horizon.through && skips() {
             horizon.check_unambiguous(self.resumed.0, self.resumed.1)?;
         }
         let messages = self.read_through(horizon, bytes_max).inspect_err(|_| self.cursor.seek(start))?;
@@ -319,14 +324,18 @@ impl Reader {
 
     /// Fails if no backfill will come.
     fn await_backfill(&self, horizon: &Horizon, position: u64) -> Result<(), ReadError> {
-        if position <= horizon.watermark {
-            let next_held = self.store.log().held().at_or_after(position).map_or(u64::MAX, |held| held.first);
-            return Err(ReadError::Pruned { position, first_kept: next_held.min(horizon.watermark + 1) });
+        let log = self.store.log();
+        // The horizon has yet to hear of an error that this reader has just met.
+        match (horizon.absences.at(position), log.unreadable().around(position)) {
+            (Absence::Awaited, _) => self.store.note_awaited(position),
+            (Absence::Unreadable(span), _) | (_, Some(span)) => return Err(ReadError::Unreadable { span }),
+            (Absence::Lost(span), None) => return Err(ReadError::Lost { span }),
+            (Absence::Pruned, None) => {
+                let kept = [log.held(), log.unreadable()].into_iter().filter_map(|it| it.at_or_after(position));
+                let first_kept = kept.map(|span| span.first).fold(horizon.absences.watermark + 1, u64::min);
+                return Err(ReadError::Pruned { position, first_kept });
+            }
         }
-        if let Some(span) = horizon.lost.around(position) {
-            return Err(ReadError::Lost { span });
-        }
-        self.store.note_awaited(position);
         horizon.stop.map_or(Ok(()), |stop| Err(ReadError::Stopped(stop)))
     }
 }

@@ -37,6 +37,8 @@ pub struct Report {
     pub pruned_through: u64,
     /// Saved positions that this end lacks, and is backfilling unless they are lost.
     pub missing: Spans,
+    /// Those of them whose only copy, if there is one, is on a disk that fails to read it.
+    pub unreadable: Spans,
     /// Saved positions that both ends lack, and that the receiver was to keep. Of those that only the far end
     /// misses, this has the first span.
     pub lost: Spans,

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use scree_base::{Incarnation, Lane, Malformed, PerLane, Rope, Signable, Signed};
 pub use scree_group::{Introduction, RecoveryEpoch};
+use scree_log::Spans;
 
 pub use crate::recovery::admission::{Reused, Testimony, Tip};
 pub use crate::recovery::anchored::{Holder, Predecessor};
@@ -209,12 +210,22 @@ pub struct Partial {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Holdings {
     pub watermarks: Watermarks,
-    /// Other than what this session has found to be lost.
-    pub has_holes: bool,
+    pub holes: Holes,
     pub loss: Option<Loss>,
     pub want: Option<Want>,
     /// Of the refused readers on its disk.
     pub refusals_version: u32,
+}
+
+/// What an end lacks, other than what this session has found to be lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Holes {
+    #[default]
+    None,
+    /// It may ask for any position.
+    Open,
+    /// Only positions that the far end has answered for, and that some disk fails to read.
+    Unreadable,
 }
 
 /// The first span of the saved positions that both ends lack, and how many there are in all.
@@ -300,6 +311,19 @@ pub struct Backfill {
     pub watermarks: Watermarks,
     /// As in [`Kind::Found`], which can overtake this item in turn.
     pub finds: u32,
+    /// The body is empty for now, since a disk that may have these positions fails to read them.
+    pub is_deferred: bool,
+}
+
+impl Backfill {
+    /// Shortens an answer without a body, so that it is deferred for all that is `unreadable` or has none of it.
+    pub(crate) fn defer(&mut self, unreadable: &Spans) {
+        match unreadable.at_or_after(self.first) {
+            Some(span) if span.first <= self.first => (self.last, self.is_deferred) = (self.last.min(span.last), true),
+            Some(span) => self.last = self.last.min(span.first - 1),
+            None => {}
+        }
+    }
 }
 
 impl Kind {

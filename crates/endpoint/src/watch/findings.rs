@@ -109,6 +109,7 @@ impl Facts<'_> {
             hold_up,
             self.closed_intake.clone().or_else(|| self.refusal()),
             self.loss(),
+            self.unreadable(),
             self.refused_reader(),
             self.lagging_readers.clone(),
             self.absent_members(),
@@ -299,6 +300,14 @@ impl Facts<'_> {
             "data_lost",
             format!("{count} saved messages are lost, and on neither disk, among them positions {spans}."),
         ))
+    }
+
+    fn unreadable(&self) -> Option<Finding> {
+        let (count, first) = (self.report.unreadable.positions(), self.report.unreadable.iter().next()?);
+        let found =
+            format!("The only disk that may have {count} saved messages gives read errors, as at positions {first}.");
+        let advice = "Mend it, and replace neither end's. If this lasts, see \"Saved messages unreadable\" in docs/operations.md.";
+        Some(warning("data_unreadable", format!("{found} {advice}")))
     }
 
     fn refused_reader(&self) -> Option<Finding> {

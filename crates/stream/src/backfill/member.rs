@@ -58,8 +58,7 @@ impl Backfiller {
             is_overdue: false,
         };
         let mut backfiller =
-            Backfiller { group: Some(group.into()), ..Backfiller::new(node, retention, Spans::default()) };
-        backfiller.inventory.held = held;
+            Backfiller { group: Some(group.into()), ..Backfiller::new(node, retention, held, Spans::default()) };
         backfiller.note_adopted(restored, None);
         backfiller
     }
@@ -72,7 +71,7 @@ impl Backfiller {
 
     /// Forgets the machine, and all that the far end has said.
     pub fn follow(&mut self) {
-        let new = Backfiller::new(self.node, Retention::default(), Spans::default());
+        let new = Backfiller::new(self.node, Retention::default(), Spans::default(), Spans::default());
         let old = std::mem::replace(self, new);
         (self.retention, self.inventory, self.holes, self.group) = (old.retention, old.inventory, old.holes, old.group);
         (self.job, self.schedule, self.repeats, self.failure) = (old.job, old.schedule, old.repeats, old.failure);
@@ -179,7 +178,7 @@ impl Backfiller {
             self.far_ages = self.far_ages.take().or_else(|| group.peers.ages.take());
             if self.has_looked_for_holes {
                 let missing = self.holes.positions() + group.damaged.positions();
-                group.peers.announce(&self.inventory.held, &self.retention, missing);
+                group.peers.announce(&self.inventory, &self.retention, missing);
             }
         }
     }
@@ -196,7 +195,13 @@ impl Backfiller {
         self.group.as_ref().map(|group| group.peers.offered()).unwrap_or_default()
     }
 
-    /// Those of the positions that no peer may have.
+    /// What this disk or a peer's may have, and fails to read.
+    pub(super) fn unreadable_at_this_end(&self) -> Spans {
+        let peers = self.group.iter().flat_map(|group| group.peers.unreadable());
+        self.inventory.unreadable.iter().chain(peers).collect()
+    }
+
+    /// Those of the positions that no peer can give.
     pub(super) fn denied_by_peers(&self, spans: Spans) -> Spans {
         match &self.group {
             Some(group) if !spans.is_empty() => spans.within(&group.peers.denied()),
@@ -223,6 +228,9 @@ impl Backfiller {
         lacked.insert(Span::new(1, watermark));
         if let Some(span) = lacked.around(denial.first) {
             denial.last = denial.last.min(span.last);
+            let mut unreadable: Spans = group.peers.unreadable().collect();
+            unreadable.remove(Span::new(0, watermark));
+            denial.defer(&unreadable);
             return false;
         }
         group.far_awaited = denial.first;

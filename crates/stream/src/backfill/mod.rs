@@ -1,6 +1,7 @@
 //! Looks after the saved part of a log, in the same way at both ends: it schedules the background worker, backfills
 //! this end's holes from the far end, and serves the far end's.
 
+mod answers;
 mod bypass;
 mod confirmations;
 mod member;
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use scree_base::{Instant, NodeId, decode, encode};
 use scree_log::{Span, Spans, is_full};
 
+use self::answers::Answers;
 use self::bypass::Bypass;
 pub use self::bypass::Unwritten;
 use self::confirmations::Recall;
@@ -26,12 +28,13 @@ use self::pull::Pull;
 use self::repeats::Repeats;
 use self::schedule::Schedule;
 use self::supply::Supply;
+use crate::absence::Absences;
 use crate::checkpoint::Checkpoint;
 use crate::inbox::Broken;
 use crate::job::{Chore, Inventory, Kinship, Task, Tend, Yield};
 use crate::outbox::Outbox;
 use crate::retention::{Age, Consent, Limits, Overreach, Refusals, Retention};
-use crate::wire::{Backfill, Holdings, Kind, Loss, Session};
+use crate::wire::{Backfill, Holdings, Holes, Kind, Loss, Session};
 use crate::{Job, Mark, Report, Stop};
 
 pub struct Backfiller {
@@ -59,6 +62,8 @@ pub struct Backfiller {
     /// How far the inventory is to be searched for holes. It knows nothing of what was saved after its job began.
     surveyed_through: u64,
     holes: Spans,
+    /// Those that no backfill brings for now, since some disk fails to read them.
+    unreadable: Spans,
     has_looked_for_holes: bool,
     far_loss: Option<Loss>,
     /// What the far end had in the last session that was open. It outlasts that session, which the list may not.
@@ -96,28 +101,31 @@ struct Exchange {
     session: Session,
     /// Nothing is asked or served until the sender has found that the two logs agree.
     is_open: bool,
-    far_has_holes: bool,
+    far_holes: Holes,
     far_refusals_version: u32,
     sent_refusals_version: u32,
     has_sent_ages: bool,
     offers_confirmations: bool,
     owes_confirmations: bool,
     recall: Recall,
-    /// What the far end has said that it lacks. The next session asks again, since its disk may have been restored.
-    absent: Spans,
-    /// It said so after this many [`Kind::Found`].
+    /// The next session asks again, since the far disk may have been restored.
+    answers: Answers,
+    /// It gave them after this many [`Kind::Found`].
     far_finds: u32,
     pull: Option<Pull>,
-    /// What this end has said that it lacks, and has not given since.
+    /// What this end has said that it lacks or cannot read, and has not given since.
     denied: Spans,
+    /// The part of that which it could not read.
+    deferred: Spans,
     supply: Supply,
 }
 
 impl Backfiller {
-    pub fn new(node: NodeId, retention: Retention, holes: Spans) -> Backfiller {
+    pub fn new(node: NodeId, retention: Retention, held: Spans, holes: Spans) -> Backfiller {
         Backfiller {
             node,
             inventory: Inventory {
+                held,
                 watermarks: retention.watermarks,
                 refusals: retention.refusals.clone(),
                 ..Inventory::default()
@@ -135,6 +143,7 @@ impl Backfiller {
             far_ages: None,
             surveyed_through: 0,
             holes,
+            unreadable: Spans::default(),
             has_looked_for_holes: false,
             far_loss: None,
             due_refusals_version: None,
@@ -157,21 +166,24 @@ impl Backfiller {
 
     pub fn set_session(&mut self, session: Option<Session>) {
         self.comparison = None;
-        let (absent, supply) = (Spans::default(), Supply::default());
+        // What was denied is forgotten, so the receiver has to say anew what it lacks.
+        self.is_receiver_short = self.node == NodeId::SENDER;
+        let (answers, supply) = (Answers::default(), Supply::default());
         self.exchange = session.map(|session| Exchange {
             session,
             is_open: false,
-            far_has_holes: true,
+            far_holes: Holes::Open,
             far_refusals_version: 0,
             sent_refusals_version: 0,
             has_sent_ages: false,
             offers_confirmations: !self.retention.confirmations.is_empty(),
             owes_confirmations: !self.retention.confirmations.is_empty(),
             recall: Recall::default(),
-            absent,
+            answers,
             far_finds: 0,
             pull: None,
             denied: Spans::default(),
+            deferred: Spans::default(),
             supply,
         });
     }
@@ -215,7 +227,7 @@ impl Backfiller {
 
     pub fn handle_holdings(&mut self, holdings: Holdings) {
         let Some(exchange) = &mut self.exchange else { return };
-        (exchange.far_has_holes, exchange.far_refusals_version) = (holdings.has_holes, holdings.refusals_version);
+        (exchange.far_holes, exchange.far_refusals_version) = (holdings.holes, holdings.refusals_version);
         exchange.supply.handle_want(holdings.want);
         if exchange.is_open {
             self.retention.watermarks.raise(holdings.watermarks);
@@ -226,14 +238,16 @@ impl Backfiller {
 
     pub fn handle_backfill(&mut self, backfill: Backfill, body: Bytes) {
         self.handle_found(backfill.finds);
-        let Some(Exchange { pull: Some(pull), absent, far_finds, .. }) = &mut self.exchange else { return };
+        let Some(Exchange { pull: Some(pull), answers, far_finds, .. }) = &mut self.exchange else { return };
         self.retention.watermarks.raise(backfill.watermarks);
         // The far end has got some of that back, so the rest is a hole like any other until it has answered.
         if let Some(lost) = self.retention.lost.around(backfill.first).filter(|_| !body.is_empty()) {
             self.retention.lost.remove(Span::new(backfill.first, lost.last));
         }
-        if body.is_empty() && backfill.finds == *far_finds && backfill.want == pull.want().id {
-            absent.insert(Span::new(backfill.first, backfill.last));
+        if !body.is_empty() {
+            answers.note_given(backfill.first);
+        } else if backfill.finds == *far_finds && backfill.want == pull.want().id {
+            answers.note_denied(backfill);
         }
         pull.handle_backfill(backfill, body);
         self.find_holes();
@@ -241,7 +255,7 @@ impl Backfiller {
 
     pub fn handle_found(&mut self, finds: u32) {
         if let Some(exchange) = self.exchange.as_mut().filter(|exchange| finds > exchange.far_finds) {
-            (exchange.absent, exchange.far_finds) = (Spans::default(), finds);
+            (exchange.answers, exchange.far_finds) = (Answers::default(), finds);
             self.reconsider_pull();
         }
     }
@@ -317,20 +331,33 @@ impl Backfiller {
         let want = self.pull().map(Pull::want);
         let refusals_version = self.inventory.refusals.version;
         // The far end may have been restored since a loss was found, and must not prune before it has been asked again.
-        let is_unasked = |exchange: &Exchange| !self.holes.without(&exchange.absent).is_empty();
-        let has_holes = self.may_have_holes() || self.exchange.as_ref().is_some_and(is_unasked);
-        Holdings { watermarks: self.retention.watermarks, has_holes, loss, want, refusals_version }
+        let is_unasked = |exchange: &Exchange| !exchange.answers.to_ask(&self.holes).is_empty();
+        let holes = match self.may_have_holes() || self.exchange.as_ref().is_some_and(is_unasked) {
+            true => Holes::Open,
+            false if self.unreadable.is_empty() => Holes::None,
+            false => Holes::Unreadable,
+        };
+        Holdings { watermarks: self.retention.watermarks, holes, loss, want, refusals_version }
     }
 
     /// What some other folder may have, and this one lacks.
     fn open_holes(&self) -> Spans {
-        self.holes.without(&self.retention.lost)
+        self.holes.without(&self.retention.lost).without(&self.unreadable)
     }
 
-    /// What no reader need wait for. A far end that has yet to be asked in this session may have been restored.
-    pub fn unobtainable(&self) -> Spans {
-        let open = self.exchange.as_ref().filter(|exchange| exchange.is_open);
-        open.map_or_else(|| self.retention.lost.clone(), |exchange| self.retention.lost.within(&exchange.absent))
+    /// A far end that has yet to be asked in this session may have been restored, so a loss counts only once it has.
+    pub fn absences(&self) -> Absences {
+        let (open, lost) = (self.exchange.as_ref().filter(|exchange| exchange.is_open), &self.retention.lost);
+        let lost = open.map_or_else(|| lost.clone(), |exchange| lost.within(&exchange.answers.absent));
+        Absences { watermark: self.watermark(), lost, unreadable: self.unreadable.clone() }
+    }
+
+    /// The last position that is gone by design. The far end can raise the low watermark past files that are still here.
+    pub fn pruned_through(&self) -> u64 {
+        let Inventory { held, suspects, unreadable, .. } = &self.inventory;
+        let known = held.iter().next_back().map_or(0, |span| span.last).max(self.surveyed_through);
+        let gaps = held.gaps_in(Span::new(1, self.watermark().min(known).max(self.inventory.watermarks.of(self.node))));
+        gaps.without(suspects).without(unreadable).iter().next_back().map_or(0, |gap| gap.last)
     }
 
     /// Pruning waits for a named reader that has a hole ahead.
@@ -382,18 +409,24 @@ impl Backfiller {
         let far_lost = self.far_loss.map(|loss| Span::new(loss.first, loss.last));
         let lost: Spans = self.retention.lost.iter().chain(far_lost).collect();
         let Refusals { version, readers } = self.inventory.refusals.clone();
-        let is_shared = |exchange: &Exchange| !exchange.far_has_holes && exchange.far_refusals_version == version;
+        let is_shared =
+            |exchange: &Exchange| exchange.far_holes == Holes::None && exchange.far_refusals_version == version;
         Report {
             refused_readers: readers.len() as u32,
             refusals: readers,
             detail: self.failure.clone(),
             log_bytes: self.inventory.bytes,
-            pruned_through: self.inventory.watermarks.of(self.node),
+            pruned_through: match self.node {
+                NodeId::SENDER => self.inventory.watermarks.sender,
+                _ => self.pruned_through().min(self.inventory.watermarks.receiver),
+            },
+            unreadable: self.unreadable.clone(),
             missing: self.holes.clone(),
             lost_messages: lost.positions().max(self.far_loss.map_or(0, |loss| loss.messages)),
             lost,
             only_one_copy: !self.has_looked_for_holes
                 || !self.open_holes().without(&self.offered()).is_empty()
+                || !self.unreadable.is_empty()
                 || self.inventory.is_overtaken
                 || !self.exchange.as_ref().is_some_and(is_shared),
             refilled_bytes: self.refilled_bytes,
@@ -418,9 +451,13 @@ impl Backfiller {
     fn find_holes(&mut self) {
         let held = &self.inventory.held;
         self.holes = held.gaps_in(Span::new(self.inventory.watermarks.of(self.node) + 1, self.surveyed_through));
-        let absent = self.exchange.iter().flat_map(|exchange| exchange.absent.iter());
-        self.retention.lost =
-            self.denied_by_peers(self.retention.lost.iter().chain(absent).collect::<Spans>().without(held));
+        let unasked = Answers::default();
+        let Answers { absent, deferred, .. } = self.exchange.as_ref().map_or(&unasked, |exchange| &exchange.answers);
+        let unreadable_here = self.unreadable_at_this_end();
+        let lacked: Spans = self.retention.lost.iter().chain(absent.without(&self.inventory.suspects).iter()).collect();
+        self.retention.lost = self.denied_by_peers(lacked.without(held).without(&unreadable_here).without(deferred));
+        let unreadable: Spans = absent.within(&unreadable_here).iter().chain(deferred.iter()).collect();
+        self.unreadable = self.denied_by_peers(unreadable.within(&self.holes));
         self.retention.lost.remove(Span::new(0, self.watermark()));
     }
 
@@ -438,7 +475,9 @@ impl Backfiller {
                 if exchange.is_open && !std::mem::replace(&mut exchange.has_sent_ages, true) {
                     outbox.send(exchange.session, Kind::Ages, encode(&self.inventory.ages).into(), 0);
                 }
-                for (Backfill { first, last, .. }, body) in &found {
+                for (Backfill { first, last, is_deferred, .. }, body) in &found {
+                    let note = if *is_deferred { Spans::insert } else { Spans::remove };
+                    note(&mut exchange.deferred, Span::new(*first, *last));
                     let note = if body.is_empty() { Spans::insert } else { Spans::remove };
                     note(&mut exchange.denied, Span::new(*first, *last));
                 }
@@ -468,7 +507,8 @@ impl Backfiller {
         let waits = self.is_backlog_first && self.has_unconfirmed_holes();
         let awaited = self.first_unconfirmed_hole().filter(|_| self.is_cramped).unwrap_or(self.awaited);
         let Some(exchange) = self.exchange.as_mut().filter(|exchange| exchange.is_open) else { return };
-        let mut holes = self.repeats.due(now, self.holes.without(&exchange.absent));
+        exchange.answers.rest(now, exchange.pull.is_some());
+        let mut holes = self.repeats.due(now, exchange.answers.to_ask(&self.holes));
         holes.remove(Span::new(1, watermark));
         self.inventory.base.iter().for_each(|base| holes.remove(Span::new(base.mark.position + 1, u64::MAX)));
         let bypassed = self.bypass.choose(&holes);
@@ -514,7 +554,7 @@ impl Backfiller {
         let saved = saved.map(|saved| saved.mark).or(self.inventory.base.as_ref().map(|base| base.mark));
         let (saved_position, consent) = (saved.map_or(0, |mark| mark.position), self.consent());
         let (far_ages, lends_room) = (self.far_ages.take(), self.lends_room);
-        let denied = self.exchange.as_ref().filter(|_| self.far_loss.is_some()).map(|exchange| exchange.denied.clone());
+        let denied = self.exchange_with_lack().map(|exchange| exchange.denied.clone());
         let tend = Tend {
             checkpoint,
             retention: self.retention.clone(),
@@ -529,8 +569,18 @@ impl Backfiller {
         Some(Chore::Tend(Box::new(tend)))
     }
 
+    /// If the far end may still lack what it was denied.
+    fn exchange_with_lack(&self) -> Option<&Exchange> {
+        self.exchange.as_ref().filter(|exchange| self.far_loss.is_some() || exchange.far_holes != Holes::None)
+    }
+
     fn consent(&self) -> Option<Consent> {
-        let Backfiller { confirmed, receivers_limits, is_receiver_short, cleared_through: through, .. } = *self;
+        let Backfiller { confirmed, receivers_limits, cleared_through: through, .. } = *self;
+        // A lone sender spares single files. Followers go by the low watermark, so a leader must not raise that.
+        let waits_for_disk = self.node == NodeId::SENDER
+            && self.group.is_some()
+            && self.exchange_with_lack().is_some_and(|exchange| !exchange.deferred.is_empty());
+        let is_receiver_short = self.is_receiver_short || waits_for_disk;
         self.may_prune
             .then_some(Consent { confirmed, receivers_limits, is_receiver_short, through })
             .or(self.followers_consent())

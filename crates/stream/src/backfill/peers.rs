@@ -12,7 +12,7 @@ use scree_base::{Incarnation, Instant, NodeId, decode, encode};
 use scree_group::{Member, Seat};
 use scree_log::{Span, Spans};
 
-use crate::job::Chore;
+use crate::job::{Chore, Inventory};
 use crate::limits::{BACKFILL_BYTES_MAX, FETCH_BYTES_MAX, PEER_PATIENCE, PEER_SPANS_MAX};
 use crate::recovery::base::{Base, BaseTip};
 use crate::retention::{Age, Retention, Watermarks};
@@ -45,6 +45,8 @@ pub struct Stock {
     pub serial: u64,
     pub base: BaseTip,
     pub held: Vec<(u64, u64)>,
+    /// What it may have too, and cannot give for now.
+    pub unreadable: Vec<(u64, u64)>,
     pub watermarks: Watermarks,
     pub confirmations: BTreeMap<String, u64>,
     /// How many positions it has yet to get.
@@ -203,13 +205,13 @@ impl Peers {
     }
 
     /// Tells every peer what this member has.
-    pub fn announce(&mut self, held: &Spans, retention: &Retention, missing: u64) {
-        let mut spans = held.iter().map(|span| (span.first, span.last));
-        let mut held: Vec<(u64, u64)> = spans.by_ref().take(PEER_SPANS_MAX).collect();
-        held.last_mut().zip(spans.next_back()).into_iter().for_each(|(kept, last)| kept.1 = last.1);
+    pub fn announce(&mut self, inventory: &Inventory, retention: &Retention, missing: u64) {
+        let unreadable = inventory.unreadable.iter().chain(inventory.suspects.iter()).collect();
+        let (held, unreadable) = (abridge(&inventory.held), abridge(&unreadable));
         self.stocks += 1;
         let (watermarks, confirmations) = (retention.watermarks, retention.confirmations.clone());
-        let stock = Stock { serial: self.stocks, base: self.base.tip(), held, watermarks, confirmations, missing };
+        let stock =
+            Stock { serial: self.stocks, base: self.base.tip(), held, unreadable, watermarks, confirmations, missing };
         self.outgoing.extend(self.peers.keys().map(|&seat| (seat, PeerMessage::Stock(stock.clone()), Vec::new())));
     }
 
@@ -275,7 +277,12 @@ impl Peers {
         self.peers.values().any(|peer| peer.incarnation.is_some() && peer.stock.is_none())
     }
 
-    /// What every peer has said that it lacks. One that is silent may have anything.
+    pub fn unreadable(&self) -> impl Iterator<Item = Span> {
+        let stocks = self.peers.values().filter_map(|peer| peer.stock.as_ref());
+        stocks.flat_map(|stock| &stock.unreadable).map(|&(first, last)| Span::new(first, last))
+    }
+
+    /// What every peer has said that it cannot give. One that is silent may have anything.
     pub fn denied(&self) -> Spans {
         let saved = |base: BaseTip| Span::new(1, base.mark.position);
         let lacked = |peer: &Peer| peer.stock.as_ref().map(|it| it.spans().gaps_in(saved(it.base))).unwrap_or_default();
@@ -331,4 +338,12 @@ impl Stock {
     fn spans(&self) -> Spans {
         self.held.iter().map(|&(first, last)| Span::new(first, last)).collect()
     }
+}
+
+/// If there are too many, the last that is listed covers all the rest.
+fn abridge(spans: &Spans) -> Vec<(u64, u64)> {
+    let mut spans = spans.iter().map(|span| (span.first, span.last));
+    let mut listed: Vec<(u64, u64)> = spans.by_ref().take(PEER_SPANS_MAX).collect();
+    listed.last_mut().zip(spans.next_back()).into_iter().for_each(|(kept, last)| kept.1 = last.1);
+    listed
 }

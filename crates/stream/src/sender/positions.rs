@@ -9,14 +9,12 @@ use super::Sender;
 use crate::batch::Batch;
 use crate::limits::LOOKUP_BYTES;
 use crate::store::invalid;
-use crate::{Count, ProducerId, Report, Store};
+use crate::{Count, ProducerId, Store};
 
 /// Runs that are remembered, in 5 to 25 MB. Older ones are looked up in the log.
 const RECENT_RUNS_MAX: usize = 1 << 17;
 /// In one answer. A lookup ends with the batch in which it has found so many.
 const ANSWER_RUNS_MAX: usize = 256;
-/// A search that meets a hole has so many positions before that place backfilled first.
-const BACKFILL_POSITIONS: u64 = 8192;
 
 /// Consecutive messages of one producer, at consecutive positions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,8 +85,7 @@ impl Sender {
     /// If it has come to positions that no backfill will bring, gives the messages that it leaves unknown.
     fn give_up_search(&self, locator: &mut Locator) -> Option<Placement> {
         let Some(Search::Back { seq, position }) = locator.search else { return None };
-        let Report { pruned_through, lost, .. } = self.backfiller.report();
-        (locator.is_at_hole && (position <= pruned_through || lost.around(position).is_some())).then(|| {
+        (locator.is_at_hole && self.backfiller.absences().is_final(position)).then(|| {
             let unknown = Placement { seqs: Span::new(locator.next_seq, seq - 1), first_position: None };
             (locator.search, locator.found, locator.is_at_hole) = (None, [unknown].into(), false);
             unknown
@@ -143,8 +140,7 @@ impl Locator {
     fn search_segment(&mut self, store: &Store, mut seq: u64, last: u64, bytes: &mut usize) -> io::Result<()> {
         let (log, held) = (store.log(), store.log().held());
         let Some((span, segment)) = held.around(last).zip(log.segment_around(last)) else {
-            let before_hole = held.iter().rfind(|span| span.last < last).map_or(0, |span| span.last);
-            store.note_awaited(before_hole.max(last.saturating_sub(BACKFILL_POSITIONS)) + 1);
+            store.note_awaited_back(last, self.saved.position);
             self.is_at_hole = true;
             return Ok(());
         };

@@ -18,8 +18,8 @@ use crate::recovery::reconcile::{Far, Plan, outline, plan};
 use crate::recovery::tenure::{Handoff, Leg, Tenure};
 use crate::transfer::Assembly;
 use crate::wire::{
-    Ballot, Echo, Extent, Generation, Grant, Holder, Item, Kind, Partial, Piece, Predecessor, RecoveryEpoch, Session,
-    Speaker, Standing, Testimony, Tip, Verdict,
+    Ballot, Echo, Extent, Generation, Grant, Holder, Holes, Item, Kind, Partial, Piece, Predecessor, RecoveryEpoch,
+    Session, Speaker, Standing, Testimony, Tip, Verdict,
 };
 use crate::{Mark, Receipt, Revision, Stop};
 
@@ -320,7 +320,8 @@ impl Sender {
         // The backfiller acts on these only once the logs agree.
         (self.backfiller.confirmed, self.backfiller.receivers_limits) = (grant.confirmed, grant.limits);
         let claimed = grant.receipt.as_ref().map(|receipt| receipt.unverified().mark.position);
-        self.backfiller.is_receiver_short = grant.holdings.has_holes || claimed < Some(self.backlog.saved_position());
+        self.backfiller.is_receiver_short =
+            grant.holdings.holes == Holes::Open || claimed < Some(self.backlog.saved_position());
         self.backfiller.handle_holdings(grant.holdings);
         self.outbox.handle_probed(grant.probed);
         if let Some(stop) = grant.stop {

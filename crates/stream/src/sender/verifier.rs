@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use scree_log::{Cursor, Log, Span};
+use scree_log::{Cursor, Span};
 
 use super::answer::{Answer, Objection, Reason};
 use crate::Store;
@@ -93,7 +93,7 @@ impl Verifier {
     pub fn look_up(&mut self, store: &Store) -> io::Result<()> {
         let (mut found, mut bytes) = (self.found.unwrap_or(self.saved), 0);
         while found.seq != self.sent.seq && bytes < LOOKUP_BYTES && self.missing.is_none() {
-            found = self.walk_segment(store.log(), found, &mut bytes)?;
+            found = self.walk_segment(store, found, &mut bytes)?;
             self.found = Some(found);
         }
         Ok(())
@@ -184,10 +184,15 @@ impl Verifier {
     }
 
     /// Moves `from` towards the call's last message. The log can be searched only by the segment, and only forwards.
-    fn walk_segment(&mut self, log: &Log, from: Count, bytes: &mut usize) -> io::Result<Count> {
+    fn walk_segment(&mut self, store: &Store, from: Count, bytes: &mut usize) -> io::Result<Count> {
         let (goal, is_back) = (self.sent.seq, self.sent.seq < from.seq);
-        let next = from.position + u64::from(!is_back);
+        let (log, next) = (store.log(), from.position + u64::from(!is_back));
         let Some(segment) = log.segment_around(next) else {
+            if is_back {
+                store.note_awaited_back(next, self.saved.position)
+            } else {
+                store.note_awaited(next)
+            }
             self.missing = Some(next);
             return Ok(from);
         };

@@ -36,6 +36,8 @@ pub struct Chores {
     fetcher: Cursor,
     scrubber: Scrubber,
     retries: Retries,
+    /// What may be in a file that the start could not read to its end, and has not been held since.
+    unread_at_start: Spans,
     /// What a member was asked for and lacked. It counts as a find if a peer brings that after all.
     lacked: Spans,
     late_fills: u32,
@@ -52,7 +54,9 @@ impl Chores {
         let scrubber = Scrubber::new(log, memory.damaged());
         let (log, limits) = (log.clone(), Limits::of(settings));
         let (prunable_through, filled, bypassed, retries) = (0, None, None, Retries::default());
+        let unread_at_start = log.held().gaps_in(Span::new(memory.watermarks().of(node) + 1, log.unread_through()));
         Chores {
+            unread_at_start,
             node,
             log,
             limits,
@@ -130,6 +134,8 @@ impl Chores {
         let extents = lock(&store.0.extents);
         Inventory {
             held: self.log.held().without(self.scrubber.suspects()),
+            suspects: self.scrubber.suspects().clone(),
+            unreadable: self.unreadable(&extents),
             bytes: self.log.bytes(),
             finds: self.finds(&extents),
             last_hidden: extents.last_hidden(&self.log.held().gaps_in(Span::new(1, checkpoint_position))),
@@ -152,6 +158,7 @@ impl Chores {
         if !tend.is_filling {
             self.filler.finish();
         }
+        self.unread_at_start = self.unread_at_start.without(&self.log.held());
         let reserve = &store.0.reserve;
         let mut released =
             Released { confirmations: tend.retention.confirmations.clone(), watermarks: self.memory.watermarks() };
@@ -175,7 +182,7 @@ impl Chores {
             checkpointed,
             reserve.spend_on(|| lock(&store.0.extents).keep_released()),
             reserve.spend_on(|| self.memory.keep_pruning(watermarks.at_most(needless), confirmations.clone())),
-            self.retries.tend(&self.log, Span::new(self.memory.watermarks().receiver + 1, needless)),
+            self.retries.tend(&self.log, Span::new(1, needless)),
             self.prune(&tend, needless),
             store.lone().filter(|_| is_current).map_or(Ok(()), |lone| lone.anchor_watermarks(self.memory.watermarks())),
             store.watch_head(),
@@ -195,12 +202,11 @@ impl Chores {
         self.log.drop_replaced(needless)?;
         let let_go = |limits: Limits| self.expired(limits, tend.saved_position).min(limits.released(consent.confirmed));
         let (own, receivers) = (let_go(self.limits), let_go(consent.receivers_limits));
-        // The receiver has stopped asking for what could not be read here, and will ask again if that passes.
-        let is_owed = self.retries.has_hope() || !tend.denied.within(&self.log.held()).is_empty();
-        let is_wanted = consent.is_receiver_short || self.node == NodeId::SENDER && is_owed;
-        let unwanted = if is_wanted { receivers.max(self.memory.watermarks().receiver) } else { u64::MAX };
-        let due = own.min(unwanted).min(needless);
-        while let Some(last) = self.log.oldest().filter(|&last| last <= due) {
+        let unwanted = receivers.max(self.memory.watermarks().receiver);
+        let due = own.min(needless).min(if consent.is_receiver_short { unwanted } else { u64::MAX });
+        // Whatever kept these from the receiver may pass. Their files stay, and hold up no others.
+        let owed = tend.denied.without(&Spans::from_iter([Span::new(0, unwanted)]));
+        while let Some(last) = self.log.oldest_but(&owed).filter(|&last| last <= due) {
             if last > consent.through {
                 self.prunable_through = due;
                 break;
@@ -209,7 +215,7 @@ impl Chores {
             let receiver = if last <= receivers { last } else { 0 };
             // The low watermarks go first, or a crash would make this look like a hole.
             self.memory.keep_pruning(Watermarks { sender: last, receiver }, self.memory.confirmations())?;
-            self.log.drop_oldest()?;
+            self.log.drop_oldest_but(&owed)?;
         }
         Ok(())
     }
@@ -238,6 +244,12 @@ impl Chores {
         self.retries.finds.saturating_add(extents.finds).saturating_add(self.late_fills)
     }
 
+    /// What the log does not hold, and yet may have.
+    fn unreadable(&self, extents: &VerifiedExtents) -> Spans {
+        let causes = [self.log.unreadable(), extents.unjudged(), self.unread_at_start.clone()];
+        causes.iter().flat_map(Spans::iter).collect::<Spans>().without(&self.log.held())
+    }
+
     fn damaged(&self) -> Spans {
         let mut damaged: Spans = self.log.damaged().iter().chain(self.scrubber.suspects().iter()).collect();
         damaged.remove(Span::new(0, self.memory.watermarks().of(self.node)));
@@ -259,13 +271,18 @@ impl Chores {
             let Some(record) = self.fetcher.read()? else {
                 let last = self.log.held().at_or_after(first).map_or(span.last, |held| span.last.min(held.first - 1));
                 store.member().into_iter().for_each(|_| self.lacked.insert(Span::new(first, last)));
-                found.extend(
-                    (first <= last).then_some((Backfill { want, first, last, watermarks, finds }, Bytes::new())),
-                );
+                if first <= last {
+                    let mut denial = Backfill { want, first, last, watermarks, finds, is_deferred: false };
+                    denial.defer(&self.unreadable(&lock(&store.0.extents)));
+                    found.push((denial, Bytes::new()));
+                }
                 break;
             };
             bytes += record.body.len();
-            found.push((Backfill { want, first, last: record.span.last, watermarks, finds }, record.body));
+            found.push((
+                Backfill { want, first, last: record.span.last, watermarks, finds, is_deferred: false },
+                record.body,
+            ));
         }
         self.fetcher.rest();
         Ok(found)

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 
 use scree_base::NodeId;
-use scree_log::{Cursor, Log, Origin, Span, Spans, Writer, is_full};
+use scree_log::{Cursor, Log, Origin, Sought, Span, Spans, Writer, is_full};
 
 use super::invalid;
 use super::stamps::{Released, Stamp, Stamps, Through};
@@ -38,6 +38,8 @@ pub struct VerifiedExtents {
     /// How often something that was hidden has been verified.
     pub finds: u32,
     are_stored: bool,
+    /// A read error has broken off the last walk down the hash chain.
+    is_chain_unread: bool,
     /// This process has written this history as each writer from that one to its present one.
     first_writer: Writer,
 }
@@ -162,7 +164,13 @@ impl VerifiedExtents {
 
     /// Follows the hash chain down from each stretch that is verified, through the files that nobody has read yet.
     pub fn follow_chain(&mut self) -> io::Result<()> {
-        self.follow_chain_from(None)
+        let checkpoint = self.history.as_ref().and_then(|it| Some(Mark { position: it.position, digest: it.digest? }));
+        self.follow_chain_from(checkpoint.filter(|_| self.is_chain_unread))
+    }
+
+    /// What may be hidden only because of a read error.
+    pub fn unjudged(&self) -> Spans {
+        self.loose.values().filter(|_| self.is_chain_unread).flat_map(|loose| loose.spans.iter()).collect()
     }
 
     /// For each hole, the part of it in its last hidden file. A backfill of that may verify all the others.
@@ -224,6 +232,7 @@ impl VerifiedExtents {
             marks: BTreeMap::new(),
             finds: 0,
             are_stored: false,
+            is_chain_unread: false,
             first_writer: log.writer(),
         }
     }
@@ -280,6 +289,7 @@ impl VerifiedExtents {
     }
 
     fn follow_chain_from(&mut self, marks: impl IntoIterator<Item = Mark>) -> io::Result<()> {
+        self.is_chain_unread = false;
         if self.loose.is_empty() {
             return Ok(());
         }
@@ -319,17 +329,22 @@ impl VerifiedExtents {
         writers.filter(|writer| self.loose.get(writer).is_some_and(|loose| loose.begins_by(position))).collect()
     }
 
-    fn verified_mark_before(&self, position: u64) -> io::Result<Option<Mark>> {
-        let writers = self.log.files_in(Span::new(position, position)).into_iter().map(|(writer, _)| writer);
-        let mut verified = writers.filter(|&writer| self.through(writer) >= position);
-        Ok(verified
-            .find_map(|writer| self.batch_of(writer, position).transpose())
-            .transpose()?
-            .map(|batch| batch.before))
+    fn verified_mark_before(&mut self, position: u64) -> io::Result<Option<Mark>> {
+        for (writer, _) in self.log.files_in(Span::new(position, position)) {
+            if self.through(writer) >= position
+                && let Some(batch) = self.batch_of(writer, position)?
+            {
+                return Ok(Some(batch.before));
+            }
+        }
+        Ok(None)
     }
 
-    fn batch_of(&self, writer: Writer, position: u64) -> io::Result<Option<Batch>> {
-        self.log.record_of(writer, position)?.map(|record| Batch::parse(record.body).map_err(invalid)).transpose()
+    fn batch_of(&mut self, writer: Writer, position: u64) -> io::Result<Option<Batch>> {
+        let sought = self.log.record_of(writer, position)?;
+        self.is_chain_unread |= matches!(sought, Sought::Unreadable);
+        let Sought::Found(record) = sought else { return Ok(None) };
+        Batch::parse(record.body).map(Some).map_err(invalid)
     }
 
     /// Gives the marks that have been read up to `position`, which are thus true as well.

@@ -154,6 +154,7 @@ impl Store {
             retention,
             checkpoint: checkpoint.get().cloned(),
             holes: log.held().without(&memory.damaged()).gaps_in(due),
+            held: log.held().without(&memory.damaged()),
             batches,
             ring,
             own_through,

@@ -4,7 +4,7 @@ use std::io;
 
 use scree_log::{Log, Span, Spans};
 
-use crate::limits::{RETRY_FILES, RETRY_REST_MAX, RETRY_REST_MIN};
+use crate::limits::{RETRY_FILES, RETRY_REST_MAX, RETRY_REST_MIN, RETRY_UNREADABLE_REST_MAX};
 
 #[derive(Default)]
 pub struct Retries {
@@ -22,7 +22,7 @@ pub struct Retries {
 impl Retries {
     /// Does one tending's share. Only `saved` positions count, since the stream may have gone on without others.
     pub fn tend(&mut self, log: &Log, saved: Span) -> io::Result<()> {
-        let damaged = log.unreadable().within(&Spans::from_iter([saved]));
+        let damaged = log.unmended().within(&Spans::from_iter([saved]));
         if !damaged.without(&self.known).is_empty() && self.rest != RETRY_REST_MIN {
             (self.rest, self.until_pass) = (RETRY_REST_MIN, RETRY_REST_MIN);
         }
@@ -33,7 +33,8 @@ impl Retries {
         }
         for _ in 0..RETRY_FILES {
             let Some((tried, is_found)) = log.retry_damage(Span::new(self.next.max(saved.first), saved.last))? else {
-                (self.next, self.rest) = (0, (2 * self.rest).min(RETRY_REST_MAX));
+                let rest_max = if log.unreadable().is_empty() { RETRY_REST_MAX } else { RETRY_UNREADABLE_REST_MAX };
+                (self.next, self.rest) = (0, (2 * self.rest).min(rest_max));
                 self.until_pass = self.rest;
                 break;
             };
@@ -44,10 +45,5 @@ impl Retries {
             }
         }
         Ok(())
-    }
-
-    /// Some damage is so recent that it may well pass.
-    pub fn has_hope(&self) -> bool {
-        !self.known.is_empty() && self.rest < RETRY_REST_MAX
     }
 }

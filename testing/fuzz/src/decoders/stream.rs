@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use scree_base::{NodeId, PerLane, decode, encode};
 use scree_stream::wire::{
-    Backfill, Ballot, Claim, Echo, Extent, Generation, Grant, Holdings, IncarnationId, Introduction, Item, Kind,
+    Backfill, Ballot, Claim, Echo, Extent, Generation, Grant, Holdings, Holes, IncarnationId, Introduction, Item, Kind,
     Limits, Loss, Partial, ReceiverStatus, RecoveryEpoch, Reused, SenderStatus, Session, Speaker, Standing, Testimony,
     Tip, Verdict, Want, Watermarks,
 };
@@ -49,7 +49,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
     let (watermarks, loss) = (Watermarks { sender: 4, receiver: 3 }, Some(Loss { first: 1, last: 2, messages: 2 }));
     let holdings = Holdings {
         watermarks,
-        has_holes: true,
+        holes: Holes::Open,
         loss,
         want: Some(Want { id: 5, first: 6, last: 7, credit_bytes: 8 }),
         refusals_version: 1,
@@ -119,7 +119,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         granted,
         grant: None,
     };
-    let backfill = Kind::Backfill(Backfill { want: 5, first: 1, last: 2, watermarks, finds: 3 });
+    let backfill = Kind::Backfill(Backfill { want: 5, first: 1, last: 2, watermarks, finds: 3, is_deferred: false });
     let item = |kind| Item { session, number: 18, kind, body: first_batch().into() }.encode().join().into();
     vec![
         encode(&SenderStatus {

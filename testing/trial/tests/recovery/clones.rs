@@ -185,11 +185,27 @@ fn world_with_a_hole_far_from_the_message_before() -> Result<World, Violation> {
     Ok(world)
 }
 
+/// Whether no number of lookups gets the request an answer, while nothing is backfilled.
+fn is_held_up(world: &mut World, seq: u64, payload: &str) -> bool {
+    let Process { endpoint, store, .. } = world.sites[0].host.process.as_mut().unwrap();
+    let mut resend = Resend::new("p", seq, &[payload]);
+    (0..100).all(|_| endpoint.handle_resend(&mut resend).is_pending() && resend.look_up(store).is_ok())
+}
+
+#[test]
+fn another_payload_for_a_message_in_a_hole_waits_for_the_backfill_and_is_refused() -> Outcome {
+    let world = &mut world_with_a_hole_far_from_the_message_before()?;
+    assert!(is_held_up(world, 2, "other"));
+    world.run_for(A_WHILE)?;
+    assert_eq!(reason(resend(world, 2, &["other"])), Some(Reason::Conflict));
+    Ok(())
+}
+
 #[test]
 fn a_lookup_goes_on_below_a_hole_until_that_is_backfilled_and_no_longer() -> Outcome {
     let world = &mut world_with_a_hole_far_from_the_message_before()?;
     // The first lookup finds the damage, and the others know of it.
-    assert_eq!(resend(world, 2, &["second"]).unwrap().refusal, None);
+    assert!(is_held_up(world, 2, "second"));
     let mut other = Resend::new("p", 1, &["other"]);
     let step = |world: &mut World, resend: &mut Resend| {
         let Process { endpoint, store, .. } = world.sites[0].host.process.as_mut().unwrap();
@@ -207,7 +223,7 @@ fn a_lookup_goes_on_below_a_hole_until_that_is_backfilled_and_no_longer() -> Out
 #[test]
 fn what_is_saved_during_a_lookup_across_a_hole_is_compared_too() -> Outcome {
     let world = &mut world_with_a_hole_far_from_the_message_before()?;
-    assert_eq!(resend(world, 2, &["second"]).unwrap().refusal, None);
+    assert!(is_held_up(world, 2, "second"));
     let mut late = Resend::new("p", 2, &["second", "third"]);
     let store = world.sites[0].host.process.as_ref().unwrap().store.clone();
     assert!(sender(world).handle_resend(&mut late).is_pending());

@@ -20,6 +20,57 @@ fn is_named_as_lost(world: &mut World, position: u64) -> bool {
         && receiver(world).report().lost.around(position).is_some()
 }
 
+fn is_unreadable(world: &mut World, position: u64) -> bool {
+    matches!(read(world, position, true), Err(ReadError::Unreadable { span }) if span.contains(position))
+        && receiver(world).report().unreadable.around(position).is_some()
+}
+
+/// The operator then gives it up, by copying the file with zeros in its place.
+#[test]
+fn a_dead_sector_holds_up_neither_the_backfill_nor_pruning_and_its_file_is_kept() -> Outcome {
+    for is_given_up in [false, true] {
+        let world = &mut world()?;
+        let disk = world.sites[0].host.disk.clone();
+        let files = || Vec::from_iter(disk.list().unwrap().into_iter().filter(|name| name.ends_with(".log")));
+        let first = files().remove(0);
+        disk.spoil_sector(&first, 40);
+        disk.evict(&first);
+        world.receiver.replace_disk(SimDisk::default());
+        for _ in 0..2 {
+            world.settings.keep_bytes = Some(0);
+            world.start_sender(0).unwrap();
+            world.settings.keep_bytes = None;
+            world.start_receiver().unwrap();
+            world.run_for(10 * A_WHILE)?;
+            assert!(is_unreadable(world, 1) && read(world, 100, false).unwrap() > 0);
+            assert_eq!(files(), [first.as_str()]);
+        }
+        disk.heal_sectors();
+        if is_given_up {
+            disk.open(&first).unwrap().write_at(0, &[0; 41]).unwrap();
+            world.run_until("the loss", |world| is_named_as_lost(world, 1) && world.is_healthy())?;
+        } else {
+            drain(world).and_then(|()| read_again(world, false))?;
+        }
+    }
+    Ok(())
+}
+
+/// The sender's clock has run on, and has raised the receiver's low watermark.
+#[test]
+fn what_the_receiver_still_holds_after_its_downtime_is_not_called_pruned() -> Outcome {
+    let world = &mut world_with(Settings { keep_seconds: Some(60), ..settings() })?;
+    world.receiver.kill();
+    world.run_for(25 * A_WHILE)?;
+    for _ in 0..2 {
+        world.start_receiver().unwrap();
+        assert_eq!(receiver(world).horizon().first_kept(), 1);
+        world.run_until("pruning", |world| sender_report(world).pruned_through > 100).and_then(|()| drain(world))?;
+        assert_eq!((receiver(world).horizon().first_kept(), receiver(world).report().pruned_through), (1, 0));
+    }
+    Ok(())
+}
+
 #[test]
 fn rot_below_what_the_sender_keeps_is_a_loss_at_both_ends_and_after_a_restart() -> Outcome {
     let world = &mut world_with_one_copy()?;
@@ -117,8 +168,15 @@ fn read_errors_that_pass_are_no_loss() -> Outcome {
         if end == 0 {
             world.start_receiver().unwrap();
         }
-        world.run_until("the loss", |world| is_named_as_lost(world, 1))?;
-        world.run_for(3 * A_WHILE)?;
+        world.run_until("the loss", |world| {
+            if are_files_away { is_named_as_lost(world, 1) } else { is_unreadable(world, 1) }
+        })?;
+        for _ in 0..100 {
+            world.run_for(A_WHILE)?;
+            assert!(
+                are_files_away || world.reports().iter().flatten().all(|it| it.lost.is_empty() && it.only_one_copy)
+            );
+        }
 
         disk.heal_sectors();
         names.iter().filter(|_| are_files_away).for_each(|name| disk.rename(&format!("{name}~"), name).unwrap());
@@ -139,13 +197,13 @@ fn a_sender_keeps_what_it_has_found_intact_until_the_receiver_has_heard() -> Out
     world.settings.keep_bytes = None;
     spoil_segments(&world.sites[0].host.disk);
     world.start_receiver().unwrap();
-    world.run_until("the loss", |world| is_named_as_lost(world, 1) && world.is_healthy())?;
+    world.run_until("the errors", |world| is_unreadable(world, 1)).and_then(|()| world.run_for(A_WHILE))?;
     world.forward.bytes_per_s = Some(10);
     offer(world, 10)?;
     world.sites[0].host.disk.heal_sectors();
     world.run_for(10 * A_WHILE)?;
     world.forward.bytes_per_s = None;
-    world.run_until("its end", |world| receiver(world).report().lost.is_empty())?;
+    world.run_until("its end", |world| receiver(world).report().missing.is_empty())?;
     read_again(world, false)
 }
 

@@ -1,0 +1,46 @@
+//! Why an end's log does not give a saved position. Only proven absence lets anything be skipped or called lost.
+
+use scree_log::{Span, Spans};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Absence {
+    /// A backfill may bring it.
+    Awaited,
+    /// Any copy that is left is on a disk that fails to read it. That may pass.
+    Unreadable(Span),
+    Pruned,
+    /// Every disk has been read, and none has it intact.
+    Lost(Span),
+}
+
+/// What the backfiller knows of the positions that the log lacks.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Absences {
+    /// Nothing up to here is backfilled. The log may still hold some of it.
+    pub watermark: u64,
+    pub lost: Spans,
+    pub unreadable: Spans,
+}
+
+impl Absences {
+    /// For a position that the log has not given.
+    pub fn at(&self, position: u64) -> Absence {
+        match (self.unreadable.around(position), self.lost.around(position)) {
+            (Some(span), _) => Absence::Unreadable(span),
+            _ if position <= self.watermark => Absence::Pruned,
+            (None, Some(span)) => Absence::Lost(span),
+            (None, None) => Absence::Awaited,
+        }
+    }
+
+    /// Whether nobody need wait for it.
+    pub fn is_final(&self, position: u64) -> bool {
+        matches!(self.at(position), Absence::Pruned | Absence::Lost(_))
+    }
+
+    /// The last position of a hole that may yet be read.
+    pub fn last_pending(&self, hole: Span) -> Option<u64> {
+        let unlost = self.lost.gaps_in(hole);
+        unlost.iter().map(|span| span.last).rfind(|&last| !self.is_final(last))
+    }
+}
