@@ -75,6 +75,9 @@ impl Resend {
     /// Blocks while it reads about [`LOOKUP_BYTES`] of the sender's log, from the producer's last message back.
     pub fn look_up(&mut self, store: &Store) -> io::Result<()> {
         let (log, mut bytes) = (store.log(), 0);
+        if let Some(end) = self.hole.take_if(|&mut end| log.held().around(end).is_some()) {
+            self.unread = self.unread.map(|(goal, _)| (goal, end));
+        }
         while let Some((goal, last)) = self.unread.filter(|_| !self.differs() && bytes < LOOKUP_BYTES) {
             let held = log.held().iter().rfind(|span| span.first <= last).map_or(0, |span| span.last.min(last));
             match self.absences.last_pending(Span::new(held + 1, last)) {
