@@ -7,6 +7,7 @@ use scree_log::Spans;
 use serde::{Deserialize, Serialize};
 
 use crate::Overreach;
+use crate::recovery::overrule::Shown;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Report {
@@ -57,6 +58,14 @@ pub struct Report {
 }
 
 impl Report {
+    /// Adds where the loss begins, for the one stop that does not say so itself.
+    pub(crate) fn with_loss(mut self, shown: Option<Shown>) -> Report {
+        if let (Some(Stop::Outdated), Some(detail), Some(shown)) = (self.stop, &mut self.detail, shown) {
+            *detail += &format!(", which gives up all after position {}", shown.kept_through);
+        }
+        self
+    }
+
     /// Sets the state, from the gravest thing that is true.
     pub(crate) fn in_state(self, stop: Option<Stop>, failure: Option<&str>, caught_up: bool) -> Report {
         let (state, detail) = match (stop, failure) {
@@ -103,7 +112,8 @@ pub enum Stop {
     Forked { position: u64 },
     #[error(
         "the receiver once held up to position {last}, but {first} is damaged there and the sender lacks it; \
-         restore the sender's data folder, or see \"Saved messages lost\" in docs/operations.md"
+         restore the sender's data folder, or to give up just those positions, stop either end and run \
+         `scree reinstate --overrule`; see \"Saved messages lost\" in docs/operations.md"
     )]
     Lost { first: u64, last: u64 },
     #[error(

@@ -9,6 +9,7 @@ use scree_log::Spans;
 pub use crate::recovery::admission::{Reused, Testimony, Tip};
 pub use crate::recovery::anchored::{Holder, Predecessor};
 pub use crate::recovery::lineage::{Generation, Lineage};
+pub use crate::recovery::overrule::Order;
 use crate::recovery::writer_epochs::WriterEpoch;
 pub use crate::retention::{Limits, Watermarks};
 use crate::{Digest, Mark, Receipt, Revision, ShortDigest, Stop, StreamId};
@@ -112,15 +113,15 @@ pub struct Echo {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Verdict {
     /// The sender is behind, and asks for the receiver's checkpoint, provided that this comes after its own `saved` mark.
-    Behind {
-        partial: Option<Partial>,
-        saved: Option<Mark>,
-    },
+    Behind { partial: Option<Partial>, saved: Option<Mark> },
     /// The receiver's disk is a backup. It is to drop its unconfirmed tail, and start over.
     Rewind,
     /// The logs agree.
     Open(Extent),
-    Stopped(Stop),
+    /// With the position up to which an overrule would keep the stream, if that would give anything up.
+    Stopped(Stop, Option<u64>),
+    /// An operator has given up the damaged end of the receiver's log. It is to drop that, and start over.
+    GiveUp,
 }
 
 /// How far the stream can have got before this session.

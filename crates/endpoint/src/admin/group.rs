@@ -41,7 +41,13 @@ async fn reinstate<R: Role>(
     order: fn(&mut Seated<R::End>) -> bool,
 ) -> Result<String, Failure> {
     if !driver.drive(|role, _| order(&mut role.leadership().seated)) {
-        return Err(conflict(anyhow::anyhow!("this endpoint leads no group")));
+        let leads = driver.inspect(|role, _| role.leadership().seated.term().is_some_and(|term| term > 0));
+        let why = if leads {
+            "the stream has not stopped, so there is nothing to overrule"
+        } else {
+            "this endpoint leads no group"
+        };
+        return Err(conflict(anyhow::anyhow!(why)));
     }
     Ok("The leader has the order, which takes effect with the next election. See `scree status`.\n".to_owned())
 }

@@ -68,6 +68,10 @@ impl Receiver {
             }
             Verdict::Behind { .. } => {}
             Verdict::Rewind => self.rewind(),
+            Verdict::GiveUp => {
+                self.ledger.queue_giving_up();
+                self.end_session();
+            }
             Verdict::Open(extent) => {
                 session_state.extent = Some(extent);
                 self.tenure.iter_mut().for_each(|tenure| tenure.granted = standing.recovery_epoch);
@@ -95,7 +99,7 @@ impl Receiver {
                     self.judge_earlier_claims();
                 }
             }
-            Verdict::Stopped(stop) => {
+            Verdict::Stopped(stop, kept_through) => {
                 let Lineage { folder, anchor, .. } = self.anchoring.lineage;
                 let latest = if self.anchoring.state.has_missed_sessions { folder } else { anchor };
                 // The generations of two streams say nothing of each other.
@@ -103,7 +107,7 @@ impl Receiver {
                 session_state.is_stray = is_overtaken && !self.anchoring.lineage.is_old(Lineage::default());
                 session_state.far_stop = Some(stop);
                 self.target.take_if(|_| matches!(stop, Stop::Outdated | Stop::Unvouched) && !session_state.is_stray);
-                self.anchoring.state.note_stop(session_state.claim.anchor);
+                kept_through.into_iter().for_each(|it| self.anchoring.state.note_stop(session_state.claim.anchor, it));
                 self.backfiller.end_agreement();
             }
         }
@@ -114,9 +118,9 @@ impl Receiver {
         let Some(SessionState { claim, holder, extent: Some(extent), .. }) = self.session_state else { return };
         if self.anchoring.state.generation != claim.generation() {
             self.anchoring.anchor(claim.generation(), holder, extent.output, extent.reused);
-            self.anchoring.state.confirm();
             (self.written, self.is_foreign) = (Tip::default(), false);
         }
+        self.anchoring.state.confirm();
         self.anchoring.state.note_senders_demand(extent.requires_bookmarks);
         let Extent { due, head, .. } = self.target.filter(|_| !extent.is_far_old).unwrap_or(extent);
         self.target = Some(Extent { due: due.min(extent.head), head: head.min(extent.head), ..extent });
@@ -138,7 +142,7 @@ impl Receiver {
         session_state.handover = Handover::Answered;
         let is_too_old = |mark: Mark| mark != synced.mark && synced.counts.writer_epochs.are_silent_on(mark.position);
         match kinship {
-            Kinship::Unknown if saved.is_some_and(is_too_old) && self.anchoring.state.overrule.is_none() => {
+            Kinship::Unknown if saved.is_some_and(is_too_old) && !self.anchoring.state.overrule.is_given() => {
                 session_state.stop = saved.map(|Mark { position, .. }| Stop::TooOld { position });
             }
             Kinship::Same | Kinship::Unknown => {
@@ -311,7 +315,7 @@ impl Receiver {
                 output: self.anchoring.state.output.max(self.written),
                 has_caught_up: self.tenure.is_some()
                     || self.target.is_some_and(|target| self.ledger.position() >= target.head),
-                ..self.anchoring.testimony()
+                ..self.anchoring.testimony([session_state.claim.anchor, self.anchoring.synced_lineage.anchor])
             },
             is_open: is_ready && session_state.extent.is_some_and(|extent| extent.is_far_old || has_joined),
             recovery_epoch: self.recovery_epoch_given,

@@ -1,9 +1,11 @@
 //! Whether a session may open. It may if the anchors can be believed, and the log has all that they have seen.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use scree_base::NodeId;
 use scree_log::Span;
 
 use super::lineage::{Generation, Lineage};
+use super::overrule::Order;
 use super::writer_epochs::{Saved, WriterEpoch, WriterEpochs};
 use crate::Stop;
 use crate::limits::ANCHORED_INCARNATIONS_MAX;
@@ -49,7 +51,7 @@ pub struct Testimony {
     pub has_missed_sessions: bool,
     /// The process has run since it last had the whole stream, so it needs no disk to know how far that goes.
     pub has_caught_up: bool,
-    pub overrule: Option<Generation>,
+    pub overrule: Option<Order>,
     pub reused: Option<Reused>,
 }
 
@@ -69,6 +71,8 @@ pub struct Meeting {
     pub may_have_dead_tail: bool,
     /// An earlier incarnation of the sender's may have called all that it had accepted saved.
     pub has_credit: bool,
+    /// How far the longer log goes, damage aside.
+    pub logs_end: u64,
 }
 
 /// The log that a session would go on from.
@@ -111,7 +115,24 @@ impl Meeting {
     }
 
     pub fn is_overruled(&self) -> bool {
-        self.overrule().is_some()
+        self.orders().next().is_some()
+    }
+
+    /// Whether an operator has given up the damaged end of the receiver's log, from `first` on.
+    pub fn gives_up_from(&self, first: u64) -> bool {
+        self.orders().any(|order| order.kept_through < first && order.releases == [true; 2])
+    }
+
+    /// How far an overrule of `stop` would keep what may have been saved. `None` if it would give up nothing.
+    pub fn kept_through(&self, stop: Stop) -> Option<u64> {
+        let kept = self.logs_end.min(self.output_through());
+        match stop {
+            Stop::Outdated | Stop::Unvouched | Stop::AcceptedMissing { .. } => Some(kept),
+            Stop::Lost { first, .. } | Stop::Damaged { first, .. } | Stop::OnlyCopyDamaged { first, .. } => {
+                Some(kept.min(first.saturating_sub(1)))
+            }
+            _ => None,
+        }
     }
 
     /// The last position that may have been saved or output.
@@ -127,16 +148,16 @@ impl Meeting {
 
     /// The rule. `first_lacked` gives the first position up to a tip that the log lacks, or has another message at.
     pub fn check(&self, first_lacked: impl Fn(Tip) -> Option<u64>) -> Result<(), Stop> {
-        let is_binding = |end: &Testimony| self.overrule() < Some(end.lineage.anchor);
-        let mut outputs = [self.sender, self.receiver].into_iter().filter(is_binding).map(|end| end.output);
-        if outputs.any(|output| first_lacked(output).is_some()) {
+        let ends = [(NodeId::SENDER, self.sender), (NodeId::RECEIVER, self.receiver)];
+        if ends.iter().any(|(end, testimony)| self.is_binding(*end) && first_lacked(testimony.output).is_some()) {
             return Err(Stop::Outdated);
         }
         if !self.is_vouched_for() && !self.is_overruled() {
             return Err(Stop::Unvouched);
         }
-        let unsaved =
-            self.lacked_of_accepted(first_lacked).filter(|_| is_binding(&self.sender) && !self.may_have_dead_tail);
+        let unsaved = self
+            .lacked_of_accepted(first_lacked)
+            .filter(|_| self.is_binding(NodeId::SENDER) && !self.may_have_dead_tail);
         unsaved.map_or(Ok(()), |Span { first, last }| Err(Stop::AcceptedMissing { first, last }))
     }
 
@@ -181,8 +202,13 @@ impl Meeting {
         }
     }
 
-    fn overrule(&self) -> Option<Generation> {
-        self.sender.overrule.max(self.receiver.overrule)
+    fn orders(&self) -> impl Iterator<Item = Order> {
+        self.sender.overrule.into_iter().chain(self.receiver.overrule)
+    }
+
+    /// Whether the log must have all that this end's anchor has seen.
+    fn is_binding(&self, end: NodeId) -> bool {
+        !self.orders().any(|order| order.releases[end.index()] && order.kept_through <= self.logs_end)
     }
 
     fn lacked_of_accepted(&self, first_lacked: impl Fn(Tip) -> Option<u64>) -> Option<Span> {

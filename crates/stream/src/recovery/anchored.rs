@@ -6,6 +6,7 @@ use scree_group::{Introduction, RecoveryEpoch, Roster, Witness};
 
 use super::admission::{Ancestry, Meeting, Reused, Testimony, Tip};
 use super::lineage::{Generation, Lineage};
+use super::overrule::{Overrule, Shown};
 
 /// The front of a public key. Keys that share it count as one, which can only refuse a replacement.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -81,10 +82,9 @@ pub struct AnchorState {
     pub accepted: Tip,
     /// The data folder has had sessions of which this anchor knows nothing, or has taken a checkpoint from such.
     pub has_missed_sessions: bool,
-    /// The far anchor's generation when the stream last stopped. An operator can overrule no later one.
-    pub stopped_beside: Generation,
-    /// An operator has given up what only anchors of this generation, or of earlier ones, have seen.
-    pub overrule: Option<Generation>,
+    /// Stored, and without meaning.
+    pub reserved: Generation,
+    pub overrule: Overrule,
     /// The receiver's counts. The sender's stands in for it if that anchor is lost.
     pub reused: Option<Reused>,
     pub bookmarks: Bookmarks,
@@ -166,13 +166,13 @@ impl AnchorState {
         AnchorState { bookmarks, reused, ..self }
     }
 
-    pub fn note_stop(&mut self, far: Generation) {
-        self.stopped_beside = self.stopped_beside.max(far);
+    pub fn note_stop(&mut self, far: Generation, kept_through: u64) {
+        self.overrule.note_stop(Shown { generation: self.generation.max(far), kept_through });
     }
 
     /// Both anchors have the generation, so an operator's word has had its effect.
     pub fn confirm(&mut self) {
-        (self.confirmed, self.overrule) = (self.generation, None);
+        (self.confirmed, self.overrule) = (self.generation, Overrule::None);
         if self.bookmarks == Bookmarks::Waived {
             self.bookmarks = Bookmarks::Optional;
         }
@@ -200,9 +200,10 @@ impl Anchoring {
         Anchoring { state, lineage, synced_state: is_committed.then_some(state), synced_lineage: lineage }
     }
 
-    /// Of a process that has just started.
-    pub fn testimony(&self) -> Testimony {
+    /// Of a process that has just started. `anchors` are the generations of the sender's and the receiver's.
+    pub fn testimony(&self, anchors: [Generation; 2]) -> Testimony {
         let AnchorState { output, has_missed_sessions, overrule, reused, .. } = self.state;
+        let overrule = overrule.order(anchors);
         Testimony { lineage: self.lineage, output, has_missed_sessions, has_caught_up: false, overrule, reused }
     }
 
@@ -229,6 +230,11 @@ impl Anchoring {
 
     pub fn unsynced_lineage(&self) -> Option<Lineage> {
         Some(self.lineage).filter(|&lineage| lineage != self.synced_lineage)
+    }
+
+    /// An order covers the stop that the disk has. So a stop is told only once it is there.
+    pub fn is_stop_synced(&self) -> bool {
+        self.synced_state.and_then(|synced| synced.overrule.shown()) == self.state.overrule.shown()
     }
 
     pub fn is_witness_synced(&self) -> bool {

@@ -4,6 +4,7 @@ pub mod admission;
 pub mod anchored;
 pub mod base;
 pub mod lineage;
+pub mod overrule;
 pub mod reconcile;
 pub mod tenure;
 pub mod writer_epochs;

@@ -57,6 +57,8 @@ impl Far {
 pub enum Plan {
     /// Have the receiver drop its unconfirmed tail, and compare again.
     Rewind,
+    /// The same for its damaged end, which an operator has given up.
+    GiveUp,
     /// The receiver stands within the unsaved batches. Send it the rest.
     Resume,
     /// The receiver has lost saved data. Send it the checkpoint, then the unsaved batches.
@@ -83,7 +85,15 @@ pub fn plan(own: History, far: Far, meeting: &Meeting) -> Result<Plan, Stop> {
     let is_short = end < meeting.sender.output.position;
     let end = if is_short { end } else { end.max(meeting.accepted.position) };
     meeting.check(|tip| (tip.position > end).then(|| end + 1))?;
-    match (plan?, far.kinship) {
+    let plan = match plan {
+        Err(Stop::Lost { first, .. }) | Ok(Plan::Bridge { stop: Stop::Lost { first, .. }, .. })
+            if far.receipt.is_some() && first == position + 1 && meeting.gives_up_from(first) =>
+        {
+            Plan::GiveUp
+        }
+        plan => plan?,
+    };
+    match (plan, far.kinship) {
         (Plan::Rewind, _) => Ok(Plan::Rewind),
         (_, Some(Kinship::Forked)) if far.has_unconfirmed_tail => Ok(Plan::Rewind),
         (_, Some(Kinship::Forked)) => Err(Stop::Forked { position }),

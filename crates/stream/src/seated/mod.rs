@@ -93,10 +93,10 @@ impl<E: Machine> Seated<E> {
         replica.reign().is_some_and(|reign| reign.term == term && read.is_some() && read <= reign.confirmed)
     }
 
-    /// What [`overrule`](crate::overrule) is to a lone end. Says whether this member leads a group, and so has taken
-    /// the order. It hands over once that is committed.
+    /// What [`overrule`](crate::overrule) is to a lone end. Says whether this member leads a group that has stopped,
+    /// and so has taken the order. It hands over once that is committed.
     pub fn overrule(&mut self) -> bool {
-        self.order(|anchor| anchor.overrule = Some(anchor.generation.max(anchor.stopped_beside)))
+        self.leader().is_some_and(E::is_stopped) && self.order(|anchor| anchor.overrule.give())
     }
 
     /// The same for [`allow_plain_clients`](crate::allow_plain_clients).

@@ -66,6 +66,7 @@ enum Phase {
     Undecided,
     Bridging,
     Rewinding,
+    GivingUp,
     Fetching {
         partial: Option<Partial>,
         saved: Option<Mark>,
@@ -144,9 +145,9 @@ impl SessionState {
         matches!(self.phase, Phase::Open(..))
     }
 
-    /// The receiver's anchor, if the session has stopped.
-    pub fn stopped_beside(&self) -> Option<Generation> {
-        self.stop().map(|_| self.meeting.receiver.lineage.anchor)
+    /// If the session has stopped for a loss: the receiver's anchor, and how far an overrule would keep the stream.
+    pub fn loss(&self) -> Option<(Generation, u64)> {
+        Some((self.meeting.receiver.lineage.anchor, self.meeting.kept_through(self.stop()?)?))
     }
 
     pub fn standing(
@@ -159,9 +160,12 @@ impl SessionState {
         let verdict = match self.phase {
             Phase::Undecided | Phase::Bridging => return None,
             Phase::Rewinding => Verdict::Rewind,
+            Phase::GivingUp => Verdict::GiveUp,
             Phase::Fetching { partial, saved, .. } => Verdict::Behind { partial, saved },
-            Phase::Open(extent, _) => backfiller.stop().map_or(Verdict::Open(extent), Verdict::Stopped),
-            Phase::Stopped(stop) => Verdict::Stopped(stop),
+            Phase::Open(extent, _) => {
+                backfiller.stop().map_or(Verdict::Open(extent), |stop| Verdict::Stopped(stop, None))
+            }
+            Phase::Stopped(stop) => Verdict::Stopped(stop, self.meeting.kept_through(stop)),
         };
         let (is_anchored, echo) = (self.is_anchored, Echo { senders: asked, receivers: self.asked });
         Some(Standing {
@@ -299,8 +303,10 @@ impl Sender {
 
     /// Each folder is measured by both anchors, since its own may have gone back with it.
     fn meet(&mut self, mut receiver: Testimony, far: Far) -> Meeting {
+        let anchors = [self.anchoring.lineage.anchor, receiver.lineage.anchor];
+        let logs_end = self.backlog.history().end().max(far.end());
         let (mut sender, mut accepted) =
-            (self.anchoring.testimony(), self.anchoring.state.accepted.max(self.sent_in_earlier_incarnations));
+            (self.anchoring.testimony(anchors), self.anchoring.state.accepted.max(self.sent_in_earlier_incarnations));
         sender.has_caught_up = self.intake.is_some() || self.tenure.is_some();
         if self.has_anchored {
             accepted = self.backlog.tip(self.backlog.synced_position());
@@ -311,7 +317,16 @@ impl Sender {
         receiver.lineage = receiver.lineage.short_if(far.end() < output);
         let AnchorState { confirmed, ancestry, .. } = self.anchoring.state;
         let has_credit = self.intake.is_none() && self.credit.may_be_noted();
-        Meeting { sender, receiver, accepted, ancestry, confirmed, may_have_dead_tail: self.is_cold(), has_credit }
+        Meeting {
+            sender,
+            receiver,
+            accepted,
+            ancestry,
+            confirmed,
+            may_have_dead_tail: self.is_cold(),
+            has_credit,
+            logs_end,
+        }
     }
 
     pub(super) fn handle_grant(&mut self, grant: Grant, holder: Holder) {
@@ -518,6 +533,7 @@ impl Sender {
         let phase = match plan? {
             Plan::Adopt { cut_after } => self.fetch_checkpoint(session_state, cut_after)?,
             Plan::Bridge { .. } => Phase::Bridging,
+            Plan::GiveUp => Phase::GivingUp,
             Plan::Rewind => self.admit(session_state).map(|_| Phase::Rewinding)?,
             Plan::Resume | Plan::Offer => self.open_session(session_state, plan == Ok(Plan::Offer))?,
         };

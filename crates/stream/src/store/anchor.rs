@@ -43,7 +43,7 @@ struct Record {
 struct Padded(AnchorState);
 
 impl Padded {
-    const BYTES: usize = 448;
+    const BYTES: usize = 496;
 }
 
 impl BorshSerialize for Padded {
@@ -55,7 +55,9 @@ impl BorshSerialize for Padded {
 
 impl BorshDeserialize for Padded {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Padded> {
-        AnchorState::deserialize(&mut &<[u8; Padded::BYTES]>::deserialize_reader(reader)?[..]).map(Padded)
+        // Format 4 has less padding.
+        let state = AnchorState::deserialize_reader(reader)?;
+        io::copy(reader, &mut io::sink()).map(|_| Padded(state))
     }
 }
 
@@ -75,7 +77,7 @@ impl Anchor {
         // Of another stream's state only an operator's orders count, and they cover none of its generations.
         let anew = |AnchorState { id, overrule, bookmarks, .. }| AnchorState {
             id,
-            overrule: overrule.map(|_| Generation::default()),
+            overrule: overrule.without_loss(),
             bookmarks,
             ..AnchorState::default()
         };
@@ -133,14 +135,14 @@ impl Anchor {
     }
 
     pub fn is_overruled(&self) -> bool {
-        self.state.is_some_and(|state| state.overrule.is_some())
+        self.state.is_some_and(|state| state.overrule.is_given())
     }
 
-    /// It covers what this machine has known of, or has stopped for, in the data folder's stream.
+    /// It covers what this machine has last stopped for in the data folder's stream.
     pub fn overrule(&mut self, has_lost_note: bool) -> io::Result<()> {
         let state = self.kept_state.get().map(|it| it.0).unwrap_or_default();
-        let known = state.generation.max(self.record.generation).max(state.stopped_beside);
-        let overrule = Some(if self.is_foreign { Generation::default() } else { known });
+        let mut overrule = if self.is_foreign { state.overrule.without_loss() } else { state.overrule };
+        overrule.give();
         let has_missed_sessions = state.has_missed_sessions || has_lost_note;
         self.kept_state.update(Padded(AnchorState { overrule, has_missed_sessions, ..state })).map_err(of_anchor)
     }

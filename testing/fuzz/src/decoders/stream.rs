@@ -6,8 +6,8 @@ use bytes::Bytes;
 use scree_base::{NodeId, PerLane, decode, encode};
 use scree_stream::wire::{
     Backfill, Ballot, Claim, Echo, Extent, Generation, Grant, Holdings, Holes, IncarnationId, Introduction, Item, Kind,
-    Limits, Loss, Partial, ReceiverStatus, RecoveryEpoch, Reused, SenderStatus, Session, Speaker, Standing, Testimony,
-    Tip, Verdict, Want, Watermarks,
+    Limits, Loss, Order, Partial, ReceiverStatus, RecoveryEpoch, Reused, SenderStatus, Session, Speaker, Standing,
+    Testimony, Tip, Verdict, Want, Watermarks,
 };
 use scree_stream::{
     Attributes, Batch, Checkpoint, Mark, PeerMessage, Receipt, Revision, Stop, StreamId, verify_receipt,
@@ -91,7 +91,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         testimony: Testimony {
             lineage: generation.lineage(),
             output,
-            overrule: Some(generation),
+            overrule: Some(Order { kept_through: 3, releases: [true, false] }),
             reused,
             ..Testimony::default()
         },

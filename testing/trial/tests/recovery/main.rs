@@ -14,6 +14,7 @@ mod lingering;
 mod losses;
 mod marks;
 mod mixtures;
+mod overrules;
 mod pruning;
 mod readers;
 mod requests;

@@ -1,0 +1,110 @@
+//! An overrule gives up the loss that a stop has shown, and no other.
+
+use scree_stream::NeedsMark;
+
+use super::damage::find_text;
+use super::*;
+
+fn folders(world: &World) -> [SimDisk; 2] {
+    [world.sites[0].host.disk.snapshot(), world.receiver.disk.snapshot()]
+}
+
+/// The same machines on those folders, with a checker that does not remember what is rolled back.
+fn restored(earlier: &World, folders: [SimDisk; 2]) -> World {
+    let mut world = World::new(2, earlier.settings.clone(), 0);
+    (world.followers, world.twins.guests) = (Vec::new(), vec!["new"]);
+    world.sites[0].host.anchor = earlier.sites[0].host.anchor.snapshot();
+    world.receiver.anchor = earlier.receiver.anchor.snapshot();
+    [world.sites[0].host.disk, world.receiver.disk] = folders;
+    world.start_sender(0).and(world.start_receiver()).unwrap();
+    world
+}
+
+fn overrule_at(world: &mut World, end: NodeId) {
+    if end == NodeId::SENDER { overrule_sender(world, 0) } else { overrule_receiver(world) }
+}
+
+#[test]
+fn an_order_that_no_stop_has_asked_for_gives_up_nothing() -> Outcome {
+    for end in [NodeId::SENDER, NodeId::RECEIVER] {
+        let world = &mut world()?;
+        let backups = folders(world);
+        offer(world, 50).and_then(|()| drain(world))?;
+        overrule_at(world, end);
+        assert_eq!(await_stop(&mut restored(world, backups))?, Stop::Outdated);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_greater_loss_than_was_shown_stops_the_stream_again_and_is_named() -> Outcome {
+    for end in [NodeId::SENDER, NodeId::RECEIVER] {
+        let world = &mut world()?;
+        let (older, kept) = (folders(world), world.checker.output());
+        offer(world, 50).and_then(|()| drain(world))?;
+        let old = folders(world);
+        offer(world, 50).and_then(|()| drain(world))?;
+        let world = &mut restored(world, old);
+        assert_eq!(await_stop(world)?, Stop::Outdated);
+        overrule_at(world, end);
+
+        let world = &mut restored(world, older);
+        assert_eq!(await_stop(world)?, Stop::Outdated);
+        let is_named = |report: Report| report.detail.unwrap().ends_with(&format!("after position {kept}"));
+        assert!(world.reports().into_iter().flatten().all(is_named));
+        overrule_at(world, end);
+        world.run_until("two copies", |world| world.is_healthy())?;
+    }
+    Ok(())
+}
+
+#[test]
+fn giving_up_the_receivers_damaged_end_keeps_the_rest_of_its_file() -> Outcome {
+    for end in [NodeId::SENDER, NodeId::RECEIVER] {
+        let world = &mut World::new(1, Settings { segment_bytes: 20_000, ..settings() }, 0);
+        (world.followers, world.twins.guests) = (Vec::new(), vec!["old"]);
+        world.run_until("two copies", |world| world.is_healthy())?;
+        let [backup, early] = folders(world);
+        for seq in 1..=6 {
+            sender(world).handle_submit("old", seq, &[format!("message {seq}")]);
+            world.run_until("the save", |world| sender_report(world).saved_through == seq)?;
+        }
+        let damaged = world.receiver.disk.snapshot();
+        hold_checkpoint_back(&early, &damaged);
+        let (name, offset) = find_text(&damaged, b"message 4");
+        damaged.flip_bit(&name, 8 * offset);
+
+        let world = &mut restored(world, [backup, damaged]);
+        assert_eq!(await_stop(world)?, Stop::Lost { first: 4, last: 6 });
+        overrule_at(world, end);
+        for _ in 0..2 {
+            world.run_for(A_WHILE)?;
+            assert!(world.is_healthy(), "{:?}", world.reports());
+            assert_eq!(sender_report(world).saved_through, 3);
+            assert!((1..=3).all(|position| read(world, position, false).is_ok_and(|count| count == 1)));
+            world.start_receiver().unwrap();
+        }
+    }
+    Ok(())
+}
+
+/// The sender's pruning has raised the receiver's low watermark past files that it still serves.
+#[test]
+fn a_reader_needs_a_mark_for_as_long_as_the_reused_positions_are_served() -> Outcome {
+    let world = &mut world_with(Settings { keep_seconds: Some(60), ..settings() })?;
+    let (backups, first) = (folders(world), world.checker.output() + 1);
+    offer(world, 5).and_then(|()| drain(world))?;
+    let world = &mut restored(world, backups);
+    overrule_stop(world, Stop::Outdated).and_then(|()| world.run_for(A_WHILE))?;
+    for first_seq in [1, 101, 201] {
+        assert_eq!(sender(world).handle_submit("new", first_seq, &[[7; 30]; 100]), None);
+        world.run_for(A_WHILE)?;
+    }
+    world.receiver.kill();
+    world.run_for(25 * A_WHILE)?;
+    world.start_receiver().unwrap();
+    world.run_until("pruning", |world| sender_report(world).pruned_through > first).and(world.run_for(A_WHILE))?;
+    let refusal = NeedsMark { position: first, first };
+    assert!(matches!(read(world, first + 1, false), Err(ReadError::NeedsMark(it)) if it == refusal));
+    Ok(())
+}
