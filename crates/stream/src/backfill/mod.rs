@@ -4,6 +4,7 @@
 mod answers;
 mod bypass;
 mod confirmations;
+mod inquiry;
 mod member;
 mod peers;
 mod pull;
@@ -22,6 +23,7 @@ use self::answers::Answers;
 use self::bypass::Bypass;
 pub use self::bypass::Unwritten;
 use self::confirmations::Recall;
+pub use self::inquiry::Query;
 use self::member::InGroup;
 pub use self::peers::PeerMessage;
 use self::pull::Pull;
@@ -34,7 +36,7 @@ use crate::inbox::Broken;
 use crate::job::{Chore, Inventory, Kinship, Task, Tend, Yield};
 use crate::outbox::Outbox;
 use crate::retention::{Age, Consent, Limits, Overreach, Refusals, Retention};
-use crate::wire::{Backfill, Holdings, Holes, Kind, Loss, Session};
+use crate::wire::{Backfill, Holdings, Holes, Inquiry, Kind, Loss, Session};
 use crate::{Job, Mark, Report, Stop};
 
 pub struct Backfiller {
@@ -45,6 +47,8 @@ pub struct Backfiller {
     pub receivers_limits: Limits,
     /// At the sender: the receiver's last status showed it without some saved message.
     pub is_receiver_short: bool,
+    /// The files that this start has found may not have reached the disk, as after a restore.
+    pub is_unsynced: bool,
     /// Pruning goes no further for now.
     pub cleared_through: u64,
     /// The logs were found to agree. That outlasts the session, since a full disk keeps the next from beginning.
@@ -108,6 +112,8 @@ struct Exchange {
     offers_confirmations: bool,
     owes_confirmations: bool,
     recall: Recall,
+    inquiry: Inquiry,
+    far_inquiry: Inquiry,
     /// The next session asks again, since the far disk may have been restored.
     answers: Answers,
     /// It gave them after this many [`Kind::Found`].
@@ -134,6 +140,7 @@ impl Backfiller {
             confirmed: 0,
             receivers_limits: Limits::default(),
             is_receiver_short: false,
+            is_unsynced: false,
             cleared_through: 0,
             may_prune: false,
             lends_room: false,
@@ -179,6 +186,8 @@ impl Backfiller {
             offers_confirmations: !self.retention.confirmations.is_empty(),
             owes_confirmations: !self.retention.confirmations.is_empty(),
             recall: Recall::default(),
+            inquiry: Inquiry::default(),
+            far_inquiry: Inquiry::default(),
             answers,
             far_finds: 0,
             pull: None,
@@ -428,6 +437,7 @@ impl Backfiller {
                 || !self.open_holes().without(&self.offered()).is_empty()
                 || !self.unreadable.is_empty()
                 || self.inventory.is_overtaken
+                || self.is_unsynced
                 || !self.exchange.as_ref().is_some_and(is_shared),
             refilled_bytes: self.refilled_bytes,
             ..Report::default()
@@ -435,7 +445,7 @@ impl Backfiller {
     }
 
     fn may_have_holes(&self) -> bool {
-        !self.has_looked_for_holes || !self.open_holes().is_empty()
+        !self.has_looked_for_holes || self.is_unsynced || !self.open_holes().is_empty()
     }
 
     fn first_unconfirmed_hole(&self) -> Option<u64> {

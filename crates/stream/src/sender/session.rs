@@ -19,7 +19,7 @@ use crate::recovery::tenure::{Handoff, Leg, Tenure};
 use crate::transfer::Assembly;
 use crate::wire::{
     Ballot, Echo, Extent, Generation, Grant, Holder, Holes, Item, Kind, Partial, Piece, Predecessor, RecoveryEpoch,
-    Session, Speaker, Standing, Testimony, Tip, Verdict,
+    Remark, Session, Speaker, Standing, Testimony, Tip, Verdict,
 };
 use crate::{Mark, Receipt, Revision, Stop};
 
@@ -179,6 +179,7 @@ impl SessionState {
             echo,
             probed: self.inbox.probed(),
             holdings: backfiller.holdings(),
+            inquiry: backfiller.inquiry(),
         })
     }
 
@@ -339,8 +340,10 @@ impl Sender {
             grant.holdings.holes == Holes::Open || claimed < Some(self.backlog.saved_position());
         self.backfiller.handle_holdings(grant.holdings);
         self.outbox.handle_probed(grant.probed);
-        if let Some(stop) = grant.stop {
-            session_state.phase = Phase::Stopped(stop);
+        match grant.remark {
+            Remark::None => {}
+            Remark::Stop(stop) => session_state.phase = Phase::Stopped(stop),
+            Remark::Inquiry(inquiry) => self.backfiller.handle_inquiry(inquiry),
         }
         session_state.clearance.handle_answer(grant.echo.senders);
         self.claims.answered = self.claims.answered.max(grant.echo.senders);
@@ -566,10 +569,10 @@ impl Sender {
         // receiver whose disk is old is to catch up in full before it answers.
         let head = self.backlog.synced_position();
         let due = if self.intake.is_none() || is_far_old { head } else { self.backlog.saved_position() };
-        if (meeting.has_sender_forgotten() || self.revision.is_none()) && !meeting.is_vouched_for() {
-            // The last revision may be gone from both ends, so all earlier ones are outdated.
-            let (generation, stream) = (session_state.generation, self.backlog.saved().map(|saved| saved.stream));
-            self.unsynced_revision = stream.map(|stream| Revision { stream, generation, term: 0, count: 0 });
+        if let Some(stream) = self.backlog.saved().map(|saved| saved.stream) {
+            let opening = Revision { stream, generation: session_state.generation, term: 0, count: 0 };
+            let first = opening.first_to_keep(self.revision, meeting, &terms);
+            self.unsynced_revision = first.or(self.unsynced_revision);
         }
         terms.rolled_back.into_iter().for_each(|span| self.rolled_back.insert(span));
         terms.unsaved_lost.into_iter().for_each(|span| self.unsaved_lost.insert(span));
