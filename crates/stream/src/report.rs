@@ -58,10 +58,10 @@ pub struct Report {
 }
 
 impl Report {
-    /// Adds where the loss begins, for the one stop that does not say so itself.
+    /// Adds what is left, for the one stop that does not say so itself.
     pub(crate) fn with_loss(mut self, shown: Option<Shown>) -> Report {
         if let (Some(Stop::Outdated), Some(detail), Some(shown)) = (self.stop, &mut self.detail, shown) {
-            *detail += &format!(", which gives up all after position {}", shown.kept_through);
+            *detail += &format!(", which keeps what the two folders hold up to position {}", shown.kept_through);
         }
         self
     }

@@ -149,6 +149,14 @@ fn a_cold_leader_asks_again_if_the_roster_changes_while_its_recovery_epoch_is_on
     recover(&mut world);
 }
 
+/// It would stay in the group's log and its backups, and cover whatever is lost later.
+#[test]
+fn a_group_that_has_not_stopped_takes_no_overrule() {
+    let mut world = running([3, 3]);
+    assert!(world.senders.hosts.iter_mut().all(|host| !host.process.as_mut().unwrap().endpoint.overrule()));
+    assert!(world.receivers.hosts.iter_mut().all(|host| !host.process.as_mut().unwrap().endpoint.overrule()));
+}
+
 #[test]
 fn a_lost_site_beside_a_lone_end_that_has_restarted_waits_for_an_overrule() {
     let mut world = running([3, 1]);

@@ -223,6 +223,7 @@ fn an_anchor_that_was_put_back_does_not_overrule_a_later_log() -> Outcome {
     world.sites[0].host.anchor = backup;
     world.sites[0].host.overrule().unwrap();
     world.start_sender(0).unwrap();
+    give_up_accepted(world)?;
     world.run_until("two copies", |world| world.is_healthy())?;
     assert_eq!(sender_report(world).unsaved_lost.positions(), 1, "that anchor saw the dead message accepted");
     demand_saved(world, 1)

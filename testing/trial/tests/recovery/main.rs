@@ -117,6 +117,13 @@ fn overrule_stop(world: &mut World, stop: Stop) -> Outcome {
     Ok(())
 }
 
+/// The sender stops for messages that it has accepted, and an operator gives them up.
+fn give_up_accepted(world: &mut World) -> Outcome {
+    assert!(matches!(await_stop(world)?, Stop::AcceptedMissing { .. }));
+    overrule_sender(world, 0);
+    Ok(())
+}
+
 /// For two folders beside new anchors. An operator has them go on, and take plain readers.
 fn choose_rollback(world: &mut World) -> Outcome {
     overrule_stop(world, Stop::Unvouched)?;

@@ -50,7 +50,7 @@ fn a_greater_loss_than_was_shown_stops_the_stream_again_and_is_named() -> Outcom
 
         let world = &mut restored(world, older);
         assert_eq!(await_stop(world)?, Stop::Outdated);
-        let is_named = |report: Report| report.detail.unwrap().ends_with(&format!("after position {kept}"));
+        let is_named = |report: Report| report.detail.unwrap().ends_with(&format!("up to position {kept}"));
         assert!(world.reports().into_iter().flatten().all(is_named));
         overrule_at(world, end);
         world.run_until("two copies", |world| world.is_healthy())?;

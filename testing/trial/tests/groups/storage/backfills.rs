@@ -87,6 +87,42 @@ fn a_leader_denies_the_far_end_nothing_that_a_follower_holds() {
 }
 
 #[test]
+fn what_only_a_follower_has_and_cannot_read_is_neither_lost_nor_pruned() {
+    let world = &mut running([3, 3]);
+    write_much(world, 2);
+    world.run_for(2 * SECOND).unwrap();
+    let failing = world.senders.hosts[2].disk.clone();
+    let oldest = |disk: &SimDisk| files(disk, ".log").remove(0);
+    failing.spoil_sector(&oldest(&failing), 40);
+    failing.evict(&oldest(&failing));
+    (0..3).for_each(|seat| restart_on::<Receiver>(world, seat, SimDisk::default()));
+    world.settings.keep_bytes = Some(0);
+    world.settings.drop_unconfirmed = true;
+    world.forward.weather.is_blocked = true;
+    for seat in 0..3 {
+        let disk = world.senders.hosts[seat].disk.clone();
+        if seat < 2 {
+            disk.remove(&oldest(&disk)).unwrap();
+        }
+        restart_on::<Sender>(world, seat, disk);
+    }
+    make_leader::<Sender>(world, 0);
+    world.forward.weather.is_blocked = false;
+    for _ in 0..60 {
+        world.run_for(SECOND).unwrap();
+        assert!(
+            world.reports().flatten().all(|it| it.lost.is_empty() && it.pruned_through == 0),
+            "{}",
+            world.describe()
+        );
+    }
+    assert!(world.receivers.report().unwrap().unreadable.around(1).is_some(), "{}", world.describe());
+    failing.heal_sectors();
+    settle(world);
+    assert!((0..3).all(|seat| lacks::<Receiver>(world, seat) == 0));
+}
+
+#[test]
 fn a_loss_is_reported_only_once_every_member_has_denied_it_and_ends_when_one_has_it_again() {
     for end in [NodeId::SENDER, NodeId::RECEIVER] {
         let world = &mut running([3, 3]);

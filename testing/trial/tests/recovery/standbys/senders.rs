@@ -393,6 +393,7 @@ fn an_overruled_sender_drops_its_unsaved_batches_for_a_receiver_that_was_catchin
     let Host { disk, anchor, .. } = &world.sites[0].host;
     overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
     world.start_sender(0).and(world.start_receiver()).unwrap();
+    give_up_accepted(world)?;
     world.run_for(PATIENCE)?;
     assert_eq!((sender_report(world).stop, sender_report(world).state), (None, State::Running));
     Ok(())
@@ -495,7 +496,7 @@ fn a_fenced_sender_that_is_overruled_mends_its_part_of_a_loss() -> Outcome {
 fn a_sender_that_comes_back_keeps_the_last_copy_of_what_its_successor_has_saved() -> Outcome {
     for dead in [0, 2] {
         let (world, first) = &mut world_with_a_loss_that_a_dead_sender_can_mend(dead, 5)?;
-        std::mem::swap(&mut world.sites[0], first);
+        bring_back(world, first, dead)?;
         for _ in 0..2 {
             world.start_sender(0).unwrap();
             world.run_for(2 * PATIENCE)?;
@@ -512,7 +513,7 @@ fn so_it_does_beyond_damage_in_its_own_log() -> Outcome {
         let (world, first) = &mut world_with_a_loss_that_a_dead_sender_can_mend(dead, 4)?;
         let (name, offset) = super::damage::find_text(&first.host.disk, b"first 2");
         first.host.disk.flip_bit(&name, 8 * offset);
-        std::mem::swap(&mut world.sites[0], first);
+        bring_back(world, first, dead)?;
         for _ in 0..2 {
             world.start_sender(0).unwrap();
             world.run_for(2 * PATIENCE)?;
@@ -520,4 +521,10 @@ fn so_it_does_beyond_damage_in_its_own_log() -> Outcome {
         assert_lost_only(world, 2);
     }
     Ok(())
+}
+
+fn bring_back(world: &mut World, first: &mut Site, dead: u64) -> Outcome {
+    std::mem::swap(&mut world.sites[0], first);
+    world.start_sender(0).unwrap();
+    if dead > 0 { give_up_accepted(world) } else { Ok(()) }
 }
