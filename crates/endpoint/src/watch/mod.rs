@@ -102,6 +102,8 @@ struct Samples {
     history: VecDeque<Second>,
     arrivals: Arrivals,
     profiles: Profiles,
+    /// What the report last named as given up, and since when.
+    given_up: Option<(scree_log::Spans, Instant)>,
     /// Since the start.
     waits: Waits,
 }
@@ -136,6 +138,7 @@ impl<R: Role> Watch<R> {
             history: VecDeque::new(),
             arrivals: Arrivals::default(),
             profiles: Profiles::default(),
+            given_up: None,
             waits: Waits::default(),
         });
         let (noted, stream) = (papers.clone(), driver.clone());
@@ -208,6 +211,7 @@ impl<R: Role> Watch<R> {
         let group = self.group_report().map(|report| Group::new(self.node, report, roll));
         let [commit_s, chore_s, read_s] = self.driver.job_ages().map(|age| age.as_secs_f64());
         let (readers, intake_closed) = (self.reader_lags(&report), self.papers.intake.is_closed());
+        let (refused_plain_client, given_up) = (self.refused_plain_client(&report), self.given_up(&report));
         let probe = self.probe.read();
         let [sample_s, probe_s] = [self.samples().taken_at, probe.taken_at].map(|at| at.elapsed().as_secs_f64());
         let (first_expiry, samples) = (self.papers.first_expiry(), self.samples());
@@ -223,9 +227,12 @@ impl<R: Role> Watch<R> {
             ages: Ages { sample_s, commit_s, chore_s, read_s, probe_s, delivered_s },
             probe_failure: probe.failure.as_deref(),
             has_anchor_moved: probe.has_anchor_moved,
+            disk_free_bytes: probe.free_bytes,
             awaited: samples.awaited,
             has_fast_router: self.has_fast_router,
             closed_intake: intake_closed.then(clients::closed_intake),
+            refused_plain_client,
+            given_up,
             lagging_readers: clients::lagging(&readers, self.reader_lag_s_max),
         }
         .findings();

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use scree_log::Cut;
+
 use crate::entry::{Entry, Kind, Point, Snapshot};
 use crate::job::Step;
 
@@ -67,13 +69,16 @@ impl Tail {
         self.entries.push_back((before, entry));
     }
 
-    /// Gives the step that does the same on disk.
-    pub fn cut_after(&mut self, index: u64) -> Step {
+    /// Gives the step that does the same on disk. `successor` is a point of the log that takes their place, and
+    /// `cut` holds only if that log is sure to have whatever was committed.
+    pub fn cut_after(&mut self, index: u64, successor: Point, cut: Cut) -> Step {
         assert!(index >= self.snapshot.point.index, "what is committed stays");
         self.bytes -= self.bytes_after(index) as u64;
         self.adoptions.retain(|&adoption| adoption <= index);
-        let first_batch = self.entries.drain((index - self.start.index) as usize..).find_map(|(_, entry)| entry.span());
-        Step::Cut { index, position: first_batch.map(|span| span.first - 1) }
+        let dropped = self.entries.drain((index - self.start.index) as usize..);
+        let batches: Vec<_> = dropped.filter_map(|(_, entry)| Some((entry.span()?, entry.point))).collect();
+        let cut = if batches.iter().all(|&(_, point)| successor.supersedes(point)) { cut } else { Cut::Doubtful };
+        Step::Cut { index, position: batches.first().map(|(span, _)| span.first - 1), cut }
     }
 
     /// Of the entries that the snapshot covers it keeps `slack_bytes`, and those after `synced`.

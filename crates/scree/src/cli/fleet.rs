@@ -24,7 +24,10 @@ pub struct Fleet {
 impl Fleet {
     pub fn run(self) -> Result<()> {
         let (admin, start) = (self.admins.ask()?.remove(0).admin, Instant::now());
-        let called_ms: Option<u64> = (self.wait > 0).then(|| admin.exchange("/fleet", Some(&[]))).transpose()?;
+        // The first is an order, which a viewer may not give.
+        let call =
+            || admin.exchange("/fleet", Some(&[])).or_else(|error| admin.exchange("/fleet/call", None).or(Err(error)));
+        let called_ms: Option<u64> = (self.wait > 0).then(call).transpose()?;
         loop {
             let rows: Vec<Row> = admin.exchange("/fleet", None)?;
             if start.elapsed().as_secs() >= self.wait
@@ -40,9 +43,14 @@ impl Fleet {
 }
 
 fn cells(Row { node, label, contact }: Row, called_ms: Option<u64>) -> [String; 8] {
-    let (label, Contact { last_contact_unix_ms, silent, own_word }) = (label.unwrap_or_default(), contact);
+    let (label, Contact { last_contact_unix_ms, silent, last_call_unix_ms, own_word }) =
+        (label.unwrap_or_default(), contact);
     let age = |ms: u64| format!("{} s ago", scree_node::expiry::unix_s().saturating_sub(ms / 1000));
-    let silence = if silent || last_contact_unix_ms < called_ms { ", SILENT" } else { "" };
+    let silence = match (last_call_unix_ms >= called_ms, last_contact_unix_ms >= called_ms) {
+        (_, true) if !silent => "",
+        (false, _) if !silent => ", not called yet",
+        _ => ", SILENT",
+    };
     let contact = last_contact_unix_ms.map_or("none".to_owned(), age) + silence;
     let words = own_word
         .map(|it| [it.version.iter().join("."), it.serial.to_string(), format!("{} of {}", it.links_up, it.links)]);
@@ -57,4 +65,18 @@ fn table(lines: &[[String; 8]]) -> String {
     let columns = used.map(|column| (column, width(column))).collect_vec();
     let pad = |line: &[String; 8]| columns.iter().map(|&(column, width)| format!("{:width$}", line[column])).join("  ");
     lines.iter().map(|line| scree_node::process::printable(pad(line).trim_end())).join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_is_silent_only_once_it_has_been_called() {
+        let shown = [None, Some(5), Some(10)].map(|last_call_unix_ms| {
+            let contact = Contact { last_call_unix_ms, ..Contact::default() };
+            cells(Row { node: "r0".parse().unwrap(), label: None, contact }, Some(10))[4].clone()
+        });
+        assert_eq!(shown, ["none, not called yet", "none, not called yet", "none, SILENT"]);
+    }
 }

@@ -132,6 +132,7 @@ impl<E: Machine> Replica<E> {
         match event {
             Event::Restore(snapshot) => {
                 (self.applied, self.compacted) = (Applied::restore(&snapshot), snapshot.point.index);
+                self.member.set_stream(self.applied.saved().map(|saved| saved.stream.0));
                 backfiller_of(&mut self.role).note_adopted(snapshot.point.position, None);
                 self.note_refusals();
             }
@@ -256,7 +257,7 @@ impl<E: Machine> Replica<E> {
         let saved = self.applied.saved();
         Report {
             stream: saved.map(|saved| saved.stream.to_string()),
-            synced_through: self.applied.point().position,
+            synced_through: self.applied.whole_through(),
             saved_through: self.applied.saved_point().position,
             producers: saved.map_or(0, |saved| saved.counts.producers()),
             permanent_producers: saved.map_or(0, |saved| saved.counts.permanent()),
