@@ -1,0 +1,10 @@
+# Stories that took absence or an overrule for granted
+
+All are in `testing/trial/tests/recovery`.
+
+| Story | Change |
+|---|---|
+| `read_errors_that_pass_are_no_loss`, `a_sender_keeps_what_it_has_found_intact...` | They waited for read errors to be called a loss, which was the bug. They now wait for "unreadable". The first also lasts 300 s in place of 9, and demands that no loss is named. |
+| `a_lookup_goes_on_below_a_hole...`, `what_is_saved_during_a_lookup_across_a_hole...` | Their first step expected a repeat in a hole to pass uncompared. It must now wait. |
+| `an_anchor_that_was_put_back_does_not_overrule...`, `an_overruled_sender_drops_its_unsaved_batches...`, `a_sender_that_comes_back_keeps_the_last_copy...`, `so_it_does_beyond_damage_in_its_own_log` | An earlier order gave up accepted messages that no stop had named. They now demand that stop, and overrule it. |
+| `a_true_backup_from_before_there_were_writer_epochs...` | It edits the writer epochs out of the checkpoints and not out of the anchors. The order for `TooOld` also lifted the resulting `Outdated`, which now takes its own. |
