@@ -113,6 +113,7 @@ impl Liar<'_> {
     fn message(&mut self) -> Result<Message> {
         let body = match self.input.int_in_range(0..=11)? {
             0 => Body::Status(Status {
+                stream: Default::default(),
                 number: self.near(9)?,
                 synced: self.point()?,
                 vouched: self.point()?,
