@@ -22,3 +22,8 @@ stops again.
 ## Cost
 
 A new verdict between the ends. The sender's damaged end is still given up by hand.
+
+## Still open
+
+The finder's case still fails. It moves the files out after the checkpoint has reached the damage. The intact messages are then
+a hole below the checkpoint, which is reported as `data_lost` and stops nothing.

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 
 use crate::record::{Entry, Record, Scanner, Tag};
 use crate::segment::{Segment, SegmentId, open_name};
-use crate::{Cut, File, Log, Sought, Span, Writer, salvage};
+use crate::{Cut, File, Log, Span, Writer, salvage};
 
 /// Most records are shorter.
 const TAIL_BYTES: u64 = 128 << 10;
@@ -21,6 +21,14 @@ pub struct Cursor {
     has_read_errors: bool,
     /// One of them may have hidden a record from the last scan.
     was_scan_blind: bool,
+}
+
+/// What a search for one record came to.
+pub enum Sought {
+    Found(Record),
+    Absent,
+    /// A read error may have hidden it.
+    Unreadable,
 }
 
 enum Place {

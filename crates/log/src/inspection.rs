@@ -3,15 +3,7 @@
 use std::io::{self, ErrorKind};
 
 use crate::segment::{Segment, SegmentId};
-use crate::{Cursor, Files, Log, Record, Span, Writer};
-
-/// What a search for one record came to.
-pub enum Sought {
-    Found(Record),
-    Absent,
-    /// A read error may have hidden it.
-    Unreadable,
-}
+use crate::{Cursor, Files, Log, Sought, Span, Writer};
 
 impl Log {
     /// The writer's record that contains `position`, even if it is hidden. That is quick at either end of a file.

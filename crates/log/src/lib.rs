@@ -36,11 +36,10 @@ mod versions;
 
 pub use appender::{Appender, is_undone};
 pub use archive::{Archive, Archived};
-pub use cursor::Cursor;
+pub use cursor::{Cursor, Sought};
 pub use disk::{Disk, File};
 pub use files::Files;
 pub use folder::Folder;
-pub use inspection::Sought;
 pub use log::Log;
 pub use offcut::{Cut, Offcut};
 pub use open_files::{BadFile, OpenFiles};

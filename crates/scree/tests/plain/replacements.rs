@@ -105,7 +105,10 @@ fn a_sender_that_comes_back_names_the_accepted_messages_that_it_gives_up() {
         mesh.kill(SENDER.new);
 
         mesh.start("r0");
-        go_back(&mut mesh, SENDER);
+        mesh.start("sender");
+        overrule_stop(&mut mesh, SENDER, "scree reinstate --overrule");
+        overrule_stop(&mut mesh, SENDER, "positions 2 to 101");
+        await_two_copies(&mesh, ["sender", "receiver"]);
         assert_eq!(mesh.status("sender")["unsaved_lost"], json!([{"first": 2, "last": 101}]));
         mesh.succeed("send", &lines(others + 1..=others + 1));
         assert!(mesh.succeed("read --from 2", "") == lines(1..=others + 1));
@@ -212,11 +215,15 @@ fn replace_key(mesh: &Mesh, End { old, new, relays, far }: End) {
 /// The old machine is not taken until an operator has overruled.
 fn go_back(mesh: &mut Mesh, end: End) {
     mesh.start(end.old);
-    await_stop(mesh, end.old, "scree reinstate --overrule");
+    overrule_stop(mesh, end, "scree reinstate --overrule");
+    await_two_copies(mesh, [end.old, end.far]);
+}
+
+fn overrule_stop(mesh: &mut Mesh, end: End, words: &str) {
+    await_stop(mesh, end.old, words);
     mesh.kill(end.old);
     overrule(mesh, End { new: end.old, ..end });
     mesh.start(end.old);
-    await_two_copies(mesh, [end.old, end.far]);
 }
 
 /// The commands to send and to read, once the new machine serves.

@@ -302,7 +302,7 @@ impl<E: Machine> Endpoint for Replica<E> {
             (Outcome::Encoded(..), _) => {}
             (chore, Role::Leader(reign)) => reign.machine.handle_done(now, Done(chore)),
             (Outcome::Chore(result, inventory), Role::Follower(backfiller)) => {
-                backfiller.handle_done(now, result, inventory, &mut Outbox::default());
+                backfiller.handle_done(now, result, *inventory, &mut Outbox::default());
             }
             (Outcome::Commit(_), _) => unreachable!("a member's commits are proposals"),
         }
