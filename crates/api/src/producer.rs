@@ -7,11 +7,11 @@ use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::transport::Channel;
 use tonic::{Code, Status};
 
 use crate::backlog::Backlog;
-use crate::channel::RETRY_GAP;
+use crate::channel::{Channel, RETRY_GAP};
+use crate::flight::Flight;
 use crate::reply::{Screened, is_transient, root_cause, screened};
 use crate::ticket::{Saved, Ticket, Tickets};
 use crate::v1::refusal::Reason;
@@ -42,7 +42,7 @@ pub struct Producer {
 pub struct Progress {
     /// The number of the last message that the producer has taken on.
     pub given: u64,
-    /// How many the sender already had under this name when it first answered.
+    /// How many the sender already had under this name before this producer sent them.
     pub skipped: Option<u64>,
     /// This producer's own messages up to here are in the stream.
     pub saved_through: u64,
@@ -80,27 +80,37 @@ pub enum ProducerError {
 
 impl Producer {
     /// Must be called within a Tokio runtime.
-    pub fn start(channel: Channel, name: String) -> Producer {
+    pub fn start(channel: impl Into<Channel>, name: String) -> Producer {
         Producer::start_after(channel, name, 0)
     }
 
     /// Like [`Producer::resume`], for a program that has kept only the number. To compare the messages that follow it,
     /// the sender needs them in its log, so after pruning this can fail with [`ProducerError::Unverifiable`].
-    pub fn start_after(channel: Channel, name: String, saved_through: u64) -> Producer {
+    pub fn start_after(channel: impl Into<Channel>, name: String, saved_through: u64) -> Producer {
         Producer::resume(channel, name, Bookmark { seq: saved_through, checksum: Bytes::new() })
     }
 
     /// For a program that has restarted. It gives the messages after the bookmark again in the same order, and the
     /// sender skips those that it has.
-    pub fn resume(channel: Channel, name: String, bookmark: Bookmark) -> Producer {
+    pub fn resume(channel: impl Into<Channel>, name: String, bookmark: Bookmark) -> Producer {
         let (queue, input) = mpsc::channel(QUEUED_MESSAGES_MAX);
         let (given, saved_through) = (bookmark.seq, bookmark.seq);
         let (report, progress) =
             watch::channel(Progress { given, saved_through, bookmark: bookmark.clone(), ..Progress::default() });
         let (client, backlog) = (SenderClient::new(screened(channel)), Backlog::after(saved_through));
         let tickets = Tickets::default();
-        let submitter =
-            Submitter { client, name, input: Some(input), bookmark, backlog, tickets, batch_max: usize::MAX, report };
+        let submitter = Submitter {
+            client,
+            name,
+            input: Some(input),
+            bookmark,
+            backlog,
+            tickets,
+            batch_max: usize::MAX,
+            flight: Flight::default(),
+            sent_through: 0,
+            report,
+        };
         Producer { queue, progress, task: tokio::spawn(submitter.run()) }
     }
 
@@ -151,12 +161,17 @@ struct Submitter {
     tickets: Tickets,
     /// Shrinks if the sender's window turns out to be smaller than a request.
     batch_max: usize,
+    flight: Flight,
+    /// The highest that any call has sent.
+    sent_through: u64,
     report: watch::Sender<Progress>,
 }
 
 /// Why a call ended early.
 enum Interruption {
     Passing(String),
+    /// By the line, or by a proxy.
+    Cut(String),
     Final(ProducerError),
 }
 
@@ -164,7 +179,7 @@ impl From<Status> for Interruption {
     fn from(status: Status) -> Interruption {
         let words = root_cause(&status);
         match status.code() {
-            _ if is_transient(&status) => Interruption::Passing(format!("the sender does not answer: {words}")),
+            _ if is_transient(&status) => Interruption::Cut(format!("the sender does not answer: {words}")),
             Code::AlreadyExists => Interruption::Final(ProducerError::Conflict(words)),
             Code::NotFound => Interruption::Final(ProducerError::Forgotten(words)),
             _ => Interruption::Final(ProducerError::Refused(words)),
@@ -208,10 +223,15 @@ impl Call {
 impl Submitter {
     async fn run(mut self) -> Result<(), ProducerError> {
         loop {
-            match self.call().await {
+            let (mut call, start) = (Call { sent_through: self.bookmark.seq, ..Call::default() }, self.bookmark.seq);
+            match self.call(&mut call).await {
                 Ok(()) => return Ok(()),
                 Err(Interruption::Final(error)) => return Err(error),
                 Err(Interruption::Passing(why)) => self.pause(why).await,
+                Err(Interruption::Cut(why)) => {
+                    self.flight.note_cut(call.sent_through.saturating_sub(start), self.bookmark.seq - start);
+                    self.pause(why).await;
+                }
             }
         }
     }
@@ -221,10 +241,9 @@ impl Submitter {
         tokio::time::sleep(RETRY_GAP).await;
     }
 
-    async fn call(&mut self) -> Result<(), Interruption> {
+    async fn call(&mut self, call: &mut Call) -> Result<(), Interruption> {
         let (requests, outgoing) = mpsc::channel(1);
-        let mut call = Call { sent_through: self.bookmark.seq, ..Call::default() };
-        let first = SubmitRequest { after: Some(self.bookmark.clone()), ..self.request(1, Vec::new(), &mut call) };
+        let first = SubmitRequest { after: Some(self.bookmark.clone()), ..self.request(1, Vec::new(), call) };
         requests.try_send(first).expect("a new channel has room");
         let mut client = self.client.clone();
         let opening = async {
@@ -232,18 +251,20 @@ impl Submitter {
             Ok::<_, Status>((answers.message().await?, answers))
         };
         let Some((first, mut answers)) = self.take_input_during(opening).await.transpose()? else { return Ok(()) };
-        self.handle_answer(first, &mut call).await?;
-        while !self.is_finished(&call)? {
+        self.handle_answer(first, call).await?;
+        while !self.is_finished(call)? {
             // Whatever an answer has asked for, the backlog begins after the bookmark.
             call.sent_through = call.sent_through.max(self.bookmark.seq);
+            let room = call.room().min(self.flight.room(call.sent_through - self.bookmark.seq));
             tokio::select! {
                 biased;
-                answer = answers.message() => self.handle_answer(answer?, &mut call).await?,
-                Ok(slot) = requests.reserve(), if call.sent_through < self.backlog.last_seq() && call.room() > 0 => {
-                    let drafts = self.backlog.batch(call.sent_through + 1, self.batch_max.min(call.room()));
+                answer = answers.message() => self.handle_answer(answer?, call).await?,
+                Ok(slot) = requests.reserve(), if call.sent_through < self.backlog.last_seq() && room > 0 => {
+                    let drafts = self.backlog.batch(call.sent_through + 1, self.batch_max.min(room));
                     let count = drafts.len();
-                    slot.send(self.request(call.sent_through + 1, drafts, &mut call));
+                    slot.send(self.request(call.sent_through + 1, drafts, call));
                     call.sent_through += count as u64;
+                    self.sent_through = self.sent_through.max(call.sent_through);
                     call.batch_largest = call.batch_largest.max(count);
                 }
                 () = self.take_input(), if self.wants_input() => {}
@@ -266,7 +287,9 @@ impl Submitter {
     }
 
     fn wants_input(&self) -> bool {
-        self.input.is_some() && self.backlog.has_room() && self.tickets.has_room()
+        // Once the log is pruned, no repeat's ticket is answered before the last repeat has been compared.
+        let is_repeating = self.report.borrow().skipped > Some(self.backlog.last_seq());
+        self.input.is_some() && self.backlog.has_room() && (is_repeating || self.tickets.has_room())
     }
 
     fn is_all_saved(&self) -> bool {
@@ -349,10 +372,11 @@ impl Submitter {
         self.tickets.answer(&answer.positions);
         if let Some(bookmark) = answer.bookmark.filter(|bookmark| bookmark.seq >= self.bookmark.seq) {
             self.backlog.release_through(bookmark.seq);
+            self.flight.note_passed(bookmark.seq - self.bookmark.seq);
             self.bookmark = bookmark;
         }
         self.report.send_modify(|progress| {
-            progress.skipped.get_or_insert(accepted);
+            progress.skipped = progress.skipped.filter(|_| accepted <= self.sent_through).or(Some(accepted));
             progress.passed_through = self.bookmark.seq;
             // A number alone claims only that so many are saved. A checksum also says which.
             let proven = if progress.bookmark.checksum.is_empty() { answer.saved_through } else { verified };

@@ -64,6 +64,8 @@ pub(crate) struct GuardedListener {
 #[derive(Clone)]
 pub(crate) struct Guests {
     listener: &'static str,
+    /// As TLS names it.
+    protocol: &'static [u8],
     useful_rights: &'static [Right<'static>],
     connections: Quota,
     refusals: Quota,
@@ -126,12 +128,13 @@ impl Guests {
         let files = files_max();
         let [connections, refusals] =
             [files - OTHER_FILES.min(files / 2), REFUSALS_MAX.min(files / 32)].map(Quota::new);
-        Guests { listener: "api", useful_rights, connections, refusals, tls_unsent_bytes_max }
+        Guests { listener: "api", protocol: b"h2", useful_rights, connections, refusals, tls_unsent_bytes_max }
     }
 
     pub fn of_admin() -> Guests {
         Guests {
             listener: "admin",
+            protocol: b"http/1.1",
             useful_rights: &[Right::Watch],
             connections: Quota::new(ADMIN_CONNECTIONS_MAX.min(files_max() / 16)),
             refusals: Quota::new(0),
@@ -256,7 +259,7 @@ impl Client {
         sockopt::set_tcp_keepidle(&stream, IDLE_PROBE_GAP)?;
         let (stream, rights, tls_bytes): (Pin<Box<dyn Duplex>>, _, _) = match access {
             Some(access) => {
-                let (mut stream, pass) = access.admit(stream, &has_greeted).await?;
+                let (mut stream, pass) = access.admit(stream, guests.protocol, &has_greeted).await?;
                 stream.get_mut().1.set_buffer_limit(Some(guests.tls_unsent_bytes_max));
                 (Box::pin(stream), Rights::Of(pass), TLS_BYTES + guests.tls_unsent_bytes_max)
             }

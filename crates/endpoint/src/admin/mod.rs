@@ -38,6 +38,7 @@ const INDEX: &str = "\
 /metrics       for Prometheus
 /livez         200 unless the process is stuck
 /readyz        200 while it serves clients
+/leaderz       200 while clients are to come here, for a load balancer
 /healthz       200 unless the stream is stalled or refusing
 /relays        counts and standing of the relays, and the routes in use
 /relays/NAME   one relay, with the reason for its standing
@@ -89,6 +90,9 @@ impl<R: Role> Admin<R> {
         } else {
             page::routes()
         };
+        // Its answer costs nothing, and a balancer takes a late one for a failure. So it does not wait for viewers.
+        let watch = self.watch.clone();
+        let leads = get(async move || verdict(watch.claims_lead(), || "It does not lead.\n".to_owned()));
         let routes = front
             .route("/status", get(Self::status))
             .route("/history", get(Self::history))
@@ -108,6 +112,7 @@ impl<R: Role> Admin<R> {
             .fallback((StatusCode::NOT_FOUND, INDEX))
             .with_state(Arc::new(self));
         pace::limit(routes.merge(membership::routes(reloader)).merge(offsets::routes(coordinator)))
+            .route("/leaderz", leads)
     }
 
     async fn status(State(admin): State<Arc<Self>>, RawQuery(query): RawQuery) -> Json<Status> {

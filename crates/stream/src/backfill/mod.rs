@@ -374,7 +374,11 @@ impl Backfiller {
         self.first_unconfirmed_hole().is_some()
     }
 
-    /// For the backfill of those.
+    pub fn is_reserve_short(&self) -> bool {
+        self.inventory.lacks_room
+    }
+
+    /// For the backfill of the holes that a named reader waits at.
     pub fn lacks_room(&self) -> bool {
         self.inventory.lacks_room && self.has_unconfirmed_holes()
     }
