@@ -37,7 +37,7 @@ mod versions;
 
 pub use appender::{Appender, is_undone};
 pub use archive::{Archive, Archived};
-pub use cursor::Cursor;
+pub use cursor::{Cursor, Sought};
 pub use disk::{Disk, File};
 pub use files::Files;
 pub use folder::Folder;

@@ -7,6 +7,7 @@ use scree_log::Spans;
 use serde::{Deserialize, Serialize};
 
 use crate::Overreach;
+use crate::recovery::overrule::Shown;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Report {
@@ -37,6 +38,8 @@ pub struct Report {
     pub pruned_through: u64,
     /// Saved positions that this end lacks, and is backfilling unless they are lost.
     pub missing: Spans,
+    /// Those of them whose only copy, if there is one, is on a disk that fails to read it.
+    pub unreadable: Spans,
     /// Saved positions that both ends lack, and that the receiver was to keep. Of those that only the far end
     /// misses, this has the first span.
     pub lost: Spans,
@@ -57,6 +60,14 @@ pub struct Report {
 }
 
 impl Report {
+    /// Adds what is left, for the one stop that does not say so itself.
+    pub(crate) fn with_loss(mut self, shown: Option<Shown>) -> Report {
+        if let (Some(Stop::Outdated), Some(detail), Some(shown)) = (self.stop, &mut self.detail, shown) {
+            *detail += &format!(", which keeps what the two folders hold up to position {}", shown.kept_through);
+        }
+        self
+    }
+
     /// Sets the state, from the gravest thing that is true.
     pub(crate) fn in_state(self, stop: Option<Stop>, failure: Option<&str>, caught_up: bool) -> Report {
         let (state, detail) = match (stop, failure) {
@@ -103,7 +114,8 @@ pub enum Stop {
     Forked { position: u64 },
     #[error(
         "the receiver once held up to position {last}, but {first} is damaged there and the sender lacks it; \
-         restore the sender's data folder, or see \"Saved messages lost\" in docs/operations.md"
+         restore the sender's data folder, or to give up just those positions, stop either end and run \
+         `scree reinstate --overrule`; see \"Saved messages lost\" in docs/operations.md"
     )]
     Lost { first: u64, last: u64 },
     #[error(

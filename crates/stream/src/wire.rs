@@ -4,10 +4,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use scree_base::{Incarnation, Lane, Malformed, PerLane, Rope, Signable, Signed};
 pub use scree_group::{Introduction, RecoveryEpoch};
+use scree_log::Spans;
 
 pub use crate::recovery::admission::{Reused, Testimony, Tip};
 pub use crate::recovery::anchored::{Holder, Predecessor};
 pub use crate::recovery::lineage::{Generation, Lineage};
+pub use crate::recovery::overrule::Order;
 use crate::recovery::writer_epochs::WriterEpoch;
 pub use crate::retention::{Limits, Watermarks};
 use crate::{Digest, Mark, Receipt, Revision, ShortDigest, Stop, StreamId};
@@ -112,15 +114,15 @@ pub struct Echo {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Verdict {
     /// The sender is behind, and asks for the receiver's checkpoint, provided that this comes after its own `saved` mark.
-    Behind {
-        partial: Option<Partial>,
-        saved: Option<Mark>,
-    },
+    Behind { partial: Option<Partial>, saved: Option<Mark> },
     /// The receiver's disk is a backup. It is to drop its unconfirmed tail, and start over.
     Rewind,
     /// The logs agree.
     Open(Extent),
-    Stopped(Stop),
+    /// With the position up to which an overrule would keep the stream, if that would give anything up.
+    Stopped(Stop, Option<u64>),
+    /// An operator has given up the damaged end of the receiver's log. It is to drop that, and start over.
+    GiveUp,
 }
 
 /// How far the stream can have got before this session.
@@ -244,12 +246,22 @@ pub struct Partial {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Holdings {
     pub watermarks: Watermarks,
-    /// Other than what this session has found to be lost.
-    pub has_holes: bool,
+    pub holes: Holes,
     pub loss: Option<Loss>,
     pub want: Option<Want>,
     /// Of the refused readers on its disk.
     pub refusals_version: u32,
+}
+
+/// What an end lacks, other than what this session has found to be lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Holes {
+    #[default]
+    None,
+    /// It may ask for any position.
+    Open,
+    /// Only positions that the far end has answered for, and that some disk fails to read.
+    Unreadable,
 }
 
 /// The first span of the saved positions that both ends lack, and how many there are in all.
@@ -335,6 +347,19 @@ pub struct Backfill {
     pub watermarks: Watermarks,
     /// As in [`Kind::Found`], which can overtake this item in turn.
     pub finds: u32,
+    /// The body is empty for now, since a disk that may have these positions fails to read them.
+    pub is_deferred: bool,
+}
+
+impl Backfill {
+    /// Shortens an answer without a body, so that it is deferred for all that is `unreadable` or has none of it.
+    pub(crate) fn defer(&mut self, unreadable: &Spans) {
+        match unreadable.at_or_after(self.first) {
+            Some(span) if span.first <= self.first => (self.last, self.is_deferred) = (self.last.min(span.last), true),
+            Some(span) => self.last = self.last.min(span.first - 1),
+            None => {}
+        }
+    }
 }
 
 impl Kind {

@@ -18,8 +18,8 @@ use crate::recovery::reconcile::{Far, Plan, outline, plan};
 use crate::recovery::tenure::{Handoff, Leg, Tenure};
 use crate::transfer::Assembly;
 use crate::wire::{
-    Ballot, Echo, Extent, Generation, Grant, Holder, Item, Kind, Partial, Piece, Predecessor, RecoveryEpoch, Remark,
-    Session, Speaker, Standing, Testimony, Tip, Verdict,
+    Ballot, Echo, Extent, Generation, Grant, Holder, Holes, Item, Kind, Partial, Piece, Predecessor, RecoveryEpoch,
+    Remark, Session, Speaker, Standing, Testimony, Tip, Verdict,
 };
 use crate::{Mark, Receipt, Revision, Stop};
 
@@ -66,6 +66,7 @@ enum Phase {
     Undecided,
     Bridging,
     Rewinding,
+    GivingUp,
     Fetching {
         partial: Option<Partial>,
         saved: Option<Mark>,
@@ -144,9 +145,9 @@ impl SessionState {
         matches!(self.phase, Phase::Open(..))
     }
 
-    /// The receiver's anchor, if the session has stopped.
-    pub fn stopped_beside(&self) -> Option<Generation> {
-        self.stop().map(|_| self.meeting.receiver.lineage.anchor)
+    /// If the session has stopped for a loss: the receiver's anchor, and how far an overrule would keep the stream.
+    pub fn loss(&self) -> Option<(Generation, u64)> {
+        Some((self.meeting.receiver.lineage.anchor, self.meeting.kept_through(self.stop()?)?))
     }
 
     pub fn standing(
@@ -160,9 +161,12 @@ impl SessionState {
         let verdict = match self.phase {
             Phase::Undecided | Phase::Bridging => return None,
             Phase::Rewinding => Verdict::Rewind,
+            Phase::GivingUp => Verdict::GiveUp,
             Phase::Fetching { partial, saved, .. } => Verdict::Behind { partial, saved },
-            Phase::Open(extent, _) => backfiller.stop().map_or(Verdict::Open(extent), Verdict::Stopped),
-            Phase::Stopped(stop) => Verdict::Stopped(stop),
+            Phase::Open(extent, _) => {
+                backfiller.stop().map_or(Verdict::Open(extent), |stop| Verdict::Stopped(stop, None))
+            }
+            Phase::Stopped(stop) => Verdict::Stopped(stop, self.meeting.kept_through(stop)),
         };
         let (is_anchored, echo) = (self.is_anchored, Echo { senders: asked, receivers: self.asked });
         // A group that is renewed outranks its members' earlier logs, so it must first have adopted what is saved.
@@ -303,8 +307,10 @@ impl Sender {
 
     /// Each folder is measured by both anchors, since its own may have gone back with it.
     fn meet(&mut self, mut receiver: Testimony, far: Far) -> Meeting {
+        let anchors = [self.anchoring.lineage.anchor, receiver.lineage.anchor];
+        let logs_end = self.backlog.history().end().max(far.end());
         let (mut sender, mut accepted) =
-            (self.anchoring.testimony(), self.anchoring.state.accepted.max(self.sent_in_earlier_incarnations));
+            (self.anchoring.testimony(anchors), self.anchoring.state.accepted.max(self.sent_in_earlier_incarnations));
         sender.has_caught_up = self.intake.is_some() || self.tenure.is_some();
         if self.has_anchored {
             accepted = self.backlog.tip(self.backlog.synced_position());
@@ -315,7 +321,16 @@ impl Sender {
         receiver.lineage = receiver.lineage.short_if(far.end() < output);
         let AnchorState { confirmed, ancestry, .. } = self.anchoring.state;
         let has_credit = self.intake.is_none() && self.credit.may_be_noted();
-        Meeting { sender, receiver, accepted, ancestry, confirmed, may_have_dead_tail: self.is_cold(), has_credit }
+        Meeting {
+            sender,
+            receiver,
+            accepted,
+            ancestry,
+            confirmed,
+            may_have_dead_tail: self.is_cold(),
+            has_credit,
+            logs_end,
+        }
     }
 
     pub(super) fn handle_grant(&mut self, grant: Grant, holder: Holder) {
@@ -324,7 +339,8 @@ impl Sender {
         // The backfiller acts on these only once the logs agree.
         (self.backfiller.confirmed, self.backfiller.receivers_limits) = (grant.confirmed, grant.limits);
         let claimed = grant.receipt.as_ref().map(|receipt| receipt.unverified().mark.position);
-        self.backfiller.is_receiver_short = grant.holdings.has_holes || claimed < Some(self.backlog.saved_position());
+        self.backfiller.is_receiver_short =
+            grant.holdings.holes == Holes::Open || claimed < Some(self.backlog.saved_position());
         self.backfiller.handle_holdings(grant.holdings);
         self.outbox.handle_probed(grant.probed);
         match grant.remark {
@@ -523,6 +539,7 @@ impl Sender {
         let phase = match plan? {
             Plan::Adopt { cut_after } => self.fetch_checkpoint(session_state, cut_after)?,
             Plan::Bridge { .. } => Phase::Bridging,
+            Plan::GiveUp => Phase::GivingUp,
             Plan::Rewind => self.admit(session_state).map(|_| Phase::Rewinding)?,
             Plan::Resume | Plan::Offer => self.open_session(session_state, plan == Ok(Plan::Offer))?,
         };

@@ -5,9 +5,9 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use scree_base::{NodeId, PerLane, decode, encode};
 use scree_stream::wire::{
-    Backfill, Ballot, Claim, Condition, Echo, Extent, Generation, Grant, Holdings, IncarnationId, Inquiry,
-    Introduction, Item, Kind, Limits, Loss, Partial, ReceiverStatus, RecoveryEpoch, Remark, Reused, SenderStatus,
-    Session, Speaker, Standing, Testimony, Tip, Verdict, Want, Watermarks,
+    Backfill, Ballot, Claim, Condition, Echo, Extent, Generation, Grant, Holdings, Holes, IncarnationId, Inquiry,
+    Introduction, Item, Kind, Limits, Loss, Order, Partial, ReceiverStatus, RecoveryEpoch, Remark, Reused,
+    SenderStatus, Session, Speaker, Standing, Testimony, Tip, Verdict, Want, Watermarks,
 };
 use scree_stream::{
     Attributes, Batch, Checkpoint, Mark, PeerMessage, Receipt, Revision, Stop, StreamId, verify_receipt,
@@ -49,7 +49,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
     let (watermarks, loss) = (Watermarks { sender: 4, receiver: 3 }, Some(Loss { first: 1, last: 2, messages: 2 }));
     let holdings = Holdings {
         watermarks,
-        has_holes: true,
+        holes: Holes::Open,
         loss,
         want: Some(Want { id: 5, first: 6, last: 7, credit_bytes: 8 }),
         refusals_version: 1,
@@ -92,7 +92,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         testimony: Testimony {
             lineage: generation.lineage(),
             output,
-            overrule: Some(generation),
+            overrule: Some(Order { kept_through: 3, releases: [true, false] }),
             reused,
             ..Testimony::default()
         },
@@ -120,7 +120,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         granted,
         grant: None,
     };
-    let backfill = Kind::Backfill(Backfill { want: 5, first: 1, last: 2, watermarks, finds: 3 });
+    let backfill = Kind::Backfill(Backfill { want: 5, first: 1, last: 2, watermarks, finds: 3, is_deferred: false });
     let item = |kind| Item { session, number: 18, kind, body: first_batch().into() }.encode().join().into();
     vec![
         encode(&SenderStatus {

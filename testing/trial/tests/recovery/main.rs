@@ -14,6 +14,7 @@ mod lingering;
 mod losses;
 mod marks;
 mod mixtures;
+mod overrules;
 mod pruning;
 mod readers;
 mod requests;
@@ -112,6 +113,13 @@ fn overrule_receiver(world: &mut World) {
 /// The ends stop for that reason, and an operator has them go on.
 fn overrule_stop(world: &mut World, stop: Stop) -> Outcome {
     assert_eq!(await_stop(world)?, stop);
+    overrule_sender(world, 0);
+    Ok(())
+}
+
+/// The sender stops for messages that it has accepted, and an operator gives them up.
+fn give_up_accepted(world: &mut World) -> Outcome {
+    assert!(matches!(await_stop(world)?, Stop::AcceptedMissing { .. }));
     overrule_sender(world, 0);
     Ok(())
 }
