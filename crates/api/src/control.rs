@@ -1,4 +1,4 @@
-//! A reader's short calls. Each has a deadline, and none waits behind messages: see [`Channel`](crate::Channel).
+//! A reader's short calls. Each has a deadline, and none waits behind messages: see [`Channel`].
 
 use std::time::{Duration, Instant};
 
@@ -7,10 +7,10 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
 use tonic::{Response, Status};
 
-use crate::HEARTBEAT_MS;
 use crate::reply::{Screened, is_transient};
 use crate::v1::receiver_client::ReceiverClient;
 use crate::v1::{Heartbeat, PollRequest};
+use crate::{Channel, HEARTBEAT_MS};
 
 /// The receiver itself gives up waiting for its disk sooner.
 pub const ANSWER_WAIT_MAX: Duration = Duration::from_secs(10);
@@ -31,7 +31,7 @@ pub struct Pulse {
 }
 
 impl Pulse {
-    pub fn new(mut client: ReceiverClient<Screened>, gap_ms: u32) -> Pulse {
+    pub fn new(mut client: ReceiverClient<Screened<Channel>>, gap_ms: u32) -> Pulse {
         // The receiver questions the sender only while it is being asked.
         let calls_per_beat = gap_ms.div_ceil(HEARTBEAT_MS);
         let gap = Duration::from_millis((gap_ms / calls_per_beat).max(HEARTBEAT_MS_MIN).into());

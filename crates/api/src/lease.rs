@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+use crate::Channel;
 use crate::LEASE;
 use crate::control::within;
 use crate::reply::{Screened, is_transient};
@@ -22,7 +23,7 @@ pub(crate) struct Lease {
 
 impl Lease {
     /// The grant may have been under way for any time, so only a renewal makes it certain.
-    pub fn new(mut client: ReceiverClient<Screened>, reader: String, token: String) -> Lease {
+    pub fn new(mut client: ReceiverClient<Screened<Channel>>, reader: String, token: String) -> Lease {
         let request = ConfirmRequest { reader, fencing_token: token, ..ConfirmRequest::default() };
         let ((report, certain_until), mut renewal) = (watch::channel(Instant::now()), JoinSet::new());
         renewal.spawn(async move {

@@ -97,7 +97,7 @@ impl Producer {
         let (given, saved_through) = (bookmark.seq, bookmark.seq);
         let (report, progress) =
             watch::channel(Progress { given, saved_through, bookmark: bookmark.clone(), ..Progress::default() });
-        let (client, backlog) = (SenderClient::new(screened(channel)), Backlog::after(saved_through));
+        let (client, backlog) = (SenderClient::new(screened(channel.into())), Backlog::after(saved_through));
         let tickets = Tickets::default();
         let submitter = Submitter {
             client,
@@ -151,7 +151,7 @@ impl Producer {
 }
 
 struct Submitter {
-    client: SenderClient<Screened>,
+    client: SenderClient<Screened<Channel>>,
     name: String,
     /// `None` once the producer has finished giving.
     input: Option<mpsc::Receiver<Queued>>,

@@ -33,7 +33,7 @@ pub struct Reader {
 
 /// One `Read` call after another.
 struct Feed {
-    client: ReceiverClient<Screened>,
+    client: ReceiverClient<Screened<Channel>>,
     /// Its position and its mark move on with each batch. The mark never goes back, so it covers all that it once did.
     request: ReadRequest,
     call: Call,
@@ -70,7 +70,7 @@ impl Reader {
     /// An exclusive reader takes all before `from_position` for done, unless `done_through` says otherwise.
     pub fn new(channel: impl Into<Channel>, mut request: ReadRequest) -> Reader {
         request.done_through.get_or_insert(request.from_position.saturating_sub(1));
-        let client = ReceiverClient::new(screened(channel));
+        let client = ReceiverClient::new(screened(channel.into()));
         let feed =
             Feed { client, request, call: Call::None, warned: None, lease: None, displaced: None, withheld: None };
         Reader { feed, pulse: None, reminders: BTreeMap::new() }
@@ -256,7 +256,7 @@ impl Feed {
 
 /// Where the stream begins and ends. Waits out any outage, also the sender's.
 pub async fn describe(channel: impl Into<Channel>) -> Result<DescribeResponse, Status> {
-    let (mut client, mut warned) = (ReceiverClient::new(screened(channel)), None);
+    let (mut client, mut warned) = (ReceiverClient::new(screened(channel.into())), None);
     loop {
         match client.describe(DescribeRequest {}).await {
             Err(status) if is_transient(&status) => pause(&status, &mut warned).await,
@@ -267,7 +267,7 @@ pub async fn describe(channel: impl Into<Channel>) -> Result<DescribeResponse, S
 
 /// A displaced reader has nothing to report if the name has confirmed that position all the same.
 async fn try_confirm(
-    client: &mut ReceiverClient<Screened>,
+    client: &mut ReceiverClient<Screened<Channel>>,
     request: &ConfirmRequest,
     is_exclusive: bool,
 ) -> Result<(), Status> {
@@ -285,7 +285,7 @@ async fn try_confirm(
 }
 
 /// A refusal ends it. The read reports that.
-async fn remind(mut client: ReceiverClient<Screened>, request: ConfirmRequest) {
+async fn remind(mut client: ReceiverClient<Screened<Channel>>, request: ConfirmRequest) {
     loop {
         tokio::time::sleep(RECONFIRM_GAP).await;
         let outcome = within(ANSWER_WAIT_MAX, client.confirm(request.clone())).await;

@@ -8,16 +8,14 @@ use tonic::codegen::http::{Response, StatusCode};
 use tonic::{Code, Status};
 use tower::util::MapResponse;
 
-use crate::Channel;
-
 /// No endpoint sends this header, and tonic panics if it is malformed.
 const DETAILS: &str = "grpc-status-details-bin";
 
-pub(crate) type Screened = MapResponse<Channel, fn(Response<Body>) -> Response<Body>>;
+pub(crate) type Screened<S> = MapResponse<S, fn(Response<Body>) -> Response<Body>>;
 
 /// Drops the body of an error page. tonic would parse it as messages, and without it goes by the HTTP status.
-pub(crate) fn screened(channel: impl Into<Channel>) -> Screened {
-    MapResponse::new(channel.into(), |response| {
+pub(crate) fn screened<S>(channel: S) -> Screened<S> {
+    MapResponse::new(channel, |response| {
         let (mut head, body) = response.into_parts();
         head.headers.remove(DETAILS);
         let body = body.map_frame(|mut frame| {
