@@ -1,7 +1,7 @@
 //! What one issue of charters has changed, in a form from which every node can work out its own.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, BufRead};
+use std::io::{self, BufRead, Write};
 use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{Certificate, Charter, Edition, Labels, Lineage, NodeId, Signed, Topology};
 
 /// It states values and not differences, so applying it to a charter that already has a part of it does no harm.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Change {
     pub edition: Edition,
     pub relays: u32,
@@ -21,7 +21,7 @@ pub struct Change {
     pub successors: Vec<Signed<Certificate>>,
     /// The signed roster of each end that is a group, encoded.
     pub groups: BTreeMap<NodeId, Vec<u8>>,
-    /// Those that are new. A change of format 4 or earlier may end before them, and does before the lineage.
+    /// Those that are new.
     pub labels: Labels,
     /// Likewise what is new.
     pub lineage: Lineage,
@@ -33,6 +33,19 @@ pub struct Enrolment {
     pub address: SocketAddr,
     /// Where the others of its group reach it.
     pub peer_address: Option<SocketAddr>,
+}
+
+/// The labels and the lineage are left out where they are empty and last.
+impl BorshSerialize for Change {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Change { edition, relays, members, links, successors, groups, labels, lineage } = self;
+        (edition, relays, members, links, successors, groups).serialize(writer)?;
+        match (labels.is_empty(), lineage.is_empty()) {
+            (true, true) => Ok(()),
+            (false, true) => labels.serialize(writer),
+            (_, false) => (labels, lineage).serialize(writer),
+        }
+    }
 }
 
 impl Change {
