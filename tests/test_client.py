@@ -154,8 +154,11 @@ def test_a_reader_does_not_go_on_in_a_history_that_was_rolled_back(mesh, folder)
     with scree.Reader(mesh.receiver_api) as reader:
         kept, gone = [reader.mark for _ in itertools.islice(reader, 2)]
         mesh.inject("kill", nodes=endpoints)
-        assert run_scree("reinstate", "--overrule", "--config", folder / "mesh/sender/config.toml").returncode == 0
         mesh.inject("start", nodes=endpoints, disk="snapshot")
+        eventually(lambda: "has stopped" in run_scree("status", "--at", mesh.sender_admin).stdout)
+        mesh.inject("kill", nodes=["sender"])
+        assert run_scree("reinstate", "--overrule", "--config", folder / "mesh/sender/config.toml").returncode == 0
+        mesh.inject("start", nodes=["sender"])
         mesh.send(b"new 2", b"new 3")
         with pytest.raises(scree.Refused, match="position 2 that the stream does not have"):
             next(reader)

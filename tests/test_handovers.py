@@ -129,9 +129,12 @@ def test_a_standby_is_refused_after_a_rollback_until_the_name_is_reset(plant, st
         kill(plant, node)
         shutil.rmtree(plant.path(node, "data"))
         shutil.move(folder / f"{node}.backup", plant.path(node, "data"))
-    assert run_scree("reinstate", "--overrule", "--config", plant.path("sender", "config.toml")).returncode == 0
     for node in ends:
         plant.start(stack, node)
+    eventually(lambda: "has stopped" in run_scree("status", "--at", plant.sender_admin).stdout)
+    kill(plant, "sender")
+    assert run_scree("reinstate", "--overrule", "--config", plant.path("sender", "config.toml")).returncode == 0
+    plant.start(stack, "sender")
     send(plant, 3)
     for _ in range(2):
         with pytest.raises(scree.Refused, match="rolled back"):
