@@ -44,7 +44,7 @@ impl SecretKey {
     }
 
     /// A key for one `purpose` that only this node and `peer` can compute.
-    pub fn agree(&self, peer: &PublicKeys, purpose: &'static str) -> [u8; 32] {
+    pub fn agree(&self, peer: &PublicKeys, purpose: &str) -> [u8; 32] {
         blake3::derive_key(purpose, self.exchange.diffie_hellman(&peer.exchange.into()).as_bytes())
     }
 }

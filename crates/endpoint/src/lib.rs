@@ -143,7 +143,8 @@ fn serve<R: Role>(
 ) -> Result<()> {
     let (endpoint, Identity { charter, key, .. }) = (config.endpoint()?, identity.clone());
     let papers = Papers::new(config, charter.clone(), disk.clone(), anchor.clone())?;
-    let mesh_endpoint = MeshEndpoint::new(charter.clone(), key.clone(), endpoint.mesh.clone(), rand::random());
+    let mesh_settings = scree_mesh::Settings { dialect: scree_stream::wire::DIALECT, ..endpoint.mesh.clone() };
+    let mesh_endpoint = MeshEndpoint::new(charter.clone(), key.clone(), mesh_settings, rand::random());
     let (sealer, sealings) = std::sync::mpsc::sync_channel(SEALINGS_MAX);
     let mesh_endpoint = mesh_endpoint.with_guarantee_bytes(config.guarantee_bytes).with_sealer(sealer);
     let mesh = EventLoop::new(mesh_endpoint, Apart(network), identity.clone());

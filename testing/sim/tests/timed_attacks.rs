@@ -62,7 +62,12 @@ impl Run {
         let mut workload = Workload::new(topology, load);
         workload.add(0.0, Fault::Shape { links: Links::All, shape: Shape { delay_ms: 2.0, ..Shape::default() } });
         faults.into_iter().chain([corrupt(gang, attacks)]).for_each(|fault| workload.add(1.0, fault));
-        let settings = Settings { fast_router: false, line_kbit_s: NonZeroU32::new(LINE_KBIT_S), flooding: false };
+        let settings = Settings {
+            fast_router: false,
+            line_kbit_s: NonZeroU32::new(LINE_KBIT_S),
+            flooding: false,
+            ..Settings::default()
+        };
         let mut simulation = Simulation::new(workload, Options { settings, trace: true, ..Options::new(seed) });
         let figures = simulation.run(0.0);
         assert_eq!(figures.violations, [""; 0], "{attacks:?}");

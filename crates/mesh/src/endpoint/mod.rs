@@ -127,11 +127,14 @@ pub struct Settings {
     /// Only tests turn it off, so that it cannot make up for a fault of the scheduled mode.
     #[serde(skip)]
     pub flooding: bool,
+    /// The user's name for the version of its statuses and items. Ends that differ in it do not hear each other.
+    #[serde(skip)]
+    pub dialect: &'static str,
 }
 
 impl Default for Settings {
     fn default() -> Settings {
-        Settings { line_kbit_s: None, fast_router: true, flooding: true }
+        Settings { line_kbit_s: None, fast_router: true, flooding: true, dialect: "" }
     }
 }
 
@@ -152,7 +155,7 @@ impl MeshEndpoint {
         let far_end = node.far_end().expect("it is an endpoint's charter");
         let topology = charter.topology.as_ref().expect("an endpoint's charter has the topology");
         MeshEndpoint {
-            seal: Seal::new(node, incarnation, &key, MeshEndpoint::far_keys(&charter)),
+            seal: Seal::new(node, incarnation, settings.dialect, &key, MeshEndpoint::far_keys(&charter)),
             sealer: None,
             router: Router::new(topology, [node.end(), far_end], rng.random()),
             auditor: (node.end() == NodeId::SENDER).then(|| Auditor::new(*charter.signer())),

@@ -59,6 +59,7 @@ impl MeshEndpoint {
         self.seal = Seal::new(
             self.slide.charter.node,
             incarnation,
+            self.settings.dialect,
             &self.slide.key,
             MeshEndpoint::far_keys(&self.slide.charter),
         );

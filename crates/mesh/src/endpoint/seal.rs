@@ -15,8 +15,8 @@ use crate::router::LineState;
 use crate::wire::label::{Label, Secret, WrappedFor};
 use crate::wire::{Micros, PacketId, Proof};
 
-/// Its version covers all that the endpoints say to each other, the stream's statuses and items too.
-const KEY_PURPOSE: &str = "scree 13 end-to-end key";
+/// Its version covers all that the endpoints say to each other, but for what is inside statuses and items.
+const KEY_PURPOSE: &str = "scree 12 end-to-end key";
 const GROUP_KEY_PURPOSE: &str = "scree 1 key for a group";
 
 /// Stands before the data in a packet's body.
@@ -83,6 +83,7 @@ pub struct Ack {
 pub struct Seal {
     node: NodeId,
     incarnation: Incarnation,
+    dialect: &'static str,
     counter: u64,
     /// With each key that each far member may hold, by seat. Every charter lists at least one.
     shared: Vec<(NodeId, Secret)>,
@@ -147,16 +148,18 @@ impl Seal {
     pub fn new(
         node: NodeId,
         incarnation: Incarnation,
+        dialect: &'static str,
         key: &SecretKey,
         far_keys: impl Iterator<Item = (NodeId, PublicKeys)>,
     ) -> Seal {
-        let mut seal = Seal { node, incarnation, counter: 0, shared: Vec::new() };
+        let mut seal = Seal { node, incarnation, dialect, counter: 0, shared: Vec::new() };
         seal.rekey(key, far_keys);
         seal
     }
 
     pub fn rekey(&mut self, key: &SecretKey, far_keys: impl Iterator<Item = (NodeId, PublicKeys)>) {
-        self.shared = far_keys.map(|(member, keys)| (member, key.agree(&keys, KEY_PURPOSE))).collect();
+        let purpose = [KEY_PURPOSE, self.dialect].concat();
+        self.shared = far_keys.map(|(member, keys)| (member, key.agree(&keys, &purpose))).collect();
     }
 
     /// For so many messages, whose nonces this one skips.
@@ -310,10 +313,14 @@ mod tests {
     /// Keys are given by number: the one that `node` holds, and those that it accepts of the far end. The tens are
     /// the seat.
     fn seal(node: NodeId, own: u8, far: &[u8]) -> Seal {
+        seal_in("", node, own, far)
+    }
+
+    fn seal_in(dialect: &'static str, node: NodeId, own: u8, far: &[u8]) -> Seal {
         let key = |number| SecretKey::from_seed([number; 32]);
         let far_keys =
             far.iter().map(|&number| (node.far_end().unwrap().member(number / 10).unwrap(), key(number).public()));
-        Seal::new(node, scree_base::decode(&[7; 16]).unwrap(), &key(own), far_keys)
+        Seal::new(node, scree_base::decode(&[7; 16]).unwrap(), dialect, &key(own), far_keys)
     }
 
     fn is_heard(mut sealer: Seal, opener: &Seal) -> bool {
@@ -374,9 +381,16 @@ mod tests {
         assert!(!is_heard(member(NodeId::RECEIVER, 13, &[1]), &seal(NodeId::SENDER, 1, &after)));
     }
 
+    #[test]
+    fn ends_hear_each_other_only_in_one_dialect() {
+        let receiver = seal_in("new", NodeId::RECEIVER, 3, &[1]);
+        assert!(is_heard(seal_in("new", NodeId::SENDER, 1, &[3]), &receiver));
+        assert!(!is_heard(seal(NodeId::SENDER, 1, &[3]), &receiver));
+    }
+
     /// If this has to change, so does the version in [`KEY_PURPOSE`].
     #[test]
-    fn version_13_is_sealed_as_it_always_was() {
+    fn version_12_is_sealed_as_it_always_was() {
         let (ticket, status) = (Ticket(1), Status { version: 2, session: 16, bytes: "status".into() });
         let (line, exclusion) =
             (LineState { rate: 12.0, spare_rate: 18.0, queue: 13.0, is_full: true }, Some((NodeId::relay(6), 7)));
@@ -390,7 +404,7 @@ mod tests {
             Envelope { address, cumulative_ack: 8, pieces, shard, status, proof, exclusion, echo: Stamp(15) };
         let sealed =
             seal(NodeId::SENDER, 1, &[3, 4]).seal(Readers::All, None, &(envelope, ack), |plain| plain.push(10));
-        assert_eq!(&blake3::hash(&sealed).to_hex()[..16], "0fbb6ad3cf5c131f");
+        assert_eq!(&blake3::hash(&sealed).to_hex()[..16], "7f93880a155ee51a");
     }
 
     #[test]

@@ -83,7 +83,12 @@ pub fn run(input: &[u8]) {
 
 /// The same with the scheduled mode alone, with few rate classes.
 pub fn rate_classes(input: &[u8]) {
-    let settings = Settings { fast_router: false, line_kbit_s: NonZeroU32::new(LINE_KBIT_S), flooding: false };
+    let settings = Settings {
+        fast_router: false,
+        line_kbit_s: NonZeroU32::new(LINE_KBIT_S),
+        flooding: false,
+        ..Settings::default()
+    };
     let (mut mesh, mut items_sent) = (Mesh::with(&settings), 0);
     for step in steps::<TimedStep>(input) {
         items_sent += usize::from(matches!(step, TimedStep::Other(Step::Send { .. })));
