@@ -20,4 +20,4 @@ A new stream gets a first revision that stands for no change. A sender without a
 
 ## Cost
 
-One more sync when a stream begins. A stream of format 4 that no group has used has no revision, so it needs `scree offsets --allow-new-groups` after the upgrade.
+One more sync when a stream begins.

@@ -51,12 +51,14 @@ impl Revision {
         match kept {
             Some(_) => None,
             // Every stream begins with one, so that the lack of one means that it is lost.
-            None if meeting.output_through().max(terms.accepted.position) == 0 => {
-                Some(Revision { generation: Generation::default(), ..self })
-            }
+            None if meeting.output_through().max(terms.accepted.position) == 0 => Some(Revision::origin(self.stream)),
             // Only a receiver that has run throughout is sure to have the last, and sends it.
             None => (!meeting.receiver.has_caught_up).then_some(self),
         }
+    }
+
+    pub(crate) fn origin(stream: StreamId) -> Revision {
+        Revision { stream, generation: Generation::default(), term: 0, count: 0 }
     }
 
     /// It is a new stream's, and stands for no change.

@@ -78,8 +78,12 @@ impl Applied {
         if snapshot.is_blank() {
             return Applied::default();
         }
-        let (notes, checkpoint) = decode_state(&snapshot.state).expect(OWN);
-        let notes: Notes = decode(&notes).expect(OWN);
+        let (stored, checkpoint) = decode_state(&snapshot.state).expect(OWN);
+        let mut notes: Notes = decode(&stored).expect(OWN);
+        // Format 4 lacks the last fields, and kept no revision before the first change.
+        if stored.len() < encode(&notes).len() {
+            notes.revision.get_or_insert(Revision::origin(checkpoint.stream));
+        }
         let (saved_point, saved, later) = (snapshot.point, Some(checkpoint), VecDeque::new());
         Applied { saved_notes: notes.clone(), notes, saved_point, saved, later }
     }

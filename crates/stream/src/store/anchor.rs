@@ -85,6 +85,11 @@ impl Anchor {
         Ok(Anchor { kept, record, is_foreign, folder: Kept::open(data, "generation")?, kept_state, state })
     }
 
+    /// Whether no later format has had a session with it yet.
+    pub fn is_of_format_4(anchor: Arc<dyn Disk>) -> bool {
+        Register::open(anchor, "session").is_ok_and(|(_, state)| state.is_some_and(|it| it.len() < Padded::BYTES))
+    }
+
     /// For a file of the anchor that a start cannot do without.
     pub fn refuse(error: io::Error) -> OpenError {
         match error.kind() {

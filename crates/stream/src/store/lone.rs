@@ -93,7 +93,13 @@ impl Store {
         let has_anchored_refusals = node == NodeId::RECEIVER && memory.anchor_refusals(anchor_disk.clone(), stream)?;
         let gone = gone_through(&log);
         memory.cut_watermarks(checkpoint.get().map(|it| stamps.watermarks_in(it, gone)).unwrap_or_default())?;
-        let revision = Kept::open(anchor_disk.clone(), "revision").map_err(Anchor::refuse)?;
+        let mut revision = Kept::open(anchor_disk.clone(), "revision").map_err(Anchor::refuse)?;
+        let lacks_origin =
+            || node == NodeId::SENDER && revision.get().is_none() && Anchor::is_of_format_4(anchor_disk.clone());
+        if let Some(stream) = anchor.stream().filter(|_| lacks_origin()) {
+            // Format 4 kept none before the first change. If this fails it counts as lost, which is safe.
+            revision.set(Revision::origin(stream)).ok();
+        }
         let readers = open_readers(&anchor_disk).map_err(Anchor::refuse)?;
         let pruned = Pruned::open(anchor_disk.clone())?;
         if let Some(checkpoint) = checkpoint.get() {

@@ -77,6 +77,8 @@ fn a_group_goes_on_from_one_stored_members_folder() {
     assert_all_hold(world, 20);
     let Report { confirmed_through, refused_readers, .. } = world.receivers.report().unwrap();
     assert_eq!((confirmed_through, refused_readers, guests_counts(world).saved.seq), (Some(4), 1, 20));
+    // No consumer group has been used, so none can have lost its offset.
+    assert_eq!(machine::<Receiver>(world).revisions().unwrap().known, None);
 }
 
 #[test]
