@@ -6,6 +6,8 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::SystemTime;
 
+use scree_stream::RETRYING_SUFFIX;
+
 /// Its records' times are left out of its checksum in the stream. That cannot change during an id's life.
 const RESTAMPS: u64 = 1 << 62;
 const COUNTER_BITS: u32 = 30;
@@ -25,6 +27,6 @@ pub fn may_restamp(id: u64) -> bool {
 
 /// No two ids have the same.
 pub fn name(label: &str, id: u64) -> String {
-    let (flag, bits) = if may_restamp(id) { (1 << 31, COUNTER_BITS) } else { (0, COUNTER_BITS + 1) };
-    format!("{label}-{:08x}@{:010}", flag | (id % (1 << bits)), (id & !RESTAMPS) >> bits)
+    let (suffix, bits) = if may_restamp(id) { (RETRYING_SUFFIX, COUNTER_BITS) } else { ("", COUNTER_BITS + 1) };
+    format!("{label}-{:08x}@{:010}{suffix}", id % (1 << bits), (id & !RESTAMPS) >> bits)
 }

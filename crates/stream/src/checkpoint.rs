@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::batch::Batch;
-use crate::producers::Counts;
+use crate::producers::{Count, Counts};
 use crate::recovery::writer_epochs::Saved;
 use crate::{DATED_PRODUCERS_MAX, Mark, Receipt, StreamId};
 
@@ -29,7 +29,17 @@ impl Checkpoint {
 
     pub fn advance(&mut self, batch: &Batch) {
         assert_eq!(batch.before, self.mark);
-        batch.counts.iter().for_each(|&(producer, count)| self.counts.set(producer, count));
+        let mut before = batch.before.position;
+        for &(producer, count) in batch.counts.iter() {
+            self.counts.set(producer, count);
+            if count.seq == count.position - before {
+                self.counts.note_request_end(producer, Count { lifetime: count.lifetime, ..Count::default() });
+            }
+            if !batch.is_continued || count.position < batch.end.position {
+                self.counts.note_request_end(producer, count);
+            }
+            before = count.position;
+        }
         batch
             .writer_epoch
             .into_iter()

@@ -44,7 +44,7 @@ pub use limits::{
 pub use mark::{Digest, Mark, ShortDigest, StreamId};
 pub use message::{Attributes, Content, Created, Draft, Message};
 pub use outbox::MeshCall;
-pub use producers::{Count, Hashed, ProducerId};
+pub use producers::{Count, Hashed, ProducerId, RETRYING_SUFFIX};
 pub use reader::{Horizon, NeedsMark, Question, ReadError, Reader, Seen};
 pub use receipt::{BadReceipt, Receipt, verify_receipt};
 pub use receiver::{Applicant, Appointment, ConfirmError, FencingToken, Receiver};

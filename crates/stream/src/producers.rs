@@ -17,6 +17,12 @@ use crate::recovery::writer_epochs::{WriterEpoch, WriterEpochs};
 const CLOCK_SKEW_S_MAX: u64 = 600;
 /// Stands where format 1 had the number of its entries, which was never this high.
 const FORMAT_2: u32 = u32::MAX;
+/// The same with one more field, once a name of [`Lifetime::Retrying`] is forgotten.
+const FORMAT_5: u32 = u32::MAX - 1;
+/// Follows the date in a name of [`Lifetime::Retrying`].
+pub const RETRYING_SUFFIX: &str = "+r";
+/// Kafka's producers retry their last five requests, and the first of those begins where another ends.
+const REQUEST_ENDS_MAX: usize = 5 + 1;
 
 /// Stands for a producer's name, in the same small size however long the name is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -48,16 +54,49 @@ pub enum Lifetime {
     Dated(u32),
     /// Permanent too. Format 1 had no checksums, so this one's is 0 at its last message of that format, not at seq 0.
     Format1,
+    /// Dated too, for a producer that keeps no checksum and cannot change its name, as Kafka's. The stream remembers
+    /// where its last requests ended, so that their retries need no log. Only names of this kind displace it.
+    Retrying(u32),
+}
+
+/// A producer's [`Count`] at the end of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RequestEnd {
+    pub seq: u64,
+    pub checksum: u128,
+    /// Of that very message. Those of one request are consecutive.
+    pub position: u64,
 }
 
 impl Lifetime {
     pub fn of(name: &str, unix_s: u64) -> Lifetime {
-        let date = date_of(name).filter(|&date| u64::from(date) <= unix_s.saturating_add(CLOCK_SKEW_S_MAX));
-        date.map_or(Lifetime::Permanent, Lifetime::Dated)
+        let is_early = |date: u32| u64::from(date) > unix_s.saturating_add(CLOCK_SKEW_S_MAX);
+        Some(Lifetime::claimed_by(name)).filter(|it| !it.date().is_some_and(is_early)).unwrap_or_default()
     }
 
     pub fn date(self) -> Option<u32> {
-        if let Lifetime::Dated(date) = self { Some(date) } else { None }
+        self.pool_and_date().map(|(_, date)| date)
+    }
+
+    /// A dated name ends in `@` and ten digits, and perhaps [`RETRYING_SUFFIX`].
+    fn claimed_by(name: &str) -> Lifetime {
+        match name.strip_suffix(RETRYING_SUFFIX) {
+            Some(dated) => date_of(dated).map(Lifetime::Retrying),
+            None => date_of(name).map(Lifetime::Dated),
+        }
+        .unwrap_or_default()
+    }
+
+    fn pool_and_date(self) -> Option<(usize, u32)> {
+        match self {
+            Lifetime::Dated(date) => Some((0, date)),
+            Lifetime::Retrying(date) => Some((1, date)),
+            Lifetime::Permanent | Lifetime::Format1 => None,
+        }
+    }
+
+    pub(crate) fn keeps_request_ends(self) -> bool {
+        matches!(self, Lifetime::Retrying(_))
     }
 }
 
@@ -114,15 +153,25 @@ fn key_of(content: &(impl Content + ?Sized)) -> [u8; 32] {
     *hash.as_ref().first_chunk().expect("either hash has 32 bytes or more")
 }
 
-/// A dated name ends in `@` and ten digits.
 fn date_of(name: &str) -> Option<u32> {
     let (_, digits) = name.rsplit_once('@')?;
     (digits.len() == 10 && digits.bytes().all(|byte| byte.is_ascii_digit())).then(|| digits.parse().ok())?
 }
 
-type Shard = BTreeMap<ProducerId, Count>;
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Shard {
+    counts: BTreeMap<ProducerId, Count>,
+    request_ends: BTreeMap<ProducerId, Arc<[RequestEnd]>>,
+}
 
-/// Every name that the stream has had is either here, or dated no later than `forgotten_through`.
+/// The dated names of one kind.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Pool {
+    names: usize,
+    forgotten_through: Option<u32>,
+}
+
+/// Every name that the stream has had is either here, or dated no later than its pool's `forgotten_through`.
 ///
 /// All of it follows from the stream's batches and from no clock, so both ends, and any replay, forget the same names.
 /// Clones share their shards until one changes, so taking a checkpoint of a million counts holds up no command.
@@ -131,45 +180,62 @@ pub struct Counts {
     /// By the id's first byte.
     shards: Vec<Arc<Shard>>,
     producers: usize,
-    dated: usize,
+    pools: [Pool; 2],
+    /// In each pool.
     dated_max: u32,
-    forgotten_through: Option<u32>,
     /// They are encoded among the counts, as names without messages.
     pub writer_epochs: WriterEpochs,
 }
 
 impl Counts {
     pub const ENTRY_BYTES: usize = 2 * 16 + 2 * 8 + 5;
+    /// What a name of [`Lifetime::Retrying`] takes besides.
+    pub const REQUEST_ENDS_BYTES_MAX: usize = 4 + REQUEST_ENDS_MAX * size_of::<RequestEnd>();
 
     pub fn new(dated_max: u32) -> Counts {
         Counts {
             shards: vec![Arc::default(); 256],
             producers: 0,
-            dated: 0,
+            pools: Default::default(),
             dated_max,
-            forgotten_through: None,
             writer_epochs: WriterEpochs::default(),
         }
     }
 
     pub fn get(&self, producer: ProducerId) -> Option<Count> {
-        self.shards[usize::from(producer.0[0])].get(&producer).copied()
+        self.shard(producer).counts.get(&producer).copied()
+    }
+
+    /// The last few, in order. Only a name of [`Lifetime::Retrying`] has any.
+    pub fn request_ends(&self, producer: ProducerId) -> &[RequestEnd] {
+        self.shard(producer).request_ends.get(&producer).map_or(&[], |ends| ends)
     }
 
     pub fn set(&mut self, producer: ProducerId, count: Count) {
         self.insert(producer, count);
-        if self.dated > self.dated_max as usize {
-            self.forget();
+        if let Some(pool) = self.pools.iter().position(|pool| pool.names > self.dated_max as usize) {
+            self.forget(pool);
         }
+    }
+
+    /// Follows [`Counts::set`].
+    pub fn note_request_end(&mut self, producer: ProducerId, end: Count) {
+        if !end.lifetime.keeps_request_ends() || self.get(producer).is_none() {
+            return;
+        }
+        let (Count { seq, checksum, position, .. }, ends) = (end, self.request_ends(producer));
+        let earlier = &ends[ends.len().saturating_sub(REQUEST_ENDS_MAX - 1)..];
+        let ends = earlier.iter().copied().chain([RequestEnd { seq, checksum, position }]).collect();
+        self.shard_mut(producer).request_ends.insert(producer, ends);
     }
 
     /// For a name that has no count: whether it may once have had one.
     pub fn may_have_forgotten(&self, name: &str) -> bool {
-        self.has_forgotten(date_of(name))
+        self.has_forgotten(Lifetime::claimed_by(name))
     }
 
-    pub fn has_forgotten(&self, date: Option<u32>) -> bool {
-        date.is_some() && date <= self.forgotten_through
+    pub fn has_forgotten(&self, lifetime: Lifetime) -> bool {
+        lifetime.pool_and_date().is_some_and(|(pool, date)| Some(date) <= self.pools[pool].forgotten_through)
     }
 
     pub fn producers(&self) -> usize {
@@ -177,20 +243,35 @@ impl Counts {
     }
 
     pub fn permanent(&self) -> usize {
-        self.producers - self.dated
+        self.producers - self.pools.iter().map(|pool| pool.names).sum::<usize>()
+    }
+
+    /// No fewer than the producers take when they are encoded.
+    pub fn bytes(&self) -> usize {
+        self.producers * Counts::ENTRY_BYTES + self.pools[1].names * Counts::REQUEST_ENDS_BYTES_MAX
     }
 
     /// `position` is the checkpoint's.
     pub fn read(reader: &mut impl borsh::io::Read, position: u64) -> borsh::io::Result<Counts> {
         let mut counts = Counts::new(crate::DATED_PRODUCERS_MAX);
         match u32::deserialize_reader(reader)? {
-            FORMAT_2 => {
-                (counts.dated_max, counts.forgotten_through) = BorshDeserialize::deserialize_reader(reader)?;
+            format @ (FORMAT_2 | FORMAT_5) => {
+                (counts.dated_max, counts.pools[0].forgotten_through) = BorshDeserialize::deserialize_reader(reader)?;
+                if format == FORMAT_5 {
+                    counts.pools[1].forgotten_through = Some(u32::deserialize_reader(reader)?);
+                }
                 for _ in 0..u32::deserialize_reader(reader)? {
                     let (producer, count): (ProducerId, Count) = BorshDeserialize::deserialize_reader(reader)?;
                     match WriterEpoch::new(count.checksum as u32).filter(|_| count.seq == 0) {
                         Some(writer_epoch) => counts.writer_epochs.insert(count.position, writer_epoch),
                         None => counts.insert(producer, count),
+                    }
+                    if count.lifetime.keeps_request_ends() {
+                        let ends = Vec::<RequestEnd>::deserialize_reader(reader)?;
+                        counts
+                            .shard_mut(producer)
+                            .request_ends
+                            .extend((!ends.is_empty()).then(|| (producer, ends.into())));
                     }
                 }
             }
@@ -205,38 +286,55 @@ impl Counts {
         Ok(counts)
     }
 
-    fn insert(&mut self, producer: ProducerId, count: Count) {
-        let old = Arc::make_mut(&mut self.shards[usize::from(producer.0[0])]).insert(producer, count);
-        let dated = |count: Count| usize::from(count.lifetime.date().is_some());
-        self.producers += usize::from(old.is_none());
-        self.dated = self.dated + dated(count) - old.map_or(0, dated);
+    fn shard(&self, producer: ProducerId) -> &Shard {
+        &self.shards[usize::from(producer.0[0])]
     }
 
-    /// Takes the half of the dated names that has been idle longest, and forgets the older half of that. So a name in
+    fn shard_mut(&mut self, producer: ProducerId) -> &mut Shard {
+        Arc::make_mut(&mut self.shards[usize::from(producer.0[0])])
+    }
+
+    fn insert(&mut self, producer: ProducerId, count: Count) {
+        let old = self.shard_mut(producer).counts.insert(producer, count);
+        self.producers += usize::from(old.is_none());
+        count.lifetime.pool_and_date().into_iter().for_each(|(pool, _)| self.pools[pool].names += 1);
+        old.and_then(|old| old.lifetime.pool_and_date()).into_iter().for_each(|(pool, _)| self.pools[pool].names -= 1);
+    }
+
+    /// Takes the half of a pool's names that has been idle longest, and forgets the older half of that. So a name in
     /// use stays however old it is, and a few names with late dates cannot drag `forgotten_through` along.
-    fn forget(&mut self) {
-        let dated = |count: &Count| Some((count.lifetime.date()?, count.position));
-        let mut names: Vec<_> = self.shards.iter().flat_map(|shard| shard.values()).filter_map(dated).collect();
+    fn forget(&mut self, pool: usize) {
+        let dated = |count: &Count| Some((count.lifetime.pool_and_date().filter(|it| it.0 == pool)?.1, count.position));
+        let mut names: Vec<_> = self.shards.iter().flat_map(|shard| shard.counts.values()).filter_map(dated).collect();
         let median = (names.len() - 1) / 2;
         let (_, &mut (_, idle_through), _) = names.select_nth_unstable_by_key(median, |&(_, position)| position);
         let (_, &mut last, _) = names[..=median].select_nth_unstable(median / 2);
         let goes = |name: (u32, u64)| name.1 <= idle_through && name <= last;
-        for shard in self.shards.iter_mut().map(Arc::make_mut) {
-            let before = shard.len();
-            shard.retain(|_, count| !dated(count).is_some_and(goes));
-            self.producers -= before - shard.len();
-            self.dated -= before - shard.len();
+        let pool = &mut self.pools[pool];
+        for Shard { counts, request_ends } in self.shards.iter_mut().map(Arc::make_mut) {
+            for (producer, _) in counts.extract_if(.., |_, count| dated(count).is_some_and(goes)) {
+                request_ends.remove(&producer);
+                (self.producers, pool.names) = (self.producers - 1, pool.names - 1);
+            }
         }
-        self.forgotten_through = self.forgotten_through.max(Some(last.0));
+        pool.forgotten_through = pool.forgotten_through.max(Some(last.0));
     }
 }
 
 /// The counts are encoded as one list of pairs, in order of id, and then the writer epochs.
 impl BorshSerialize for Counts {
     fn serialize<W: borsh::io::Write>(&self, writer: &mut W) -> borsh::io::Result<()> {
-        (FORMAT_2, self.dated_max, self.forgotten_through, (self.producers + self.writer_epochs.iter().len()) as u32)
-            .serialize(writer)?;
-        self.shards.iter().flat_map(|shard| shard.iter()).try_for_each(|entry| entry.serialize(writer))?;
+        match self.pools.map(|pool| pool.forgotten_through) {
+            [dated, None] => (FORMAT_2, self.dated_max, dated).serialize(writer),
+            [dated, Some(retrying)] => (FORMAT_5, self.dated_max, dated, retrying).serialize(writer),
+        }?;
+        ((self.producers + self.writer_epochs.iter().len()) as u32).serialize(writer)?;
+        for (&producer, count) in self.shards.iter().flat_map(|shard| &shard.counts) {
+            (producer, count).serialize(writer)?;
+            if count.lifetime.keeps_request_ends() {
+                self.request_ends(producer).serialize(writer)?;
+            }
+        }
         self.writer_epochs.iter().try_for_each(|(position, writer_epoch)| {
             let count = Count { checksum: writer_epoch.get().into(), position, ..Count::default() };
             (ProducerId(u128::from(position).to_le_bytes()), count).serialize(writer)
@@ -281,12 +379,30 @@ mod tests {
     }
 
     #[test]
+    fn only_its_own_kind_displaces_a_retrying_name_and_its_requests() {
+        let (mut counts, retrying) = (Counts::new(4), |date| name(date) + RETRYING_SUFFIX);
+        let (idle, id) = (retrying(NOW), ProducerId::of(&retrying(NOW)));
+        for position in 1..10 {
+            write(&mut counts, &idle, NOW, position);
+            counts.note_request_end(id, counts.get(id).unwrap());
+        }
+        (10..40).for_each(|second| write(&mut counts, &name(NOW + second), NOW + second, second));
+        assert!(counts.may_have_forgotten(&name(NOW)) && !counts.may_have_forgotten(&idle));
+        assert!(counts.request_ends(id).iter().map(|end| end.position).eq(4..10));
+        assert_eq!(Counts::read(&mut &scree_base::encode(&counts)[..], 0).unwrap(), counts);
+        (40..70).for_each(|second| write(&mut counts, &retrying(NOW + second), NOW + second, second));
+        assert!(counts.get(id).is_none() && counts.request_ends(id).is_empty() && counts.may_have_forgotten(&idle));
+        assert!(counts.producers() <= 8 && counts.permanent() == 0);
+        assert_eq!(Counts::read(&mut &scree_base::encode(&counts)[..], 0).unwrap(), counts);
+    }
+
+    #[test]
     fn a_clock_that_steps_back_brings_no_name_back() {
         let mut counts = Counts::new(4);
         (0..20).for_each(|second| write(&mut counts, &name(NOW + second), NOW + second, second));
-        let through = counts.forgotten_through;
+        let through = counts.pools[0].forgotten_through;
         (0..20).for_each(|second| write(&mut counts, &name(second), second, 20 + second));
-        assert!(through.is_some() && counts.forgotten_through >= through);
+        assert!(through.is_some() && counts.pools[0].forgotten_through >= through);
     }
 
     #[test]

@@ -10,8 +10,10 @@ use crate::producers::Counts;
 use crate::wire::{Kind, Partial, Piece, Seal, Session};
 use crate::{DATED_PRODUCERS_MAX, Digest, PRODUCERS_MAX};
 
-const CHECKPOINT_BYTES_MAX: usize =
-    (PRODUCERS_MAX + DATED_PRODUCERS_MAX as usize + WRITER_EPOCHS_MAX) * Counts::ENTRY_BYTES + 128;
+const CHECKPOINT_BYTES_MAX: usize = (PRODUCERS_MAX + 2 * DATED_PRODUCERS_MAX as usize + WRITER_EPOCHS_MAX)
+    * Counts::ENTRY_BYTES
+    + DATED_PRODUCERS_MAX as usize * Counts::REQUEST_ENDS_BYTES_MAX
+    + 128;
 
 impl Checkpoint {
     /// Leaves out what the far end has already.

@@ -83,7 +83,7 @@ impl Backfiller {
 
     /// Whether the group's log is to be compacted to `saved` now.
     pub fn take_checkpoint(&mut self, now: Instant, saved: &Checkpoint) -> bool {
-        self.schedule.take_checkpoint(now, saved.counts.producers())
+        self.schedule.take_checkpoint(now, saved.counts.bytes())
     }
 
     /// Only these count as synced.

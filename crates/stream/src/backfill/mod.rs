@@ -569,7 +569,7 @@ impl Backfiller {
         // A member's checkpoints are its snapshots.
         let moved =
             saved.filter(|saved| self.group.is_none() && saved.mark.position > self.inventory.checkpoint_position);
-        let checkpoint = moved.filter(|saved| self.schedule.take_checkpoint(now, saved.counts.producers())).cloned();
+        let checkpoint = moved.filter(|saved| self.schedule.take_checkpoint(now, saved.counts.bytes())).cloned();
         let is_filling = self.pull().is_some() || self.group.as_ref().is_some_and(|group| group.peers.is_pulling());
         let saved = saved.map(|saved| saved.mark).or(self.inventory.base.as_ref().map(|base| base.mark));
         let (saved_position, consent) = (saved.map_or(0, |mark| mark.position), self.consent());

@@ -5,7 +5,6 @@ use scree_base::Instant;
 use crate::limits::{
     CHECKPOINT_PERIOD, CHECKPOINT_STEP_BYTES, REPLAY_BYTES, REPLAY_BYTES_MAX, TEND_BYTES, TEND_PERIOD, TORRENT_BYTES,
 };
-use crate::producers::Counts;
 
 #[derive(Default)]
 pub struct Schedule {
@@ -68,8 +67,8 @@ impl Schedule {
         self.is_torrent
     }
 
-    pub fn take_checkpoint(&mut self, now: Instant, producers: usize) -> bool {
-        let steps = 1 + (producers * Counts::ENTRY_BYTES / CHECKPOINT_STEP_BYTES) as u32;
+    pub fn take_checkpoint(&mut self, now: Instant, counts_bytes: usize) -> bool {
+        let steps = 1 + (counts_bytes / CHECKPOINT_STEP_BYTES) as u32;
         let bytes = REPLAY_BYTES_MAX.min(REPLAY_BYTES * u64::from(steps));
         let next = Due { at: now + CHECKPOINT_PERIOD * steps, bytes: self.appended_bytes + bytes };
         self.checkpoint.take(now, self.appended_bytes, next)
@@ -92,13 +91,15 @@ mod tests {
 
     use super::*;
 
+    const COUNTS_BYTES: usize = crate::PRODUCERS_MAX * crate::producers::Counts::ENTRY_BYTES;
+
     /// A start holds all that follows the checkpoint in memory, beside the names, and has 2 GB.
     #[test]
     fn the_most_names_leave_a_start_no_more_than_600_mb_to_replay() {
         let mut schedule = Schedule::default();
-        assert!(schedule.take_checkpoint(Instant::START, crate::PRODUCERS_MAX));
+        assert!(schedule.take_checkpoint(Instant::START, COUNTS_BYTES));
         schedule.note_appended(600_000_000);
-        assert!(schedule.take_checkpoint(Instant::START, crate::PRODUCERS_MAX));
+        assert!(schedule.take_checkpoint(Instant::START, COUNTS_BYTES));
     }
 
     #[test]

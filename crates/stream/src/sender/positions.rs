@@ -8,6 +8,7 @@ use scree_log::{Cursor, Span};
 use super::Sender;
 use crate::batch::Batch;
 use crate::limits::LOOKUP_BYTES;
+use crate::producers::RequestEnd;
 use crate::store::invalid;
 use crate::{Count, ProducerId, Store};
 
@@ -64,6 +65,8 @@ impl Sender {
         while locator.next_seq <= last_seq && placements.len() < ANSWER_RUNS_MAX {
             let next = locator.next_seq;
             let known = [Some(&locator.found), recent].into_iter().flatten().find_map(|runs| run_with(runs, next));
+            let known =
+                known.or_else(|| request_with(self.backlog.saved()?.counts.request_ends(locator.producer), next));
             let Some(run) = known.or_else(|| self.give_up_search(locator)) else {
                 let oldest =
                     recent.and_then(VecDeque::front).and_then(|it| Some((it.seqs.first, it.first_position? - 1)));
@@ -186,6 +189,12 @@ impl Recent {
 
 fn run_with(runs: &VecDeque<Placement>, seq: u64) -> Option<Placement> {
     runs.get(runs.partition_point(|run| run.seqs.last < seq)).filter(|run| run.seqs.contains(seq)).copied()
+}
+
+fn request_with(ends: &[RequestEnd], seq: u64) -> Option<Placement> {
+    let [before, end] = ends.array_windows().find(|[before, end]| before.seq < seq && seq <= end.seq)?;
+    let seqs = Span::new(before.seq + 1, end.seq);
+    Some(Placement { seqs, first_position: end.position.checked_sub(seqs.last - seqs.first) })
 }
 
 fn runs_of(batch: &Batch) -> impl Iterator<Item = (ProducerId, Placement)> {

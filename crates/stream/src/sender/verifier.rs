@@ -10,7 +10,7 @@ use crate::Store;
 use crate::batch::unpack;
 use crate::limits::LOOKUP_BYTES;
 use crate::message::Content;
-use crate::producers::{Count, Lifetime, checksum_after, checksum_before};
+use crate::producers::{Count, Lifetime, RequestEnd, checksum_after, checksum_before};
 use crate::store::invalid;
 
 /// A producer's own messages up to `seq`, in short.
@@ -32,6 +32,10 @@ pub struct Verifier {
     /// The checksums have matched here.
     matched: u64,
     saved: Count,
+    /// What the stream remembered of the producer's requests when it was last asked.
+    request_ends: Vec<RequestEnd>,
+    /// More has been saved since.
+    has_news: bool,
     /// How far a lookup has come.
     found: Option<Count>,
     /// The position that the last lookup could not read.
@@ -53,14 +57,24 @@ pub struct Verification {
 impl Verifier {
     pub fn new(producer: &str, after: Bookmark) -> Verifier {
         let (producer, saved) = (producer.into(), Count::default());
-        Verifier { producer, sent: after, matched: 0, saved, found: None, missing: None, unverifiable: None }
+        Verifier {
+            producer,
+            sent: after,
+            matched: 0,
+            saved,
+            request_ends: Vec::new(),
+            has_news: false,
+            found: None,
+            missing: None,
+            unverifiable: None,
+        }
     }
 
     /// Every answer for the producer passes through here on its way to the call.
     pub fn judge(&mut self, answer: &mut Answer) -> Verification {
         let Answer { saved, refusal, .. } = answer;
         if saved.seq > self.saved.seq {
-            self.saved = *saved;
+            (self.saved, self.has_news) = (*saved, true);
         }
         if let Some(refusal) = refusal.as_mut().filter(|refusal| refusal.reason != Reason::CatchingUp) {
             refusal.next_seq = refusal.next_seq.min(self.sent.seq.saturating_add(1));
@@ -91,6 +105,10 @@ impl Verifier {
 
     /// Blocks while it reads about [`LOOKUP_BYTES`] of the sender's log, from the producer's last message back.
     pub fn look_up(&mut self, store: &Store) -> io::Result<()> {
+        // The next request may settle it from memory.
+        if self.has_news && self.saved.lifetime.keeps_request_ends() {
+            return Ok(());
+        }
         let (mut found, mut bytes) = (self.found.unwrap_or(self.saved), 0);
         while found.seq != self.sent.seq && bytes < LOOKUP_BYTES && self.missing.is_none() {
             found = self.walk_segment(store, found, &mut bytes)?;
@@ -108,6 +126,11 @@ impl Verifier {
         if self.found.take_if(|found| found.seq < self.sent.seq).is_none() {
             self.unverifiable = Some(self.sent.seq);
         }
+    }
+
+    pub(super) fn recall(&mut self, request_ends: &[RequestEnd]) {
+        request_ends.clone_into(&mut self.request_ends);
+        self.has_news = false;
     }
 
     /// Goes through those payloads that are repeats. If it passes, the rest follow on from the call's own messages.
@@ -167,7 +190,9 @@ impl Verifier {
 
     fn compare_saved(&mut self) -> Result<(), Objection> {
         let origin = (self.saved.lifetime != Lifetime::Format1).then(Count::default);
-        [origin, self.found, Some(self.saved)].into_iter().flatten().try_for_each(|count| self.compare(count))
+        let end = self.request_ends.iter().find(|end| end.seq == self.sent.seq);
+        let end = end.map(|&RequestEnd { seq, checksum, position }| Count { seq, checksum, position, ..self.saved });
+        [origin, end, self.found, Some(self.saved)].into_iter().flatten().try_for_each(|count| self.compare(count))
     }
 
     fn compare(&mut self, Count { seq, checksum, .. }: Count) -> Result<(), Objection> {
