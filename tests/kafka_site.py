@@ -110,10 +110,10 @@ class Bare:
         self.offer(batch, **options)
         return self.receipt()
 
-    def fetch(self, offset, wait_ms=1000 * PATIENCE_S):
+    def fetch(self, offset, wait_ms=1000 * PATIENCE_S, bytes_max=1 << 20):
         """The high watermark and the records."""
         limits = struct.pack(">iiiib", -1, wait_ms, 1, 1 << 20, 0)
-        self.send(1, 4, limits + partition(struct.pack(">qi", offset, 1 << 20)))
+        self.send(1, 4, limits + partition(struct.pack(">qi", offset, bytes_max)))
         return self.about_partition(4, ">hq16x")
 
     def offset_at(self, unix_ms):

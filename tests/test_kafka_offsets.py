@@ -1,11 +1,13 @@
 """Only an operator moves a consumer group backwards or over a gap."""
 
+import json
 import shutil
+import zlib
 
 import pytest
-from confluent_kafka import KafkaError, KafkaException, TopicPartition
+from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
 from conftest import PATIENCE_S, eventually, run_scree
-from kafka_site import ADMIN, ENDS, TOPIC, Site, batch, partition, text
+from kafka_site import ADMIN, ENDS, KAFKA, QUICK, TOPIC, Site, batch, partition, text
 from test_kafka_clients import await_leader, take
 from test_kafka_protocol import EARLIEST, PRUNING, REFUSED, fill, settled
 
@@ -120,3 +122,62 @@ def test_a_group_from_before_a_rollback_stays_refused_when_the_stream_has_grown_
     assert settled(receiver.committed, "scada") == REFUSED
     site.offsets("--set", "scada", "--to", "50")
     assert receiver.committed("scada") == (0, 50)
+
+
+@pytest.mark.parametrize(("reset", "first"), [("latest", 5), ("earliest", 0)])
+def test_a_group_that_has_committed_nothing_goes_on_where_it_began(stack, folder, reset, first):
+    site, settings = Site(stack, folder), {"auto.offset.reset": reset, "enable.partition.eof": True}
+    fill(site, 5)
+    with site.consumer("scada", settings) as consumer:
+        eventually(lambda: (event := consumer.poll(0.1)) is not None and event.error())
+    fill(site, 5)
+    site.kill("receiver")
+    site.start("receiver")
+    assert settled(site.bare("receiver").committed, "scada") == (0, first)
+    with site.consumer("scada", {"auto.offset.reset": reset}) as consumer:
+        assert [it.offset() for it in take(consumer, 10 - first)] == list(range(first, 10))
+
+
+def test_new_groups_start_after_an_upgrade_at_which_none_had_been_used(stack, folder):
+    site = Site(stack, folder)
+    fill(site, 10)
+    assert "starts as a new one" in site.offsets()
+    for node in ENDS:
+        site.kill(node)
+    for path in folder.glob("*/config.anchor/revision.*"):
+        path.unlink()
+    for path in folder.glob("*/config.anchor/session.*"):
+        of_format_4 = (448).to_bytes(8, "little") + path.read_bytes()[8 : 8 + 448]
+        path.write_bytes(of_format_4 + zlib.crc32(of_format_4).to_bytes(4, "little"))
+    for node in ENDS:
+        site.start(node)
+    assert settled(site.bare("receiver").committed, "new") == (0, -1)
+
+
+def test_librdkafka_reads_though_it_was_assigned_anew_while_the_sender_was_away(stack, folder):
+    site = Site(stack, folder)
+    fill(site, 10)
+    assert site.bare("receiver").commit("scada", 7) == 0
+    for node in ENDS:
+        site.kill(node)
+    site.start("receiver")
+    consumer = Consumer({"bootstrap.servers": site.address("receiver", KAFKA), "group.id": "scada"} | QUICK)
+    # The second wait ends with the answer to the first question.
+    for seconds in [2, 10]:
+        consumer.assign([TopicPartition(TOPIC, 0)])
+        consumer.poll(seconds)
+    site.start("sender")
+    assert eventually(lambda: (it := consumer.poll(0.1)) is not None and not it.error() and it.offset()) == 7
+
+
+def test_a_commit_that_is_not_stored_releases_nothing_for_pruning(stack, folder):
+    site = Site(stack, folder, stream={"readers": ["scada"]})
+    fill(site, 10)
+    receiver = site.bare("receiver")
+    assert receiver.commit("scada", 3) == 0
+    for path in list(folder.glob("receiver/config.anchor/kafka-groups.[01]")):
+        path.unlink()
+        path.mkdir()
+    assert receiver.commit("scada", 8) == KafkaError.NOT_COORDINATOR
+    status = run_scree("status", "--json", "--at", site.address("receiver", ADMIN)).stdout
+    assert json.loads(status)["confirmed_through"] <= 3

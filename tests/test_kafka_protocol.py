@@ -106,7 +106,10 @@ def test_no_compression_and_no_count_makes_the_sender_swell(stack, folder):
     ]:
         assert sender.produce(batch(own, 0, (count, bomb), codec=codec))[0] == KafkaError.MSG_SIZE_TOO_LARGE
     assert peak_mib() - before < 64
-    assert sender.produce(batch(own, 0, [bytes(64 << 10)], codec=3, compress=cramjam.lz4.compress)) == (0, 1)
+    assert sender.produce(batch(sender.new_id(), 0, [bytes(64 << 10)], codec=3, compress=cramjam.lz4.compress)) == (
+        0,
+        1,
+    )
 
 
 def test_a_receiver_that_is_catching_up_tells_of_no_end_and_no_range(stack, folder):

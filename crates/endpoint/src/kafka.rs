@@ -1,12 +1,16 @@
 //! Runs the Kafka front end behind a listener of its own, and lets it in at the API with each client's rights.
 
-use std::net::SocketAddr;
-use std::sync::Arc;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use scree_base::NodeId;
-use scree_kafka::{Caller, Coordinator, Extent, FrontEnd, Host, MEMORY_BYTES_MAX, Room, Seat, Settings};
+use scree_kafka::{
+    API_REQUEST_BYTES_MAX, Caller, Coordinator, Extent, FrontEnd, Host, MEMORY_BYTES_MAX, Room, SPARE_BYTES, Seat,
+    Settings,
+};
 use scree_log::Disk;
 use scree_node::Config;
 use scree_stream::{Revision, Revisions};
@@ -24,7 +28,11 @@ const THREADS: usize = 2;
 pub struct Kafka {
     listen: SocketAddr,
     front_end: Arc<FrontEnd>,
+    crowding: Crowding,
 }
+
+/// When a newcomer was last turned away.
+pub type Crowding = Arc<Mutex<Option<Instant>>>;
 
 struct Endpoint<R> {
     driver: Arc<Driver<R>>,
@@ -36,6 +44,7 @@ struct Visitor {
     rights: Rights,
     holder: Holder,
     memory: Quota,
+    crowding: Crowding,
     api: mpsc::Sender<Client>,
 }
 
@@ -49,7 +58,10 @@ impl Kafka {
     ) -> Result<Option<Kafka>> {
         let (endpoint, host) = (config.endpoint()?, Arc::new(Endpoint { driver: driver.clone(), peers }));
         let Some(kafka) = &endpoint.kafka else { return Ok(None) };
-        kafka.check_members(host.seat().members)?;
+        // A published growth leaves the config behind, and must not keep the stream from starting.
+        if let Err(error) = kafka.check_members(host.seat().members) {
+            tracing::error!("{error}; Kafka's clients are not served here while a missing one leads");
+        }
         let settings = Settings {
             topic: kafka.topic.clone(),
             brokers: kafka.hosts_and_ports()?,
@@ -63,21 +75,23 @@ impl Kafka {
         if let Some(coordinator) = front_end.coordinator().cloned() {
             driver.inspect(|role, _| role.on_revision(Box::new(move || coordinator.wake())));
         }
-        Ok(Some(Kafka { listen: kafka.listen, front_end }))
+        Ok(Some(Kafka { listen: kafka.listen, front_end, crowding: Crowding::default() }))
     }
 
     pub fn coordinator(&self) -> Option<Arc<Coordinator>> {
         self.front_end.coordinator().cloned()
     }
 
+    pub fn crowding(&self) -> Crowding {
+        self.crowding.clone()
+    }
+
     pub fn start(self, listener: (Option<Arc<Access>>, Guests), api: mpsc::Sender<Client>) -> Result<Threads> {
-        service::start(self.listen, ("Kafka clients", THREADS), listener, |listener| {
-            serve(listener, self.front_end, api)
-        })
+        service::start(self.listen, ("Kafka clients", THREADS), listener, |listener| serve(listener, self, api))
     }
 }
 
-async fn serve(mut listener: GuardedListener, front_end: Arc<FrontEnd>, api: mpsc::Sender<Client>) {
+async fn serve(mut listener: GuardedListener, Kafka { front_end, crowding, .. }: Kafka, api: mpsc::Sender<Client>) {
     if let Some(coordinator) = front_end.coordinator() {
         tokio::spawn(coordinator.clone().run());
     }
@@ -85,9 +99,18 @@ async fn serve(mut listener: GuardedListener, front_end: Arc<FrontEnd>, api: mps
     loop {
         let client = listener.next().await;
         let (from, rights, holder) = (client.from, client.rights.clone(), client.holder.clone());
-        let visitor = Arc::new(Visitor { from, rights, holder, memory: memory.clone(), api: api.clone() });
+        let visitor = Arc::new(Visitor {
+            from,
+            rights,
+            holder,
+            memory: memory.clone(),
+            crowding: crowding.clone(),
+            api: api.clone(),
+        });
         if client.has_seat() {
             client.thread.clone().spawn(front_end.clone().serve(client, visitor));
+        } else {
+            visitor.note_refusal();
         }
     }
 }
@@ -132,11 +155,26 @@ impl<R: Role> Host for Endpoint<R> {
     }
 }
 
+impl Visitor {
+    fn note_refusal(&self) {
+        *self.crowding.lock().expect("nothing panics under this lock") = Some(Instant::now());
+    }
+}
+
 impl Caller for Visitor {
     fn connect_api(&self, pipe: DuplexStream) {
-        let (client, api) =
+        let (mut client, api) =
             (Client::in_memory(pipe, self.from, self.rights.clone(), self.holder.clone()), self.api.clone());
+        client.submit_bytes_max = Some(API_REQUEST_BYTES_MAX);
         tokio::spawn(async move { api.send(client).await.ok() });
+    }
+
+    fn address(&self) -> IpAddr {
+        self.from.ip()
+    }
+
+    fn may_submit(&self, producer: &str) -> bool {
+        self.rights.require(Right::Submit(producer)).is_ok()
     }
 
     fn may_read(&self) -> bool {
@@ -149,5 +187,16 @@ impl Caller for Visitor {
 
     fn reserve(&self, bytes: usize) -> Option<Room> {
         Some(Box::new(self.memory.take(&self.holder, bytes)?))
+    }
+
+    fn admit(&self, bytes: usize) -> Option<Room> {
+        // A stranger's whole share is less than that.
+        let spare_bytes = if matches!(self.holder, Holder::Stranger(_)) { 0 } else { SPARE_BYTES };
+        let mut lease = self.memory.empty_lease(&self.holder);
+        if lease.resize_leaving(bytes, spare_bytes).is_none() {
+            self.note_refusal();
+            return None;
+        }
+        Some(Box::new(lease))
     }
 }

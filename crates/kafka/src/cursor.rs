@@ -15,13 +15,15 @@ use crate::{Refusal, Room, records};
 pub struct Cursor {
     /// Of the next record to be given.
     pub offset: u64,
+    /// Only a batch of one record is longer.
+    pub batch_bytes_max: usize,
     /// Known once the receiver has caught up, and the sender has answered it since this cursor was opened.
     end: Option<u64>,
     items: mpsc::Receiver<Result<Item, Status>>,
     /// What did not fit the last answer.
     held: Option<Result<Item, Status>>,
-    _reading: JoinSet<()>,
-    _room: Room,
+    _reading: JoinSet<Option<()>>,
+    room: Room,
 }
 
 enum Item {
@@ -30,11 +32,15 @@ enum Item {
 }
 
 impl Cursor {
-    pub fn open(api: Channel, offset: u64, room: Room) -> Cursor {
+    pub fn open(api: Channel, offset: u64, batch_bytes_max: usize, room: Room) -> Cursor {
         let request = ReadRequest { from_position: offset + 1, heartbeat_ms: HEARTBEAT_MS, ..ReadRequest::default() };
         let ((sender, items), mut reading) = (mpsc::channel(2), JoinSet::new());
-        reading.spawn(read(Reader::new(api, request), sender));
-        Cursor { offset, end: None, items, held: None, _reading: reading, _room: room }
+        reading.spawn(read(Reader::new(api, request), batch_bytes_max, sender));
+        Cursor { offset, batch_bytes_max, end: None, items, held: None, _reading: reading, room }
+    }
+
+    pub fn into_room(self) -> Room {
+        self.room
     }
 
     /// Waits for `bytes_min` of record batches until the deadline. Only the first batch may go beyond `bytes_max`.
@@ -70,21 +76,27 @@ impl Cursor {
 }
 
 /// The reader waits while the receiver catches up, and at a hole.
-async fn read(mut reader: Reader, items: mpsc::Sender<Result<Item, Status>>) {
+async fn read(mut reader: Reader, bytes_max: usize, items: mpsc::Sender<Result<Item, Status>>) -> Option<()> {
     loop {
-        let item = match reader.next_event().await {
-            Ok(Some(Event::Messages(messages))) if !messages.is_empty() => {
-                Ok(Item::Batch { bytes: records::encode(&messages), count: messages.len() as u64 })
+        match reader.next_event().await {
+            Ok(Some(Event::Messages(messages))) => {
+                let (mut rest, mut batches) = (&messages[..], Vec::new());
+                while !rest.is_empty() {
+                    let (bytes, count) = records::encode_front(rest, bytes_max);
+                    batches.push(Item::Batch { bytes, count: count as u64 });
+                    rest = &rest[count..];
+                }
+                drop(messages);
+                for batch in batches {
+                    items.send(Ok(batch)).await.ok()?;
+                }
             }
             Ok(Some(Event::Heartbeat(it))) => {
-                Ok(Item::End((!it.catching_up && it.sender_heard_ms_ago.is_some()).then_some(it.end_position)))
+                let end = (!it.catching_up && it.sender_heard_ms_ago.is_some()).then_some(it.end_position);
+                items.send(Ok(Item::End(end))).await.ok()?;
             }
-            Ok(_) => continue,
-            Err(status) => Err(status),
-        };
-        let is_last = item.is_err();
-        if items.send(item).await.is_err() || is_last {
-            return;
+            Ok(_) => {}
+            Err(status) => return items.send(Err(status)).await.ok(),
         }
     }
 }

@@ -1,5 +1,7 @@
 //! What the front end needs of the endpoint that it runs in, besides the API.
 
+use std::net::IpAddr;
+
 use bytes::Bytes;
 use scree_stream::{Revision, Revisions};
 use tokio::io::DuplexStream;
@@ -29,12 +31,19 @@ pub trait Caller: Send + Sync {
     /// Has the gRPC API serve this pipe, with the client's rights.
     fn connect_api(&self, pipe: DuplexStream);
 
+    fn address(&self) -> IpAddr;
+
+    fn may_submit(&self, producer: &str) -> bool;
+
     fn may_read(&self) -> bool;
 
     fn may_confirm(&self, name: &str) -> bool;
 
     /// Takes that much of [`MEMORY_BYTES_MAX`](crate::MEMORY_BYTES_MAX), unless the client has had its share.
     fn reserve(&self, bytes: usize) -> Option<Room>;
+
+    /// The same for a newcomer, which must leave [`SPARE_BYTES`](crate::SPARE_BYTES). The status tells of a refusal.
+    fn admit(&self, bytes: usize) -> Option<Room>;
 }
 
 /// Memory that is given back when this is dropped.

@@ -7,6 +7,7 @@
 mod compression;
 mod connection;
 mod cursor;
+mod fences;
 mod fetch;
 mod fields;
 mod groups;
@@ -29,9 +30,10 @@ use std::sync::Arc;
 use kafka_protocol::ResponseError;
 use scree_log::Disk;
 
+use self::fences::Fences;
 pub use self::groups::{Coordinator, Order};
 pub use self::host::{Caller, Extent, Host, Room, Seat};
-pub use self::limits::MEMORY_BYTES_MAX;
+pub use self::limits::{API_REQUEST_BYTES_MAX, MEMORY_BYTES_MAX, SPARE_BYTES};
 pub use self::refusal::Refusal;
 
 pub struct Settings {
@@ -48,17 +50,18 @@ pub struct FrontEnd {
     host: Arc<dyn Host>,
     /// Only the receiver has one.
     coordinator: Option<Arc<Coordinator>>,
+    fences: Fences,
 }
 
 impl FrontEnd {
     pub fn at_sender(settings: Settings, host: Arc<dyn Host>) -> FrontEnd {
-        FrontEnd { settings, host, coordinator: None }
+        FrontEnd { settings, host, coordinator: None, fences: Fences::default() }
     }
 
     /// Keeps the consumer groups' offsets on `disk`. They are served only while [`Coordinator::run`] runs.
     pub fn at_receiver(settings: Settings, host: Arc<dyn Host>, disk: Arc<dyn Disk>) -> io::Result<FrontEnd> {
         let coordinator = Some(Arc::new(Coordinator::open(host.clone(), disk)?));
-        Ok(FrontEnd { settings, host, coordinator })
+        Ok(FrontEnd { settings, host, coordinator, fences: Fences::default() })
     }
 
     pub fn coordinator(&self) -> Option<&Arc<Coordinator>> {

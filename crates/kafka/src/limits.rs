@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-/// For all connections, requests and group members together. Beyond it requests wait, and connections are closed.
-pub const MEMORY_BYTES_MAX: usize = 512 << 20;
+/// For all connections, requests and group members together. Beyond it requests wait.
+pub const MEMORY_BYTES_MAX: usize = (512 << 20) + SPARE_BYTES;
+/// A new connection, consumer or member must leave this much for the requests of those that are there.
+pub const SPARE_BYTES: usize = 64 << 20;
 /// How long a request waits for that.
 pub const ROOM_WAIT_MAX: Duration = Duration::from_secs(10);
 
@@ -27,14 +29,18 @@ pub const REQUEST_GROWTH_MAX: usize = 64;
 /// In one Produce. All but one are refused anyway.
 pub const PARTITIONS_MAX: usize = 256;
 
-/// Of a record batch, decompressed. It becomes one gRPC request, which may have 4 MiB.
-pub const BATCH_BYTES_MAX: usize = (4 << 20) - (1 << 10);
+/// Of a batch's records, decompressed.
+pub const BATCH_BYTES_MAX: usize = 4 << 20;
+/// What the API must take from the front end. A batch is one request, in which records and headers are longer.
+pub const API_REQUEST_BYTES_MAX: usize = BATCH_BYTES_MAX + 24 * BATCH_RECORDS_MAX + 8 * BATCH_HEADERS_MAX + (1 << 10);
 /// The API's limit for a request with attributes.
 pub const BATCH_RECORDS_MAX: usize = 1 << 16;
 /// An empty header takes two bytes in a batch, and sixty once it is decoded.
 pub const BATCH_HEADERS_MAX: usize = 1 << 18;
-/// What zstd's levels up to 19 ask for, when they are not told the length.
-pub const ZSTD_WINDOW_BYTES_MAX: u64 = 8 << 20;
+/// Enough for any batch within the limit.
+pub const ZSTD_WINDOW_BYTES_MAX: u64 = 2 * BATCH_BYTES_MAX as u64;
+/// Failed batches that are remembered. Each Produce looks through them.
+pub const FENCES_MAX: usize = 4096;
 
 /// A Fetch is answered once it has this much.
 pub const FETCH_BYTES_MAX: usize = 1 << 20;
@@ -51,6 +57,8 @@ pub const METADATA_BYTES_MAX: usize = 4096;
 pub const MEMBERS_MAX: usize = 64;
 /// The ways of assigning that one member offers.
 pub const PROTOCOLS_MAX: usize = 16;
+/// Groups without an offset that are about to begin. The memory holds no more members.
+pub const NEWCOMERS_MAX: usize = MEMORY_BYTES_MAX / (2 * REQUEST_BYTES_MAX);
 /// Of all consumer groups as they are stored, which each commit writes anew. New groups are refused from half of it on.
 pub const TABLE_BYTES_MAX: usize = 1 << 20;
 

@@ -11,7 +11,7 @@ use kafka_protocol::protocol::StrBytes;
 
 use crate::connection::{Connection, deadline};
 use crate::pipeline::{Pipeline, Receipt};
-use crate::records::{Batch, Origin, no_transactions};
+use crate::records::{self, Batch, Origin, no_transactions};
 use crate::request::ProduceRequest;
 use crate::{Refusal, Room, producer_id};
 
@@ -27,6 +27,14 @@ pub struct Produced {
 struct Partition {
     index: i32,
     receipt: Result<Receipt, Refusal>,
+    claim: Option<Claim>,
+}
+
+/// An idempotent producer's batch, as it came.
+struct Claim {
+    name: String,
+    origin: Origin,
+    batch: Bytes,
 }
 
 pub fn init_producer_id(request: &InitProducerIdRequest) -> InitProducerIdResponse {
@@ -47,22 +55,33 @@ impl Connection {
     ) -> Produced {
         let label = &client_id[..client_id.floor_char_boundary(CLIENT_ID_BYTES_KEPT)];
         let (deadline, mut is_first) = (deadline(request.timeout_ms), true);
-        let mut submit = |topic: &str, index, records| {
+        let mut submit = |topic: &str, index, records, claim: Option<&Claim>| {
             self.front_end.check_partition(topic, index)?;
             if !std::mem::take(&mut is_first) {
                 return Err(Refusal::new(ResponseError::InvalidRequest, "the request names the partition twice"));
             }
             let batch = if request.is_transactional { Err(no_transactions()) } else { self.admit(records) }?;
+            if let Some(Claim { name, origin, batch }) = claim {
+                self.front_end.fences.check(name, *origin, batch.clone())?;
+            }
             // A copy goes to the API.
             let room = self.caller.reserve(2 * batch.memory_bytes);
             let room = room.ok_or_else(|| Refusal::new(ResponseError::NotEnoughReplicas, "memory is short"))?;
-            let name = batch.origin.map(|origin| producer_id::name(label, origin.producer_id));
+            let name = claim.map(|claim| claim.name.clone());
             pipeline.take_if(|pipeline| !pipeline.is_followed_by(name.as_deref(), &batch));
             let start = || Pipeline::start(self, name.unwrap_or_else(|| scree_api::dated_name(label)));
             Ok(pipeline.get_or_insert_with(start).push(batch, deadline, Box::new((room, frame_room.clone()))))
         };
         let topics = request.topics.into_iter().map(|(topic, batches)| {
-            let partition = |(index, records)| Partition { index, receipt: submit(&topic, index, records) };
+            let partition = |(index, batch): (i32, Bytes)| {
+                let name = |origin: Origin| producer_id::name(label, origin.producer_id);
+                let claim = records::origin(batch.clone()).map(|origin| Claim {
+                    name: name(origin),
+                    origin,
+                    batch: batch.clone(),
+                });
+                Partition { index, receipt: submit(&topic, index, batch, claim.as_ref()), claim }
+            };
             let partitions = batches.into_iter().map(partition).collect();
             (topic, partitions)
         });
@@ -80,25 +99,28 @@ impl Connection {
                 ResponseError::PolicyViolation,
                 "this producer's retries could duplicate records; set enable.idempotence=true and acks=all",
             )),
-            // It has given up on some records, and numbers the rest anew. The stream may have those already.
-            Some(Origin { epoch, .. }) if epoch != 0 => Err(Refusal::new(
-                ResponseError::ProducerFenced,
-                "an earlier record of this producer has failed, and going on could duplicate others; start a new one",
-            )),
             _ => Ok(batch),
+        }
+    }
+
+    fn note_refusal(&self, refusal: &Refusal, claim: Option<Claim>) {
+        let is_final = |claim: &Claim| !refusal.error.is_retriable() && self.caller.may_submit(&claim.name);
+        if let Some(Claim { name, origin, batch }) = claim.filter(is_final) {
+            self.front_end.fences.raise(&name, origin, batch);
         }
     }
 }
 
 impl Produced {
     /// A client that wants no answer is told of a failure by the end of its connection.
-    pub async fn response(self) -> Result<Option<ProduceResponse>> {
+    pub async fn response(self, connection: &Connection) -> Result<Option<ProduceResponse>> {
         let mut response = ProduceResponse::default();
         for (name, partitions) in self.topics {
             let mut topic = TopicProduceResponse::default().with_name(TopicName(name));
-            for Partition { index, receipt } in partitions {
+            for Partition { index, receipt, claim } in partitions {
                 let partition = PartitionProduceResponse::default().with_index(index).with_base_offset(-1);
-                topic.partition_responses.push(match async { receipt?.offset().await }.await {
+                let outcome = async { receipt?.offset().await }.await;
+                topic.partition_responses.push(match outcome.inspect_err(|it| connection.note_refusal(it, claim)) {
                     Ok(Some(offset)) => partition.with_base_offset(offset as i64),
                     Ok(None) => partition,
                     Err(refusal) if !self.wants_answer => bail!(refusal.reason),

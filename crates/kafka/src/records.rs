@@ -1,16 +1,18 @@
 //! Kafka's record batches, of format 2. The protocol library's own code would merge headers of the same name.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use bytes::{Buf, BufMut, Bytes};
 use crc_fast::crc32_iscsi;
 use kafka_protocol::ResponseError;
 use prost::Message as _;
 use prost::encoding::{decode_varint, encode_varint};
-use scree_api::v1::{Attributes, Header, Message, SubmitRequest};
+use scree_api::v1::{Attributes, Header, Message};
 use scree_api::{ATTRIBUTES_BYTES_MAX, PAYLOAD_BYTES_MAX};
 
 use crate::compression::decompress;
 use crate::fields::{malformed, take_nullable, too_large};
-use crate::limits::{BATCH_BYTES_MAX, BATCH_HEADERS_MAX, BATCH_RECORDS_MAX};
+use crate::limits::{BATCH_HEADERS_MAX, BATCH_RECORDS_MAX};
 use crate::{Refusal, producer_id};
 
 const FORMAT: i8 = 2;
@@ -20,6 +22,7 @@ const TRANSACTION_BITS: i16 = 0x30;
 /// The length, and the checksum, each count all that follows them.
 const LENGTH_END: usize = 12;
 const CHECKSUM_END: usize = 21;
+const RECORDS_START: usize = 61;
 
 /// Added to each record that is fetched, after the producer's own. Their values are decimal text.
 const ACCEPTED_HEADER: &str = "scree-accepted-unix-us";
@@ -45,36 +48,36 @@ pub struct Origin {
     pub sequence: u32,
 }
 
+/// What precedes a batch's records.
+struct Head {
+    flags: i16,
+    base_unix_ms: i64,
+    origin: Option<Origin>,
+    count: usize,
+}
+
 impl Batch {
     pub fn decode(mut bytes: Bytes) -> Result<Batch, Refusal> {
-        let (_offset, length, _leader_epoch) = (bytes.try_get_i64()?, bytes.try_get_u32()?, bytes.try_get_i32()?);
-        if length as usize != 4 + bytes.len() || bytes.try_get_i8()? != FORMAT {
-            return Err(malformed("a partition takes one batch, of format 2"));
-        }
-        if bytes.try_get_u32()? != crc32_iscsi(&bytes) {
+        let whole = bytes.clone();
+        let Head { flags, base_unix_ms, origin, count } = Head::take(&mut bytes)?;
+        if whole[CHECKSUM_END - 4..CHECKSUM_END] != crc32_iscsi(&whole[CHECKSUM_END..]).to_be_bytes() {
             return Err(Refusal::new(ResponseError::CorruptMessage, "the batch's checksum is wrong"));
         }
-        let (flags, _last_delta) = (bytes.try_get_i16()?, bytes.try_get_i32()?);
-        let (base_unix_ms, _latest_unix_ms) = (bytes.try_get_i64()?, bytes.try_get_i64()?);
-        let (producer_id, epoch, sequence) = (bytes.try_get_i64()?, bytes.try_get_i16()?, bytes.try_get_i32()?);
-        let origin = match u64::try_from(producer_id) {
-            Ok(producer_id) => Some(Origin { producer_id, epoch, sequence: sequence.try_into().map_err(malformed)? }),
-            Err(_) => None,
-        };
-        let count = match bytes.try_get_u32()? as usize {
+        match count {
             _ if flags & TRANSACTION_BITS != 0 => return Err(no_transactions()),
             0 => return Err(malformed("it is empty")),
-            count @ ..=BATCH_RECORDS_MAX => count,
+            ..=BATCH_RECORDS_MAX => {}
             _ => return Err(too_large()),
-        };
-        let records = decompress(flags & CODEC_BITS, bytes)?;
+        }
+        let (records, outcome) = decompress(flags & CODEC_BITS, bytes);
+        outcome?;
         let memory_bytes = if flags & CODEC_BITS == 0 { 0 } else { records.len() };
         let batch = Batch { origin, payloads: Vec::new(), attributes: Vec::new(), memory_bytes };
         batch.fill(records, count, base_unix_ms)
     }
 
     fn fill(mut self, mut records: Bytes, count: usize, base_unix_ms: i64) -> Result<Batch, Refusal> {
-        let (mut request, mut headers_left) = (SubmitRequest::default(), BATCH_HEADERS_MAX);
+        let mut headers_left = BATCH_HEADERS_MAX;
         for index in 0..count {
             let record = take_field(&mut records)?.ok_or_else(|| malformed("a record has no length"))?;
             let (payload, mut attributes) = decode_record(record, index, base_unix_ms, &mut headers_left)?;
@@ -83,42 +86,82 @@ impl Batch {
             let of_header = |header: &Header| size_of_val(header) + header.name.len();
             self.memory_bytes += size_of::<(Bytes, Attributes)>();
             self.memory_bytes += attributes.headers.iter().map(of_header).sum::<usize>();
-            request.payloads.push(payload);
-            request.attributes.push(attributes);
+            self.payloads.push(payload);
+            self.attributes.push(attributes);
         }
-        match request.encoded_len() {
-            _ if !records.is_empty() => Err(malformed("it goes on after its last record")),
-            ..=BATCH_BYTES_MAX => Ok(Batch { payloads: request.payloads, attributes: request.attributes, ..self }),
-            _ => Err(too_large()),
-        }
+        if records.is_empty() { Ok(self) } else { Err(malformed("it goes on after its last record")) }
     }
+}
+
+impl Head {
+    fn take(bytes: &mut Bytes) -> Result<Head, Refusal> {
+        let (_offset, length, _leader_epoch) = (bytes.try_get_i64()?, bytes.try_get_u32()?, bytes.try_get_i32()?);
+        if length as usize != 4 + bytes.len() || bytes.try_get_i8()? != FORMAT {
+            return Err(malformed("a partition takes one batch, of format 2"));
+        }
+        let (_checksum, flags, _last_delta) = (bytes.try_get_u32()?, bytes.try_get_i16()?, bytes.try_get_i32()?);
+        let (base_unix_ms, _latest_unix_ms) = (bytes.try_get_i64()?, bytes.try_get_i64()?);
+        let (producer_id, epoch, sequence) = (bytes.try_get_i64()?, bytes.try_get_i16()?, bytes.try_get_i32()?);
+        let origin = match u64::try_from(producer_id) {
+            Ok(producer_id) => Some(Origin { producer_id, epoch, sequence: sequence.try_into().map_err(malformed)? }),
+            Err(_) => None,
+        };
+        Ok(Head { flags, base_unix_ms, origin, count: bytes.try_get_u32()? as usize })
+    }
+}
+
+/// Even of a batch that is refused.
+pub(crate) fn origin(mut batch: Bytes) -> Option<Origin> {
+    Head::take(&mut batch).ok()?.origin
+}
+
+/// A hash of its key, value and headers, even if the batch is too large.
+pub(crate) fn first_record(mut batch: Bytes) -> Option<u64> {
+    let Head { flags, .. } = Head::take(&mut batch).ok()?;
+    let mut record = take_field(&mut decompress(flags & CODEC_BITS, batch).0).ok()??;
+    let (_flags, _time) = (record.try_get_i8().ok()?, take_number(&mut record).ok()?);
+    Some(BuildHasherDefault::<DefaultHasher>::new().hash_one(record))
 }
 
 /// An uncompressed batch of messages at consecutive positions. There must be at least one.
 pub fn encode(messages: &[Message]) -> Bytes {
-    let (base_unix_ms, count) = (unix_ms(&messages[0]), messages.len() as i32);
-    let mut batch = Vec::with_capacity(64 + messages.iter().map(|it| it.encoded_len() + 32).sum::<usize>());
-    batch.put_u64(messages[0].position - 1);
-    batch.put_u32(0);
-    batch.put_i32(-1); // No leader epoch.
-    batch.put_i8(FORMAT);
-    batch.put_u32(0);
-    batch.put_i16(0); // No flags.
-    batch.put_i32(count - 1);
-    batch.put_i64(base_unix_ms);
-    batch.put_i64(messages.iter().map(unix_ms).fold(-1, i64::max));
-    batch.put_bytes(0xff, 8 + 2 + 4); // No producer, epoch or sequence.
-    batch.put_i32(count);
-    let mut record = Vec::new();
-    for (index, message) in (0..).zip(messages) {
+    encode_front(messages, usize::MAX).0
+}
+
+/// The same for as many as fit, but no fewer than one. Also gives their number.
+pub(crate) fn encode_front(messages: &[Message], bytes_max: usize) -> (Bytes, usize) {
+    let (base_unix_ms, mut count, mut record) = (unix_ms(&messages[0]), 0, Vec::new());
+    let sizes = messages
+        .iter()
+        .scan(RECORDS_START, |sum, it| (*sum < bytes_max).then(|| *sum += it.encoded_len() + 32).map(|()| *sum));
+    let mut batch = Vec::with_capacity(sizes.last().unwrap_or(0));
+    batch.resize(RECORDS_START, 0);
+    for message in messages {
+        let before = batch.len();
         record.clear();
-        encode_record(message, index, base_unix_ms, &mut record);
+        encode_record(message, count as i64, base_unix_ms, &mut record);
         put_field(&mut batch, Some(&record));
+        if batch.len() > bytes_max && count > 0 {
+            batch.truncate(before);
+            break;
+        }
+        count += 1;
     }
-    let (length, checksum) = ((batch.len() - LENGTH_END) as u32, crc32_iscsi(&batch[CHECKSUM_END..]));
-    batch[LENGTH_END - 4..LENGTH_END].copy_from_slice(&length.to_be_bytes());
+    let (length, mut head) = (batch.len() - LENGTH_END, &mut batch[..RECORDS_START]);
+    head.put_u64(messages[0].position - 1);
+    head.put_u32(length as u32);
+    head.put_i32(-1); // No leader epoch.
+    head.put_i8(FORMAT);
+    head.put_u32(0);
+    head.put_i16(0); // No flags.
+    head.put_i32(count as i32 - 1);
+    head.put_i64(base_unix_ms);
+    head.put_i64(messages[..count].iter().map(unix_ms).fold(-1, i64::max));
+    head.put_bytes(0xff, 8 + 2 + 4); // No producer, epoch or sequence.
+    head.put_i32(count as i32);
+    let checksum = crc32_iscsi(&batch[CHECKSUM_END..]);
     batch[CHECKSUM_END - 4..CHECKSUM_END].copy_from_slice(&checksum.to_be_bytes());
-    batch.into()
+    (batch.into(), count)
 }
 
 fn decode_record(

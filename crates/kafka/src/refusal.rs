@@ -8,6 +8,8 @@ use kafka_protocol::ResponseError;
 /// Any client can earn a refusal, and must not be able to fill the log.
 const WARNING_GAP: Duration = Duration::from_secs(1);
 
+pub const CROWDED: &str = "there is no memory for another consumer";
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Refusal {
     pub error: ResponseError,

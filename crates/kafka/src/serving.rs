@@ -22,9 +22,12 @@ use tower::service_fn;
 
 use crate::connection::{Connection, retry_for};
 use crate::cursor::Cursor;
+use crate::groups::Client;
 use crate::limits::{
-    CONNECTION_BYTES, PIPE_BYTES, READ_AHEAD_BYTES, REQUESTS_UNANSWERED_MAX, ROOM_WAIT_MAX, TRANSFER_TIME_MAX,
+    CONNECTION_BYTES, NAME_BYTES_MAX, PIPE_BYTES, READ_AHEAD_BYTES, REQUESTS_UNANSWERED_MAX, ROOM_WAIT_MAX,
+    TRANSFER_TIME_MAX,
 };
+use crate::list_offsets::Search;
 use crate::produce::Produced;
 use crate::request::{self, Call, Reply, Request};
 use crate::{Caller, FrontEnd, Refusal, Room, metadata, produce};
@@ -32,7 +35,7 @@ use crate::{Caller, FrontEnd, Refusal, Room, metadata, produce};
 enum Unanswered<'a> {
     Committed(MaybeDone<BoxFuture<'a, Result<OffsetCommitResponse>>>),
     Produced(Produced),
-    Other(Box<Call>),
+    Other(Box<Call>, Client),
 }
 
 impl FrontEnd {
@@ -49,7 +52,7 @@ impl FrontEnd {
 
 impl Connection {
     async fn run(&self, socket: impl AsyncRead + AsyncWrite) -> Result<()> {
-        let _room = self.caller.reserve(CONNECTION_BYTES).context("there is no memory for another connection")?;
+        let _room = self.caller.admit(CONNECTION_BYTES).context("there is no memory for another connection")?;
         let ((reader, writer), (queue, unanswered)) = (split(socket), mpsc::channel(REQUESTS_UNANSWERED_MAX));
         tokio::select! {
             ended = self.take_requests(BufReader::new(reader), queue) => ended,
@@ -74,7 +77,10 @@ impl Connection {
                     (&mut commit).now_or_never();
                     Unanswered::Committed(commit)
                 }
-                call => Unanswered::Other(call.into()),
+                call => Unanswered::Other(
+                    call.into(),
+                    (self.caller.address(), client_id[..client_id.floor_char_boundary(NAME_BYTES_MAX)].to_owned()),
+                ),
             };
             place.send((reply, unanswered, room));
         }
@@ -100,10 +106,10 @@ impl Connection {
         mut socket: impl AsyncWrite + Unpin,
         mut unanswered: mpsc::Receiver<(Reply, Unanswered<'_>, Arc<Room>)>,
     ) -> Result<()> {
-        let mut cursor = None;
+        let (mut cursor, mut search) = (None, None);
         while let Some((reply, request, _room)) = unanswered.recv().await {
             let frame = match request {
-                Unanswered::Produced(produced) => match produced.response().await? {
+                Unanswered::Produced(produced) => match produced.response(self).await? {
                     Some(response) => reply.frame(&response)?,
                     None => continue,
                 },
@@ -111,7 +117,7 @@ impl Connection {
                     (&mut commit).await;
                     reply.frame(&Pin::new(&mut commit).take_output().expect("it is done")?)?
                 }
-                Unanswered::Other(call) => self.answer(reply, *call, &mut cursor).await?,
+                Unanswered::Other(call, client) => self.answer(reply, *call, &client, &mut cursor, &mut search).await?,
             };
             let write = async {
                 socket.write_all(&frame).await?;
@@ -122,19 +128,26 @@ impl Connection {
         Ok(())
     }
 
-    async fn answer(&self, reply: Reply, call: Call, cursor: &mut Option<Cursor>) -> Result<Bytes> {
+    async fn answer(
+        &self,
+        reply: Reply,
+        call: Call,
+        client: &Client,
+        cursor: &mut Option<Cursor>,
+        search: &mut Option<Search>,
+    ) -> Result<Bytes> {
         match call {
             Call::ApiVersions { is_too_new } => reply.frame(&metadata::api_versions(is_too_new)),
             Call::Metadata(request) => reply.frame(&self.front_end.metadata(request, reply.version).await?),
             Call::FindCoordinator(request) => reply.frame(&self.front_end.find_coordinator(&request).await?),
             Call::InitProducerId(request) => reply.frame(&produce::init_producer_id(&request)),
-            Call::Fetch(request) => reply.frame(&self.fetch(request, cursor).await),
-            Call::ListOffsets(request) => reply.frame(&self.list_offsets(request).await),
+            Call::Fetch(request) => reply.frame(&self.fetch(request, client, cursor).await),
+            Call::ListOffsets(request) => reply.frame(&self.list_offsets(request, client, search).await),
             Call::JoinGroup(request) => reply.frame(&self.join_group(request).await),
             Call::SyncGroup(request) => reply.frame(&self.sync_group(request).await),
             Call::Heartbeat(request) => reply.frame(&self.heartbeat(request).await),
             Call::LeaveGroup(request) => reply.frame(&self.leave_group(request).await),
-            Call::OffsetFetch(request) => reply.frame(&self.offset_fetch(request).await?),
+            Call::OffsetFetch(request) => reply.frame(&self.offset_fetch(request, reply.version, client).await?),
             Call::Produce(_) | Call::OffsetCommit(_) => unreachable!("it was passed on when it came"),
         }
     }

@@ -98,12 +98,24 @@ impl Caller for Mock {
         tokio::spawn(tonic::transport::Server::builder().serve_with_incoming(SenderServer::new(self.clone()), pipes));
     }
 
+    fn address(&self) -> std::net::IpAddr {
+        [127, 0, 0, 1].into()
+    }
+
+    fn may_submit(&self, _: &str) -> bool {
+        true
+    }
+
     fn may_read(&self) -> bool {
         false
     }
 
     fn may_confirm(&self, _: &str) -> bool {
         false
+    }
+
+    fn admit(&self, bytes: usize) -> Option<Room> {
+        self.reserve(bytes)
     }
 
     fn reserve(&self, _: usize) -> Option<Room> {

@@ -86,6 +86,8 @@ pub(crate) struct Client {
     pub is_heard: Arc<AtomicBool>,
     /// The most that TLS holds for it.
     pub tls_bytes: usize,
+    /// In place of the API's limit for a request.
+    pub submit_bytes_max: Option<usize>,
     /// What it has read in this turn, and may.
     turn: (usize, usize),
     /// `None` if it is let in only to be told that there is none. It then has a `refusal`.
@@ -236,6 +238,7 @@ impl Client {
             thread,
             is_heard,
             tls_bytes: 0,
+            submit_bytes_max: None,
             turn,
             seat,
             refusal,
@@ -295,6 +298,7 @@ impl Client {
             thread,
             is_heard,
             tls_bytes,
+            submit_bytes_max: None,
             turn,
             seat,
             refusal,

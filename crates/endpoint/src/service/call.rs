@@ -29,6 +29,7 @@ pub struct Call {
     pub api: Routes,
     pub rights: Rights,
     pub allowance: Allowance,
+    pub submit_bytes_max: Option<usize>,
     pub leases: Vec<Lease>,
 }
 
@@ -41,7 +42,7 @@ struct Farewell {
 
 impl Call {
     pub async fn run(mut self, request: Request<RecvStream>, mut reply: SendResponse<Bytes>) {
-        let (seats, limit) = terms(request.uri().path(), &self.rights, &self.allowance.budget);
+        let (seats, limit) = terms(request.uri().path(), &self.rights, self.submit_bytes_max, &self.allowance.budget);
         match seats.map(|seats| seats.take(&self.allowance.holder, 1)) {
             Some(None) => {
                 let refusal = Status::unavailable("too many calls are already open").into_http();
@@ -140,10 +141,15 @@ impl AsRef<[u8]> for Farewell {
 
 /// Which seat a call needs, and how long its requests may be. A client without the right gets no seat, and only a short
 /// request is decoded, to tell it which right it lacks.
-fn terms<'a>(path: &str, rights: &Rights, budget: &'a Budget) -> (Option<&'a Quota>, Limit) {
+fn terms<'a>(
+    path: &str,
+    rights: &Rights,
+    submit_bytes_max: Option<usize>,
+    budget: &'a Budget,
+) -> (Option<&'a Quota>, Limit) {
     let limit = |bytes_max| Limit { bytes_max, refusal: Status::out_of_range };
     let (right, seats, bytes_max) = match path {
-        SUBMIT => (Right::Submit(""), Some(&budget.submits), SUBMIT_BYTES_MAX),
+        SUBMIT => (Right::Submit(""), Some(&budget.submits), submit_bytes_max.unwrap_or(SUBMIT_BYTES_MAX)),
         "/scree.v1.Receiver/Read" => (Right::Read, Some(&budget.reads), READER_BYTES_MAX),
         "/scree.v1.Receiver/Describe" => (Right::Read, None, SHORT_REQUEST_BYTES_MAX),
         "/scree.v1.Receiver/Confirm" => (Right::Confirm(""), None, READER_BYTES_MAX),

@@ -41,7 +41,8 @@ pub async fn serve(mut client: Client, api: Routes, allowance: Allowance, pace: 
             .await;
     };
     let window = allowance.window();
-    let (rights, is_heard) = (client.rights.clone(), client.is_heard.clone());
+    let (rights, is_heard, submit_bytes_max) =
+        (client.rights.clone(), client.is_heard.clone(), client.submit_bytes_max);
     let window_bytes = (WINDOW_BYTES_MIN + window.as_ref().map_or(0, Lease::amount)) as u32;
     client.lengthen_turns((window_bytes / CALLS_PER_WINDOW) as usize);
     let (reader, writer) = tokio::io::split(client);
@@ -72,7 +73,13 @@ pub async fn serve(mut client: Client, api: Routes, allowance: Allowance, pace: 
                 }
             };
             let leases = tickets.try_recv().ok()?;
-            let call = Call { api: api.clone(), rights: rights.clone(), allowance: allowance.clone(), leases };
+            let call = Call {
+                api: api.clone(),
+                rights: rights.clone(),
+                allowance: allowance.clone(),
+                submit_bytes_max,
+                leases,
+            };
             tokio::spawn(call.run(strip(request)?, reply));
         }
     };

@@ -15,7 +15,7 @@ use crate::driver::Role;
 use crate::lag::ReaderLag;
 
 /// Such a client ends with an error, and may not come again. This outlasts the gap between two checks of a monitor.
-const PLAIN_REFUSAL_MEMORY: Duration = Duration::from_secs(300);
+const REFUSAL_MEMORY: Duration = Duration::from_secs(300);
 /// Nothing is left to mend, so the status must become good again. The report and the log keep the positions.
 const GIVEN_UP_MEMORY: Duration = Duration::from_secs(10);
 
@@ -44,7 +44,7 @@ impl<R: Role> Watch<R> {
     /// The demand alone is no finding, since it may have to stand for good, and Scree's own clients meet it.
     pub(super) fn refused_plain_client(&self, report: &Report) -> Option<Finding> {
         let age = self.driver.inspect(|role, now| Some(now - role.leadership().plain_refused_at?));
-        age.filter(|&age| report.refuses_plain_clients && age < PLAIN_REFUSAL_MEMORY)?;
+        age.filter(|&age| report.refuses_plain_clients && age < REFUSAL_MEMORY)?;
         let cause = if self.node.end() == NodeId::SENDER {
             "A producer without a bookmark was refused. This sender has new keys or a new anchor, so an earlier one may \
              still give out old counts. Once none can ever run again"
@@ -53,6 +53,12 @@ impl<R: Role> Watch<R> {
              reader from before that is left"
         };
         Some(warning("plain_client_refused", format!("{cause}, run `scree reinstate --allow-plain-clients` here.")))
+    }
+
+    pub(super) fn refused_kafka_client(&self) -> Option<Finding> {
+        let refused_at = *self.kafka_crowding.lock().expect("nothing panics under this lock");
+        let words = "A new Kafka connection or consumer was turned away, since there are too many. Close idle ones.";
+        refused_at.filter(|at| at.elapsed() < REFUSAL_MEMORY).map(|_| warning("kafka_full", words.to_owned()))
     }
 
     pub(super) fn given_up(&self, report: &Report) -> Option<Finding> {

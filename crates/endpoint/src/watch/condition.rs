@@ -25,6 +25,7 @@ pub fn condition_of(finding: &Finding) -> Condition {
         | "unverifiable"
         | "forgotten"
         | "plain_client_refused"
+        | "kafka_full"
         | "many_names"
         | "reader_lags"
         | "readers_differ"

@@ -53,6 +53,7 @@ pub struct Facts<'a> {
     pub closed_intake: Option<Finding>,
     pub given_up: Option<Finding>,
     pub refused_plain_client: Option<Finding>,
+    pub refused_kafka_client: Option<Finding>,
     pub lagging_readers: Option<Finding>,
 }
 
@@ -105,6 +106,7 @@ impl Facts<'_> {
             self.refused_reader(),
             self.given_up.clone(),
             self.refused_plain_client.clone(),
+            self.refused_kafka_client.clone(),
             self.lagging_readers.clone(),
         ];
         let last =
@@ -364,6 +366,7 @@ mod tests {
             closed_intake: None,
             given_up: None,
             refused_plain_client: None,
+            refused_kafka_client: None,
             lagging_readers: None,
         };
         facts.findings().into_iter().map(|finding| finding.reason).join(" ")

@@ -58,6 +58,7 @@ pub use self::verdict::VERDICT_WAIT_MAX;
 use super::data::anchor_path;
 use super::driver::{Driver, Role};
 use super::exclusions::Exclusions;
+use super::kafka::Crowding;
 use super::lag::Arrivals;
 use super::leadership::Lead;
 use super::papers::Papers;
@@ -84,6 +85,7 @@ pub struct Watch<R> {
     readers: BTreeSet<String>,
     census: tokio::sync::Mutex<Census>,
     reader_lag_s_max: u64,
+    kafka_crowding: Crowding,
     samples: Mutex<Samples>,
     peers: Option<Arc<Peers>>,
     answers: broadcast::Sender<(u64, Answer)>,
@@ -125,6 +127,7 @@ impl<R: Role> Watch<R> {
         driver: Arc<Driver<R>>,
         exclusions: Exclusions,
         reloader: reload::Handle,
+        kafka_crowding: Crowding,
         config: &Config,
     ) -> Result<Arc<Watch<R>>> {
         let (endpoint, anchor) = (config.endpoint()?, anchor_path(config)?);
@@ -151,6 +154,7 @@ impl<R: Role> Watch<R> {
         Ok(Arc::new(Watch {
             readers: endpoint.stream.readers.iter().cloned().collect(),
             reader_lag_s_max: endpoint.stream.reader_lag_seconds,
+            kafka_crowding,
             node: papers.charter().node,
             papers,
             lead: driver.inspect(|role, _| role.leadership().subscribe()),
@@ -236,6 +240,7 @@ impl<R: Role> Watch<R> {
             has_fast_router: self.has_fast_router,
             closed_intake: intake_closed.then(clients::closed_intake),
             refused_plain_client,
+            refused_kafka_client: self.refused_kafka_client(),
             given_up,
             lagging_readers: clients::lagging(&readers, self.reader_lag_s_max),
         }

@@ -1,6 +1,6 @@
 //! The six calls that go to a group's coordinator.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -19,17 +19,20 @@ use tokio::time::timeout;
 
 use super::coordinator::{Coordinator, SENDER_WAIT_MAX, State};
 use super::membership::Claim;
+use super::newcomers::Client;
 use super::table::Commit;
 use crate::Refusal;
 use crate::connection::Connection;
 use crate::limits::{METADATA_BYTES_MAX, NAME_BYTES_MAX, REQUEST_BYTES_MAX, TABLE_BYTES_MAX};
 use crate::metadata::no_groups_here;
-use crate::refusal::error_code;
+use crate::refusal::{CROWDED, error_code};
 
 /// A confirmation that fails is made again with the next heartbeat.
 const CONFIRM_WAIT_MAX: Duration = Duration::from_millis(500);
 /// Beyond any client's patience. One that is told to try again may do so behind its next commit.
 const COMMIT_WAIT_MAX: Duration = Duration::from_secs(600);
+/// Of OffsetFetch. Before it only a partition can have an error.
+const VERSION_WITH_GROUPS_ERROR: i16 = 2;
 
 impl Connection {
     pub async fn join_group(&self, request: JoinGroupRequest) -> JoinGroupResponse {
@@ -48,7 +51,7 @@ impl Connection {
         let claim = Claim { id: &request.member_id, instance, generation: request.generation_id };
         let beat = |state: &mut State| Ok(state.with_group(name, |it, now| it.handle_heartbeat(now, claim))?);
         let outcome = async { self.coordinator(name)?.visit(beat).await }.await;
-        self.confirm(name).await;
+        self.confirm(name, None).await;
         HeartbeatResponse::default().with_error_code(error_code(&outcome))
     }
 
@@ -73,20 +76,35 @@ impl Connection {
                     !matches!(outcome, Ok(false)),
                     "the offset of the group {name:?} may have been set since this commit was sent"
                 );
+                if outcome.is_ok() {
+                    self.confirm(name, Some(partition.committed_offset as u64)).await;
+                }
                 let answer = OffsetCommitResponsePartition::default().with_partition_index(partition.partition_index);
                 answers.partitions.push(answer.with_error_code(error_code(&outcome)));
             }
             response.topics.push(answers);
         }
-        self.confirm(name).await;
         Ok(response)
     }
 
     /// At NOT_COORDINATOR, librdkafka never asks again and never reads. So a leader says that it is not ready, and any
     /// other member fails, which ends the connection.
-    pub async fn offset_fetch(&self, request: OffsetFetchRequest) -> Result<OffsetFetchResponse> {
+    pub async fn offset_fetch(
+        &self,
+        request: OffsetFetchRequest,
+        version: i16,
+        client: &Client,
+    ) -> Result<OffsetFetchResponse> {
         let name = request.group_id.as_str();
-        let look_up = |state: &mut State| check_offset(state, name).map(|()| state.table.commits.get(name).cloned());
+        let look_up = |state: &mut State| {
+            check_offset(state, name)?;
+            let commit =
+                state.table.offset(name).map_err(|why| Refusal::new(ResponseError::GroupAuthorizationFailed, why))?;
+            if commit.is_none() && state.table.rosters.contains_key(name) {
+                self.coordinator(name)?.newcomers().handle_no_offset(Instant::now(), client, name);
+            }
+            Ok(commit)
+        };
         let mut outcome = async { self.coordinator(name)?.revise(SENDER_WAIT_MAX, look_up).await }.await;
         if outcome.as_ref().is_err_and(|refusal| refusal.error == ResponseError::NotCoordinator) {
             ensure!(self.front_end.host.seat().leads(), "an offset was asked of a member that does not lead");
@@ -94,6 +112,8 @@ impl Connection {
         }
         let (error_code, mut commit) = (error_code(&outcome), outcome.ok().flatten());
         let asked = match request.topics {
+            // librdkafka would give the partition up, even if it has asked again for a later assignment.
+            _ if error_code != 0 && version >= VERSION_WITH_GROUPS_ERROR => Vec::new(),
             Some(topics) => topics.into_iter().map(|topic| (topic.name, topic.partition_indexes)).collect(),
             None => Vec::from_iter(commit.iter().map(|_| (self.front_end.topic_name(), vec![0]))),
         };
@@ -114,14 +134,33 @@ impl Connection {
         Ok(OffsetFetchResponse::default().with_topics(topics.collect()).with_error_code(error_code))
     }
 
+    /// Precedes the first records from `offset`. Without the sender, the start is only stored here.
+    pub async fn note_first_fetch(&self, client: &Client, offset: u64) -> Option<()> {
+        let coordinator = self.front_end.coordinator()?;
+        let (mut groups, start) = coordinator.newcomers().handle_first_fetch(Instant::now(), client, offset)?;
+        groups.retain(|group| self.caller.may_confirm(group));
+        let note = |state: &mut State| {
+            groups.retain(|group| state.table.rosters.contains_key(group) && !state.table.commits.contains_key(group));
+            state.table.starts.extend(groups.into_iter().map(|group| (group, start)));
+            Ok(())
+        };
+        coordinator.revise(SENDER_WAIT_MAX, note).await.ok()
+    }
+
     async fn join(&self, request: JoinGroupRequest) -> Result<JoinGroupResponse, Refusal> {
         let name = request.group_id.clone();
         let coordinator = self.coordinator(&name)?;
         // A member holds on to its request, and to the one that brought its assignment.
-        let room = self.caller.reserve(2 * REQUEST_BYTES_MAX).ok_or(ResponseError::CoordinatorNotAvailable)?;
+        let room = match request.member_id.as_str() {
+            "" => self
+                .caller
+                .admit(2 * REQUEST_BYTES_MAX)
+                .ok_or_else(|| Refusal::new(ResponseError::GroupMaxSizeReached, CROWDED)),
+            _ => self.caller.reserve(2 * REQUEST_BYTES_MAX).ok_or(ResponseError::CoordinatorNotAvailable.into()),
+        }?;
         let join = |state: &mut State| {
             check_offset(state, &name)?;
-            check_room(state, &name, request.member_id.is_empty())?;
+            self.check_room(state, &name, request.member_id.is_empty())?;
             let has_offset = state.table.commits.contains_key(name.as_str());
             Ok(state.with_group(&name, |group, now| {
                 if !has_offset {
@@ -163,7 +202,7 @@ impl Connection {
             if before.is_none() || claim.generation < 0 {
                 check_offset(state, name)?;
             }
-            check_room(state, name, before.is_none_or(|before| before.metadata.len() < metadata.len()))?;
+            self.check_room(state, name, before.is_none_or(|before| before.metadata.len() < metadata.len()))?;
             state.with_group(name, |group, now| group.check_commit(now, claim))?;
             // An order ends the members' generation. An outsider has none, and a kernel goes on resending what a
             // client has long given up, so all that is known of its commit's age is the connection's.
@@ -176,14 +215,30 @@ impl Connection {
         self.coordinator(name)?.revise(COMMIT_WAIT_MAX, commit).await
     }
 
-    /// Lets the stream be pruned as far as a named reader's group has committed. The receiver may forget that.
-    async fn confirm(&self, name: &str) -> Option<()> {
+    /// Lets the stream be pruned as far as a named reader's group has committed, once a majority has that commit.
+    async fn confirm(&self, name: &str, stored: Option<u64>) -> Option<()> {
         let coordinator = self.front_end.settings.readers.get(name).and_then(|name| self.coordinator(name).ok())?;
-        let look_up = |state: &mut State| Ok(state.table.commits.get(name).map(|commit| commit.offset));
+        let look_up = |state: &mut State| {
+            Ok(stored.or(state.table.commits.get(name).filter(|_| state.is_settled()).map(|it| it.offset)))
+        };
         // The offset of the next record is the position of the last.
         let position = coordinator.visit(look_up).await.ok()?.0?;
         let request = ConfirmRequest { reader: name.to_owned(), position, ..ConfirmRequest::default() };
         timeout(CONFIRM_WAIT_MAX, ReceiverClient::new(self.api.clone()).confirm(request)).await.ok()?.ok().map(drop)
+    }
+
+    fn check_room(&self, state: &State, name: &str, grows: bool) -> Result<(), Refusal> {
+        let bytes_max = if state.table.knows(name) { TABLE_BYTES_MAX } else { TABLE_BYTES_MAX / 2 };
+        let reason = match grows {
+            true if state.table_bytes() > bytes_max => {
+                "there are too many consumer groups; see `scree offsets --forget`"
+            }
+            true if state.is_cramped && !self.front_end.settings.readers.contains(name) => {
+                "the disk is full, and what is left is for the groups in `readers`"
+            }
+            _ => return Ok(()),
+        };
+        Err(Refusal::new(ResponseError::GroupMaxSizeReached, reason))
     }
 
     fn coordinator(&self, group: &str) -> Result<&Coordinator, Refusal> {
@@ -203,13 +258,4 @@ impl Connection {
 fn check_offset(state: &State, name: &str) -> Result<(), Refusal> {
     let fault = state.table.find_fault(name, state.extent);
     fault.map_or(Ok(()), |fault| Err(Refusal::new(ResponseError::GroupAuthorizationFailed, fault)))
-}
-
-fn check_room(state: &State, name: &str, grows: bool) -> Result<(), Refusal> {
-    let is_known = state.table.commits.contains_key(name) || state.table.rosters.contains_key(name);
-    if grows && state.table_bytes() > if is_known { TABLE_BYTES_MAX } else { TABLE_BYTES_MAX / 2 } {
-        let reason = "there are too many consumer groups; see `scree offsets --forget`";
-        return Err(Refusal::new(ResponseError::GroupMaxSizeReached, reason));
-    }
-    Ok(())
 }

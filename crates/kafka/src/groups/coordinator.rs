@@ -4,28 +4,29 @@
 //! offset is acknowledged or told before the sender keeps the revision of a table that has it.
 
 use std::collections::BTreeMap;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshSerialize;
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
-use scree_log::{Disk, Register};
+use scree_log::Disk;
 use scree_stream::{Revision, Revisions};
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::membership::Group;
+use super::newcomers::Newcomers;
 use super::replica::{Replica, Version, Versioned};
-use super::table::{Commit, Table};
+use super::shelf::Shelf;
+use super::table::{Commit, Start, Table};
 use crate::connection::retry_for;
 use crate::limits::NAME_BYTES_MAX;
 use crate::{Extent, Host, Refusal};
 
-const FILE: &str = "kafka-groups";
 /// Between two looks at the members' sessions, and between two statuses while nothing changes.
 const TICK: Duration = Duration::from_millis(100);
 const STORAGE_RETRY_GAP: Duration = Duration::from_secs(1);
@@ -36,7 +37,8 @@ pub(super) const SENDER_WAIT_MAX: Duration = Duration::from_secs(8);
 
 pub struct Coordinator {
     host: Arc<dyn Host>,
-    register: Mutex<Register>,
+    shelf: Mutex<Shelf>,
+    newcomers: Mutex<Newcomers>,
     state: Mutex<State>,
     has_work: Notify,
     /// Whenever a change may have come to count.
@@ -76,30 +78,39 @@ pub(super) struct State {
     set_at: BTreeMap<String, Instant>,
     /// When another member was last seen to lead.
     followed_at: Option<Instant>,
-}
-
-/// The first byte of the file, which leaves room for other formats.
-#[derive(BorshSerialize, BorshDeserialize)]
-enum Stored {
-    First(Versioned),
+    /// The disk is full, and the file's slack is being used up.
+    pub is_cramped: bool,
 }
 
 impl Coordinator {
     pub(crate) fn open(host: Arc<dyn Host>, disk: Arc<dyn Disk>) -> io::Result<Coordinator> {
-        let (register, stored) = match Register::open(disk.clone(), FILE) {
-            Err(error) if error.kind() == ErrorKind::InvalidData => {
-                tracing::error!("{error}; consumer groups are refused, unless another member has their offsets");
-                Register::discard(&*disk, FILE).and_then(|()| Register::open(disk.clone(), FILE))?
-            }
-            opened => opened?,
-        };
-        let stored = stored.map(|bytes| borsh::from_slice(&bytes).map(|Stored::First(it)| it)).transpose()?;
-        let replica = Replica::new(host.seat(), rand::random(), stored.unwrap_or_default());
+        let (shelf, stored) = Shelf::open(disk)?;
+        let replica = Replica::new(host.seat(), rand::random(), stored);
         decode(replica.value())?;
         let (term, table, groups, extent, has_work, progress) = Default::default();
-        let (revisions, unsent, sent, drops, set_at, followed_at) = Default::default();
-        let state = State { replica, term, table, groups, extent, revisions, unsent, sent, drops, set_at, followed_at };
-        Ok(Coordinator { host, register: Mutex::new(register), state: Mutex::new(state), has_work, progress })
+        let (revisions, unsent, sent, drops, set_at, followed_at, is_cramped) = Default::default();
+        let state = State {
+            replica,
+            term,
+            table,
+            groups,
+            extent,
+            revisions,
+            unsent,
+            sent,
+            drops,
+            set_at,
+            followed_at,
+            is_cramped,
+        };
+        Ok(Coordinator {
+            host,
+            shelf: shelf.into(),
+            newcomers: Mutex::default(),
+            state: Mutex::new(state),
+            has_work,
+            progress,
+        })
     }
 
     /// Never ends.
@@ -145,18 +156,23 @@ impl Coordinator {
             let fault = table.find_fault(name, state.extent).map_or("", |_| ", REFUSED: pruned or beyond the end");
             format!("{name:?}: offset {offset}, members {members}{fault}")
         };
+        let begun = |(name, start): (&String, &Start)| match start {
+            Start::At(offset) => format!("{name:?}: began at offset {offset}, and has committed nothing"),
+            Start::Unknown => format!("{name:?}: has committed nothing, REFUSED: it is not known where it began"),
+        };
         let others = match (state.term, table.is_complete) {
             (None, _) => "This may be old, and no group is served: this member does not lead, or waits for others.",
             (_, true) => "Any other group starts as a new one.",
             (_, false) => "Any other group is REFUSED, since it may have had an offset that is not known here.",
         };
-        Ok(table.commits.iter().map(line).chain([others.to_owned()]).collect())
+        Ok(table.commits.iter().map(line).chain(table.starts.iter().map(begun)).chain([others.to_owned()]).collect())
     }
 
     /// Returns once it is synced.
     pub async fn obey(&self, order: Order) -> Result<()> {
         if matches!(order, Order::StartOver) {
             let mut state = self.lock();
+            state.revisions.context("this member does not lead, or is catching up")?;
             state.replica.overrule();
             state.replica.serving_term().context("this member does not lead, or is catching up")?;
             state.drop_table();
@@ -168,6 +184,10 @@ impl Coordinator {
             _ => anyhow!("this member does not lead, waits for others or for the sender, or cannot write"),
         };
         self.revise(SENDER_WAIT_MAX, |state| Ok(state.obey(order, &*self.host))).await.map_err(unserved)?
+    }
+
+    pub(crate) fn newcomers(&self) -> MutexGuard<'_, Newcomers> {
+        self.newcomers.lock().expect("nothing panics under this lock")
     }
 
     /// Waits until this member serves. Also gives the term.
@@ -224,9 +244,10 @@ impl Coordinator {
 
     async fn store(self: Arc<Self>, value: Versioned) -> io::Result<()> {
         let store = move || {
-            let bytes = encode(&Stored::First(value.clone()));
-            self.register.lock().expect("nothing panics under this lock").store(&bytes)?;
-            self.lock().replica.handle_synced(value);
+            let has_slack = self.shelf.lock().expect("nothing panics under this lock").store(value.clone())?;
+            let mut state = self.lock();
+            state.is_cramped = !has_slack;
+            state.replica.handle_synced(value);
             Ok(())
         };
         spawn_blocking(store).await?
@@ -235,13 +256,12 @@ impl Coordinator {
     /// Brings the state up to date with the endpoint's.
     fn lock(&self) -> MutexGuard<'_, State> {
         let mut state = self.state.lock().expect("nothing panics under this lock");
-        let (mut seat, extent) = (self.host.seat(), self.host.extent());
+        let (seat, extent) = (self.host.seat(), self.host.extent());
         let is_serving = extent.is_some_and(|extent| extent.is_serving);
         let revisions = self.host.revisions().filter(|revisions| is_serving && revisions.base.term == seat.term);
         if seat.leader.is_some() && !seat.leads() {
             state.followed_at = Some(Instant::now());
         }
-        seat.leader.take_if(|_| revisions.is_none());
         state.replica.handle_seat(seat);
         (state.extent, state.revisions) = (extent, revisions);
         state.follow_replica();
@@ -278,12 +298,18 @@ impl State {
         (self.term == Some(term)).then_some(()).ok_or(ResponseError::NotCoordinator.into())
     }
 
+    /// Whether a majority has the table as it is.
+    pub fn is_settled(&self) -> bool {
+        self.replica.is_committed(self.replica.version())
+    }
+
     pub fn table_bytes(&self) -> usize {
         self.replica.value().len()
     }
 
     fn follow_replica(&mut self) {
-        let term = self.replica.serving_term();
+        // The members bring each other up to date without the sender, but no client is served.
+        let term = self.replica.serving_term().filter(|_| self.revisions.is_some());
         if self.term != term {
             // A table that a later version has written is not served.
             let table = term.and_then(|_| decode(self.replica.value()).ok());
@@ -362,11 +388,13 @@ impl State {
                 self.with_group(&group, |members, _| *members = Group::default());
                 tracing::warn!(group, offset, "an operator has set a consumer group's offset");
                 self.set_at.insert(group.clone(), Instant::now());
-                self.table.commits.insert(group, Commit { offset, metadata: String::new() });
+                self.table.set(&group, Commit { offset, metadata: String::new() });
             }
             Order::Forget { group } => {
                 ensure!(!self.groups.contains_key(&group), "that group has members");
-                self.table.commits.remove(&group).context("no such group is known")?;
+                ensure!(self.table.knows(&group), "no such group is known");
+                self.table.commits.remove(&group);
+                self.table.starts.remove(&group);
                 self.set_at.remove(&group);
             }
             Order::AllowNewGroups => self.table.is_complete = true,
@@ -386,7 +414,53 @@ fn decode(value: &[u8]) -> io::Result<Table> {
 
 #[cfg(test)]
 mod tests {
+    use scree_log::sim::SimDisk;
+
+    use super::super::shelf::Stored;
     use super::*;
+    use crate::Seat;
+
+    /// A member that never hears the sender.
+    struct CutOff(Mutex<Seat>);
+
+    impl Host for CutOff {
+        fn seat(&self) -> Seat {
+            *self.0.lock().unwrap()
+        }
+
+        fn extent(&self) -> Option<Extent> {
+            None
+        }
+
+        fn confirmation(&self, _: &str) -> Option<u64> {
+            None
+        }
+
+        fn revisions(&self) -> Option<Revisions> {
+            None
+        }
+
+        fn send_revision(&self, _: Revision) {}
+
+        fn gossip(&self, _: Bytes) {}
+    }
+
+    #[test]
+    fn members_become_current_without_the_sender_so_that_one_may_then_die() {
+        let hosts = [0, 1, 2].map(|own| Arc::new(CutOff(Mutex::new(Seat { own, members: 3, term: 0, leader: None }))));
+        let members = hosts.clone().map(|host| Coordinator::open(host, Arc::new(SimDisk::default())).unwrap());
+        for (term, alive) in [(1, &members[..]), (2, &members[1..])] {
+            for host in &hosts {
+                *host.0.lock().unwrap() = Seat { term, leader: Some(3 - alive.len()), ..host.seat() };
+            }
+            for member in alive.iter().cycle().take(9) {
+                let status = encode(&member.lock().replica.status(Instant::now()));
+                alive.iter().for_each(|other| other.handle_gossip(&status));
+            }
+        }
+        let state = members[1].lock();
+        assert_eq!((state.replica.serving_term(), state.term), (Some(2), None));
+    }
 
     #[test]
     fn the_first_format_is_read_as_it_was_written() {
@@ -394,8 +468,7 @@ mod tests {
             \x01\0\0\0\x01\0\0\0g\x07\0\0\0\0\0\0\0\x01\0\0\0t\
             \x01\0\0\0\x01\0\0\0g\x03\0\0\0\x01\x01\0\0\0\x01\0\0\0m\0\x05\0\0\0\x06\0\0\0";
         let Stored::First(stored) = borsh::from_slice(file).unwrap();
-        let Table { is_complete, commits, rosters, .. } =
-            decode(Replica::new(crate::Seat::LONE, 0, stored).value()).unwrap();
+        let Table { is_complete, commits, rosters, .. } = decode(Replica::new(Seat::LONE, 0, stored).value()).unwrap();
         let (commit, roster, member) = (&commits["g"], &rosters["g"], &rosters["g"].members[0]);
         assert_eq!((is_complete, commit.offset, &*commit.metadata), (true, 7, "t"));
         assert_eq!((roster.generation, roster.is_stable, &*member.id, member.session_timeout_ms), (3, true, "m", 5));

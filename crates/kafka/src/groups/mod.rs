@@ -3,7 +3,10 @@
 mod calls;
 mod coordinator;
 mod membership;
+mod newcomers;
 mod replica;
+mod shelf;
 mod table;
 
 pub use self::coordinator::{Coordinator, Order};
+pub(crate) use self::newcomers::{Client, End};

@@ -1,6 +1,7 @@
 //! What is stored of the consumer groups. These types are a format: see `crates/stream/FORMATS.md`.
 
 use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_stream::Revision;
@@ -17,6 +18,16 @@ pub struct Table {
     /// Rises with each answer about an offset. The sender keeps it too, so that an old table shows.
     #[borsh(deserialize_with = "Revision::read_if_any")]
     pub revision: Option<Revision>,
+    /// Of the groups that have begun to read, and have committed nothing. Format 4 ends before them.
+    #[borsh(deserialize_with = "read_starts", serialize_with = "write_starts")]
+    pub starts: BTreeMap<String, Start>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Start {
+    At(u64),
+    /// Its client has begun at both ends of the stream, with several consumers that cannot be told apart.
+    Unknown,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -56,8 +67,29 @@ impl Table {
                 "the group {group:?} commits offset {offset} after {before}; only `scree offsets --set` goes back"
             ));
         }
-        self.commits.insert(group.to_owned(), commit);
+        self.set(group, commit);
         Ok(())
+    }
+
+    pub fn set(&mut self, group: &str, commit: Commit) {
+        self.starts.remove(group);
+        self.commits.insert(group.to_owned(), commit);
+    }
+
+    /// Where the group's next consumer is to go on, unless the group has never read.
+    pub fn offset(&self, group: &str) -> Result<Option<Commit>, String> {
+        match self.starts.get(group) {
+            None => Ok(self.commits.get(group).cloned()),
+            Some(&Start::At(offset)) => Ok(Some(Commit { offset, metadata: String::new() })),
+            Some(Start::Unknown) => Err(format!(
+                "the group {group:?} has committed nothing, and it is not known where it began; give each consumer \
+                 its own client.id, and see `scree offsets --help`"
+            )),
+        }
+    }
+
+    pub fn knows(&self, group: &str) -> bool {
+        self.commits.contains_key(group) || self.starts.contains_key(group) || self.rosters.contains_key(group)
     }
 
     /// Why a consumer of this group would start again from an end of the stream, if it would.
@@ -71,4 +103,12 @@ impl Table {
         };
         Some(format!("the group {group:?} {fault}; see `scree offsets --help`"))
     }
+}
+
+fn read_starts(reader: &mut impl Read) -> io::Result<BTreeMap<String, Start>> {
+    BTreeMap::deserialize_reader(&mut reader.chain(&[0; 4][..]))
+}
+
+fn write_starts(starts: &BTreeMap<String, Start>, writer: &mut impl Write) -> io::Result<()> {
+    if starts.is_empty() { Ok(()) } else { starts.serialize(writer) }
 }

@@ -1,0 +1,79 @@
+"""Past a limit the newcomer is refused aloud, and those who are served go on."""
+
+import re
+import resource
+import struct
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
+
+from confluent_kafka import KafkaError
+from conftest import eventually, run_scree
+from kafka_site import ADMIN, Site, batch
+from test_kafka_clients import await_leader
+from test_kafka_protocol import fill
+
+API_VERSIONS = 18
+
+
+def await_finding(site, end):
+    eventually(lambda: "kafka_full" in run_scree("status", "--json", "--at", site.address(end, ADMIN)).stdout)
+
+
+def test_idle_connections_leave_room_for_a_producers_requests(stack, folder):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    site = Site(stack, folder)
+    sender = site.bare("sender")
+    own = sender.new_id()
+
+    def is_served(idle):
+        with suppress(ConnectionError):
+            idle.send(API_VERSIONS, 0, b"")
+            return idle.answers.read(1)
+
+    assert 2000 < next(count for count in range(3000) if not is_served(site.bare("sender")))
+    assert sender.produce(batch(own, 0, [bytes(1000)] * 4000)) == (0, 0)
+    await_finding(site, "sender")
+
+
+def test_a_consumer_too_many_is_told_and_the_others_may_still_seek(stack, folder):
+    site = Site(stack, folder)
+    fill(site, 1)
+    consumers = []
+    while (error := (consumer := site.bare("receiver")).fetch(0)[0]) == 0:
+        consumers.append(consumer)
+    assert (error, len(consumers) > 120) == (KafkaError.TOPIC_AUTHORIZATION_FAILED, True)
+    assert all(it.fetch(0)[2] for it in consumers)
+    await_finding(site, "receiver")
+
+
+def test_a_fetch_goes_beyond_its_limit_only_for_one_record(stack, folder):
+    site = Site(stack, folder)
+    fill(site, 1000, size=200)
+    receiver, offset = site.bare("receiver"), 0
+    for bytes_max in [20_000] * 5 + [1000, 10]:
+        error, _, records = receiver.fetch(offset, bytes_max=bytes_max)
+        first, count = struct.unpack_from(">q49xi", records)
+        assert (error, first) == (0, offset)
+        assert len(records) <= max(bytes_max, 400)
+        offset += count
+
+
+def test_a_slow_search_by_time_is_seen_through(stack, folder):
+    site = Site(stack, folder)
+    fill(site, 1)
+    site.kill("r0")
+    with ThreadPoolExecutor() as pool:
+        search = pool.submit(site.bare("receiver").offset_at, 1)
+        wait([search], 4)
+        site.start("r0")
+        assert search.result() == (0, 0)
+
+
+def test_members_start_though_the_group_has_outgrown_their_brokers(stack, folder):
+    site = Site(stack, folder, members=3)
+    for node in site.members["sender"]:
+        site.kill(node)
+        config = folder / node / "config.toml"
+        config.write_text(re.sub(r"brokers = .*", 'brokers = ["a:1", "b:1"]', config.read_text()))
+        site.start(node)
+    fill(site, 1, node=await_leader(site, "sender"))

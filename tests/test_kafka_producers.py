@@ -1,0 +1,84 @@
+"""A true retry gets its first answer, and nothing passes behind a record that has failed."""
+
+import json
+import shutil
+
+import cramjam
+import pytest
+from confluent_kafka import KafkaError
+from conftest import eventually, run_scree
+from kafka_site import ADMIN, Site, batch, number
+from test_kafka_protocol import PRUNING, fill
+
+TOO_LARGE = bytes(70_000)
+
+
+@pytest.mark.parametrize("loses_disk", [False, True])
+def test_the_last_five_batches_are_known_after_both_ends_have_pruned_them(stack, folder, loses_disk):
+    site = Site(stack, folder, stream=PRUNING)
+    sender = site.bare("sender")
+    own, batches, answers = sender.new_id(), [], []
+    for index in range(7):
+        batches.append(batch(own, 20 * index, [bytes([index]) * 20_000] * 20))
+        answers.append(sender.produce(batches[-1]))
+        fill(site, 1)
+    assert answers == [(0, 21 * index) for index in range(7)]
+
+    def is_pruned(end):
+        status = run_scree("status", "--json", "--at", site.address(end, ADMIN)).stdout
+        return json.loads(status)["pruned_through"] > 21 * 7
+
+    eventually(lambda: fill(site, 20, size=1000) or (is_pruned("sender") and is_pruned("receiver")))
+    site.kill("sender")
+    if loses_disk:
+        shutil.rmtree(folder / "sender/data")
+    site.start("sender")
+    sender = site.bare("sender")
+    assert [sender.produce(it) for it in batches[2:]] == answers[2:]
+    assert sender.produce(batch(own, 60, [b"other"] * 20))[0] == KafkaError.PRODUCER_FENCED
+
+
+def test_the_number_of_a_failed_record_goes_to_no_other(stack, folder):
+    sender = Site(stack, folder).bare("sender")
+    own, wrapped = sender.new_id(), sender.new_id()
+    assert sender.produce(batch(own, 0, [b"a"])) == (0, 0)
+    assert sender.produce(batch(own, 1, [TOO_LARGE]))[0] == KafkaError.MSG_SIZE_TOO_LARGE
+    assert [sender.produce(batch(own, 1, [b"c"]))[0] for _ in range(2)] == [KafkaError.PRODUCER_FENCED] * 2
+    assert sender.produce(batch(own, 0, [b"a"])) == (0, 0)
+    for epoch in [32767, 0]:
+        assert sender.produce(batch(wrapped, 0, [b"x"], epoch=epoch))[0] == KafkaError.PRODUCER_FENCED
+
+
+def test_a_batch_that_is_too_large_may_be_split(stack, folder):
+    sender = Site(stack, folder).bare("sender")
+    own, values = sender.new_id(), [bytes([index]) * 50_000 for index in range(100)]
+    zstd = {"codec": 4, "compress": cramjam.zstd.compress}
+    assert (
+        sender.produce(batch(own, 0, values, codec=1, compress=cramjam.gzip.compress))[0]
+        == KafkaError.MSG_SIZE_TOO_LARGE
+    )
+    assert sender.produce(batch(own, 0, values[50:]))[0] == KafkaError.PRODUCER_FENCED
+    assert [sender.produce(batch(own, at, values[at : at + 50], **zstd)) for at in [0, 50]] == [(0, 0), (0, 50)]
+
+
+def test_a_batch_at_all_its_limits_is_taken(stack, folder):
+    sender, count = Site(stack, folder).bare("sender"), 1 << 16
+    tail = number(0) + number(41) + bytes(41) + number(4) + b"\2n\2v" * 3 + b"\0\0"
+    records = b"".join(number(len(it)) + it for it in (b"\0\0" + number(index) + tail for index in range(count)))
+    assert (4 << 20) - count < len(records) <= 4 << 20
+    assert sender.produce(batch(sender.new_id(), 0, (count, records), unix_ms=1 << 41)) == (0, 0)
+
+
+def test_any_window_and_any_number_of_frames_is_taken(stack, folder):
+    sender, skipped = Site(stack, folder).bare("sender"), b"\x53\x2a\x4d\x18\1\0\0\0x"
+    ways = [
+        (4, lambda records: stored_zstd(records, window_log=27)),
+        (4, lambda records: stored_zstd(records[:6]) + skipped + stored_zstd(records[6:])),
+        (3, lambda records: bytes(cramjam.lz4.compress(records[:6])) + bytes(cramjam.lz4.compress(records[6:]))),
+    ]
+    for offset, (codec, compress) in enumerate(ways):
+        assert sender.produce(batch(sender.new_id(), 0, [b"open 17"], codec=codec, compress=compress)) == (0, offset)
+
+
+def stored_zstd(plain, window_log=20):
+    return b"\x28\xb5\x2f\xfd\0" + bytes([window_log - 10 << 3]) + (len(plain) << 3 | 1).to_bytes(3, "little") + plain
