@@ -4,3 +4,8 @@
 |---|---|---|
 | `test_a_receiver_that_is_catching_up_tells_of_no_end_and_no_range`, `test_a_named_group_holds_back_pruning_and_one_that_is_overtaken_is_refused` | A Fetch is to get TOPIC_AUTHORIZATION_FAILED in place of OFFSET_OUT_OF_RANGE | It is still one exact code. The old one was [the bug](../bugs/group-skips-pruned-records.md) |
 | `damage::a_receiver_starts_on_a_full_disk` | It tries 13 amounts of free room, among them the 60 bytes that it had | Whether 60 bytes run out between the checkpoint's copies depended on the draw, which one more sync changed. It now checks every amount that does, and fails if none does |
+
+## A failed record's number
+
+- `test_no_compression_and_no_count_makes_the_sender_swell` ended with a sound record under the id and number of seven refused ones, which is the gap that is now refused. It takes a new id for that record.
+- The script of `kafka-python-stays-at-evacuated-sender` has a twin that follows the runbook's new step. The original stays, and still fails.

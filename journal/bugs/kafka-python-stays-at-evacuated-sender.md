@@ -1,0 +1,19 @@
+# kafka-python stayed at an evacuated sender
+
+**Found by** an independent test of the Kafka front end.
+
+## How it showed
+
+After the runbook's steps, its next record expired, though it had both addresses.
+
+## Cause
+
+Once it has had metadata it calls only the brokers in that, and it ignores an empty list.
+
+## Fix
+
+Only the old sender can name the new one, and it stops before the move is published. So the runbook now has each sender list both in `brokers`. Without that step no server can help.
+
+## Test
+
+The first case was played again with that step, and the record was saved. No code has changed.
