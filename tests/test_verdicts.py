@@ -10,7 +10,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from conftest import ROOT, Mesh, PlainMesh, eventually, run_scree, start
+from conftest import ROOT, Mesh, PlainMesh, eventually, fetch, run_scree, start
 from test_groups import MEMBERS, Groups
 from test_watching import send, tampering, threads
 
@@ -52,9 +52,8 @@ def test_an_idle_follower_with_a_dead_disk_is_no_spare(
     groups.await_leader("sender")
 
 
-def test_the_files_that_a_start_finds_are_synced_before_they_count(stack: ExitStack, folder: Path) -> None:
-    mesh = PlainMesh(folder)
-    config, trace = mesh.path("receiver", "config.toml"), folder / "trace"
+def kill_receiver_with_sealed_files(stack: ExitStack, mesh: PlainMesh) -> list[Path]:
+    config = mesh.path("receiver", "config.toml")
     config.write_text(re.sub(r"segment_bytes = \d+", "segment_bytes = 1048576", config.read_text()))
     for node in ["r0", "sender", "receiver"]:
         mesh.start(stack, node)
@@ -63,7 +62,21 @@ def test_the_files_that_a_start_finds_are_synced_before_they_count(stack: ExitSt
     sealed = eventually(lambda: list(mesh.path("receiver", "data").glob("*.log")))
     mesh.processes["receiver"].send_signal(signal.SIGKILL)
     mesh.processes["receiver"].wait()
+    return sealed
 
+
+def test_a_file_that_does_not_open_is_backfilled_before_the_status_is_good(stack: ExitStack, folder: Path) -> None:
+    mesh = PlainMesh(folder)
+    spoilt = min(kill_receiver_with_sealed_files(stack, mesh))
+    strace = ["strace", "-Df", "-o", "/dev/null", "-e", "inject=openat:error=EUCLEAN", f"--trace-path={spoilt}"]
+    start(stack, [*strace, *mesh.command("receiver")], stderr=subprocess.DEVNULL)
+    eventually(lambda: run_scree("status", "--at", mesh.sender_admin).returncode == 0)
+    assert json.loads(fetch(f"http://{mesh.receiver_admin}/status"))["refilled_bytes"] > 0
+
+
+def test_the_files_that_a_start_finds_are_synced_before_they_count(stack: ExitStack, folder: Path) -> None:
+    mesh, trace = PlainMesh(folder), folder / "trace"
+    sealed = kill_receiver_with_sealed_files(stack, mesh)
     watched = [f"--trace-path={file}" for file in sealed]
     strace = ["strace", "-Dfyz", "-o", trace, "-e", "trace=fsync", "-e", "inject=fsync:delay_enter=500ms", *watched]
     start(stack, [*strace, *mesh.command("receiver")], stderr=subprocess.DEVNULL)

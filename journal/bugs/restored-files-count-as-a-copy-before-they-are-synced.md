@@ -14,7 +14,7 @@ A start synced the folder and the open files, but not the sealed ones.
 
 A thread syncs them after each start. Until it is done the end reports one copy, and tells the far end that it may have holes, so that one keeps its own. It syncs up to 1,000 files singly, and beyond that the file system.
 
-A sync that fails is tried again. Linux may then report success for pages that it has dropped, and only the scrubber finds those.
+A sync that fails has [a sequel](failed-sync-and-files-that-do-not-open.md).
 
 ## Test
 

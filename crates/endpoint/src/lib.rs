@@ -14,6 +14,7 @@ mod data;
 mod driver;
 mod exclusions;
 mod finding;
+mod flush;
 mod grpc;
 mod history;
 mod intake_switch;
@@ -167,6 +168,7 @@ fn serve<R: Role>(
     let (seated, store) = open_stream(&*disk, open).with_context(unreadable)?;
     let lasting_disk = anchor.filter(|_| roster.is_none()).unwrap_or(disk);
     papers.note_again();
+    flush::start(endpoint.data.clone(), store.log().clone())?;
     let role = R::new(Leadership::new(config.node, seated, peers.clone()), &endpoint.stream);
     let driver = Driver::start(role, &store, mesh.handle(), mesh.clock())?;
     let api = service(driver.clone(), store.clone(), papers.intake.clone());

@@ -21,16 +21,14 @@ impl Log {
     }
 
     /// Fails if one of the first `count` files that begin at `first` or later may not be read, and notes the
-    /// damage in any that is shorter than its name says. Gives where to go on.
+    /// damage in any that does not open, or is shorter than its name says. Gives where to go on.
     pub fn check_access(&self, first: u64, count: usize) -> io::Result<Option<u64>> {
         let segments: Vec<Segment> = self.index().range(SegmentId::new(first, 0)..).take(count).cloned().collect();
-        for segment in &segments {
+        for segment in segments.iter().filter(|segment| segment.sealed) {
             match self.disk().open_to_read(&segment.sealed_name()).and_then(|file| file.size()) {
+                Ok(size) if size >= segment.bytes => {}
                 Err(error) if error.kind() == ErrorKind::PermissionDenied => return Err(error),
-                Ok(size) if size < segment.bytes => {
-                    Cursor::of_writer(self, segment.id.writer()).survey(segment.span(), |_| Ok(()))?
-                }
-                _ => {}
+                _ => Cursor::of_writer(self, segment.id.writer()).survey(segment.span(), |_| Ok(()))?,
             }
         }
         Ok(segments.get(count - 1).map(|last| last.id.first.max(first + 1)))

@@ -31,6 +31,7 @@ struct Shared {
     /// Segments that their appenders have left, waiting to be sealed.
     finished: Mutex<VecDeque<SegmentId>>,
     may_have_offcuts: AtomicBool,
+    is_unsynced: AtomicBool,
 }
 
 impl Log {
@@ -85,6 +86,7 @@ impl Log {
             doubted,
             finished: Mutex::default(),
             may_have_offcuts: true.into(),
+            is_unsynced: false.into(),
         })))
     }
 
@@ -268,6 +270,15 @@ impl Log {
 
     pub fn drop_oldest_but(&self, spared: &Spans) -> io::Result<()> {
         self.oldest_sealed(spared).map_or(Ok(()), |segment| self.shorten(segment, 0))
+    }
+
+    /// Whether the sealed files that the start has found may not have reached the device, as after a restore.
+    pub fn is_unsynced(&self) -> bool {
+        self.0.is_unsynced.load(Ordering::Acquire)
+    }
+
+    pub fn set_unsynced(&self, is_unsynced: bool) {
+        self.0.is_unsynced.store(is_unsynced, Ordering::Release);
     }
 
     pub(crate) fn disk(&self) -> &dyn Disk {

@@ -390,3 +390,15 @@ fn no_run_of_failed_writes_loses_a_commit_or_looks_like_damage() {
         assert!(open(&disk, 0).reach() >= 2 * vouched, "seed {seed}: rot has passed for a torn tail");
     }
 }
+
+#[test]
+fn a_sealed_file_that_does_not_open_is_damage_once_its_access_has_been_checked() {
+    let disk = SimDisk::default();
+    let log = open(&disk, 0);
+    write(&log, 8);
+    log.check_access(1, 100).unwrap();
+    assert!(log.damaged().is_empty());
+    disk.remove(&disk.list().unwrap().into_iter().filter(|name| name.ends_with(".log")).min().unwrap()).unwrap();
+    log.check_access(1, 100).unwrap();
+    assert!(log.damaged().around(1).is_some());
+}

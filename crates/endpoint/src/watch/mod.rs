@@ -7,7 +7,6 @@ mod clients;
 mod condition;
 mod findings;
 mod fleet;
-mod flush;
 mod gauge;
 mod group;
 mod health;
@@ -144,10 +143,7 @@ impl<R: Role> Watch<R> {
             given_up: None,
             waits: Waits::default(),
         });
-        let (noted, stream) = (papers.clone(), driver.clone());
-        let set_unsynced = move |it| stream.drive(|role, _| role.leadership().seated.set_unsynced(it));
-        set_unsynced(true);
-        flush::start(endpoint.data.clone(), move || set_unsynced(false))?;
+        let noted = papers.clone();
         Ok(Arc::new(Watch {
             readers: endpoint.stream.readers.iter().cloned().collect(),
             reader_lag_s_max: endpoint.stream.reader_lag_seconds,

@@ -77,7 +77,6 @@ impl Backfiller {
         (self.job, self.schedule, self.repeats, self.failure) = (old.job, old.schedule, old.repeats, old.failure);
         (self.surveyed_through, self.has_looked_for_holes) = (old.surveyed_through, old.has_looked_for_holes);
         (self.refilled_bytes, self.spare_is_unfinished) = (old.refilled_bytes, old.spare_is_unfinished);
-        self.is_unsynced = old.is_unsynced;
         self.group_mut().leads = false;
     }
 

@@ -47,8 +47,6 @@ pub struct Backfiller {
     pub receivers_limits: Limits,
     /// At the sender: the receiver's last status showed it without some saved message.
     pub is_receiver_short: bool,
-    /// The files that this start has found may not have reached the disk, as after a restore.
-    pub is_unsynced: bool,
     /// Pruning goes no further for now.
     pub cleared_through: u64,
     /// The logs were found to agree. That outlasts the session, since a full disk keeps the next from beginning.
@@ -140,7 +138,6 @@ impl Backfiller {
             confirmed: 0,
             receivers_limits: Limits::default(),
             is_receiver_short: false,
-            is_unsynced: false,
             cleared_through: 0,
             may_prune: false,
             lends_room: false,
@@ -451,7 +448,7 @@ impl Backfiller {
 
     /// The files that this start has found do not count as a copy yet.
     fn is_unproven(&self) -> bool {
-        self.is_unsynced || self.inventory.is_opening_files
+        self.inventory.is_opening_files
     }
 
     fn may_have_holes(&self) -> bool {

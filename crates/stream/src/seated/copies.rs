@@ -27,12 +27,6 @@ impl<E: Machine> Seated<E> {
         self.replica()?.backfiller().missing_here()
     }
 
-    /// A start does not wait for the sealed files to be synced. While they may not be, they count as no copy, and so
-    /// the far end keeps its own.
-    pub fn set_unsynced(&mut self, is_unsynced: bool) {
-        self.backfiller_mut().is_unsynced = is_unsynced;
-    }
-
     fn backfiller_mut(&mut self) -> &mut Backfiller {
         match &mut self.0 {
             Place::Lone(machine) => machine.backfiller_mut(),

@@ -26,6 +26,8 @@ pub struct Scrubber {
     unopened: Option<u64>,
     /// The last try at them has failed, which is reported as that.
     is_barred: bool,
+    /// As the log said before the last slice, so that whatever was found damaged by then is in the same inventory.
+    is_unsynced: bool,
 }
 
 pub enum Scrubbed {
@@ -48,6 +50,7 @@ impl Scrubber {
             until_listing: log.files() / SCRUB_LISTED_FILES,
             unopened: Some(1),
             is_barred: false,
+            is_unsynced: false,
         }
     }
 
@@ -56,12 +59,13 @@ impl Scrubber {
     }
 
     pub fn is_opening_files(&self) -> bool {
-        self.unopened.is_some() && !self.is_barred
+        self.is_unsynced || self.unopened.is_some() && !self.is_barred
     }
 
     /// Does one tending's share.
     pub fn scrub(&mut self, appended_bytes: usize) -> io::Result<Scrubbed> {
         let bytes = SCRUB_BYTES + appended_bytes.min(SCRUB_APPENDED_BYTES_MAX);
+        self.is_unsynced = self.log.is_unsynced();
         if let Some(first) = self.unopened {
             let rest = self.log.check_access(first, SCRUB_OPENED_FILES);
             self.is_barred = rest.is_err();
