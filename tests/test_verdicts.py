@@ -10,7 +10,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from conftest import ROOT, Mesh, PlainMesh, eventually, fetch, run_scree, start
+from conftest import ROOT, Mesh, PlainMesh, eventually, run_scree, start
 from test_groups import MEMBERS, Groups
 from test_watching import send, tampering, threads
 
@@ -65,13 +65,17 @@ def kill_receiver_with_sealed_files(stack: ExitStack, mesh: PlainMesh) -> list[P
     return sealed
 
 
-def test_a_file_that_does_not_open_is_backfilled_before_the_status_is_good(stack: ExitStack, folder: Path) -> None:
+def test_a_file_with_a_corrupt_inode_is_backfilled_and_the_copy_counts_again(stack: ExitStack, folder: Path) -> None:
     mesh = PlainMesh(folder)
     spoilt = min(kill_receiver_with_sealed_files(stack, mesh))
-    strace = ["strace", "-Df", "-o", "/dev/null", "-e", "inject=openat:error=EUCLEAN", f"--trace-path={spoilt}"]
+    strace = ["strace", "-Df", "-o", "/dev/null", "-e", "inject=%file:error=EUCLEAN", f"--trace-path={spoilt}"]
     start(stack, [*strace, *mesh.command("receiver")], stderr=subprocess.DEVNULL)
-    eventually(lambda: run_scree("status", "--at", mesh.sender_admin).returncode == 0)
-    assert json.loads(fetch(f"http://{mesh.receiver_admin}/status"))["refilled_bytes"] > 0
+
+    def is_whole() -> bool:
+        status = json.loads(run_scree("status", "--json", "--at", mesh.receiver_admin).stdout or "{}")
+        return status.get("refilled_bytes") and all(it["reason"] != "one_copy" for it in status["findings"])
+
+    eventually(is_whole)
 
 
 def test_the_files_that_a_start_finds_are_synced_before_they_count(stack: ExitStack, folder: Path) -> None:

@@ -26,7 +26,7 @@ If the process dies between the failed sync and the end of that reading, the nex
 ## Tests
 
 `what_a_failed_sync_has_dropped_is_damage...` in `crates/endpoint/src/flush.rs`, `a_sealed_file_that_does_not_open...` in `crates/log/tests/log.rs`, and
-`test_a_file_that_does_not_open_is_backfilled...` in `tests/test_verdicts.py`.
+`test_a_file_with_a_corrupt_inode...` in `tests/test_verdicts.py`.
 
 ## Cost
 
