@@ -141,7 +141,7 @@ def test_a_group_that_has_committed_nothing_goes_on_where_it_began(stack, folder
 def test_new_groups_start_after_an_upgrade_at_which_none_had_been_used(stack, folder):
     site = Site(stack, folder)
     fill(site, 10)
-    assert "starts as a new one" in site.offsets()
+    eventually((folder / "receiver/config.anchor/kafka-groups.1").exists)
     for node in ENDS:
         site.kill(node)
     for path in folder.glob("*/config.anchor/revision.*"):

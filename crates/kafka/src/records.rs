@@ -66,7 +66,7 @@ impl Batch {
         match count {
             _ if flags & TRANSACTION_BITS != 0 => return Err(no_transactions()),
             0 => return Err(malformed("it is empty")),
-            ..=BATCH_RECORDS_MAX => {}
+            1..=BATCH_RECORDS_MAX => {}
             _ => return Err(too_large()),
         }
         let (records, outcome) = decompress(flags & CODEC_BITS, bytes);

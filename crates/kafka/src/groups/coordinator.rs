@@ -414,7 +414,7 @@ fn decode(value: &[u8]) -> io::Result<Table> {
 
 #[cfg(test)]
 mod tests {
-    use scree_log::sim::SimDisk;
+    use scree_log::SimDisk;
 
     use super::super::shelf::Stored;
     use super::*;

@@ -54,7 +54,7 @@ impl Shelf {
 
 #[cfg(test)]
 mod tests {
-    use scree_log::sim::SimDisk;
+    use scree_log::SimDisk;
 
     use super::super::replica::Replica;
     use super::*;
