@@ -54,8 +54,8 @@ impl Load {
         self.reaches(self.counts.written.load(Ordering::Relaxed) + 300);
     }
 
-    /// All that was written is saved, and has come out once and in order.
-    pub fn finish(mut self) {
+    /// All that was written is saved, and has come out once and in order. Gives the number of messages.
+    pub fn finish(mut self) -> u32 {
         self.flows();
         self.counts.is_over.store(true, Ordering::Relaxed);
         assert!(self.send.0.wait().unwrap().success());
@@ -63,6 +63,7 @@ impl Load {
         drop(self.follow);
         self.writer.join().unwrap();
         self.checker.join().unwrap();
+        self.counts.written.load(Ordering::Relaxed)
     }
 
     #[track_caller]

@@ -1,0 +1,168 @@
+//! Lost disks, machines and keys.
+
+use std::fs;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::site::{OLD_MESSAGES, Site};
+use crate::groups::{RECEIVERS, SENDERS};
+use crate::mesh::{lines, wait_until};
+use crate::status::segments;
+
+for_single_ends_and_groups!(lost_disks, storm_of_disks, lost_machines, saved_messages_lost, reader_refused);
+
+fn lost_disks(site: &mut Site) {
+    for node in site.endpoints() {
+        site.stop(node);
+        site.empty(node);
+        site.mesh.spawn(node);
+        site.await_ok();
+    }
+}
+
+#[test]
+fn all_disks_of_one_group_are_lost_and_then_all_of_the_other() {
+    Site::new(3).under_load(|site| {
+        for [end, far_end] in site.ends() {
+            end.iter().for_each(|node| site.mesh.kill(node));
+            end.iter().for_each(|node| site.empty(node));
+            end.iter().for_each(|node| site.mesh.spawn(node));
+            site.mesh.await_ok(&far_end);
+        }
+    });
+}
+
+/// Any disk is emptied or restored as soon as the status is good, at any one address. `SEED` chooses another storm.
+fn storm_of_disks(site: &mut Site) {
+    let seed = std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap());
+    let (mut rng, nodes) = (rand::rngs::StdRng::seed_from_u64(seed), site.endpoints());
+    for _ in 0..20 {
+        let [node, asked] = [(); 2].map(|()| *nodes.choose(&mut rng).unwrap());
+        let [data, backup] = ["data", "backup"].map(|name| site.mesh.path(node).join(name));
+        site.mesh.kill(node);
+        if backup.exists() && rng.random() {
+            site.empty(node);
+            site.mesh.copy_folder(&backup, &data);
+        } else {
+            fs::remove_dir_all(&backup).ok();
+            fs::rename(&data, &backup).unwrap();
+        }
+        site.mesh.spawn(node);
+        site.mesh.await_ok(&[asked]);
+    }
+}
+
+/// "A site lost" for a single end, and "A lost member" for a group.
+fn lost_machines(site: &mut Site) {
+    for node in site.endpoints() {
+        site.mesh.kill(node);
+        for name in ["data", "config.anchor", "published"] {
+            fs::remove_dir_all(site.mesh.path(node).join(name)).ok();
+        }
+        site.sign(&format!("replace {node} --key {}", site.mesh.make_key(node)));
+        site.bring_charter(node, node);
+        site.mesh.spawn(node);
+        site.publish_at(if site.senders.contains(&node) { &site.receivers } else { &site.senders });
+        site.await_ok();
+    }
+}
+
+/// Every disk loses its oldest file, and the receiver's come back from a backup.
+fn saved_messages_lost(site: &mut Site) {
+    wait_until("all have sealed files", || site.endpoints().iter().all(|node| segments(&site.mesh, node).len() > 2));
+    site.endpoints().into_iter().for_each(|node| site.stop(node));
+    for node in site.endpoints() {
+        let (oldest, backup) = (segments(&site.mesh, node).remove(0), site.mesh.path(node).join("backup"));
+        fs::create_dir(&backup).and_then(|()| fs::rename(&oldest, backup.join(oldest.file_name().unwrap()))).unwrap();
+        site.mesh.spawn(node);
+    }
+    site.await_words(&site.receivers, "lost");
+    site.mesh.fail("read", "", "are lost");
+    site.flows();
+    for node in site.receivers.clone() {
+        site.stop(node);
+        site.mesh.copy_folder(&site.mesh.path(node).join("backup/."), &site.mesh.path(node).join("data"));
+        site.mesh.spawn(node);
+    }
+}
+
+fn reader_refused(site: &mut Site) {
+    site.mesh.fail("confirm --as scada 999999999", "", "reset-reader");
+    site.await_words(&site.receivers, "reset-reader");
+    site.mesh.fail("confirm --as scada 1", "", "reset-reader");
+    site.mesh.succeed("reset-reader scada", "");
+    site.mesh.succeed("confirm --as scada 1", "");
+}
+
+#[test]
+fn a_group_that_waits_goes_on_without_the_member_that_is_excused() {
+    Site::new(3).under_load(|site| {
+        for end @ [absent, second, third] in [RECEIVERS, SENDERS] {
+            end.into_iter().for_each(|node| site.mesh.kill(node));
+            [second, third].into_iter().for_each(|node| site.mesh.spawn(node));
+            assert!(site.await_words(&end, "scree group excuse").contains(&format!("waits for {absent},")));
+            site.mesh.succeed(&format!("group excuse {absent} {}", site.mesh.at(&end)), "");
+            site.flows();
+            site.mesh.spawn(absent);
+            site.await_ok();
+        }
+    });
+}
+
+#[test]
+fn stolen_keys_of_single_ends_are_retired() {
+    Site::new(1).under_load(|site| {
+        for [end, far_end] in site.ends() {
+            let node = end[0];
+            site.rekey(node);
+            site.sign(&format!("rekey {node} --key {node}.pub"));
+            site.sign(&format!("retire {node}"));
+            site.mesh.succeed(&format!("publish office/membership --force {}", site.mesh.at(&far_end)), "");
+            site.install_next_key(node);
+            site.endpoints().into_iter().for_each(|node| site.stop(node));
+            site.endpoints().into_iter().for_each(|node| site.mesh.spawn(node));
+            site.await_ok();
+        }
+    });
+}
+
+#[test]
+fn single_ends_that_were_both_restored_go_on_once_overruled() {
+    restore_both_ends(1);
+}
+
+#[test]
+fn groups_that_were_both_restored_go_on_once_overruled() {
+    restore_both_ends(3);
+}
+
+/// No producer runs across it, since its saved messages are given up.
+fn restore_both_ends(members: usize) {
+    let (mut site, senders, receivers) = (Site::new(members), &SENDERS[..members], &RECEIVERS[..members]);
+    site.start();
+    for (from, to) in [("data", "backup"), ("backup", "data")] {
+        site.mesh.succeed("send", "one more\n");
+        site.await_ok();
+        site.endpoints().into_iter().for_each(|node| site.stop(node));
+        for node in site.endpoints() {
+            let [from, to] = [from, to].map(|name| site.mesh.path(node).join(name));
+            fs::remove_dir_all(&to).ok();
+            site.mesh.copy_folder(&from, &to);
+            site.mesh.spawn(node);
+        }
+    }
+    site.await_words(senders, "--overrule");
+    site.reinstate(senders, "--overrule");
+    let lost = OLD_MESSAGES + 2;
+    let words = site.mesh.await_ok(senders);
+    assert!(words.contains(&format!("given up positions {lost} to {lost},")), "{words}");
+
+    site.mesh.succeed("send", "another\n");
+    site.mesh.fail(&format!("read --from {}", lost + 1), "", "--allow-plain-clients");
+    site.await_words(receivers, "--allow-plain-clients");
+    site.reinstate(receivers, "--allow-plain-clients");
+    site.mesh.await_ok(receivers);
+    site.mesh.succeed(&format!("read --from {}", lost + 1), "");
+    assert!(site.mesh.succeed("read", "") == lines(1..=OLD_MESSAGES) + "one more\nanother\n");
+}

@@ -1,0 +1,94 @@
+//! The sender leaves Tarrow for Halden, and goes back.
+
+use super::site::{Site, above};
+use crate::groups::SENDERS;
+
+type Machines = &'static [&'static str];
+
+#[test]
+fn of_a_single_sender() {
+    there_and_back(1, leave);
+}
+
+#[test]
+fn of_a_group_in_a_hurry() {
+    there_and_back(3, leave);
+}
+
+#[test]
+fn of_a_group_one_member_at_a_time() {
+    there_and_back(3, |site, from, to, link| {
+        site.sign(&format!("{link} sender receiver"));
+        for (seat, node) in SENDERS.into_iter().enumerate() {
+            site.stop(from[seat]);
+            sign_move(site, node, to[seat]);
+            site.bring_charter(node, to[seat]);
+            site.mesh.spawn(to[seat]);
+            site.publish_at(&site.receivers);
+            site.senders[seat] = to[seat];
+            site.await_ok();
+        }
+    });
+}
+
+#[test]
+fn of_a_single_sender_that_is_already_gone() {
+    already_gone(1);
+}
+
+#[test]
+fn of_a_group_that_is_already_gone() {
+    already_gone(3);
+}
+
+fn there_and_back(members: usize, procedure: fn(&mut Site, Machines, Machines, &str)) {
+    let (mut site, tarrow, halden) = prepare(members);
+    site.under_load(|site| {
+        procedure(site, tarrow, halden, "link");
+        procedure(site, halden, tarrow, "unlink");
+    });
+}
+
+fn already_gone(members: usize) {
+    let (mut site, tarrow, halden) = prepare(members);
+    site.under_load(|site| {
+        tarrow.iter().for_each(|machine| site.mesh.kill(machine));
+        sign_moves(site, halden, "link");
+        take_over(site, halden);
+    });
+}
+
+fn prepare(members: usize) -> (Site, Machines, Machines) {
+    let (tarrow, halden) = (&SENDERS[..members], &["halden-sender", "halden-sender.1", "halden-sender.2"][..members]);
+    let mut site = Site::new(members);
+    halden.iter().zip(tarrow).for_each(|(machine, node)| site.set_up_machine(machine, node, node, 100));
+    site.mesh.spare_senders = halden.iter().map(|machine| site.mesh.api(machine)).collect();
+    (site, tarrow, halden)
+}
+
+fn leave(site: &mut Site, from: Machines, to: Machines, link: &str) {
+    sign_moves(site, to, link);
+    site.mesh.succeed(&format!("drain {}", site.mesh.at(from)), "");
+    from.iter().for_each(|machine| site.stop(machine));
+    take_over(site, to);
+}
+
+fn sign_moves(site: &Site, to: Machines, link: &str) {
+    to.iter().zip(SENDERS).for_each(|(machine, node)| sign_move(site, node, machine));
+    site.sign(&format!("{link} sender receiver"));
+    to.iter().zip(SENDERS).for_each(|(machine, node)| site.bring_charter(node, machine));
+}
+
+fn sign_move(site: &Site, node: &str, machine: &str) {
+    let (key, address) = (site.mesh.make_key(machine), site.mesh.config(machine).listen);
+    let peer = if site.senders.len() > 1 { format!("--peer-address {}", above(address, 50)) } else { String::new() };
+    site.sign(&format!("replace {node} --key {key} --address {address} {peer}"));
+}
+
+fn take_over(site: &mut Site, to: Machines) {
+    to.iter().for_each(|machine| site.mesh.spawn(machine));
+    site.publish_at(&site.receivers);
+    site.senders = to.to_vec();
+    site.mesh.succeed(&format!("drain --undo {}", site.mesh.at(to)), "");
+    site.await_ok();
+}
