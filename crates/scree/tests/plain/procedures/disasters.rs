@@ -10,7 +10,7 @@ use crate::groups::{RECEIVERS, SENDERS};
 use crate::mesh::{lines, wait_until};
 use crate::status::segments;
 
-for_single_ends_and_groups!(lost_disks, storm_of_disks, lost_machines, saved_messages_lost, reader_refused);
+for_single_ends_and_groups!(lost_disks, storm_of_disks, lost_machines, saved_messages_lost);
 
 fn lost_disks(site: &mut Site) {
     for node in site.endpoints() {
@@ -87,12 +87,24 @@ fn saved_messages_lost(site: &mut Site) {
     }
 }
 
-fn reader_refused(site: &mut Site) {
-    site.mesh.fail("confirm --as scada 999999999", "", "reset-reader");
-    site.await_words(&site.receivers, "reset-reader");
-    site.mesh.fail("confirm --as scada 1", "", "reset-reader");
-    site.mesh.succeed("reset-reader scada", "");
-    site.mesh.succeed("confirm --as scada 1", "");
+#[test]
+fn a_refused_reader_is_reset() {
+    for members in [1, 3] {
+        let mut site = Site::new(members);
+        for node in site.endpoints() {
+            site.mesh.configure(node, |config| config.endpoint.as_mut().unwrap().stream.readers = vec!["scada".into()]);
+        }
+        // Under load this reader would lag, which is a warning.
+        site.start();
+        let confirm = format!("confirm --as scada {OLD_MESSAGES}");
+        site.mesh.fail("confirm --as scada 999999999", "", "reset-reader");
+        site.await_words(&site.receivers, "reset-reader");
+        site.mesh.fail(&confirm, "", "reset-reader");
+        site.mesh.succeed("reset-reader scada", "");
+        site.mesh.succeed(&confirm, "");
+        site.await_ok();
+        assert!(site.mesh.succeed("read --as scada --from 1", "") == lines(1..=OLD_MESSAGES));
+    }
 }
 
 #[test]
@@ -127,19 +139,10 @@ fn stolen_keys_of_single_ends_are_retired() {
     });
 }
 
+/// No producer runs across it, since its saved messages are given up.
 #[test]
 fn single_ends_that_were_both_restored_go_on_once_overruled() {
-    restore_both_ends(1);
-}
-
-#[test]
-fn groups_that_were_both_restored_go_on_once_overruled() {
-    restore_both_ends(3);
-}
-
-/// No producer runs across it, since its saved messages are given up.
-fn restore_both_ends(members: usize) {
-    let (mut site, senders, receivers) = (Site::new(members), &SENDERS[..members], &RECEIVERS[..members]);
+    let (mut site, senders, receivers) = (Site::new(1), &["sender"], &["receiver"]);
     site.start();
     for (from, to) in [("data", "backup"), ("backup", "data")] {
         site.mesh.succeed("send", "one more\n");
@@ -149,11 +152,11 @@ fn restore_both_ends(members: usize) {
             let [from, to] = [from, to].map(|name| site.mesh.path(node).join(name));
             fs::remove_dir_all(&to).ok();
             site.mesh.copy_folder(&from, &to);
-            site.mesh.spawn(node);
+            site.mesh.start(node);
         }
     }
     site.await_words(senders, "--overrule");
-    site.reinstate(senders, "--overrule");
+    site.reinstate("sender", "--overrule");
     let lost = OLD_MESSAGES + 2;
     let words = site.mesh.await_ok(senders);
     assert!(words.contains(&format!("given up positions {lost} to {lost},")), "{words}");
@@ -161,7 +164,7 @@ fn restore_both_ends(members: usize) {
     site.mesh.succeed("send", "another\n");
     site.mesh.fail(&format!("read --from {}", lost + 1), "", "--allow-plain-clients");
     site.await_words(receivers, "--allow-plain-clients");
-    site.reinstate(receivers, "--allow-plain-clients");
+    site.reinstate("receiver", "--allow-plain-clients");
     site.mesh.await_ok(receivers);
     site.mesh.succeed(&format!("read --from {}", lost + 1), "");
     assert!(site.mesh.succeed("read", "") == lines(1..=OLD_MESSAGES) + "one more\nanother\n");

@@ -86,7 +86,7 @@ fn sign_move(site: &Site, node: &str, machine: &str) {
 }
 
 fn take_over(site: &mut Site, to: Machines) {
-    to.iter().for_each(|machine| site.mesh.spawn(machine));
+    to.iter().for_each(|machine| site.mesh.start(machine));
     site.publish_at(&site.receivers);
     site.senders = to.to_vec();
     site.mesh.succeed(&format!("drain --undo {}", site.mesh.at(to)), "");

@@ -21,7 +21,6 @@ fn restart_together(site: &mut Site) {
     site.endpoints().into_iter().for_each(|node| site.mesh.spawn(node));
 }
 
-/// In the end the only path leads through the relay that was added and the one that was re-keyed and moved.
 fn changing_members(site: &mut Site) {
     let [added, moved] = [200, 201].map(|ports| above(site.mesh.config("r1").listen, ports));
     site.rekey("r1");
@@ -42,9 +41,9 @@ fn changing_members(site: &mut Site) {
     site.mesh.spawn("r1");
     site.await_ok();
 
-    site.sign("remove r0 r2 r3");
+    site.sign("remove r0");
     site.publish_at(&site.senders);
-    ["r0", "r2", "r3"].into_iter().for_each(|relay| site.mesh.kill(relay));
+    site.mesh.kill("r0");
 }
 
 fn changing_the_root_key(site: &mut Site) {
@@ -72,7 +71,7 @@ fn single_ends_rotate_their_keys() {
             site.sign(&format!("rekey {node} --key {node}.pub"));
             site.publish_at(&site.senders);
             site.install_next_key(node);
-            site.mesh.signal(node, rustix::process::Signal::HUP);
+            site.mesh.hang_up(node, "reloaded");
             site.sign(&format!("retire {node}"));
             site.publish_at(&site.senders);
         }

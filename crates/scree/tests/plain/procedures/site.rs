@@ -30,9 +30,6 @@ impl Site {
         for name in ["root.key", "roster.json", "history"].into_iter().chain(site.endpoints()) {
             site.mesh.copy_folder(&site.mesh.path(name), &site.mesh.path("office"));
         }
-        for node in site.endpoints() {
-            site.mesh.configure(node, |config| config.endpoint.as_mut().unwrap().stream.readers = vec!["scada".into()]);
-        }
         site
     }
 
@@ -92,16 +89,11 @@ impl Site {
         fs::remove_dir_all(self.mesh.path(node).join("data")).unwrap();
     }
 
-    /// A single endpoint is stopped for the order, and a group keeps running.
     #[track_caller]
-    pub fn reinstate(&mut self, end: &[&'static str], order: &str) {
-        if let [node] = end {
-            self.stop(node);
-            self.mesh.succeed(&format!("reinstate {order} --config {node}/config.toml"), "");
-            self.mesh.spawn(node);
-        } else {
-            self.mesh.succeed(&format!("reinstate {order} {}", self.mesh.at(end)), "");
-        }
+    pub fn reinstate(&mut self, node: &'static str, order: &str) {
+        self.stop(node);
+        self.mesh.succeed(&format!("reinstate {order} --config {node}/config.toml"), "");
+        self.mesh.spawn(node);
     }
 
     #[track_caller]
