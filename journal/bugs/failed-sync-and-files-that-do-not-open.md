@@ -7,6 +7,7 @@
 1. A backup was restored onto a thin volume whose pool ran out for some seconds. The status gave 0, the other disk was replaced, and 19,000 saved messages were lost.
 2. With one corrupt inode among over 1,000 files, the status gave 0 too, and that file's messages were lost the same way.
 3. With one corrupt inode among fewer files, the end reported one copy for ever, also after the backfill, and the sender never pruned again.
+4. With the first fix, the same test let the pool run out under the backup's open file. The start itself ended on that sync, the next one succeeded, and 16,228 messages were lost.
 
 ## Cause
 
@@ -16,18 +17,18 @@
 
 ## Fix
 
-After any failed sync, the whole log is read from the device before it counts, which notes what is damaged. A file that does not open is noted as damage by the pass that
+After any failed sync, the whole log is read from the device before it counts, which notes what is damaged. The files that a start has sealed are always read so. A file that does not open is noted as damage by the pass that
 opens each, and the sync leaves it to that pass. Whether the files count now reaches the stream in the same inventory as the damage, so neither can overtake the other.
 
 A file with a corrupt inode cannot be removed either, so the status goes on warning of that error until the file system is repaired. The sender prunes meanwhile.
 
-If the process dies between the failed sync and the end of that reading, the next start's sync succeeds, and the dropped pages are found only by the scrubber, as rot is.
+Linux tells only one process of a failed write. If that was another program, or an earlier start that did not get to the end of its reading, the dropped pages are found only by the scrubber, as rot is.
 
 ## Tests
 
-`what_a_failed_sync_has_dropped_is_damage...` in `crates/endpoint/src/flush.rs`, `a_sealed_file_that_does_not_open...` in `crates/log/tests/log.rs`, and
+Both in `crates/endpoint/src/flush.rs`, `a_sealed_file_that_does_not_open...` in `crates/log/tests/log.rs`, and
 `test_a_file_with_a_corrupt_inode...` in `tests/test_verdicts.py`.
 
 ## Cost
 
-After a failed sync, the end counts as one copy for as long as it takes to read its log.
+Each start reads its last files once more, in the background, before the status gives 0. After a failed sync, the end counts as one copy for as long as it takes to read its log.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
 
-use scree_log::{Cursor, Log, Span, is_damage};
+use scree_log::{Cursor, Log, Span, Spans, is_damage};
 
 /// Each sync flushes the device. Beyond so many, waiting for other programs' writes as well is quicker.
 const SINGLE_SYNCS_MAX: usize = 1000;
@@ -24,10 +24,11 @@ pub fn start(folder: PathBuf, log: Log) -> io::Result<()> {
 }
 
 /// After a failed sync, Linux takes the pages for written. So the next one succeeds, and only reading the device tells.
+/// An earlier start may have ended on such a failure, in a file that this one has sealed.
 fn prove(log: &Log, sync: impl FnMut() -> io::Result<()>) {
-    if failures_of("sync", sync) > 0 {
-        failures_of("read", || Cursor::uncached(log, 1).survey(Span::new(1, log.reach()), |_| Ok(())));
-    }
+    let has_failed = failures_of("sync", sync) > 0;
+    let doubted = if has_failed { Spans::from_iter([Span::new(1, log.reach())]) } else { log.sealed_by_start() };
+    failures_of("read", || doubted.iter().try_for_each(|span| Cursor::uncached(log, 1).survey(span, |_| Ok(()))));
 }
 
 /// Tries until it succeeds.
@@ -67,18 +68,36 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn what_a_failed_sync_has_dropped_is_damage_by_the_time_the_files_count() {
-        let disk = SimDisk::default();
-        let log = Log::open(Arc::new(disk.clone()), 400, [0; 32]).unwrap();
+    fn written(disk: &SimDisk, segment_bytes: u64) -> Log {
+        let log = Log::open(Arc::new(disk.clone()), segment_bytes, [0; 32]).unwrap();
         let mut appender = Appender::urgent(&log);
         for position in 1..=30 {
             appender.append(&[Record { span: Span::new(position, position), body: vec![7; 100].into() }]).unwrap();
             log.tend().unwrap();
         }
+        log
+    }
+
+    fn zero_the_front_of_the_last_sealed_file(disk: &SimDisk) {
         let sealed = disk.list().unwrap().into_iter().filter(|name| name.ends_with(".log")).max().unwrap();
         disk.open(&sealed).unwrap().write_at(0, &[0; 200]).unwrap();
+    }
 
+    #[test]
+    fn a_file_that_the_start_has_sealed_is_read_although_no_sync_fails() {
+        let disk = SimDisk::default();
+        drop(written(&disk, 1 << 20));
+        let log = Log::open(Arc::new(disk.clone()), 1 << 20, [1; 32]).unwrap();
+        zero_the_front_of_the_last_sealed_file(&disk);
+        prove(&log, || Ok(()));
+        assert!(!log.damaged().is_empty());
+    }
+
+    #[test]
+    fn what_a_failed_sync_has_dropped_is_damage_by_the_time_the_files_count() {
+        let disk = SimDisk::default();
+        let log = written(&disk, 400);
+        zero_the_front_of_the_last_sealed_file(&disk);
         prove(&log, || Ok(()));
         assert!(log.damaged().is_empty(), "a sync that succeeds at once is believed");
         let mut outcomes = [Err(ErrorKind::StorageFull.into()), Ok(())].into_iter();

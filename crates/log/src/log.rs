@@ -272,6 +272,12 @@ impl Log {
         self.oldest_sealed(spared).map_or(Ok(()), |segment| self.shorten(segment, 0))
     }
 
+    /// The positions of the files that were still being written at the start, as far as it could read them.
+    pub fn sealed_by_start(&self) -> Spans {
+        let index = self.index();
+        self.0.doubted.iter().filter_map(|&id| index.get(id)).map(Segment::span).collect()
+    }
+
     /// Whether the sealed files that the start has found may not have reached the device, as after a restore.
     pub fn is_unsynced(&self) -> bool {
         self.0.is_unsynced.load(Ordering::Acquire)
