@@ -13,17 +13,12 @@ An order was not bounded by position, and the receiver could not cut its own log
 ## Fix
 
 An overrule has the receiver cut at the first damaged position. If the logs end earlier than the stop has shown, the stream
-stops again.
+stops again. At first a log counted as far as its checkpoint, so the finder's case still failed. It now counts as far as its files.
 
 ## Test
 
-`giving_up_the_receivers_damaged_end...` and `a_greater_loss_than_was_shown...` in `recovery/overrules.rs`.
+`giving_up_the_receivers_damaged_end...`, `files_that_are_moved_out_after_the_stop...` and `a_greater_loss_than_was_shown...` in `recovery/overrules.rs`.
 
 ## Cost
 
 A new verdict between the ends. The sender's damaged end is still given up by hand.
-
-## Still open
-
-The finder's case still fails. It moves the files out after the checkpoint has reached the damage. The intact messages are then
-a hole below the checkpoint, which is reported as `data_lost` and stops nothing.

@@ -25,6 +25,8 @@ use super::upgrade;
 const FORMAT_PREFIX: &str = "format-";
 /// Such a folder is carried on in the new format, after which its own version refuses it.
 const EARLIER_FORMATS: [&str; 3] = ["format-1", "format-2", "format-3"];
+/// Their programs neither read nor write an anchor.
+const UNANCHORED_FORMATS: [&str; 2] = ["format-1", "format-2"];
 const UNUSABLE_ANCHOR: &str = "cannot use the anchor's folder, which `anchor` in [endpoint] can put elsewhere";
 /// Where the systemd unit makes an endpoint's folders before each start.
 const UNITS_FOLDER: &str = "var/lib/scree";
@@ -159,6 +161,9 @@ pub fn check_data(config: &Config, charter: &Verified<Charter>) -> Result<()> {
     folder::check(&anchor).context(UNUSABLE_ANCHOR)?;
     let files = folder::list(data)?;
     upgrade::check_room(config, &anchor, is_earlier(&files))?;
+    if latest_format(&files).is_some_and(|name| UNANCHORED_FORMATS.contains(&name)) {
+        upgrade::check_anchor_is_not_left_over(data, &anchor)?;
+    }
     check(&[files, folder::list(&anchor)?].concat(), charter)
 }
 
@@ -186,8 +191,15 @@ fn mark(disk: &dyn Disk, files: &[String], marker: &str) {
 }
 
 pub fn is_earlier(files: &[String]) -> bool {
-    let latest = files.iter().filter(|name| name.starts_with(FORMAT_PREFIX)).max_by_key(|name| (name.len(), *name));
-    latest.is_some_and(|name| EARLIER_FORMATS.contains(&name.as_str()))
+    latest_format(files).is_some_and(|name| EARLIER_FORMATS.contains(&name))
+}
+
+fn latest_format(files: &[String]) -> Option<&str> {
+    files
+        .iter()
+        .map(String::as_str)
+        .filter(|name| name.starts_with(FORMAT_PREFIX))
+        .max_by_key(|name| (name.len(), *name))
 }
 
 fn check(files: &[String], charter: &Verified<Charter>) -> Result<()> {

@@ -10,6 +10,7 @@ mod admin;
 mod call_error;
 mod case_exchange;
 mod casebook;
+mod count_gate;
 mod data;
 mod driver;
 mod exclusions;

@@ -19,6 +19,7 @@ use tokio::time::{Sleep, sleep};
 use tokio_stream::Stream;
 
 use super::call_error::{CallError, Cause};
+use super::count_gate::CountGate;
 use super::driver::Driver;
 use super::intake_switch::IntakeSwitch;
 use super::sending::Sending;
@@ -123,6 +124,7 @@ pub struct Call {
     unplaced: Option<Response>,
     /// A producer without a bookmark takes them for its own, so from then on it is too late to compare its repeats.
     has_had_counts: bool,
+    count_gate: CountGate,
     lookup_gap: Option<Pin<Box<Sleep>>>,
     search_gap: Option<Pin<Box<Sleep>>>,
     needs_lookup_since: Option<std::time::Instant>,
@@ -160,7 +162,7 @@ impl Stream for Call {
             while self.held.is_some() {
                 ready!(self.poll_lookup(context))?;
             }
-            if let Poll::Ready(answer) = self.mailbox.poll_take(context) {
+            if let Poll::Ready(answer) = self.poll_answer(context) {
                 return Poll::Ready(Some(self.respond(answer)));
             }
             if let Poll::Ready(response) = self.poll_positions(context) {
@@ -168,7 +170,7 @@ impl Stream for Call {
             }
             let verifier_is = |state: fn(&Verifier) -> bool| self.verifier.as_ref().is_some_and(state);
             let is_settled = self.saved_through >= self.taken_through || verifier_is(Verifier::has_given_up);
-            let is_done = is_settled && self.unplaced.is_none();
+            let is_done = is_settled && self.unplaced.is_none() && !self.count_gate.is_withholding();
             let (may_read, needs_lookup) = (!verifier_is(Verifier::needs_start), verifier_is(Verifier::needs_lookup));
             self.needs_lookup_since =
                 needs_lookup.then(|| self.needs_lookup_since.unwrap_or_else(std::time::Instant::now));
@@ -212,6 +214,7 @@ impl Call {
             locator_room: None,
             unplaced: None,
             has_had_counts: false,
+            count_gate: CountGate::default(),
             lookup_gap: None,
             search_gap: None,
             needs_lookup_since: None,
@@ -265,6 +268,7 @@ impl Call {
         // The answer to a question does not tell that earlier payloads are to be sent again.
         self.correction_gap.take_if(|_| !payloads.is_empty() || !self.has_sent_payloads);
         self.has_sent_payloads |= !payloads.is_empty();
+        last_seq.into_iter().for_each(|last_seq| self.count_gate.note_sent(first_seq, last_seq));
         if let Some(last_seq) = last_seq.filter(|_| self.verifier.is_none() && !self.has_had_counts) {
             let mut resend = Resend::new(self.producer.as_deref().expect("the call has begun"), first_seq, &payloads);
             if self.resend(&mut resend, last_seq)?.is_pending() {
@@ -324,6 +328,9 @@ impl Call {
     fn resend(&mut self, resend: &mut Resend, last_seq: u64) -> Result<Poll<()>, CallError> {
         let refusal = self.driver.drive(|sending, now| {
             let answer = sender_now(sending, &self.term, &self.intake)?.handle_resend(resend);
+            if answer == Poll::Ready(None) {
+                self.count_gate.open();
+            }
             Ok::<_, CallError>(answer.map(|answer| sending.pass_on(now, answer, &self.mailbox, self.is_behind_refusal)))
         })?;
         match refusal {
@@ -336,6 +343,22 @@ impl Call {
             Poll::Ready(None) => self.note_passed(last_seq),
         }
         Ok(Poll::Ready(()))
+    }
+
+    /// An answer that ends the call has no counts to withhold.
+    fn poll_answer(&mut self, context: &mut Context) -> Poll<Answer> {
+        while let Poll::Ready(answer) = self.mailbox.poll_take(context) {
+            if self.verifier.is_some() || answer.refusal.iter().try_for_each(check_passing).is_err() {
+                return Poll::Ready(answer);
+            } else if let Some(answer) = self.count_gate.admit(answer) {
+                return Poll::Ready(answer);
+            }
+        }
+        self.count_gate.poll_release(context, |question| {
+            self.driver.drive(|sending, _| {
+                sending.leadership.machine(self.term.number).is_ok_and(|sender| sender.is_confirmed(question))
+            })
+        })
     }
 
     fn poll_lookup(&mut self, context: &mut Context) -> Poll<Result<(), CallError>> {
@@ -376,7 +399,7 @@ impl Call {
     fn respond(&mut self, mut answer: Answer) -> Result<Response, CallError> {
         let has_counts = answer.refusal.as_ref().is_none_or(|it| it.next_seq != Refusal::UNKNOWN_SEQ);
         self.has_had_counts |= has_counts;
-        if self.verifier.is_none() && !has_counts {
+        if self.verifier.is_none() && !has_counts && !self.count_gate.is_withholding() {
             self.correction_gap = Some(Box::pin(sleep(CORRECTION_GAP)));
         }
         self.is_behind_refusal |= answer.refusal.as_ref().is_some_and(|it| it.reason != Reason::OutOfSequence);

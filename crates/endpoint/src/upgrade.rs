@@ -1,5 +1,6 @@
 //! What the anchor needs before a data folder of an earlier format is opened. Each step can be repeated after a crash.
 
+use std::fs::{File, TryLockError};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::io::Errno;
 use scree_base::NodeId;
 use scree_log::{Disk, Register, Ring, or_if_gone, replace};
-use scree_node::Config;
+use scree_node::{Config, folder};
 use scree_stream::ring_bytes_max;
 
 /// The copies of the anchor's record, either of which makes a folder an anchor.
@@ -37,6 +38,19 @@ pub fn check_room(config: &Config, path: &Path, is_earlier_format: bool) -> Resu
         ensure!(!is_earlier_format || ring.is_some(), "{complaint}. Nothing has been upgraded");
         tracing::warn!("{complaint}");
     }
+    Ok(())
+}
+
+/// For a data folder from before there were anchors. If a program is running on it, the stream has gone on without this
+/// one. Otherwise the folder may be a backup, which only the anchor shows to be old.
+pub fn check_anchor_is_not_left_over(data: &Path, anchor: &Path) -> Result<()> {
+    let is_in_use = || File::open(data).is_ok_and(|it| matches!(it.try_lock_shared(), Err(TryLockError::WouldBlock)));
+    ensure!(
+        !(has_anchor(&folder::list(anchor)?) && is_in_use()),
+        "the anchor in {} is left from an upgrade that was taken back, and would stop the stream for the messages that \
+         were given up then; the version that runs now does not use it, so move its files away, at both ends",
+        anchor.display()
+    );
     Ok(())
 }
 

@@ -145,7 +145,7 @@ pub enum Stop {
     #[error(
         "one data folder ends at position {position}, too long ago to tell whether it is of this history, and the \
          other log no longer holds that place; move that folder aside and start its endpoint on an empty one, or if \
-         you know it to be of this history, stop the receiver and run `scree reinstate --overrule` there"
+         you know it to be of this history, its last write included, stop the receiver and run `scree reinstate --overrule` there"
     )]
     TooOld { position: u64 },
     #[error(

@@ -169,7 +169,7 @@ pub struct Grant {
     pub session: Session,
     /// `None` on an empty disk.
     pub receipt: Option<Signed<Receipt>>,
-    /// The highest position that the receiver found at its start. It is past the receipt if damage lies between.
+    /// The last position in its files. It is past the receipt if damage lies between, and before it if they end in a hole.
     pub reach: u64,
     /// Its log ends in a write that nothing vouches for, and no sender has agreed with that since the start. A backup
     /// can hold a write that the original lost in a power cut, and that the stream then went on without.

@@ -8,6 +8,7 @@ use scree_api::v1::sender_client::SenderClient;
 use scree_api::v1::{Bookmark, SubmitRequest};
 use scree_api::{Producer, ProducerError, Progress};
 use scree_log::{Disk, Folder};
+use scree_stream::Refusal;
 use tonic::Code;
 
 use crate::clients::{channel, ready_mesh, request, submit};
@@ -176,6 +177,30 @@ async fn a_plain_call_that_begins_with_other_messages_under_used_numbers_is_not_
     let mut unsaved = client.submit(tokio_stream::once(request("p", 6, 1, 1))).await.unwrap().into_inner();
     assert_eq!(unsaved.message().await.unwrap().unwrap().accepted_through, 6);
     assert_eq!(run_plain(&mesh, 6, "f").await, Err(Code::Unavailable));
+}
+
+/// A copy of its machine may have taken over, and would call saved whatever is numbered by an old count.
+#[tokio::test]
+async fn a_sender_that_is_cut_off_tells_a_plain_call_no_number_that_it_does_not_know() {
+    let mut mesh = ready_mesh();
+    assert_eq!(run_plain(&mesh, 1, "ab").await, Ok(2));
+    mesh.kill("receiver");
+    let mut client = SenderClient::new(channel(&mesh, "sender").await);
+    let repeat = SubmitRequest { payloads: vec!["a".into()], ..request("p", 1, 0, 0) };
+    let mut calls = Vec::new();
+    for question in [request("p", 1, 0, 0), repeat, request("p", 9, 1, 1)] {
+        calls.push(client.submit(tokio_stream::once(question)).await.unwrap().into_inner());
+    }
+    let mut knowing = client.submit(tokio_stream::once(request("p", 3, 1, 1))).await.unwrap().into_inner();
+    assert_eq!(knowing.message().await.unwrap().unwrap().accepted_through, 3);
+    for call in &mut calls {
+        let answer = call.message().await.unwrap().unwrap();
+        assert_eq!((answer.accepted_through, answer.refusal.map(|it| it.next_seq)), (0, Some(Refusal::UNKNOWN_SEQ)));
+    }
+    mesh.start("receiver");
+    for call in &mut calls {
+        assert_eq!(call.message().await.unwrap().unwrap().accepted_through, 3);
+    }
 }
 
 #[tokio::test]

@@ -158,6 +158,24 @@ fn a_second_upgrade_goes_on_from_the_folders_of_before_the_first_after_an_overru
     }
 }
 
+#[test]
+fn check_refuses_a_second_upgrade_beside_the_anchor_of_the_first() {
+    let mut mesh = mesh_beside("format-2");
+    mesh.start_all();
+    mesh.succeed("send", "given up\n");
+    NODES.into_iter().for_each(|node| mesh.kill(node));
+    for node in ["sender", "receiver"] {
+        let (data, check) = (mesh.path(node).join("data"), format!("check --config {node}/config.toml"));
+        fs::remove_dir_all(&data).unwrap();
+        mesh.copy_folder(&mesh.path("old").join(node), &data);
+        mesh.succeed(&check, "");
+        let _earlier_program = Folder::lock(&data).unwrap();
+        mesh.fail(&check, "", "is left from an upgrade that was taken back");
+        fs::remove_dir_all(mesh.path(node).join("config.anchor")).unwrap();
+        mesh.succeed(&check, "");
+    }
+}
+
 /// Its eight messages are one commit, so nothing in it says whose it is. The stream may have gone on without them.
 #[test]
 fn an_earlier_senders_file_in_the_receivers_folder_is_output_only_once_a_sender_has_agreed() {

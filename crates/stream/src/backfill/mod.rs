@@ -369,6 +369,11 @@ impl Backfiller {
         gaps.without(suspects).without(unreadable).iter().next_back().map_or(0, |gap| gap.last)
     }
 
+    /// How far the files of a log go that ends at `end`. Its checkpoint may lie beyond a hole.
+    pub fn files_end(&self, end: u64) -> u64 {
+        self.holes.around(end).map_or(end, |hole| hole.first - 1)
+    }
+
     /// Pruning waits for a named reader that has a hole ahead.
     pub fn has_unconfirmed_holes(&self) -> bool {
         self.first_unconfirmed_hole().is_some()
@@ -455,7 +460,18 @@ impl Backfiller {
     }
 
     fn may_have_holes(&self) -> bool {
-        !self.has_looked_for_holes || self.is_unproven() || !self.open_holes().is_empty()
+        !self.has_looked_for_holes || self.is_unproven() || !self.open_holes().without(&self.unobtainable()).is_empty()
+    }
+
+    /// The holes with old files that nothing ties to the stream, if every other disk has denied all of them.
+    fn unobtainable(&self) -> Spans {
+        let Some(exchange) = self.exchange.as_ref().filter(|_| !self.inventory.untied.is_empty()) else {
+            return Spans::default();
+        };
+        let denied = self.denied_by_peers(exchange.answers.absent.clone());
+        let has_untied =
+            |hole: &Span| self.inventory.untied.at_or_after(hole.first).is_some_and(|it| it.first <= hole.last);
+        self.holes.iter().filter(has_untied).filter(|&hole| denied.gaps_in(hole).is_empty()).collect()
     }
 
     fn first_unconfirmed_hole(&self) -> Option<u64> {
@@ -478,6 +494,7 @@ impl Backfiller {
         self.retention.lost = self.denied_by_peers(lacked.without(held).without(&unreadable_here).without(deferred));
         let unreadable: Spans = absent.within(&unreadable_here).iter().chain(deferred.iter()).collect();
         self.unreadable = self.denied_by_peers(unreadable.within(&self.holes));
+        self.retention.lost = self.retention.lost.without(&self.inventory.untied);
         self.retention.lost.remove(Span::new(0, self.watermark()));
     }
 
@@ -575,7 +592,10 @@ impl Backfiller {
         let (saved_position, consent) = (saved.map_or(0, |mark| mark.position), self.consent());
         let (far_ages, lends_room) = (self.far_ages.take(), self.lends_room);
         let denied = self.exchange_with_lack().map(|exchange| exchange.denied.clone());
+        // The far end's backfill may verify what it has of them.
+        let is_far_done = self.exchange.as_ref().is_some_and(|exchange| exchange.far_holes != Holes::Open);
         let tend = Tend {
+            unobtainable: if is_far_done { self.unobtainable() } else { Spans::default() },
             checkpoint,
             retention: self.retention.clone(),
             now,

@@ -310,7 +310,10 @@ impl Receiver {
         Some(Grant {
             session: session_state.leg.session(),
             receipt: self.ledger.receipt().cloned(),
-            reach: self.ledger.reach(),
+            reach: self
+                .ledger
+                .cut_off()
+                .map_or_else(|| self.backfiller.files_end(self.ledger.position()), |it| it.last),
             has_unconfirmed_tail: self.ledger.has_unconfirmed_tail(),
             writer_epoch: self.ledger.end().writer_epoch,
             is_hiding: self.ledger.is_hiding(),

@@ -71,7 +71,7 @@ pub struct Meeting {
     pub may_have_dead_tail: bool,
     /// An earlier incarnation of the sender's may have called all that it had accepted saved.
     pub has_credit: bool,
-    /// How far the longer log goes, damage aside.
+    /// How far the files of the longer log go, damage aside.
     pub logs_end: u64,
 }
 

@@ -25,7 +25,7 @@ pub struct History<'a> {
 #[derive(Clone, Copy, Default)]
 pub struct Far {
     pub receipt: Option<Receipt>,
-    /// The highest position that it knows itself to have had.
+    /// The last position in its files.
     pub reach: u64,
     pub has_unconfirmed_tail: bool,
     /// Of the incarnation that wrote the receipt's position.
@@ -72,12 +72,16 @@ pub enum Plan {
 /// The next step of a handshake. No log is touched unless the two together go as far as the anchors demand. Whether
 /// they have the same *messages* is for [`Meeting::admit`] to say, once the log to go on from is known.
 pub fn plan(own: History, far: Far, meeting: &Meeting) -> Result<Plan, Stop> {
-    let (plan, position) = (reconcile(own, far), far.position());
+    let position = far.position();
+    let is_too_old = far.kinship == Some(Kinship::Unknown)
+        && own.writer_epochs.is_some_and(|writer_epochs| writer_epochs.are_silent_on(position));
+    // Only an operator can vouch for such a log, and does so for its last write too, which may be the only copy.
+    let is_vouched_for = is_too_old && far.reach <= position;
+    let plan = reconcile(own, Far { has_unconfirmed_tail: far.has_unconfirmed_tail && !is_vouched_for, ..far });
     if let Err(Stop::BothEmpty | Stop::OtherStream) = plan {
         return plan;
     }
-    let is_forgotten = own.writer_epochs.is_some_and(|writer_epochs| writer_epochs.are_silent_on(position));
-    if far.kinship == Some(Kinship::Unknown) && is_forgotten && !meeting.is_overruled() {
+    if is_too_old && !meeting.is_overruled() {
         return Err(Stop::TooOld { position });
     }
     // What was only accepted may follow on from the receiver's log, in the anchor's ring.

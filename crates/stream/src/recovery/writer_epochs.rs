@@ -58,6 +58,11 @@ impl WriterEpochs {
         position > 0 && self.at(position).is_none()
     }
 
+    /// All up to here is known to be from before there were writer epochs.
+    pub fn predated_through(&self) -> u64 {
+        if self.0.len() == WRITER_EPOCHS_MAX { 0 } else { self.0.keys().next().copied().unwrap_or(u64::MAX) }
+    }
+
     /// Whether the two histories differ up to `position`, as far back as both remember.
     pub fn differ(&self, other: &WriterEpochs, position: u64) -> bool {
         let known = self.known_from().max(other.known_from()).min(position)..position;

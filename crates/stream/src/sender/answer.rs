@@ -50,6 +50,13 @@ impl Refusal {
 }
 
 impl Answer {
+    /// In place of counts for which the sender is not [confirmed](crate::Sender::is_confirmed).
+    pub fn unconfirmed() -> Answer {
+        let detail = "this sender has yet to hear from the receiver that no other has taken over, so its counts may be \
+            old; a call that begins with a bookmark (`after`), or with its next message, need not wait";
+        Answer::without_counts(Reason::CatchingUp, detail.to_owned())
+    }
+
     pub(super) fn without_counts(reason: Reason, detail: String) -> Answer {
         let refusal = Some(Refusal { reason, next_seq: Refusal::UNKNOWN_SEQ, detail });
         Answer { refusal, ..Answer::default() }

@@ -20,6 +20,11 @@ impl Claims {
             self.questions.pop_first();
         }
         let question = *self.questions.entry(claim).or_insert(asked.wrapping_add(1));
+        self.is_open(question, asked)
+    }
+
+    /// Whether the receiver has yet to echo that count.
+    pub fn is_open(&self, question: u32, asked: &mut u32) -> bool {
         // One at a time, since others wait for the answer to the last.
         if *asked < question && self.answered == *asked {
             *asked = question;

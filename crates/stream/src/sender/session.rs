@@ -308,7 +308,7 @@ impl Sender {
     /// Each folder is measured by both anchors, since its own may have gone back with it.
     fn meet(&mut self, mut receiver: Testimony, far: Far) -> Meeting {
         let anchors = [self.anchoring.lineage.anchor, receiver.lineage.anchor];
-        let logs_end = self.backlog.history().end().max(far.end());
+        let logs_end = self.backfiller.files_end(self.backlog.history().end()).max(far.reach);
         let (mut sender, mut accepted) =
             (self.anchoring.testimony(anchors), self.anchoring.state.accepted.max(self.sent_in_earlier_incarnations));
         sender.has_caught_up = self.intake.is_some() || self.tenure.is_some();

@@ -17,6 +17,7 @@ use scree_log::{Cursor, Log, Origin, Sought, Span, Spans, Writer, is_full};
 
 use super::invalid;
 use super::stamps::{Released, Stamp, Stamps, Through};
+use super::untied::{Agreement, agreement};
 use crate::Mark;
 use crate::batch::{Batch, whole_requests};
 use crate::checkpoint::Checkpoint;
@@ -40,6 +41,8 @@ pub struct VerifiedExtents {
     are_stored: bool,
     /// A read error has broken off the last walk down the hash chain.
     is_chain_unread: bool,
+    /// Old files that are not to be taken on trust.
+    disputed: Spans,
     /// This process has written this history as each writer from that one to its present one.
     first_writer: Writer,
 }
@@ -173,6 +176,33 @@ impl VerifiedExtents {
         self.loose.values().filter(|_| self.is_chain_unread).flat_map(|loose| loose.spans.iter()).collect()
     }
 
+    /// What is hidden in files from before there were writer epochs, and may yet be [taken on trust](super::untied).
+    pub fn untied(&self) -> Spans {
+        let old = self.history.as_ref().map_or(0, |it| it.writer_epochs.predated_through().min(it.position));
+        let loose: Spans = self.loose.values().flat_map(|loose| loose.spans.iter()).collect();
+        loose.within(&self.log.held().gaps_in(Span::new(1, old))).without(&self.disputed)
+    }
+
+    /// No other disk has any of `unobtainable`.
+    pub fn trust_untied(&mut self, unobtainable: &Spans) -> io::Result<()> {
+        let Some(history) = self.history.as_ref().filter(|_| !unobtainable.is_empty()) else { return Ok(()) };
+        let checkpoint = history.digest.map(|digest| Mark { position: history.position, digest });
+        let known = Vec::from_iter(checkpoint.into_iter().chain([Mark::origin(history.stream)]));
+        for stretch in self.untied().within(unobtainable).iter() {
+            match agreement(&self.log, stretch, &known)? {
+                Agreement::Whole => {
+                    for (writer, file) in self.log.files_in(stretch) {
+                        self.verify(writer, file.last.min(stretch.last));
+                    }
+                    self.keep()?;
+                }
+                Agreement::Broken => self.disputed.insert(stretch),
+                Agreement::Unknown => {}
+            }
+        }
+        Ok(())
+    }
+
     /// For each hole, the part of it in its last hidden file. A backfill of that may verify all the others.
     pub fn last_hidden(&self, holes: &Spans) -> Spans {
         let hidden = self.loose.values().flat_map(|loose| loose.spans.iter()).collect::<Spans>();
@@ -233,6 +263,7 @@ impl VerifiedExtents {
             finds: 0,
             are_stored: false,
             is_chain_unread: false,
+            disputed: Spans::default(),
             first_writer: log.writer(),
         }
     }

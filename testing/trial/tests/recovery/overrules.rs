@@ -58,6 +58,29 @@ fn a_greater_loss_than_was_shown_stops_the_stream_again_and_is_named() -> Outcom
     Ok(())
 }
 
+/// The checkpoint still goes as far as it did.
+#[test]
+fn files_that_are_moved_out_after_the_stop_stop_the_stream_again() -> Outcome {
+    for end in [NodeId::SENDER, NodeId::RECEIVER] {
+        let world = &mut world()?;
+        let ([senders, _], kept) = (folders(world), world.checker.output());
+        offer(world, 50).and_then(|()| drain(world))?;
+        let [_, receivers] = folders(world);
+        offer(world, 50).and_then(|()| drain(world))?;
+        let world = &mut restored(world, [senders, receivers]);
+        assert_eq!(await_stop(world)?, Stop::Outdated);
+        world.receiver.kill();
+        let (disk, is_log) = (&world.receiver.disk, |name: &String| name.ends_with(".log") || name.ends_with(".open"));
+        disk.list().unwrap().into_iter().filter(is_log).for_each(|name| disk.remove(&name).unwrap());
+        world.start_receiver().unwrap();
+        overrule_at(world, end);
+
+        assert_eq!(await_stop(world)?, Stop::Outdated);
+        assert!(sender_report(world).detail.unwrap().ends_with(&format!("up to position {kept}")));
+    }
+    Ok(())
+}
+
 #[test]
 fn giving_up_the_receivers_damaged_end_keeps_the_rest_of_its_file() -> Outcome {
     for end in [NodeId::SENDER, NodeId::RECEIVER] {

@@ -79,15 +79,66 @@ fn old_logs_with_gaps_in_different_places_mend_each_other_in_one_session() -> Ou
 }
 
 #[test]
-fn old_files_that_nothing_verifies_are_kept_until_the_missing_one_is_put_back() -> Outcome {
-    let history = History::default().then("true", 12);
-    let world = &mut start_on([(); 2].map(|()| without_file(history.folder(12), 5)));
-    world.run_for(3 * A_WHILE)?;
-    assert_eq!(Vec::from_iter(receiver(world).report().lost.iter()), [Span::new(1, 8)]);
-    world.receiver.kill();
-    history.write(&world.receiver.disk, 5, 8);
-    world.start_receiver().unwrap();
-    assert_eq!(words(world, 12), ["true"; 12]);
+fn old_files_before_gaps_that_neither_end_can_fill_are_served_and_never_called_lost() -> Outcome {
+    let history = History::default().then("true", 32);
+    let gapped = || without_file(without_file(history.folder(32), 9), 21);
+    let gaps = [Span::new(9, 12), Span::new(21, 24)];
+    let intact = Vec::from_iter((1..=32).map(|at| if gaps.iter().any(|gap| gap.contains(at)) { "" } else { "true" }));
+    for senders in [gapped(), history.pruned_folder(28)] {
+        let world = &mut start_on([senders, gapped()]);
+        world.run_until("the gaps to be reported", |world| {
+            let lost = receiver(world).report().lost;
+            assert!(lost.without(&gaps.into_iter().collect()).is_empty(), "{lost:?}");
+            lost.iter().eq(gaps) && words(world, 1) == ["true"]
+        })?;
+        assert_eq!(words(world, 32), intact);
+        world.run_for(A_WHILE)?;
+        world.receiver.kill();
+        history.write(&world.receiver.disk, 21, 24);
+        world.start_receiver().unwrap();
+        assert_eq!(words(world, 32), [&intact[..12], &["true"; 20]].concat());
+    }
+    Ok(())
+}
+
+/// Which of them is the stream's, nothing tells.
+#[test]
+fn old_files_that_contradict_a_neighbour_are_not_taken_on_trust() -> Outcome {
+    let both = History::default().then("true", 2);
+    let (history, dead) = (both.then("true", 22), both.then("dead", 14));
+    for (last_true, last_dead) in [(4, 8), (8, 8), (0, 16)] {
+        let folder = SimDisk::default();
+        history.write(&folder, 1, last_true);
+        dead.write(&folder, 5, last_dead);
+        history.write(&folder, 17, 24);
+        history.write_checkpoint(&folder, 24);
+        let world = &mut start_on([history.pruned_folder(20), folder]);
+        world.run_until("the loss", |world| receiver(world).report().lost_messages == 16)?;
+        assert_eq!(words(world, 16), [""; 16]);
+    }
+    Ok(())
+}
+
+/// The backup has caught message 5 during its sync, and the sender has pruned that and the next.
+#[test]
+fn an_overrule_keeps_the_last_write_of_a_backup_that_is_too_old_to_judge() -> Outcome {
+    let (front, backup) = (History::default().then("true", 4), SimDisk::default());
+    let history = front.then("true", 8);
+    front.write(&backup, 1, 4);
+    front.write_checkpoint(&backup, 4);
+    let log = Log::open(Arc::new(backup.clone()), 2000, [1; 32]).unwrap();
+    let mut appender = Appender::urgent(&log).vouching();
+    while log.tend().unwrap() {}
+    backup.fail_syncs(u32::MAX);
+    appender.append(&[Record { span: Span::new(5, 5), body: history.0[4].clone().into() }]).unwrap_err();
+    let world = &mut start_on([history.pruned_folder(8), history.folder(12)]);
+    world.run_until("two copies", |world| world.is_healthy())?;
+
+    restart_receiver_on(world, backup.snapshot());
+    assert_eq!(await_stop(world)?, Stop::TooOld { position: 5 });
+    overrule_receiver(world);
+    world.run_until("the loss", |world| receiver(world).report().lost_messages > 0)?;
+    assert_eq!(words(world, 6), ["true", "true", "true", "true", "true", ""]);
     Ok(())
 }
 
@@ -204,6 +255,16 @@ impl History {
         let folder = SimDisk::default();
         self.write(&folder, 1, self.0.len() as u64);
         self.write_checkpoint(&folder, checkpoint);
+        folder
+    }
+
+    /// A sender's, which has pruned all up to `position`.
+    fn pruned_folder(&self, position: u64) -> SimDisk {
+        let (folder, end) = (SimDisk::default(), self.0.len() as u64);
+        self.write(&folder, position + 1, end);
+        self.write_checkpoint(&folder, end);
+        store(&folder, "retention", encode(&(position, 0u32)));
+        store(&folder, "floor", encode(&0u64));
         folder
     }
 
