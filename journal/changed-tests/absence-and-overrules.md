@@ -9,3 +9,7 @@ All are in `testing/trial/tests/recovery`.
 | `an_anchor_that_was_put_back_does_not_overrule...`, `an_overruled_sender_drops_its_unsaved_batches...`, `a_sender_that_comes_back_keeps_the_last_copy...`, `so_it_does_beyond_damage_in_its_own_log` | An earlier order gave up accepted messages that no stop had named. They now demand that stop, and overrule it. |
 | `a_true_backup_from_before_there_were_writer_epochs...` | It edits the writer epochs out of the checkpoints and not out of the anchors. The order for `TooOld` also lifted the resulting `Outdated`, which now takes its own. |
 | `old_files_that_nothing_verifies_are_kept_until...` | It expected intact files before a gap to be called lost, which was the bug. `old_files_before_gaps...` demands that they are served and never called lost, and still puts a missing file back. |
+| Those that now call `vouch`, and `it_begins_though_the_receivers_anchor_was_lost_first` among the groups' | An order for another stop, or for none, also lifted `Unvouched`, which was the bug. They now overrule that stop too. |
+
+The finders' cases for `plain-reader-skips-after-a-rollback` and `senders-allow-plain-forgets-the-rollback` wait for a healthy stream just
+after their own reader was refused. They now allow the finding `plain_client_refused` there, and are otherwise unchanged.

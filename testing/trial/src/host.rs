@@ -25,10 +25,14 @@ type Disks = [Arc<dyn Disk>; 2];
 type Started<E> = Result<(E, Store), OpenError>;
 
 pub trait Role: Endpoint + Sized {
+    const NODE: NodeId;
+
     fn start(disks: Disks, keys: &Keys, settings: Settings, seed: [u8; 32]) -> Started<Self>;
 }
 
 impl Role for Sender {
+    const NODE: NodeId = NodeId::SENDER;
+
     fn start([disk, anchor]: Disks, keys: &Keys, settings: Settings, seed: [u8; 32]) -> Started<Self> {
         let (charter, key) = keys.of(NodeId::SENDER);
         Sender::open(disk, anchor, charter, key, settings, seed)
@@ -36,6 +40,8 @@ impl Role for Sender {
 }
 
 impl Role for Receiver {
+    const NODE: NodeId = NodeId::RECEIVER;
+
     fn start([disk, anchor]: Disks, keys: &Keys, settings: Settings, seed: [u8; 32]) -> Started<Self> {
         let (charter, key) = keys.of(NodeId::RECEIVER);
         Receiver::open(disk, anchor, charter, key, settings, seed)
@@ -43,6 +49,8 @@ impl Role for Receiver {
 }
 
 impl<E: Machine + Role> Role for Seated<E> {
+    const NODE: NodeId = E::END;
+
     fn start([disk, anchor]: Disks, keys: &Keys, settings: Settings, seed: [u8; 32]) -> Started<Self> {
         let (charter, key) = keys.of(E::END);
         match keys.roster(E::END) {
@@ -133,7 +141,7 @@ impl<E: Role> Host<E> {
 
     pub fn allow_plain_clients(&mut self) -> Result<(), OpenError> {
         self.kill();
-        allow_plain_clients(Arc::new(self.disk.clone()), Arc::new(self.anchor.clone()))
+        allow_plain_clients(E::NODE, Arc::new(self.disk.clone()), Arc::new(self.anchor.clone()))
     }
 
     pub(crate) fn reload(&mut self, keys: &Keys, end: NodeId) {

@@ -71,7 +71,7 @@ impl Reinstate {
             outln!("At its next start this {node} takes the stream, and shuts out any other.")?;
         }
         if self.allow_plain_clients {
-            scree_stream::allow_plain_clients(disk, anchor)?;
+            scree_stream::allow_plain_clients(node.end(), disk, anchor)?;
             outln!("From its next start this {node} takes calls without a bookmark or a mark.")?;
         }
         Ok(())

@@ -127,7 +127,8 @@ impl Meeting {
     pub fn kept_through(&self, stop: Stop) -> Option<u64> {
         let kept = self.logs_end.min(self.output_through());
         match stop {
-            Stop::Outdated | Stop::Unvouched | Stop::AcceptedMissing { .. } => Some(kept),
+            Stop::Outdated | Stop::AcceptedMissing { .. } => Some(kept),
+            Stop::Unvouched => Some(self.logs_end),
             Stop::Lost { first, .. } | Stop::Damaged { first, .. } | Stop::OnlyCopyDamaged { first, .. } => {
                 Some(kept.min(first.saturating_sub(1)))
             }
@@ -152,7 +153,7 @@ impl Meeting {
         if ends.iter().any(|(end, testimony)| self.is_binding(*end) && first_lacked(testimony.output).is_some()) {
             return Err(Stop::Outdated);
         }
-        if !self.is_vouched_for() && !self.is_overruled() {
+        if !self.is_vouched_for() && !self.is_end_chosen() {
             return Err(Stop::Unvouched);
         }
         let unsaved = self
@@ -204,6 +205,11 @@ impl Meeting {
 
     fn orders(&self) -> impl Iterator<Item = Order> {
         self.sender.overrule.into_iter().chain(self.receiver.overrule)
+    }
+
+    /// Whether an operator has been shown where the logs end, and has given up whatever may have followed.
+    fn is_end_chosen(&self) -> bool {
+        !self.is_binding(NodeId::SENDER) && !self.is_binding(NodeId::RECEIVER)
     }
 
     /// Whether the log must have all that this end's anchor has seen.

@@ -1,7 +1,7 @@
 //! What an end's anchor remembers of its sessions, and how that gets to the disks.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use scree_base::PublicKey;
+use scree_base::{NodeId, PublicKey};
 use scree_group::{Introduction, RecoveryEpoch, Roster, Witness};
 
 use super::admission::{Ancestry, Meeting, Reused, Testimony, Tip};
@@ -159,11 +159,13 @@ impl AnchorState {
         self.witness.admit(far?).ok()?
     }
 
-    pub fn allowing_plain_clients(self) -> AnchorState {
-        // The place of the fork stays, since a later rollback may go back to the abandoned side of it.
-        let reused = self.reused.map(|reused| Reused { last: 0, ..reused });
-        let bookmarks = if self.bookmarks == Bookmarks::RequiredBySender { self.bookmarks } else { Bookmarks::Waived };
-        AnchorState { bookmarks, reused, ..self }
+    /// Each end keeps the other's demand too, and a word about its own clients leaves that alone.
+    pub fn allowing_plain_clients(self, end: NodeId) -> AnchorState {
+        match end {
+            NodeId::SENDER => AnchorState { bookmarks: Bookmarks::Waived, ..self },
+            // The place of the fork stays, since a later rollback may go back to the abandoned side of it.
+            _ => AnchorState { reused: self.reused.map(|reused| Reused { last: 0, ..reused }), ..self },
+        }
     }
 
     pub fn note_stop(&mut self, far: Generation, kept_through: u64) {
@@ -243,5 +245,18 @@ impl Anchoring {
 
     pub fn is_synced(&self) -> bool {
         self.unsynced_state().is_none() && self.unsynced_lineage().is_none()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn leave_for_plain_producers_keeps_the_senders_copy_of_a_rollback() {
+        let reused = Some(Reused { first: 11, last: 20 });
+        let state = AnchorState { reused, bookmarks: Bookmarks::Required, ..AnchorState::default() };
+        let allowed = state.allowing_plain_clients(NodeId::SENDER);
+        assert_eq!((allowed.bookmarks, allowed.reused), (Bookmarks::Waived, reused));
     }
 }

@@ -103,7 +103,7 @@ impl<E: Machine> Seated<E> {
 
     /// The same for [`allow_plain_clients`](crate::allow_plain_clients).
     pub fn allow_plain_clients(&mut self) -> bool {
-        self.order(|anchor| *anchor = anchor.allowing_plain_clients())
+        self.order(|anchor| *anchor = anchor.allowing_plain_clients(E::END))
     }
 
     /// `None` for a lone end.

@@ -4,6 +4,7 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use scree_base::NodeId;
 use scree_log::{Disk, Register};
 
 use super::OpenError;
@@ -147,8 +148,8 @@ impl Anchor {
         self.kept_state.update(Padded(AnchorState { overrule, has_missed_sessions, ..state })).map_err(of_anchor)
     }
 
-    pub fn allow_plain_clients(&mut self) -> io::Result<()> {
-        self.keep_state(self.state.unwrap_or_default().allowing_plain_clients())
+    pub fn allow_plain_clients(&mut self, end: NodeId) -> io::Result<()> {
+        self.keep_state(self.state.unwrap_or_default().allowing_plain_clients(end))
     }
 
     pub fn stream(&self) -> Option<StreamId> {

@@ -388,6 +388,7 @@ fn an_overrule_keeps_what_the_ring_has_although_the_note_and_the_data_folder_are
     overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
     world.forward.flush();
     world.start_sender(0).unwrap();
+    vouch(world)?;
     demand_a_whole_log(world, 3)
 }
 
@@ -478,7 +479,8 @@ fn a_standby_goes_on_from_a_backup_with_a_gap_among_unsaved_messages() {
     let backup = world.sites[0].host.disk.snapshot();
     backup.remove(&find_text(&backup, LAST_WORDS).0).unwrap();
     world.sites[0].host = Host::new(backup);
-    world.sites[0].host.overrule().unwrap();
+    overrule_sender(world, 0);
+    vouch(world).unwrap();
     demand_saved(world, 0).unwrap();
 }
 

@@ -26,6 +26,7 @@ fn a_fenced_sender_with_the_only_copy_is_reinstated_without_loss() -> Outcome {
 
     // The anchors show that the clone has saved nothing.
     overrule_sender(world, 0);
+    vouch(world)?;
     offer(world, 50)?;
     drain(world)?;
     read_again(world, false)

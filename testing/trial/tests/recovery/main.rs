@@ -117,6 +117,11 @@ fn overrule_stop(world: &mut World, stop: Stop) -> Outcome {
     Ok(())
 }
 
+/// An earlier order has not been shown that nobody can tell where the stream ended.
+fn vouch(world: &mut World) -> Outcome {
+    overrule_stop(world, Stop::Unvouched)
+}
+
 /// The sender stops for messages that it has accepted, and an operator gives them up.
 fn give_up_accepted(world: &mut World) -> Outcome {
     assert!(matches!(await_stop(world)?, Stop::AcceptedMissing { .. }));

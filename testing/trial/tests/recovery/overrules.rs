@@ -58,6 +58,20 @@ fn a_greater_loss_than_was_shown_stops_the_stream_again_and_is_named() -> Outcom
     Ok(())
 }
 
+/// That stop names no loss. The receiver's whole machine has been put back meanwhile.
+#[test]
+fn an_order_for_a_lost_anchor_does_not_vouch_for_the_far_end() -> Outcome {
+    let world = &mut world()?;
+    let (disk, anchor) = (world.receiver.disk.snapshot(), world.receiver.anchor.snapshot());
+    offer(world, 50).and_then(|()| drain(world))?;
+    world.receiver.anchor = anchor;
+    world.sites[0].host.anchor = SimDisk::default();
+    let world = &mut restored(world, [SimDisk::default(), disk]);
+    overrule_stop(world, Stop::OtherAnchor)?;
+    overrule_stop(world, Stop::Unvouched)?;
+    world.run_until("two copies", |world| world.is_healthy())
+}
+
 /// The checkpoint still goes as far as it did.
 #[test]
 fn files_that_are_moved_out_after_the_stop_stop_the_stream_again() -> Outcome {

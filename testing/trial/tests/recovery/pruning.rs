@@ -651,6 +651,10 @@ fn read_at_a_full_receiver(is_old: bool, anchor: Anchor) -> Result<(Report, bool
     }
     world.start_sender(0).unwrap();
     restart_receiver_on(world, disk.clone());
+    if !matches!(anchor, Anchor::Kept) {
+        vouch(world)?;
+        world.start_receiver().unwrap();
+    }
     disk.set_capacity(Some(disk.used_bytes()));
     let end = world.now + KEEP;
     world.run_until("the time to pass", |world| {
@@ -805,6 +809,7 @@ fn no_disk_shows_whether_the_damaged_messages_were_read() -> Outcome {
 fn an_operator_can_give_up_the_damaged_messages_and_keep_the_rest() -> Outcome {
     let world = &mut world_with_the_only_copy_damaged(false)?;
     world.start_sender(0).and(world.start_receiver()).unwrap();
+    vouch(world)?;
     let Stop::OnlyCopyDamaged { first, .. } = await_stop(world)? else { panic!("another stop") };
     let Host { disk, anchor, .. } = &world.sites[0].host;
     let disk = disk.snapshot();

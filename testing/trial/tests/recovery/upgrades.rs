@@ -126,7 +126,7 @@ fn an_overrule_keeps_the_last_write_of_a_backup_that_is_too_old_to_judge() -> Ou
     let history = front.then("true", 8);
     front.write(&backup, 1, 4);
     front.write_checkpoint(&backup, 4);
-    let log = Log::open(Arc::new(backup.clone()), 2000, [1; 32]).unwrap();
+    let log = open_receivers_log(&backup, [1; 32]);
     let mut appender = Appender::urgent(&log).vouching();
     while log.tend().unwrap() {}
     backup.fail_syncs(u32::MAX);
@@ -273,17 +273,7 @@ impl History {
         let record = |at: u64| Record { span: Span::new(at, at), body: self.0[at as usize - 1].clone().into() };
         for records in Vec::from_iter((first..=last).map(record)).chunks(FILE_BATCHES as usize) {
             let (disk, seed) = (SimDisk::default(), Digest::of(&records[records.len() - 1].body).0);
-            let open = || {
-                Log::open_with_unconfirmed(
-                    Arc::new(disk.clone()),
-                    Files::list(&disk).unwrap(),
-                    2000,
-                    seed,
-                    Origin::Final,
-                    |_, _| false,
-                )
-                .unwrap()
-            };
+            let open = || open_receivers_log(&disk, seed);
             Appender::background(&open()).append(records).unwrap();
             open();
             disk.list().unwrap().iter().for_each(|name| scree_trial::copy_file(&disk, folder, name).unwrap());
@@ -293,6 +283,11 @@ impl History {
     fn write_checkpoint(&self, folder: &SimDisk, position: u64) {
         store(folder, "checkpoint", encode(&(STREAM, self.mark(position), vec![(ProducerId::of("p"), position)])));
     }
+}
+
+fn open_receivers_log(disk: &SimDisk, seed: [u8; 32]) -> Log {
+    let files = Files::list(disk).unwrap();
+    Log::open_with_unconfirmed(Arc::new(disk.clone()), files, 2000, seed, Origin::Final, |_, _| false).unwrap()
 }
 
 pub fn store(folder: &SimDisk, register: &str, value: Vec<u8>) {

@@ -122,7 +122,9 @@ fn a_displaced_receiver_names_no_early_end_after_a_sender_has_died_in_its_catch_
         status.grant.is_some_and(|it| it.testimony.lineage.folder > it.testimony.lineage.anchor)
     };
     overrule_sender(world, 0);
-    world.run_until("a session", |world| receiver(world).report().sessions > 1)?;
+    vouch(world)?;
+    let sessions = receiver(world).report().sessions;
+    world.run_until("a session", |world| receiver(world).report().sessions > sessions)?;
     world.sites[0].host.anchor.fail_syncs(u32::MAX);
     world.run_until("the joining", |world| world.receiver_status().is_some_and(has_joined))?;
     world.sites[0].host.anchor.fail_syncs(0);
@@ -249,6 +251,7 @@ fn the_anchor_of_another_stream_is_named_when_it_stops_a_backfill() -> Outcome {
     restart_receiver_on(world, SimDisk::default());
     overrule_receiver(world);
     world.start_sender(0).unwrap();
+    vouch(world)?;
     world.run_until("the backfill", |world| world.is_healthy())
 }
 

@@ -393,8 +393,9 @@ fn an_overruled_sender_drops_its_unsaved_batches_for_a_receiver_that_was_catchin
     let Host { disk, anchor, .. } = &world.sites[0].host;
     overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
     world.start_sender(0).and(world.start_receiver()).unwrap();
-    give_up_accepted(world)?;
+    vouch(world)?;
     world.run_for(PATIENCE)?;
+    assert!(!sender_report(world).unsaved_lost.is_empty());
     assert_eq!((sender_report(world).stop, sender_report(world).state), (None, State::Running));
     Ok(())
 }
