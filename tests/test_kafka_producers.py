@@ -38,6 +38,21 @@ def test_the_last_five_batches_are_known_after_both_ends_have_pruned_them(stack,
     assert sender.produce(batch(own, 60, [b"other"] * 20))[0] == KafkaError.PRODUCER_FENCED
 
 
+def test_no_success_overtakes_a_batch_that_is_to_be_sent_again(stack, folder):
+    site = Site(stack, folder)
+    sender = site.bare("sender")
+    own = sender.new_id()
+    first, second, third = (batch(own, sequence, [b"x"]) for sequence in range(3))
+    assert sender.produce(first) == (0, 0)
+    site.kill("r0")
+    assert sender.produce(second, timeout_ms=2000)[0] == KafkaError.REQUEST_TIMED_OUT
+    site.start("r0")
+    sender.offer(third)
+    assert sender.answers.read(1) == b""
+    sender = site.bare("sender")
+    assert [sender.produce(second), sender.produce(third)] == [(0, 1), (0, 2)]
+
+
 def test_the_number_of_a_failed_record_goes_to_no_other(stack, folder):
     sender = Site(stack, folder).bare("sender")
     own, wrapped = sender.new_id(), sender.new_id()

@@ -1,5 +1,6 @@
 //! InitProducerId and Produce. A producer's id becomes a dated name, so the stream itself tells a retry from news.
 
+use std::io;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
@@ -23,6 +24,10 @@ pub struct Produced {
     wants_answer: bool,
     topics: Vec<(StrBytes, Vec<Partition>)>,
 }
+
+/// The producer and the sequence number of the first batch that a connection has said to send again.
+#[derive(Default)]
+pub struct AwaitedRetry(Option<(String, u32)>);
 
 struct Partition {
     index: i32,
@@ -111,15 +116,38 @@ impl Connection {
     }
 }
 
+impl AwaitedRetry {
+    /// Fails for a success that overtakes the retry. librdkafka would take it for the earlier batch's too, without an
+    /// offset, or else give up. After the end of its connection it sends both again.
+    fn check<T>(&mut self, Claim { name, origin, .. }: &Claim, outcome: &Result<T, Refusal>) -> Result<()> {
+        let awaited = self.0.take().filter(|(producer, _)| producer == name);
+        match (outcome, awaited) {
+            (Err(refusal), None) if refusal.error.is_retriable() => self.0 = Some((name.clone(), origin.sequence)),
+            (Err(_), awaited) => self.0 = awaited,
+            // It is a later one, by numbers that wrap at 2^31.
+            (Ok(_), Some((_, sequence))) if (origin.sequence.wrapping_sub(sequence) << 1).cast_signed() > 0 => {
+                return Err(io::Error::from(io::ErrorKind::ConnectionAborted).into());
+            }
+            (Ok(_), _) => {}
+        }
+        Ok(())
+    }
+}
+
 impl Produced {
     /// A client that wants no answer is told of a failure by the end of its connection.
-    pub async fn response(self, connection: &Connection) -> Result<Option<ProduceResponse>> {
+    pub async fn response(
+        self,
+        connection: &Connection,
+        awaited: &mut AwaitedRetry,
+    ) -> Result<Option<ProduceResponse>> {
         let mut response = ProduceResponse::default();
         for (name, partitions) in self.topics {
             let mut topic = TopicProduceResponse::default().with_name(TopicName(name));
             for Partition { index, receipt, claim } in partitions {
                 let partition = PartitionProduceResponse::default().with_index(index).with_base_offset(-1);
                 let outcome = async { receipt?.offset().await }.await;
+                claim.iter().try_for_each(|claim| awaited.check(claim, &outcome))?;
                 topic.partition_responses.push(match outcome.inspect_err(|it| connection.note_refusal(it, claim)) {
                     Ok(Some(offset)) => partition.with_base_offset(offset as i64),
                     Ok(None) => partition,

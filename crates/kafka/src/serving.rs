@@ -28,7 +28,7 @@ use crate::limits::{
     TRANSFER_TIME_MAX,
 };
 use crate::list_offsets::Search;
-use crate::produce::Produced;
+use crate::produce::{AwaitedRetry, Produced};
 use crate::request::{self, Call, Reply, Request};
 use crate::{Caller, FrontEnd, Refusal, Room, metadata, produce};
 
@@ -106,10 +106,10 @@ impl Connection {
         mut socket: impl AsyncWrite + Unpin,
         mut unanswered: mpsc::Receiver<(Reply, Unanswered<'_>, Arc<Room>)>,
     ) -> Result<()> {
-        let (mut cursor, mut search) = (None, None);
+        let (mut cursor, mut search, mut awaited) = (None, None, AwaitedRetry::default());
         while let Some((reply, request, _room)) = unanswered.recv().await {
             let frame = match request {
-                Unanswered::Produced(produced) => match produced.response(self).await? {
+                Unanswered::Produced(produced) => match produced.response(self, &mut awaited).await? {
                     Some(response) => reply.frame(&response)?,
                     None => continue,
                 },
