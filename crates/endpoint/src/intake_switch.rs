@@ -1,37 +1,55 @@
-//! An operator's order that the sender take no new messages. It outlasts a restart.
+//! An operator's order that the sender take no new messages. A lone end keeps it in its anchor, and a group in its log.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
+use anyhow::{Result, ensure};
 use scree_log::Disk;
+use scree_stream::{DRAINED, Machine, Seated};
 
-/// An empty file.
-const CLOSED: &str = "intake-closed";
+use super::driver::{Driver, Role};
+
+const COMMIT_WAIT_MAX: Duration = Duration::from_secs(2);
+const CHECK_GAP: Duration = Duration::from_millis(2);
 
 pub struct IntakeSwitch {
-    disk: Mutex<Arc<dyn Disk>>,
+    /// A member has none of this.
+    anchor: Option<Mutex<Arc<dyn Disk>>>,
     is_closed: AtomicBool,
 }
 
 impl IntakeSwitch {
-    pub fn open(disk: Arc<dyn Disk>) -> io::Result<IntakeSwitch> {
-        Ok(IntakeSwitch { is_closed: disk.list()?.iter().any(|name| name == CLOSED).into(), disk: disk.into() })
+    pub fn open(anchor: Option<Arc<dyn Disk>>) -> io::Result<IntakeSwitch> {
+        let files = anchor.as_ref().map_or(Ok(Vec::new()), |anchor| anchor.list())?;
+        Ok(IntakeSwitch { is_closed: files.iter().any(|name| name == DRAINED).into(), anchor: anchor.map(Mutex::new) })
     }
 
-    /// Ask under the stream's lock. Then a status that follows the order counts all that was taken.
-    pub fn is_closed(&self) -> bool {
-        self.is_closed.load(Ordering::SeqCst)
+    /// It is asked under the stream's lock, so a status that follows the order counts all that was taken.
+    pub fn is_closed(&self, seated: &Seated<impl Machine>) -> bool {
+        seated.is_drained().unwrap_or_else(|| self.is_closed.load(Ordering::SeqCst))
     }
 
-    /// Blocks until that is synced.
-    pub fn set_closed(&self, is_closed: bool) -> io::Result<()> {
-        let disk = self.disk.lock().expect("nothing panics under this lock");
-        match if is_closed { disk.create(CLOSED).map(drop) } else { disk.remove(CLOSED) } {
-            Err(error) if is_closed || error.kind() != io::ErrorKind::NotFound => return Err(error),
-            _ => disk.sync()?,
+    /// Blocks until that is synced, or committed.
+    pub fn set_closed(&self, is_closed: bool, driver: &Driver<impl Role>) -> Result<()> {
+        let Some(anchor) = &self.anchor else { return commit(is_closed, driver) };
+        let anchor = anchor.lock().expect("nothing panics under this lock");
+        match if is_closed { anchor.create(DRAINED).map(drop) } else { anchor.remove(DRAINED) } {
+            Err(error) if is_closed || error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
+            _ => anchor.sync()?,
         }
         self.is_closed.store(is_closed, Ordering::SeqCst);
         Ok(())
     }
+}
+
+fn commit(is_closed: bool, driver: &Driver<impl Role>) -> Result<()> {
+    let deadline = Instant::now() + COMMIT_WAIT_MAX;
+    let proposed = driver.drive(|role, _| role.leadership().seated.propose_drain(is_closed))?;
+    while !driver.inspect(|role, _| role.leadership().seated.is_committed(proposed))? {
+        ensure!(Instant::now() < deadline, "no majority has synced it yet");
+        std::thread::sleep(CHECK_GAP);
+    }
+    Ok(())
 }

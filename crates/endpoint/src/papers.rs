@@ -46,7 +46,7 @@ impl Papers {
         // A member takes its roster from just one of the copies.
         published::mend(config)?;
         let labels = watch::Sender::new(labels::load(config, &charter).into());
-        let intake = IntakeSwitch::open(anchor.as_ref().unwrap_or(&disk).clone())?.into();
+        let intake = IntakeSwitch::open(anchor.clone())?.into();
         Ok(Papers {
             access,
             intake,

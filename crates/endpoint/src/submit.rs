@@ -437,7 +437,7 @@ fn read_log(driver: &Driver<Sending>, read: impl FnOnce() -> io::Result<()>) -> 
 
 /// The sender of this term, told the time and whether it is closed.
 fn sender_now<'a>(sending: &'a mut Sending, term: &Term, intake: &IntakeSwitch) -> Result<&'a mut Sender, CallError> {
-    sending.is_closed = intake.is_closed();
+    sending.is_closed = intake.is_closed(&sending.leadership.seated);
     let sender = sending.leadership.machine(term.number)?;
     sender.set_clock(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
     sender.set_closed(sending.is_closed);

@@ -9,6 +9,7 @@ use scree_base::{Charter, Instant, NodeId, SecretKey, Signed, Verified};
 use scree_log::Disk;
 
 use crate::backfill::Backfiller;
+use crate::given_up::GivenUp;
 use crate::identity::Identity;
 use crate::recovery::anchored::Anchoring;
 use crate::recovery::tenure::Tenure;
@@ -47,6 +48,11 @@ pub trait Machine: Endpoint + Sized {
     fn set_disk_failure(&mut self, failure: Option<String>);
     fn saved_position(&self) -> u64;
     fn is_stopped(&self) -> bool;
+
+    /// By a sender, since it was made.
+    fn given_up(&self) -> Option<&GivenUp> {
+        None
+    }
 
     /// Of a sender that steps down. No producer has heard of a higher one.
     fn last_receipt(&self) -> Option<Signed<Receipt>> {

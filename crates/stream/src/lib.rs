@@ -10,6 +10,7 @@ mod backfill;
 mod batch;
 mod checkpoint;
 mod endpoint;
+mod given_up;
 mod identity;
 mod inbox;
 mod job;
@@ -56,5 +57,6 @@ pub use seated::{ReadIndex, Seated};
 pub use sender::{Answer, Bookmark, Fill, Locator, Placement, Reason, Refusal, Resend, Sender, Verification, Verifier};
 pub use settings::Settings;
 pub use store::{
-    ANCHORED_FORMATS, FORMAT, OpenError, Store, allow_plain_clients, found, found_keeping, overrule, ring_bytes_max,
+    ANCHORED_FORMATS, DRAINED, FORMAT, OpenError, Store, allow_plain_clients, found, found_keeping, overrule,
+    ring_bytes_max,
 };

@@ -44,7 +44,7 @@ pub struct Report {
     /// misses, this has the first span.
     pub lost: Spans,
     pub lost_messages: u64,
-    /// Positions at which this machine had accepted messages that an operator has given up. Producers must resend them.
+    /// Positions at which this machine had accepted messages that have been given up. Producers must resend them.
     pub unsaved_lost: Spans,
     /// The same if both folders had gone back. Those messages may have been saved and read.
     pub rolled_back: Spans,

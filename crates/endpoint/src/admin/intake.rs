@@ -10,18 +10,22 @@ use axum::routing::post;
 
 use super::Failure;
 use super::group::refuse_browsers;
+use crate::driver::{Driver, Role};
 use crate::intake_switch::IntakeSwitch;
 
-pub fn routes<S>(intake: Arc<IntakeSwitch>) -> Router<S> {
+pub fn routes<R: Role, S>(intake: Arc<IntakeSwitch>, driver: Arc<Driver<R>>) -> Router<S> {
     Router::new()
-        .route("/intake/close", post(|intake| set_closed(intake, true)))
-        .route("/intake/open", post(|intake| set_closed(intake, false)))
+        .route("/intake/close", post(|state| set_closed::<R>(state, true)))
+        .route("/intake/open", post(|state| set_closed::<R>(state, false)))
         .route_layer(map_request(refuse_browsers))
-        .with_state(intake)
+        .with_state((intake, driver))
 }
 
-async fn set_closed(intake: State<Arc<IntakeSwitch>>, is_closed: bool) -> Result<&'static str, Failure> {
-    let outcome = tokio::task::spawn_blocking(move || intake.set_closed(is_closed)).await;
+async fn set_closed<R: Role>(
+    State((intake, driver)): State<(Arc<IntakeSwitch>, Arc<Driver<R>>)>,
+    is_closed: bool,
+) -> Result<&'static str, Failure> {
+    let outcome = tokio::task::spawn_blocking(move || intake.set_closed(is_closed, &driver)).await;
     match outcome.unwrap_or_else(|panic| Err(panic.into())) {
         Ok(()) if is_closed => Ok("takes no new messages\n"),
         Ok(()) => Ok("takes messages\n"),

@@ -86,7 +86,7 @@ impl<R: Role> Admin<R> {
 
     pub fn routes(self, reloader: scree_node::reload::Handle, coordinator: Option<Arc<Coordinator>>) -> Router {
         let front = if self.papers.charter().node.end() == NodeId::SENDER {
-            page::routes().merge(intake::routes(self.papers.intake.clone()))
+            page::routes().merge(intake::routes(self.papers.intake.clone(), self.driver.clone()))
         } else {
             page::routes()
         };

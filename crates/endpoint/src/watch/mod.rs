@@ -214,7 +214,8 @@ impl<R: Role> Watch<R> {
         let (report, window) = self.read_stream();
         let group = self.group_report().map(|report| Group::new(self.node, report, roll));
         let [commit_s, chore_s, read_s] = self.driver.job_ages().map(|age| age.as_secs_f64());
-        let (readers, intake_closed) = (self.reader_lags(&report), self.papers.intake.is_closed());
+        let intake_closed = self.driver.inspect(|role, _| self.papers.intake.is_closed(&role.leadership().seated));
+        let readers = self.reader_lags(&report);
         let (refused_plain_client, given_up) = (self.refused_plain_client(&report), self.given_up(&report));
         let probe = self.probe.read();
         let [sample_s, probe_s] = [self.samples().taken_at, probe.taken_at].map(|at| at.elapsed().as_secs_f64());

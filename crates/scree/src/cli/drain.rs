@@ -7,9 +7,10 @@ use itertools::Itertools;
 use scree_base::NodeId;
 use scree_stream::State;
 
-use super::admin::{Admins, Answer};
+use super::admin::{Admins, Answer, Status};
 use super::say;
 
+const ELECTION_WAIT_MAX: Duration = Duration::from_secs(5);
 const LOOK_GAP: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -31,26 +32,41 @@ impl Drain {
     pub fn run(self) -> Result<()> {
         let answers = self.admins.ask_all()?;
         ensure!(answers[0].status.summary.node.end() == NodeId::SENDER, "only the sender can be drained");
-        // One that was not told could be elected, and take messages again.
+        // Once every member has the order, it outlasts the loss of all disks but one.
         let untold = silent_members(&answers, &self.without).join(" and ");
         ensure!(
             untold.is_empty(),
             "every member must be told, and none of these addresses answers as {untold}; see --without"
         );
-        for Answer { admin, status, .. } in &answers {
-            let (node, path) = (status.summary.node, if self.undo { "/intake/open" } else { "/intake/close" });
-            say(&format!("{node} {}", admin.order(path).with_context(|| format!("{node} refuses"))?));
+        let deadline = Instant::now() + ELECTION_WAIT_MAX;
+        while let Err(error) = self.order() {
+            if answers[0].status.summary.group.is_none() || Instant::now() >= deadline {
+                return Err(error);
+            }
+            std::thread::sleep(LOOK_GAP);
         }
         if self.undo { Ok(()) } else { self.await_saved() }
+    }
+
+    /// A group's leader commits it, so it may have to be given again after an election.
+    fn order(&self) -> Result<()> {
+        let Answer { admin, status, .. } = self.admins.ask_for_end()?;
+        let (node, path) = (status.summary.node, if self.undo { "/intake/open" } else { "/intake/close" });
+        say(&format!("{node} {}", admin.order(path).with_context(|| format!("{node} refuses"))?));
+        Ok(())
     }
 
     fn await_saved(&self) -> Result<()> {
         let deadline = Instant::now() + Duration::from_secs(self.wait.into());
         loop {
             if let Ok(answers) = self.admins.ask_all() {
-                let summaries = answers.iter().map(|answer| &answer.status.summary);
-                let open = summaries.filter(|it| !it.intake_closed).map(|it| it.node).join(" and ");
-                ensure!(open.is_empty(), "{open} would take messages again, as after the loss of a disk; drain anew");
+                let Status { state, summary, .. } = &answers[0].status;
+                let is_open = *state == State::Running && !summary.intake_closed;
+                ensure!(
+                    !is_open,
+                    "{} takes messages again, as after the loss of its site's disks; drain anew",
+                    summary.node
+                );
                 if let Some(position) = drained_through(&answers, &self.without) {
                     return outln!("All that was accepted is saved, through position {position}.");
                 }
@@ -70,7 +86,7 @@ fn silent_members(answers: &[Answer], excused: &[NodeId]) -> impl Iterator<Item 
 fn drained_through(answers: &[Answer], excused: &[NodeId]) -> Option<u64> {
     let leader = &answers[0].status;
     let is_empty = leader.state == State::Running && leader.summary.window.as_ref()?.messages == 0;
-    let is_done = |it: &Answer| it.status.synced_through <= leader.saved_through;
+    let is_done = |it: &Answer| it.status.summary.intake_closed && it.status.synced_through <= leader.saved_through;
     (is_empty && answers.iter().all(is_done) && silent_members(answers, excused).count() == 0)
         .then_some(leader.saved_through)
 }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Stdio;
 
-use crate::groups::{RECEIVERS, SENDERS};
+use crate::groups::SENDERS;
 use crate::mesh::{Mesh, Process, wait_until};
 
 #[test]
@@ -30,22 +30,35 @@ fn it_succeeds_only_once_all_is_saved_and_outlasts_a_restart() {
 }
 
 #[test]
-fn it_fails_at_once_if_a_member_loses_the_order_with_its_disk() {
+fn a_member_that_loses_its_disk_gets_the_order_back() {
     let mut mesh = Mesh::running_groups();
-    let [leader, follower, _] = mesh.await_whole(SENDERS);
+    let [_, follower, _] = mesh.await_whole(SENDERS);
+    let at = mesh.at(&SENDERS);
+    mesh.succeed(&format!("drain {at}"), "");
+    mesh.kill(follower);
+    fs::remove_dir_all(mesh.path(&format!("{follower}/data"))).unwrap();
+    mesh.start(follower);
+    wait_until("it is closed", || mesh.status(follower)["intake_closed"] == true);
+    mesh.succeed(&format!("drain --undo {at}"), "");
+    mesh.succeed("send", "first\n");
+}
+
+#[test]
+fn it_fails_at_once_if_the_group_loses_the_order_with_all_its_disks() {
+    let mut mesh = Mesh::running_groups();
+    mesh.succeed("send", "first\n");
+    let [leader, ..] = mesh.await_whole(SENDERS);
+    mesh.kill("r0");
     let mut producer = Process::start(&mesh, "send");
-    producer.feed("first\n");
-    wait_until("that is saved", || mesh.status(leader)["saved_through"] == 1);
-    RECEIVERS.into_iter().for_each(|node| mesh.kill(node));
     producer.feed("second\n");
     wait_until("that is accepted", || mesh.status(leader)["synced_through"] == 2);
     let drain = mesh.command(&format!("drain {}", mesh.at(&SENDERS))).stderr(Stdio::piped()).spawn().unwrap();
     wait_until("all are closed", || SENDERS.iter().all(|member| mesh.status(member)["intake_closed"] == true));
-    mesh.kill(follower);
-    fs::remove_dir_all(mesh.path(&format!("{follower}/data"))).unwrap();
-    mesh.start(follower);
+    SENDERS.into_iter().for_each(|member| mesh.kill(member));
+    SENDERS.iter().for_each(|member| fs::remove_dir_all(mesh.path(&format!("{member}/data"))).unwrap());
+    SENDERS.into_iter().chain(["r0"]).for_each(|node| mesh.start(node));
     let words = String::from_utf8(drain.wait_with_output().unwrap().stderr).unwrap();
-    assert!(words.contains(&format!("{follower} would take messages again")), "{words}");
+    assert!(words.contains("takes messages again"), "{words}");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! What a group's committed entries add up to. Every member keeps it, so that any can lead at once.
 
 use std::collections::VecDeque;
+use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::{Verified, decode, encode};
@@ -9,6 +10,7 @@ use scree_group::{Entry, Introduction, Kind, Point, Roster, Snapshot};
 use crate::Revision;
 use crate::batch::{Batch, whole_requests};
 use crate::checkpoint::Checkpoint;
+use crate::given_up::GivenUp;
 use crate::job::{GroupState, Purpose, Term};
 use crate::receiver::ReaderRecords;
 use crate::recovery::anchored::AnchorState;
@@ -44,6 +46,12 @@ pub struct Notes {
     revision: Option<Revision>,
     #[borsh(deserialize_with = "ReaderRecords::read_if_any")]
     readers: ReaderRecords,
+    /// `None` until the group's first such order.
+    #[borsh(deserialize_with = "read_or_zeros")]
+    pub is_drained: Option<bool>,
+    /// Since the last session was established. The leader that gives messages up is seldom the one that goes on.
+    #[borsh(deserialize_with = "read_or_zeros")]
+    pub given_up: GivenUp,
 }
 
 /// Replaces one of the [`Notes`].
@@ -58,6 +66,9 @@ pub enum Note {
     Reserved(u64),
     Revision(Revision),
     Readers(ReaderRecords),
+    Drain(bool),
+    /// Adds to it.
+    GivenUp(GivenUp),
 }
 
 struct Later {
@@ -190,6 +201,8 @@ impl Notes {
             refusals: lone.retention.refusals.clone(),
             revision,
             readers: lone.readers.clone(),
+            is_drained: lone.is_drained.then_some(true),
+            given_up: GivenUp::default(),
         }
     }
 
@@ -198,13 +211,21 @@ impl Notes {
             Note::Term(term) => self.term = term,
             Note::Lineage(lineage) => self.lineage = lineage,
             Note::Anchor(anchor) => self.anchor = *anchor,
-            Note::Handoff(handoff) => self.handoff = handoff,
+            Note::Handoff(None) => self.handoff = None,
+            Note::Handoff(handoff) => (self.handoff, self.given_up) = (handoff, GivenUp::default()),
             Note::Refusals(refusals) => self.refusals = refusals,
             Note::Revision(revision) => self.revision = Some(revision),
             Note::Readers(readers) => self.readers = readers,
+            Note::Drain(is_drained) => self.is_drained = Some(is_drained),
+            Note::GivenUp(given_up) => self.given_up.add(&given_up),
             Note::Reserved(_) => {}
         }
     }
+}
+
+/// The notes of format 4 end before this field.
+fn read_or_zeros<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
+    T::deserialize_reader(&mut reader.chain(io::repeat(0)))
 }
 
 #[cfg(test)]

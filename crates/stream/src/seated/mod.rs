@@ -5,6 +5,7 @@
 
 mod applied;
 mod copies;
+mod drain;
 mod headroom;
 mod proposals;
 mod reign;

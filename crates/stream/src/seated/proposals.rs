@@ -8,6 +8,7 @@ use scree_group::{Member, Point, Refusal, Snapshot};
 use super::applied::{Applied, Note};
 use crate::batch::Batch;
 use crate::checkpoint::Checkpoint;
+use crate::given_up::GivenUp;
 use crate::job::{Commit, GroupState};
 use crate::retention::Refusals;
 
@@ -22,6 +23,9 @@ pub struct Proposals {
     batches: VecDeque<(Point, Batch)>,
     /// The index of the last note of the refused readers.
     refusals_index: u64,
+    /// What this term has noted.
+    given_up: GivenUp,
+    pub has_ordered_drain: bool,
     /// Only at a receiver that has no unconfirmed tail.
     vouching: Option<Vouching>,
     /// The state that `next` is to adopt, on its way to the background worker and back.
@@ -55,6 +59,19 @@ impl Proposals {
         if applied.point().index >= self.refusals_index && *refusals != applied.notes.refusals {
             self.refusals_index = note(member, Note::Refusals(refusals.clone())).map_or(0, |()| member.end().index);
         }
+    }
+
+    /// Nothing else may be proposed until this has succeeded, or a successor could find the loss without its name.
+    pub fn propose_given_up(&mut self, member: &mut Member, given_up: &GivenUp) -> Result<(), Refusal> {
+        if *given_up != self.given_up {
+            note(member, Note::GivenUp(given_up.clone()))?;
+            self.given_up = given_up.clone();
+        }
+        Ok(())
+    }
+
+    pub fn propose_drain(&mut self, member: &mut Member, is_drained: bool) -> Result<(), Refusal> {
+        note(member, Note::Drain(is_drained)).map(|()| self.has_ordered_drain = true)
     }
 
     /// Has the members vouch for all that is committed, since a cold start shows readers no more than that.

@@ -114,6 +114,9 @@ impl<E: Machine> Reign<E> {
 
     /// Hands the group what the machine has to commit.
     pub fn propose(&mut self, now: Instant, member: &mut Member, applied: &Applied) {
+        if self.machine.given_up().is_some_and(|it| self.proposals.propose_given_up(member, it).is_err()) {
+            return;
+        }
         self.proposals.propose(member, applied, || match self.machine.poll_job(now, Worker::Commit)? {
             Job(Task::Commit(commit)) => Some(commit),
             _ => unreachable!("that worker gets only commits"),

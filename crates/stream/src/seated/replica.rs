@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use scree_base::{Charter, Instant, NodeId, SecretKey, Signed, Verified, decode, encode};
-use scree_group::{Config, Event, Member, Roster};
+use scree_group::{Config, Event, Member, Refusal, Roster};
 use scree_log::Disk;
 
 use super::applied::{Applied, Notes};
@@ -16,12 +16,13 @@ use super::headroom::Headroom;
 use super::reign::Reign;
 use crate::backfill::Backfiller;
 use crate::endpoint::{Machine, Parts};
+use crate::given_up::GivenUp;
 use crate::identity::Identity;
 use crate::job::{GroupState, Outcome, Purpose, Task};
 use crate::limits::{GROUP_SLACK_BYTES, group_log_bytes_max};
 use crate::outbox::Outbox;
 use crate::recovery::tenure::Tenure;
-use crate::{Done, Endpoint, Job, MeshCall, OpenError, Receipt, Report, Settings, State, Store, Worker};
+use crate::{DRAINED, Done, Endpoint, Job, MeshCall, OpenError, Receipt, Report, Settings, State, Store, Worker};
 
 pub struct Replica<E> {
     pub member: Member,
@@ -33,6 +34,10 @@ pub struct Replica<E> {
     /// Of the last term in which this member led.
     farewell: Option<Farewell>,
     headroom: Headroom,
+    /// All that the log has named since this process started.
+    given_up: GivenUp,
+    /// Format 4 kept that order in each member's folder.
+    was_drained: bool,
     /// Whether each worker has a job.
     is_writing: bool,
     is_tending: bool,
@@ -74,6 +79,7 @@ impl<E: Machine> Replica<E> {
         seed: [u8; 32],
     ) -> Result<(Replica<E>, Store), OpenError> {
         let mut rng = ChaCha20Rng::from_seed(seed);
+        let was_drained = disk.list_unsealed()?.iter().any(|name| name == DRAINED);
         let (store, recovered, backfiller) =
             Store::open_member(E::END, disk, anchor, &settings, rng.random(), |lone| {
                 encode(&Notes::of(lone, &roster))
@@ -87,6 +93,8 @@ impl<E: Machine> Replica<E> {
             compacted: 0,
             farewell: None,
             headroom: Headroom::new(E::END, &settings),
+            given_up: GivenUp::default(),
+            was_drained,
             is_writing: false,
             is_tending: false,
             calls: VecDeque::new(),
@@ -118,6 +126,21 @@ impl<E: Machine> Replica<E> {
         backfiller_of(&mut self.role)
     }
 
+    pub fn applied_index(&self) -> u64 {
+        self.applied.point().index
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.applied.notes.is_drained.unwrap_or(self.was_drained)
+    }
+
+    /// Gives the term, and the index of the note.
+    pub fn propose_drain(&mut self, is_drained: bool) -> Result<(u64, u64), Refusal> {
+        let Some(Role::Leader(reign)) = &mut self.role else { return Err(Refusal::NotLeader) };
+        reign.proposals.propose_drain(&mut self.member, is_drained)?;
+        Ok((reign.term, self.member.end().index))
+    }
+
     /// Ends every input.
     pub fn settle(&mut self, now: Instant) {
         self.now = now;
@@ -138,7 +161,7 @@ impl<E: Machine> Replica<E> {
                 (self.applied, self.compacted) = (Applied::restore(&snapshot), snapshot.point.index);
                 self.member.set_stream(self.applied.saved().map(|saved| saved.stream.0));
                 backfiller_of(&mut self.role).note_adopted(snapshot.point.position, None);
-                self.note_refusals();
+                self.take_notes();
             }
             Event::Commit(entry) if entry.span().is_some() => {
                 let parsed = self.reign_mut().and_then(|reign| reign.proposals.take_batch(entry.point));
@@ -149,7 +172,7 @@ impl<E: Machine> Replica<E> {
             }
             Event::Commit(entry) => {
                 self.applied.apply(entry, None);
-                self.note_refusals();
+                self.take_notes();
             }
             Event::Lead { term, .. } => self.lead(term),
             Event::StepDown => {
@@ -157,7 +180,7 @@ impl<E: Machine> Replica<E> {
                 let mut backfiller = self.take_backfiller();
                 backfiller.follow();
                 self.role = Some(Role::Follower(backfiller.into()));
-                self.note_refusals();
+                self.take_notes();
                 self.calls.push_back(MeshCall::Follow);
                 self.renew_soft_state();
                 self.member.send_soft_state();
@@ -190,7 +213,8 @@ impl<E: Machine> Replica<E> {
         }
     }
 
-    fn note_refusals(&mut self) {
+    fn take_notes(&mut self) {
+        self.given_up.add(&self.applied.notes.given_up);
         backfiller_of(&mut self.role).note_refusals_committed(self.applied.notes.refusals.clone());
     }
 
@@ -241,6 +265,9 @@ impl<E: Machine> Replica<E> {
         self.member.handle_timeout(now);
         if let Some(Role::Leader(reign)) = &mut self.role {
             reign.tick(&mut self.member);
+            if self.was_drained && self.applied.notes.is_drained.is_none() && !reign.proposals.has_ordered_drain {
+                reign.proposals.propose_drain(&mut self.member, true).ok();
+            }
         }
     }
 
@@ -378,6 +405,9 @@ impl<E: Machine> Endpoint for Replica<E> {
             Some(reign) if reign.may_answer() => reign.machine.report(),
             _ => self.followers_report(),
         };
+        let mut given_up = self.given_up.clone();
+        self.reign().and_then(|reign| reign.machine.given_up()).into_iter().for_each(|own| given_up.add(own));
+        let report = Report { rolled_back: given_up.rolled_back, unsaved_lost: given_up.unsaved_lost, ..report };
         match self.member.report().disk_failure.filter(|_| report.stop.is_none()) {
             Some(failure) => report.in_state(None, Some(&format!("the disk failed: {failure}")), true),
             None => report,

@@ -498,13 +498,17 @@ impl Sender {
                 *phase = Phase::Stopped(Stop::Forked { position });
                 return Ok(());
             }
-            if let Err(stop) = meeting.admit(&outline(&checkpoint, &self.backlog.following(checkpoint.mark), *far)) {
-                *phase = Phase::Stopped(stop);
-                return Ok(());
-            }
+            let terms = match meeting.admit(&outline(&checkpoint, &self.backlog.following(checkpoint.mark), *far)) {
+                Ok(terms) => terms,
+                Err(stop) => {
+                    *phase = Phase::Stopped(stop);
+                    return Ok(());
+                }
+            };
             self.anchoring.state.has_missed_sessions |= meeting.has_sender_forgotten();
             if meeting.may_have_dead_tail {
-                // The next leader must not miss what this one drops.
+                // The next leader must not miss what this one drops, so it is named first.
+                terms.unsaved_lost.into_iter().for_each(|span| self.given_up.unsaved_lost.insert(span));
                 self.anchoring.state.accepted = Tip::default();
             }
             // The receiver may have lost them, so that these are the last copy.
@@ -577,8 +581,8 @@ impl Sender {
             let first = opening.first_to_keep(self.revision, meeting, &terms);
             self.unsynced_revision = first.or(self.unsynced_revision);
         }
-        terms.rolled_back.into_iter().for_each(|span| self.rolled_back.insert(span));
-        terms.unsaved_lost.into_iter().for_each(|span| self.unsaved_lost.insert(span));
+        terms.rolled_back.into_iter().for_each(|span| self.given_up.rolled_back.insert(span));
+        terms.unsaved_lost.into_iter().for_each(|span| self.given_up.unsaved_lost.insert(span));
         self.assembly = Assembly::default();
         self.backfiller.open_exchange();
         let (Terms { output, reused, .. }, has_far_forgotten) = (terms, meeting.has_receiver_forgotten());

@@ -11,7 +11,7 @@ use scree_log::{Disk, Register, Ring, SimDisk, or_if_gone};
 
 use super::anchor::of_anchor;
 use super::state::encode_state;
-use super::{OpenError, Recovered, Store, migration, milestone};
+use super::{DRAINED, OpenError, Recovered, Store, migration, milestone};
 use crate::Settings;
 use crate::batch::{Batch, chain, whole_requests};
 
@@ -36,7 +36,8 @@ pub fn grow_if_lone(
     if may_be_lone && !scree_group::is_founded(disk.clone())? {
         // Without an anchor it is new, or a backup from before the group. That is an old disk like any other.
         let blank = || Arc::new(SimDisk::default()) as Arc<dyn Disk>;
-        let (store, lone) = Store::open(node, disk.clone(), anchor.clone().unwrap_or_else(blank), settings, seed)?;
+        let (store, mut lone) = Store::open(node, disk.clone(), anchor.clone().unwrap_or_else(blank), settings, seed)?;
+        lone.is_drained = anchor.is_some() && anchored.iter().any(|name| name == DRAINED);
         anchor.iter().try_for_each(|_| check_whole(&lone))?;
         found(node, disk, &store, &lone, &notes_of(&lone))?;
     }

@@ -151,6 +151,7 @@ impl Store {
             anchor: state,
             sent: if_sent.accepted,
             anchored_stream: anchor.stream(),
+            is_drained: false,
             anchored_agreement: anchor.agreed(),
             has_anchored_refusals,
             revision: revision.get().copied(),

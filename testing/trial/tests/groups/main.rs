@@ -2,6 +2,7 @@
 
 mod deposed;
 mod disks;
+mod drains;
 mod failovers;
 mod seeds;
 mod storage;

@@ -1,7 +1,7 @@
 //! Old, empty, foreign and damaged folders beside one that has the last copy.
 
 use scree_base::NodeId;
-use scree_log::{Disk, SimDisk};
+use scree_log::{Disk, SimDisk, Span};
 use scree_stream::{OpenError, Stop};
 
 use crate::disks::{backups, read_all, restore};
@@ -114,6 +114,21 @@ fn an_accepted_message_that_the_stream_went_on_without_is_kept_and_reported_unti
     disk.remove(&name).unwrap();
     world.run_for(3 * SECOND).unwrap();
     assert_eq!(set_aside::<Sender>(&mut world, 1), 0);
+}
+
+#[test]
+fn a_site_that_returns_names_what_its_successor_never_saw_whoever_leads() {
+    let mut world = running([3, 3]);
+    accept_unsaved(&mut world);
+    world.run_for(SECOND).unwrap();
+    let (position, first_site) = (world.checker.output() + 1, backups::<Sender>(&mut world));
+    restore::<Sender>(&mut world, &vec![SimDisk::default(); 3]);
+    world.forward.forget();
+    recover(&mut world);
+    restore::<Sender>(&mut world, &first_site);
+    recover(&mut world);
+    fail_over::<Sender>(&mut world);
+    assert_eq!(world.senders.report().unwrap().unsaved_lost, [Span::new(position, position)].into_iter().collect());
 }
 
 #[test]

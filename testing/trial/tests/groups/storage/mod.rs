@@ -2,7 +2,7 @@
 
 mod backfills;
 mod formats;
-mod growth;
+pub mod growth;
 mod upkeep;
 
 use scree_log::{Disk, SimDisk};
