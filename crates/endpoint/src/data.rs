@@ -65,11 +65,12 @@ pub fn lock_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Folder> {
     Ok(anchor)
 }
 
-/// The anchor that a member still has from its time as a lone end, if any.
-pub fn lock_former_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Option<Arc<dyn Disk>>> {
-    let has_one =
-        anchor_path(config)?.is_dir() || is_earlier(&data.list_unsealed().context("cannot list the data folder")?);
-    Ok(if has_one { Some(Arc::new(lock_anchor(config, data)?)) } else { None })
+/// A member's anchor needs no room for a ring, unless it is that of a lone end which has yet to be upgraded.
+pub fn lock_members_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Arc<dyn Disk>> {
+    if is_earlier(&data.list_unsealed().context("cannot list the data folder")?) {
+        return Ok(Arc::new(lock_anchor(config, data)?));
+    }
+    Ok(Arc::new(Folder::lock_lasting(&anchor_path(config)?).context(UNUSABLE_ANCHOR)?))
 }
 
 /// Like [`lock_anchor`], for an operator's command. Outside the unit, that could move the anchor to where the
@@ -153,10 +154,10 @@ pub fn note_format(data: &dyn Disk) -> io::Result<()> {
 pub fn check_data(config: &Config, charter: &Verified<Charter>) -> Result<()> {
     let (data, anchor) = (&config.endpoint()?.data, anchor_path(config)?);
     folder::check(data).context("cannot use the data folder")?;
+    folder::check(&anchor).context(UNUSABLE_ANCHOR)?;
     if charter.is_group(config.node) {
         return check(&folder::list(data)?, charter);
     }
-    folder::check(&anchor).context(UNUSABLE_ANCHOR)?;
     let files = folder::list(data)?;
     upgrade::check_room(config, &anchor, is_earlier(&files))?;
     check(&[files, folder::list(&anchor)?].concat(), charter)
@@ -167,7 +168,7 @@ pub fn check_claim(data: &dyn Disk, charter: &Verified<Charter>) -> Result<()> {
     check(&data.list_unsealed().context("cannot list the data folder")?, charter)
 }
 
-/// Checks the folders, and notes the charter in both. A member has no anchor.
+/// Checks the folders, and notes the charter in both. A member gives no anchor.
 pub fn claim(data: &dyn Disk, anchor: Option<&dyn Disk>, charter: &Verified<Charter>) -> Result<()> {
     let anchored = anchor.map_or(Ok(Vec::new()), |anchor| or_if_gone(anchor.list(), Vec::new()));
     let anchored = anchored.context("cannot list the anchor's folder")?;

@@ -90,7 +90,7 @@ pub fn run_endpoint(
     run(Start { config, identity, courier, disk, anchor: Some(anchor), joining: None }, network, on_ready)
 }
 
-/// The same for a member of a group, which has no anchor. While `is_isolated` says so, it and its peers are silent to
+/// The same for a member of a group, which opens its anchor itself. While `is_isolated` says so, it and its peers are silent to
 /// each other.
 pub fn run_member(
     config: &Config,
@@ -152,7 +152,7 @@ fn serve<R: Role>(
     let peers = joining.as_ref().map(|joining| joining.peers.clone());
     let exclusions = Exclusions::start(disk.clone(), mesh.handle(), peers.clone(), papers.labels.subscribe())?;
     let roster = config.group(&charter)?;
-    let anchor = if roster.is_some() { data::lock_former_anchor(config, &disk)? } else { anchor };
+    let anchor = if roster.is_some() { Some(data::lock_members_anchor(config, &disk)?) } else { anchor };
     let open = || {
         let (disk, key, settings, seed) = (disk.clone(), key.clone(), endpoint.stream.clone(), rand::random());
         match (roster.clone(), anchor.clone()) {

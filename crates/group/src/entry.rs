@@ -67,8 +67,17 @@ pub struct Snapshot {
     pub state: Bytes,
 }
 
+/// What the application says of the log at a commit marker. Each member may keep that outside its folder.
+pub type Label = [u8; 128];
+
 pub fn recovery_epoch_of(term: u64) -> u32 {
     (term >> 32) as u32
+}
+
+impl Rank {
+    pub fn recovery_epoch(self) -> u32 {
+        recovery_epoch_of(self.term)
+    }
 }
 
 impl Point {
@@ -127,10 +136,10 @@ impl Point {
     /// The last in which this log could take batches, or 0.
     pub fn recovery_epoch(self) -> u32 {
         let is_known = self.is_renewed() || self.inherited.is_some();
-        if is_known { recovery_epoch_of(self.rank().term) } else { 0 }
+        if is_known { self.rank().recovery_epoch() } else { 0 }
     }
 
-    pub(crate) fn rank(self) -> Rank {
+    pub fn rank(self) -> Rank {
         self.inherited.unwrap_or(Rank { term: self.term, index: self.index })
     }
 

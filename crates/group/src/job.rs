@@ -6,7 +6,7 @@ use std::io;
 use scree_base::Signed;
 use scree_log::{Cut, Record, Tag};
 
-use crate::entry::{Entry, Point, Snapshot};
+use crate::entry::{Entry, Label, Point, Snapshot};
 use crate::roster::Roster;
 
 /// Who runs a job. Each has one at a time, and the two should run side by side.
@@ -26,6 +26,7 @@ pub struct Job {
     pub(crate) steps: VecDeque<Step>,
     /// It is synced side by side with the steps.
     pub(crate) commit_marker: Option<Point>,
+    pub(crate) label: Option<Label>,
     /// Where the stored log ends afterwards.
     pub(crate) end: Point,
     /// An election or a note waits for its batches.

@@ -32,7 +32,7 @@ mod store;
 pub mod wire;
 mod witness;
 
-pub use entry::{Entry, Kind, Point, Rank, Snapshot};
+pub use entry::{Entry, Kind, Label, Point, Rank, Snapshot};
 pub use job::{Done, Job, Worker};
 pub use limits::{DIRECT_BYTES_MAX, FRAME_BYTES_MAX, NOTE_BYTES_MAX, SOFT_STATE_BYTES_MAX, STATE_BYTES_MAX};
 pub use member::{BadFrame, Config, Event, Member, MemberReport, Read, Refusal, Report, Standing, Transmit, Wait};

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use scree_base::{Incarnation, Lane, Malformed, Rope, Signed};
 
-use crate::entry::{Kind, Point, Rank};
+use crate::entry::{Kind, Label, Point, Rank};
 use crate::limits::{APPEND_ENTRIES_MAX, DIRECT_BYTES_MAX, NUMBER_MAX, SOFT_STATE_BYTES_MAX, STATE_BYTES_MAX};
 use crate::roster::Roster;
 pub use crate::roster::RosterId;
@@ -101,7 +101,7 @@ pub struct Status {
     pub synced: Point,
     /// The commit marker that the author has synced, and the one that it asks for as the leader.
     pub vouched: Point,
-    pub to_vouch: Option<Point>,
+    pub to_vouch: Option<(Point, Label)>,
     pub is_stalled: bool,
     /// Its disk is so far behind that it takes no entries.
     pub is_full: bool,

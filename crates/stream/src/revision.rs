@@ -9,7 +9,7 @@ use std::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::StreamId;
-use crate::recovery::admission::{Meeting, Terms};
+use crate::recovery::admission::{Assurance, Meeting, Terms};
 use crate::recovery::lineage::Generation;
 
 /// One process gives out all revisions of a generation and a term, so no restore makes one come twice.
@@ -55,7 +55,7 @@ impl Revision {
                 Some(Revision { generation: Generation::default(), ..self })
             }
             // Only a receiver that has run throughout is sure to have the last, and sends it.
-            None => (!meeting.receiver.has_caught_up).then_some(self),
+            None => (meeting.receiver.assurance != Assurance::HasCaughtUp).then_some(self),
         }
     }
 

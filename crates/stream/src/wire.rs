@@ -6,7 +6,7 @@ use scree_base::{Incarnation, Lane, Malformed, PerLane, Rope, Signable, Signed};
 pub use scree_group::{Introduction, RecoveryEpoch};
 use scree_log::Spans;
 
-pub use crate::recovery::admission::{Reused, Testimony, Tip};
+pub use crate::recovery::admission::{Assurance, Reused, Testimony, Tip};
 pub use crate::recovery::anchored::{Holder, Predecessor};
 pub use crate::recovery::lineage::{Generation, Lineage};
 pub use crate::recovery::overrule::Order;

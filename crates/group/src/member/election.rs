@@ -143,7 +143,9 @@ impl Member {
         let excused = self.others().filter_map(grant).fold(self.election.excused, |by_all, it| by_all & it.excused);
         let is_unanimous = self.others().all(|seat| voters.contains(&seat) || excused & 1 << seat != 0);
         let are_configured = self.is_configured() && self.others().filter_map(grant).all(|it| it.is_configured);
-        if is_warm || is_unanimous && are_configured && self.has_majority(|seat| voters.contains(&seat)) {
+        // A cold leader goes by what their statuses say of the past.
+        let are_known = voters.iter().all(|&seat| self.peers[seat].status.is_some());
+        if is_warm || is_unanimous && are_configured && are_known && self.has_majority(|seat| voters.contains(&seat)) {
             if !is_warm && !round.is_pre_vote {
                 voters.iter().for_each(|&seat| self.peers[seat].elected_in = Some(round.term));
             }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::peer::{Follower, is_within};
 use super::{Member, Refusal};
-use crate::entry::{Kind, Point};
+use crate::entry::{Kind, Label, Point};
 use crate::limits::{HANDOVER_TICKS, HEARTBEAT_TICKS, RESET_RETRY_TICKS, SILENCE_TICKS, STALL_TICKS, STUCK_TICKS};
 use crate::roster::Seat;
 use crate::wire::Body;
@@ -20,7 +20,7 @@ pub struct Reign {
     overtaken_ticks: u64,
     /// The commit index, and for how long it has stood still with no disk to blame.
     stuck: (u64, u64),
-    pub to_vouch: Option<Point>,
+    pub to_vouch: Option<(Point, Label)>,
 }
 
 impl Reign {

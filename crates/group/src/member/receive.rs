@@ -100,7 +100,7 @@ impl Member {
         let peer = &mut self.peers[seat];
         if peer.status.is_none_or(|known| known.number < status.number) {
             (peer.status, peer.soft_state) = (Some(status), soft_state.clone());
-            status.to_vouch.into_iter().for_each(|point| self.handle_call_to_vouch(seat, point));
+            status.to_vouch.into_iter().for_each(|(point, label)| self.handle_call_to_vouch(seat, point, label));
         }
     }
 

@@ -5,15 +5,15 @@
 //! *commit marker*, side by side with its next batches.
 
 use super::Member;
-use crate::entry::Point;
+use crate::entry::{Label, Point};
 use crate::roster::Seat;
 
 impl Member {
     /// Has all members vouch for `point`, which this leader has committed in its own term.
-    pub fn vouch(&mut self, point: Point) {
+    pub fn vouch(&mut self, point: Point, label: Label) {
         if let Some(reign) = &mut self.reign {
-            reign.to_vouch = Some(point);
-            self.replica.writes.vouch(point);
+            reign.to_vouch = Some((point, label));
+            self.replica.writes.vouch(point, label);
             self.send_soft_state();
         }
     }
@@ -32,17 +32,17 @@ impl Member {
     }
 
     /// Only in a term that is synced, so that no deposed leader can have a commit marker replaced by a lower one.
-    pub(super) fn handle_call_to_vouch(&mut self, seat: Seat, point: Point) {
+    pub(super) fn handle_call_to_vouch(&mut self, seat: Seat, point: Point, label: Label) {
         let is_due = self.leader() == Some(seat) && point.term == self.replica.term();
         if is_due && self.is_term_synced() {
-            self.replica.writes.vouch(point);
+            self.replica.writes.vouch(point, label);
         }
     }
 
     /// Those that are of this member's log.
     fn commit_markers(&self) -> impl Iterator<Item = Point> {
         let of_peers = self.peers.iter().filter_map(|peer| Some(peer.status?.vouched));
-        let named = self.reign.as_ref().and_then(|reign| reign.to_vouch);
+        let named = self.reign.as_ref().and_then(|reign| Some(reign.to_vouch?.0));
         let is_own = move |&point: &Point| self.replica.tail().holds(point) || named == Some(point);
         of_peers.chain([self.replica.writes.vouched()]).filter(is_own)
     }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crate::entry::{Entry, Point, Snapshot};
+use crate::entry::{Entry, Label, Point, Snapshot};
 use crate::job::{Batches, Done, Job, Step, Worker};
 use crate::limits::{DISK_RETRY_TICKS, STALL_TICKS, UNSYNCED_BYTES_MAX, WRITE_BYTES};
 
@@ -19,6 +19,7 @@ pub struct Writes {
     commit_marker: Point,
     begun_commit_marker: Point,
     vouched: Point,
+    label: Option<Label>,
     snapshots: u64,
     /// It may not overtake the writes before it.
     compaction: Option<(Barrier, Step)>,
@@ -43,8 +44,8 @@ impl Writes {
         Writes { synced, commit_marker: vouched, begun_commit_marker: vouched, vouched, ..Writes::default() }
     }
 
-    pub fn vouch(&mut self, point: Point) {
-        self.commit_marker = point;
+    pub fn vouch(&mut self, point: Point, label: Label) {
+        (self.commit_marker, self.label) = (point, Some(label));
     }
 
     pub fn push(&mut self, step: Step) {
@@ -106,7 +107,7 @@ impl Writes {
             Worker::Background => [self.compaction.take_if(|(barrier, _)| *barrier <= self.done)?.1].into(),
         };
         slot.age = Some(0);
-        Some(Job { worker, steps, commit_marker, end, is_blocking: false })
+        Some(Job { worker, steps, commit_marker, label: commit_marker.and(self.label), end, is_blocking: false })
     }
 
     /// Gives the end of the log, if this job has synced it.

@@ -27,7 +27,7 @@ use scree_log::{Appender, BadFile, Cut, Disk, Log, Record, Slate, Span, is_full}
 
 use self::head::Head;
 use self::snapshots::Snapshots;
-use crate::entry::{Entry, Kind, Point, Rank, Snapshot, recovery_epoch_of};
+use crate::entry::{Entry, Kind, Label, Point, Rank, Snapshot, recovery_epoch_of};
 use crate::job::{Batches, Done, Job, Step, Worker};
 use crate::limits::WRITE_BYTES;
 use crate::roster::Roster;
@@ -68,6 +68,12 @@ pub trait Hooks {
 
     /// A snapshot has been stored that the segments may not lead to. Further batches are those of a new writer.
     fn replaced(&self, _: &Snapshot) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Syncs the label of a commit marker while `other` runs. If it fails, it need not have run that.
+    fn keep_label(&self, _: &Label, other: &mut dyn FnMut()) -> io::Result<()> {
+        other();
         Ok(())
     }
 
@@ -233,10 +239,17 @@ impl Store {
     }
 
     pub fn run_with(&self, mut job: Job, hooks: &dyn Hooks) -> Done {
-        let result = match job.commit_marker {
+        let (label, mut result) = (job.label, None);
+        let mut run = || match job.commit_marker {
             Some(point) => self.vouch_beside(point, &mut job, hooks),
             None => self.take_all(&mut job, hooks),
         };
+        // By itself the label may have the room that is kept for small files.
+        let kept = label.map_or(Ok(()), |label| {
+            let beside = hooks.keep_label(&label, &mut || result = Some(run()));
+            beside.or_else(|_| hooks.with_room(&|| hooks.keep_label(&label, &mut || ())))
+        });
+        let result = result.unwrap_or_else(run).and(kept);
         Done { job, result }
     }
 

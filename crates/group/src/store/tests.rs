@@ -58,6 +58,7 @@ fn run(store: &Store, steps: Vec<Step>) -> Done {
         worker: Worker::Commit,
         steps: steps.into(),
         commit_marker: None,
+        label: None,
         end: Point::default(),
         is_blocking: false,
     })

@@ -8,6 +8,7 @@ use super::ledger::Ledger;
 use crate::batch::Batch;
 use crate::inbox::{Broken, Inbox};
 use crate::job::Kinship;
+use crate::recovery::admission::Assurance;
 use crate::recovery::tenure::{Handoff, Leg, Tenure};
 use crate::transfer::Assembly;
 use crate::wire::{
@@ -307,6 +308,10 @@ impl Receiver {
             is_agreed && !self.backfiller.awaits_refusals() && !self.tenure.as_ref().is_some_and(Tenure::is_cold);
         // Not for those that may yet come, since the backfill is longer by all that the sender keeps.
         let are_readers_waiting = !self.has_reached(|target| target.due) || self.backfiller.has_delayed_readers();
+        let output = self.anchoring.state.output.max(self.written);
+        let has_caught_up = self.tenure.as_ref().is_some_and(|it| it.has_caught_up)
+            || self.target.is_some_and(|target| self.ledger.position() >= target.head);
+        let anchored_end = self.tenure.as_ref().and_then(|it| it.anchored_end(session_state.claim.anchor));
         Some(Grant {
             session: session_state.leg.session(),
             receipt: self.ledger.receipt().cloned(),
@@ -317,9 +322,8 @@ impl Receiver {
             agreed_epoch: self.gate.agreed_epoch(),
             testimony: Testimony {
                 lineage: self.anchoring.synced_lineage,
-                output: self.anchoring.state.output.max(self.written),
-                has_caught_up: self.tenure.is_some()
-                    || self.target.is_some_and(|target| self.ledger.position() >= target.head),
+                output,
+                assurance: Assurance::of(has_caught_up, anchored_end == Some(output.position)),
                 ..self.anchoring.testimony([session_state.claim.anchor, self.anchoring.synced_lineage.anchor])
             },
             is_open: is_ready && session_state.extent.is_some_and(|extent| extent.is_far_old || has_joined),

@@ -41,6 +41,27 @@ impl Reused {
     }
 }
 
+/// Why an end can tell that the stream went no further than it says.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Assurance {
+    #[default]
+    None,
+    /// The process, or a majority of the group, has run since it last had the whole stream. So it needs no disk to know.
+    HasCaughtUp,
+    /// A group's log may be old, but its members' anchors have seen no more than the logs must have.
+    Anchored,
+}
+
+impl Assurance {
+    pub fn of(has_caught_up: bool, is_anchored: bool) -> Assurance {
+        match (has_caught_up, is_anchored) {
+            (true, _) => Assurance::HasCaughtUp,
+            (false, true) => Assurance::Anchored,
+            (false, false) => Assurance::None,
+        }
+    }
+}
+
 /// What one end knows of the stream's past, apart from its log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Testimony {
@@ -49,8 +70,7 @@ pub struct Testimony {
     pub output: Tip,
     /// Its own data folder has shown the anchor to be new or old.
     pub has_missed_sessions: bool,
-    /// The process has run since it last had the whole stream, so it needs no disk to know how far that goes.
-    pub has_caught_up: bool,
+    pub assurance: Assurance,
     pub overrule: Option<Order>,
     pub reused: Option<Reused>,
 }
@@ -66,13 +86,21 @@ pub struct Meeting {
     pub ancestry: Ancestry,
     /// The last generation that it knows the receiver's anchor to have noted.
     pub confirmed: Generation,
-    /// The sender is a group that has started cold. Its log may end in batches that a backup caught before they were
-    /// committed, and that the stream went on without.
-    pub may_have_dead_tail: bool,
+    /// If the sender is a group that has started cold.
+    pub cold_tail: Option<ColdTail>,
     /// An earlier incarnation of the sender's may have called all that it had accepted saved.
     pub has_credit: bool,
     /// How far the longer log goes, damage aside.
     pub logs_end: u64,
+}
+
+/// Such a log may end in batches that a backup caught before they were committed, and that the stream went on without.
+/// Those are named if they are given up, but stop nothing.
+#[derive(Clone, Copy, Debug)]
+pub struct ColdTail {
+    pub end: Tip,
+    /// How far the members' anchors show it to have been accepted.
+    pub committed: Tip,
 }
 
 /// The log that a session would go on from.
@@ -152,12 +180,11 @@ impl Meeting {
         if ends.iter().any(|(end, testimony)| self.is_binding(*end) && first_lacked(testimony.output).is_some()) {
             return Err(Stop::Outdated);
         }
-        if !self.is_vouched_for() && !self.is_overruled() {
+        if !self.is_end_known() && !self.is_overruled() {
             return Err(Stop::Unvouched);
         }
-        let unsaved = self
-            .lacked_of_accepted(first_lacked)
-            .filter(|_| self.is_binding(NodeId::SENDER) && !self.may_have_dead_tail);
+        let is_owed = self.cold_tail.is_none_or(|tail| first_lacked(tail.committed).is_some());
+        let unsaved = self.lacked_of_accepted(first_lacked).filter(|_| self.is_binding(NodeId::SENDER) && is_owed);
         unsaved.map_or(Ok(()), |Span { first, last }| Err(Stop::AcceptedMissing { first, last }))
     }
 
@@ -168,7 +195,9 @@ impl Meeting {
         let may_hide = self.has_credit && self.receiver.lineage.anchor == self.sender.lineage.anchor;
         let sent = Some(self.accepted).filter(|_| self.has_receiver_forgotten() || may_hide);
         let outputs = [self.sender.output, self.receiver.output];
-        let is_one_history = !self.has_sender_forgotten() && !self.has_receiver_forgotten();
+        let is_ancestor = |it: &Tip| it.writer_epoch.is_some() && it.writer_epoch == self.receiver.output.writer_epoch;
+        let is_one_history =
+            !self.has_sender_forgotten() && !self.has_receiver_forgotten() || self.ancestry.iter().any(is_ancestor);
         let own =
             [self.sender.output].into_iter().chain(sent).filter_map(|tip| log.first_unproven(tip, &self.ancestry));
         let far = log.first_unproven(self.receiver.output, if is_one_history { &self.ancestry } else { &[] });
@@ -177,7 +206,7 @@ impl Meeting {
         let rolled_back = first_gone.zip(last_gone).map(|(first, last)| Span::new(first, last.position));
         let reused = [
             rolled_back.map(|Span { first, last }| Reused { first, last }),
-            (!self.is_vouched_for()).then_some(Reused { first: log.shared_through + 1, last: u64::MAX }),
+            (!self.is_end_known()).then_some(Reused { first: log.shared_through + 1, last: u64::MAX }),
             self.receiver.reused,
             self.sender.reused.filter(|_| self.has_receiver_forgotten() || self.confirmed < self.sender.lineage.anchor),
         ];
@@ -196,10 +225,19 @@ impl Meeting {
     pub fn is_vouched_for(&self) -> bool {
         match (self.has_sender_forgotten(), self.has_receiver_forgotten()) {
             (false, false) => true,
-            (true, false) => self.receiver.has_caught_up,
-            (false, true) => self.sender.has_caught_up,
+            (true, false) => self.receiver.assurance == Assurance::HasCaughtUp,
+            (false, true) => self.sender.assurance == Assurance::HasCaughtUp,
             (true, true) => false,
         }
+    }
+
+    /// A group that has forgotten still knows where the stream ended, if its members have kept their anchors.
+    fn is_end_known(&self) -> bool {
+        let Meeting { sender, receiver, .. } = self;
+        let is_sender_sure = !self.has_sender_forgotten() || sender.assurance == Assurance::Anchored;
+        let is_receiver_anchored =
+            receiver.assurance == Assurance::Anchored && receiver.output.position >= sender.output.position;
+        self.is_vouched_for() || is_sender_sure && (!self.has_receiver_forgotten() || is_receiver_anchored)
     }
 
     fn orders(&self) -> impl Iterator<Item = Order> {
@@ -212,8 +250,10 @@ impl Meeting {
     }
 
     fn lacked_of_accepted(&self, first_lacked: impl Fn(Tip) -> Option<u64>) -> Option<Span> {
-        let first = first_lacked(self.accepted)?.max(self.sender.output.position + 1);
-        Some(Span::new(first, self.accepted.position)).filter(|span| !span.is_empty())
+        let lacked = |tip: Tip| Some(Span::new(first_lacked(tip)?.max(self.sender.output.position + 1), tip.position));
+        let tips = self.cold_tail.map(|tail| tail.end).into_iter().chain([self.accepted]);
+        let spans = tips.filter_map(lacked).filter(|span| !span.is_empty());
+        spans.reduce(|one, other| Span::new(one.first.min(other.first), one.last.max(other.last)))
     }
 }
 

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::PublicKey;
 use scree_group::{Introduction, RecoveryEpoch, Roster, Witness};
 
-use super::admission::{Ancestry, Meeting, Reused, Testimony, Tip};
+use super::admission::{Ancestry, Assurance, Meeting, Reused, Testimony, Tip};
 use super::lineage::{Generation, Lineage};
 use super::overrule::{Overrule, Shown};
 
@@ -136,7 +136,9 @@ impl AnchorState {
             Predecessor::Replaced => true,
             // Its own log is the first to hear of an operator's word.
             Predecessor::SameAndRequiredBookmarks if has_forgotten => true,
-            Predecessor::Unknown if has_forgotten => !is_same_by_own_log,
+            Predecessor::Unknown if has_forgotten && meeting.receiver.lineage.anchor != Generation::default() => {
+                !is_same_by_own_log
+            }
             // A site that has only lost its disks has lost its leader too.
             _ => has_far_forgotten && !is_same_by_own_log,
         }
@@ -204,7 +206,7 @@ impl Anchoring {
     pub fn testimony(&self, anchors: [Generation; 2]) -> Testimony {
         let AnchorState { output, has_missed_sessions, overrule, reused, .. } = self.state;
         let overrule = overrule.order(anchors);
-        Testimony { lineage: self.lineage, output, has_missed_sessions, has_caught_up: false, overrule, reused }
+        Testimony { lineage: self.lineage, output, has_missed_sessions, assurance: Assurance::None, overrule, reused }
     }
 
     /// The data folder has all that came before.

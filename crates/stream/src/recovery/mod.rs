@@ -5,6 +5,7 @@ pub mod anchored;
 pub mod base;
 pub mod lineage;
 pub mod overrule;
+pub mod reach;
 pub mod reconcile;
 pub mod tenure;
 pub mod writer_epochs;

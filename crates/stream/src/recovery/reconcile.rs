@@ -80,10 +80,10 @@ pub fn plan(own: History, far: Far, meeting: &Meeting) -> Result<Plan, Stop> {
     if far.kinship == Some(Kinship::Unknown) && is_forgotten && !meeting.is_overruled() {
         return Err(Stop::TooOld { position });
     }
-    // What was only accepted may follow on from the receiver's log, in the anchor's ring.
+    // What was only accepted may follow on from the receiver's log, in a lone sender's ring.
     let end = own.end().max(far.end());
     let is_short = end < meeting.sender.output.position;
-    let end = if is_short { end } else { end.max(meeting.accepted.position) };
+    let end = if is_short || meeting.cold_tail.is_some() { end } else { end.max(meeting.accepted.position) };
     meeting.check(|tip| (tip.position > end).then(|| end + 1))?;
     let plan = match plan {
         Err(Stop::Lost { first, .. }) | Ok(Plan::Bridge { stop: Stop::Lost { first, .. }, .. })

@@ -9,6 +9,7 @@ use scree_group::{Introduction, Member, RecoveryEpoch};
 
 use super::anchored::{Anchoring, Holder};
 use super::lineage::Generation;
+use super::reach::{GroupReach, Recollection};
 use crate::wire::{Ballot, Session};
 
 /// One term as leader.
@@ -18,6 +19,9 @@ pub struct Tenure {
     pub holder: Holder,
     /// By a far end whose log agrees with this group's.
     pub granted: Option<RecoveryEpoch>,
+    /// A majority has stayed current since the group last had the whole stream.
+    pub has_caught_up: bool,
+    pub recollection: Option<Recollection>,
     /// The log ends in the front of a request, which can be dropped only once all before it is saved.
     pub has_torn_request: bool,
     /// How far this member's own segments have what is committed. A majority may be ahead of its disk.
@@ -47,14 +51,20 @@ pub struct Leg {
 }
 
 impl Tenure {
-    pub fn new(term: u64, member: &Member, committed: Option<Handoff>, has_torn_request: bool) -> Tenure {
-        let introduction = member.introduction();
+    pub fn new(term: u64, member: &Member, committed: Option<Handoff>, recollection: Option<Recollection>) -> Tenure {
+        let mut introduction = member.introduction();
+        // The far end may have forgotten it too.
+        if let Some(it) = recollection.filter(|it| it.is_log_old) {
+            introduction.recovery_epoch = introduction.recovery_epoch.max(it.furthest.rank.recovery_epoch());
+        }
         let holder = Holder::of_group(member.roster(), introduction.recovery_epoch);
         Tenure {
             introduction,
             holder,
             granted: None,
-            has_torn_request,
+            has_caught_up: false,
+            recollection,
+            has_torn_request: false,
             stored: 0,
             headroom_bytes: usize::MAX,
             term,
@@ -65,6 +75,16 @@ impl Tenure {
     /// All of the group's disks may be old. It anchors no session before it has led in a new recovery epoch.
     pub fn is_cold(&self) -> bool {
         self.introduction.needs_recovery_epoch
+    }
+
+    /// How far the anchors have seen the group go, if its log has lost some of that.
+    pub fn lost_reach(&self) -> Option<GroupReach> {
+        self.recollection.filter(|it| it.is_log_old).map(|it| it.furthest)
+    }
+
+    /// How far the group has gone by its anchors, unless they are new, or older than the far end's `anchor`.
+    pub fn anchored_end(&self, anchor: Generation) -> Option<u64> {
+        self.recollection?.end(anchor.epoch)
     }
 
     /// The last leader's session, in a leg of this one's.

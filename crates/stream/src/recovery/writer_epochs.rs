@@ -32,7 +32,7 @@ impl WriterEpochs {
         }
     }
 
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = (u64, WriterEpoch)> {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (u64, WriterEpoch)> + DoubleEndedIterator {
         self.0.iter().map(|(&position, &writer_epoch)| (position, writer_epoch))
     }
 

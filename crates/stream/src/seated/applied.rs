@@ -13,9 +13,12 @@ use crate::checkpoint::Checkpoint;
 use crate::given_up::GivenUp;
 use crate::job::{GroupState, Purpose, Term};
 use crate::receiver::ReaderRecords;
+use crate::recovery::admission::Tip;
 use crate::recovery::anchored::AnchorState;
 use crate::recovery::lineage::Lineage;
+use crate::recovery::reach::GroupReach;
 use crate::recovery::tenure::Handoff;
+use crate::recovery::writer_epochs::WriterEpoch;
 use crate::retention::Refusals;
 use crate::store::{Recovered, decode_state};
 
@@ -52,6 +55,9 @@ pub struct Notes {
     /// Since the last session was established. The leader that gives messages up is seldom the one that goes on.
     #[borsh(deserialize_with = "read_or_zeros")]
     pub given_up: GivenUp,
+    /// A session has been established since the last cold election.
+    #[borsh(deserialize_with = "read_or_zeros")]
+    pub has_caught_up: bool,
 }
 
 /// Replaces one of the [`Notes`].
@@ -69,6 +75,8 @@ pub enum Note {
     Drain(bool),
     /// Adds to it.
     GivenUp(GivenUp),
+    /// Stands for a cold election, and is never stored. All disks may have gone back, so the ends must compare their logs.
+    StartedCold,
 }
 
 struct Later {
@@ -76,6 +84,8 @@ struct Later {
     change: Change,
     /// The last batch so far is the front of a request.
     is_inside_request: bool,
+    /// Of that batch.
+    writer_epoch: Option<WriterEpoch>,
 }
 
 enum Change {
@@ -100,17 +110,20 @@ impl Applied {
         let change = match kind {
             Kind::Batch { .. } => Change::Batch(parsed.unwrap_or_else(|| Batch::parse(body).expect(OWN))),
             Kind::Note => Change::Note(decode(&body).expect(OWN)),
-            // All disks may have gone back, so the two ends must compare their logs.
-            Kind::Elected { is_cold: true, .. } | Kind::ElectedCold { .. } => Change::Note(Note::Handoff(None)),
+            Kind::Elected { is_cold: true, .. } | Kind::ElectedCold { .. } => Change::Note(Note::StartedCold),
             _ => Change::None,
         };
         let mut is_inside_request = self.is_inside_request();
+        let mut writer_epoch =
+            self.later.back().map_or_else(|| self.saved_tip().writer_epoch, |last| last.writer_epoch);
         match &change {
-            Change::Batch(batch) => is_inside_request = batch.is_continued,
+            Change::Batch(batch) => {
+                (is_inside_request, writer_epoch) = (batch.is_continued, batch.writer_epoch.or(writer_epoch))
+            }
             Change::Note(note) => self.notes.apply(note.clone()),
             Change::None => {}
         }
-        self.later.push_back(Later { point, change, is_inside_request });
+        self.later.push_back(Later { point, change, is_inside_request, writer_epoch });
     }
 
     /// The receiver has all whole requests up to `position`.
@@ -145,8 +158,27 @@ impl Applied {
     }
 
     /// The end of the last whole request. The front of a torn one is never accepted.
-    pub fn whole_through(&self) -> u64 {
-        self.later.iter().rfind(|it| !it.is_inside_request).map_or(self.saved_point, |last| last.point).position
+    pub fn whole_tip(&self) -> Tip {
+        let last = self.later.iter().rfind(|it| !it.is_inside_request);
+        last.map_or_else(|| self.saved_tip(), |it| Tip { position: it.point.position, writer_epoch: it.writer_epoch })
+    }
+
+    /// `None` while the log is blank.
+    pub fn reach(&self) -> Option<GroupReach> {
+        let epoch = self.notes.term.ballot.map_or(0, |ballot| ballot.epoch);
+        let (saved, tip) = (self.saved.as_ref()?, self.whole_tip());
+        let writer_epochs = &saved.counts.writer_epochs;
+        let earlier =
+            writer_epochs.iter().rev().map(|(position, _)| Tip { position, writer_epoch: writer_epochs.at(position) });
+        let mut ancestors =
+            [self.saved_tip()].into_iter().filter(|it| it.writer_epoch != tip.writer_epoch).chain(earlier);
+        let ancestors = std::array::from_fn(|_| ancestors.next().unwrap_or_default());
+        Some(GroupReach { stream: saved.stream, rank: self.point().rank(), epoch, tip, ancestors })
+    }
+
+    fn saved_tip(&self) -> Tip {
+        let position = self.saved_point.position;
+        Tip { position, writer_epoch: self.saved.as_ref().and_then(|saved| saved.counts.writer_epochs.at(position)) }
     }
 
     pub fn compaction(&self) -> Option<GroupState> {
@@ -203,6 +235,7 @@ impl Notes {
             readers: lone.readers.clone(),
             is_drained: lone.is_drained.then_some(true),
             given_up: GivenUp::default(),
+            has_caught_up: false,
         }
     }
 
@@ -212,7 +245,10 @@ impl Notes {
             Note::Lineage(lineage) => self.lineage = lineage,
             Note::Anchor(anchor) => self.anchor = *anchor,
             Note::Handoff(None) => self.handoff = None,
-            Note::Handoff(handoff) => (self.handoff, self.given_up) = (handoff, GivenUp::default()),
+            Note::Handoff(handoff) => {
+                (self.handoff, self.given_up, self.has_caught_up) = (handoff, GivenUp::default(), true)
+            }
+            Note::StartedCold => (self.handoff, self.has_caught_up) = (None, false),
             Note::Refusals(refusals) => self.refusals = refusals,
             Note::Revision(revision) => self.revision = Some(revision),
             Note::Readers(readers) => self.readers = readers,
@@ -237,8 +273,8 @@ mod tests {
         let mut applied = Applied::default();
         let ends = [(5, true), (10, false), (42, true)].map(|(position, is_inside_request)| {
             let point = Point { position, ..Point::default() };
-            applied.later.push_back(Later { point, change: Change::None, is_inside_request });
-            applied.whole_through()
+            applied.later.push_back(Later { point, change: Change::None, is_inside_request, writer_epoch: None });
+            applied.whole_tip().position
         });
         assert_eq!(ends, [0, 10, 10]);
     }

@@ -46,7 +46,7 @@ impl<E: Machine> Seated<E> {
     }
 
     /// Opens a member's folder, and blocks while it reads the recent part of the log. A lone end's folder becomes a
-    /// member's, for which its `anchor` is needed once. `seed` must be fresh randomness at each start.
+    /// member's, with what its `anchor` holds. Without one, nothing shows that the folder is old. `seed` must be fresh randomness at each start.
     #[expect(clippy::too_many_arguments, reason = "those of a lone end's `open`, with the time and the roster")]
     pub fn open(
         now: Instant,

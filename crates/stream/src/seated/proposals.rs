@@ -26,21 +26,13 @@ pub struct Proposals {
     /// What this term has noted.
     given_up: GivenUp,
     pub has_ordered_drain: bool,
-    /// Only at a receiver that has no unconfirmed tail.
-    vouching: Option<Vouching>,
+    /// Of the last commit marker that was asked for.
+    marker_index: u64,
+    /// The index that a majority vouches for. Only at a receiver that has no unconfirmed tail.
+    vouched: Option<u64>,
     /// The state that `next` is to adopt, on its way to the background worker and back.
     pub to_encode: Option<GroupState>,
     pub encoded: Option<Snapshot>,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Vouching {
-    /// The index at which the term began. Its first receipt covers all before, and follows its first commit.
-    inherited: u64,
-    /// Of the last commit marker that was asked for.
-    position: u64,
-    /// The index that a majority vouches for.
-    vouched: u64,
 }
 
 impl Proposals {
@@ -74,15 +66,20 @@ impl Proposals {
         note(member, Note::Drain(is_drained)).map(|()| self.has_ordered_drain = true)
     }
 
-    /// Has the members vouch for all that is committed, since a cold start shows readers no more than that.
+    /// Has the members note all that is committed, in their folders and their anchors.
     pub fn vouch(&mut self, member: &mut Member, applied: &Applied) {
         let point = applied.point();
-        if self.vouching.is_none_or(|it| it.position != point.position) {
-            let first = Vouching { inherited: point.index, ..Vouching::default() };
-            self.vouching.get_or_insert(first).position = point.position;
-            member.vouch(point);
+        if self.marker_index != point.index
+            && let Some(reach) = applied.reach()
+        {
+            self.marker_index = point.index;
+            member.vouch(point, reach.label());
         }
-        self.vouching.iter_mut().for_each(|it| it.vouched = it.vouched.max(member.vouched_by_majority()));
+    }
+
+    /// From now on no commit is done before a majority has done so.
+    pub fn await_vouching(&mut self, member: &Member) {
+        self.vouched = self.vouched.max(Some(member.vouched_by_majority()));
     }
 
     pub fn take_batch(&mut self, point: Point) -> Option<Batch> {
@@ -94,7 +91,7 @@ impl Proposals {
         let (stored, committed) = (member.stored()?.index, applied.point().index);
         let is_done = |(index, commit): &mut (u64, Commit)| {
             let is_append = matches!(commit, Commit::Append(..));
-            let is_vouched = self.vouching.is_none_or(|it| it.vouched >= if is_append { *index } else { it.inherited });
+            let is_vouched = self.vouched.is_none_or(|vouched| vouched >= *index);
             *index <= committed && (*index <= stored || is_append) && is_vouched
         };
         self.proposed.pop_front_if(is_done).map(|(_, commit)| commit)

@@ -5,6 +5,7 @@
 //! answer to it. So that status waits for a ReadIndex before it leaves a group, and after it has reached one.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use scree_base::{Instant, NodeId};
@@ -16,6 +17,9 @@ use crate::endpoint::Machine;
 use crate::job::{Outcome, Task};
 use crate::recovery::anchored::Holder;
 use crate::{Done, Job, MeshCall, Worker};
+
+/// No answer waits for a sender's commit markers. Anchors that lag the receiver's merely count as old.
+const SENDERS_MARKER_GAP: Duration = Duration::from_millis(50);
 
 pub struct Reign<E> {
     pub term: u64,
@@ -29,6 +33,7 @@ pub struct Reign<E> {
     /// Began after the machine had stopped.
     stop_check: Option<Read>,
     has_proposed_recovery_epoch: bool,
+    vouch_at: Instant,
     pub has_inherited: bool,
     /// Only a new machine acts on an operator's order, or asks again for a recovery epoch that a new roster has voided.
     pub is_resigning: bool,
@@ -49,6 +54,7 @@ impl<E: Machine> Reign<E> {
             introductions: Held(VecDeque::new()),
             stop_check: None,
             has_proposed_recovery_epoch: false,
+            vouch_at: Instant::START,
             has_inherited: false,
             is_resigning: false,
         }
@@ -79,7 +85,9 @@ impl<E: Machine> Reign<E> {
     pub fn settle(&mut self, now: Instant, member: &mut Member, applied: &Applied) {
         self.machine.shared().tenure.stored = member.stored().map_or(0, |point| point.position);
         if E::END == NodeId::RECEIVER && !self.machine.shared().tenure.is_cold() {
+            // A cold start shows readers no more than that, and a restored group must know all that it has answered.
             self.proposals.vouch(member, applied);
+            self.proposals.await_vouching(member);
         }
         while let Some(commit) = self.proposals.poll_done(member, applied) {
             self.machine.handle_done(now, Done(Outcome::Commit(Ok(commit))));
@@ -96,7 +104,11 @@ impl<E: Machine> Reign<E> {
         self.stop_check = if is_stopped { self.stop_check.or_else(|| member.begin_read().ok()) } else { None };
     }
 
-    pub fn tick(&mut self, member: &mut Member) {
+    pub fn tick(&mut self, now: Instant, member: &mut Member, applied: &Applied) {
+        if E::END == NodeId::SENDER && now >= self.vouch_at && !self.machine.shared().tenure.is_cold() {
+            self.vouch_at = now + SENDERS_MARKER_GAP;
+            self.proposals.vouch(member, applied);
+        }
         self.machine.set_disk_failure(member.report().disk_failure);
         if self.is_resigning && self.machine.shared().anchoring.is_synced() {
             member.hand_over(None).ok();

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use scree_base::{Charter, Instant, NodeId, SecretKey, Signed, Verified, decode, encode};
+use scree_base::{Charter, Incarnation, Instant, NodeId, SecretKey, Signed, Verified, decode, encode};
 use scree_group::{Config, Event, Member, Refusal, Roster};
 use scree_log::Disk;
 
@@ -21,7 +21,9 @@ use crate::identity::Identity;
 use crate::job::{GroupState, Outcome, Purpose, Task};
 use crate::limits::{GROUP_SLACK_BYTES, group_log_bytes_max};
 use crate::outbox::Outbox;
+use crate::recovery::reach::{GroupReach, Recollection};
 use crate::recovery::tenure::Tenure;
+use crate::wire::Ballot;
 use crate::{DRAINED, Done, Endpoint, Job, MeshCall, OpenError, Receipt, Report, Settings, State, Store, Worker};
 
 pub struct Replica<E> {
@@ -34,6 +36,8 @@ pub struct Replica<E> {
     /// Of the last term in which this member led.
     farewell: Option<Farewell>,
     headroom: Headroom,
+    /// What the start has found in the anchor.
+    anchored: Option<GroupReach>,
     /// All that the log has named since this process started.
     given_up: GivenUp,
     /// Format 4 kept that order in each member's folder.
@@ -58,6 +62,7 @@ struct SoftState {
     saved_position: u64,
     lacks_headroom: bool,
     farewell: Option<Farewell>,
+    anchored: Option<GroupReach>,
 }
 
 /// A term that is over, and its last receipt.
@@ -93,6 +98,7 @@ impl<E: Machine> Replica<E> {
             compacted: 0,
             farewell: None,
             headroom: Headroom::new(E::END, &settings),
+            anchored: store.anchored_reach(),
             given_up: GivenUp::default(),
             was_drained,
             is_writing: false,
@@ -104,6 +110,7 @@ impl<E: Machine> Replica<E> {
             rng,
         };
         replica.settle(now);
+        replica.renew_soft_state();
         Ok((replica, store))
     }
 
@@ -194,16 +201,34 @@ impl<E: Machine> Replica<E> {
         backfiller.lead();
         let needs_confirming = E::END == NodeId::RECEIVER && self.member.introduction().needs_recovery_epoch;
         self.applied.save_through(if needs_confirming { self.member.vouched_by_any() } else { 0 });
+        let (recollection, mut recovered) = (self.recollect(), self.applied.recovered(needs_confirming));
+        if let Some(Recollection { furthest, is_log_old: true, .. }) = recollection {
+            // No epoch may come twice, since fencing tokens begin with it.
+            let last = Ballot { epoch: furthest.epoch, incarnation: Incarnation::draw(&mut self.rng) };
+            recovered.term.ballot = recovered.term.ballot.filter(|own| own.epoch >= last.epoch).or(Some(last));
+            recovered.anchored_stream = Some(furthest.stream);
+        }
+        let mut tenure = Tenure::new(term, &self.member, self.applied.notes.handoff, recollection);
+        tenure.has_torn_request = self.applied.is_inside_request();
+        tenure.has_caught_up = self.applied.notes.has_caught_up;
         let machine = E::new(Parts {
             identity: self.identity.clone(),
             settings: self.settings.clone(),
-            recovered: self.applied.recovered(needs_confirming),
+            recovered,
             backfiller,
-            tenure: Some(Tenure::new(term, &self.member, self.applied.notes.handoff, self.applied.is_inside_request())),
+            tenure: Some(tenure),
             rng: ChaCha20Rng::from_seed(self.rng.random()),
         });
         self.role = Some(Role::Leader(Reign::new(term, machine).into()));
         self.calls.push_back(MeshCall::Lead(term));
+    }
+
+    fn recollect(&self) -> Option<Recollection> {
+        let (roster, stream) = (self.member.roster(), self.applied.saved().map(|saved| saved.stream));
+        let of_peer = |seat| decode::<SoftState>(self.member.soft_state(seat)).ok()?.anchored;
+        let anchors = (0..roster.seats.len()).filter_map(of_peer).chain(self.anchored).collect();
+        let cold_rank = self.member.introduction().needs_recovery_epoch.then(|| self.member.end().rank());
+        Recollection::of(anchors, roster.majority(), stream, cold_rank)
     }
 
     fn take_backfiller(&mut self) -> Backfiller {
@@ -247,6 +272,7 @@ impl<E: Machine> Replica<E> {
             saved_position,
             lacks_headroom: self.headroom.is_lacking,
             farewell: self.farewell.clone(),
+            anchored: self.anchored,
         };
         self.member.set_soft_state(encode(&state).into()).expect("it is short");
     }
@@ -264,7 +290,7 @@ impl<E: Machine> Replica<E> {
         self.renew_soft_state();
         self.member.handle_timeout(now);
         if let Some(Role::Leader(reign)) = &mut self.role {
-            reign.tick(&mut self.member);
+            reign.tick(now, &mut self.member, &self.applied);
             if self.was_drained && self.applied.notes.is_drained.is_none() && !reign.proposals.has_ordered_drain {
                 reign.proposals.propose_drain(&mut self.member, true).ok();
             }
@@ -302,7 +328,7 @@ impl<E: Machine> Replica<E> {
         let saved = self.applied.saved();
         Report {
             stream: saved.map(|saved| saved.stream.to_string()),
-            synced_through: self.applied.whole_through(),
+            synced_through: self.applied.whole_tip().position,
             saved_through: self.applied.saved_point().position,
             producers: saved.map_or(0, |saved| saved.counts.producers()),
             permanent_producers: saved.map_or(0, |saved| saved.counts.permanent()),

@@ -12,7 +12,7 @@ use crate::checkpoint::Checkpoint;
 use crate::inbox::{Broken, Inbox};
 use crate::limits::RESUME_PATIENCE;
 use crate::receipt::self_contained;
-use crate::recovery::admission::{Meeting, Terms};
+use crate::recovery::admission::{Assurance, ColdTail, Meeting, Terms};
 use crate::recovery::anchored::{AnchorState, Bookmarks};
 use crate::recovery::reconcile::{Far, Plan, outline, plan};
 use crate::recovery::tenure::{Handoff, Leg, Tenure};
@@ -229,6 +229,7 @@ impl Sender {
         };
         // A group takes all of its log for output. A later session has settled how much of a backup's really was.
         let is_superseded = speaker.group.is_some() && far.has_unconfirmed_tail && far.has_gone_back;
+        let is_superseded = is_superseded && grant.testimony.assurance != Assurance::Anchored;
         let output = if is_superseded { Tip::default() } else { grant.testimony.output };
         let meeting = self.meet(Testimony { output, ..grant.testimony }, far);
         let (own_lineage, far_lineage) = (meeting.sender.lineage, meeting.receiver.lineage);
@@ -311,7 +312,11 @@ impl Sender {
         let logs_end = self.backlog.history().end().max(far.end());
         let (mut sender, mut accepted) =
             (self.anchoring.testimony(anchors), self.anchoring.state.accepted.max(self.sent_in_earlier_incarnations));
-        sender.has_caught_up = self.intake.is_some() || self.tenure.is_some();
+        let has_caught_up = self.intake.is_some() || self.tenure.as_ref().is_some_and(|it| it.has_caught_up);
+        // The anchors have what was accepted. Whatever of that is gone may have been saved.
+        let anchored_end = self.tenure.as_ref().and_then(|it| it.anchored_end(receiver.lineage.anchor));
+        let is_anchored = anchored_end.is_some_and(|end| (receiver.output.position..=logs_end).contains(&end));
+        sender.assurance = Assurance::of(has_caught_up, is_anchored);
         if self.has_anchored {
             accepted = self.backlog.tip(self.backlog.synced_position());
         }
@@ -321,16 +326,11 @@ impl Sender {
         receiver.lineage = receiver.lineage.short_if(far.end() < output);
         let AnchorState { confirmed, ancestry, .. } = self.anchoring.state;
         let has_credit = self.intake.is_none() && self.credit.may_be_noted();
-        Meeting {
-            sender,
-            receiver,
-            accepted,
-            ancestry,
-            confirmed,
-            may_have_dead_tail: self.is_cold(),
-            has_credit,
-            logs_end,
-        }
+        let cold_tail = self.tenure.as_ref().filter(|it| it.is_cold()).map(|tenure| ColdTail {
+            end: self.backlog.tip(self.backlog.synced_position()),
+            committed: tenure.recollection.filter(|it| !it.is_log_old).map(|it| it.furthest.tip).unwrap_or_default(),
+        });
+        Meeting { sender, receiver, accepted, ancestry, confirmed, cold_tail, has_credit, logs_end }
     }
 
     pub(super) fn handle_grant(&mut self, grant: Grant, holder: Holder) {
@@ -506,7 +506,7 @@ impl Sender {
                 }
             };
             self.anchoring.state.has_missed_sessions |= meeting.has_sender_forgotten();
-            if meeting.may_have_dead_tail {
+            if meeting.cold_tail.is_some() {
                 // The next leader must not miss what this one drops, so it is named first.
                 terms.unsaved_lost.into_iter().for_each(|span| self.given_up.unsaved_lost.insert(span));
                 self.anchoring.state.accepted = Tip::default();

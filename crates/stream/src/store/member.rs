@@ -8,12 +8,13 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use scree_base::{Malformed, NodeId};
-use scree_group::{Hooks, OnDamage, Snapshot};
+use scree_group::{Hooks, Label, OnDamage, Snapshot};
 use scree_log::{Disk, Log, Origin};
 
 use super::ages::Ages;
 use super::chores::Chores;
 use super::extents::VerifiedExtents;
+use super::member_anchor::MemberAnchor;
 use super::memory::{Memory, gone_through};
 use super::reserve::Reserve;
 use super::stamps::{Released, Stamps};
@@ -23,16 +24,19 @@ use crate::backfill::Backfiller;
 use crate::checkpoint::Checkpoint;
 use crate::limits::group_log_bytes_max;
 use crate::recovery::base::Base;
+use crate::recovery::reach::GroupReach;
 
 pub struct MemberFiles {
     pub group: scree_group::Store,
     base: Mutex<Arc<Base>>,
+    anchor: Option<Mutex<MemberAnchor>>,
 }
 
 /// Keeps the rest of the folder in step with one job of the group's.
 struct InStep<'a> {
     store: &'a Store,
     base: &'a Mutex<Arc<Base>>,
+    anchor: Option<&'a Mutex<MemberAnchor>>,
     /// No chore runs while the history is replaced.
     chores: RefCell<Option<MutexGuard<'a, Chores>>>,
 }
@@ -49,7 +53,8 @@ impl Store {
     ) -> Result<(Store, scree_group::Recovered, Backfiller), OpenError> {
         let mut rng = ChaCha20Rng::from_seed(seed);
         scree_group::check_end(disk.clone(), node)?;
-        growth::grow_if_lone(node, &disk, anchor, settings, rng.random(), notes_of)?;
+        growth::grow_if_lone(node, &disk, anchor.clone(), settings, rng.random(), notes_of)?;
+        let anchor = anchor.map(|it| MemberAnchor::open(node, it)).transpose()?.map(Mutex::new);
         let files = scree_log::drop_earlier_versions(&*disk)?;
         let log = Log::open_with_unconfirmed(
             disk.clone(),
@@ -83,8 +88,12 @@ impl Store {
         let backfiller = Backfiller::of_member(node, retention, log.held().without(&memory.damaged()), base.clone());
         let chores = Chores::new(node, &log, settings, memory, Ages::open(disk.clone(), position)?);
         let (head, reserve) =
-            (Head::Member(MemberFiles { group, base: base.into() }), Reserve::of_member(disk, node, settings));
+            (Head::Member(MemberFiles { group, base: base.into(), anchor }), Reserve::of_member(disk, node, settings));
         Ok((Store::new(log, head, Arc::new(extents.into()), reserve, chores), recovered, backfiller))
+    }
+
+    pub(crate) fn anchored_reach(&self) -> Option<GroupReach> {
+        GroupReach::of_label(&lock(self.member()?.anchor.as_ref()?).last?)
     }
 }
 
@@ -93,11 +102,22 @@ impl MemberFiles {
         lock(&self.base).clone()
     }
 
+    /// It leaves out whatever is being written.
+    pub fn watch(&self) -> io::Result<()> {
+        let anchor = self.anchor.as_ref().and_then(|anchor| anchor.try_lock().ok());
+        anchor.map_or(Ok(()), |mut anchor| anchor.put_back_if_removed()).and(self.group.watch())
+    }
+
+    pub fn mend(&self) -> io::Result<()> {
+        self.group.mend().and(self.anchor.as_ref().map_or(Ok(()), |anchor| lock(anchor).mend()))
+    }
+
     pub fn run(&self, store: &Store, job: scree_group::Job) -> scree_group::Done {
         let mut chores = job.replaces_state().then(|| lock(&store.0.chores));
         chores.iter_mut().for_each(|chores| chores.suspend());
         store.note_appended(job.batch_bytes());
-        self.group.run_with(job, &InStep { store, base: &self.base, chores: chores.into() })
+        self.group
+            .run_with(job, &InStep { store, base: &self.base, anchor: self.anchor.as_ref(), chores: chores.into() })
     }
 }
 
@@ -122,6 +142,13 @@ impl Hooks for InStep<'_> {
         *lock(self.base) = base.into();
         chores.resume();
         Ok(())
+    }
+
+    fn keep_label(&self, label: &Label, other: &mut dyn FnMut()) -> io::Result<()> {
+        match self.anchor {
+            Some(anchor) => lock(anchor).keep_beside(*label, other),
+            None => ().keep_label(label, other),
+        }
     }
 
     fn with_room(&self, write: &dyn Fn() -> io::Result<()>) -> io::Result<()> {

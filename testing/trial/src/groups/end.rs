@@ -149,6 +149,11 @@ impl<E: Machine + Role> End<E> {
         self.hosts[host].process.as_ref()?.endpoint.member()
     }
 
+    /// The leader's, which is 0 after a cold election.
+    pub fn recovery_epoch(&self) -> Option<u32> {
+        Some(self.member(self.leader()?)?.report().committed.granted)
+    }
+
     pub fn are_all_current(&self) -> bool {
         self.seats == 1 || (0..self.seats).all(|seat| self.is_current(seat))
     }

@@ -27,8 +27,10 @@ pub struct Nemesis {
     ends: [Record; 2],
     /// The end that has lost more than a minority of its disks.
     impaired: Option<NodeId>,
-    /// The other is a lone end, or was. If that has restarted, it does not vouch for a lost site.
+    /// The other is a lone end, or has had a cold election. One that has restarted does not vouch for a lost site.
     may_need_word: bool,
+    /// Of each group, when all was last well.
+    recovery_epochs: [Option<u32>; 2],
     has_overruled: bool,
     needless_demand: NeedlessDemand,
     bulk_producers: Vec<&'static str>,
@@ -77,6 +79,7 @@ impl Nemesis {
             ends,
             impaired: None,
             may_need_word: false,
+            recovery_epochs: [None; 2],
             has_overruled: false,
             needless_demand: NeedlessDemand::default(),
             bulk_producers,
@@ -117,6 +120,14 @@ impl Nemesis {
             at!(self, world, end, attend())?.into_iter().for_each(|event| world.tally.note(event));
         }
         self.needless_demand.observe(world, self.impaired == Some(NodeId::RECEIVER));
+        let recovery_epochs = [world.senders.recovery_epoch(), world.receivers.recovery_epoch()];
+        match self.impaired.and_then(NodeId::far_end).map(NodeId::index) {
+            Some(other) => {
+                self.may_need_word |= recovery_epochs[other].is_some_and(|it| Some(it) != self.recovery_epochs[other])
+            }
+            None if world.is_healthy() => self.recovery_epochs = recovery_epochs,
+            None => {}
+        }
         let may_have_twin = world.senders.hosts.len() > world.senders.seats || self.needless_demand.is_excused();
         for (index, report) in world.reports().enumerate() {
             let Some(report) = report else { continue };

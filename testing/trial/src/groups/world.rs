@@ -35,6 +35,8 @@ pub struct World {
     pub tally: Tally,
     /// How often a majority of the sender's disks was lost. What was accepted since then must be output.
     pub lost_sites: u32,
+    /// For a story in which an operator gives up what they have seen.
+    pub are_clients_away: bool,
     confirmed: u64,
     submitting: Call,
     producers: Option<Producers>,
@@ -72,6 +74,7 @@ impl World {
             twins: Twins::default(),
             tally: Tally::default(),
             lost_sites: 0,
+            are_clients_away: false,
             confirmed: 0,
             submitting: Call::default(),
             producers: None,
@@ -104,9 +107,14 @@ impl World {
         self.now += STEP;
         let arrivals = self.back.take_arrivals(self.now, &mut self.dice);
         self.senders.step(self.now, &arrivals, &mut self.forward, &mut self.dice);
-        self.produce()?;
+        if !self.are_clients_away {
+            self.produce()?;
+        }
         let arrivals = self.forward.take_arrivals(self.now, &mut self.dice);
         self.receivers.step(self.now, &arrivals, &mut self.back, &mut self.dice);
+        if self.are_clients_away {
+            return Ok(());
+        }
         for host in &mut self.receivers.hosts {
             self.checker.note_signed(signed_by(host));
             if let Some(process) = host.running(self.now)

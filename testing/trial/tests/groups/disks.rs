@@ -5,6 +5,7 @@ use scree_log::SimDisk;
 use scree_stream::{State, Stop};
 use scree_trial::clients::Follower;
 
+use crate::successors::lose_site;
 use crate::*;
 
 pub fn backups<E: Side>(world: &mut World) -> Vec<SimDisk> {
@@ -160,7 +161,7 @@ fn a_group_that_has_not_stopped_takes_no_overrule() {
 #[test]
 fn a_lost_site_beside_a_lone_end_that_has_restarted_waits_for_an_overrule() {
     let mut world = running([3, 1]);
-    restore::<Sender>(&mut world, &vec![SimDisk::default(); 3]);
+    lose_site::<Sender>(&mut world);
     world.receivers.hosts[0].kill();
     world.start_all();
     world.run_for(5 * SECOND).unwrap();

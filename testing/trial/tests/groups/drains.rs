@@ -15,7 +15,8 @@ fn order(world: &mut World, is_drained: bool) {
 
 /// By each member, once the last has started on this disk.
 fn drained_after(world: &mut World, disk: SimDisk) -> Vec<Option<bool>> {
-    world.senders.hosts[2].replace_disk(disk);
+    world.senders.hosts[2].kill();
+    world.senders.hosts[2].disk = disk;
     world.start_all();
     settle(world);
     world.senders.hosts.iter().map(|host| host.process.as_ref().unwrap().endpoint.is_drained()).collect()

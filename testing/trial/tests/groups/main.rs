@@ -1,5 +1,6 @@
 //! Stories of ends that are groups. "Mend" with a number names a counterexample in `journal/groups.md`.
 
+mod anchors;
 mod deposed;
 mod disks;
 mod drains;

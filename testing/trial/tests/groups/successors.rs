@@ -17,7 +17,7 @@ fn replace(world: &mut World, seats: Range<usize>) {
     world.reload();
 }
 
-fn lose_site<E: Side>(world: &mut World) {
+pub fn lose_site<E: Side>(world: &mut World) {
     world.lost_sites += 1;
     for host in &mut E::of(world).hosts {
         host.kill();
@@ -68,6 +68,7 @@ fn it_begins_though_the_receivers_site_was_lost_first() {
     let mut world = running([3, 3]);
     lose_site::<Receiver>(&mut world);
     replace(&mut world, 1..3);
+    overrule_when_unvouched(&mut world);
     assert!(demands_bookmarks(&mut world));
 }
 
@@ -91,10 +92,11 @@ fn one_replacement_and_a_later_blackout_demand_none_beside_a_lost_receiver() {
     assert!(!demands_bookmarks(&mut world));
     lose_site::<Receiver>(&mut world);
     world.senders.hosts.iter_mut().for_each(|host| host.kill());
+    overrule_when_unvouched(&mut world);
     assert!(!demands_bookmarks(&mut world));
 }
 
-fn overrule_when_unvouched(world: &mut World) {
+pub fn overrule_when_unvouched(world: &mut World) {
     world.start_all();
     world.run_until("a stop", |world| world.senders.report().is_some_and(|it| it.state == State::Stopped)).unwrap();
     assert_eq!(world.senders.report().unwrap().stop, Some(Stop::Unvouched));

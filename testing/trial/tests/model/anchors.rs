@@ -3,7 +3,7 @@
 //!
 //! It takes the handshake as given, so that sessions follow each other in order. It uses the product's [`Meeting`].
 
-use scree_stream::wire::{Generation, Lineage, Testimony, Tip};
+use scree_stream::wire::{Assurance, Generation, Lineage, Testimony, Tip};
 use scree_stream::{Meeting, Stop};
 use stateright::{Checker, Model, Property};
 
@@ -165,7 +165,7 @@ impl Machine {
         Testimony {
             lineage,
             output: tip(self.output),
-            has_caught_up: self.has_caught_up,
+            assurance: Assurance::of(self.has_caught_up, false),
             has_missed_sessions: self.has_missed_sessions,
             ..Testimony::default()
         }

@@ -1,0 +1,69 @@
+//! What the members' anchors tell a group whose data folders may all have gone back (`journal/members-anchors.md`).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use scree_base::encode;
+use scree_group::{Label, Rank};
+
+use super::admission::{Ancestry, Tip};
+use crate::StreamId;
+
+/// How far a group had got at a commit marker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GroupReach {
+    pub stream: StreamId,
+    pub rank: Rank,
+    /// Of its last ballot.
+    pub epoch: u64,
+    /// The end of the last whole request.
+    pub tip: Tip,
+    /// Where the incarnations before that one's ended, so that a rollback need not name all of the stream.
+    pub ancestors: [Tip; 5],
+}
+
+/// What the members have found in their anchors as they started.
+#[derive(Clone, Copy)]
+pub struct Recollection {
+    pub furthest: GroupReach,
+    /// A majority has anchors. So one of them has each commit marker that a majority has synced.
+    is_complete: bool,
+    /// The group has committed more than its log now has.
+    pub is_log_old: bool,
+}
+
+impl GroupReach {
+    pub fn ancestry(self) -> Ancestry {
+        let mut tips = [self.tip].into_iter().chain(self.ancestors);
+        std::array::from_fn(|_| tips.next().unwrap_or_default())
+    }
+
+    pub fn label(self) -> Label {
+        let bytes = encode(&self);
+        std::array::from_fn(|index| bytes.get(index).copied().unwrap_or(0))
+    }
+
+    pub fn of_label(label: &Label) -> Option<GroupReach> {
+        GroupReach::deserialize(&mut &label[..]).ok()
+    }
+}
+
+impl Recollection {
+    /// `stream` is the log's, unless that is blank. `cold_rank` is its rank, if it has come from a cold election.
+    pub fn of(
+        mut anchors: Vec<GroupReach>,
+        majority: usize,
+        stream: Option<StreamId>,
+        cold_rank: Option<Rank>,
+    ) -> Option<Recollection> {
+        anchors.sort_by_key(|anchor| anchor.rank);
+        let stream = stream.or(anchors.last().map(|last| last.stream))?;
+        anchors.retain(|anchor| anchor.stream == stream);
+        let furthest = *anchors.last()?;
+        let is_log_old = cold_rank.is_some_and(|rank| rank < furthest.rank);
+        Some(Recollection { furthest, is_complete: anchors.len() >= majority, is_log_old })
+    }
+
+    /// The position at which the group's part of the stream has ended, unless the far end remembers a later epoch.
+    pub fn end(self, far_epoch: u64) -> Option<u64> {
+        (self.is_complete && self.furthest.epoch >= far_epoch).then_some(self.furthest.tip.position)
+    }
+}

@@ -1,0 +1,108 @@
+//! What the members' anchors show, once the data folders have gone back.
+
+use scree_log::{SimDisk, Span, Spans};
+use scree_stream::Stop;
+
+use crate::disks::{backups, read_all, restore};
+use crate::successors::{lose_site, overrule_when_unvouched};
+use crate::*;
+
+fn stop(world: &mut World) -> Option<Stop> {
+    world.start_all();
+    world.run_for(5 * SECOND).unwrap();
+    world.senders.report().unwrap().stop
+}
+
+fn overrule(world: &mut World) {
+    let leader = leader::<Sender>(world);
+    assert!(world.senders.hosts[leader].process.as_mut().unwrap().endpoint.overrule());
+    world.run_until("all to be well", |world| world.is_healthy()).unwrap();
+}
+
+fn spans(first: u64, last: u64) -> Spans {
+    Spans::from_iter([Span::new(first, last)])
+}
+
+/// Both ends' data folders go back to before some work and a restart. Gives the newest ones.
+fn restore_both(world: &mut World) -> [Vec<SimDisk>; 2] {
+    let old = [backups::<Sender>(world), backups::<Receiver>(world)];
+    world.senders.hosts.iter_mut().for_each(|host| host.kill());
+    recover(world);
+    let newest = [backups::<Sender>(world), backups::<Receiver>(world)];
+    restore::<Sender>(world, &old[0]);
+    restore::<Receiver>(world, &old[1]);
+    [&mut world.forward, &mut world.back].into_iter().for_each(|channel| channel.forget());
+    newest
+}
+
+#[test]
+fn both_ends_stop_until_the_newest_folders_of_either_are_back() {
+    for (seats, is_senders) in [[3, 3], [3, 1], [1, 3]].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let world = &mut running(seats);
+        let newest = restore_both(world);
+        assert_eq!(stop(world), Some(Stop::Outdated));
+        if is_senders {
+            restore::<Sender>(world, &newest[0])
+        } else {
+            restore::<Receiver>(world, &newest[1])
+        }
+        recover(world);
+        read_all(world);
+    }
+}
+
+#[test]
+fn an_overrule_names_what_is_rolled_back_and_no_epoch_comes_twice() {
+    let world = &mut running([3, 3]);
+    let kept = world.checker.output();
+    restore_both(world);
+    let (last, epoch) = (world.checker.output(), running([3, 3]).senders.report().unwrap().epoch + 2);
+    world.are_clients_away = true;
+    assert_eq!(stop(world), Some(Stop::Outdated));
+    assert!(world.senders.report().unwrap().epoch > epoch);
+    overrule(world);
+    assert_eq!(world.senders.report().unwrap().rolled_back, spans(kept + 1, last));
+    assert!(world.receivers.report().unwrap().refuses_plain_clients);
+}
+
+#[test]
+fn a_group_that_has_restarted_does_not_vouch_for_a_site_that_has_lost_its_anchors() {
+    fn story<Lost: Side, Other: Side>() {
+        let world = &mut running([3, 3]);
+        lose_site::<Lost>(world);
+        Other::of(world).hosts.iter_mut().for_each(|host| host.kill());
+        overrule_when_unvouched(world);
+        world.run_until("all to be well", |world| world.is_healthy()).unwrap();
+    }
+    story::<Sender, Receiver>();
+    story::<Receiver, Sender>();
+}
+
+#[test]
+fn a_site_that_has_lost_its_data_folders_names_what_it_had_accepted() {
+    let world = &mut running([3, 3]);
+    accept_unsaved(world);
+    world.run_for(SECOND).unwrap();
+    let position = world.checker.output() + 1;
+    restore::<Sender>(world, &[(); 3].map(|()| SimDisk::default()));
+    world.forward.forget();
+    recover(world);
+    assert_eq!(world.senders.report().unwrap().unsaved_lost, spans(position, position));
+}
+
+#[test]
+fn a_site_that_returns_with_accepted_messages_stops_and_names_them() {
+    let world = &mut running([3, 3]);
+    accept_unsaved(world);
+    world.run_for(SECOND).unwrap();
+    let (first, disks) = (world.checker.output() + 1, backups::<Sender>(world));
+    let anchors: Vec<SimDisk> = world.senders.hosts.iter().map(|host| host.anchor.snapshot()).collect();
+    lose_site::<Sender>(world);
+    world.forward.forget();
+    recover(world);
+    restore::<Sender>(world, &disks);
+    world.senders.hosts.iter_mut().zip(anchors).for_each(|(host, anchor)| host.anchor = anchor);
+    assert_eq!(stop(world), Some(Stop::AcceptedMissing { first, last: first }));
+    overrule(world);
+    assert_eq!(world.senders.report().unwrap().unsaved_lost, spans(first, first));
+}
