@@ -2,6 +2,7 @@
 //!
 //! That takes a new roster, a cold election and a receiver that forgets, with no session between them
 //! (`journal/bugs/w17-forgotten-demand.md`). In the trial, a new seat at either end gives both ends new rosters.
+//! A group that has yet to have any session cannot tell that it is no replacement, whatever its roster.
 
 use scree_base::NodeId;
 
@@ -38,8 +39,8 @@ impl NeedlessDemand {
         else {
             return;
         };
-        let has_cause =
-            self.has_receiver_forgotten && era.roster != last.roster && era.recovery_epoch != last.recovery_epoch;
+        let may_be_new = era.roster != last.roster || last.recovery_epoch.is_none();
+        let has_cause = self.has_receiver_forgotten && may_be_new && era.recovery_epoch != last.recovery_epoch;
         self.was_made |= has_cause && report.refuses_plain_clients;
         self.awaited.take_if(|(awaited, _)| *awaited != era);
         if report.saved_through > self.awaited.get_or_insert((era, report.synced_through)).1 {
