@@ -15,7 +15,7 @@ const COMMIT_WAIT_MAX: Duration = Duration::from_secs(2);
 const CHECK_GAP: Duration = Duration::from_millis(2);
 
 pub struct IntakeSwitch {
-    /// A member has none of this.
+    /// Only a lone end's.
     anchor: Option<Mutex<Arc<dyn Disk>>>,
     is_closed: AtomicBool,
 }

@@ -49,7 +49,10 @@ impl Kafka {
     ) -> Result<Option<Kafka>> {
         let (endpoint, host) = (config.endpoint()?, Arc::new(Endpoint { driver: driver.clone(), peers }));
         let Some(kafka) = &endpoint.kafka else { return Ok(None) };
-        kafka.check_members(host.seat().members)?;
+        // A published growth must not bar a restart, so the status tells of later members that are not listed.
+        if kafka.hosts_and_ports()?.len() <= host.seat().own {
+            kafka.check_members(host.seat().members)?;
+        }
         let settings = Settings {
             topic: kafka.topic.clone(),
             brokers: kafka.hosts_and_ports()?,

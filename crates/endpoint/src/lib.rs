@@ -42,7 +42,7 @@ mod watch;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use futures_util::FutureExt;
 use scree_base::{Charter, NodeId, SecretKey, Verified};
 use scree_log::Disk;
@@ -67,7 +67,7 @@ use self::leadership::Leadership;
 use self::member::{Joining, Parts};
 use self::papers::Papers;
 use self::peers::Peers;
-pub use self::rehearsal::rehearse_start;
+pub use self::rehearsal::{rehearse_start, starts_as_member};
 use self::watch::Watch;
 pub use self::watch::{Finding, Group, Health, Summary, VERDICT_WAIT_MAX, warning};
 use crate::access::{Guests, Handles, for_admins};
@@ -87,12 +87,14 @@ pub fn run_endpoint(
     [disk, anchor]: [Arc<dyn Disk>; 2],
     on_ready: impl FnOnce(),
 ) -> Result<()> {
-    ensure!(!identity.charter.is_group(config.node), "the charter makes {} one of a group", config.node);
+    if identity.charter.is_group(config.node) {
+        tracing::warn!("this endpoint must catch up alone first; restart it once it has, to join its group");
+    }
     run(Start { config, identity, courier, disk, anchor: Some(anchor), joining: None }, network, on_ready)
 }
 
-/// The same for a member of a group, which opens its anchor itself. While `is_isolated` says so, it and its peers are silent to
-/// each other.
+/// The same for a member of a group, which opens its anchor itself. While `is_isolated` says so, it and its peers are
+/// silent to each other.
 pub fn run_member(
     config: &Config,
     identity: Identity,
@@ -108,7 +110,7 @@ pub fn run_member(
     run(Start { config, identity, courier, disk, anchor: None, joining }, network, on_ready)
 }
 
-/// A lone end has an anchor, and a member has peers.
+/// A lone end brings its anchor, and a member its peers.
 struct Start<'a> {
     config: &'a Config,
     identity: Identity,
@@ -146,27 +148,28 @@ fn serve<R: Role>(
     let papers = Papers::new(config, charter.clone(), disk.clone(), anchor.clone())?;
     let mesh_settings = scree_mesh::Settings { dialect: scree_stream::wire::DIALECT, ..endpoint.mesh.clone() };
     let mesh_endpoint = MeshEndpoint::new(charter.clone(), key.clone(), mesh_settings, rand::random());
+    let mesh_endpoint = if joining.is_some() { mesh_endpoint } else { mesh_endpoint.alone() };
     let (sealer, sealings) = std::sync::mpsc::sync_channel(SEALINGS_MAX);
     let mesh_endpoint = mesh_endpoint.with_guarantee_bytes(config.guarantee_bytes).with_sealer(sealer);
     let mesh = EventLoop::new(mesh_endpoint, Apart(network), identity.clone());
     start_sealer(sealings.into_iter(), mesh.handle())?;
     let peers = joining.as_ref().map(|joining| joining.peers.clone());
     let exclusions = Exclusions::start(disk.clone(), mesh.handle(), peers.clone(), papers.labels.subscribe())?;
-    let roster = config.group(&charter)?;
-    let anchor = if roster.is_some() { Some(data::lock_members_anchor(config, &disk)?) } else { anchor };
+    let roster = if joining.is_some() { config.group(&charter)? } else { None };
+    let anchor = anchor.map_or_else(|| data::lock_members_anchor(config, &disk), Ok)?;
     let open = || {
         let (disk, key, settings, seed) = (disk.clone(), key.clone(), endpoint.stream.clone(), rand::random());
         match (roster.clone(), anchor.clone()) {
             (Some(roster), anchor) => {
-                Seated::open(mesh.clock().now(), disk, anchor, &charter, key, roster, settings, seed)
+                Seated::open(mesh.clock().now(), disk, Some(anchor), &charter, key, roster, settings, seed)
             }
-            (None, anchor) => open_lone(disk, anchor.expect("a lone end has one"), &charter, key, settings, seed)
+            (None, anchor) => open_lone(disk, anchor, &charter, key, settings, seed)
                 .map(|(machine, store)| (Seated::lone(machine), store)),
         }
     };
     let unreadable = || format!("cannot open the log in {}", endpoint.data.display());
     let (seated, store) = open_stream(&*disk, open).with_context(unreadable)?;
-    let lasting_disk = anchor.filter(|_| roster.is_none()).unwrap_or(disk);
+    let lasting_disk = if roster.is_none() { anchor } else { disk };
     papers.note_again();
     flush::start(endpoint.data.clone(), store.log().clone())?;
     let role = R::new(Leadership::new(config.node, seated, peers.clone()), &endpoint.stream);

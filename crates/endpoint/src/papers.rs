@@ -26,7 +26,7 @@ pub struct Papers {
     charter: watch::Sender<Arc<Verified<Charter>>>,
     is_retired: watch::Sender<bool>,
     disk: Arc<dyn Disk>,
-    /// A member has none.
+    /// Only a lone end's.
     anchor: Option<Arc<dyn Disk>>,
 }
 

@@ -8,18 +8,34 @@ use scree_base::{Instant, NodeId};
 use scree_log::{Disk, Overlay};
 use scree_net::Identity;
 use scree_node::{Config, folder};
-use scree_stream::{Machine, Receiver, Seated, Sender};
+use scree_stream::{Machine, OpenError, Receiver, Seated, Sender, is_lone_anchor};
 
 use super::OpenLone;
 use super::data::{anchor_path, is_earlier};
 
 /// The endpoint must not be running. It takes the time and the memory of a start.
 pub fn rehearse_start(config: &Config, identity: &Identity) -> Result<()> {
-    let opened = match config.node.end() {
+    let opened = open_end(config, identity).or_else(|error| if is_too_early(&error) { Ok(()) } else { Err(error) });
+    opened.context(format!("cannot open the log in {}", config.endpoint()?.data.display()))
+}
+
+/// Whether the next start is a member's. A lone end whose growth is published goes on alone while that would give up
+/// what only its anchor holds.
+pub fn starts_as_member(config: &Config, identity: &Identity) -> bool {
+    let is_growing = || anchor_path(config).and_then(|it| folder::list(&it)).is_ok_and(|files| is_lone_anchor(&files));
+    identity.charter.is_group(config.node)
+        && !(is_growing() && open_end(config, identity).is_err_and(|it| is_too_early(&it)))
+}
+
+fn is_too_early(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(OpenError::CannotGrow(_)))
+}
+
+fn open_end(config: &Config, identity: &Identity) -> Result<()> {
+    match config.node.end() {
         NodeId::SENDER => open(config, identity, Sender::open),
         _ => open(config, identity, Receiver::open),
-    };
-    opened.context(format!("cannot open the log in {}", config.endpoint()?.data.display()))
+    }
 }
 
 fn open<E: Machine>(config: &Config, Identity { charter, key, .. }: &Identity, open_lone: OpenLone<E>) -> Result<()> {

@@ -146,15 +146,15 @@ fn paths(config: &Config, charter: &Verified<Charter>) -> Vec<PathBuf> {
 }
 
 /// An endpoint keeps one beside its config, so that whatever has its key and its charter has the log too. That folder
-/// may be read-only or come from a backup, so another is in its anchor, or in a member's data folder.
+/// may be read-only or come from a backup, so another is in its anchor, and in a member's data folder.
 pub(crate) fn folders(config: &Config, charter: &Verified<Charter>) -> Vec<PathBuf> {
     match &config.endpoint {
         None => vec![serials::relay_folder(config)],
         Some(endpoint) => {
             let usual = [&endpoint.data, &config.path].map(|path| path.with_extension("anchor"));
             let own_data = charter.is_group(config.node).then(|| endpoint.data.clone());
-            let lasting = endpoint.anchor.clone().into_iter().chain(usual).chain(own_data).find(|path| path.is_dir());
-            lasting.into_iter().chain([own_folder(config)]).collect()
+            let anchor = endpoint.anchor.clone().into_iter().chain(usual).find(|path| path.is_dir());
+            anchor.into_iter().chain(own_data.filter(|path| path.is_dir())).chain([own_folder(config)]).collect()
         }
     }
 }

@@ -57,6 +57,6 @@ pub use seated::{ReadIndex, Seated};
 pub use sender::{Answer, Bookmark, Fill, Locator, Placement, Reason, Refusal, Resend, Sender, Verification, Verifier};
 pub use settings::Settings;
 pub use store::{
-    ANCHORED_FORMATS, DRAINED, FORMAT, OpenError, Store, allow_plain_clients, found, found_keeping, overrule,
-    ring_bytes_max,
+    ANCHORED_FORMATS, DRAINED, FORMAT, OpenError, Store, allow_plain_clients, found, found_keeping, is_lone_anchor,
+    overrule, ring_bytes_max,
 };

@@ -1,7 +1,7 @@
 //! What the status says of an endpoint that has lost its key, or does not run under the newest membership.
 
 use super::Watch;
-use super::findings::{Finding, critical};
+use super::findings::{Finding, critical, warning};
 use crate::driver::Role;
 
 impl<R: Role> Watch<R> {
@@ -14,6 +14,13 @@ impl<R: Role> Watch<R> {
         }
         let words = |obstacle| format!("Withdrawn keys may still count here, because this endpoint {obstacle}.");
         let behind = self.reloader.obstacle().map(|obstacle| critical("membership_behind", words(obstacle)));
-        behind.into_iter().chain(others).collect()
+        let members = self.papers.charter().members(self.node).count();
+        let unlisted = self.kafka.as_ref().and_then(|kafka| kafka.check_members(members).err()).map(|error| {
+            warning(
+                "brokers_missing",
+                format!("{error}, or Kafka clients cannot follow the lead. Add them, and restart."),
+            )
+        });
+        behind.into_iter().chain(others).chain(unlisted).collect()
     }
 }

@@ -82,6 +82,7 @@ pub struct Watch<R> {
     has_fast_router: bool,
     readers: BTreeSet<String>,
     census: tokio::sync::Mutex<Census>,
+    kafka: Option<scree_node::KafkaConfig>,
     reader_lag_s_max: u64,
     samples: Mutex<Samples>,
     peers: Option<Arc<Peers>>,
@@ -127,7 +128,6 @@ impl<R: Role> Watch<R> {
         config: &Config,
     ) -> Result<Arc<Watch<R>>> {
         let (endpoint, anchor) = (config.endpoint()?, anchor_path(config)?);
-        let anchor = Some(anchor).filter(|_| !papers.charter().is_group(config.node));
         let samples = Mutex::new(Samples {
             taken_at: Instant::now(),
             awaited: "watch",
@@ -146,6 +146,7 @@ impl<R: Role> Watch<R> {
         let noted = papers.clone();
         Ok(Arc::new(Watch {
             readers: endpoint.stream.readers.iter().cloned().collect(),
+            kafka: endpoint.kafka.clone(),
             reader_lag_s_max: endpoint.stream.reader_lag_seconds,
             node: papers.charter().node,
             papers,
@@ -155,7 +156,7 @@ impl<R: Role> Watch<R> {
             evidence: None.into(),
             driver,
             exclusions,
-            probe: Probe::start(endpoint.data.clone(), anchor, move || noted.note_again())?,
+            probe: Probe::start(endpoint.data.clone(), Some(anchor), move || noted.note_again())?,
             has_fast_router: endpoint.mesh.fast_router,
             census: Census::new(reloader.clone()).into(),
             reloader,

@@ -47,6 +47,14 @@ impl MeshEndpoint {
         self.frame_at.is_some_and(|at| now - at < HEARTBEAT_INTERVAL + HEARTBEAT_PATIENCE)
     }
 
+    /// For a new one that speaks for its end alone, although the charter makes it one of a group.
+    pub fn alone(mut self) -> MeshEndpoint {
+        if std::mem::take(&mut self.is_member) {
+            self.slide.lead(Instant::START, 0, self.slide.ledger.incarnation());
+        }
+        self
+    }
+
     /// This member has been elected in `term`, which is above 0. It means nothing to a lone end.
     pub fn lead(&mut self, now: Instant, term: u64) {
         assert!(term > 0, "nobody is elected in term 0");

@@ -40,7 +40,7 @@ impl Node {
         let identity = scree_node::catch_up::identity(&config)?;
         config.endpoint()?.check_exposure()?;
         // Before any port, so that a second process on the same folder is told just that.
-        if identity.charter.is_group(role) {
+        if scree_endpoint::starts_as_member(&config, &identity) {
             let disk = scree_endpoint::lock_data(&config.endpoint()?.data)?;
             let (network, courier) = self.network(&config, &identity)?;
             return scree_endpoint::run_member(&config, identity, network, courier, disk, || false, || {});

@@ -49,7 +49,8 @@ impl Reinstate {
     fn tell_lone_end(&self, config: &Path) -> Result<()> {
         let config = Config::load(config)?;
         let standing = config.standing().ok();
-        let is_member = standing.as_ref().is_some_and(|it| it.charter.is_group(config.node));
+        let is_member = standing.as_ref().is_some_and(|it| it.charter.is_group(config.node))
+            && config.identity().ok().is_none_or(|identity| scree_endpoint::starts_as_member(&config, &identity));
         ensure!(
             !is_member,
             "{} is a member of a group: start it, and name the group's admin addresses with --at",

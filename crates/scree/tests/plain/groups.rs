@@ -10,7 +10,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use scree_api::v1::receiver_client::ReceiverClient;
 use scree_api::v1::sender_client::SenderClient;
 use scree_api::v1::{ConfirmRequest, ReadRequest};
-use scree_node::{TlsConfig, charter_file};
+use scree_node::{KafkaConfig, TlsConfig, charter_file};
 use tokio_stream::StreamExt;
 use tonic::Code;
 use tonic_health::pb::HealthCheckRequest;
@@ -378,12 +378,46 @@ async fn a_lone_end_that_has_heard_of_its_group_and_is_behind_draws_no_clients()
     let question = HealthCheckRequest { service: scree_api::LEADER_SERVICE.into() };
     assert_eq!(health.check(question.clone()).await.unwrap().into_inner().status(), ServingStatus::Unknown);
 
+    announce_growth(&mesh);
+    assert_eq!(health.check(question).await.unwrap().into_inner().status(), ServingStatus::NotServing);
+}
+
+fn announce_growth(mesh: &Mesh) {
     let keys = SENDERS[1..].iter().map(|member| mesh.make_key(member)).join(",");
     let host = mesh.api("sender").ip();
     let [addresses, peers] = [8490..8492, 8492..8495].map(|ports| ports.map(|it| SocketAddr::new(host, it)).join(","));
     mesh.succeed(&format!("member grow sender --keys {keys} --addresses {addresses} --peer-addresses {peers}"), "");
     mesh.hang_up("sender", "reloaded");
-    assert_eq!(health.check(question).await.unwrap().into_inner().status(), ServingStatus::NotServing);
+}
+
+#[test]
+fn a_lone_end_that_loses_its_disk_after_it_has_heard_of_its_group_catches_up_alone() {
+    let mut mesh = Mesh::init_with_members(1);
+    mesh.start_all();
+    mesh.succeed("send", "first\n");
+    announce_growth(&mesh);
+    mesh.kill("sender");
+    fs::remove_dir_all(mesh.path("sender/data")).unwrap();
+    mesh.succeed("check --config sender/config.toml", "");
+    mesh.start("sender");
+    mesh.succeed("send", "second\n");
+    assert_eq!(mesh.succeed("read", ""), "first\nsecond\n");
+}
+
+#[test]
+fn a_growth_that_the_brokers_lack_is_reported_and_bars_no_restart() {
+    let mut mesh = Mesh::init_with_members(1);
+    let listen = SocketAddr::new(mesh.api("sender").ip(), 8496);
+    mesh.configure("sender", |it| it.endpoint.as_mut().unwrap().kafka = Some(KafkaConfig::new(listen, Vec::new())));
+    mesh.start("sender");
+    let is_reported = |mesh: &Mesh| mesh.get("sender", "/status").1.contains("brokers_missing");
+    wait_until("it answers", || mesh.get("sender", "/livez").0 == 200);
+    assert!(!is_reported(&mesh));
+    announce_growth(&mesh);
+    assert!(is_reported(&mesh));
+    mesh.kill("sender");
+    mesh.start("sender");
+    wait_until("it says so again", || is_reported(&mesh));
 }
 
 #[test]

@@ -30,8 +30,7 @@ pub fn grow_if_lone(
 ) -> Result<(), OpenError> {
     let anchored = anchor.as_ref().map_or(Ok(Vec::new()), |it| or_if_gone(it.list(), Vec::new()));
     let anchored = anchored.map_err(OpenError::UnreadableAnchor)?;
-    let has_served = ["anchor", "session"].iter().any(|register| has_register(&anchored, register));
-    let anchor = anchor.filter(|_| has_served && !anchored.iter().any(|name| name == RETIRED));
+    let anchor = anchor.filter(|_| is_lone_anchor(&anchored));
     let may_be_lone = has_register(&disk.list_unsealed()?, REPLACED[0]) || anchor.is_some();
     if may_be_lone && !scree_group::is_founded(disk.clone())? {
         // Without an anchor it is new, or a backup from before the group. That is an old disk like any other.
@@ -42,6 +41,12 @@ pub fn grow_if_lone(
         found(node, disk, &store, &lone, &notes_of(&lone))?;
     }
     anchor.iter().try_for_each(|anchor| retire(&**anchor).map_err(|error| OpenError::Disk(of_anchor(error))))
+}
+
+/// Whether these are the files of an anchor that has served a lone end, which has yet to become a member.
+pub fn is_lone_anchor(names: &[String]) -> bool {
+    ["anchor", "session"].iter().any(|register| has_register(names, register))
+        && !names.iter().any(|name| name == RETIRED)
 }
 
 /// Only once no earlier program would start here.

@@ -121,13 +121,17 @@ impl Nemesis {
         }
         self.needless_demand.observe(world, self.impaired == Some(NodeId::RECEIVER));
         let recovery_epochs = [world.senders.recovery_epoch(), world.receivers.recovery_epoch()];
-        match self.impaired.and_then(NodeId::far_end).map(NodeId::index) {
+        let other = self.impaired.and_then(NodeId::far_end).map(NodeId::index);
+        // A cold leader that has stopped is not seen to lead before a majority has confirmed it.
+        let may_be_cold = other.is_some_and(|other| recovery_epochs[other].is_none());
+        match other {
             Some(other) => {
                 self.may_need_word |= recovery_epochs[other].is_some_and(|it| Some(it) != self.recovery_epochs[other])
             }
             None if world.is_healthy() => self.recovery_epochs = recovery_epochs,
             None => {}
         }
+        self.may_need_word |= may_be_cold && world.senders.report().is_some_and(|it| it.stop.is_some());
         let may_have_twin = world.senders.hosts.len() > world.senders.seats || self.needless_demand.is_excused();
         for (index, report) in world.reports().enumerate() {
             let Some(report) = report else { continue };

@@ -103,3 +103,38 @@ fn afterwards_the_first_machine_may_be_emptied_or_get_a_backup_from_when_it_was_
     recover(world);
     assert_all_whole(world);
 }
+
+#[test]
+fn a_backup_on_the_new_members_takes_no_accepted_message_from_the_original() {
+    let world = &mut running([1, 1]);
+    world.forward.weather.is_blocked = true;
+    for seq in 1..=5 {
+        machine::<Sender>(world).handle_submit(GUEST, seq, &[b"one batch each"]);
+        world.run_for(MOMENT).unwrap();
+    }
+    let backup = world.senders.hosts[0].disk.snapshot();
+    recover(world);
+    write_much(world, 40);
+    world.forward.weather.is_blocked = true;
+    let last = guests_counts(world).accepted_through + 1;
+    machine::<Sender>(world).handle_submit(GUEST, last, &[b"open breaker 7"]);
+    world.run_until("its acceptance", |world| guests_counts(world).accepted_through == last).unwrap();
+    world.forward.forget();
+    grow::<Sender>(world, 3);
+    world.senders.hosts[1..].iter_mut().for_each(|host| host.disk = backup.snapshot());
+    recover(world);
+    assert_eq!(guests_output(world) as u64, last);
+}
+
+#[test]
+fn nor_does_it_cut_a_receivers_log_back() {
+    let world = &mut running([1, 1]);
+    let backup = world.receivers.hosts[0].disk.snapshot();
+    recover(world);
+    grow::<Receiver>(world, 5);
+    world.receivers.hosts[1..].iter_mut().for_each(|host| host.disk = backup.snapshot());
+    world.forward.weather.is_blocked = true;
+    world.start_all();
+    world.run_for(3 * SECOND).unwrap();
+    assert_eq!(machine::<Receiver>(world).horizon().through, world.checker.output());
+}
