@@ -25,6 +25,8 @@ pub fn condition_of(finding: &Finding) -> Condition {
         | "unverifiable"
         | "forgotten"
         | "plain_client_refused"
+        | "kafka_full"
+        | "brokers_missing"
         | "many_names"
         | "reader_lags"
         | "readers_differ"

@@ -90,7 +90,7 @@ pub struct Meeting {
     pub cold_tail: Option<ColdTail>,
     /// An earlier incarnation of the sender's may have called all that it had accepted saved.
     pub has_credit: bool,
-    /// How far the longer log goes, damage aside.
+    /// How far the files of the longer log go, damage aside.
     pub logs_end: u64,
 }
 
@@ -155,7 +155,8 @@ impl Meeting {
     pub fn kept_through(&self, stop: Stop) -> Option<u64> {
         let kept = self.logs_end.min(self.output_through());
         match stop {
-            Stop::Outdated | Stop::Unvouched | Stop::AcceptedMissing { .. } => Some(kept),
+            Stop::Outdated | Stop::AcceptedMissing { .. } => Some(kept),
+            Stop::Unvouched => Some(self.logs_end),
             Stop::Lost { first, .. } | Stop::Damaged { first, .. } | Stop::OnlyCopyDamaged { first, .. } => {
                 Some(kept.min(first.saturating_sub(1)))
             }
@@ -180,7 +181,7 @@ impl Meeting {
         if ends.iter().any(|(end, testimony)| self.is_binding(*end) && first_lacked(testimony.output).is_some()) {
             return Err(Stop::Outdated);
         }
-        if !self.is_end_known() && !self.is_overruled() {
+        if !self.is_end_known() && !self.is_end_chosen() {
             return Err(Stop::Unvouched);
         }
         let is_owed = self.cold_tail.is_none_or(|tail| first_lacked(tail.committed).is_some());
@@ -242,6 +243,11 @@ impl Meeting {
 
     fn orders(&self) -> impl Iterator<Item = Order> {
         self.sender.overrule.into_iter().chain(self.receiver.overrule)
+    }
+
+    /// Whether an operator has been shown where the logs end, and has given up whatever may have followed.
+    fn is_end_chosen(&self) -> bool {
+        !self.is_binding(NodeId::SENDER) && !self.is_binding(NodeId::RECEIVER)
     }
 
     /// Whether the log must have all that this end's anchor has seen.

@@ -4,6 +4,7 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use scree_base::NodeId;
 use scree_log::{Disk, Register};
 
 use super::OpenError;
@@ -85,6 +86,11 @@ impl Anchor {
         Ok(Anchor { kept, record, is_foreign, folder: Kept::open(data, "generation")?, kept_state, state })
     }
 
+    /// Whether no later format has had a session with it yet.
+    pub fn is_of_format_4(anchor: Arc<dyn Disk>) -> bool {
+        Register::open(anchor, "session").is_ok_and(|(_, state)| state.is_some_and(|it| it.len() < Padded::BYTES))
+    }
+
     /// For a file of the anchor that a start cannot do without.
     pub fn refuse(error: io::Error) -> OpenError {
         match error.kind() {
@@ -147,8 +153,8 @@ impl Anchor {
         self.kept_state.update(Padded(AnchorState { overrule, has_missed_sessions, ..state })).map_err(of_anchor)
     }
 
-    pub fn allow_plain_clients(&mut self) -> io::Result<()> {
-        self.keep_state(self.state.unwrap_or_default().allowing_plain_clients())
+    pub fn allow_plain_clients(&mut self, end: NodeId) -> io::Result<()> {
+        self.keep_state(self.state.unwrap_or_default().allowing_plain_clients(end))
     }
 
     pub fn stream(&self) -> Option<StreamId> {
