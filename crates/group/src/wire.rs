@@ -31,6 +31,7 @@ pub struct Header {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[expect(clippy::large_enum_variant, reason = "none is kept, and statuses are the most frequent")]
 pub enum Body {
     /// From each member to each other, as often as heartbeats and for each commit marker. The blob is its soft state.
     Status(Status),
