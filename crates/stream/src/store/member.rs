@@ -87,8 +87,10 @@ impl Store {
         let base = Arc::new(Base::of(checkpoint));
         let backfiller = Backfiller::of_member(node, retention, log.held().without(&memory.damaged()), base.clone());
         let chores = Chores::new(node, &log, settings, memory, Ages::open(disk.clone(), position)?);
-        let (head, reserve) =
-            (Head::Member(MemberFiles { group, base: base.into(), anchor }), Reserve::of_member(disk, node, settings));
+        let (head, reserve) = (
+            Head::Member(MemberFiles { group, base: base.into(), anchor }.into()),
+            Reserve::of_member(disk, node, settings),
+        );
         Ok((Store::new(log, head, Arc::new(extents.into()), reserve, chores), recovered, backfiller))
     }
 
