@@ -26,7 +26,7 @@ pub struct Job {
     pub(crate) steps: VecDeque<Step>,
     /// It is synced side by side with the steps.
     pub(crate) commit_marker: Option<Point>,
-    pub(crate) label: Option<Label>,
+    pub(crate) label: Option<Box<Label>>,
     /// Where the stored log ends afterwards.
     pub(crate) end: Point,
     /// An election or a note waits for its batches.

@@ -107,7 +107,14 @@ impl Writes {
             Worker::Background => [self.compaction.take_if(|(barrier, _)| *barrier <= self.done)?.1].into(),
         };
         slot.age = Some(0);
-        Some(Job { worker, steps, commit_marker, label: commit_marker.and(self.label), end, is_blocking: false })
+        Some(Job {
+            worker,
+            steps,
+            commit_marker,
+            label: commit_marker.and(self.label).map(Box::new),
+            end,
+            is_blocking: false,
+        })
     }
 
     /// Gives the end of the log, if this job has synced it.

@@ -239,7 +239,7 @@ impl Store {
     }
 
     pub fn run_with(&self, mut job: Job, hooks: &dyn Hooks) -> Done {
-        let (label, mut result) = (job.label, None);
+        let (label, mut result) = (job.label.clone(), None);
         let mut run = || match job.commit_marker {
             Some(point) => self.vouch_beside(point, &mut job, hooks),
             None => self.take_all(&mut job, hooks),
