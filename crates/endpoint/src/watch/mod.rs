@@ -83,6 +83,7 @@ pub struct Watch<R> {
     has_fast_router: bool,
     readers: BTreeSet<String>,
     census: tokio::sync::Mutex<Census>,
+    kafka: Option<scree_node::KafkaConfig>,
     reader_lag_s_max: u64,
     kafka_crowding: Crowding,
     samples: Mutex<Samples>,
@@ -130,7 +131,6 @@ impl<R: Role> Watch<R> {
         config: &Config,
     ) -> Result<Arc<Watch<R>>> {
         let (endpoint, anchor) = (config.endpoint()?, anchor_path(config)?);
-        let anchor = Some(anchor).filter(|_| !papers.charter().is_group(config.node));
         let samples = Mutex::new(Samples {
             taken_at: Instant::now(),
             awaited: "watch",
@@ -149,6 +149,7 @@ impl<R: Role> Watch<R> {
         let noted = papers.clone();
         Ok(Arc::new(Watch {
             readers: endpoint.stream.readers.iter().cloned().collect(),
+            kafka: endpoint.kafka.clone(),
             reader_lag_s_max: endpoint.stream.reader_lag_seconds,
             kafka_crowding,
             node: papers.charter().node,
@@ -159,7 +160,7 @@ impl<R: Role> Watch<R> {
             evidence: None.into(),
             driver,
             exclusions,
-            probe: Probe::start(endpoint.data.clone(), anchor, move || noted.note_again())?,
+            probe: Probe::start(endpoint.data.clone(), Some(anchor), move || noted.note_again())?,
             has_fast_router: endpoint.mesh.fast_router,
             census: Census::new(reloader.clone()).into(),
             reloader,
@@ -214,7 +215,8 @@ impl<R: Role> Watch<R> {
         let (report, window) = self.read_stream();
         let group = self.group_report().map(|report| Group::new(self.node, report, roll));
         let [commit_s, chore_s, read_s] = self.driver.job_ages().map(|age| age.as_secs_f64());
-        let (readers, intake_closed) = (self.reader_lags(&report), self.papers.intake.is_closed());
+        let intake_closed = self.driver.inspect(|role, _| self.papers.intake.is_closed(&role.leadership().seated));
+        let readers = self.reader_lags(&report);
         let (refused_plain_client, given_up) = (self.refused_plain_client(&report), self.given_up(&report));
         let probe = self.probe.read();
         let [sample_s, probe_s] = [self.samples().taken_at, probe.taken_at].map(|at| at.elapsed().as_secs_f64());

@@ -11,7 +11,7 @@ use scree_log::{Disk, Register, Ring, SimDisk, or_if_gone};
 
 use super::anchor::of_anchor;
 use super::state::encode_state;
-use super::{OpenError, Recovered, Store, migration, milestone};
+use super::{DRAINED, OpenError, Recovered, Store, migration, milestone};
 use crate::Settings;
 use crate::batch::{Batch, chain, whole_requests};
 
@@ -30,17 +30,23 @@ pub fn grow_if_lone(
 ) -> Result<(), OpenError> {
     let anchored = anchor.as_ref().map_or(Ok(Vec::new()), |it| or_if_gone(it.list(), Vec::new()));
     let anchored = anchored.map_err(OpenError::UnreadableAnchor)?;
-    let has_served = ["anchor", "session"].iter().any(|register| has_register(&anchored, register));
-    let anchor = anchor.filter(|_| has_served && !anchored.iter().any(|name| name == RETIRED));
+    let anchor = anchor.filter(|_| is_lone_anchor(&anchored));
     let may_be_lone = has_register(&disk.list_unsealed()?, REPLACED[0]) || anchor.is_some();
     if may_be_lone && !scree_group::is_founded(disk.clone())? {
         // Without an anchor it is new, or a backup from before the group. That is an old disk like any other.
         let blank = || Arc::new(SimDisk::default()) as Arc<dyn Disk>;
-        let (store, lone) = Store::open(node, disk.clone(), anchor.clone().unwrap_or_else(blank), settings, seed)?;
+        let (store, mut lone) = Store::open(node, disk.clone(), anchor.clone().unwrap_or_else(blank), settings, seed)?;
+        lone.is_drained = anchor.is_some() && anchored.iter().any(|name| name == DRAINED);
         anchor.iter().try_for_each(|_| check_whole(&lone))?;
         found(node, disk, &store, &lone, &notes_of(&lone))?;
     }
     anchor.iter().try_for_each(|anchor| retire(&**anchor).map_err(|error| OpenError::Disk(of_anchor(error))))
+}
+
+/// Whether these are the files of an anchor that has served a lone end, which has yet to become a member.
+pub fn is_lone_anchor(names: &[String]) -> bool {
+    ["anchor", "session"].iter().any(|register| has_register(names, register))
+        && !names.iter().any(|name| name == RETIRED)
 }
 
 /// Only once no earlier program would start here.
