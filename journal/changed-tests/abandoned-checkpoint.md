@@ -10,3 +10,6 @@ Two stories replace it, with the same faults and seeds:
   It then demands that the group go on with all of that member's history.
 - `a_checkpoint_of_an_abandoned_history_is_replaced_once_the_far_end_has_agreed` lets the member return after the far end has agreed,
   and has the second assertion.
+
+A second reader compared both with the old story. Each old assertion is kept in one of them, on the same 20 seeds, and the first
+adds the demand that the better history survives. Neither is kinder.

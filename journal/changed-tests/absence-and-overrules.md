@@ -8,3 +8,8 @@ All are in `testing/trial/tests/recovery`.
 | `a_lookup_goes_on_below_a_hole...`, `what_is_saved_during_a_lookup_across_a_hole...` | Their first step expected a repeat in a hole to pass uncompared. It must now wait. |
 | `an_anchor_that_was_put_back_does_not_overrule...`, `an_overruled_sender_drops_its_unsaved_batches...`, `a_sender_that_comes_back_keeps_the_last_copy...`, `so_it_does_beyond_damage_in_its_own_log` | An earlier order gave up accepted messages that no stop had named. They now demand that stop, and overrule it. |
 | `a_true_backup_from_before_there_were_writer_epochs...` | It edits the writer epochs out of the checkpoints and not out of the anchors. The order for `TooOld` also lifted the resulting `Outdated`, which now takes its own. |
+
+A second reader compared each with its old form. The last row had become kinder: it passed with or without the second stop. It now
+demands that stop. The others are as strict or stricter. `a_sender_keeps_what_it_has_found_intact...` no longer waits for two copies
+beside the read errors, which would now be a false claim, and at its end waits for no hole in place of no loss.
+`a_receiver_starts_on_a_full_disk` changed too: it tries 13 sizes of room, among them the old one.

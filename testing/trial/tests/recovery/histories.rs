@@ -313,9 +313,8 @@ fn a_true_backup_from_before_there_were_writer_epochs_is_taken_on_the_operators_
         overrule_the_receiver(world);
         // The anchors still name the writer epochs that were edited out.
         world.run_for(A_WHILE)?;
-        if sender_report(world).stop == Some(Stop::Outdated) {
-            overrule_the_receiver(world);
-        }
+        assert_eq!(sender_report(world).stop, Some(Stop::Outdated));
+        overrule_the_receiver(world);
         world.run_until("the backfill", |world| world.is_healthy())?;
     }
     Ok(())
