@@ -6,11 +6,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use scree_base::{NodeId, SecretKey, decode};
-use scree_group::{Member, Refusal, Report, Seat};
+use scree_group::{Refusal, Report, Seat};
 use scree_group_net::Arrival;
-use scree_mesh::{MeshEndpoint, Routes};
+use scree_mesh::{Line, MeshEndpoint, Routes};
 use scree_net::Handle;
 use scree_node::process;
+use scree_stream::{Endpoint, Machine, State};
 use tokio::runtime;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
@@ -19,7 +20,7 @@ use super::driver::{Driver, Role, order};
 use super::exclusions::Exclusions;
 use super::leadership::member_at;
 use super::peers::{Gossip, Peers};
-use super::stranding::Stranding;
+use super::stranding::{Comparison, Way};
 use super::watch::Watch;
 
 /// So old are the routes that a successor starts from, at most.
@@ -130,42 +131,41 @@ impl<R: Role> Parts<R> {
     }
 
     async fn gossip(self: Arc<Self>, peers: Arc<Peers>) {
-        let mut stranding = Stranding::new(Instant::now());
+        let mut comparison = Comparison::default();
         loop {
             sleep(GOSSIP_GAP).await;
-            let (reply, answer) = oneshot::channel();
-            self.mesh_endpoint.call(|mesh_endpoint, now| {
-                reply
-                    .send((
-                        mesh_endpoint.hears_neighbours(now),
-                        mesh_endpoint.is_leading().then(|| mesh_endpoint.export_routes(now)),
-                    ))
-                    .ok();
+            let ((reply, answer), lacked) = (oneshot::channel(), comparison.lacked());
+            self.mesh_endpoint.call(move |mesh_endpoint, now| {
+                mesh_endpoint.try_lines(now, &lacked);
+                let lead =
+                    mesh_endpoint.is_leading().then(|| (mesh_endpoint.export_routes(now), mesh_endpoint.silence(now)));
+                reply.send((mesh_endpoint.lines_heard(now), lead)).ok();
             });
-            let (hears_mesh, routes) = answer.await.unwrap_or_default();
-            self.watch.set_hears_mesh(hears_mesh);
-            let profile = self.watch.own_profile();
+            let (lines, lead) = answer.await.unwrap_or_default();
+            self.watch.set_lines(lines.clone());
+            let (profile, fitness) = (self.watch.own_profile(), self.watch.fitness());
+            self.driver.inspect(|role, _| role.leadership().seated.set_fitness(fitness));
             self.watch.note_profile(self.node, profile.clone());
             peers.gossip_to_all(&Gossip::Profile(self.node, profile));
-            let heirs = match routes {
-                Some(routes) if hears_mesh => {
-                    peers.gossip_to_all(&Gossip::Routes(routes.to_bytes()));
-                    Vec::new()
-                }
-                Some(_) => self.watch.members_that_hear_mesh(),
-                None => Vec::new(),
+            let Some((routes, silence)) = lead else {
+                comparison = Comparison::default();
+                continue;
             };
-            if stranding.is_handover_due(Instant::now(), !heirs.is_empty()) {
-                self.make_way_for(&heirs);
+            if !lines.is_empty() {
+                peers.gossip_to_all(&Gossip::Routes(routes.to_bytes()));
             }
+            self.compare_ways(&mut comparison, lines, silence);
         }
     }
 
-    fn make_way_for(&self, heirs: &[NodeId]) {
-        let offer = |member: &mut Member| heirs.iter().find(|heir| member.hand_over(Some(heir.seat().into())).is_ok());
-        if let Ok(Some(heir)) = order(&self.driver, offer) {
-            tracing::warn!("this member hears no neighbour, and hands over to {heir}, which does");
-        }
+    fn compare_ways(&self, comparison: &mut Comparison, lines: Vec<Line>, silence: Duration) {
+        let followers = self.watch.lines_of_others();
+        self.driver.drive(|role, now| {
+            let seated = &mut role.leadership().seated;
+            let is_late = seated.leader().is_some_and(|it| it.is_late() || it.report().state == State::CatchingUp);
+            let stranding = comparison.review(GOSSIP_GAP, &Way { lines, silence, is_late }, &followers);
+            seated.with_member(now, |member| member.set_stranding(stranding));
+        });
     }
 
     async fn enforce_exclusions(self: Arc<Self>) {

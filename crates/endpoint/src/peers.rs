@@ -10,6 +10,7 @@ use bytes::Bytes;
 use scree_base::{NodeId, PublicKey, SecretKey, encode};
 use scree_group::{Roster, Transmit};
 use scree_group_net::{Arrival, Transport};
+use scree_mesh::Line;
 
 use super::case_exchange::Update;
 use super::finding::Finding;
@@ -59,7 +60,8 @@ pub struct Profile {
     pub missing_messages: Option<u64>,
     /// Those of them that no backfill can bring. Only a leader knows.
     pub lost_messages: u64,
-    pub hears_mesh: bool,
+    /// Those to its neighbours that it has lately heard.
+    pub lines: Vec<Line>,
     /// Those that are of this member alone.
     pub findings: Vec<Finding>,
 }

@@ -1,53 +1,85 @@
-//! When a leader makes way because its own line to the mesh has failed. Its peers still hear it, so nothing else would.
+//! Finds the members that have a way to the far end which the leader lacks.
+//!
+//! No follower can know whether it has a path. But an honest one begins with a link, so a follower can only do better if
+//! it has a link that the leader has not. A far end that is down therefore costs no handover, which would hold up clients.
 
-use std::time::{Duration, Instant};
+use std::collections::BTreeMap;
+use std::time::Duration;
 
-/// Longer than one member may be behind another in redialling, when the whole site's line comes back.
-const PATIENCE_MIN: Duration = Duration::from_secs(1);
-/// After so many times its present length without a use, the patience is short again.
-const PATIENCE_MEMORY: u32 = 64;
+use itertools::Itertools;
+use scree_group::{Seat, Stranding};
+use scree_mesh::Line;
 
-/// The patience doubles with each use, since on a very narrow line any leader hears nothing while a packet crosses.
-pub struct Stranding {
-    since: Option<Instant>,
-    patience: Duration,
-    gave_up_at: Instant,
+/// Longer than the mesh takes to find its way round a failure.
+const SILENCE: Duration = Duration::from_millis(1500);
+/// A leader keeps up only the links that it uses. It has this long to try the others.
+const TRIAL: Duration = Duration::from_secs(3);
+
+/// What a leader finds of its own way.
+pub struct Way {
+    /// Those that it has lately heard.
+    pub lines: Vec<Line>,
+    /// Of the far end.
+    pub silence: Duration,
+    /// Messages or a handshake are late.
+    pub is_late: bool,
 }
 
-impl Stranding {
-    pub fn new(now: Instant) -> Stranding {
-        Stranding { since: None, patience: PATIENCE_MIN, gave_up_at: now }
+/// For one term.
+#[derive(Default)]
+pub struct Comparison {
+    /// For how long followers have heard each line that the leader has not, since its trouble began.
+    lacked: BTreeMap<Line, Duration>,
+}
+
+impl Comparison {
+    /// Call it after each `gap`, and have the mesh try [`Comparison::lacked`].
+    pub fn review(
+        &mut self,
+        gap: Duration,
+        own: &Way,
+        followers: &[(Seat, Vec<Line>)],
+    ) -> Option<(Stranding, Vec<Seat>)> {
+        let (is_deaf, is_silent) = (own.lines.is_empty(), own.silence > SILENCE);
+        let is_troubled = is_deaf || is_silent || own.is_late;
+        for &line in followers.iter().flat_map(|(_, lines)| lines).unique() {
+            *self.lacked.entry(line).or_default() += gap;
+        }
+        self.lacked.retain(|line, _| is_troubled && !own.lines.contains(line));
+        let is_dead = |line: &Line| self.lacked.get(line).is_some_and(|&time| is_deaf || time >= TRIAL);
+        let heirs: Vec<Seat> = followers.iter().filter(|(_, it)| it.iter().any(is_dead)).map(|&(it, _)| it).collect();
+        let stranding = if is_deaf || is_silent { Stranding::Silence } else { Stranding::Trickle };
+        (!heirs.is_empty()).then_some((stranding, heirs))
     }
 
-    /// `is_stranded` says that this member leads and hears no neighbour, while another does. Call it several times a second.
-    pub fn is_handover_due(&mut self, now: Instant, is_stranded: bool) -> bool {
-        if now - self.gave_up_at > PATIENCE_MEMORY * self.patience {
-            self.patience = PATIENCE_MIN;
-        }
-        self.since = is_stranded.then(|| self.since.unwrap_or(now));
-        let is_due = self.since.take_if(|since| now - *since >= self.patience).is_some();
-        if is_due {
-            (self.patience, self.gave_up_at) = (2 * self.patience, now);
-        }
-        is_due
+    pub fn lacked(&self) -> Vec<Line> {
+        self.lacked.keys().copied().collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use scree_base::NodeId;
+
     use super::*;
 
-    /// In tenths of a second.
-    fn handovers(is_stranded: impl Fn(u32) -> bool) -> Vec<u32> {
-        let start = Instant::now();
-        let mut stranding = Stranding::new(start);
-        let is_due = |&at: &u32| stranding.is_handover_due(start + at * Duration::from_millis(100), is_stranded(at));
-        (0..10_000).filter(is_due).collect()
+    fn lines(relays: &[u32]) -> Vec<Line> {
+        relays.iter().map(|&relay| Line { peer: NodeId::relay(relay), is_dialled: true }).collect()
+    }
+
+    /// At first, and after the trial. Seat 1 hears relay 0, and seat 2 also relay 1.
+    fn verdicts(own: &[u32], silence_s: u64, is_late: bool) -> [Option<(Stranding, Vec<Seat>)>; 2] {
+        let own = Way { lines: lines(own), silence: Duration::from_secs(silence_s), is_late };
+        let mut comparison = Comparison::default();
+        [TRIAL / 2; 2].map(|gap| comparison.review(gap, &own, &[(1, lines(&[0])), (2, lines(&[0, 1]))]))
     }
 
     #[test]
-    fn short_silences_cost_no_handover_and_repeated_ones_ever_fewer() {
-        assert_eq!(handovers(|at| at % 10 != 0), [0; 0]);
-        assert_eq!(handovers(|at| at < 100 || (9000..9015).contains(&at)), [10, 31, 72, 9010]);
+    fn only_a_leader_in_trouble_that_lacks_a_followers_line_is_stranded() {
+        assert_eq!(verdicts(&[0, 1], 60, true), [None, None]);
+        assert_eq!(verdicts(&[0], 0, false), [None, None]);
+        assert_eq!(verdicts(&[0], 2, false), [None, Some((Stranding::Silence, vec![2]))]);
+        assert_eq!(verdicts(&[0], 0, true), [None, Some((Stranding::Trickle, vec![2]))]);
+        assert_eq!(verdicts(&[], 0, false)[0], Some((Stranding::Silence, vec![1, 2])));
     }
 }

@@ -34,8 +34,11 @@ mod witness;
 
 pub use entry::{Entry, Kind, Point, Rank, Snapshot};
 pub use job::{Done, Job, Worker};
-pub use limits::{DIRECT_BYTES_MAX, FRAME_BYTES_MAX, NOTE_BYTES_MAX, SOFT_STATE_BYTES_MAX, STATE_BYTES_MAX};
-pub use member::{BadFrame, Config, Event, Member, MemberReport, Read, Refusal, Report, Standing, Transmit, Wait};
+pub use limits::{DIRECT_BYTES_MAX, FRAME_BYTES_MAX, NOTE_BYTES_MAX, SOFT_STATE_BYTES_MAX, STATE_BYTES_MAX, TICK};
+pub use member::{
+    BadFrame, Config, Event, Member, MemberReport, Read, Refusal, Report, Standing, Stranding, Transmit, Wait,
+};
 pub use roster::{BadRoster, Holder, Roster, Seat};
 pub use store::{Hooks, OnDamage, OpenError, Recovered, Store, check_end, found, found_with_batches, is_founded};
+pub use wire::Fitness;
 pub use witness::{Introduction, RecoveryEpoch, Superseded, Witness};

@@ -21,9 +21,25 @@ pub const HANDOVER_TICKS: u64 = 50;
 pub const STUCK_TICKS: u64 = 300;
 /// For how long it then leaves the election to the others, although its log is the longest.
 pub const ABSTAIN_TICKS: u64 = 200;
+/// For how long a leader bears a worse disk than a peer's.
+pub const PATIENCE_DISK: Patience = Patience { min: 100, max: 3200 };
+/// The same for silence. The least is longer than one member may be behind another in redialling, when the whole site's
+/// line comes back. The most bounds the wait after a long outage.
+pub const PATIENCE_SILENCE: Patience = Patience { min: 100, max: 6400 };
+/// The same for a trickle. It has no real bound, or corrupt neighbours could cut short every leader's warm-up.
+pub const PATIENCE_TRICKLE: Patience = Patience { min: 1000, max: 1 << 32 };
+/// After so many times its present length without a use, a patience is short again.
+pub const PATIENCE_MEMORY: u64 = 64;
 pub const DISK_RETRY_TICKS: u64 = 25;
 pub const RESET_RETRY_TICKS: u64 = 100;
 const _: () = assert!(LEASE_TICKS + HEARTBEAT_TICKS < ELECTION_TICKS.start);
+
+/// In ticks. It grows with each use.
+#[derive(Clone, Copy)]
+pub struct Patience {
+    pub min: u64,
+    pub max: u64,
+}
 
 /// Notes are kept in a register, which is written whole.
 pub const NOTE_BYTES_MAX: usize = 64 << 10;

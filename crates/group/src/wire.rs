@@ -105,6 +105,20 @@ pub struct Status {
     pub is_stalled: bool,
     /// Its disk is so far behind that it takes no entries.
     pub is_full: bool,
+    pub fitness: Fitness,
+}
+
+/// How well a member's disk would serve a leader, the worst first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Fitness {
+    /// Writes fail or hang.
+    Unwritable,
+    /// A job in the background does not end, and so the log is not compacted.
+    Hung,
+    /// Some reads fail or hang, or upkeep fails.
+    Impaired,
+    #[default]
+    Fit,
 }
 
 impl Message {

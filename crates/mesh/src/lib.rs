@@ -29,7 +29,7 @@ pub mod trace;
 pub mod wire;
 
 pub use account::{BadEvidence, Conviction, Docket, Evidence, Exclusion, Verdict};
-pub use endpoint::{Event, MeshEndpoint, Routes, Settings, Survey};
+pub use endpoint::{Event, Line, MeshEndpoint, Routes, Settings, Survey};
 pub use limits::FRAME_BYTES_MAX;
 pub use machine::{Connection, Input, Machine, Output, Side, Transmit};
 pub use relay::Relay;

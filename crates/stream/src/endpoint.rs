@@ -47,6 +47,8 @@ pub trait Machine: Endpoint + Sized {
     fn set_disk_failure(&mut self, failure: Option<String>);
     fn saved_position(&self) -> u64;
     fn is_stopped(&self) -> bool;
+    /// Messages have waited seconds for their receipts, as the sender last found.
+    fn is_late(&self) -> bool;
 
     /// Of a sender that steps down. No producer has heard of a higher one.
     fn last_receipt(&self) -> Option<Signed<Receipt>> {

@@ -115,6 +115,10 @@ pub const BACKFILL_ROOM_BYTES_MAX: u64 = 2 * BACKFILL_BYTES_MAX;
 pub const BACKFILL_ROOM_SEGMENTS: u64 = 4;
 /// A member sets aside this much more, unless a segment is less, for the batches that a leader had under way.
 pub const BATCH_ROOM_BYTES_MAX: u64 = (APPENDS_OUT_MAX * COMMIT_BYTES_MAX) as u64;
+/// A message that has waited this long for its receipt is late. The leaders of groups then look for a better way.
+pub const LATENESS: Duration = Duration::from_secs(3);
+/// A member whose background job takes longer yields the lead.
+pub const CHORE_PATIENCE: Duration = Duration::from_secs(5);
 /// How soon a failed commit is tried again.
 pub const RETRY_PERIOD: Duration = Duration::from_millis(250);
 /// The last item is followed by a probe this often, until the far end has answered one.

@@ -61,6 +61,8 @@ pub struct SenderStatus {
     pub standing: Option<Standing>,
     /// Stops the receiver whose challenge this is, since another machine has its place.
     pub dismissed: Option<Session>,
+    /// Messages have waited seconds for their receipts.
+    pub is_late: bool,
 }
 
 /// Asks for a new session.

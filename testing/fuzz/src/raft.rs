@@ -120,6 +120,7 @@ impl Liar<'_> {
                 to_vouch: Some(self.point()?),
                 is_stalled: self.flag()?,
                 is_full: self.flag()?,
+                fitness: Default::default(),
             }),
             1 => {
                 let campaign = *self.input.choose(&[Campaign::PreVote, Campaign::Election, Campaign::Handover])?;

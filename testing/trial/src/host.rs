@@ -72,6 +72,8 @@ pub struct Process<E> {
     pub status: Option<Bytes>,
     /// Its jobs get no further.
     pub hung: Option<Worker>,
+    /// The same once it has taken a job.
+    pub hangs_in_job: Option<Worker>,
     /// A receiver's.
     pub(crate) asker: Asker,
     repeat_at: Instant,
@@ -114,8 +116,18 @@ impl<E: Role> Host<E> {
             E::start(disks, self.own_keys.as_ref().unwrap_or(keys), settings.clone(), dice.random())?;
         let workers = [(Worker::Commit, Stage::Idle), (Worker::Background, Stage::Idle)];
         let (inbox, asker, repeat_at) = (Vec::new(), Asker::default(), Instant::START);
-        self.process =
-            Some(Process { endpoint, store, inbox, status: None, hung: None, asker, repeat_at, heard: None, workers });
+        self.process = Some(Process {
+            endpoint,
+            store,
+            inbox,
+            status: None,
+            hung: None,
+            hangs_in_job: None,
+            asker,
+            repeat_at,
+            heard: None,
+            workers,
+        });
         Ok(())
     }
 
@@ -199,6 +211,7 @@ impl<E: Endpoint> Process<E> {
     fn work_disk(&mut self, now: Instant, speed: f64, dice: &mut Dice) {
         for (worker, stage) in self.workers.iter_mut().filter(|(worker, _)| Some(*worker) != self.hung) {
             *stage = match std::mem::take(stage) {
+                stage @ Stage::Queued(_) if Some(*worker) == self.hangs_in_job => stage,
                 Stage::Queued(job) if dice.random_bool(speed) => Stage::Finished(self.store.run(job)),
                 Stage::Finished(done) if dice.random_bool(speed) => {
                     self.endpoint.handle_done(now, done);

@@ -20,9 +20,9 @@ const STALL_S: f64 = 3.0;
 /// Work in the background yields to the stream, so on a slow disk it takes far longer than a commit.
 const CHORE_S_MAX: f64 = 30.0;
 /// One read for a client may search a whole segment.
-const READ_S_MAX: f64 = 10.0;
+pub const READ_S_MAX: f64 = 10.0;
 /// Since the last probe of the disk ended. That is the gap between two, and more than a commit may take.
-const PROBE_S_MAX: f64 = 7.0;
+pub const PROBE_S_MAX: f64 = 7.0;
 /// A mesh that will take longer over what it has been handed is choked, however evenly it delivers.
 const DELIVERY_S_MAX: f64 = 60.0;
 /// A file system may call a few blocks free that it gives to nobody.

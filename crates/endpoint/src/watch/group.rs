@@ -75,7 +75,7 @@ impl Group {
                 state: MemberState::new(it.standing, report.leader == Some(seat)),
                 lag_messages: it.lag_messages,
                 missing_messages: profile.and_then(|profile| Some(profile.missing_messages?.saturating_sub(lost))),
-                hears_mesh: profile.map(|profile| profile.hears_mesh),
+                hears_mesh: profile.map(|profile| !profile.lines.is_empty()),
                 silent_s: it.silent_for.map(|span| span.as_secs_f64()),
                 has_other_readers: profile
                     .zip(profiles.get(&node))

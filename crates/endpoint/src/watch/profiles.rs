@@ -4,8 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use scree_base::{Incarnation, NodeId};
+use scree_group::{Fitness, Seat};
+use scree_mesh::Line;
 use scree_stream::Endpoint;
 
+use super::findings::{PROBE_S_MAX, READ_S_MAX};
 use super::roll_call::Roll;
 use super::{Watch, members};
 use crate::driver::Role;
@@ -19,7 +22,7 @@ const COMMITTED_SAMPLES: usize = 4;
 #[derive(Default)]
 pub struct Profiles {
     latest: BTreeMap<NodeId, Heard>,
-    hears_mesh: bool,
+    lines: Vec<Line>,
     /// The group's position at the last few samples, oldest first.
     committed: VecDeque<u64>,
 }
@@ -44,13 +47,25 @@ impl<R: Role> Watch<R> {
             synced_through,
             missing_messages,
             lost_messages: report.missing.within(&report.lost).positions(),
-            hears_mesh: self.samples().profiles.hears_mesh,
+            lines: self.samples().profiles.lines.clone(),
             findings,
         }
     }
 
-    pub fn set_hears_mesh(&self, hears_mesh: bool) {
-        self.samples().profiles.hears_mesh = hears_mesh;
+    pub fn set_lines(&self, lines: Vec<Line>) {
+        self.samples().profiles.lines = lines;
+    }
+
+    /// As far as the probe and the clients' reads show it.
+    pub fn fitness(&self) -> Fitness {
+        let (probe, [_, _, read_age]) = (self.probe.read(), self.driver.job_ages());
+        if probe.failure.is_some() || probe.taken_at.elapsed().as_secs_f64() > PROBE_S_MAX {
+            Fitness::Unwritable
+        } else if read_age.as_secs_f64() > READ_S_MAX {
+            Fitness::Impaired
+        } else {
+            Fitness::Fit
+        }
     }
 
     pub fn note_profile(&self, member: NodeId, profile: Profile) {
@@ -59,8 +74,9 @@ impl<R: Role> Watch<R> {
         }
     }
 
-    pub fn members_that_hear_mesh(&self) -> Vec<NodeId> {
-        self.last_roll().profiles.into_iter().filter(|(_, it)| it.hears_mesh).map(|(member, _)| member).collect()
+    pub fn lines_of_others(&self) -> Vec<(Seat, Vec<Line>)> {
+        let others = self.last_roll().profiles.into_iter().filter(|&(member, _)| member != self.node);
+        others.map(|(member, profile)| (member.seat().into(), profile.lines)).collect()
     }
 
     /// What an earlier incarnation has said was of a disk that may be gone.

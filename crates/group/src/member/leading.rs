@@ -30,11 +30,12 @@ impl Reign {
 }
 
 impl Member {
-    /// Passes the lead to a current member, by default the one that is furthest. Proposals are refused meanwhile.
+    /// Passes the lead to a current member, by default the fittest that is furthest. Proposals are refused meanwhile.
     /// It has worked when [`Event::StepDown`](super::Event::StepDown) comes, and is given up after half a second.
     pub fn hand_over(&mut self, to: Option<Seat>) -> Result<Seat, Refusal> {
         let is_fit = |&seat: &Seat| self.peers[seat].is_sound(self.tick) && to.is_none_or(|to| to == seat);
-        let heir = self.others().filter(is_fit).max_by_key(|&seat| self.replica.matched(seat));
+        let heir =
+            self.others().filter(is_fit).max_by_key(|&seat| (self.peers[seat].fitness(), self.replica.matched(seat)));
         let reign = self.reign.as_mut().ok_or(Refusal::NotLeader)?;
         if self.replica.is_handing_over() {
             return Err(Refusal::HandingOver);
@@ -51,6 +52,7 @@ impl Member {
         if term != self.reign.as_ref().map(|reign| reign.term) {
             self.reign = term.map(|term| Reign { term, began_at: self.tick, ..Reign::default() });
             self.peers.iter_mut().for_each(|peer| peer.follower = Follower::default());
+            self.yielding.note_new_role();
         }
     }
 
@@ -75,6 +77,7 @@ impl Member {
         if reign.overtaken_ticks >= STALL_TICKS {
             self.hand_over(None).ok();
         }
+        self.yield_if_due();
         if tick.is_multiple_of(HEARTBEAT_TICKS) {
             self.replica.heartbeat();
         }

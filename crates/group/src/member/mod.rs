@@ -3,6 +3,7 @@
 mod direct;
 mod election;
 mod events;
+mod fitness;
 mod leading;
 mod membership;
 mod outbox;
@@ -22,6 +23,8 @@ use scree_base::{Incarnation, Instant, PublicKey, Verified};
 use self::election::Election;
 use self::events::Told;
 pub use self::events::{Event, Read};
+pub use self::fitness::Stranding;
+use self::fitness::Yielding;
 use self::leading::Reign;
 use self::outbox::Outbox;
 pub use self::outbox::Transmit;
@@ -62,6 +65,7 @@ pub struct Member {
     election: Election,
     /// While it leads.
     reign: Option<Reign>,
+    yielding: Yielding,
     outbox: Outbox,
     told: Told,
     soft_state: Bytes,
@@ -93,6 +97,7 @@ impl Member {
             replica,
             peers: vec![Peer::default(); seats],
             reign: None,
+            yielding: Yielding::default(),
             outbox: Outbox::default(),
             told: Told::default(),
             soft_state: Bytes::new(),

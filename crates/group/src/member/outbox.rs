@@ -67,7 +67,8 @@ impl Member {
             to_vouch: self.reign.as_ref().and_then(|reign| reign.to_vouch),
             synced: writes.synced(),
             is_stalled: writes.is_stalled(),
-            is_full: writes.is_full(),
+            is_full: self.is_full(),
+            fitness: self.fitness(),
         };
         self.send(seat, Body::Status(status), vec![self.soft_state.clone()]);
     }

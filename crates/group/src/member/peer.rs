@@ -6,7 +6,7 @@ use scree_base::Incarnation;
 use crate::entry::Point;
 use crate::limits::SILENCE_TICKS;
 use crate::replica::Round;
-use crate::wire::Status;
+use crate::wire::{Fitness, Status};
 
 #[derive(Clone, Default)]
 pub struct Peer {
@@ -49,6 +49,10 @@ impl Peer {
     /// Of the log on its disk.
     pub fn end(&self) -> Option<Point> {
         self.status.map(|status| status.synced)
+    }
+
+    pub fn fitness(&self) -> Fitness {
+        self.status.map(|status| status.fitness).unwrap_or_default()
     }
 
     pub fn has_other_stream(&self, tick: u64) -> bool {

@@ -133,7 +133,7 @@ impl Member {
         self.note_leader();
         let snapshot = |point| Snapshot { point, state: blobs[0].clone() };
         let (cargo, has_diverged) = match *body {
-            Body::Append { .. } | Body::Snapshot(_) | Body::Reset(_) if self.replica.writes.is_full() => return Ok(()),
+            Body::Append { .. } | Body::Snapshot(_) | Body::Reset(_) if self.is_full() => return Ok(()),
             Body::Append { after, entries: ref kinds, .. } => {
                 let entries = chain(after, kinds, blobs)?;
                 let mut points = entries.iter().map(|entry| entry.point).chain([after]);

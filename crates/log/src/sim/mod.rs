@@ -8,6 +8,7 @@ use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use rand::Rng;
+use rustix::io::Errno;
 
 use self::content::{Content, SECTOR_BYTES};
 use crate::lock::lock;
@@ -31,6 +32,7 @@ struct State {
     /// `None` until somebody asks.
     destroyed: Option<Vec<Record>>,
     syncs_to_fail: u32,
+    do_reads_fail: bool,
     changes_until_crash: Option<u32>,
 }
 
@@ -57,6 +59,11 @@ impl SimDisk {
     /// As on Linux, the writes that a failed sync covered stay readable, and no later sync writes them out.
     pub fn fail_syncs(&self, count: u32) {
         self.state().syncs_to_fail = count;
+    }
+
+    /// Of all files, whatever is cached.
+    pub fn fail_reads(&self, do_fail: bool) {
+        self.state().do_reads_fail = do_fail;
     }
 
     pub fn set_capacity(&self, bytes: Option<u64>) {
@@ -205,6 +212,9 @@ struct SimFile {
 
 impl File for SimFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.disk.state().do_reads_fail {
+            return Err(Errno::IO.into());
+        }
         lock(&self.content).read(offset as usize, buffer, self.uses_cache)
     }
 

@@ -20,7 +20,7 @@ mod sealing;
 mod shards;
 mod survey;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU32;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
@@ -37,7 +37,7 @@ use presence::Presence;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use reminders::Reminders;
-pub use role::Routes;
+pub use role::{Line, Routes};
 use scree_base::{Charter, Incarnation, Instant, Lane, NodeId, PublicKeys, Rope, SecretKey, Verified};
 use seal::{Seal, Status, Ticket};
 pub use sealing::{Sealed, Sealing};
@@ -82,8 +82,8 @@ pub struct MeshEndpoint {
     heard_at: Instant,
     /// When a packet last came that it had signed, and that did not open.
     misheard_at: Instant,
-    /// When any neighbour last sent a frame.
-    frame_at: Option<Instant>,
+    /// When each of a member's lines last brought a frame.
+    frames_at: BTreeMap<Line, Instant>,
 
     outbox: Outbox,
     narrowing: Narrowing,
@@ -168,7 +168,7 @@ impl MeshEndpoint {
             presence: Presence::new(Instant::START, incarnation),
             heard_at: Instant::START,
             misheard_at: Instant::START,
-            frame_at: None,
+            frames_at: BTreeMap::new(),
             outbox: Outbox::default(),
             narrowing: Narrowing::default(),
             session: 0,
@@ -267,8 +267,8 @@ impl MeshEndpoint {
 
 impl Machine for MeshEndpoint {
     fn handle_input(&mut self, now: Instant, input: Input) {
-        if matches!(input, Input::Frame(..)) {
-            self.frame_at = Some(now);
+        if let Input::Frame(from, _) = input {
+            self.note_frame(now, from);
         }
         if let Some(arrival) = self.slide.handle_input(now, input) {
             self.handle_arrival(now, arrival);

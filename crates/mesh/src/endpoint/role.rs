@@ -14,6 +14,17 @@ use super::{MeshEndpoint, TOLD_TERM_MAX};
 use crate::limits::{ROUTES_BYTES_MAX, SHARED_EXCLUSIONS_MAX};
 use crate::link_tuning::{HEARTBEAT_INTERVAL, HEARTBEAT_PATIENCE};
 use crate::router::Summary;
+use crate::{Connection, Side};
+
+/// A line that is silent for longer has missed a heartbeat.
+const LINE_SILENCE: Duration = HEARTBEAT_INTERVAL.saturating_add(HEARTBEAT_PATIENCE);
+
+/// One direction of a member's link to a neighbour. A firewall may pass one and not the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Line {
+    pub peer: NodeId,
+    pub is_dialled: bool,
+}
 
 /// What a leader has learnt of the mesh. Only speed depends on it, so it may be lost, late or repeated.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -42,9 +53,26 @@ impl MeshEndpoint {
         self.slide.term().is_some()
     }
 
-    /// Whether a neighbour has lately sent anything. While they hear one member, they send heartbeats to all.
-    pub fn hears_neighbours(&self, now: Instant) -> bool {
-        self.frame_at.is_some_and(|at| now - at < HEARTBEAT_INTERVAL + HEARTBEAT_PATIENCE)
+    /// The lines that have lately brought this member anything. While neighbours hear one member, they send heartbeats to all.
+    pub fn lines_heard(&self, now: Instant) -> Vec<Line> {
+        self.frames_at.iter().filter(|&(_, &at)| now - at < LINE_SILENCE).map(|(&line, _)| line).collect()
+    }
+
+    /// Has a leader send heartbeats on those for a while, as its followers do.
+    pub fn try_lines(&mut self, now: Instant, lines: &[Line]) {
+        lines.iter().for_each(|line| self.slide.try_link(now, line.peer.end()));
+    }
+
+    /// Since the far end last showed that it runs, or else since the start of the term.
+    pub fn silence(&self, now: Instant) -> Duration {
+        now - self.presence.seen_at
+    }
+
+    /// The charter bounds how many lines there are.
+    pub(super) fn note_frame(&mut self, now: Instant, Connection { peer, side }: Connection) {
+        if self.is_member && self.frames_at.insert(Line { peer, is_dialled: side == Side::Dialled }, now).is_none() {
+            self.frames_at.retain(|line, _| self.slide.charter.is_neighbour(line.peer));
+        }
     }
 
     /// This member has been elected in `term`, which is above 0. It means nothing to a lone end.
@@ -80,6 +108,7 @@ impl MeshEndpoint {
         let (charter, key) = (self.slide.charter.clone(), self.slide.key.clone());
         let mut follower = MeshEndpoint::new(charter, key, self.settings.clone(), self.rng.random());
         (follower.is_member, follower.sealer) = (true, self.sealer.take());
+        follower.frames_at = std::mem::take(&mut self.frames_at);
         follower.slide.follow_after(now, &mut self.slide);
         follower.import_routes(now, self.export_routes(now));
         *self = follower;

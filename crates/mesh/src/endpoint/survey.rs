@@ -40,7 +40,7 @@ impl MeshEndpoint {
             copies: self.router.paths().len().max(1),
             shards_needed: self.router.shards_needed(),
             starved: self.router.is_behind() || self.layer() != Layer::Fast,
-            silence_s: (now - self.presence.seen_at).as_secs_f32(),
+            silence_s: self.silence(now).as_secs_f32(),
             misheard: self.misheard_at > self.heard_at,
             neighbours_up: self.neighbours_up(now),
             undelivered_bytes: self.outbox.unacked_bytes(),

@@ -160,6 +160,13 @@ impl Slide {
         self.switch.iter_mut().for_each(|switch| switch.set_term(now, None));
     }
 
+    /// Has a member keep up that link for a while, as a follower would.
+    pub fn try_link(&mut self, now: Instant, link: NodeId) {
+        if let Some(switch) = self.switch.as_mut().filter(|_| self.charter.is_neighbour(link)) {
+            switch.want(now, link);
+        }
+    }
+
     /// The links that a follower is to keep up before any others.
     pub fn prefer(&mut self, links: impl Iterator<Item = NodeId>) {
         if let Some(switch) = &mut self.switch {

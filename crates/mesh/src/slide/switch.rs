@@ -204,7 +204,7 @@ impl Switch {
     }
 
     /// Keeps up connections to all its members for a while.
-    fn want(&mut self, now: Instant, link: NodeId) {
+    pub fn want(&mut self, now: Instant, link: NodeId) {
         for &peer in self.groups.get(&link).map_or(&[link][..], Vec::as_slice) {
             self.wanted.entry(peer).or_default().until = now + KEEP_TIME;
         }

@@ -133,6 +133,11 @@ impl Backfiller {
             .then(|| self.holes.positions() + group.damaged.positions())
     }
 
+    /// Some of this disk cannot be read, or its upkeep fails.
+    pub fn is_impaired(&self) -> bool {
+        !self.inventory.unreadable.is_empty() || self.failure.is_some()
+    }
+
     pub(super) fn note_job_begun(&mut self) {
         self.group.iter_mut().for_each(|group| group.stored_before_job = group.stored);
     }

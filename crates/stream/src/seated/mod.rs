@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use scree_base::{Charter, Instant, SecretKey, Verified};
-use scree_group::{Member, Read, Roster, Seat, Transmit};
+use scree_group::{Fitness, Member, Read, Roster, Seat, Transmit};
 use scree_log::Disk;
 
 use self::replica::Replica;
@@ -117,6 +117,11 @@ impl<E: Machine> Seated<E> {
         let result = feed(&mut replica.member);
         replica.settle(now);
         Some(result)
+    }
+
+    /// What probes and the clients' reads show of the disk. A leader yields to a member that is fitter.
+    pub fn set_fitness(&mut self, fitness: Fitness) {
+        self.replica_mut().into_iter().for_each(|replica| replica.fitness = fitness);
     }
 
     pub fn poll_transmit(&mut self) -> Option<Transmit> {

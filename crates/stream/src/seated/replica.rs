@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use scree_base::{Charter, Instant, NodeId, SecretKey, Signed, Verified, decode, encode};
-use scree_group::{Config, Event, Member, Roster};
+use scree_group::{Config, Event, Fitness, Member, Roster, TICK};
 use scree_log::Disk;
 
 use super::applied::{Applied, Notes};
@@ -18,7 +18,7 @@ use crate::backfill::Backfiller;
 use crate::endpoint::{Machine, Parts};
 use crate::identity::Identity;
 use crate::job::{GroupState, Outcome, Purpose, Task};
-use crate::limits::{GROUP_SLACK_BYTES, group_log_bytes_max};
+use crate::limits::{CHORE_PATIENCE, GROUP_SLACK_BYTES, group_log_bytes_max};
 use crate::outbox::Outbox;
 use crate::recovery::tenure::Tenure;
 use crate::{Done, Endpoint, Job, MeshCall, OpenError, Receipt, Report, Settings, State, Store, Worker};
@@ -33,9 +33,11 @@ pub struct Replica<E> {
     /// Of the last term in which this member led.
     farewell: Option<Farewell>,
     headroom: Headroom,
-    /// Whether each worker has a job.
+    /// Whether the commit worker has a job, and for how many ticks the other has had its own.
     is_writing: bool,
-    is_tending: bool,
+    tending_ticks: Option<u32>,
+    /// What the process has found of the disk, outside those jobs.
+    pub fitness: Fitness,
     /// They go ahead of the machine's.
     calls: VecDeque<MeshCall>,
     /// Of the last input.
@@ -88,7 +90,8 @@ impl<E: Machine> Replica<E> {
             farewell: None,
             headroom: Headroom::new(E::END, &settings),
             is_writing: false,
-            is_tending: false,
+            tending_ticks: None,
+            fitness: Fitness::Fit,
             calls: VecDeque::new(),
             now,
             identity,
@@ -235,7 +238,18 @@ impl<E: Machine> Replica<E> {
         }
     }
 
+    fn review_fitness(&mut self) {
+        self.tending_ticks.iter_mut().for_each(|ticks| *ticks = ticks.saturating_add(1));
+        let of_upkeep = match self.tending_ticks {
+            Some(ticks) if TICK * ticks >= CHORE_PATIENCE => Fitness::Hung,
+            _ if self.backfiller().is_impaired() => Fitness::Impaired,
+            _ => Fitness::Fit,
+        };
+        self.member.set_fitness(of_upkeep.min(self.fitness));
+    }
+
     fn tick(&mut self, now: Instant) {
+        self.review_fitness();
         self.review_headroom(now);
         self.renew_soft_state();
         self.member.handle_timeout(now);
@@ -309,7 +323,11 @@ impl<E: Machine> Endpoint for Replica<E> {
 
     fn handle_done(&mut self, now: Instant, done: Done) {
         let is_write = matches!(&done.0, Outcome::Group(done) if done.worker() == scree_group::Worker::Commit);
-        *if is_write { &mut self.is_writing } else { &mut self.is_tending } = false;
+        if is_write {
+            self.is_writing = false;
+        } else {
+            self.tending_ticks = None;
+        }
         match (done.0, self.role.as_mut().expect("it has a role")) {
             (Outcome::Group(done), _) => self.member.handle_done(done),
             // The log may have been reset meanwhile.
@@ -342,11 +360,11 @@ impl<E: Machine> Endpoint for Replica<E> {
                 self.propose();
                 of_group(&mut self.member, scree_group::Worker::Commit).inspect(|_| self.is_writing = true)
             }
-            Worker::Background if !self.is_tending => {
+            Worker::Background if self.tending_ticks.is_none() => {
                 let job = of_group(&mut self.member, scree_group::Worker::Background)
                     .or_else(|| Some(Job(Task::Encode(self.poll_state(now)?.into()))))
                     .or_else(|| self.poll_chore(now));
-                job.inspect(|_| self.is_tending = true)
+                job.inspect(|_| self.tending_ticks = Some(0))
             }
             _ => None,
         }

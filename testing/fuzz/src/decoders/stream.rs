@@ -124,6 +124,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
     let item = |kind| Item { session, number: 18, kind, body: first_batch().into() }.encode().join().into();
     vec![
         encode(&SenderStatus {
+            is_late: true,
             speaker,
             claim: Some(Claim { ballot, challenge: session, turn: 11, anchor: generation, confirmed: generation }),
             standing,

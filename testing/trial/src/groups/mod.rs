@@ -2,6 +2,7 @@
 
 mod demand;
 mod end;
+pub mod lasting;
 mod nemesis;
 mod world;
 
@@ -20,7 +21,7 @@ use crate::{Dice, Tally};
 /// The sender's seats and the receiver's, by the seed.
 const SHAPES: [[usize; 2]; 8] = [[3, 3], [3, 1], [1, 3], [5, 5], [3, 3], [5, 3], [3, 5], [1, 1]];
 
-/// One seed's run: a storm of faults, then a calm in which all must finish.
+/// One seed's run: a storm of faults, a calm in which all must finish, and a lasting fault at each group.
 pub fn run_trial(seed: u64) -> Result<Tally, Violation> {
     let mut dice = Dice::seed_from_u64(!seed);
     let seats = SHAPES[seed as usize % SHAPES.len()];
@@ -40,6 +41,10 @@ pub fn run_trial(seed: u64) -> Result<Tally, Violation> {
     }
     world.tally.add("messages output in the storm", world.checker.output());
     (world.load, world.twins.load) = (0.0, 0.0);
+    calm(&mut world, &mut nemesis)?;
+    lasting::strike_leader(&mut world, |world| &mut world.senders)?;
+    calm(&mut world, &mut nemesis)?;
+    lasting::strike_leader(&mut world, |world| &mut world.receivers)?;
     calm(&mut world, &mut nemesis)?;
     read_again(&mut world)?;
     world.tally.add("runs that pruned", world.receivers.report().is_some_and(|it| it.pruned_through > 0).into());

@@ -7,6 +7,7 @@ mod seeds;
 mod storage;
 mod successors;
 mod wrong_folders;
+mod yielding;
 
 use std::time::Duration;
 

@@ -18,6 +18,7 @@ fn a_fixed_set_passes_and_reaches_the_rare_branches() {
         "disks rolled back",
         "handovers",
         "handshakes replayed",
+        "lasting faults",
         "lone ends grown",
         "members replaced",
         "receipts forged",
