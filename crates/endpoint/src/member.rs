@@ -115,6 +115,7 @@ impl<R: Role> Parts<R> {
                     tracing::debug!(%error, %from, "dropped a member's frame");
                 }
             }
+            Arrival::Part(from) => drop(order(&self.driver, |member| member.handle_part(&from))),
             Arrival::Hangup(from) => drop(order(&self.driver, |member| member.handle_hangup(&from))),
             Arrival::Gossip(from, frame) => match decode(&frame) {
                 Ok(Gossip::Routes(routes)) => self.mesh_endpoint.call(move |mesh_endpoint, now| {

@@ -5,7 +5,7 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustls::{ServerConnection, Stream};
 use scree_base::PublicKey;
@@ -20,6 +20,11 @@ const HANDSHAKES_MAX: usize = 32;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
 /// TLS asks for 4 KiB at a time, which would take dozens of system calls for one append.
 const READ_BYTES: usize = 256 << 10;
+
+/// While a frame of the bulk lane takes longer than this, the member hears as often that it moves.
+const PART_GAP: Duration = Duration::from_millis(250);
+/// One record of TLS.
+const PART_BYTES: usize = 16 << 10;
 
 type Deliver = Box<dyn Fn(Arrival) + Send + Sync>;
 
@@ -160,9 +165,16 @@ impl Shared {
             if length > FRAME_BYTES_MAX {
                 return Err(io::Error::other("its frame is too long"));
             }
-            let mut frame = Vec::with_capacity(length);
-            if (&mut stream).take(length as u64).read_to_end(&mut frame)? < length {
-                return Err(ErrorKind::UnexpectedEof.into());
+            let (mut frame, mut told_at) = (Vec::with_capacity(length), Instant::now());
+            while frame.len() < length {
+                if channel == Channel::Bulk && told_at.elapsed() >= PART_GAP {
+                    (self.deliver)(Arrival::Part(key));
+                    told_at = Instant::now();
+                }
+                let part = PART_BYTES.min(length - frame.len());
+                if (&mut stream).take(part as u64).read_to_end(&mut frame)? < part {
+                    return Err(ErrorKind::UnexpectedEof.into());
+                }
             }
             let arrival = if channel == Channel::Gossip { Arrival::Gossip } else { Arrival::Frame };
             (self.deliver)(arrival(key, frame.into()));

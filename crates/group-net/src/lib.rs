@@ -50,6 +50,8 @@ pub enum Arrival {
     Frame(PublicKey, Bytes),
     /// For [`scree_group::Member::handle_hangup`].
     Hangup(PublicKey),
+    /// For [`scree_group::Member::handle_part`].
+    Part(PublicKey),
     /// From [`Transport::gossip`].
     Gossip(PublicKey, Bytes),
 }

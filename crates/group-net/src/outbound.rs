@@ -1,28 +1,33 @@
 //! One channel to one peer: a bounded queue, and a thread that dials and writes.
 
 use std::io::{self, IoSlice, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, sockopt};
 use rustls::Connection;
 use scree_base::Rope;
 use scree_group::Holder;
-use scree_net::Tls;
+use scree_net::{BlackHoles, Tls, call, progress};
 
 use crate::{Channel, GREETING, PATIENCE};
 
 /// As much as a follower takes before it has synced. Frames beyond either bound are dropped.
 const QUEUE_BYTES_MAX: usize = 64 << 20;
 const QUEUE_FRAMES_MAX: usize = 1024;
+/// On a narrow line, minutes of short frames can gather behind the appends.
+const BULK_FRAMES_MAX: usize = 16 * QUEUE_FRAMES_MAX;
 /// Well under an election timeout, so that a member that starts hears its leader first.
 const DIAL_PERIOD: Duration = Duration::from_millis(40);
 const DIAL_TIMEOUT: Duration = Duration::from_millis(250);
+/// One in so many dials in a row waits for [`PATIENCE`], in case the round trip is longer than that.
+const DIALS_PER_PATIENT_DIAL: u64 = 8;
 
 /// Dropping it ends the thread.
 pub struct Link {
@@ -37,13 +42,26 @@ struct Writer {
     frames: Receiver<Rope>,
     queued_bytes: Arc<AtomicUsize>,
     is_dropped: bool,
+    black_holes: BlackHoles<SocketAddr>,
+    /// Since the last that was answered.
+    dials: u64,
 }
 
 impl Link {
     pub fn start(tls: Arc<Tls>, peer: Holder, channel: Channel) -> io::Result<Link> {
-        let (sender, frames) = mpsc::sync_channel(QUEUE_FRAMES_MAX);
+        let (sender, frames) =
+            mpsc::sync_channel(if channel == Channel::Bulk { BULK_FRAMES_MAX } else { QUEUE_FRAMES_MAX });
         let link = Link { frames: sender, queued_bytes: Arc::default() };
-        let writer = Writer { tls, peer, channel, frames, queued_bytes: link.queued_bytes.clone(), is_dropped: false };
+        let writer = Writer {
+            tls,
+            peer,
+            channel,
+            frames,
+            queued_bytes: link.queued_bytes.clone(),
+            is_dropped: false,
+            black_holes: BlackHoles::default(),
+            dials: 0,
+        };
         thread::Builder::new().name("group-out".into()).spawn(|| writer.run()).map(|_| link)
     }
 
@@ -69,22 +87,38 @@ impl Writer {
     }
 
     fn dial_and_write(&mut self) -> io::Result<()> {
-        let mut socket = TcpStream::connect_timeout(&self.peer.address, DIAL_TIMEOUT)?;
-        socket.set_nodelay(true)?;
+        let socket = self.dial()?;
+        let outcome = self.write_all(&socket);
+        self.black_holes.handle_end(self.peer.address, progress(&socket));
+        outcome
+    }
+
+    fn dial(&mut self) -> io::Result<TcpStream> {
+        self.dials += 1;
+        let timeout = if self.dials.is_multiple_of(DIALS_PER_PATIENT_DIAL) { PATIENCE } else { DIAL_TIMEOUT };
+        let (any_source, address) = (([0; 4], 0).into(), self.peer.address);
+        let socket = call(any_source, address, self.dials, self.black_holes.segment_bytes_max(address))?;
+        poll(&mut [PollFd::new(&socket, PollFlags::OUT)], timeout.try_into().ok().as_ref())?;
+        socket.take_error()?.map_or_else(|| socket.peer_addr(), Err)?;
+        self.dials = 0;
+        socket.set_nonblocking(false).map(|()| socket)
+    }
+
+    /// No write is timed. The kernel gives the connection up once nothing is acknowledged.
+    fn write_all(&mut self, mut socket: &TcpStream) -> io::Result<()> {
         socket.set_read_timeout(Some(PATIENCE))?;
-        socket.set_write_timeout(Some(PATIENCE))?;
-        sockopt::set_tcp_user_timeout(&socket, PATIENCE.as_millis() as u32)?;
+        sockopt::set_tcp_user_timeout(socket, PATIENCE.as_millis() as u32)?;
         let mut connection = self.tls.client(&[self.peer.key]).map_err(io::Error::other)?;
         connection.complete_io(&mut socket)?;
         if connection.is_handshaking() {
             return Err(io::ErrorKind::TimedOut.into());
         }
-        write(&mut connection, &socket, [&scree_base::encode(&(GREETING, self.channel))[..]].into_iter())?;
+        write(&mut connection, socket, [&scree_base::encode(&(GREETING, self.channel))[..]].into_iter())?;
         while !self.is_dropped {
             if let Some(frame) = self.take(DIAL_PERIOD) {
                 let length = (frame.len() as u32).to_le_bytes();
-                write(&mut connection, &socket, [&length[..]].into_iter().chain(frame.strands()))?;
-            } else if rustix::net::recv(&socket, &mut [0], RecvFlags::DONTWAIT) != Err(Errno::WOULDBLOCK) {
+                write(&mut connection, socket, [&length[..]].into_iter().chain(frame.strands()))?;
+            } else if rustix::net::recv(socket, &mut [0], RecvFlags::DONTWAIT) != Err(Errno::WOULDBLOCK) {
                 // An idle channel must notice that its peer has restarted, or a new leader's first append is lost.
                 return Err(io::ErrorKind::ConnectionAborted.into());
             }

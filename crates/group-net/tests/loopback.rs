@@ -34,6 +34,7 @@ fn start(number: u8, roster: &Roster, socket: TcpListener) -> Node {
     let (sender, arrivals) = mpsc::channel();
     let deliver = move |arrival| match arrival {
         Arrival::Frame(_, frame) if frame.len() > 1 << 20 => std::thread::sleep(LONG),
+        Arrival::Part(_) => {}
         arrival => drop(sender.send(arrival)),
     };
     let transport = Transport::start(&secret(number), roster, socket, deliver).unwrap();

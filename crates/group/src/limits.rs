@@ -30,6 +30,10 @@ pub const PATIENCE_SILENCE: Patience = Patience { min: 100, max: 6400 };
 pub const PATIENCE_TRICKLE: Patience = Patience { min: 1000, max: 1 << 32 };
 /// After so many times its present length without a use, a patience is short again.
 pub const PATIENCE_MEMORY: u64 = 64;
+/// Between two markers on a lane that echoes none.
+pub const MARKER_TICKS_MAX: u64 = 25;
+/// A long frame of which no part has arrived for this long has stopped moving.
+pub const CROSSING_TICKS: u64 = 100;
 pub const DISK_RETRY_TICKS: u64 = 25;
 pub const RESET_RETRY_TICKS: u64 = 100;
 const _: () = assert!(LEASE_TICKS + HEARTBEAT_TICKS < ELECTION_TICKS.start);
@@ -57,6 +61,8 @@ pub const ENTRY_OVERHEAD_BYTES: usize = 256;
 pub const APPEND_ENTRIES_MAX: usize = APPEND_BYTES / ENTRY_OVERHEAD_BYTES + 1;
 /// To one follower. Further entries wait, and then share an append.
 pub const APPENDS_IN_FLIGHT_MAX: usize = 256;
+/// To a follower that lacks more than [`UNCOMMITTED_BYTES_MAX`]. So no more is under way than a transport queues.
+pub const LONG_APPENDS_IN_FLIGHT_MAX: usize = UNCOMMITTED_BYTES_MAX / (2 * APPEND_BYTES);
 /// Proposals are refused beyond this. It is 50 ms at 600 MB/s.
 pub const UNCOMMITTED_BYTES_MAX: usize = 32 << 20;
 /// A member whose disk is this far behind takes no more entries.

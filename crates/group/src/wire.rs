@@ -82,6 +82,17 @@ pub enum Body {
     TakeOver,
     /// The blobs are the application's, and no part of the log.
     Direct,
+    Crossing(Crossing),
+}
+
+/// How far frames have got on the bulk lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Crossing {
+    /// Follows so many on that lane.
+    Marker(u64),
+    Echo(u64),
+    /// Rises while a long one arrives.
+    Parts(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -147,11 +158,15 @@ impl Body {
     }
 
     pub fn lane(&self) -> Lane {
-        if matches!(self, Body::Append { .. } | Body::Snapshot(_) | Body::Reset(_) | Body::Direct) {
+        if self.carries_log() || matches!(self, Body::Direct | Body::Crossing(Crossing::Marker(_))) {
             Lane::Bulk
         } else {
             Lane::Live
         }
+    }
+
+    pub(crate) fn carries_log(&self) -> bool {
+        matches!(self, Body::Append { .. } | Body::Snapshot(_) | Body::Reset(_))
     }
 
     fn is_valid(&self, term: u64, blobs: &[u32]) -> bool {
@@ -173,6 +188,6 @@ impl Body {
         // Raft takes a message of term 0 for one of its own.
         has_shape
             && term <= NUMBER_MAX
-            && (term > 0 || matches!(self, Body::Status(_) | Body::Roster(_) | Body::Direct))
+            && (term > 0 || matches!(self, Body::Status(_) | Body::Roster(_) | Body::Direct | Body::Crossing(_)))
     }
 }

@@ -50,6 +50,8 @@ pub const FETCH_BYTES_MAX: usize = 1 << 20;
 
 /// A member that has asked a peer for a backfill asks again after this, and then another if it can.
 pub const PEER_PATIENCE: Duration = Duration::from_secs(2);
+/// It waits twice as long as the last answer took, if that is longer, and counts no more than this of that.
+pub const PEER_DELAY_MAX: Duration = Duration::from_secs(60);
 /// A member tells its peers of this many runs of positions that it holds. The last stands for all further ones.
 pub const PEER_SPANS_MAX: usize = 1024;
 /// Between two writes of damaged batches from a member's memory.

@@ -1,12 +1,16 @@
 //! Frames between machines, which it loses, repeats, delays and reorders.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use rand::Rng;
+use scree_base::Lane;
 use scree_group::wire::Message;
 
 use crate::Millis;
+
+/// What a transport queues.
+const QUEUE_BYTES_MAX: u64 = 64 << 20;
 
 #[derive(Clone, Copy, Default)]
 pub struct Weather {
@@ -41,6 +45,10 @@ pub struct Network {
     pub cuts: BTreeSet<(usize, usize)>,
     /// What meets a cut arrives when that ends, as it does over TCP.
     pub holds_at_cuts: bool,
+    /// The bytes a millisecond at which the bulk lanes reach each of these machines, taken together.
+    pub narrow: BTreeMap<usize, u64>,
+    /// What waits for each such line, with its author and when it will have crossed.
+    queues: BTreeMap<usize, VecDeque<(usize, Millis)>>,
     filter: Option<Filter>,
     under_way: BTreeMap<(Millis, u64), Frame>,
     held: Vec<Frame>,
@@ -74,13 +82,33 @@ impl Network {
             Some(filter) => filter(frame.from, frame.to, &Message::decode(&frame.bytes).unwrap()),
             None => Fate::Pass,
         };
-        if fate == Fate::Hold {
+        let is_bulk = || Message::decode(&frame.bytes).is_ok_and(|message| message.body.lane() == Lane::Bulk);
+        if let Some(&rate) = self.narrow.get(&frame.to).filter(|_| fate == Fate::Pass && is_bulk()) {
+            self.queue(now, frame, rate);
+        } else if fate == Fate::Hold {
             self.held.push(frame);
         } else if fate == Fate::Pass && !rng.random_bool(loss) {
             for _ in 0..1 + u8::from(rng.random_bool(repeats)) {
                 let longest = if rng.random_bool(stragglers) { 3000 } else { jitter };
                 self.deliver_at(now + 1 + rng.random_range(0..=longest), frame.clone());
             }
+        }
+    }
+
+    /// From whom to whom a frame is crossing a narrow line.
+    pub fn crossings(&self, now: Millis) -> Vec<(usize, usize)> {
+        let first = |(&to, queue): (_, &VecDeque<(_, _)>)| Some((queue.iter().find(|&&(_, due)| due > now)?.0, to));
+        self.queues.iter().filter_map(first).collect()
+    }
+
+    fn queue(&mut self, now: Millis, frame: Frame, rate: u64) {
+        let queue = self.queues.entry(frame.to).or_default();
+        while queue.pop_front_if(|(_, due)| *due <= now).is_some() {}
+        let free_at = queue.back().map_or(now, |&(_, due)| due);
+        if (free_at - now) * rate < QUEUE_BYTES_MAX {
+            let due = free_at + frame.bytes.len() as u64 / rate;
+            queue.push_back((frame.from, due));
+            self.deliver_at(due + 1, frame);
         }
     }
 

@@ -69,6 +69,7 @@ pub fn run(seat: usize, addresses: &[SocketAddr], folder: &Path, rate: u32) -> R
         let wake = if rate > 0 { tick.min(load.next_batch_at) } else { tick };
         match inputs.recv_timeout(wake.saturating_duration_since(Instant::now())) {
             Ok(Input::Arrival(Arrival::Frame(from, frame))) => member.handle_frame(&from, &frame)?,
+            Ok(Input::Arrival(Arrival::Part(from))) => member.handle_part(&from),
             Ok(Input::Arrival(Arrival::Hangup(from))) => member.handle_hangup(&from),
             Ok(Input::Done(done)) => member.handle_done(done),
             Ok(Input::HandOver) => _ = member.hand_over(None)?,

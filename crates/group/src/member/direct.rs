@@ -18,8 +18,16 @@ impl Member {
     /// shares a lane with appends. The peer refuses more than [`DIRECT_BYTES_MAX`](crate::DIRECT_BYTES_MAX).
     pub fn send_direct(&mut self, to: Seat, blobs: Vec<Bytes>) {
         if self.incarnation_of(to).is_some() {
+            if blobs.len() > 1 {
+                self.peers[to].passage.note_direct();
+            }
             self.send(to, Body::Direct, blobs);
         }
+    }
+
+    /// Whether one of several blobs may still be on its way. Another would only queue behind it.
+    pub fn is_direct_under_way(&self, to: Seat) -> bool {
+        self.peers[to].passage.has_direct()
     }
 
     pub fn poll_direct(&mut self) -> Option<(Seat, Vec<Bytes>)> {

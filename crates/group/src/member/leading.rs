@@ -102,6 +102,9 @@ impl Member {
         // An adoption can take as long as any snapshot.
         let is_due =
             committed < tail.end().index && !tail.is_adopting() && sound_peers >= self.config.roster.majority();
+        let is_on_its_way =
+            |seat| self.replica.matched(seat) > committed || self.peers[seat].passage.is_moving(self.tick);
+        let is_due = is_due && !self.has_majority(is_on_its_way);
         let stuck = &mut self.reign.as_mut().expect("it leads").stuck;
         *stuck = (committed, if is_due && stuck.0 == committed { stuck.1 + 1 } else { 0 });
         stuck.1 >= STUCK_TICKS
@@ -126,6 +129,7 @@ impl Member {
     fn reset_if_diverged(&mut self, seat: Seat) {
         let Follower { has_diverged, reset_at, .. } = self.peers[seat].follower;
         let is_due = has_diverged && self.may_overwrite(seat) && !is_within(reset_at, RESET_RETRY_TICKS, self.tick);
+        let is_due = is_due && !self.peers[seat].passage.has_order();
         if is_due && (self.replica.committed().is_renewed() || self.id_of(seat).is_voter) {
             self.peers[seat].follower.reset_at = Some(self.tick);
             let snapshot = self.replica.tail().snapshot().clone();

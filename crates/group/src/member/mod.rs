@@ -7,6 +7,7 @@ mod fitness;
 mod leading;
 mod membership;
 mod outbox;
+mod passage;
 mod peer;
 mod proposals;
 mod receive;
@@ -134,6 +135,7 @@ impl Member {
         }
         if self.tick.is_multiple_of(HEARTBEAT_TICKS) {
             self.send_soft_state();
+            self.send_markers();
         }
         if self.replica.leads() {
             self.tick_leader()

@@ -103,6 +103,9 @@ impl Member {
     /// Votes and answers to appends wait for all writes so far. A leader or a candidate asks while it syncs, since it
     /// counts itself only afterwards. A heartbeat's reply promises nothing of a disk, so a slow one does not look dead.
     fn send_in(&mut self, term: u64, seat: Seat, body: Body, blobs: Vec<Bytes>) {
+        if body.carries_log() {
+            self.peers[seat].passage.note_order();
+        }
         let (replica, roster) = (&self.replica, &self.config.roster);
         let (incarnation, is_current, to) = (replica.incarnation(), replica.is_current(), self.peers[seat].incarnation);
         let must_wait = matches!(body, Body::Vote { .. } | Body::Ack(_) | Body::Reject { .. });

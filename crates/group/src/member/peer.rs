@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use scree_base::Incarnation;
 
+use super::passage::Passage;
 use crate::entry::Point;
 use crate::limits::SILENCE_TICKS;
 use crate::replica::Round;
@@ -20,6 +21,7 @@ pub struct Peer {
     pub other_stream_at: Option<u64>,
     pub status: Option<Status>,
     pub soft_state: Bytes,
+    pub passage: Passage,
     pub grant: Option<Grant>,
     /// The last term that it has helped this member to win in a cold election.
     pub elected_in: Option<u64>,

@@ -54,6 +54,7 @@ impl Member {
         match body {
             Body::Status(status) => self.handle_status(seat, status, &blobs[0]),
             _ if header.to != Some(self.replica.incarnation()) => {}
+            Body::Crossing(crossing) => self.handle_crossing(seat, crossing),
             Body::Direct => self.handle_direct(seat, blobs),
             Body::VoteRequest { .. } | Body::Vote { .. } => self.handle_election(seat, header, &body),
             Body::Ack(_) | Body::Reject { .. } | Body::Diverged | Body::HeartbeatReply { .. } => {
@@ -121,7 +122,7 @@ impl Member {
                 return;
             }
         }
-        self.replica.handle(id, header.term, body, Cargo::None);
+        self.replica.handle_answer(id, header.term, body, self.peers[seat].passage.has_order());
     }
 
     /// From a leader.

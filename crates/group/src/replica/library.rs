@@ -113,7 +113,9 @@ impl View {
                 Message { msg_type: MsgSnapshot, snapshot: Some(self.snapshot_at(point)).into(), ..blank }
             }
             Body::TakeOver => Message { msg_type: MsgTimeoutNow, ..blank },
-            Body::Status(_) | Body::Roster(_) | Body::Diverged | Body::Reset(_) | Body::Direct => return None,
+            Body::Status(_) | Body::Roster(_) | Body::Diverged | Body::Reset(_) | Body::Direct | Body::Crossing(_) => {
+                return None;
+            }
         })
     }
 

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use raft::eraftpb::{self, Message, MessageType, MessageType::*};
-use raft::{Raft, StateRole};
+use raft::{Progress, ProgressState, Raft, StateRole};
 use rand::Rng;
 use rand_chacha::ChaCha20Rng;
 use scree_base::Incarnation;
@@ -20,6 +20,7 @@ use self::tail::Tail;
 pub use self::writes::{Barrier, Writes};
 use crate::entry::{Entry, Kind, Point, Snapshot};
 use crate::job::{Done, Step};
+use crate::limits::{APPENDS_IN_FLIGHT_MAX, LONG_APPENDS_IN_FLIGHT_MAX, UNCOMMITTED_BYTES_MAX};
 use crate::roster::Seat;
 use crate::store::Recovered;
 use crate::wire::Body;
@@ -141,6 +142,21 @@ impl Replica {
         }
     }
 
+    /// From a follower. `is_awaited` says that what it was sent may still be on its way.
+    pub fn handle_answer(&mut self, from: Id, term: u64, body: &Body, is_awaited: bool) {
+        let Progress { state, paused, matched, .. } = *self.progress(from);
+        let lack = self.tail().bytes_after(matched);
+        let appends = if lack > UNCOMMITTED_BYTES_MAX { LONG_APPENDS_IN_FLIGHT_MAX } else { APPENDS_IN_FLIGHT_MAX };
+        self.progress(from).ins.set_cap(appends);
+        if !(is_awaited && matches!(body, Body::HeartbeatReply { .. }) && term == self.term()) {
+            return self.handle(from, term, body, Cargo::None);
+        }
+        // The library takes each such reply for a sign that the last append is lost, except in this state.
+        self.progress(from).state = ProgressState::Snapshot;
+        self.handle(from, term, body, Cargo::None);
+        (self.progress(from).state, self.progress(from).paused) = (state, paused);
+    }
+
     /// Says whether more of the log is synced.
     pub fn handle_done(&mut self, done: Done) -> bool {
         let Some(end) = self.writes.handle_done(done) else { return false };
@@ -217,8 +233,7 @@ impl Replica {
         }
         let next = self.tail().end().index + 1;
         for is_voter in [false, true] {
-            let progress = self.raft.mut_prs().get_mut(Id { is_voter, ..id }.number()).expect("each peer has both");
-            *progress = raft::Progress::new(next, crate::limits::APPENDS_IN_FLIGHT_MAX);
+            *self.progress(Id { is_voter, ..id }) = Progress::new(next, APPENDS_IN_FLIGHT_MAX);
         }
         self.drive(Cargo::None, |raft| raft.send_append(id.number()));
     }
@@ -246,6 +261,10 @@ impl Replica {
     pub fn begin_incarnation(&mut self) {
         self.stand_down();
         (self.incarnation, self.join, self.is_current) = (Incarnation::draw(&mut self.rng), None, false);
+    }
+
+    fn progress(&mut self, id: Id) -> &mut Progress {
+        self.raft.mut_prs().get_mut(id.number()).expect("each peer has both")
     }
 
     fn prompt(&mut self, msg_type: MessageType, from: u64) {

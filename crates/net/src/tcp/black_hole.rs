@@ -6,8 +6,7 @@
 //! as one connection has carried data with it.
 
 use std::collections::BTreeMap;
-
-use scree_base::NodeId;
+use std::fmt::Display;
 
 /// What fits the 1,280 bytes that every IPv6 path carries, and nearly every other.
 const SMALL_SEGMENT_BYTES: u32 = 1220;
@@ -18,12 +17,11 @@ const STALLS_BEFORE_TINY: u32 = 2;
 const PROOF_BYTES: u64 = 64 << 10;
 
 /// For each neighbour, how many dialled connections have stalled as they would at a black hole, since one last carried data.
-#[derive(Default)]
-pub(crate) struct BlackHoles(BTreeMap<NodeId, u32>);
+pub struct BlackHoles<P>(BTreeMap<P, u32>);
 
 /// How far a connection got.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Progress {
+pub struct Progress {
     pub acknowledged_bytes: u64,
     /// Sent, and not acknowledged.
     pub in_flight_bytes: u64,
@@ -32,15 +30,21 @@ pub(crate) struct Progress {
     pub has_seen_gap: bool,
 }
 
-impl BlackHoles {
+impl<P> Default for BlackHoles<P> {
+    fn default() -> BlackHoles<P> {
+        BlackHoles(BTreeMap::new())
+    }
+}
+
+impl<P: Ord + Display> BlackHoles<P> {
     /// For the next dial. `None` leaves it to the kernel.
-    pub fn segment_bytes_max(&self, peer: NodeId) -> Option<u32> {
+    pub fn segment_bytes_max(&self, peer: P) -> Option<u32> {
         self.0.get(&peer).map(|&stalls| segment_bytes_after(stalls))
     }
 
     /// A dialled connection, or a spare attempt at one, has ended. Either end may have given it up, and often does so
     /// before the kernel's timer has run out.
-    pub fn handle_end(&mut self, peer: NodeId, progress: Progress) {
+    pub fn handle_end(&mut self, peer: P, progress: Progress) {
         if progress.acknowledged_bytes >= PROOF_BYTES {
             self.0.remove(&peer);
         }
@@ -59,6 +63,8 @@ fn segment_bytes_after(stalls: u32) -> u32 {
 
 #[cfg(test)]
 mod tests {
+    use scree_base::NodeId;
+
     use super::*;
 
     const PEER: NodeId = NodeId::SENDER;

@@ -4,7 +4,7 @@ use std::os::fd::AsRawFd;
 
 use crate::tcp::black_hole::Progress;
 
-pub(crate) fn progress(socket: &impl AsRawFd) -> Progress {
+pub fn progress(socket: &impl AsRawFd) -> Progress {
     let info = info(socket);
     Progress {
         acknowledged_bytes: info.tcpi_bytes_acked,

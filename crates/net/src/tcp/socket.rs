@@ -55,7 +55,7 @@ pub struct Tcp {
     listener: TcpListener,
     /// The listener's, in canonical form.
     address: SocketAddr,
-    black_holes: BlackHoles,
+    black_holes: BlackHoles<NodeId>,
     /// For each neighbour, the dials since one was last accepted or refused.
     silent_dials: BTreeMap<NodeId, u64>,
     calls_waiting: bool,

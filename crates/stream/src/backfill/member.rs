@@ -99,7 +99,7 @@ impl Backfiller {
         let (watermark, is_far_pulled) = (self.watermark(), self.pull().is_some());
         let group = self.group.as_deref_mut().expect("it is a member's");
         group.stored = member.stored().map_or(0, |point| point.position);
-        group.peers.receive(now, self.node, member, &mut self.retention);
+        group.peers.receive(now, self.node, member, &mut self.retention, &self.holes);
         let is_undecided = !self.holes.is_empty() && group.peers.awaits_stock();
         group.undecided_since = is_undecided.then(|| group.undecided_since.unwrap_or(now));
         group.is_overdue = group.undecided_since.is_some_and(|since| now - since >= PEER_PATIENCE);

@@ -2,9 +2,11 @@
 //!
 //! Each member tells the others what it holds. One that has a hole asks one peer at a time, for one fetch at a time, so
 //! that little is ever queued ahead of the group's appends. Any message may be lost, and is then asked for again.
+//! An answer counts however late it is, and teaches the asker how long to wait for the next.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -13,7 +15,7 @@ use scree_group::{Member, Seat};
 use scree_log::{Span, Spans};
 
 use crate::job::{Chore, Inventory};
-use crate::limits::{BACKFILL_BYTES_MAX, FETCH_BYTES_MAX, PEER_PATIENCE, PEER_SPANS_MAX};
+use crate::limits::{BACKFILL_BYTES_MAX, FETCH_BYTES_MAX, PEER_DELAY_MAX, PEER_PATIENCE, PEER_SPANS_MAX};
 use crate::recovery::base::{Base, BaseTip};
 use crate::retention::{Age, Retention, Watermarks};
 use crate::wire::Backfill;
@@ -23,15 +25,13 @@ use crate::wire::Backfill;
 pub enum PeerMessage {
     /// After each tending.
     Stock(Stock),
-    Ask {
-        id: u32,
-        first: u64,
-        last: u64,
-    },
-    /// The further blobs are consecutive batches, which end at `last`. There are none if the first is not held.
+    /// `id` is the asker's clock, in milliseconds.
+    Ask { id: u32, first: u64, last: u64 },
+    /// The further blobs are consecutive batches, from `first` to `last`. There are none if the first is not held.
     Give {
         id: u32,
         base: BaseTip,
+        first: u64,
         last: u64,
         /// With the first answer to each incarnation.
         ages: Vec<Age>,
@@ -51,6 +51,8 @@ pub struct Stock {
     pub confirmations: BTreeMap<String, u64>,
     /// How many positions it has yet to get.
     pub missing: u64,
+    /// The addressee's last base, and how far that is known to be this history. Only the one that is ahead can tell.
+    pub shared: Option<(BaseTip, u64)>,
 }
 
 pub struct Peers {
@@ -59,7 +61,6 @@ pub struct Peers {
     peers: BTreeMap<Seat, Peer>,
     outgoing: Vec<(Seat, PeerMessage, Vec<Bytes>)>,
     stocks: u64,
-    asks: u32,
     asked: Option<Asked>,
     /// Where the last answer ended.
     next: u64,
@@ -85,6 +86,10 @@ struct Peer {
     /// Those that have failed take turns, or a lost frame would leave all to one whose disk hangs.
     asked_at: Instant,
     rests_until: Instant,
+    /// How long its last answer took.
+    delay: Duration,
+    /// This member's last answer to it may still be on its way.
+    is_line_busy: bool,
     /// What it has given does not fit this member's log.
     is_unfit: bool,
     want: Option<(u32, Span)>,
@@ -110,6 +115,7 @@ pub enum PeerJob {
         seat: Seat,
         incarnation: Option<Incarnation>,
         id: u32,
+        first: u64,
     },
     /// Of so many arrivals.
     Fill(usize),
@@ -123,7 +129,6 @@ impl Peers {
             peers,
             outgoing,
             stocks: 0,
-            asks: 0,
             asked: None,
             next: 0,
             arrived,
@@ -134,13 +139,21 @@ impl Peers {
     }
 
     /// Takes in what has come. Peers raise the low watermarks and the confirmations, since any of them may lead next.
-    pub fn receive(&mut self, now: Instant, end: NodeId, member: &mut Member, retention: &mut Retention) {
+    pub fn receive(
+        &mut self,
+        now: Instant,
+        end: NodeId,
+        member: &mut Member,
+        retention: &mut Retention,
+        holes: &Spans,
+    ) {
         for seat in (0..member.roster().seats.len()).filter(|&seat| seat != member.seat()) {
             let (peer, incarnation) = (self.peers.entry(seat).or_default(), member.incarnation_of(seat));
             if peer.incarnation != incarnation {
                 *peer = Peer { incarnation, ..Peer::default() };
                 self.asked.take_if(|asked| asked.seat == seat);
             }
+            peer.is_line_busy = member.is_direct_under_way(seat);
         }
         while let Some((seat, blobs)) = member.poll_direct() {
             let mut blobs = blobs.into_iter();
@@ -156,11 +169,12 @@ impl Peers {
                     }
                     peer.stock = Some(stock);
                     peer.measure(&self.base);
-                    peer.raise(retention);
+                    peer.raise(&self.base, retention);
                 }
                 Some(PeerMessage::Ask { id, first, last }) => peer.want = Some((id, Span::new(first.max(1), last))),
-                Some(PeerMessage::Give { id, base, last, ages }) if id == self.asks => {
-                    self.handle_given(now, seat, (base, last), ages, blobs.collect());
+                Some(PeerMessage::Give { id, base, first, last, ages }) => {
+                    peer.delay = Duration::from_millis(clock(now).wrapping_sub(id).into()).min(PEER_DELAY_MAX);
+                    self.handle_given(now, seat, (base, Span::new(first, last)), ages, blobs.collect(), holes);
                 }
                 _ => {}
             }
@@ -170,6 +184,7 @@ impl Peers {
     pub fn send(&mut self, member: &mut Member) {
         for (seat, message, batches) in self.outgoing.drain(..) {
             member.send_direct(seat, [encode(&message).into()].into_iter().chain(batches).collect());
+            self.peers.entry(seat).and_modify(|peer| peer.is_line_busy = member.is_direct_under_way(seat));
         }
     }
 
@@ -182,11 +197,11 @@ impl Peers {
         holes: impl FnOnce() -> Spans,
         urgent: [u64; 3],
     ) -> Option<Span> {
-        if let Some(Asked { seat, .. }) = self.asked.take_if(|asked| now - asked.at >= PEER_PATIENCE) {
+        let patience = |seat| PEER_PATIENCE.max(2 * self.peers[&seat].delay);
+        if let Some(Asked { seat, .. }) = self.asked.take_if(|asked| now - asked.at >= patience(asked.seat)) {
             self.peers.entry(seat).and_modify(|peer| peer.has_failed = true);
         }
-        let waiting_bytes: usize = self.arrived.iter().flat_map(|it| &it.batches).map(Bytes::len).sum();
-        (self.asked.is_none() && (waiting_bytes as u64) < BACKFILL_BYTES_MAX).then_some(())?;
+        (self.asked.is_none() && self.has_room()).then_some(())?;
         let ready = || self.peers.iter().filter(|(_, peer)| peer.rests_until <= now);
         let offered: Spans = ready().flat_map(|(_, peer)| peer.offered.iter()).collect();
         let wanted = holes().within(&offered).without(&self.arrived.iter().map(|it| it.span).collect());
@@ -199,8 +214,8 @@ impl Peers {
         let (_, seat, held) = holders.min_by_key(|&(failed_at, seat, _)| (failed_at, Some(seat) == leader))?;
         self.peers.entry(seat).and_modify(|peer| peer.asked_at = now);
         let span = Span::new(hole.first, hole.last.min(held.last));
-        (self.asks, self.asked) = (self.asks.wrapping_add(1), Some(Asked { seat, first: span.first, at: now }));
-        self.outgoing.push((seat, PeerMessage::Ask { id: self.asks, first: span.first, last: span.last }, Vec::new()));
+        self.asked = Some(Asked { seat, first: span.first, at: now });
+        self.outgoing.push((seat, PeerMessage::Ask { id: clock(now), first: span.first, last: span.last }, Vec::new()));
         Some(span)
     }
 
@@ -210,15 +225,27 @@ impl Peers {
         let (held, unreadable) = (abridge(&inventory.held), abridge(&unreadable));
         self.stocks += 1;
         let (watermarks, confirmations) = (retention.watermarks, retention.confirmations.clone());
-        let stock =
-            Stock { serial: self.stocks, base: self.base.tip(), held, unreadable, watermarks, confirmations, missing };
-        self.outgoing.extend(self.peers.keys().map(|&seat| (seat, PeerMessage::Stock(stock.clone()), Vec::new())));
+        let stock = Stock {
+            serial: self.stocks,
+            base: self.base.tip(),
+            held,
+            unreadable,
+            watermarks,
+            confirmations,
+            missing,
+            shared: None,
+        };
+        for (&seat, peer) in &self.peers {
+            let shared = peer.stock.as_ref().map(|it| (it.base, self.base.shared_with(it.base)));
+            self.outgoing.push((seat, PeerMessage::Stock(Stock { shared, ..stock.clone() }), Vec::new()));
+        }
     }
 
     pub fn poll_job(&mut self) -> Option<Chore> {
-        let want = self.peers.iter_mut().find_map(|(&seat, peer)| Some((seat, peer.incarnation, peer.want.take()?)));
+        let mut reachable = self.peers.iter_mut().filter(|(_, peer)| !peer.is_line_busy);
+        let want = reachable.find_map(|(&seat, peer)| Some((seat, peer.incarnation, peer.want.take()?)));
         if let Some((seat, incarnation, (id, span))) = want {
-            self.job = Some(PeerJob::Fetch { seat, incarnation, id });
+            self.job = Some(PeerJob::Fetch { seat, incarnation, id, first: span.first });
             return Some(Chore::Fetch { want: id, span, bytes: FETCH_BYTES_MAX });
         }
         let follows = |one: &Arrival, next: &Arrival| (one.seat, one.span.last + 1) == (next.seat, next.span.first);
@@ -237,12 +264,17 @@ impl Peers {
     }
 
     pub fn handle_fetched(&mut self, job: PeerJob, mut found: Vec<(Backfill, Bytes)>, ages: &[Age]) {
-        let PeerJob::Fetch { seat, incarnation, id } = job else { return };
+        let PeerJob::Fetch { seat, incarnation, id, first } = job else { return };
         let Some(peer) = self.peers.get_mut(&seat).filter(|peer| peer.incarnation == incarnation) else { return };
         found.retain(|(_, body)| !body.is_empty());
         let ages = if std::mem::replace(&mut peer.has_had_ages, true) { Vec::new() } else { ages.to_vec() };
-        let given =
-            PeerMessage::Give { id, base: self.base.tip(), last: found.last().map_or(0, |(it, _)| it.last), ages };
+        let given = PeerMessage::Give {
+            id,
+            base: self.base.tip(),
+            first,
+            last: found.last().map_or(0, |(it, _)| it.last),
+            ages,
+        };
         self.outgoing.push((seat, given, found.into_iter().map(|(_, body)| body).collect()));
     }
 
@@ -297,11 +329,12 @@ impl Peers {
         &mut self,
         now: Instant,
         seat: Seat,
-        (base, last): (BaseTip, u64),
+        (base, span @ Span { first, last }): (BaseTip, Span),
         mut ages: Vec<Age>,
         batches: Vec<Bytes>,
+        holes: &Spans,
     ) {
-        let Some(Asked { first, .. }) = self.asked.take_if(|asked| asked.seat == seat) else { return };
+        let was_asked = self.asked.take_if(|asked| (asked.seat, asked.first) == (seat, first)).is_some();
         let (peer, shared) = (self.peers.get_mut(&seat).expect("each has a record"), self.base.shared_with(base));
         peer.has_failed = batches.is_empty() || !(first..=shared).contains(&last);
         if peer.has_failed {
@@ -312,8 +345,18 @@ impl Peers {
             ages.iter_mut().for_each(|age| age.position = age.position.min(shared));
             self.ages = Some(ages);
         }
-        self.next = last + 1;
-        self.arrived.push(Arrival { seat, span: Span::new(first, last), batches });
+        let is_new = holes.around(first).is_some() && !self.arrived.iter().any(|it| it.span.contains(first));
+        if is_new && (was_asked || self.has_room()) {
+            // Whoever was asked in its place will give the same.
+            self.asked.take_if(|asked| span.contains(asked.first));
+            self.next = last + 1;
+            self.arrived.push(Arrival { seat, span, batches });
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        let waiting_bytes: usize = self.arrived.iter().flat_map(|it| &it.batches).map(Bytes::len).sum();
+        (waiting_bytes as u64) < BACKFILL_BYTES_MAX
     }
 }
 
@@ -325,11 +368,13 @@ impl Peer {
         }
     }
 
-    fn raise(&self, retention: &mut Retention) {
+    fn raise(&self, own: &Base, retention: &mut Retention) {
         let Some(stock) = &self.stock else { return };
-        retention.watermarks.raise(stock.watermarks.at_most(self.shared));
+        let told = stock.shared.filter(|&(base, _)| base == own.tip() && !self.is_unfit);
+        let shared = told.map_or(0, |(_, shared)| shared).max(self.shared);
+        retention.watermarks.raise(stock.watermarks.at_most(shared));
         for (reader, position) in &mut retention.confirmations {
-            *position = stock.confirmations.get(reader).map_or(0, |&it| it.min(self.shared)).max(*position);
+            *position = stock.confirmations.get(reader).map_or(0, |&it| it.min(shared)).max(*position);
         }
     }
 }
@@ -338,6 +383,10 @@ impl Stock {
     fn spans(&self) -> Spans {
         self.held.iter().map(|&(first, last)| Span::new(first, last)).collect()
     }
+}
+
+fn clock(now: Instant) -> u32 {
+    now.since_start().as_millis() as u32
 }
 
 /// If there are too many, the last that is listed covers all the rest.

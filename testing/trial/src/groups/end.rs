@@ -107,6 +107,10 @@ impl<E: Machine + Role> End<E> {
                 self.with_member(now, frame.to, |member| member.handle_frame(&key, &frame.bytes).ok());
             }
         }
+        for (from, to) in self.network.crossings(millis(now)).into_iter().filter(|_| millis(now).is_multiple_of(250)) {
+            let key = self.public_keys[from];
+            self.with_member(now, to, |member| member.handle_part(&key));
+        }
         for (from, host) in self.hosts.iter_mut().enumerate() {
             host.deliver(arrivals);
             host.step(now, out, dice);

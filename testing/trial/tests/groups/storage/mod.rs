@@ -3,6 +3,7 @@
 mod backfills;
 mod formats;
 mod growth;
+mod narrow_lines;
 mod upkeep;
 
 use scree_log::{Disk, SimDisk};
@@ -12,12 +13,14 @@ use crate::*;
 
 /// Has the guest add about so many MiB, which takes as many fetches to backfill.
 fn write_much(world: &mut World, megabytes: usize) {
-    for _ in 0..megabytes {
-        let first = guests_counts(world).accepted_through + 1;
-        assert_eq!(machine::<Sender>(world).handle_submit(GUEST, first, &[[7; 60_000].as_slice(); 17]), None);
-        world.run_until("it to be saved", |world| guests_counts(world).saved.seq == first + 16).unwrap();
-    }
+    (0..megabytes).for_each(|_| write_megabyte(world));
     settle(world);
+}
+
+fn write_megabyte(world: &mut World) {
+    let first = guests_counts(world).accepted_through + 1;
+    assert_eq!(machine::<Sender>(world).handle_submit(GUEST, first, &[[7; 60_000].as_slice(); 17]), None);
+    world.run_until("it to be saved", |world| guests_counts(world).saved.seq == first + 16).unwrap();
 }
 
 /// The leader, and then the others.

@@ -129,3 +129,27 @@ fn a_group_whose_disks_are_full_is_cured_by_a_restart_with_a_limit() {
     full_group_is_cured_by_a_restart_with_a_limit::<Sender>();
     full_group_is_cured_by_a_restart_with_a_limit::<Receiver>();
 }
+
+/// It cannot store the snapshot from which it would learn that the new writer's history is its own.
+#[test]
+fn a_full_follower_prunes_what_is_confirmed_although_the_sender_has_a_new_leader() {
+    let world = &mut running([3, 3]);
+    world.settings.keep_bytes = Some(0);
+    (0..3).for_each(|seat| restart_on::<Receiver>(world, seat, world.receivers.hosts[seat].disk.clone()));
+    settle(world);
+    // The reader's name is taken away, so that nothing is confirmed.
+    let readers = std::mem::take(&mut world.settings.readers);
+    write_much(world, 4);
+    let full = seats::<Receiver>(world)[1];
+    let disk = world.receivers.hosts[full].disk.clone();
+    disk.set_capacity(Some(disk.used_bytes()));
+    write_megabyte(world);
+    world.run_until("a full disk", |world| report::<Receiver>(world, full).state == State::StorageFailed).unwrap();
+    fail_over::<Sender>(world);
+    world.start_all();
+    work(world);
+    world.run_for(3 * SECOND).unwrap();
+    world.settings.readers = readers;
+    world.run_until("room", |world| report::<Receiver>(world, full).state != State::StorageFailed).unwrap();
+    recover(world);
+}
