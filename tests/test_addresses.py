@@ -20,7 +20,7 @@ class Hosts:
         self._add("router", ["unshare", "--map-root-user", "--net"])
         self.run("router", "sysctl -qw net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1")
         for host, net in NETS.items():
-            self._add(host, [*self._enter("router"), "unshare", "--net"])
+            self._add(host, [*self.enter("router"), "unshare", "--net"])
             self.run("router", f"ip link add {host} type veth peer eth0 netns {self._pids[host]}")
             for side, device, number in [("router", host, 1), (host, "eth0", 2)]:
                 self.run(side, f"ip addr add 10.0.{net}.{number}/24 dev {device}")
@@ -29,7 +29,7 @@ class Hosts:
             self.run(host, f"ip route add default via 10.0.{net}.1; ip route add default via fd00:{net}::1")
 
     def run(self, host, script):
-        subprocess.run([*self._enter(host), "sh", "-ec", script], check=True)
+        subprocess.run([*self.enter(host), "sh", "-ec", script], check=True)
 
     def firewall(self, host, hook, rule, kind="filter"):
         chain = f"chain {hook} {{ type {kind} hook {hook} priority 0; {rule}; }}"
@@ -45,14 +45,14 @@ class Hosts:
                 config.write_text(re.sub(r'(?m)^listen = ".*:', f'listen = "{listen}:', config.read_text()))
             with (self._folder / node / "log").open("w") as log:
                 command = [PROGRAMS / "scree", role, "--config", config, "--links", links]
-                start(self._stack, [*self._enter(node), *command], stderr=log)
+                start(self._stack, [*self.enter(node), *command], stderr=log)
         sockets = Path(f"/proc/{self._pids['sender']}/net/tcp")
         eventually(lambda: f":{FIRST_PORT:04X} " in sockets.read_text())
 
     def assert_saves(self, messages=200):
         command = [PROGRAMS / "scree", "send", "--to", f"127.0.0.1:{FIRST_PORT}", "--patience", str(PATIENCE_S)]
         outcome = subprocess.run(
-            [*self._enter("sender"), *command], input=(b"x" * 1000 + b"\n") * messages, check=False
+            [*self.enter("sender"), *command], input=(b"x" * 1000 + b"\n") * messages, check=False
         )
         assert outcome.returncode == 0, "\n".join(map(self.log, NETS))
 
@@ -66,7 +66,7 @@ class Hosts:
         assert holder.stdout.readline() == b"up\n", "these tests need user and network namespaces"
         self._pids[host] = holder.pid
 
-    def _enter(self, host):
+    def enter(self, host):
         return ["nsenter", "--user", "--net", "--preserve-credentials", "--target", str(self._pids[host])]
 
 
