@@ -51,9 +51,7 @@ class Hosts:
 
     def assert_saves(self, messages=200):
         command = [PROGRAMS / "scree", "send", "--to", f"127.0.0.1:{FIRST_PORT}", "--patience", str(PATIENCE_S)]
-        outcome = subprocess.run(
-            [*self.enter("sender"), *command], input=(b"x" * 1000 + b"\n") * messages, check=False
-        )
+        outcome = subprocess.run([*self.enter("sender"), *command], input=(b"x" * 1000 + b"\n") * messages, check=False)
         assert outcome.returncode == 0, "\n".join(map(self.log, NETS))
 
     def log(self, node):

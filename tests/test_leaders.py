@@ -12,6 +12,7 @@ from test_groups import MEMBERS, Groups
 from test_watching import tampering, threads
 
 ADDRESSES = {node: f"127.0.1.{number}" for number, node in enumerate([*MEMBERS, "r0", "r1"], 1)}
+PEER_PORTS = "{ 7406, 7407, 7416, 7417, 7426, 7427 }"
 ADMINS = {"sender": [7402, 7412, 7422], "receiver": [7403, 7413, 7423]}
 
 
@@ -27,6 +28,7 @@ class Site:
             role = node.split(".")[0] if node in MEMBERS else "relay"
             command = [PROGRAMS / "scree", role, "--config", folder / node / "config.toml"]
             stack.callback(start(stack, [*self._enter, *command]).kill)
+        eventually(lambda: self.saves(1))
 
     def succeeds(self, command: str, text: bytes = b"") -> bool:
         words = [*self._enter, PROGRAMS / "scree", *command.split()]
@@ -50,10 +52,11 @@ def test_a_leader_whose_only_neighbour_leads_nowhere_makes_way(
     far_end: str,
 ) -> None:
     site = Site(hosts, stack, folder, [(end, "r0"), (end, "r1"), ("r1", far_end)])
-    assert site.saves(1)
     eventually(lambda: site.succeeds(f"group handover --to {end} --at {at(ADMINS[end])}"))
     ends = f"{{ {ADDRESSES[end]}, {ADDRESSES['r1']} }}"
-    hosts.firewall("router", "input", f"ip saddr {ends} ip daddr {ends} drop")
+    # A node that meets silence also calls from the host's own address.
+    detour = f"ip saddr 127.0.0.1 ip daddr {ends} th dport != {PEER_PORTS} drop"
+    hosts.firewall("router", "input", f"ip saddr {ends} ip daddr {ends} drop; {detour}")
     assert site.saves(1)
 
 
@@ -63,7 +66,7 @@ def test_members_cross_a_network_that_silently_drops_large_packets(
     folder: Path,
 ) -> None:
     hosts.run("router", "ip link set lo mtu 1500 gso_max_segs 1")
-    hosts.firewall("router", "input", "meta length > 1400 tcp dport { 7406, 7407, 7416, 7417, 7426, 7427 } drop")
+    hosts.firewall("router", "input", f"meta length > 1400 tcp dport {PEER_PORTS} drop")
     assert Site(hosts, stack, folder, [("sender", "r0"), ("r0", "r1"), ("r1", "receiver")]).saves(200)
 
 

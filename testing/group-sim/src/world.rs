@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use scree_base::{NodeId, SecretKey, Verified, encode};
 use scree_group::wire::{Body, Message};
-use scree_group::{BadFrame, BadRoster, Config, Holder, Member, Refusal, Roster, Seat};
+use scree_group::{BadFrame, BadRoster, Config, Fitness, Holder, Member, Refusal, Roster, Seat};
 use scree_log::SimDisk;
 
 use crate::application::{Application, FarEnd};
@@ -233,7 +233,7 @@ impl World {
         if !self.far.is_cut_off && self.now.is_multiple_of(25) {
             application.renew(member, &self.checker, &mut self.far).ok();
         }
-        if member.log_bytes() > log_bytes_max / 2 {
+        if member.log_bytes() > log_bytes_max / 2 && member.fitness() != Fitness::Hung {
             application.compact(member);
         }
         let transmits: Vec<_> = std::iter::from_fn(|| member.poll_transmit()).collect();

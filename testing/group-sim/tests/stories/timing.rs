@@ -1,6 +1,7 @@
 //! How long things take on the virtual clock, where a frame takes 1 ms. `--nocapture` prints the figures.
 
 use scree_base::Lane;
+use scree_group::Fitness;
 use scree_group_sim::{Fate, Millis, World};
 
 use crate::{cut_off, tell};
@@ -139,5 +140,17 @@ fn nor_does_a_follower_that_is_cut_off_or_restarts_or_mistakes_a_hangup() {
     keeps_its_leader(|world, [leader, follower, _]| {
         let key = world.machines[leader].config.key;
         world.member(follower).handle_hangup(&key);
+    });
+}
+
+#[test]
+fn a_follower_that_cannot_compact_stops_taking_entries_until_it_can() {
+    tell(|world, [leader, hung, _]| {
+        let bytes_max = world.machines[hung].config.log_bytes_max;
+        world.member(hung).set_fitness(Fitness::Hung);
+        (0..3 * bytes_max / 256).for_each(|_| assert!(world.commit_among(&[leader], 1000).is_some()));
+        assert!((bytes_max..bytes_max + 1024).contains(&world.member(hung).log_bytes()));
+        world.member(hung).set_fitness(Fitness::Fit);
+        world.recover(5000);
     });
 }

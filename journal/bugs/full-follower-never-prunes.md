@@ -1,0 +1,13 @@
+# A full follower never pruned
+
+**Found by** an independent test of the groups.
+
+**How it showed.** A follower's disk filled while a named reader was away, and the sender changed its leader. After the reader had
+confirmed everything, the follower stayed full and out of the group, also after a restart.
+
+**Cause.** A follower takes a peer's low watermark only as far as it knows their histories to be one. It cannot tell that of a peer that
+is ahead by a writer epoch, and had no room for the snapshot that would have shown it.
+
+**Fix.** The peer can tell, and says so in its stock. It names the follower's base that it has compared, and that counts for no other.
+
+**Test.** `a_full_follower_prunes_what_is_confirmed_although_the_sender_has_a_new_leader`, in `testing/trial/tests/groups/storage/upkeep.rs`.
