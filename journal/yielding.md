@@ -34,3 +34,9 @@ no end, so that some leader always gets time to warm up.
 | The ends are cut apart for 30 s, and all members have the same links | no handover |
 
 **Left.** A leader whose link to an honest relay is alive, and far narrower than a follower's, stays.
+
+## The trial's demand
+
+It first demanded a new leader after every lasting fault. In 7 of 1,200 seeds a sender whose reads all failed stayed, with the stream
+flowing: its short log was pruned or refilled within the second, and nobody needed it. That demand was wrong for this case. In its place
+the emptied receiver at the end of a seed must now be backfilled while the sending leader's reads fail.

@@ -6,7 +6,6 @@
 use scree_base::PublicKey;
 
 use super::Member;
-use super::peer::is_within;
 use crate::limits::{CROSSING_TICKS, HEARTBEAT_TICKS, MARKER_TICKS_MAX};
 use crate::roster::Seat;
 use crate::wire::{Body, Crossing};
@@ -25,7 +24,7 @@ pub struct Passage {
     /// How often this member has got a part of a frame from the peer, and how often the peer has from this member.
     parts_got: u64,
     parts_given: u64,
-    part_given_at: Option<u64>,
+    moves_until: u64,
 }
 
 impl Passage {
@@ -48,7 +47,7 @@ impl Passage {
 
     /// A long frame has lately been seen to move.
     pub fn is_moving(&self, tick: u64) -> bool {
-        is_within(self.part_given_at, CROSSING_TICKS, tick)
+        tick < self.moves_until
     }
 
     fn sent(&self) -> u64 {
@@ -73,7 +72,7 @@ impl Member {
                 (passage.passed, passage.awaited_since, passage.marker_at) = (count.min(passage.sent()), None, 0);
             }
             Crossing::Parts(count) if count != passage.parts_given => {
-                (passage.parts_given, passage.part_given_at) = (count, Some(self.tick));
+                (passage.parts_given, passage.moves_until) = (count, self.tick + CROSSING_TICKS);
             }
             Crossing::Echo(_) | Crossing::Parts(_) => {}
         }

@@ -54,12 +54,12 @@ impl Member {
         match body {
             Body::Status(status) => self.handle_status(seat, status, &blobs[0]),
             _ if header.to != Some(self.replica.incarnation()) => {}
-            Body::Crossing(crossing) => self.handle_crossing(seat, crossing),
             Body::Direct => self.handle_direct(seat, blobs),
             Body::VoteRequest { .. } | Body::Vote { .. } => self.handle_election(seat, header, &body),
             Body::Ack(_) | Body::Reject { .. } | Body::Diverged | Body::HeartbeatReply { .. } => {
                 self.handle_answer(seat, header, &body);
             }
+            Body::Crossing(crossing) => self.handle_crossing(seat, crossing),
             _ => self.handle_order(seat, header.term, &body, blobs)?,
         }
         Ok(())

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use scree_base::NodeId;
 use scree_stream::{Machine, Worker};
 
 use super::{End, World};
@@ -36,6 +37,12 @@ pub fn strike_leader<E: Machine + Role>(world: &mut World, end: Pick<E>) -> Resu
     Ok(())
 }
 
+/// For good, at the leader of some groups, before the receiver needs the sender's log. Says whether it has struck.
+pub fn fail_senders_reads(world: &mut World) -> bool {
+    let seat = world.senders.leader().filter(|_| world.senders.seats > 1 && world.dice.random());
+    seat.inspect(|&seat| world.senders.hosts[seat].disk.fail_reads(true)).is_some()
+}
+
 /// Demands that new messages are saved, and all are read, while the leader's fault lasts. It is mended only afterwards.
 pub fn outlast<E: Machine + Role>(
     world: &mut World,
@@ -57,7 +64,9 @@ pub fn outlast<E: Machine + Role>(
     let (goal, deadline) = (world.checker.output() + 50, world.now + YIELD_MAX);
     world.load = 0.2;
     world.followers.iter_mut().for_each(|follower| follower.bears_read_errors = true);
-    while world.checker.output() < goal || end(world).leader().is_none_or(|leader| leader == seat) {
+    // Nobody needs this sender's reads, which [`fail_senders_reads`] is for.
+    let may_stay = fault == Fault::FailingReads && E::END == NodeId::SENDER;
+    while world.checker.output() < goal || end(world).leader().is_none_or(|leader| leader == seat && !may_stay) {
         let what = format_args!("{fault:?} at seat {seat} of the {}", E::END);
         require!(world.now < deadline, "stalled", "{what}, with a cut link: {is_cut}{}", world.describe());
         world.step()?;

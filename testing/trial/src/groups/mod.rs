@@ -46,7 +46,7 @@ pub fn run_trial(seed: u64) -> Result<Tally, Violation> {
     calm(&mut world, &mut nemesis)?;
     lasting::strike_leader(&mut world, |world| &mut world.receivers)?;
     calm(&mut world, &mut nemesis)?;
-    read_again(&mut world)?;
+    read_again(&mut world, false)?;
     world.tally.add("runs that pruned", world.receivers.report().is_some_and(|it| it.pruned_through > 0).into());
     read_the_senders_copy(&mut world)?;
     check_output(&mut world)?;
@@ -66,19 +66,21 @@ fn calm(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Violation> {
     }
 }
 
-fn read_again(world: &mut World) -> Result<(), Violation> {
+fn read_again(world: &mut World, bears_read_errors: bool) -> Result<(), Violation> {
     world.followers.splice(1.., [Follower::new(1, false)]);
+    world.followers[1].bears_read_errors = bears_read_errors;
     world.run_until("a second read", |world| world.followers[1].position() > world.checker.output())
 }
 
 /// An empty receiver can get the stream only from the sender's log.
 fn read_the_senders_copy(world: &mut World) -> Result<(), Violation> {
+    let do_reads_fail = lasting::fail_senders_reads(world);
     for host in &mut world.receivers.hosts {
         host.kill();
         host.disk = SimDisk::default();
     }
     world.start_all();
-    read_again(world)
+    read_again(world, do_reads_fail)
 }
 
 fn check_output(world: &mut World) -> Result<(), Violation> {
