@@ -9,3 +9,8 @@
 | `reading::a_confirmation_that_the_receiver_has_forgotten_is_repeated` | It removes the anchor's record too. | The loss of the data folder alone no longer makes the receiver forget. |
 | `status::a_failure_of_work_that_the_stream_does_not_wait_for_is_a_warning` | The failing work is putting back a removed file. | A confirmation that cannot be written no longer succeeds. |
 | The witness's gateways | They give `done_through`, and reset their name after a lost site. The judge is unchanged. | That is what the manual asks now. |
+
+## Second reading
+
+Each row was compared with its earlier form. Six are as strict. The last was kinder: the witness's gateways reset their name at any such
+refusal, which would have hidden one after a mere restart or a lost disk. They now do so only once a drill has restored the whole site.

@@ -28,7 +28,9 @@ struct Gateway {
 pub async fn run(shared: Arc<Shared>, reader: &'static str, number: u32) {
     let mut gateway = Gateway { shared, reader, number, held: None, position: 0 };
     loop {
-        if gateway.call().await.is_err_and(|error| error.to_string().contains("may have been confirmed already")) {
+        let is_refused =
+            gateway.call().await.is_err_and(|it| it.to_string().contains("may have been confirmed already"));
+        if is_refused && gateway.shared.is_site_restored.load(SeqCst) {
             gateway.reset().await.ok();
         }
         sleep(RETRY_PAUSE).await;

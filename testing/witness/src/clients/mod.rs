@@ -51,6 +51,8 @@ struct Shared {
     followed_through: AtomicU64,
     receipts: Mutex<Vec<KeptReceipt>>,
     is_hang_due: AtomicBool,
+    /// Only then may a gateway be refused, and have its name reset.
+    is_site_restored: AtomicBool,
     /// Leases that have gone to a standby.
     takeovers: AtomicU64,
     /// The gateway that was granted one last.
@@ -83,6 +85,7 @@ impl Clients {
             followed_through: AtomicU64::new(from - 1),
             receipts: Mutex::default(),
             is_hang_due: AtomicBool::default(),
+            is_site_restored: AtomicBool::default(),
             takeovers: AtomicU64::default(),
             holder: AtomicU32::new(u32::MAX),
         });
@@ -108,6 +111,11 @@ impl Clients {
             self.runtime.spawn(gateway::run(self.shared.clone(), reader, number));
         }
         self.runtime.spawn(reader::keep_describing(self.shared.clone()));
+    }
+
+    /// All of the receiver's disks are about to go back, with the last confirmations.
+    pub fn expect_restored_site(&self) {
+        self.shared.is_site_restored.store(true, SeqCst);
     }
 
     /// Has the active gateway hang, and waits until another has taken over.

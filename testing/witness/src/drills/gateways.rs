@@ -48,6 +48,7 @@ pub fn in_groups(scene: &mut Scene) -> Result<()> {
         mesh.signal(&frozen, Signal::CONT)?;
         leader(&mesh)?;
     }
+    clients.expect_restored_site();
     restart_receivers(&mut mesh, |mesh, member| mesh.restore(&backup_of(member), member))?;
     clients.hang_gateway()?;
     freeze_senders(&mesh, &clients, &members(SENDER))?;
