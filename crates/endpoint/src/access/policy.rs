@@ -14,6 +14,7 @@ use tokio_rustls::rustls::server::danger::ClientCertVerifier;
 use tokio_rustls::rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use tokio_rustls::rustls::version::TLS13;
 use tokio_rustls::rustls::{RootCertStore, ServerConfig};
+use x509_parser::oid_registry as oids;
 use x509_parser::prelude::{GeneralName, X509Certificate};
 
 pub struct Policy {
@@ -63,6 +64,31 @@ impl Policy {
         Ok(policy)
     }
 
+    /// For `scree check`: what would shut out clients that the operator means to admit. A start goes on despite it.
+    pub fn review(&self, config: &TlsConfig) -> Result<()> {
+        for authority in &self.authorities {
+            let authority = parse(authority)?;
+            ensure!(
+                is_usable(&authority),
+                "{} has the authority {}, whose clients cannot be verified: it must sign with RSA, Ed25519, or ECDSA \
+                 on P-256 or P-384 with SHA-256 or SHA-384",
+                config.client_ca.display(),
+                authority.subject()
+            );
+        }
+        for issuer in read_certificates(&config.certificate)?.iter().skip(1) {
+            let issuer = parse(issuer)?;
+            let serial = plain_serial(&issuer.raw_serial_as_string())?;
+            ensure!(
+                !self.revoked.contains(&serial),
+                "`revoked` lists {serial}, which is also the number of the authority {}, and shuts out all its clients: \
+                 list the SHA-256 fingerprint of the certificate that you mean",
+                issuer.subject()
+            );
+        }
+        Ok(())
+    }
+
     /// Adds those entries of the config's list that are well formed.
     pub(super) fn revoke(&mut self, config: &TlsConfig) {
         self.revoked.extend(config.revoked.iter().filter_map(|serial| plain_serial(serial).ok()));
@@ -91,6 +117,16 @@ impl Policy {
 #[allow(deprecated, reason = "a post-quantum exchange would need a second library of ciphers")]
 fn provider() -> Arc<CryptoProvider> {
     ring::default_provider().into()
+}
+
+/// One that has signed itself with SHA-512 is taken to sign its clients so too.
+fn is_usable(authority: &X509Certificate) -> bool {
+    let key = &authority.public_key().algorithm;
+    let curve = key.parameters.as_ref().and_then(|it| it.as_oid().ok());
+    let is_root = authority.subject() == authority.issuer();
+    let has_usable_curve = curve.is_some_and(|it| [oids::OID_EC_P256, oids::OID_NIST_EC_P384].contains(&it));
+    (has_usable_curve || [oids::OID_PKCS1_RSAENCRYPTION, oids::OID_SIG_ED25519].contains(&key.algorithm))
+        && !(is_root && authority.signature_algorithm.algorithm == oids::OID_SIG_ECDSA_WITH_SHA512)
 }
 
 fn sha256(bytes: &[u8]) -> impl AsRef<[u8]> {

@@ -36,6 +36,20 @@ fn a_client_is_refused_once_any_certificate_of_its_chain_is_revoked() {
 }
 
 #[test]
+fn a_review_finds_an_unusable_authority_and_a_revoked_number_that_is_the_endpoints_issuers() {
+    let (dir, config, _) = chain();
+    let review = |config: &TlsConfig| Policy::load(config).unwrap().review(config).map_err(|it| it.to_string());
+    let read = |path| std::fs::read_to_string(path).unwrap();
+    std::fs::write(&config.certificate, read(&config.certificate) + &read(&config.client_ca)).unwrap();
+    assert_eq!(review(&config), Ok(()));
+    assert!(review(&TlsConfig { revoked: vec!["01".into()], ..config.clone() }).unwrap_err().contains("fingerprint"));
+
+    let client_ca = dir.path().join("p521.crt");
+    std::fs::write(&client_ca, include_str!("p521.crt")).unwrap();
+    assert!(review(&TlsConfig { client_ca, ..config }).unwrap_err().contains("cannot be verified"));
+}
+
+#[test]
 fn a_withdrawn_pass_wakes_each_of_its_connections() {
     #[derive(Default)]
     struct Sleeper(AtomicBool);
