@@ -30,9 +30,12 @@ taken one fork.
 A machine that is restored whole has exactly the bytes of one that was switched off at that time. If relays withhold the
 newer log, all its inputs are the same too. The second must serve, or relays could veto every start, so the first does.
 
-A machine that is deployed afresh with an old charter looks like a new machine. Only its overrule is held back, so a far
-end in a thief's hands could still admit it without one. Members of a group take no overrule, and are not covered. Nor is
-a lone end with a charter after the first, if it was started before the overrule.
+A single endpoint that is deployed afresh with the founding charter is recognised, since the first deployment brings data, and
+does not start. With a later charter it has exactly the files of the machine that this charter first brought in, which has to
+serve. Its overrule is held back, but only until it has started once. Demanding `scree install` of every new machine would
+not help: a deployment would run that with the old charter too.
+
+A member is [held back by its peers](bugs/redeployed-member-trusts-a-retired-key.md), unless a majority went back together.
 
 ## What went wrong on the way
 

@@ -13,12 +13,12 @@ A missing log was taken for an empty one.
 ## Fix
 
 An endpoint keeps a log from its first start, even an empty one. Without any record, `reinstate --overrule` is refused
-until an operator has installed a charter. A start on the founding charter without data does not count as a record. [The
-design](../membership-lineage.md) says what remains.
+until an operator has installed a charter. With the founding charter and neither data nor anchor, so is the start, since a
+thief at the other end would ask for no overrule. [The design](../membership-lineage.md) says what remains.
 
 ## Test
 
-`an_endpoint_that_has_lost_all_record_is_overruled_only_with_a_charter_installed` in
+`an_endpoint_that_has_lost_all_record_starts_only_with_a_charter_installed` in
 `crates/scree/tests/plain/withdrawals.rs`.
 
 ## Cost

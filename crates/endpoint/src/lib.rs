@@ -36,6 +36,7 @@ mod submit;
 mod switchboard;
 mod term;
 mod upgrade;
+mod vetting;
 mod watch;
 
 use std::sync::Arc;
@@ -180,7 +181,7 @@ fn serve<R: Role>(
     let watch = Watch::new(papers.clone(), driver.clone(), exclusions.clone(), reloader.clone(), config)?;
     let (node, config, access) = (config.node, config.endpoint()?, papers.access.clone());
     let api = watch.add_grpc_services(api)?;
-    let admin = Admin::new(watch.clone(), driver.clone(), exclusions.clone(), papers);
+    let admin = Admin::new(watch.clone(), driver.clone(), exclusions.clone(), papers.clone());
     let (for_clients, for_operators) =
         ((access.clone(), Guests::of_api(node.end())), (access.clone(), Guests::of_admin()));
     let (mut entrance, for_kafka) = (None, for_clients.clone());
@@ -201,8 +202,10 @@ fn serve<R: Role>(
     operators.first().spawn(watch.clone().follow_readers(store));
     if let Some(joining) = joining {
         let (driver, exclusions, mesh_endpoint) = (driver.clone(), exclusions.clone(), mesh.handle());
-        joining
-            .join(Parts { node, driver, mesh_endpoint, exclusions, watch, coordinator }, operators.first().clone())?;
+        joining.join(
+            Parts { node, papers, driver, mesh_endpoint, exclusions, watch, coordinator },
+            operators.first().clone(),
+        )?;
     }
     let scheme = if access.is_some() { "https" } else { "http" };
     tracing::info!(api = %config.api, admin = %format_args!("{scheme}://{}", config.admin), "serving");

@@ -18,8 +18,10 @@ use tokio::time::sleep;
 use super::driver::{Driver, Role, order};
 use super::exclusions::Exclusions;
 use super::leadership::member_at;
+use super::papers::Papers;
 use super::peers::{Gossip, Peers};
 use super::stranding::Stranding;
+use super::vetting::Trust;
 use super::watch::Watch;
 
 /// So old are the routes that a successor starts from, at most.
@@ -39,6 +41,7 @@ pub struct Joining {
 /// The parts of the process that a member's peers bear on.
 pub struct Parts<R> {
     pub node: NodeId,
+    pub papers: Papers,
     pub driver: Arc<Driver<R>>,
     pub mesh_endpoint: Handle<MeshEndpoint>,
     pub exclusions: Exclusions,
@@ -53,8 +56,8 @@ impl Joining {
         runtime.spawn(parts.clone().enforce_exclusions());
         runtime.spawn(parts.clone().gossip(self.peers.clone()));
         let roster = order(&driver, |member| member.roster().clone())?;
-        let tasks = runtime.clone();
-        self.peers.connect(&self.key, &roster, self.socket, move |arrival| parts.deliver(arrival, &tasks))?;
+        let (tasks, peers) = (runtime.clone(), self.peers.clone());
+        self.peers.connect(&self.key, &roster, self.socket, move |arrival| parts.deliver(arrival, &peers, &tasks))?;
         process::before_termination(HANDOVER_WAIT_MAX, move || match runtime.block_on(hand_over(&driver, None)) {
             Ok(heir) => tracing::info!("handed over to {heir}, and stopping"),
             Err(error) if error.downcast_ref() == Some(&Refusal::NotLeader) => {}
@@ -107,7 +110,7 @@ fn seat_of(driver: &Driver<impl Role>, name: NodeId) -> Result<Seat> {
 
 impl<R: Role> Parts<R> {
     /// Runs on the connection's thread, which saves a wake-up on the way to each commit.
-    fn deliver(&self, arrival: Arrival, tasks: &runtime::Handle) {
+    fn deliver(&self, arrival: Arrival, peers: &Peers, tasks: &runtime::Handle) {
         match arrival {
             Arrival::Frame(from, frame) => {
                 if let Ok(Err(error)) = order(&self.driver, |member| member.handle_frame(&from, &frame)) {
@@ -123,6 +126,9 @@ impl<R: Role> Parts<R> {
                 Ok(Gossip::Profile(member, profile)) => self.watch.note_profile(member, profile),
                 Ok(Gossip::Question(nonce, it)) => drop(tasks.spawn(self.watch.clone().answer(from, nonce, it))),
                 Ok(Gossip::Answer(nonce, answer)) => self.watch.handle_answer(nonce, answer),
+                Ok(Gossip::Trust(its)) => {
+                    peers.vetting().handle_trust(from, &its, &Trust::of(&self.papers.charter()));
+                }
                 Ok(Gossip::Kafka(message)) => self.coordinator.iter().for_each(|it| it.handle_gossip(&message)),
                 Err(error) => tracing::debug!(%error, %from, "dropped a member's gossip"),
             },
@@ -132,6 +138,7 @@ impl<R: Role> Parts<R> {
     async fn gossip(self: Arc<Self>, peers: Arc<Peers>) {
         let mut stranding = Stranding::new(Instant::now());
         loop {
+            peers.gossip_to_all(&Gossip::Trust(Trust::of(&self.papers.charter())));
             sleep(GOSSIP_GAP).await;
             let (reply, answer) = oneshot::channel();
             self.mesh_endpoint.call(|mesh_endpoint, now| {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::net::TcpListener;
-use std::sync::{Arc, OnceLock, RwLock, RwLockReadGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, RwLockReadGuard};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -13,11 +13,13 @@ use scree_group_net::{Arrival, Transport};
 
 use super::case_exchange::Update;
 use super::finding::Finding;
+use super::vetting::{Trust, Vetting};
 
 /// Nothing is sent before [`Peers::connect`]. No call blocks.
 pub struct Peers {
     transport: OnceLock<RwLock<Transport>>,
     is_isolated: Box<dyn Fn() -> bool + Send + Sync>,
+    vetting: Mutex<Vetting>,
 }
 
 /// What members tell each other outside the group's log. It may be lost.
@@ -32,6 +34,7 @@ pub enum Gossip {
     /// With a random number, which the answer repeats.
     Question(u64, Question),
     Answer(u64, Answer),
+    Trust(Trust),
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -66,7 +69,7 @@ pub struct Profile {
 
 impl Peers {
     pub fn new(is_isolated: impl Fn() -> bool + Send + Sync + 'static) -> Arc<Peers> {
-        Arc::new(Peers { transport: OnceLock::new(), is_isolated: Box::new(is_isolated) })
+        Arc::new(Peers { transport: OnceLock::new(), is_isolated: Box::new(is_isolated), vetting: Mutex::default() })
     }
 
     pub fn connect(
@@ -78,7 +81,8 @@ impl Peers {
     ) -> io::Result<()> {
         let peers = self.clone();
         let transport = Transport::start(key, roster, socket, move |arrival| {
-            if !(peers.is_isolated)() {
+            let is_unheeded = matches!(&arrival, Arrival::Frame(from, _) if !peers.vetting().heeds(from));
+            if !is_unheeded && !(peers.is_isolated)() {
                 deliver(arrival);
             }
         })?;
@@ -89,6 +93,10 @@ impl Peers {
     pub fn set_roster(&self, roster: &Roster) -> io::Result<()> {
         let transport = self.transport.get().ok_or(io::ErrorKind::NotConnected)?;
         transport.write().expect("nothing panics under this lock").set_roster(roster)
+    }
+
+    pub fn vetting(&self) -> MutexGuard<'_, Vetting> {
+        self.vetting.lock().expect("nothing panics under this lock")
     }
 
     pub fn keys(&self) -> Vec<PublicKey> {

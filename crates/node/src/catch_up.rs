@@ -16,8 +16,7 @@ const PATIENCE: Duration = Duration::from_secs(8);
 /// Like [`Config::identity`].
 pub fn identity(config: &Config) -> Result<Identity> {
     let (standing, key) = (config.standing()?, key_file::read_secret(&config.key)?);
-    // The start itself complains of a folder that it cannot use.
-    issue_notes::note_loss(config, &standing).ok();
+    issue_notes::check_not_redeployed(config, &standing)?;
     let is_enough = |standing: &Standing| config.identity_under(standing, key.clone());
     is_enough(&standing).or_else(|error| {
         // On a machine that has never run, nothing can have been lost.

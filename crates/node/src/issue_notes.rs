@@ -5,7 +5,7 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use scree_base::Issue;
 
 use crate::membership::{FOUNDING_SERIAL, serials};
@@ -26,33 +26,30 @@ pub fn check(config: &Config, standing: &Standing) -> Result<()> {
 }
 
 /// Whether anything tells how far an endpoint had come. If not, its charter may be from before any withdrawal.
-pub fn has_record(config: &Config, standing: &Standing) -> bool {
+fn has_record(config: &Config, standing: &Standing) -> bool {
     let is_note = |name: &String| parse(name, standing).is_some() || serials::parse(name, &standing.charter).is_some();
-    let is_lost = standing.installed.charter.edition.serial == FOUNDING_SERIAL && loss_path(config, standing).exists();
-    !is_lost && (published::has_copy(config, &standing.charter) || names(config, standing).iter().any(is_note))
+    published::has_copy(config, &standing.charter) || names(config, standing).iter().any(is_note)
 }
 
-/// A lone end is founded with data. If it has neither that nor a record, what its start writes must not pass for one.
-pub(crate) fn note_loss(config: &Config, standing: &Standing) -> Result<()> {
+/// A lone end is founded with data. So one with the founding charter and nothing else has been deployed again, and
+/// would take the stream from whoever has a key of that time.
+pub fn check_not_redeployed(config: &Config, standing: &Standing) -> Result<()> {
     let is_founder = standing.charter.edition.serial == FOUNDING_SERIAL && !standing.charter.is_group(config.node);
     let Some(endpoint) = config.endpoint.as_ref().filter(|_| is_founder) else { return Ok(()) };
-    let has_data = folder::list(&endpoint.data)?.iter().any(|name| endpoint.data.join(name).is_file());
-    if has_data || has_record(config, standing) {
-        return Ok(());
-    }
-    published::create_own_folder(config)?;
-    output::put_new(&loss_path(config, standing), &[])
+    // The start itself complains of a folder that it cannot list.
+    let is_empty = |path: PathBuf| folder::list(&path).is_ok_and(|all| all.iter().all(|it| path.join(it).is_dir()));
+    let is_bare = published::anchors(config).chain([endpoint.data.clone()]).all(is_empty);
+    if is_bare { check_record(config, standing) } else { Ok(()) }
 }
 
-/// An operator has installed the newest charter.
-pub fn begin_record(config: &Config, standing: &Standing) -> Result<()> {
-    published::begin(config, &standing.charter)?;
-    let path = loss_path(config, standing);
-    if path.exists() { Ok(fs::remove_file(path)?) } else { Ok(()) }
-}
-
-fn loss_path(config: &Config, standing: &Standing) -> PathBuf {
-    published::own_folder(config).join(format!("{}unknown", prefix(standing)))
+pub fn check_record(config: &Config, standing: &Standing) -> Result<()> {
+    ensure!(
+        has_record(config, standing),
+        "this {} has lost all record of the membership, and its charter may list keys that have been withdrawn since: \
+         first give it the offline CA's newest with `scree install --charter`",
+        config.node
+    );
+    Ok(())
 }
 
 pub(crate) fn has_had_change(config: &Config, standing: &Standing) -> bool {

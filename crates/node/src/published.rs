@@ -93,7 +93,7 @@ pub fn begin(config: &Config, charter: &Verified<Charter>) -> Result<()> {
     if config.node.is_relay() { Ok(()) } else { put(&create_own_folder(config)?.join(name(charter))) }
 }
 
-pub(crate) fn create_own_folder(config: &Config) -> Result<PathBuf> {
+fn create_own_folder(config: &Config) -> Result<PathBuf> {
     let folder = own_folder(config);
     if !folder.is_dir() {
         output::create_folder(&folder)?;
@@ -103,7 +103,7 @@ pub(crate) fn create_own_folder(config: &Config) -> Result<PathBuf> {
     Ok(folder)
 }
 
-pub(crate) fn own_folder(config: &Config) -> PathBuf {
+fn own_folder(config: &Config) -> PathBuf {
     config.path.with_file_name(FOLDER)
 }
 
@@ -151,12 +151,19 @@ pub(crate) fn folders(config: &Config, charter: &Verified<Charter>) -> Vec<PathB
     match &config.endpoint {
         None => vec![serials::relay_folder(config)],
         Some(endpoint) => {
-            let usual = [&endpoint.data, &config.path].map(|path| path.with_extension("anchor"));
             let own_data = charter.is_group(config.node).then(|| endpoint.data.clone());
-            let lasting = endpoint.anchor.clone().into_iter().chain(usual).chain(own_data).find(|path| path.is_dir());
+            let lasting = anchors(config).chain(own_data).find(|path| path.is_dir());
             lasting.into_iter().chain([own_folder(config)]).collect()
         }
     }
+}
+
+/// Wherever an endpoint's anchor may be.
+pub(crate) fn anchors(config: &Config) -> impl Iterator<Item = PathBuf> {
+    config.endpoint.iter().flat_map(|endpoint| {
+        let usual = [&endpoint.data, &config.path].map(|path| path.with_extension("anchor"));
+        endpoint.anchor.clone().into_iter().chain(usual)
+    })
 }
 
 fn name(charter: &Verified<Charter>) -> String {

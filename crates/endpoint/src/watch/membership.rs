@@ -13,7 +13,15 @@ impl<R: Role> Watch<R> {
             return vec![critical("retired", words)];
         }
         let words = |obstacle| format!("Withdrawn keys may still count here, because this endpoint {obstacle}.");
-        let behind = self.reloader.obstacle().map(|obstacle| critical("membership_behind", words(obstacle)));
-        behind.into_iter().chain(others).collect()
+        let behind = self.reloader.obstacle().map(words).or_else(|| self.wait_for_charter());
+        behind.map(|words| critical("membership_behind", words)).into_iter().chain(others).collect()
+    }
+
+    fn wait_for_charter(&self) -> Option<String> {
+        let serial = self.peers.as_ref()?.vetting().awaited_serial(self.papers.charter().edition.serial)?;
+        Some(format!(
+            "This member trusts a key that another knows to be withdrawn, and ignores that member until it has serial \
+             {serial} too. If the mesh does not bring it, publish at this address, or install the newest charter."
+        ))
     }
 }

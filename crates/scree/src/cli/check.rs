@@ -14,7 +14,7 @@ use scree_net::Identity;
 use scree_node::expiry::Expiry;
 use scree_node::membership::topology_file::TopologyFile;
 use scree_node::membership::{serials, strength};
-use scree_node::{Config, EndpointConfig, config, labels, process};
+use scree_node::{Config, EndpointConfig, config, issue_notes, labels, process};
 
 use super::port_holder;
 use super::reinstate::become_owner_of;
@@ -70,6 +70,7 @@ fn check_node(path: &Path) -> Result<()> {
 }
 
 fn check_files(config: &Config) -> Result<(Identity, Vec<Expiry>)> {
+    issue_notes::check_not_redeployed(config, &config.standing()?)?;
     let identity = config.identity()?;
     let charter = &identity.charter;
     let mut expiries = vec![Expiry::of_charter(charter)];
@@ -77,7 +78,10 @@ fn check_files(config: &Config) -> Result<(Identity, Vec<Expiry>)> {
         endpoint.check_exposure()?;
         endpoint.kafka.iter().try_for_each(|kafka| kafka.check_members(charter.members(config.node).count()))?;
         scree_endpoint::check_data(config, charter)?;
-        expiries.extend(Policy::of(endpoint)?.into_iter().flat_map(|policy| policy.expiries));
+        if let Some((policy, tls)) = Policy::of(endpoint)?.zip(endpoint.tls.as_ref()) {
+            policy.review(tls)?;
+            expiries.extend(policy.expiries);
+        }
     } else {
         serials::check_relay(config, charter)?;
     }

@@ -55,12 +55,9 @@ impl Reinstate {
             "{} is a member of a group: start it, and name the group's admin addresses with --at",
             config.node
         );
-        ensure!(
-            !self.overrule || standing.is_none_or(|standing| issue_notes::has_record(&config, &standing)),
-            "this {} has lost all record of the membership, and its charter may list keys that have been withdrawn \
-             since: first give it the offline CA's newest with `scree install --charter`",
-            config.node
-        );
+        // Either order leaves files in the anchor, which would let such an endpoint start.
+        let check = if self.overrule { issue_notes::check_record } else { issue_notes::check_not_redeployed };
+        standing.iter().try_for_each(|standing| check(&config, standing))?;
         let data = &config.endpoint()?.data;
         scree_endpoint::make_units_anchor(&config)?;
         become_owner_of(data).with_context(|| format!("cannot act as the owner of {}", data.display()))?;

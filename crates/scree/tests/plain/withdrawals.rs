@@ -5,8 +5,9 @@ use std::fs;
 use scree_base::NodeId;
 
 use crate::access::{client, guarded_mesh};
+use crate::groups::{RECEIVERS, SENDERS};
 use crate::membership::{enrolled_mesh, install, keygen, member};
-use crate::mesh::{Mesh, NODES, wait_until};
+use crate::mesh::{Mesh, NODES, Process, wait_until};
 use crate::publishing::{file_in, publish, publish_to_all, rekey, rotate};
 
 /// For a mesh whose nodes run in the folders that `init` has made.
@@ -33,7 +34,7 @@ fn a_sender_that_has_lost_its_key_accepts_nothing_and_says_so_until_that_is_undo
 }
 
 #[test]
-fn an_endpoint_that_has_lost_all_record_is_overruled_only_with_a_charter_installed() {
+fn an_endpoint_that_has_lost_all_record_starts_only_with_a_charter_installed() {
     let mut mesh = enrolled_mesh("tcp");
     rotate(&mesh, "sender");
     NODES.into_iter().for_each(|node| mesh.kill(node));
@@ -42,10 +43,10 @@ fn an_endpoint_that_has_lost_all_record_is_overruled_only_with_a_charter_install
     }
     let overrule = "reinstate --overrule --config receiver/config.toml";
     mesh.fail(overrule, "", "has lost all record");
-    // A start alone tells it nothing.
-    mesh.start("receiver");
-    mesh.kill("receiver");
-    mesh.fail(overrule, "", "has lost all record");
+    // A thief at the other end would admit it without an overrule.
+    for command in ["receiver", "check", "reinstate --allow-plain-clients", "reinstate --overrule"] {
+        Process::start(&mesh, &format!("{command} --config receiver/config.toml")).fail("has lost all record");
+    }
     mesh.succeed(&install("receiver"), "");
     mesh.succeed(overrule, "");
     mesh.start("receiver");
@@ -151,4 +152,28 @@ fn a_member_whose_lasting_copy_is_damaged_or_gone_works_with_a_successor() {
     fs::remove_dir_all(mesh.path("sender.1/published")).unwrap();
     ["sender.1", "sender.2"].into_iter().for_each(|member| mesh.start(member));
     mesh.await_whole(["sender", "sender.1", "sender.2"]);
+}
+
+#[test]
+fn a_member_that_is_deployed_afresh_takes_no_part_while_it_trusts_a_withdrawn_key() {
+    let mut mesh = Mesh::init_with_members(3);
+    open_office(&mesh);
+    mesh.start_groups();
+    mesh.succeed("send", "first\n");
+    mesh.kill("sender.2");
+    member(&mesh, &format!("replace sender.2 --key {}", mesh.make_key("sender.2")));
+    mesh.run(&publish(&mesh, "sender", "--force --wait 0"), "");
+    wait_until("all have it", || RECEIVERS.iter().all(|member| mesh.status(member)["charter_serial"] == 2));
+    // So nobody brings it the change.
+    ["r0", "r1", "r2", "r3", SENDERS[0], SENDERS[1], "receiver.1"].into_iter().for_each(|node| mesh.kill(node));
+    for folder in ["data", "published"] {
+        fs::remove_dir_all(mesh.path("receiver.1").join(folder)).unwrap();
+    }
+    mesh.start("receiver.1");
+    wait_until("it says so", || mesh.status("receiver.1")["findings"][0]["reason"] == "membership_behind");
+    assert!(mesh.status("receiver.1")["group"]["leader"].is_null());
+
+    ["r0", "r1", "r2", "r3", SENDERS[0], SENDERS[1]].into_iter().for_each(|node| mesh.start(node));
+    mesh.await_whole(RECEIVERS);
+    assert_eq!(mesh.status("receiver.1")["charter_serial"], 2);
 }

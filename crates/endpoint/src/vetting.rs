@@ -1,0 +1,54 @@
+//! A member that starts takes no part in its group while it trusts a key of the other end that its peers have withdrawn.
+//!
+//! It may have been restored or deployed afresh, and hostile relays may keep the membership log from it. Any majority
+//! that could elect it has a member that knows better.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use scree_base::{Charter, PublicKey};
+
+/// The keys of the other end that count under a charter.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Trust {
+    serial: u64,
+    keys: Vec<PublicKey>,
+}
+
+/// By the peers' keys.
+#[derive(Default)]
+pub struct Vetting {
+    /// For good, so that a change that reaches the members one by one upsets no running group.
+    heeded: BTreeSet<[u8; 32]>,
+    /// With the serial that it has.
+    ahead: BTreeMap<[u8; 32], u64>,
+}
+
+impl Trust {
+    pub fn of(charter: &Charter) -> Trust {
+        let certificates = charter.node.far_end().into_iter().flat_map(|end| charter.accepted_of_end(end));
+        let keys = certificates.map(|it| it.unverified().keys.signing).collect();
+        Trust { serial: charter.edition.serial, keys }
+    }
+}
+
+impl Vetting {
+    pub fn handle_trust(&mut self, peer: PublicKey, its: &Trust, own: &Trust) {
+        if self.heeds(&peer) || its.serial <= own.serial || own.keys.iter().all(|key| its.keys.contains(key)) {
+            self.heeded.insert(peer.0);
+            self.ahead.remove(&peer.0);
+        } else {
+            self.ahead.insert(peer.0, its.serial);
+        }
+    }
+
+    /// Whether that peer's frames may reach the member.
+    pub fn heeds(&self, peer: &PublicKey) -> bool {
+        self.heeded.contains(&peer.0)
+    }
+
+    /// The charter that the member waits for, if it has only `serial`.
+    pub fn awaited_serial(&self, serial: u64) -> Option<u64> {
+        self.ahead.values().copied().max().filter(|&awaited| awaited > serial)
+    }
+}
