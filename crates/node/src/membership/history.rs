@@ -5,13 +5,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use itertools::Itertools;
-use scree_base::{Change, ChangeLog, Lineage, PublicKey, SecretKey, encode};
+use scree_base::{Change, ChangeLog, Fingerprint, Lineage, PublicKey, SecretKey, encode};
 
 use super::{FOUNDING_SERIAL, Roster};
 use crate::layout::{MEMBERSHIP, ROSTER};
 use crate::{folder, output, published};
 
 const FOLDER: &str = "history";
+const MERGED_PREFIX: &str = "merged-";
 /// The present one, and one for each change that `undo` can take back.
 const ROSTERS_KEPT: usize = 1 + 20;
 /// A log that is longer than twice the whole mesh, and this much, makes way for a new volume.
@@ -86,6 +87,20 @@ impl History {
     pub fn roster(&self, serial: u64) -> Result<Option<Roster>> {
         let path = roster_path(&self.dir, serial);
         path.try_exists()?.then(|| Roster::read(&path)).transpose()
+    }
+
+    /// The mesh's, as `restate` has taken them over. A later one has to merge from there.
+    pub fn merged_rosters(&self) -> Result<Vec<Roster>> {
+        let folder = self.dir.join(FOLDER);
+        let is_merged = |name: &String| name.starts_with(MERGED_PREFIX) && name.ends_with(".json");
+        folder::list(&folder)?.into_iter().filter(is_merged).map(|name| Roster::read(&folder.join(name))).collect()
+    }
+
+    pub fn keep_merged(&self, roster: &Roster) -> Result<()> {
+        let bytes = serde_json::to_vec_pretty(roster)?;
+        let name = format!("{MERGED_PREFIX}{}-{}.json", roster.serial, Fingerprint::of_bytes(&bytes));
+        output::create_folder(&self.dir.join(FOLDER))?;
+        output::put(&self.dir.join(FOLDER).join(name), &bytes)
     }
 
     pub fn newest_roster(&self, fits: impl Fn(&Roster) -> bool) -> Result<Option<Roster>> {

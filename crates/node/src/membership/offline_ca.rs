@@ -85,7 +85,8 @@ impl OfflineCa {
             let parsed = dossier::parse(input::MEMBERSHIP.read(path)?, &self.root.public().signing);
             papers.extend(parsed.with_context(|| format!("cannot use {} ({})", path.display(), input::BINARY))?);
         }
-        restate::take_over(&mut self.roster, &self.history, &papers)?;
+        let merged = restate::take_over(&mut self.roster, &self.history, &papers)?;
+        merged.iter().try_for_each(|roster| self.history.keep_merged(roster))?;
         self.caught_up = (!papers.is_empty()).then(|| self.roster.clone());
         self.history.begin_volume();
         Ok(())

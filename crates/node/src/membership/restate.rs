@@ -1,13 +1,15 @@
 //! How an offline CA takes over what the mesh has and it lacks.
 
 use anyhow::{Context, Result};
+use itertools::Itertools;
 use scree_base::{Change, Charter, Enrolment, Lineage, NodeId};
 
-use super::Roster;
 use super::history::History;
+use super::{Member, Roster};
 use crate::dossier::Paper;
 
-pub(super) fn take_over(own: &mut Roster, history: &History, papers: &[Paper]) -> Result<()> {
+/// Gives the rosters that the papers have come to.
+pub(super) fn take_over(own: &mut Roster, history: &History, papers: &[Paper]) -> Result<Vec<Roster>> {
     // Each paper's own roster may be the base of a later one.
     let (mut learned, mut missed, mut highest) = (Vec::new(), Vec::new(), 0);
     for paper in papers {
@@ -23,10 +25,13 @@ pub(super) fn take_over(own: &mut Roster, history: &History, papers: &[Paper]) -
         if head.digest.is_some() && own.lineage.builds_on(&lineage) {
             continue;
         }
-        let is_base = |roster: &Roster| lineage.builds_on(&roster.lineage) && agrees(roster, paper);
+        // A backup that is copied over the folder leaves rosters that the offline CA knows nothing of.
+        let is_own = |roster: &Roster| own.lineage.builds_on(&roster.lineage);
+        let is_base = |it: &Roster| is_own(it) && lineage.builds_on(&it.lineage) && agrees(it, paper);
         let is_behind = is_base(own);
         let kept = if is_behind { Some(own.clone()) } else { history.newest_roster(is_base)? };
-        let base = kept.into_iter().chain(learned.iter().filter(|it| is_base(it)).cloned()).max_by_key(|it| it.serial);
+        let merged = history.merged_rosters()?.into_iter().chain(learned.iter().cloned()).filter(is_base);
+        let base = merged.chain(kept).max_by_key(|it| (it.serial, it.lineage.issues.len()));
         // Without a digest, an issue that is older than all kept rosters can only be taken on trust.
         if base.is_none() && own.lineage.builds_on(&lineage) && head.serial < own.serial {
             continue;
@@ -43,13 +48,19 @@ pub(super) fn take_over(own: &mut Roster, history: &History, papers: &[Paper]) -
         if is_behind {
             *own = theirs.clone();
         } else {
+            // An `undo` retires no key, so that a change can be signed again. Only the kept rosters tell of those.
+            let since = history.serials()?.into_iter().filter(|&serial| serial >= base.serial);
+            let since: Vec<_> = since.filter_map(|serial| history.roster(serial).transpose()).try_collect()?;
+            let had = since.into_iter().filter(is_own).flat_map(|it| it.members.into_values()).collect_vec();
+            own.retired_keys.extend(had.iter().flat_map(Member::keys));
+            own.forget_retirement_of_keys_in_use();
             own.merge(&base, theirs.clone())?;
         }
         learned.push(theirs);
     }
     // A relay heeds no log below the serial of its charter.
     own.serial = own.serial.max(highest);
-    Ok(())
+    Ok(learned)
 }
 
 /// Whether a roster says all that the paper had said by its serial. Only an issue without a digest can fail in that.

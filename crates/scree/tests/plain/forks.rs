@@ -137,6 +137,46 @@ fn restate_keeps_what_either_side_has_withdrawn_and_so_does_an_undo_after_it() {
 }
 
 #[test]
+fn restate_brings_back_no_key_that_an_undo_has_withdrawn() {
+    let mut mesh = enrolled_mesh("tcp");
+    NODES.into_iter().for_each(|node| mesh.kill(node));
+    keygen(&mesh, "stranger");
+    member(&mesh, "rekey receiver --key stranger.pub");
+    copy(&mesh, "office", "backup");
+    member(&mesh, "link r0 r3");
+    fs::rename(mesh.path("office/membership"), mesh.path("published")).unwrap();
+    copy(&mesh, "backup", "office");
+    ["undo", "restate --published published"].into_iter().for_each(|change| _ = member(&mesh, change));
+    let roster = OfflineCa::open(&mesh.path("office")).unwrap().roster;
+    assert!(roster.members.values().all(|member| member.next_key.is_none()));
+}
+
+#[test]
+fn restate_brings_back_no_relay_beside_leftovers_or_after_an_older_file() {
+    for is_over_leftovers in [true, false] {
+        let mut mesh = enrolled_mesh("tcp");
+        NODES.into_iter().for_each(|node| mesh.kill(node));
+        member(&mesh, "renew");
+        copy(&mesh, "office", "backup");
+        for (change, file) in [("link r0 r3", "older"), ("unlink r0 r3", "newer"), ("remove r2", "newer")] {
+            member(&mesh, change);
+            fs::copy(mesh.path("office/membership"), mesh.path(file)).unwrap();
+        }
+        fs::rename(mesh.path("office/history/5.json"), mesh.path("leftover")).unwrap();
+        copy(&mesh, "backup", "office");
+        member(&mesh, "renew --days 900");
+        if is_over_leftovers {
+            fs::rename(mesh.path("leftover"), mesh.path("office/history/5.json")).unwrap();
+        } else {
+            member(&mesh, "restate --published older");
+        }
+        member(&mesh, "restate --published newer");
+        let links = format!("{:?}", OfflineCa::open(&mesh.path("office")).unwrap().roster.topology.links);
+        assert!(!links.contains("r2") && !links.contains("(r0, r3)"), "{links}");
+    }
+}
+
+#[test]
 fn an_undo_that_was_interrupted_is_not_undone_by_its_second_run() {
     let mesh = Mesh::init();
     mesh.succeed("member link r0 r3", "");
