@@ -84,4 +84,4 @@ The mark alone does not find it all, since text that is appended has none. Refus
 between, or that ends with UTF-16's CRLF. Without the latter, an appended `öffne 17` was signed as binary. UTF-16 that has no mark, no CR and other characters cannot be told from binary, and is sent.
 
 A file with CR alone failed as one line without a newline, and the error advised `--unterminated`, which signed all its commands as one message. It is now refused by name.
-A CR within a line that ends with LF is still sent, since formats such as HL7 have them.
+A CR within a line that ends with LF was still sent, since formats such as HL7 have them, [until that joined commands too](bugs/send-joins-lines-that-end-in-cr.md).

@@ -1,4 +1,4 @@
-//! Standard input as lines. A line ends with LF or CRLF, has no byte order mark, and may hold any other bytes.
+//! Standard input as lines. A line ends with LF or CRLF, has no byte order mark, and has no CR within it.
 
 use std::io::{self, ErrorKind};
 
@@ -16,6 +16,8 @@ const RAW_BYTES_MAX: usize = UTF8_BOM.len() + PAYLOAD_BYTES_MAX + b"\r\n".len();
 pub struct Lines {
     input: BufReader<Stdin>,
     number: u64,
+    /// Of all lines so far.
+    pub bytes: u64,
 }
 
 pub struct Line {
@@ -26,7 +28,7 @@ pub struct Line {
 
 impl Lines {
     pub fn of_stdin() -> Lines {
-        Lines { input: BufReader::with_capacity(BUFFER_BYTES, tokio::io::stdin()), number: 0 }
+        Lines { input: BufReader::with_capacity(BUFFER_BYTES, tokio::io::stdin()), number: 0, bytes: 0 }
     }
 
     pub async fn next(&mut self) -> Result<Option<Line>> {
@@ -39,6 +41,8 @@ impl Lines {
             ensure!(error.kind() == ErrorKind::WouldBlock, error);
             tokio::task::spawn_blocking(|| poll(&mut [PollFd::new(&io::stdin(), PollFlags::IN)], None)).await?.ok();
         }
+        self.bytes += bytes.len() as u64;
+        let is_wide = self.number == 1 && has_wide_lines(&[&bytes, self.input.buffer()].concat());
         // On any line, since `cat` keeps the mark of each file.
         if bytes.starts_with(UTF8_BOM) {
             bytes.drain(..UTF8_BOM.len());
@@ -48,10 +52,14 @@ impl Lines {
         }
         let is_whole = bytes.pop_if(|last| *last == b'\n').is_some();
         bytes.pop_if(|last| is_whole && *last == b'\r');
-        ensure!(!self.is_utf16(&bytes), "it is in UTF-16: save it as UTF-8, or pass it through `iconv -f UTF-16`");
         ensure!(
-            is_whole || !bytes.trim_ascii_end().contains(&b'\r'),
-            "it has CR in place of newlines: save it with LF or CRLF, or pass it through `tr '\\r' '\\n'`"
+            !is_wide && !self.is_utf16(&bytes),
+            "it is in UTF-16: save it as UTF-8, or pass it through `iconv -f UTF-16`"
+        );
+        ensure!(
+            !bytes.trim_ascii_end().contains(&b'\r'),
+            "it has CR in place of newlines: save it with LF or CRLF, or pass it through `tr '\\r' '\\n'`; \
+             `send --files` takes a message that has CR in it"
         );
         ensure!(bytes.len() <= PAYLOAD_BYTES_MAX, "a line may have at most {PAYLOAD_BYTES_MAX} bytes");
         Ok(Some(Line { bytes, is_whole }))
@@ -70,4 +78,14 @@ impl Lines {
         let is_wide_ascii = text.rchunks_exact(2).all(|unit| matches!(unit, [b' '..=b'~' | b'\t' | b'\r', 0]));
         (self.number == 1 && after_mark.is_some()) || text.ends_with(b"\r\0") || (is_wide_ascii && text.len() >= 4)
     }
+}
+
+/// Whether the start of the input is text in UTF-16 with LF alone, which no single line shows.
+fn has_wide_lines(start: &[u8]) -> bool {
+    [u16::from_le_bytes, u16::from_be_bytes].into_iter().any(|unit| {
+        let units: Vec<_> = start.as_chunks().0.iter().copied().map(unit).collect();
+        let lines = units.iter().rposition(|&unit| unit == u16::from(b'\n')).map(|last| &units[..last]);
+        let text = lines.and_then(|lines| String::from_utf16(lines).ok());
+        text.is_some_and(|text| text.chars().all(|it| matches!(it, '\t' | '\n') || !it.is_control()))
+    })
 }

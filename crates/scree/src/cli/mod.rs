@@ -10,6 +10,7 @@ macro_rules! outln {
 
 mod access;
 mod admin;
+mod arrivals;
 mod check;
 mod drain;
 mod fleet;

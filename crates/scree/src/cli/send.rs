@@ -3,7 +3,7 @@
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use scree_api::{Draft, PAYLOAD_BYTES_MAX, Producer, ProducerError, Progress, Ticket, dated_name};
@@ -12,16 +12,17 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc, watch};
 use tokio::time::timeout;
 
+use super::arrivals::Arrivals;
 use super::lines::{Line, Lines};
 use super::tls::TlsOptions;
 use super::{say, values};
 
-/// Input is read as it comes, whatever the sender does, since a deadline counts from then. Only this much may wait.
+/// Once the sender has answered, input is read as it comes, since a deadline counts from then. Only this much may wait.
 const READ_AHEAD_LINES_MAX: usize = 64 << 10;
 static READ_AHEAD_BYTES: Semaphore = Semaphore::const_new(16 << 20);
 
 /// An error is the last.
-type Input = mpsc::Receiver<Result<(Draft, SemaphorePermit<'static>)>>;
+type Drafted = Result<(Draft, SemaphorePermit<'static>)>;
 
 #[derive(clap::Args)]
 pub struct Send {
@@ -44,7 +45,7 @@ pub struct Send {
     /// Finish a run that failed. Give it the same input again: what the sender already has is compared, and skipped
     #[arg(long, value_name = "PRODUCER", conflicts_with = "label", value_parser = values::name)]
     resume: Option<String>,
-    /// Give each message a deadline, this long after its line was read. Readers are not to act on it later
+    /// Give each message a deadline, this long after its line was given. Readers are not to act on it later
     #[arg(long, value_name = "SECONDS", value_parser = values::seconds)]
     valid_for: Option<Duration>,
     /// Give each message this key
@@ -74,42 +75,24 @@ struct Outdated;
 
 impl Send {
     pub async fn run(self) -> Result<()> {
-        let (drafts, input) = mpsc::channel(READ_AHEAD_LINES_MAX);
-        let reading = async {
-            let mut lines = Lines::of_stdin();
-            while let Some(next) = self.next_draft(&mut lines).await.with_context(|| lines.place()).transpose() {
-                let is_last = next.is_err();
-                if drafts.send(next).await.is_err() || is_last {
-                    break;
-                }
-            }
-            drop(drafts);
-            std::future::pending().await
-        };
-        tokio::select! {
-            outcome = self.run_with(input) => outcome,
-            never = reading => never,
-        }
-    }
-
-    async fn run_with(&self, mut input: Input) -> Result<()> {
+        let mut arrivals = Arrivals::default();
         let name = self.resume.clone().unwrap_or_else(|| dated_name(&self.label));
-        match self.run_as(&name, &mut input).await {
+        match self.run_as(&name, &mut arrivals).await {
             Err(error) if error.is::<Outdated>() => {
                 say(&format!("{Outdated}, so this run takes a name that is kept for good"));
-                self.run_as(&name.replace('@', "-"), &mut input).await
+                self.run_as(&name.replace('@', "-"), &mut arrivals).await
             }
             outcome => outcome,
         }
     }
 
-    async fn run_as(&self, name: &str, input: &mut Input) -> Result<()> {
-        let producer = Producer::start(self.tls.connect(&self.to).await?, name.to_owned());
+    async fn run_as(&self, name: &str, arrivals: &mut Arrivals) -> Result<()> {
+        let producer = Producer::start(arrivals.during(self.tls.connect(&self.to)).await?, name.to_owned());
         let (progress, mut terminations) = (producer.progress(), signal(SignalKind::terminate())?);
         // The producer bounds the tickets that have no answer.
         let (tickets, issued) = mpsc::unbounded_channel();
         let outcome = tokio::select! {
-            (outcome, printed) = async { tokio::join!(self.submit(producer, name, input, tickets), print_positions(issued)) } => {
+            (outcome, printed) = async { tokio::join!(self.submit(producer, name, arrivals, tickets), print_positions(issued)) } => {
                 outcome.and(printed)
             }
             stall = stall(progress.clone(), Duration::from_secs(self.patience.into())) => Err(stall),
@@ -145,18 +128,20 @@ impl Send {
         &self,
         producer: Producer,
         name: &str,
-        input: &mut Input,
+        arrivals: &mut Arrivals,
         tickets: mpsc::UnboundedSender<Ticket>,
     ) -> Result<()> {
         // No input is used up for a name that the sender refuses.
-        let is_answered = producer.progress().wait_for(|progress| progress.skipped.is_some()).await.is_ok();
+        let mut progress = producer.progress();
+        let is_answered = arrivals.during(progress.wait_for(|progress| progress.skipped.is_some())).await.is_ok();
         if is_answered && self.resume.is_none() {
             // Before anything is sent, since not every end of a process leaves it time for last words.
             say(&format!("sending; if this run is cut short, repeat it with `--resume {name}`"));
         }
-        let mut progress = producer.progress();
+        let (drafts, input) = mpsc::channel(READ_AHEAD_LINES_MAX);
         let fed = tokio::select! {
             fed = self.feed(&producer, input, tickets), if is_answered => fed,
+            never = self.read_ahead(arrivals, drafts), if is_answered => never,
             // The producer has failed, however quiet the input is.
             _ = progress.wait_for(|_| false) => Ok(()),
         };
@@ -164,7 +149,25 @@ impl Send {
         fed
     }
 
-    async fn feed(&self, producer: &Producer, input: &mut Input, tickets: mpsc::UnboundedSender<Ticket>) -> Result<()> {
+    /// It never ends.
+    async fn read_ahead(&self, arrivals: &mut Arrivals, drafts: mpsc::Sender<Drafted>) -> Result<()> {
+        let mut lines = Lines::of_stdin();
+        while let Some(next) = self.next_draft(&mut lines, arrivals).await.with_context(|| lines.place()).transpose() {
+            let is_last = next.is_err();
+            if drafts.send(next).await.is_err() || is_last {
+                break;
+            }
+        }
+        drop(drafts);
+        std::future::pending().await
+    }
+
+    async fn feed(
+        &self,
+        producer: &Producer,
+        mut input: mpsc::Receiver<Drafted>,
+        tickets: mpsc::UnboundedSender<Ticket>,
+    ) -> Result<()> {
         while let Some((draft, _room)) = input.recv().await.transpose()? {
             if self.positions {
                 // If printing has failed, that is reported at the end.
@@ -176,19 +179,25 @@ impl Send {
         Ok(())
     }
 
-    fn draft(&self, payload: Vec<u8>) -> Draft {
-        let draft = self.valid_for.into_iter().fold(Draft::new(payload), Draft::valid_for);
+    fn draft(&self, payload: Vec<u8>, given_at: SystemTime) -> Draft {
+        let deadline = self.valid_for.and_then(|span| given_at.checked_add(span));
+        let draft = deadline.into_iter().fold(Draft::new(payload), Draft::deadline);
         let draft = self.message_key.iter().cloned().fold(draft, Draft::key);
         self.header.iter().cloned().fold(draft, |draft, (name, value)| draft.header(name, value))
     }
 
-    async fn next_draft(&self, lines: &mut Lines) -> Result<Option<(Draft, SemaphorePermit<'static>)>> {
+    async fn next_draft(
+        &self,
+        lines: &mut Lines,
+        arrivals: &mut Arrivals,
+    ) -> Result<Option<(Draft, SemaphorePermit<'static>)>> {
         let Some(Line { bytes, is_whole }) = lines.next().await? else { return Ok(None) };
         ensure!(
             is_whole || self.unterminated,
             "it has no newline and may have been cut off, so it was left out; `--unterminated` sends such a line"
         );
-        let draft = self.draft(if self.files { read_file(Path::new(OsStr::from_bytes(&bytes))).await? } else { bytes });
+        let payload = if self.files { read_file(Path::new(OsStr::from_bytes(&bytes))).await? } else { bytes };
+        let draft = self.draft(payload, arrivals.time_of(lines.bytes));
         let room = READ_AHEAD_BYTES.acquire_many(draft.bytes() as u32).await?;
         Ok(Some((draft, room)))
     }

@@ -182,7 +182,7 @@ fn a_line_is_sent_without_its_ending_and_byte_order_mark_and_is_otherwise_unalte
         ("send", "\u{feff}open 17\r\n\r\n\u{feff}close 4\n".as_bytes(), &["open 17", "", "close 4"]),
         ("send", "\u{feff}".as_bytes(), &[]),
         ("send", longest_line.as_bytes(), &[&longest]),
-        ("send", b"caf\xe9 \na\0b\n\xff\xfe\x01\na\rb\r\r\n", &[r"caf\xe9 ", r"a\x00b", r"\xff\xfe\x01", r"a\rb\r"]),
+        ("send", b"caf\xe9 \na\0b\n\xff\xfe\x01\nab\r\r\n", &[r"caf\xe9 ", r"a\x00b", r"\xff\xfe\x01", r"ab\r"]),
         ("send --unterminated", "\u{feff}a".as_bytes(), &["a"]),
         ("send --files", "\u{feff}marked\r\nwide\r\n".as_bytes(), &[r"\xef\xbb\xbfa\r\n", r"\xff\xfea\x00\n\x00"]),
     ];
@@ -199,7 +199,7 @@ fn no_half_of_utf16_is_sent() {
     let mesh = Mesh::running();
     let texts = [("", "\u{feff}開 17\n"), ("", "open 17\n"), ("", "\r\n"), ("a\n", "\u{feff}b\r\n"), ("a\n", "b\r\n")];
     for order in [u16::to_le_bytes, u16::to_be_bytes] {
-        for (narrow, wide) in texts.into_iter().chain([("", "öffne 17\r\n"), ("", "開 17\r\n")]) {
+        for (narrow, wide) in texts.into_iter().chain([("", "öffne 17\r\n"), ("", "開 17\r\n"), ("", "上げ\n")]) {
             let output = mesh.run("send", Vec::from_iter(narrow.bytes().chain(wide.encode_utf16().flat_map(order))));
             assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("UTF-16"), "{wide:?}");
         }
@@ -211,7 +211,7 @@ fn no_half_of_utf16_is_sent() {
 fn lines_that_end_with_cr_alone_are_not_sent_as_one_message() {
     let mesh = Mesh::running();
     for command in ["send", "send --unterminated"] {
-        for input in ["open 17\rclose 4", "open 17\rclose 4\r", &"open 17\r".repeat(8200)] {
+        for input in ["open 17\rclose 4", "open 17\rclose 4\r", "open 17\rclose 4\r\n", &"open 17\r".repeat(8200)] {
             let output = mesh.run(command, input);
             assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("CR in place"));
         }
