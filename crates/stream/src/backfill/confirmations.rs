@@ -25,6 +25,12 @@ pub struct Recall {
     awaits_answer: bool,
 }
 
+impl Recall {
+    fn of(&self, name: &str) -> u64 {
+        self.far.as_ref().and_then(|far| far.get(name)).map_or(0, |&position| position)
+    }
+}
+
 impl Backfiller {
     /// At the sender: whether it had any when this session began. They then go ahead of its backlog.
     pub fn offers_confirmations(&self) -> bool {
@@ -78,11 +84,20 @@ impl Backfiller {
     }
 
     /// At the receiver.
-    pub fn share_confirmations(&mut self, outbox: &mut Outbox) {
+    pub fn senders_confirmation(&self, name: &str) -> u64 {
+        self.exchange.as_ref().map_or(0, |exchange| exchange.recall.of(name))
+    }
+
+    /// At the receiver. It shares none beyond what is `synced`, so a higher copy shows that it was restored.
+    pub fn share_confirmations(&mut self, outbox: &mut Outbox, synced: impl Fn(&str) -> u64) {
         let Some(Exchange { session, recall, .. }) = &mut self.exchange else { return };
-        let own = || self.retention.confirmations.iter().filter(|&(_, &position)| position > 0);
-        if recall.is_done && !recall.awaits_answer && own().ne(recall.far.iter().flatten()) {
-            let sent = recall.far.insert(own().map(|(name, &position)| (name.clone(), position)).collect());
+        let shared = self.retention.confirmations.iter();
+        let shared = shared.map(|(name, &position)| (name, position.min(synced(name).max(recall.of(name)))));
+        let shared = shared.filter(|&(_, position)| position > 0);
+        let far = recall.far.iter().flatten().map(|(name, &position)| (name, position));
+        if recall.is_done && !recall.awaits_answer && shared.clone().ne(far) {
+            let shared = shared.map(|(name, position)| (name.clone(), position)).collect();
+            let sent = recall.far.insert(shared);
             outbox.send(*session, Kind::Confirmations, encode(sent).into(), 0);
             recall.awaits_answer = true;
         }

@@ -29,7 +29,7 @@ impl Receiver {
     /// Whether nobody else has had the lease since that token was given.
     pub fn is_holder(&self, reader: &str, token: FencingToken) -> Result<bool, ConfirmError> {
         self.check_running()?;
-        if !self.progress.is_judged {
+        if !self.progress.is_judged || !self.readers.has_recalled {
             return Err(ConfirmError::CatchingUp);
         }
         Ok(self.progress.latest(reader).holder.is_some_and(|first| (first..=self.last_token()).contains(&token)))

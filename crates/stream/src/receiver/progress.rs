@@ -49,6 +49,8 @@ impl ReaderRecords {
 pub struct Progress {
     latest: ReaderRecords,
     synced: ReaderRecords,
+    /// As this incarnation or term has found them.
+    first: ReaderRecords,
     pub syncs: u64,
     pub is_writing: bool,
     /// The last commit was theirs, so the next is the stream's if it has one.
@@ -63,9 +65,9 @@ impl Progress {
     pub fn new(stored: ReaderRecords, names: &[String]) -> Progress {
         let names = names.iter().map(|name| (name.clone(), stored.get(name))).collect();
         let synced = ReaderRecords { names, ..stored };
-        let latest = synced.clone();
         Progress {
-            latest,
+            latest: synced.clone(),
+            first: synced.clone(),
             synced,
             syncs: 0,
             is_writing: false,
@@ -89,6 +91,12 @@ impl Progress {
 
     pub fn are_lost(&self) -> bool {
         self.latest.are_lost
+    }
+
+    /// Whether it has found less than `once_synced` for an exclusive name.
+    pub fn began_behind(&self, once_synced: impl Fn(&str) -> u64) -> bool {
+        let is_behind = |name: &str, it: &Record| it.holder.is_some() && it.confirmed < once_synced(name);
+        self.first.names.iter().any(|(name, record)| is_behind(name, record))
     }
 
     /// No reader had seen more than `head`. Whoever has a token below `fence` may have been displaced.

@@ -122,6 +122,19 @@ impl Receiver {
         self.progress.is_judged = true;
     }
 
+    /// A restore that has missed only confirmations and leases shows in nothing but the sender's copy.
+    pub(super) fn judge_by_senders_copy(&mut self, head: u64) {
+        if std::mem::replace(&mut self.readers.has_recalled, true) {
+            return;
+        }
+        if self.progress.began_behind(|name| self.backfiller.senders_confirmation(name)) {
+            self.progress.note_forgotten(head, FencingToken { count: 0, ..self.last_token() });
+        }
+        for (name, &confirmed) in &self.backfiller.retention.confirmations {
+            self.progress.change(name, |record| record.confirmed = confirmed.max(record.confirmed));
+        }
+    }
+
     /// The data folder may have forgotten what the anchor has.
     pub(super) fn recall_progress(&mut self) {
         if self.progress.is_judged {

@@ -171,10 +171,10 @@ impl Receiver {
         if let Some(SessionState { extent: Some(extent), .. }) = self.session_state
             && self.backfiller.recall_confirmations(self.ledger.position(), extent.head)
         {
-            self.readers.has_recalled = true;
+            self.judge_by_senders_copy(extent.head);
             self.recount_confirmed();
         }
-        self.backfiller.share_confirmations(&mut self.outbox);
+        self.backfiller.share_confirmations(&mut self.outbox, |name| self.progress.synced(name).confirmed);
     }
 
     pub(super) fn send_revision(&mut self) {
