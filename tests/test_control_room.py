@@ -110,6 +110,21 @@ def test_a_displaced_readers_confirmation_fails_and_it_gets_the_message_again(pl
     assert first.stdout.readline() == "1\n"
 
 
+def test_a_displaced_readers_confirmation_waits_for_that_of_its_successor(plant, stack):
+    with scree.Producer(plant.sender_api, "plant") as producer:
+        producer.send(b"")
+        producer.send(b"")
+    first = start(stack, [sys.executable, "-c", SLEEPER, plant.receiver_api], stdout=subprocess.PIPE, text=True)
+    stack.callback(first.kill)
+    assert first.stdout.readline() == "1\n"
+    with scree.Reader(plant.receiver_api, name="scada", exclusive=True) as second:
+        assert next(second).position == 1
+        first.send_signal(signal.SIGCONT)
+        assert not select.select([first.stdout], [], [], 1)[0]
+        second.confirm("scada", 1)
+    assert first.stdout.readline() == "2\n"
+
+
 def test_the_guides_programs_work(plant, stack, folder):
     guide = (ROOT / "docs/clients.md").read_text()
     guide = guide.replace("127.0.0.1:7400", plant.sender_api).replace("127.0.0.1:7401", plant.receiver_api)

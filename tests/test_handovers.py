@@ -9,7 +9,7 @@ import grpc
 import pytest
 import scree
 from conftest import PATIENCE_S, eventually, run_scree
-from scree.scree_pb2 import ConfirmRequest, ReadRequest, ReadResponse
+from scree.scree_pb2 import ConfirmRequest, PollRequest, PollResponse, ReadRequest, ReadResponse
 
 
 class PlainReader:
@@ -178,3 +178,39 @@ def test_an_exit_in_the_heartbeats_callback_ends_the_iteration(plant):
         with pytest.raises(SystemExit, match="enough"):
             next(reader)
         rescue.cancel()
+
+
+def test_a_receiver_that_is_restored_on_an_idle_stream_takes_nobody_for_the_holder(plant, stack, folder):
+    send(plant, 9)
+    plain, disk = PlainReader(stack, plant), plant.path("receiver", "")
+    displaced = plain.lease(from_position=1).fencing_token
+    eventually(lambda: run_scree("status", "--at", plant.sender_admin).returncode == 0)
+    plant.processes["receiver"].send_signal(signal.SIGSTOP)
+    shutil.copytree(disk, folder / "snapshot")
+    plant.processes["receiver"].send_signal(signal.SIGCONT)
+    successor = plain.lease(from_position=1).fencing_token
+    assert plain.confirm(position=2, fencing_token=successor) == grpc.StatusCode.OK
+    # Two round trips, which the confirmation's copy is ahead of.
+    assert [run_scree("status", "--at", plant.sender_admin).returncode for _ in range(2)] == [0, 0]
+    kill(plant, "receiver")
+    shutil.rmtree(disk)
+    shutil.move(folder / "snapshot", disk)
+    plant.start(stack, "receiver")
+    await_listener(plant.receiver_api)
+    with pytest.raises(grpc.RpcError, match="3 to 9 may have been confirmed"):
+        PlainReader(stack, plant).lease(from_position=9, fencing_token=displaced, done_through=0)
+
+
+def test_poll_gives_no_confirmation_that_it_does_not_know(plant, stack):
+    send(plant, 2)
+    assert run_scree("confirm", "--as", "scada", "2", "--at", plant.receiver_api).returncode == 0
+    for node in ["r0", "receiver"]:
+        kill(plant, node)
+    plant.start(stack, "receiver")
+    await_listener(plant.receiver_api)
+    channel = stack.enter_context(grpc.insecure_channel(plant.receiver_api))
+    poll = channel.unary_unary("/scree.v1.Receiver/Poll", PollRequest.SerializeToString, PollResponse.FromString)
+    assert poll.future(PollRequest(reader="scada"), wait_for_ready=True).code() == grpc.StatusCode.UNAVAILABLE
+    plant.start(stack, "r0")
+    eventually(lambda: poll.future(PollRequest(reader="scada")).code() == grpc.StatusCode.OK)
+    assert poll(PollRequest(reader="scada")).confirmed_through == 2

@@ -1,16 +1,20 @@
 """Clients beside proxies, pruning, outages and endpoints that cannot serve."""
 
+import itertools
 import os
 import socket
 import ssl
 import subprocess
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
+import grpc
 import pytest
 import scree
 from conftest import PATIENCE_S, PlainMesh, eventually, run_scree, start
 from either import PYTHON, RUST, both_clients
-from scree.scree_pb2 import Refusal, SubmitRequest
+from scree.scree_pb2 import ReadRequest, ReadResponse, Refusal, SubmitRequest, SubmitResponse
 from scripted import Scripted, head, saved, status, trailers
 
 
@@ -139,3 +143,65 @@ def test_send_waits_on_a_non_blocking_pipe(stack):
         eventually(lambda count=count: sum(len(it.payloads) for it in submitted(server)) == count)
     os.close(near)
     assert send.wait(PATIENCE_S) == 0
+
+
+def test_a_send_that_has_had_no_answer_leaves_its_input(stack, folder):
+    catching_up = Scripted(stack, Submit=[[head(), saved(0, refusal=Refusal(reason=Refusal.CATCHING_UP))]] * 100_000)
+    (folder / "commands").write_text("open\n")
+    with (folder / "commands").open("rb", buffering=0) as commands:
+        for address in ["127.0.0.1:1", catching_up.address]:
+            command = RUST.command("send", address, "--patience", "1")
+            assert subprocess.run(command, stdin=commands, timeout=PATIENCE_S, check=False).returncode == 1
+        assert commands.tell() == 0
+
+
+class Stalled(Scripted):
+    """It saves nothing, and cuts the first call after twenty messages."""
+
+    calls = last_seq = 0
+
+    def _reply(self, h2, call, method, request):
+        if method != "Submit":
+            return super()._reply(h2, call, method, request)
+        request = SubmitRequest.FromString(request)
+        self.calls += request.HasField("after")
+        self.last_seq = request.first_seq + len(request.payloads) - 1
+        if self.calls == 1 and self.last_seq == 20:
+            return trailers(14)(h2, call)
+        return [step(h2, call) for step in (head(), saved(0)) if request.HasField("after")]
+
+
+@both_clients
+def test_a_cut_holds_no_messages_back_for_as_long_as_nothing_is_saved(stack, client):
+    server = Stalled(stack)
+    client.start(stack, "send", server.address).stdin.write("open\n" * 20)
+    eventually(lambda: (server.calls, server.last_seq) == (2, 20))
+
+
+def test_no_call_waits_for_ever_on_an_endpoint_that_is_silent_behind_a_proxy(stack):
+    cases = itertools.product([RUST, PYTHON], ["send", "read"], [[], [head()]])
+    runs = [(client.run, verb, Scripted(stack, Submit=[mute], Read=[mute]).address) for client, verb, mute in cases]
+    with ThreadPoolExecutor(len(runs)) as pool:
+        assert list(pool.map(lambda run: run[0](*run[1:]).returncode, runs)) == [0] * len(runs)
+
+
+def test_idle_calls_get_keepalives_if_they_ask(plant, stack):
+    sender, receiver = (stack.enter_context(grpc.insecure_channel(at)) for at in [plant.sender_api, plant.receiver_api])
+    options, is_over = {"timeout": PATIENCE_S, "metadata": [("scree-keepalive", "1")]}, threading.Event()
+    stack.callback(is_over.set)
+    submit = sender.stream_stream("/scree.v1.Sender/Submit", None, SubmitResponse.FromString)
+    read = receiver.unary_stream("/scree.v1.Receiver/Read", ReadRequest.SerializeToString, ReadResponse.FromString)
+    requests = itertools.chain([SubmitRequest(producer="desk").SerializeToString()], iter(is_over.wait, True))
+    for call in [submit(requests, **options), read(ReadRequest(from_position=1), **options)]:
+        assert any(response.is_keepalive for response in call)
+
+
+@both_clients
+def test_a_receiver_without_poll_ends_no_reader(stack, client):
+    server = Scripted(stack, Read=[[head()]], Poll=[status(12)] * 1000)
+    if client is RUST:
+        client.start(stack, "read", server.address, "--follow", "--heartbeats")
+    else:
+        reader = stack.enter_context(scree.Reader(server.address, on_heartbeat=print))
+        threading.Thread(target=list, args=[reader], daemon=True).start()
+    eventually(lambda: [method for method, _ in server.requests].count("Poll") > 3)

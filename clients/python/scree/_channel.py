@@ -17,6 +17,7 @@ import grpc
 from ._errors import Error, Refused, Unreachable
 from ._exit import spare_at_exit
 from ._leader import AnyCall, Leadership, await_connection, health_check
+from ._silence import Silence
 from ._tls import Tls, load_credentials
 
 RETRY_GAP_S = 0.05
@@ -73,6 +74,7 @@ class Connection:
         address = address if isinstance(address, str) else ",".join(address)
         self._wait_s, self._pid = _ANSWER_WAITS_S[0], os.getpid()
         self._failed_at = self._failing_since = -math.inf
+        self._silence = Silence()
         try:
             targets = [_target(one, tls) for one in address.split(",")]
             credentials = load_credentials(tls) if tls else None
@@ -125,16 +127,18 @@ class Connection:
         return spare_at_exit(self._leadership.call(lambda member: start(self._channel_to(member, is_short))))
 
     def explain(self, error: grpc.RpcError) -> str:
-        return self._leadership.vacancy() or error.details() or ""
+        words = "it has fallen silent" if self._silence.has_fallen else error.details()
+        return self._leadership.vacancy() or words or ""
 
     @contextmanager
-    def watch(self, call: grpc.Call) -> Iterator[None]:
-        """Cancels the call at the end of the block."""
+    def watch(self, call: grpc.Call) -> Iterator[Iterator[Any]]:
+        """Gives the responses of a call that has asked for `KEEPALIVES`, and cancels it at the end of the block."""
+        self._silence.watch(call)
         try:
             call.initial_metadata()
             answered = time.monotonic()
             self._leadership.set_serving(call.is_active())
-            yield
+            yield self._silence.responses(call)
         except grpc.RpcError as error:
             is_young = time.monotonic() - answered < _YOUNG_WAITS_MAX * self._wait_s
             may_be_narrow = is_young and _SILENCE.search(error.details() or "")

@@ -16,6 +16,7 @@ from ._channel import RETRY_GAP_S, Connection, raise_unless_transient
 from ._errors import Error, Refused
 from ._flight import Flight
 from ._message import ATTRIBUTES_BYTES_MAX, stored_bytes
+from ._silence import KEEPALIVES
 from ._tls import Tls
 from .scree_pb2 import Attributes, Bookmark, Refusal, SubmitRequest, SubmitResponse
 
@@ -188,9 +189,9 @@ class Producer:
         """Returns why it ended."""
         start = self._start.seq
         call = _Call(sent_through=start)
-        answers = self._connection.call(lambda channel: channel.stream_stream(*_SUBMIT)(self._requests(call)))
+        submit = self._connection.call(lambda it: it.stream_stream(*_SUBMIT)(self._requests(call), metadata=KEEPALIVES))
         try:
-            with self._connection.watch(answers):
+            with self._connection.watch(submit) as answers:
                 for answer in answers:
                     # grpcio makes an empty message of a body that is not gRPC.
                     if not answer.ByteSize():
@@ -227,6 +228,10 @@ class Producer:
                 is_due = self._changed.wait_for(
                     lambda: call.is_over or call.is_short_of(self._backlog.last_seq), _SILENCE_MAX_S
                 )
+                if not is_due and call.sent_through >= call.seq_max:
+                    # The mesh is out. Messages must then wait at the sender, where their age counts.
+                    self._flight, call.seq_max = Flight(), sys.maxsize
+                    continue
                 if not is_due and (not call.is_silent or self._has_proof_of(self._backlog.last_seq)):
                     continue
                 if call.is_over or (call.is_asked and not is_due):

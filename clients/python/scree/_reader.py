@@ -16,6 +16,7 @@ from ._channel import Connection, raise_unless_transient
 from ._control import Control, is_fenced
 from ._errors import Displaced, Error, Refused
 from ._lease import Lease
+from ._silence import KEEPALIVES
 from ._tls import Tls
 from .scree_pb2 import ConfirmRequest, Heartbeat, Mark, Message, ReadRequest, ReadResponse
 
@@ -147,7 +148,8 @@ class Reader:
         """Lets both endpoints prune through `position`, as far as the reader of this name is concerned. It waits out
         any outage, and returns once the receiver has synced that.
 
-        It raises `Displaced` if another exclusive reader has taken over, which then gets those messages again."""
+        It raises `Displaced` if another exclusive reader has taken over, which then gets those messages again, and has
+        not confirmed them within 5 s."""
         self._connection.refuse_if_inherited()
         # A reader that began before its own `after` has had that message too.
         after = self._after if self._after and self._after.position >= self.position else self.mark
@@ -338,8 +340,8 @@ class _Feed:
         """Returns the position that the receiver names as the end."""
         if self._request.exclusive:
             self._request.fencing_token, self._request.done_through = self.token, self._done_through
-        responses = self._connection.call(lambda channel: channel.unary_stream(*_READ)(self._request))
-        with self._connection.watch(responses):
+        read = self._connection.call(lambda channel: channel.unary_stream(*_READ)(self._request, metadata=KEEPALIVES))
+        with self._connection.watch(read) as responses:
             for response in responses:
                 if response.HasField("end_position"):
                     return int(response.end_position)
@@ -355,7 +357,7 @@ class _Feed:
                         self._request.after.CopyFrom(mark)
                     if not (yield from self._hand_out(messages)):
                         return None
-        end = dict(responses.trailing_metadata() or ()).get(_END, "")
+        end = dict(read.trailing_metadata() or ()).get(_END, "")
         return int(end) if end.isdigit() else None
 
     def _hand_out(self, messages: Sequence[Message]) -> Generator[Sequence[Message], None, bool]:

@@ -55,7 +55,7 @@ class Bookmark(_message.Message):
     def __init__(self, seq: _Optional[int] = ..., checksum: _Optional[bytes] = ...) -> None: ...
 
 class SubmitResponse(_message.Message):
-    __slots__ = ("accepted_through", "saved_through", "refusal", "receipt", "verified_through", "bookmark", "positions")
+    __slots__ = ("accepted_through", "saved_through", "refusal", "receipt", "verified_through", "bookmark", "positions", "is_keepalive")
     ACCEPTED_THROUGH_FIELD_NUMBER: _ClassVar[int]
     SAVED_THROUGH_FIELD_NUMBER: _ClassVar[int]
     REFUSAL_FIELD_NUMBER: _ClassVar[int]
@@ -63,6 +63,7 @@ class SubmitResponse(_message.Message):
     VERIFIED_THROUGH_FIELD_NUMBER: _ClassVar[int]
     BOOKMARK_FIELD_NUMBER: _ClassVar[int]
     POSITIONS_FIELD_NUMBER: _ClassVar[int]
+    IS_KEEPALIVE_FIELD_NUMBER: _ClassVar[int]
     accepted_through: int
     saved_through: int
     refusal: Refusal
@@ -70,7 +71,8 @@ class SubmitResponse(_message.Message):
     verified_through: int
     bookmark: Bookmark
     positions: _containers.RepeatedCompositeFieldContainer[Placement]
-    def __init__(self, accepted_through: _Optional[int] = ..., saved_through: _Optional[int] = ..., refusal: _Optional[_Union[Refusal, _Mapping]] = ..., receipt: _Optional[bytes] = ..., verified_through: _Optional[int] = ..., bookmark: _Optional[_Union[Bookmark, _Mapping]] = ..., positions: _Optional[_Iterable[_Union[Placement, _Mapping]]] = ...) -> None: ...
+    is_keepalive: bool
+    def __init__(self, accepted_through: _Optional[int] = ..., saved_through: _Optional[int] = ..., refusal: _Optional[_Union[Refusal, _Mapping]] = ..., receipt: _Optional[bytes] = ..., verified_through: _Optional[int] = ..., bookmark: _Optional[_Union[Bookmark, _Mapping]] = ..., positions: _Optional[_Iterable[_Union[Placement, _Mapping]]] = ..., is_keepalive: bool = ...) -> None: ...
 
 class Placement(_message.Message):
     __slots__ = ("first_seq", "count", "first_position")
@@ -141,18 +143,20 @@ class Mark(_message.Message):
     def __init__(self, position: _Optional[int] = ..., digest: _Optional[bytes] = ...) -> None: ...
 
 class ReadResponse(_message.Message):
-    __slots__ = ("messages", "heartbeat", "fencing_token", "from_position", "end_position")
+    __slots__ = ("messages", "heartbeat", "fencing_token", "from_position", "end_position", "is_keepalive")
     MESSAGES_FIELD_NUMBER: _ClassVar[int]
     HEARTBEAT_FIELD_NUMBER: _ClassVar[int]
     FENCING_TOKEN_FIELD_NUMBER: _ClassVar[int]
     FROM_POSITION_FIELD_NUMBER: _ClassVar[int]
     END_POSITION_FIELD_NUMBER: _ClassVar[int]
+    IS_KEEPALIVE_FIELD_NUMBER: _ClassVar[int]
     messages: _containers.RepeatedCompositeFieldContainer[Message]
     heartbeat: Heartbeat
     fencing_token: str
     from_position: int
     end_position: int
-    def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., heartbeat: _Optional[_Union[Heartbeat, _Mapping]] = ..., fencing_token: _Optional[str] = ..., from_position: _Optional[int] = ..., end_position: _Optional[int] = ...) -> None: ...
+    is_keepalive: bool
+    def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., heartbeat: _Optional[_Union[Heartbeat, _Mapping]] = ..., fencing_token: _Optional[str] = ..., from_position: _Optional[int] = ..., end_position: _Optional[int] = ..., is_keepalive: bool = ...) -> None: ...
 
 class Heartbeat(_message.Message):
     __slots__ = ("end_position", "sender_heard_ms_ago", "catching_up", "sent_unix_us")
@@ -221,12 +225,14 @@ class PollRequest(_message.Message):
     def __init__(self, heartbeat: bool = ..., reader: _Optional[str] = ...) -> None: ...
 
 class PollResponse(_message.Message):
-    __slots__ = ("heartbeat", "confirmed_through")
+    __slots__ = ("heartbeat", "confirmed_through", "is_leased")
     HEARTBEAT_FIELD_NUMBER: _ClassVar[int]
     CONFIRMED_THROUGH_FIELD_NUMBER: _ClassVar[int]
+    IS_LEASED_FIELD_NUMBER: _ClassVar[int]
     heartbeat: Heartbeat
     confirmed_through: int
-    def __init__(self, heartbeat: _Optional[_Union[Heartbeat, _Mapping]] = ..., confirmed_through: _Optional[int] = ...) -> None: ...
+    is_leased: bool
+    def __init__(self, heartbeat: _Optional[_Union[Heartbeat, _Mapping]] = ..., confirmed_through: _Optional[int] = ..., is_leased: bool = ...) -> None: ...
 
 class DescribeRequest(_message.Message):
     __slots__ = ()

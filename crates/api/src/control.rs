@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
-use tonic::{Response, Status};
+use tonic::{Code, Response, Status};
 
 use crate::reply::{Screened, is_transient};
 use crate::v1::receiver_client::ReceiverClient;
@@ -42,6 +42,8 @@ impl Pulse {
                 let call = client.poll(PollRequest { heartbeat: true, ..PollRequest::default() });
                 match within(HEARTBEAT_WAIT_MAX, call).await.map(|answer| answer.heartbeat) {
                     Ok(Some(heartbeat)) if index == 0 => _ = report.send(Some(Ok((heartbeat, asked_at)))),
+                    // A receiver that is yet to be upgraded gives none. The read reports a wrong address.
+                    Err(status) if status.code() == Code::Unimplemented => {}
                     Err(status) if !is_transient(&status) => _ = report.send(Some(Err(status))),
                     _ => {}
                 }

@@ -33,6 +33,7 @@ mod message;
 mod producer;
 mod reader;
 mod reply;
+mod silence;
 mod ticket;
 mod tls;
 
@@ -46,6 +47,7 @@ pub use message::Draft;
 pub use producer::{Producer, ProducerError, Progress, dated_name};
 pub use reader::{Event, Reader, describe};
 pub use reply::reason;
+pub use silence::KEEPALIVE_HEADER;
 pub use ticket::{Saved, Ticket, Unanswered};
 pub use tls::{BadTls, Tls};
 

@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::time::SystemTime;
 
 use bytes::Bytes;
+use futures_util::future::OptionFuture;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio_stream::wrappers::ReceiverStream;
@@ -13,6 +14,7 @@ use crate::backlog::Backlog;
 use crate::channel::{Channel, RETRY_GAP};
 use crate::flight::Flight;
 use crate::reply::{Screened, is_transient, root_cause, screened};
+use crate::silence::{Silence, with_keepalives};
 use crate::ticket::{Saved, Ticket, Tickets};
 use crate::v1::refusal::Reason;
 use crate::v1::sender_client::SenderClient;
@@ -222,9 +224,10 @@ impl Call {
 
 impl Submitter {
     async fn run(mut self) -> Result<(), ProducerError> {
+        let mut silence = Silence::default();
         loop {
             let (mut call, start) = (Call { sent_through: self.bookmark.seq, ..Call::default() }, self.bookmark.seq);
-            match self.call(&mut call).await {
+            match self.call(&mut call, &mut silence).await {
                 Ok(()) => return Ok(()),
                 Err(Interruption::Final(error)) => return Err(error),
                 Err(Interruption::Passing(why)) => self.pause(why).await,
@@ -241,24 +244,26 @@ impl Submitter {
         tokio::time::sleep(RETRY_GAP).await;
     }
 
-    async fn call(&mut self, call: &mut Call) -> Result<(), Interruption> {
+    async fn call(&mut self, call: &mut Call, silence: &mut Silence) -> Result<(), Interruption> {
         let (requests, outgoing) = mpsc::channel(1);
         let first = SubmitRequest { after: Some(self.bookmark.clone()), ..self.request(1, Vec::new(), call) };
         requests.try_send(first).expect("a new channel has room");
         let mut client = self.client.clone();
         let opening = async {
-            let mut answers = client.submit(ReceiverStream::new(outgoing)).await?.into_inner();
-            Ok::<_, Status>((answers.message().await?, answers))
+            let mut answers =
+                silence.limit(client.submit(with_keepalives(ReceiverStream::new(outgoing)))).await?.into_inner();
+            Ok::<_, Status>((silence.next(&mut answers, |it| it.is_keepalive).await?, answers))
         };
         let Some((first, mut answers)) = self.take_input_during(opening).await.transpose()? else { return Ok(()) };
         self.handle_answer(first, call).await?;
         while !self.is_finished(call)? {
             // Whatever an answer has asked for, the backlog begins after the bookmark.
             call.sent_through = call.sent_through.max(self.bookmark.seq);
-            let room = call.room().min(self.flight.room(call.sent_through - self.bookmark.seq));
+            let flight_room = self.flight.room(call.sent_through - self.bookmark.seq);
+            let (room, stall) = (call.room().min(flight_room), (flight_room == 0).then(|| self.flight.stall()));
             tokio::select! {
                 biased;
-                answer = answers.message() => self.handle_answer(answer?, call).await?,
+                answer = silence.next(&mut answers, |it| it.is_keepalive) => self.handle_answer(answer?, call).await?,
                 Ok(slot) = requests.reserve(), if call.sent_through < self.backlog.last_seq() && room > 0 => {
                     let drafts = self.backlog.batch(call.sent_through + 1, self.batch_max.min(room));
                     let count = drafts.len();
@@ -267,6 +272,7 @@ impl Submitter {
                     self.sent_through = self.sent_through.max(call.sent_through);
                     call.batch_largest = call.batch_largest.max(count);
                 }
+                Some(()) = OptionFuture::from(stall) => self.flight = Flight::default(),
                 () = self.take_input(), if self.wants_input() => {}
             }
         }

@@ -5,12 +5,13 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::{BoxFuture, FutureExt, OptionFuture};
 use tokio::task::JoinSet;
-use tonic::{Response, Status, Streaming};
+use tonic::{Code, Response, Status, Streaming};
 
 use crate::channel::RETRY_GAP;
 use crate::control::{ANSWER_WAIT_MAX, Pulse, within};
 use crate::lease::{Lease, is_fenced};
 use crate::reply::{Screened, is_transient, root_cause, screened};
+use crate::silence::{self, Silence, with_keepalives};
 use crate::v1::receiver_client::ReceiverClient;
 use crate::v1::{
     ConfirmRequest, DescribeRequest, DescribeResponse, Heartbeat, Message, PollRequest, ReadRequest, ReadResponse,
@@ -20,6 +21,8 @@ use crate::{Channel, END_TRAILER};
 /// A receiver that loses its whole site can forget a confirmation. A full disk would wait for the next, and the next
 /// for a new message. So each name's highest is repeated after this long without another.
 const RECONFIRM_GAP: Duration = Duration::from_secs(5);
+/// A successor begins with what the displaced reader had in hand.
+const SUCCESSOR_WAIT_MAX: Duration = Duration::from_secs(5);
 /// The warning of an outage is repeated, since its cause can change.
 const WARNING_GAP: Duration = Duration::from_secs(10);
 
@@ -37,6 +40,7 @@ struct Feed {
     /// Its position and its mark move on with each batch. The mark never goes back, so it covers all that it once did.
     request: ReadRequest,
     call: Call,
+    silence: Silence,
     warned: Option<Instant>,
     lease: Option<Lease>,
     /// The token of a lease that went to another, and the last position that was handed out before.
@@ -71,8 +75,16 @@ impl Reader {
     pub fn new(channel: impl Into<Channel>, mut request: ReadRequest) -> Reader {
         request.done_through.get_or_insert(request.from_position.saturating_sub(1));
         let client = ReceiverClient::new(screened(channel.into()));
-        let feed =
-            Feed { client, request, call: Call::None, warned: None, lease: None, displaced: None, withheld: None };
+        let feed = Feed {
+            client,
+            request,
+            call: Call::None,
+            silence: Silence::default(),
+            warned: None,
+            lease: None,
+            displaced: None,
+            withheld: None,
+        };
         Reader { feed, pulse: None, reminders: BTreeMap::new() }
     }
 
@@ -102,8 +114,8 @@ impl Reader {
     /// once those messages have had their effect. It waits out any outage, and succeeds once the receiver has synced
     /// the confirmation.
     ///
-    /// It fails with `Aborted` if another exclusive reader has taken over, which then gets those messages again. This
-    /// one may go on as a standby.
+    /// It fails with `Aborted` if another exclusive reader has taken over, which then gets those messages again, and
+    /// has not confirmed them within 5 s. This one may go on as a standby.
     pub async fn confirm(&mut self, name: &str, position: u64) -> Result<(), Status> {
         let (request, mut warned) = (self.feed.confirmation(name, position), None);
         let (client, is_exclusive) = (&mut self.feed.client, self.feed.request.exclusive);
@@ -195,11 +207,11 @@ impl Feed {
                     let wants_end_position = self.request.stop_at_end;
                     let request = ReadRequest { heartbeat_ms: 0, wants_end_position, ..self.request.clone() };
                     let mut client = self.client.clone();
-                    Call::Opening(async move { client.read(request).await }.boxed())
+                    Call::Opening(async move { client.read(with_keepalives(request)).await }.boxed())
                 }
-                Call::Opening(opening) => Call::Open(opening.await?.into_inner().into()),
+                Call::Opening(opening) => Call::Open(self.silence.limit(opening).await?.into_inner().into()),
                 Call::Open(call) => {
-                    let end = match call.message().await? {
+                    let end = match self.silence.next(call, |it| it.is_keepalive).await? {
                         Some(response @ ReadResponse { end_position: None, .. }) => return Ok(Some(response)),
                         Some(response) => response.end_position,
                         None => call.trailers().await?.and_then(|it| it.get(END_TRAILER)?.to_str().ok()?.parse().ok()),
@@ -258,29 +270,32 @@ impl Feed {
 pub async fn describe(channel: impl Into<Channel>) -> Result<DescribeResponse, Status> {
     let (mut client, mut warned) = (ReceiverClient::new(screened(channel.into())), None);
     loop {
-        match client.describe(DescribeRequest {}).await {
+        match within(silence::WAIT_MIN, client.describe(DescribeRequest {})).await {
             Err(status) if is_transient(&status) => pause(&status, &mut warned).await,
-            outcome => return outcome.map(tonic::Response::into_inner),
+            outcome => return outcome,
         }
     }
 }
 
-/// A displaced reader has nothing to report if the name has confirmed that position all the same.
+/// A displaced reader has nothing to report if its successor confirms that position.
 async fn try_confirm(
     client: &mut ReceiverClient<Screened<Channel>>,
     request: &ConfirmRequest,
     is_exclusive: bool,
 ) -> Result<(), Status> {
-    match within(ANSWER_WAIT_MAX, client.confirm(request.clone())).await {
-        Err(status) if is_fenced(&status) && is_exclusive => {
-            let poll = client.poll(PollRequest { reader: request.reader.clone(), heartbeat: false });
-            if within(ANSWER_WAIT_MAX, poll).await?.confirmed_through >= request.position {
-                Ok(())
-            } else {
-                Err(status)
-            }
+    let refusal = match within(ANSWER_WAIT_MAX, client.confirm(request.clone())).await {
+        Err(status) if is_fenced(&status) && is_exclusive => status,
+        outcome => return outcome.map(drop),
+    };
+    let deadline = Instant::now() + SUCCESSOR_WAIT_MAX;
+    loop {
+        let poll = client.poll(PollRequest { reader: request.reader.clone(), heartbeat: false });
+        match within(ANSWER_WAIT_MAX, poll).await {
+            Ok(answer) if answer.confirmed_through >= request.position => return Ok(()),
+            Ok(answer) if answer.is_leased && Instant::now() < deadline => tokio::time::sleep(RETRY_GAP).await,
+            Err(status) if status.code() != Code::Unimplemented => return Err(status),
+            _ => return Err(refusal),
         }
-        outcome => outcome.map(drop),
     }
 }
 

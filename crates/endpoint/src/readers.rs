@@ -70,20 +70,30 @@ impl Service {
         call.await_sync(|receiver| receiver.synced_confirmation(&reader) >= position).await
     }
 
-    /// Gives a heartbeat if one is wanted, and how far that reader has confirmed if one is named.
+    /// Gives a heartbeat if one is wanted, how far the reader has confirmed if one is named, and whether it is leased.
     pub async fn poll(
         &self,
         rights: &Rights,
         wants_heartbeat: bool,
         reader: &str,
-    ) -> Result<(Option<Heartbeat>, u64), CallError> {
+    ) -> Result<(Option<Heartbeat>, u64, bool), CallError> {
         rights.require(Right::Read)?;
         if !reader.is_empty() {
             rights.require(Right::Confirm(reader))?;
         }
         let call = Call::begin(self).await?;
         let heartbeat = if wants_heartbeat { Some(call.heartbeat().await?) } else { None };
-        Ok((heartbeat, call.drive(|receiver| receiver.synced_confirmation(reader))?))
+        if !reader.is_empty() {
+            let known = |receiver: &mut Receiver| match receiver.confirmations().contains_key(reader) {
+                true => receiver.recalled_confirmation(reader).ok_or(ConfirmError::CatchingUp),
+                false => Err(ConfirmError::UnknownReader(reader.to_owned())),
+            };
+            let confirmed = call.drive(known)??;
+            call.await_sync(|receiver| receiver.synced_confirmation(reader) >= confirmed).await?;
+        }
+        call.with_leases(|leases, receiver| {
+            (heartbeat, receiver.synced_confirmation(reader), leases.check_untaken(Instant::now(), reader).is_err())
+        })
     }
 
     pub async fn reset_reader(&self, rights: &Rights, reader: &str) -> Result<(), CallError> {

@@ -4,11 +4,17 @@ mod attributes;
 pub mod receiver;
 pub mod sender;
 
+use std::time::Duration;
+
+use futures_util::stream::{BoxStream, Stream, StreamExt};
+use scree_api::KEEPALIVE_HEADER;
 use tonic::{Code, Request, Status};
 
 use crate::access::Rights;
 use crate::call_error::{CallError, Cause};
 use crate::service::Allowance;
+
+const KEEPALIVE_GAP: Duration = Duration::from_secs(3);
 
 const CODES: [(Cause, Code); 11] = [
     (Cause::Unavailable, Code::Unavailable),
@@ -42,4 +48,21 @@ fn rights<T>(request: &Request<T>) -> Rights {
 
 fn caller<T>(request: &Request<T>) -> (Rights, Allowance) {
     (rights(request), request.extensions().get::<Allowance>().cloned().expect("each call is given one"))
+}
+
+fn wants_keepalives<T>(request: &Request<T>) -> bool {
+    request.metadata().contains_key(KEEPALIVE_HEADER)
+}
+
+/// Fills each silence with `keepalive`, if there is one.
+fn keep_alive<T: Clone + Send + 'static>(
+    responses: impl Stream<Item = Result<T, Status>> + Send + 'static,
+    keepalive: Option<T>,
+) -> BoxStream<'static, Result<T, Status>> {
+    let Some(keepalive) = keepalive else { return responses.boxed() };
+    let next = |(mut responses, keepalive): (BoxStream<'static, _>, T)| async move {
+        let response = tokio::time::timeout(KEEPALIVE_GAP, responses.next()).await;
+        Some((response.unwrap_or_else(|_| Some(Ok(keepalive.clone())))?, (responses, keepalive)))
+    };
+    futures_util::stream::unfold((responses.boxed(), keepalive), next).boxed()
 }

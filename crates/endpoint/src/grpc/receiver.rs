@@ -16,7 +16,7 @@ use tonic::metadata::MetadataValue;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status};
 
-use super::{attributes, caller};
+use super::{attributes, caller, keep_alive, wants_keepalives};
 use crate::driver::Driver;
 use crate::liveness::Heartbeat;
 use crate::read::{self, Event};
@@ -34,6 +34,7 @@ impl receiver_server::Receiver for Api {
     type ReadStream = BoxStream<'static, Result<ReadResponse, Status>>;
 
     async fn read(&self, request: Request<ReadRequest>) -> Result<Response<Self::ReadStream>, Status> {
+        let keepalive = wants_keepalives(&request).then(|| ReadResponse { is_keepalive: true, ..Default::default() });
         let wants_end_position = request.get_ref().wants_end_position;
         let events = read::open(&self.0, caller(&request), decode_read(request.into_inner())?).await?;
         let responses = ReceiverStream::new(events).flat_map(move |event| {
@@ -45,7 +46,7 @@ impl receiver_server::Receiver for Api {
             };
             stream::iter(end.map(Ok).into_iter().chain([event.map_err(Status::from).and_then(encode_event)]))
         });
-        let mut response = Response::new(responses.boxed());
+        let mut response = Response::new(keep_alive(responses, keepalive));
         response.metadata_mut().insert(END_TRAILER, MetadataValue::from_static("follows"));
         Ok(response)
     }
@@ -73,10 +74,12 @@ impl receiver_server::Receiver for Api {
 
     async fn poll(&self, request: Request<PollRequest>) -> Result<Response<PollResponse>, Status> {
         let (arrived_at, PollRequest { heartbeat, reader }) = (Instant::now(), request.get_ref());
-        let (heartbeat, confirmed_through) = self.0.poll(&super::rights(&request), *heartbeat, reader).await?;
+        let (heartbeat, confirmed_through, is_leased) =
+            self.0.poll(&super::rights(&request), *heartbeat, reader).await?;
         Ok(Response::new(PollResponse {
             heartbeat: heartbeat.map(|it| encode_heartbeat(it, arrived_at)),
             confirmed_through,
+            is_leased,
         }))
     }
 }

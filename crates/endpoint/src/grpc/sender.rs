@@ -12,7 +12,7 @@ use scree_stream::{Bookmark, Placement, Reason, Refusal, Store};
 use tonic::service::Routes;
 use tonic::{Status, Streaming};
 
-use super::{attributes, caller};
+use super::{attributes, caller, keep_alive, wants_keepalives};
 use crate::driver::Driver;
 use crate::intake_switch::IntakeSwitch;
 use crate::sending::Sending;
@@ -36,9 +36,10 @@ impl sender_server::Sender for Api {
         &self,
         request: tonic::Request<Streaming<SubmitRequest>>,
     ) -> Result<tonic::Response<Self::SubmitStream>, Status> {
+        let keepalive = wants_keepalives(&request).then(|| SubmitResponse { is_keepalive: true, ..Default::default() });
         let requests = Bypass::decode(&request).map(|request| Ok(decode_request(request?)?));
         let call = Call::open(self.0.clone(), caller(&request), requests.boxed())?;
-        Ok(tonic::Response::new(call.map(|response| Ok(encode_response(response?))).boxed()))
+        Ok(tonic::Response::new(keep_alive(call.map(|response| Ok(encode_response(response?))), keepalive)))
     }
 }
 
@@ -108,6 +109,7 @@ fn encode_response(Response { answer, verification, positions }: Response) -> Su
         verified_through: verification.map(|verification| verification.verified_through),
         bookmark: verification.and_then(|verification| verification.bookmark).map(encode_bookmark),
         positions: positions.into_iter().map(encode_placement).collect(),
+        is_keepalive: false,
     }
 }
 

@@ -86,7 +86,7 @@ pub async fn serve(mut client: Client, api: Routes, allowance: Allowance, pace: 
 fn strip(request: Request<RecvStream>) -> Option<Request<RecvStream>> {
     let (head, body) = request.into_parts();
     let mut request = Request::builder().method(head.method).uri(head.uri.path());
-    for name in ["content-type", "grpc-encoding"] {
+    for name in ["content-type", "grpc-encoding", scree_api::KEEPALIVE_HEADER] {
         request = head.headers.get(name).into_iter().fold(request, |request, value| request.header(name, value));
     }
     request.body(body).ok()
