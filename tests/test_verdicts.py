@@ -52,9 +52,8 @@ def test_an_idle_follower_with_a_dead_disk_is_no_spare(
     groups.await_leader("sender")
 
 
-def test_the_files_that_a_start_finds_are_synced_before_they_count(stack: ExitStack, folder: Path) -> None:
-    mesh = PlainMesh(folder)
-    config, trace = mesh.path("receiver", "config.toml"), folder / "trace"
+def kill_receiver_with_sealed_files(stack: ExitStack, mesh: PlainMesh) -> list[Path]:
+    config = mesh.path("receiver", "config.toml")
     config.write_text(re.sub(r"segment_bytes = \d+", "segment_bytes = 1048576", config.read_text()))
     for node in ["r0", "sender", "receiver"]:
         mesh.start(stack, node)
@@ -63,7 +62,25 @@ def test_the_files_that_a_start_finds_are_synced_before_they_count(stack: ExitSt
     sealed = eventually(lambda: list(mesh.path("receiver", "data").glob("*.log")))
     mesh.processes["receiver"].send_signal(signal.SIGKILL)
     mesh.processes["receiver"].wait()
+    return sealed
 
+
+def test_a_file_with_a_corrupt_inode_is_backfilled_and_the_copy_counts_again(stack: ExitStack, folder: Path) -> None:
+    mesh = PlainMesh(folder)
+    spoilt = min(kill_receiver_with_sealed_files(stack, mesh))
+    strace = ["strace", "-Df", "-o", "/dev/null", "-e", "inject=%file:error=EUCLEAN", f"--trace-path={spoilt}"]
+    start(stack, [*strace, *mesh.command("receiver")], stderr=subprocess.DEVNULL)
+
+    def is_whole() -> bool:
+        status = json.loads(run_scree("status", "--json", "--at", mesh.receiver_admin).stdout or "{}")
+        return status.get("refilled_bytes") and all(it["reason"] != "one_copy" for it in status["findings"])
+
+    eventually(is_whole)
+
+
+def test_the_files_that_a_start_finds_are_synced_before_they_count(stack: ExitStack, folder: Path) -> None:
+    mesh, trace = PlainMesh(folder), folder / "trace"
+    sealed = kill_receiver_with_sealed_files(stack, mesh)
     watched = [f"--trace-path={file}" for file in sealed]
     strace = ["strace", "-Dfyz", "-o", trace, "-e", "trace=fsync", "-e", "inject=fsync:delay_enter=500ms", *watched]
     start(stack, [*strace, *mesh.command("receiver")], stderr=subprocess.DEVNULL)
