@@ -12,8 +12,12 @@ The proxy answers pings, and an idle call is rightly silent.
 
 ## Fix
 
-A call can ask for keepalives, which come after 3 s of silence. The libraries do, and call again after 15 s without any
-response. A probe on another call would not do, since the proxy may send that to a healthy member.
+A call can ask for keepalives, which come after 3 s of silence. The libraries do, and call again after 15 s without any.
+A probe alone would not do, since the proxy may send that to a healthy member.
+
+The first version timed whole responses, and cut the longest message on a line of 32 kbit/s. Rust now counts frames.
+grpcio shows none, so Python ends a silent call once a health check on the same connection has been answered, or after
+eight minutes.
 
 ## Test
 
@@ -22,5 +26,4 @@ response. A probe on another call would not do, since the proxy may send that to
 
 ## Cost
 
-Seven bytes every 3 s on an idle call, and a thread for each call in Python. Below about 140 kbit/s a full response
-takes longer than the wait, so a reader with a backlog calls again a few times while the wait doubles.
+Seven bytes every 3 s on an idle call, and a thread for each call in Python.

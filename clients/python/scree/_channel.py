@@ -133,7 +133,7 @@ class Connection:
     @contextmanager
     def watch(self, call: grpc.Call) -> Iterator[Iterator[Any]]:
         """Gives the responses of a call that has asked for `KEEPALIVES`, and cancels it at the end of the block."""
-        self._silence.watch(call)
+        self._silence.watch(call, partial(_is_answered, self.channel))
         try:
             call.initial_metadata()
             answered = time.monotonic()
@@ -169,6 +169,16 @@ def _find_outage(channels: list[grpc.Channel], tries: int = 3) -> grpc.Call | No
     # Now and then grpcio loses the HTTP status of an error page.
     is_unclear = any(call.code() == grpc.StatusCode.UNKNOWN for call in calls)
     return _find_outage(channels, tries - 1) if is_unclear and tries > 1 else calls[-1]
+
+
+def _is_answered(channel: grpc.Channel) -> bool:
+    try:
+        health_check(channel)(b"", _ANSWER_WAITS_S[0])
+    except grpc.RpcError as error:
+        return error.code() != grpc.StatusCode.DEADLINE_EXCEEDED
+    except ValueError:  # The channel has been closed.
+        return False
+    return True
 
 
 def _grpc_survives_forks() -> bool:

@@ -250,8 +250,7 @@ impl Submitter {
         requests.try_send(first).expect("a new channel has room");
         let mut client = self.client.clone();
         let opening = async {
-            let mut answers =
-                silence.limit(client.submit(with_keepalives(ReceiverStream::new(outgoing)))).await?.into_inner();
+            let mut answers = silence.open(client.submit(with_keepalives(ReceiverStream::new(outgoing)))).await?;
             Ok::<_, Status>((silence.next(&mut answers, |it| it.is_keepalive).await?, answers))
         };
         let Some((first, mut answers)) = self.take_input_during(opening).await.transpose()? else { return Ok(()) };

@@ -209,7 +209,7 @@ impl Feed {
                     let mut client = self.client.clone();
                     Call::Opening(async move { client.read(with_keepalives(request)).await }.boxed())
                 }
-                Call::Opening(opening) => Call::Open(self.silence.limit(opening).await?.into_inner().into()),
+                Call::Opening(opening) => Call::Open(self.silence.open(opening).await?.into()),
                 Call::Open(call) => {
                     let end = match self.silence.next(call, |it| it.is_keepalive).await? {
                         Some(response @ ReadResponse { end_position: None, .. }) => return Ok(Some(response)),

@@ -1,6 +1,8 @@
 //! Tells a refusal from an outage. A reply may be a proxy's, and need not be gRPC.
 
 use std::error::Error;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use http_body_util::BodyExt;
 use tonic::body::Body;
@@ -13,12 +15,25 @@ const DETAILS: &str = "grpc-status-details-bin";
 
 pub(crate) type Screened<S> = MapResponse<S, fn(Response<Body>) -> Response<Body>>;
 
+/// How many of a response's frames have come. It is among the response's extensions.
+#[derive(Clone, Default)]
+pub(crate) struct Frames(Arc<AtomicU64>);
+
+impl Frames {
+    pub fn count(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
 /// Drops the body of an error page. tonic would parse it as messages, and without it goes by the HTTP status.
 pub(crate) fn screened<S>(channel: S) -> Screened<S> {
     MapResponse::new(channel, |response| {
         let (mut head, body) = response.into_parts();
         head.headers.remove(DETAILS);
-        let body = body.map_frame(|mut frame| {
+        let frames = Frames::default();
+        head.extensions.insert(frames.clone());
+        let body = body.map_frame(move |mut frame| {
+            frames.0.fetch_add(1, Ordering::Relaxed);
             if let Some(trailers) = frame.trailers_mut() {
                 trailers.remove(DETAILS);
             }
