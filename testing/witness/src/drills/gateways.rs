@@ -22,6 +22,10 @@ pub fn at_lone_ends(scene: &mut Scene) -> Result<()> {
         mesh.restart(node)?;
         for copy in [None, Some(backup_of(node))] {
             clients.hang_gateway()?;
+            // A backup has the anchor too.
+            if node == RECEIVER && copy.is_some() {
+                clients.expect_restored_site();
+            }
             replace_disk(&mut mesh, &clients, node, copy.as_deref())?;
         }
     }
