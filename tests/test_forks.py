@@ -67,3 +67,18 @@ def test_a_child_makes_its_own_clients_once_those_of_its_parent_are_closed(stack
 def test_a_refusal_can_be_handed_to_another_process():
     refusal = pickle.loads(pickle.dumps(scree.Refused("NOT_FOUND", "why")))
     assert (refusal.code, str(refusal)) == ("NOT_FOUND", "NOT_FOUND: why")
+
+
+def test_no_thread_listens_to_a_group_during_a_fork_and_all_do_afterwards(stack):
+    """Children abort in grpcio only now and then, and only if those threads wait in there."""
+    program = """
+import os, sys, threading
+listeners = lambda: print(sum(thread.name == "scree leader" for thread in threading.enumerate()), flush=True)
+os.register_at_fork(before=listeners)
+import scree  # Its own handler then runs first.
+reader = scree.Reader(sys.argv[1:])
+os.fork() or os._exit(0)
+listeners()
+"""
+    command = [sys.executable, "-c", program, *(Scripted(stack).address for _ in range(3))]
+    assert subprocess.check_output(command, text=True, timeout=PATIENCE_S).split() == ["0", "3"]

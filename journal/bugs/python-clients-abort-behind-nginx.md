@@ -6,3 +6,6 @@
 - **Fix.** The pause between tries grows to 1 s. That makes the abort about twenty times rarer, and does not rule it out.
 - **Test.** None, since it is a matter of chance. All 12 programs outlasted the original case.
 - **Cost.** Up to 1 s more after a long outage.
+- **Tried since.** With grpcio 1.86.1, about 200,000 bare calls of four kinds, and 44,000 tries of the library without its pause,
+  drew nginx's error page and no abort. So no kind of call could be singled out and avoided, and the trigger is unknown. The client
+  cannot learn that the endpoint is back without a call that may draw that page.
