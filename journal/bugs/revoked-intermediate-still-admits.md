@@ -13,6 +13,7 @@ Only the client's own certificate was looked up.
 ## Fix
 
 Each presented certificate and each authority in `client_ca` is looked up, by serial number and by SHA-256 fingerprint.
+An authority in `client_ca` also falls with its issuer there.
 
 ## Test
 

@@ -92,7 +92,17 @@ impl Policy {
     /// Adds those entries of the config's list that are well formed.
     pub(super) fn revoke(&mut self, config: &TlsConfig) {
         self.revoked.extend(config.revoked.iter().filter_map(|serial| plain_serial(serial).ok()));
-        self.verifier = verifier_for(self.authorities.iter().filter(|it| self.check_unrevoked(it).is_ok())).ok();
+        self.verifier = verifier_for(self.authorities.iter().filter(|it| !self.is_under_revoked(it))).ok();
+    }
+
+    /// `client_ca` may list an intermediate authority beside its root.
+    fn is_under_revoked(&self, authority: &CertificateDer<'static>) -> bool {
+        let issuer_of = |der: &&CertificateDer<'static>| {
+            let issued = parse(der).ok().filter(|it| it.issuer() != it.subject())?;
+            self.authorities.iter().find(|it| parse(it).is_ok_and(|it| it.subject() == issued.issuer()))
+        };
+        let mut line = std::iter::successors(Some(authority), issuer_of).take(self.authorities.len());
+        line.any(|it| self.check_unrevoked(it).is_err())
     }
 
     /// Judges by the time that the credential was shown, so that no clock ever ends a connection.

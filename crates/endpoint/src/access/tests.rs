@@ -21,17 +21,20 @@ fn chain() -> (TempDir, TlsConfig, Credential) {
     mint::found(dir.path()).unwrap();
     let [certificate, key, client_ca] = ["ca.crt", "ca.key", "root.crt"].map(|name| dir.path().join(name));
     std::fs::write(&client_ca, root.pem()).unwrap();
+    std::fs::write(dir.path().join("both.crt"), root.pem() + &branch.pem()).unwrap();
     let credential = Credential::new(&[client.der().clone(), branch.der().clone()]).unwrap();
     (dir, TlsConfig { certificate, key, client_ca, revoked: Vec::new() }, credential)
 }
 
 #[test]
 fn a_client_is_refused_once_any_certificate_of_its_chain_is_revoked() {
-    let (_dir, config, credential) = chain();
+    let (dir, config, credential) = chain();
     let admits = |serial: &&str| {
         let policy = Policy::load(&TlsConfig { revoked: vec![serial.to_string()], ..config.clone() });
         policy.unwrap().check(&credential).is_ok()
     };
+    assert!(["01", "02", "03", "04"].into_iter().filter(admits).eq(["04"]));
+    std::fs::rename(dir.path().join("both.crt"), &config.client_ca).unwrap();
     assert!(["01", "02", "03", "04"].into_iter().filter(admits).eq(["04"]));
 }
 
