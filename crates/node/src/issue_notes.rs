@@ -18,7 +18,11 @@ pub fn check(config: &Config, standing: &Standing) -> Result<()> {
     }
     let (names, serial) = (names(config, standing), standing.charter.edition.serial);
     serials::check(&names, &standing.charter)?;
-    for noted in names.iter().filter_map(|name| parse(name, standing)) {
+    // An earlier version takes no notice of these notes, so what it has run under since may lack their issues.
+    let is_of_earlier_version = |&serial: &u64| standing.lineage.issues.contains(&Issue { serial, digest: None });
+    let claimed = names.iter().filter_map(|name| serials::parse(name, &standing.charter));
+    let gone_back_at = claimed.filter(is_of_earlier_version).max().unwrap_or(0);
+    for noted in names.iter().filter_map(|name| parse(name, standing)).filter(|noted| noted.serial >= gone_back_at) {
         serials::check_serial(noted.serial, serial)?;
         standing.check_has(noted)?;
     }

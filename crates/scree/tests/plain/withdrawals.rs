@@ -3,6 +3,7 @@
 use std::fs;
 
 use scree_base::NodeId;
+use scree_node::membership::OfflineCa;
 
 use crate::access::{client, guarded_mesh};
 use crate::groups::{RECEIVERS, SENDERS};
@@ -66,6 +67,31 @@ fn an_endpoint_that_has_only_noted_a_change_fetches_it_before_it_starts() {
     mesh.start("receiver");
     assert_eq!(mesh.status("receiver")["charter_serial"], 2);
     mesh.succeed("send", "first\n");
+}
+
+#[test]
+fn an_issue_that_an_earlier_version_has_since_passed_over_bars_no_start() {
+    let mut mesh = enrolled_mesh("tcp");
+    member(&mesh, "renew");
+    publish_to_all(&mesh, "");
+    NODES.into_iter().for_each(|node| mesh.kill(node));
+    let note = mesh.path(&file_in(&mesh, "sender/published", "issue-"));
+    // As an earlier version leaves the offline CA at serial 3.
+    let mut roster = OfflineCa::open(&mesh.path("office")).unwrap().roster;
+    (roster.serial, roster.lineage) = (3, Default::default());
+    fs::write(mesh.path("office/roster.json"), serde_json::to_vec(&roster).unwrap()).unwrap();
+    fs::remove_file(mesh.path("office/membership")).unwrap();
+    member(&mesh, "restate");
+    fs::copy(mesh.path("office/sender/charter"), mesh.path("sender/charter")).unwrap();
+    for folder in ["sender/config.anchor", "sender/published"] {
+        fs::remove_file(mesh.path(&file_in(&mesh, folder, "membership-"))).unwrap();
+    }
+    let check = "check --config sender/config.toml";
+    mesh.fail(check, "", "without knowledge");
+    let claim = file_in(&mesh, "sender/data", "charter-");
+    fs::write(mesh.path(&format!("{}-3", claim.rsplit_once('-').unwrap().0)), "").unwrap();
+    mesh.succeed(check, "");
+    assert!(note.exists());
 }
 
 #[test]
