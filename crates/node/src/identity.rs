@@ -37,7 +37,11 @@ impl Config {
         let key = next_key::held(self, &charter, key).into_iter().chain(outdated).next();
         let key = key.with_context(|| next_key::explain_lack(self, &charter))?;
         issue_notes::check(self, standing)?;
-        standing.group()?;
+        let is_receiving_member = standing.group()?.is_some() && node.end() == NodeId::RECEIVER;
+        ensure!(
+            !is_receiving_member || self.endpoint.iter().all(|endpoint| endpoint.stream.do_readers_fit_a_group()),
+            "`readers` is too long for a group, which has 64 KiB for the names and 67 bytes with each"
+        );
         // A change may have taken that link away since the entry was made.
         for stranger in self.neighbours.keys().filter(|&&other| !charter.is_neighbour(other)) {
             let words = format!("{stranger} is listed under [neighbours], but the charter does not link {node} to it");

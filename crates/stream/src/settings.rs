@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::receiver::ReaderRecords;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
@@ -32,6 +34,13 @@ pub struct Settings {
     // journal entry is about it; "Confirming" in journal/losses.md is about the readers.
     /// Lets this end prune without waiting for those readers.
     pub drop_unconfirmed: bool,
+}
+
+impl Settings {
+    /// A group's log takes the records of all named readers in one note, whose tag is a byte.
+    pub fn do_readers_fit_a_group(&self) -> bool {
+        ReaderRecords::bytes_max(&self.readers) < scree_group::NOTE_BYTES_MAX
+    }
 }
 
 impl Default for Settings {

@@ -62,3 +62,22 @@ fn root_is_told_what_the_nodes_own_user_could_not_use() {
     give("0", "sender/data");
     mesh.fail(CHECK, "", "as user 65534");
 }
+
+#[test]
+fn a_group_takes_as_many_named_readers_as_fit_a_note_and_refuses_more() {
+    let mut mesh = Mesh::init_with_members(3);
+    let name = |mesh: &Mesh, count| {
+        let readers = Vec::from_iter((0..count).map(|number| format!("{number:036}")));
+        for member in crate::groups::RECEIVERS {
+            mesh.configure(member, |config| config.endpoint.as_mut().unwrap().stream.readers = readers.clone());
+        }
+    };
+    name(&mesh, 637);
+    for command in ["check", "receiver"] {
+        mesh.fail(&format!("{command} --config receiver/config.toml"), "", "too long for a group");
+    }
+    name(&mesh, 636);
+    mesh.start_groups();
+    mesh.succeed("send", "first\n");
+    mesh.succeed(&format!("confirm --as {:036} 1", 0), "");
+}

@@ -6,6 +6,7 @@ use std::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::token::FencingToken;
+use crate::wire::Generation;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReaderRecords {
@@ -30,6 +31,14 @@ pub struct Record {
 impl ReaderRecords {
     pub fn lost() -> ReaderRecords {
         ReaderRecords { are_lost: true, names: BTreeMap::new() }
+    }
+
+    /// The most that they can take with these names.
+    pub fn bytes_max(names: &[String]) -> usize {
+        let holder = Some(FencingToken { generation: Generation::default(), term: 0, count: 0 });
+        let fullest = Record { holder, fenced: Some((0, 0)), ..Record::default() };
+        let names = names.iter().map(|name| (name.clone(), fullest)).collect();
+        scree_base::encode(&ReaderRecords { are_lost: false, names }).len()
     }
 
     /// Reads the last field of a record, which formats before 5 lack.
