@@ -14,3 +14,6 @@
 | `recovery/standbys.rs` | it had 1,255 lines | the same tests, in `standbys/{senders,old_copies,fences}.rs` |
 | `a_reader_does_not_go_on_in_a_history_that_was_rolled_back` | the warning that it looks for was reworded | the same, with the new words |
 | that test, and one each in `draining.rs` and `access.rs` | they read the log at once, though a thread of its own writes it | they wait for the same line |
+
+`procedures::disasters::saved_messages_lost` failed in 3 of about 33 plays at single ends. It took a file away before the first checkpoint had
+passed it, and a hole there stops the stream by design. It now waits for that checkpoint, as `status.rs` does. No assertion has changed.

@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use super::site::{OLD_MESSAGES, Site};
 use crate::groups::{RECEIVERS, SENDERS};
 use crate::mesh::{lines, wait_until};
-use crate::status::segments;
+use crate::status::{checkpoint_position, segments};
 
 for_single_ends_and_groups!(lost_disks, storm_of_disks, lost_machines, saved_messages_lost);
 
@@ -71,6 +71,11 @@ fn lost_machines(site: &mut Site) {
 /// Every disk loses its oldest file, and the receiver's come back from a backup.
 fn saved_messages_lost(site: &mut Site) {
     wait_until("all have sealed files", || site.endpoints().iter().all(|node| segments(&site.mesh, node).len() > 2));
+    // A hole past a lone end's checkpoint would rightly stop the stream instead.
+    for node in site.endpoints().into_iter().filter(|_| site.senders.len() == 1) {
+        let synced = site.mesh.status(node)["synced_through"].as_u64();
+        wait_until("it has a checkpoint", || checkpoint_position(&site.mesh, node) >= synced);
+    }
     site.endpoints().into_iter().for_each(|node| site.stop(node));
     for node in site.endpoints() {
         let (oldest, backup) = (segments(&site.mesh, node).remove(0), site.mesh.path(node).join("backup"));
