@@ -234,16 +234,20 @@ impl Log {
         self.oldest_sealed(spared).map(|segment| segment.last)
     }
 
-    /// The highest position that is followed by `bytes` of whole segments which end by `through`, or 0. Of segments
-    /// that overlap, only one counts, and none that is hidden.
+    /// The highest position that is followed by `bytes` of whole segments which end by `through`, or 0. Each counts by
+    /// the share of its positions that are neither hidden nor in a later one.
     pub fn followed_by(&self, bytes: u64, through: u64) -> u64 {
-        let (mut position, mut counted) = (through, 0u64);
+        let (mut position, mut counted, mut covered) = (through, 0u64, Spans::default());
         for segment in self.newest_first() {
             if counted >= bytes {
                 break;
             }
-            if segment.last <= position.min(segment.shown_through) {
-                (position, counted) = (segment.id.first - 1, counted.saturating_add(segment.bytes));
+            let shown = segment.shown();
+            if !shown.is_empty() && shown.last <= through {
+                let [own, all] = [covered.gaps_in(shown).positions(), segment.last + 1 - shown.first].map(u128::from);
+                covered.insert(shown);
+                (position, counted) =
+                    (shown.first - 1, counted.saturating_add((u128::from(segment.bytes) * own / all) as u64));
             }
         }
         if counted >= bytes { position } else { 0 }

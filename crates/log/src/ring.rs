@@ -10,6 +10,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+use bytes::Bytes;
+
 use crate::record::{self, HEADER_BYTES, RECORD_BYTES_MAX, Record, Scanner};
 use crate::{Disk, File, Span, Syncing, is_damage, or_if_gone, replace};
 
@@ -64,6 +66,16 @@ impl Ring {
     /// Writes nothing. `last` is the salt of the last write, and the position after which records are wanted.
     /// `own_salt` must be fresh at each start. Call [`Ring::keep_only`] before any write.
     pub fn open(disk: Arc<dyn Disk>, last: Option<(u64, u64)>, own_salt: u64) -> io::Result<(Ring, RingContents)> {
+        Ring::open_beside(disk, last, own_salt, |_| None)
+    }
+
+    /// The same. A record shares its memory with the body that is `known` for its positions, if they are equal.
+    pub fn open_beside(
+        disk: Arc<dyn Disk>,
+        last: Option<(u64, u64)>,
+        own_salt: u64,
+        known: impl Fn(Span) -> Option<Bytes>,
+    ) -> io::Result<(Ring, RingContents)> {
         let mut ring = Ring {
             disk,
             file: None,
@@ -75,7 +87,7 @@ impl Ring {
             next: 0,
             buffer: Vec::new(),
         };
-        let has_read_errors = match last.map_or(Ok(false), |(_, after)| or_if_gone(ring.scan(after), false)) {
+        let has_read_errors = match last.map_or(Ok(false), |(_, after)| or_if_gone(ring.scan(after, known), false)) {
             Err(error) if is_damage(&error) => true,
             scanned => scanned?,
         };
@@ -179,12 +191,14 @@ impl Ring {
     }
 
     /// Says whether it has met read errors.
-    fn scan(&mut self, after: u64) -> io::Result<bool> {
+    fn scan(&mut self, after: u64, known: impl Fn(Span) -> Option<Bytes>) -> io::Result<bool> {
         let file = self.disk.open(Ring::NAME)?;
         let (size, mut scanner) = (file.size()?, Scanner::new(self.disk.open(Ring::NAME)?, self.salt));
         while let Some(entry) = scanner.next(size)? {
             if entry.record.span.last > after {
-                self.held.push_back(Placed { offset: entry.offset, record: entry.record });
+                let Record { span, body } = entry.record;
+                let body = known(span).filter(|known| *known == body).unwrap_or_else(|| Bytes::copy_from_slice(&body));
+                self.held.push_back(Placed { offset: entry.offset, record: Record { span, body } });
             }
         }
         self.file = Some(file).filter(|_| scanner.bad_until == 0);
@@ -228,7 +242,8 @@ impl Ring {
         let Some(file) = &self.file else { return Ok(false) };
         match self.disk.open(Ring::NAME) {
             Err(error) if is_lost(&error) => Ok(false),
-            named => Ok(named?.identity()? == file.identity()?),
+            // The handle does not outlive its file system, even if that is mounted again.
+            named => named?.identity().map(|named| file.identity().is_ok_and(|own| own == named)),
         }
     }
 

@@ -67,6 +67,16 @@ fn a_hidden_segment_does_not_count_towards_what_is_kept() {
 }
 
 #[test]
+fn a_file_still_counts_once_a_record_in_it_has_been_written_again() {
+    let log = open(&SimDisk::default(), 0);
+    for positions in [1..=10, 11..=20, 21..=30, 15..=15] {
+        let record = |at| Record { span: Span::new(at, at), body: vec![0; 1000].into() };
+        Appender::background(&log).append(&Vec::from_iter(positions.map(record))).unwrap();
+    }
+    assert_eq!([20_000, 30_000, 32_000].map(|bytes| log.followed_by(bytes, 30)), [10, 0, 0]);
+}
+
+#[test]
 fn a_commit_that_failed_in_one_file_and_was_vouched_for_in_another_is_not_in_doubt() {
     let disk = SimDisk::default();
     let log = open(&disk, 0);

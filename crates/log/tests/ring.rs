@@ -59,3 +59,28 @@ fn a_ring_that_drains_stays_small() {
     }
     assert!(disk.used_bytes() < 2000);
 }
+
+#[test]
+fn a_start_holds_a_record_once_if_the_log_has_it_too() {
+    let (disk, record) = (SimDisk::default(), Record { span: Span::new(1, 1), body: vec![7; 1000].into() });
+    let mut ring = Ring::open(Arc::new(disk.clone()), None, 1).unwrap().0;
+    ring.keep_only(std::slice::from_ref(&record)).unwrap();
+    for (logged, is_shared) in [(record.body.clone(), true), (vec![8; 1000].into(), false)] {
+        let found =
+            Ring::open_beside(Arc::new(disk.clone()), Some((1, 0)), 2, |_| Some(logged.clone())).unwrap().1.records;
+        assert_eq!((&found[0], found[0].body.as_ptr() == logged.as_ptr()), (&record, is_shared));
+    }
+}
+
+#[test]
+fn the_ring_is_written_again_once_its_disk_is_mounted_anew() {
+    let disk = SimDisk::default();
+    let mut ring = Ring::open(Arc::new(disk.clone()), None, 1).unwrap().0;
+    for position in [1, 2] {
+        ring.write(&[Record { span: Span::new(position, position), body: vec![7].into() }]).unwrap();
+        ring.begin_sync().and_then(|syncing| syncing.wait()).unwrap();
+        ring.note_synced();
+        disk.remount();
+    }
+    assert_eq!(Ring::open(Arc::new(disk), Some((1, 0)), 2).unwrap().1.records.len(), 2);
+}

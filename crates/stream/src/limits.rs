@@ -20,6 +20,8 @@ pub const DATED_PRODUCERS_MAX: u32 = 1 << 18;
 pub const WRITER_EPOCHS_MAX: usize = 1 << 16;
 /// What one step of a lookup reads of the sender's log, give or take a segment.
 pub const LOOKUP_BYTES: usize = 64 << 20;
+/// A lookup that goes back holds so many of a segment's messages, in 40 bytes each, and reads it again for the rest.
+pub const LOOKUP_STEPS_MAX: usize = (1 << 18) - 1;
 
 /// The most that a mesh endpoint takes as one item.
 pub const ITEM_BYTES_MAX: usize = 1 << 20;
@@ -90,6 +92,8 @@ pub const SEARCH_POSITIONS_MAX: u64 = 8192;
 /// A start replays the log from the last checkpoint. One is taken after this long, or after this much was appended.
 pub const CHECKPOINT_PERIOD: Duration = Duration::from_secs(1);
 pub const REPLAY_BYTES: u64 = 32 << 20;
+/// Once so much more has been appended, the commit worker takes the checkpoint itself.
+pub const CHECKPOINT_LATE_BYTES_MAX: u64 = 128 << 20;
 /// A milestone is taken after this many segments. So a backup that is restored over the folder adds as many to a replay.
 pub const MILESTONE_SEGMENTS: u64 = 4;
 /// Each further this much in a checkpoint puts off the next by one more period, or one more `REPLAY_BYTES`.

@@ -136,10 +136,20 @@ pub fn checksum_after(before: u128, content: &(impl Content + ?Sized)) -> u128 {
     u128::from_le_bytes(block.into())
 }
 
-pub fn checksum_before(after: u128, content: &(impl Content + ?Sized)) -> u128 {
-    let mut block = after.to_le_bytes().into();
-    Aes256Dec::new(&key_of(content).into()).decrypt_block(&mut block);
-    u128::from_le_bytes(block.into())
+/// All that a checksum takes of one message.
+pub struct Step([u8; 32]);
+
+impl Step {
+    pub fn of(content: &(impl Content + ?Sized)) -> Step {
+        Step(key_of(content))
+    }
+
+    /// The checksum before that message.
+    pub fn undo(&self, after: u128) -> u128 {
+        let mut block = after.to_le_bytes().into();
+        Aes256Dec::new(&self.0.into()).decrypt_block(&mut block);
+        u128::from_le_bytes(block.into())
+    }
 }
 
 /// BLAKE3 takes over twice as long for a payload of 1 KB, which is too short for its parallelism.
@@ -423,7 +433,7 @@ mod tests {
     #[test]
     fn checksums_tell_order_and_stay_as_they_are() {
         assert_ne!(checksum_after(checksum_after(0, b"a"), b"b"), checksum_after(checksum_after(0, b"b"), b"a"));
-        assert_eq!(checksum_before(checksum_after(7, b"a"), b"a"), 7);
+        assert_eq!(Step::of(b"a").undo(checksum_after(7, b"a")), 7);
         assert_eq!(checksum_after(0, b"open 17"), 136_978_348_707_202_390_793_256_217_754_835_658_508);
     }
 }

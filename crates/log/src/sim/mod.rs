@@ -27,6 +27,8 @@ struct State {
     capacity_bytes: Option<u64>,
     /// The capacity is a quota, which allows no new file either.
     is_quota: bool,
+    copies_on_write: bool,
+    mounts: u32,
     has_links: bool,
     /// `None` until somebody asks.
     destroyed: Option<Vec<Record>>,
@@ -64,6 +66,16 @@ impl SimDisk {
         (state.capacity_bytes, state.is_quota) = (bytes, false);
     }
 
+    /// From now on even an overwrite needs room, as on btrfs.
+    pub fn copy_on_write(&self) {
+        self.state().copies_on_write = true;
+    }
+
+    /// Files that are open can no longer be written or told apart.
+    pub fn remount(&self) {
+        self.state().mounts += 1;
+    }
+
     /// Until the next [`SimDisk::set_capacity`].
     pub fn use_up_quota(&self) {
         let mut state = self.state();
@@ -99,6 +111,11 @@ impl SimDisk {
 
     fn state(&self) -> MutexGuard<'_, State> {
         lock(&self.0)
+    }
+
+    fn open_file(&self, name: &str, uses_cache: bool) -> io::Result<Box<dyn File>> {
+        let state = self.state();
+        Ok(Box::new(SimFile { disk: self.clone(), content: state.find(name)?, uses_cache, mount: state.mounts }))
     }
 
     fn begin_change(&self) -> io::Result<MutexGuard<'_, State>> {
@@ -151,11 +168,11 @@ impl Disk for SimDisk {
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
-        Ok(Box::new(SimFile { disk: self.clone(), content: self.state().find(name)?, uses_cache: true }))
+        self.open_file(name, true)
     }
 
     fn open_uncached(&self, name: &str) -> io::Result<Box<dyn File>> {
-        Ok(Box::new(SimFile { disk: self.clone(), content: self.state().find(name)?, uses_cache: false }))
+        self.open_file(name, false)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -201,6 +218,13 @@ struct SimFile {
     disk: SimDisk,
     content: Arc<Mutex<Content>>,
     uses_cache: bool,
+    mount: u32,
+}
+
+impl SimFile {
+    fn check_mounted(&self) -> io::Result<()> {
+        if self.mount == self.disk.state().mounts { Ok(()) } else { Err(io::Error::other("input/output error")) }
+    }
 }
 
 impl File for SimFile {
@@ -209,10 +233,13 @@ impl File for SimFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.check_mounted()?;
         let state = self.disk.begin_change()?;
         let room = state.capacity_bytes.map_or(u64::MAX, |capacity| capacity.saturating_sub(state.used_bytes()));
         let mut content = lock(&self.content);
-        let fits = content.size().saturating_add(room).saturating_sub(offset).min(bytes.len() as u64) as usize;
+        let fits =
+            if state.copies_on_write { room } else { content.size().saturating_add(room).saturating_sub(offset) };
+        let fits = fits.min(bytes.len() as u64) as usize;
         content.write(offset as usize, &bytes[..fits])?;
         let full = if state.is_quota { ErrorKind::QuotaExceeded } else { ErrorKind::StorageFull };
         if fits < bytes.len() { Err(full.into()) } else { Ok(()) }
@@ -240,7 +267,7 @@ impl File for SimFile {
     }
 
     fn identity(&self) -> io::Result<u64> {
-        Ok(Arc::as_ptr(&self.content).addr() as u64)
+        self.check_mounted().map(|()| Arc::as_ptr(&self.content).addr() as u64)
     }
 
     fn sector_bytes(&self) -> usize {

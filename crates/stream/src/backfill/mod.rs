@@ -33,7 +33,7 @@ use self::supply::Supply;
 use crate::absence::Absences;
 use crate::checkpoint::Checkpoint;
 use crate::inbox::Broken;
-use crate::job::{Chore, Inventory, Kinship, Task, Tend, Yield};
+use crate::job::{Chore, Commit, Inventory, Kinship, Task, Tend, Yield};
 use crate::outbox::Outbox;
 use crate::retention::{Age, Consent, Limits, Overreach, Refusals, Retention};
 use crate::wire::{Backfill, Holdings, Holes, Inquiry, Kind, Loss, Session};
@@ -325,6 +325,12 @@ impl Backfiller {
         self.job = Some(saved.map_or(0, |saved| saved.mark.position));
         self.note_job_begun();
         Some(Job(Task::Chore(chore)))
+    }
+
+    /// For the commit worker. A read that hangs holds up all chores, and a start has to load all since the checkpoint.
+    pub fn overdue_checkpoint(&mut self, saved: Option<&Checkpoint>) -> Option<Commit> {
+        let is_overdue = |_: &&Checkpoint| self.group.is_none() && self.schedule.take_overdue_checkpoint();
+        saved.filter(is_overdue).cloned().map(Commit::Checkpoint)
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {

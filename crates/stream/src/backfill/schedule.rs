@@ -3,7 +3,8 @@
 use scree_base::Instant;
 
 use crate::limits::{
-    CHECKPOINT_PERIOD, CHECKPOINT_STEP_BYTES, REPLAY_BYTES, REPLAY_BYTES_MAX, TEND_BYTES, TEND_PERIOD, TORRENT_BYTES,
+    CHECKPOINT_LATE_BYTES_MAX, CHECKPOINT_PERIOD, CHECKPOINT_STEP_BYTES, REPLAY_BYTES, REPLAY_BYTES_MAX, TEND_BYTES,
+    TEND_PERIOD, TORRENT_BYTES,
 };
 
 #[derive(Default)]
@@ -65,6 +66,14 @@ impl Schedule {
     /// The log grows so fast that spare files do not pay.
     pub fn is_torrent(&self) -> bool {
         self.is_torrent
+    }
+
+    pub fn take_overdue_checkpoint(&mut self) -> bool {
+        let is_overdue = self.appended_bytes >= self.checkpoint.bytes + CHECKPOINT_LATE_BYTES_MAX;
+        if is_overdue {
+            self.checkpoint.bytes = self.appended_bytes;
+        }
+        is_overdue
     }
 
     pub fn take_checkpoint(&mut self, now: Instant, counts_bytes: usize) -> bool {

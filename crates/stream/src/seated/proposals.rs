@@ -106,7 +106,11 @@ impl Proposals {
                 batches[*count..].iter().try_for_each(|batch| self.append(member, applied, batch).map(|()| *count += 1))
             }
             // These keep a lone end's two disks in step.
-            Commit::Restore(..) | Commit::Saved { .. } | Commit::Vouch | Commit::ConfirmTail => Ok(()),
+            Commit::Restore(..)
+            | Commit::Saved { .. }
+            | Commit::Vouch
+            | Commit::ConfirmTail
+            | Commit::Checkpoint(_) => Ok(()),
         }
     }
 

@@ -1,5 +1,6 @@
 //! Finds out whether the messages that the stream has under a name are the ones that a call has sent.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
@@ -8,9 +9,9 @@ use scree_log::{Cursor, Span};
 use super::answer::{Answer, Objection, Reason};
 use crate::Store;
 use crate::batch::unpack;
-use crate::limits::LOOKUP_BYTES;
+use crate::limits::{LOOKUP_BYTES, LOOKUP_STEPS_MAX};
 use crate::message::Content;
-use crate::producers::{Count, Lifetime, RequestEnd, checksum_after, checksum_before};
+use crate::producers::{Count, Lifetime, RequestEnd, Step, checksum_after};
 use crate::store::invalid;
 
 /// A producer's own messages up to `seq`, in short.
@@ -222,36 +223,31 @@ impl Verifier {
             return Ok(from);
         };
         let span = if is_back { Span::new(segment.first, next) } else { Span::new(next, segment.last) };
-        let (mut cursor, mut records) = (Cursor::new(log, span.first), Vec::new());
         let mut to = Count { position: if is_back { span.first - 1 } else { span.last }, ..from };
+        let (mut cursor, mut steps, mut messages) = (Cursor::new(log, span.first), VecDeque::new(), Vec::new());
         while span.contains(cursor.position()) {
             let first = cursor.position();
             let Some(record) = cursor.read()? else { return Ok(from) };
             *bytes += record.body.len();
-            records.push((first, record.body));
-        }
-        for (first, body) in in_order(records, is_back) {
-            let mut messages = Vec::new();
-            unpack(&body, first, &mut messages).map_err(invalid)?;
-            for message in in_order(messages, is_back).into_iter().filter(|message| message.producer == *self.producer)
-            {
+            unpack(&record.body, first, &mut messages).map_err(invalid)?;
+            for message in messages.drain(..).filter(|message| message.producer == *self.producer) {
                 if (goal + 1..=from.seq).contains(&message.seq) {
-                    (to.seq, to.checksum) = (to.seq - 1, checksum_before(to.checksum, &message));
+                    steps.push_back((message.position, Step::of(&message)));
                 } else if (from.seq + 1..=goal).contains(&message.seq) {
                     (to.seq, to.checksum) = (to.seq + 1, checksum_after(to.checksum, &message));
                 }
                 if message.seq == goal {
                     to.position = message.position;
                 }
+                // The next walk begins there.
+                if steps.len() > LOOKUP_STEPS_MAX {
+                    steps.pop_front().into_iter().for_each(|(position, _)| to.position = position);
+                }
             }
+        }
+        for (_, step) in steps.iter().rev() {
+            (to.seq, to.checksum) = (to.seq - 1, step.undo(to.checksum));
         }
         Ok(to)
     }
-}
-
-fn in_order<T>(mut items: Vec<T>, is_back: bool) -> Vec<T> {
-    if is_back {
-        items.reverse();
-    }
-    items
 }

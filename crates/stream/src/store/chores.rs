@@ -190,7 +190,7 @@ impl Chores {
             reserve.spend_on(|| lock(&store.0.extents).keep_released()),
             reserve.spend_on(|| self.memory.keep_pruning(watermarks.at_most(needless), confirmations.clone())),
             self.retries.tend(&self.log, Span::new(1, needless)),
-            self.prune(&tend, needless),
+            reserve.spend_on(|| self.prune(&tend, needless)),
             reserve.spend_on(|| lock(&store.0.extents).trust_untied(&tend.unobtainable)),
             store.lone().filter(|_| is_current).map_or(Ok(()), |lone| lone.anchor_watermarks(self.memory.watermarks())),
             store.watch_head(),

@@ -12,6 +12,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 
+use bytes::Bytes;
 use scree_base::NodeId;
 use scree_log::{Cursor, Log, Origin, Sought, Span, Spans, Writer, is_full};
 
@@ -565,7 +566,7 @@ fn after(spans: &Spans, position: u64) -> Spans {
 
 fn read(log: &Log, writer: Writer, spans: &Spans, mut visit: impl FnMut(Batch)) -> io::Result<()> {
     let mut cursor = Cursor::of_writer(log, writer);
-    spans
-        .iter()
-        .try_for_each(|span| cursor.survey(span, |record| Batch::parse(record.body).map(&mut visit).map_err(invalid)))
+    // A slice would keep the whole buffer that it was read into.
+    let mut parse = |body: &[u8]| Batch::parse(Bytes::copy_from_slice(body)).map(&mut visit).map_err(invalid);
+    spans.iter().try_for_each(|span| cursor.survey(span, |record| parse(&record.body)))
 }

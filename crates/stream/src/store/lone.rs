@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use scree_base::NodeId;
-use scree_log::{Appender, BadFile, Cut, Disk, Log, Origin, Record, Span};
+use scree_log::{Appender, BadFile, Cut, Disk, Log, Origin, Record, Span, is_full};
 
 use super::ages::Ages;
 use super::anchor::{Anchor, of_anchor};
@@ -64,6 +64,16 @@ impl Store {
         settings: &Settings,
         seed: [u8; 32],
     ) -> Result<(Store, Recovered), OpenError> {
+        Reserve::lend_to_start(&*disk, || Store::try_open(node, disk.clone(), anchor_disk.clone(), settings, seed))
+    }
+
+    fn try_open(
+        node: NodeId,
+        disk: Arc<dyn Disk>,
+        anchor_disk: Arc<dyn Disk>,
+        settings: &Settings,
+        seed: [u8; 32],
+    ) -> Result<(Store, Recovered), OpenError> {
         if scree_group::is_founded(disk.clone())? {
             return Err(OpenError::NotLone);
         }
@@ -100,7 +110,8 @@ impl Store {
             // Format 4 kept none before the first change. If this fails it counts as lost, which is safe.
             revision.set(Revision::origin(stream)).ok();
         }
-        let readers = open_readers(&anchor_disk).map_err(Anchor::refuse)?;
+        let readers = open_readers(&anchor_disk, node == NodeId::RECEIVER && !settings.readers.is_empty())
+            .map_err(Anchor::refuse)?;
         let pruned = Pruned::open(anchor_disk.clone())?;
         if let Some(checkpoint) = checkpoint.get() {
             memory.raise_watermarks(pruned.watermarks_in(checkpoint).at_most(gone.min(checkpoint_position)))?;
@@ -201,12 +212,17 @@ impl Store {
 }
 
 /// The stream can do without them, so damage only keeps exclusive readers waiting for an operator.
-fn open_readers(anchor: &Arc<dyn Disk>) -> io::Result<Kept<ReaderRecords>> {
+/// If they will be needed, the files are made now, while there may be room.
+fn open_readers(anchor: &Arc<dyn Disk>, are_needed: bool) -> io::Result<Kept<ReaderRecords>> {
     match Kept::open(anchor.clone(), "readers") {
         Err(error) if error.kind() == io::ErrorKind::InvalidData => {
             let mut kept = Kept::open_or_discard(anchor.clone(), "readers")?;
             kept.set(ReaderRecords::lost()).map(|()| kept)
         }
+        Ok(mut kept) if are_needed && kept.get().is_none() => match kept.set(ReaderRecords::default()) {
+            Err(error) if !is_full(&error) => Err(error),
+            _ => Ok(kept),
+        },
         opened => opened,
     }
 }
@@ -229,6 +245,7 @@ impl Lone {
             Commit::Saved { saved, has_credit } => {
                 self.reach.note_saved(*saved, *has_credit).map(|()| self.mirror().release(*saved))
             }
+            Commit::Checkpoint(checkpoint) => self.keep_checkpoint(checkpoint),
             Commit::Vouch => self.reach.sync(),
             Commit::Adopt { checkpoint, cut_after, trusted } => {
                 lock(&self.extents).note_true(trusted.iter().copied().collect());

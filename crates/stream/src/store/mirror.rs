@@ -57,7 +57,9 @@ impl Mirror {
             None if is_overruled => Ring::stored_salt(&*anchor).map_err(OpenError::of_anchor)?.map(|salt| (salt, 0)),
             _ => marks.map(|marks| (marks.salt, marks.base.position)),
         };
-        let (ring, contents) = Ring::open(anchor, last, salt).map_err(OpenError::of_anchor)?;
+        let logged =
+            |span: Span| log.get(log.partition_point(|it| it.end.position < span.last)).map(|it| it.bytes.clone());
+        let (ring, contents) = Ring::open_beside(anchor, last, salt, logged).map_err(OpenError::of_anchor)?;
         let parsed = contents.records.into_iter().map(|record| Batch::parse(record.body).map_err(invalid));
         let found = parsed.collect::<io::Result<Vec<Batch>>>().map_err(OpenError::of_anchor)?;
         let noted = marks.map_or_else(|| Noted::salvage(&found), |marks| Noted::find(marks, &found, &log));

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use scree_base::NodeId;
 use scree_log::{Disk, is_full};
 
-use super::lock;
+use super::{OpenError, lock};
 use crate::Settings;
 use crate::limits::{BACKFILL_ROOM_BYTES_MAX, BACKFILL_ROOM_SEGMENTS, BATCH_ROOM_BYTES_MAX, RESERVE_BYTES_MAX};
 
@@ -34,6 +34,12 @@ impl Reserve {
 
     pub fn of_member(disk: Arc<dyn Disk>, node: NodeId, settings: &Settings) -> Reserve {
         Reserve::with_batch_room(disk, node, settings, settings.segment_bytes.min(BATCH_ROOM_BYTES_MAX))
+    }
+
+    /// A start writes each register again, which takes room where no file is changed in place. If it finds the disk full,
+    /// it is made once more without the reserve, and then takes back what is left.
+    pub fn lend_to_start<T>(disk: &dyn Disk, mut start: impl FnMut() -> Result<T, OpenError>) -> Result<T, OpenError> {
+        start().or_else(|error| if error.is_full() && release(disk, |_| 0).is_ok() { start() } else { Err(error) })
     }
 
     /// Takes what room there is, or gives up that for backfills. Nothing depends on the file, so no failure counts.
@@ -65,7 +71,10 @@ impl Reserve {
     fn with_batch_room(disk: Arc<dyn Disk>, node: NodeId, settings: &Settings, batch_bytes: u64) -> Reserve {
         let waits = node == NodeId::RECEIVER && !settings.readers.is_empty() && !settings.drop_unconfirmed;
         let room_bytes = settings.segment_bytes.saturating_mul(BACKFILL_ROOM_SEGMENTS).min(BACKFILL_ROOM_BYTES_MAX);
-        let (bytes, room_bytes) = (settings.segment_bytes.min(RESERVE_BYTES_MAX), if waits { room_bytes } else { 0 });
+        let bytes = settings.segment_bytes.min(RESERVE_BYTES_MAX);
+        // The manual asks for the window and four files beyond `keep_bytes`, and the log itself takes two of those.
+        let margin = settings.window_bytes.saturating_add(2 * settings.segment_bytes) - bytes - batch_bytes;
+        let room_bytes = if waits { room_bytes.min(margin) } else { 0 };
         // A restore may have left a file without room behind it, or one that is somebody else's.
         if rewrite(&*disk, bytes + batch_bytes + room_bytes).is_err() {
             disk.remove(NAME).and_then(|()| disk.sync()).ok();

@@ -331,3 +331,23 @@ fn outlive_a_clone(world: &mut World) -> Result<(SimDisk, Parcel), Violation> {
     world.sites[0].host.paused_until = world.now;
     Ok((backup, Parcel::Status(status.into())))
 }
+
+/// One file has more of its messages than a lookup holds at a time.
+#[test]
+fn a_lookup_goes_back_through_a_long_file_in_parts() -> Outcome {
+    let world = &mut World::new(1, Settings { segment_bytes: 64 << 20, window_messages: 300_000, ..settings() }, 0);
+    (world.followers, world.twins.guests) = (Vec::new(), vec!["p"]);
+    world.run_until("two copies", |world| world.is_healthy()).and_then(|()| world.run_for(A_WHILE))?;
+    let payloads = Vec::from_iter((0..300_000u32).map(u32::to_le_bytes));
+    assert_eq!(sender(world).handle_submit("p", 1, &payloads), None);
+    world.run_until("the save", |world| sender_report(world).saved_through == 300_000)?;
+    let Process { endpoint, store, .. } = world.sites[0].host.process.as_mut().unwrap();
+    for (first, refusal) in [(payloads[0], None), (payloads[1], Some(Reason::Conflict))] {
+        let verifier = &mut Verifier::new("p", Bookmark::default());
+        endpoint.handle_verified_submit(verifier, 1, &[first]);
+        verifier.look_up(store).unwrap();
+        assert_eq!(reason(endpoint.handle_verified_submit(verifier, 2, &[[]; 0])), refusal);
+        assert_eq!(verifier.needs_lookup(), refusal.is_some());
+    }
+    Ok(())
+}

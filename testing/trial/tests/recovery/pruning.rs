@@ -830,3 +830,93 @@ fn an_operator_can_give_up_the_damaged_messages_and_keep_the_rest() -> Outcome {
     drain(world)?;
     read_again(world, false)
 }
+
+/// A Kafka group commits, and an exclusive reader gets its lease, only in a session.
+#[test]
+fn a_full_receiver_meets_a_sender_that_has_restarted() -> Outcome {
+    let world = &mut world_with_a_full_disk(1)?;
+    world.start_sender(0).unwrap();
+    let sessions = receiver(world).report().sessions;
+    world.run_until("a session", |world| receiver(world).report().sessions > sessions)?;
+    world.run_until("a lease", |world| receiver(world).may_appoint("reader"))?;
+    demand_a_cure(world)
+}
+
+#[test]
+fn a_start_needs_no_free_space_where_each_write_takes_some() -> Outcome {
+    let settings = Settings { readers: vec!["reader".into()], keep_bytes: Some(0), segment_bytes: 8000, ..settings() };
+    let world = &mut World::new(1, settings, 3);
+    world.followers.clear();
+    offer(world, 600).and_then(|()| world.run_for(A_WHILE))?;
+    world.start_receiver().unwrap();
+    world.receiver.kill();
+    world.receiver.disk.copy_on_write();
+    world.receiver.disk.set_capacity(Some(world.receiver.disk.used_bytes()));
+    world.start_receiver().unwrap();
+    world.run_until("a confirmation", |world| receiver(world).handle_confirm("reader", 600).is_ok())?;
+    world.run_until("room", |world| world.is_healthy() && watermarks(world)[1] > 0)
+}
+
+#[test]
+fn a_restored_receiver_serves_its_readers_once_it_is_as_full_as_it_was() -> Outcome {
+    let world = &mut World::new(1, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() }, 3);
+    (world.followers, world.twins.guests) = (Vec::new(), vec!["filler"]);
+    offer(world, 300).and_then(|()| world.run_for(A_WHILE))?;
+    let backup = world.receiver.disk.snapshot();
+    submit_filler(world, 1..=10).and_then(|()| world.run_for(A_WHILE))?;
+    world.receiver.kill();
+    submit_filler(world, 11..=600).and_then(|()| world.run_for(A_WHILE))?;
+    backup.set_capacity(Some(backup.used_bytes() + 4000));
+    restart_receiver_on(world, backup);
+    world.run_until("a full disk", |world| receiver(world).report().state == State::StorageFailed)?;
+    world.run_until("a message", |world| read(world, 1, false).is_ok_and(|count| count > 0))?;
+    assert!(!receiver(world).horizon().caught_up, "it names an end");
+    Ok(())
+}
+
+#[test]
+fn a_disk_with_the_room_that_the_manual_asks_for_does_not_fill_for_good() -> Outcome {
+    let (keep, window, segment) = (400_000, 10_000, 40_000);
+    let settings = Settings {
+        readers: vec!["reader".into()],
+        keep_bytes: Some(keep),
+        window_bytes: window,
+        segment_bytes: segment,
+        ..settings()
+    };
+    let world = &mut World::new(1, settings, 0);
+    (world.followers, world.twins.guests) = (Vec::new(), vec!["filler"]);
+    world.receiver.disk.set_capacity(Some(keep + window + 4 * segment + 2000));
+    world.run_until("two copies", |world| world.is_healthy())?;
+    world.run_until("three times that", |world| {
+        let saved = sender_report(world).saved_through;
+        sender(world).handle_submit("filler", saved + 1, &[[7; 4000]]);
+        receiver(world).handle_confirm("reader", saved).unwrap();
+        saved > 300
+    })
+}
+
+#[test]
+fn a_read_that_hangs_does_not_hold_up_the_checkpoints() -> Outcome {
+    let world = &mut World::new(1, Settings { segment_bytes: 16 << 20, ..settings() }, 0);
+    (world.followers, world.twins.guests) = (Vec::new(), vec!["filler"]);
+    world.run_until("two copies", |world| world.is_healthy()).and_then(|()| world.run_for(A_WHILE))?;
+    world.sites[0].host.process.as_mut().unwrap().hung = Some(Worker::Background);
+    world.receiver.process.as_mut().unwrap().hung = Some(Worker::Background);
+    let checkpoints =
+        |world: &World| [&world.sites[0].host.disk, &world.receiver.disk].map(|it| content(it, "checkpoint.0"));
+    let before = checkpoints(world);
+    for first_seq in (1..2900).step_by(50) {
+        assert_eq!(sender(world).handle_submit("filler", first_seq, &vec![[7; 60_000]; 50]), None);
+        world.run_until("the save", |world| sender_report(world).saved_through == first_seq + 49)?;
+    }
+    assert!(checkpoints(world).iter().zip(&before).all(|(now, before)| now != before));
+    Ok(())
+}
+
+/// Another program may fill the anchor's disk before a reader first comes.
+#[test]
+fn the_readers_records_have_their_files_from_the_first_start() {
+    let world = World::new(1, Settings { readers: vec!["reader".into()], ..settings() }, 0);
+    assert!(["readers.0", "readers.1"].iter().all(|name| !content(&world.receiver.anchor, name).is_empty()));
+}
