@@ -14,8 +14,8 @@ This runs where a checkpoint advances, so it is a function of the batches: both 
 is nothing new to sync. The number is in the checkpoint and not in the settings for the same reason.
 
 Names from the future would still pile up until they were the older half. Refusing them would stop all producers when the *sender's* clock
-is behind, so they are taken and kept for good instead; the batch says which. If both clocks are wrong together for some 200,000 names, the
-bar does end up in the future. That refuses dated names and doubles nothing, and `scree send` then takes an undated one and says so.
+is behind, so they are taken and kept for good instead; the batch says which. If both clocks are wrong together, future dates
+are forgotten. One bar then shut out everybody, so it became [runs of dates](bugs/wrong-clock-bars-all-new-producers-for-good.md).
 
 A name can be forgotten by the very receipt that saves its last message, so the sender keeps its own copy of the count until it has answered.
 Names in a checkpoint of format 1 are only hashes, and stay for good.

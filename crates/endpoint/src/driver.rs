@@ -53,6 +53,10 @@ pub trait Role: Driven {
     fn on_revision(&mut self, _wake: Box<dyn Fn() + Send>) {}
 
     /// Only the sender has a window to gauge.
+    fn sender(&self) -> Option<&scree_stream::Sender> {
+        None
+    }
+
     fn gauge(&mut self) -> Option<&mut Gauge> {
         None
     }

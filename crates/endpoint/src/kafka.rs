@@ -140,6 +140,10 @@ impl<R: Role> Host for Endpoint<R> {
         self.driver.inspect(|role, _| role.receiver()?.confirmations().get(reader).copied())
     }
 
+    fn fresh_date(&self, unix_s: u64) -> u64 {
+        self.driver.inspect(|role, _| role.sender().map_or(unix_s, |sender| sender.fresh_date(unix_s)))
+    }
+
     fn revisions(&self) -> Option<Revisions> {
         self.driver.inspect(|role, _| role.receiver()?.revisions())
     }

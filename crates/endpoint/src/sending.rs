@@ -57,6 +57,10 @@ impl Role for Sending {
         sender.and_then(|sender| sender.report().confirmed_through).map(|least| (None, least)).into_iter().collect()
     }
 
+    fn sender(&self) -> Option<&Sender> {
+        self.leadership.seated.leader()
+    }
+
     fn gauge(&mut self) -> Option<&mut Gauge> {
         Some(&mut self.gauge)
     }

@@ -16,6 +16,11 @@ pub trait Host: Send + Sync {
     /// How far a leading receiver's named reader has confirmed. `None` for any other name.
     fn confirmation(&self, reader: &str) -> Option<u64>;
 
+    /// See [`Sender::fresh_date`](scree_stream::Sender::fresh_date).
+    fn fresh_date(&self, unix_s: u64) -> u64 {
+        unix_s
+    }
+
     /// See [`Receiver::revisions`](scree_stream::Receiver::revisions).
     fn revisions(&self) -> Option<Revisions>;
 

@@ -10,6 +10,7 @@ use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse, Pr
 use kafka_protocol::protocol::StrBytes;
 
 use crate::connection::{Connection, deadline};
+use crate::host::Host;
 use crate::pipeline::{Pipeline, Receipt};
 use crate::records::{self, Batch, Origin, no_transactions};
 use crate::request::ProduceRequest;
@@ -37,12 +38,12 @@ struct Claim {
     batch: Bytes,
 }
 
-pub fn init_producer_id(request: &InitProducerIdRequest) -> InitProducerIdResponse {
+pub fn init_producer_id(request: &InitProducerIdRequest, host: &dyn Host) -> InitProducerIdResponse {
     let response = InitProducerIdResponse::default();
     if request.transactional_id.is_some() {
         return response.with_error_code(no_transactions().logged().code());
     }
-    response.with_producer_id(ProducerId(producer_id::fresh() as i64))
+    response.with_producer_id(ProducerId(producer_id::fresh(host) as i64))
 }
 
 impl Connection {

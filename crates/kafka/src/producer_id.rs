@@ -8,14 +8,16 @@ use std::time::SystemTime;
 
 use scree_stream::RETRYING_SUFFIX;
 
+use crate::host::Host;
+
 /// Its records' times are left out of its checksum in the stream. That cannot change during an id's life.
 const RESTAMPS: u64 = 1 << 62;
 const COUNTER_BITS: u32 = 30;
 
 /// Nothing is stored for an id, so no lost disk and no other member can give it out again.
-pub fn fresh() -> u64 {
+pub fn fresh(host: &dyn Host) -> u64 {
     static COUNTER: LazyLock<AtomicU32> = LazyLock::new(|| AtomicU32::new(rand::random()));
-    let unix_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs() as u32);
+    let unix_s = host.fresh_date(SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs())) as u32;
     let count = COUNTER.fetch_add(1, Ordering::Relaxed) % (1 << COUNTER_BITS);
     RESTAMPS | u64::from(unix_s) << COUNTER_BITS | u64::from(count)
 }

@@ -140,7 +140,7 @@ impl Connection {
             Call::ApiVersions { is_too_new } => reply.frame(&metadata::api_versions(is_too_new)),
             Call::Metadata(request) => reply.frame(&self.front_end.metadata(request, reply.version).await?),
             Call::FindCoordinator(request) => reply.frame(&self.front_end.find_coordinator(&request).await?),
-            Call::InitProducerId(request) => reply.frame(&produce::init_producer_id(&request)),
+            Call::InitProducerId(request) => reply.frame(&produce::init_producer_id(&request, &*self.front_end.host)),
             Call::Fetch(request) => reply.frame(&self.fetch(request, client, cursor).await),
             Call::ListOffsets(request) => reply.frame(&self.list_offsets(request, client, search).await),
             Call::JoinGroup(request) => reply.frame(&self.join_group(request).await),

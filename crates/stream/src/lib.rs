@@ -10,6 +10,7 @@ mod backfill;
 mod batch;
 mod checkpoint;
 mod endpoint;
+mod forgotten;
 mod identity;
 mod inbox;
 mod job;

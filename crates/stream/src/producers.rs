@@ -9,6 +9,7 @@ use aes::{Aes256Dec, Aes256Enc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ring::digest::{SHA256, SHA512, digest};
 
+use crate::forgotten::ForgottenDates;
 use crate::message::{Attributes, Content};
 use crate::recovery::writer_epochs::{WriterEpoch, WriterEpochs};
 
@@ -17,7 +18,7 @@ use crate::recovery::writer_epochs::{WriterEpoch, WriterEpochs};
 const CLOCK_SKEW_S_MAX: u64 = 600;
 /// Stands where format 1 had the number of its entries, which was never this high.
 const FORMAT_2: u32 = u32::MAX;
-/// The same with one more field, once a name of [`Lifetime::Retrying`] is forgotten.
+/// The same with runs of dates for each kind of name, once any is forgotten.
 const FORMAT_5: u32 = u32::MAX - 1;
 /// Follows the date in a name of [`Lifetime::Retrying`].
 pub const RETRYING_SUFFIX: &str = "+r";
@@ -175,13 +176,13 @@ struct Shard {
 }
 
 /// The dated names of one kind.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Pool {
     names: usize,
-    forgotten_through: Option<u32>,
+    forgotten: ForgottenDates,
 }
 
-/// Every name that the stream has had is either here, or dated no later than its pool's `forgotten_through`.
+/// Every name that the stream has had is either here, or has a date that its pool has forgotten.
 ///
 /// All of it follows from the stream's batches and from no clock, so both ends, and any replay, forget the same names.
 /// Clones share their shards until one changes, so taking a checkpoint of a million counts holds up no command.
@@ -245,7 +246,16 @@ impl Counts {
     }
 
     pub fn has_forgotten(&self, lifetime: Lifetime) -> bool {
-        lifetime.pool_and_date().is_some_and(|(pool, date)| Some(date) <= self.pools[pool].forgotten_through)
+        lifetime.pool_and_date().is_some_and(|(pool, date)| self.pools[pool].forgotten.end_of_run(date).is_some())
+    }
+
+    /// A date that new names can have when the clock says `unix_s`. It is later only if that one is forgotten.
+    pub fn fresh_date(&self, unix_s: u64) -> u64 {
+        let past_run = |&date: &u64| {
+            let last = self.pools.iter().filter_map(|pool| pool.forgotten.end_of_run(date.try_into().ok()?)).max()?;
+            Some(u64::from(last) + CLOCK_SKEW_S_MAX)
+        };
+        std::iter::successors(Some(unix_s), past_run).last().unwrap_or(unix_s)
     }
 
     pub fn producers(&self) -> usize {
@@ -266,10 +276,11 @@ impl Counts {
         let mut counts = Counts::new(crate::DATED_PRODUCERS_MAX);
         match u32::deserialize_reader(reader)? {
             format @ (FORMAT_2 | FORMAT_5) => {
-                (counts.dated_max, counts.pools[0].forgotten_through) = BorshDeserialize::deserialize_reader(reader)?;
-                if format == FORMAT_5 {
-                    counts.pools[1].forgotten_through = Some(u32::deserialize_reader(reader)?);
-                }
+                counts.dated_max = u32::deserialize_reader(reader)?;
+                [counts.pools[0].forgotten, counts.pools[1].forgotten] = match format {
+                    FORMAT_5 => BorshDeserialize::deserialize_reader(reader)?,
+                    _ => [Option::deserialize_reader(reader)?, None].map(ForgottenDates::through),
+                };
                 for _ in 0..u32::deserialize_reader(reader)? {
                     let (producer, count): (ProducerId, Count) = BorshDeserialize::deserialize_reader(reader)?;
                     match WriterEpoch::new(count.checksum as u32).filter(|_| count.seq == 0) {
@@ -312,7 +323,7 @@ impl Counts {
     }
 
     /// Takes the half of a pool's names that has been idle longest, and forgets the older half of that. So a name in
-    /// use stays however old it is, and a few names with late dates cannot drag `forgotten_through` along.
+    /// use stays however old it is.
     fn forget(&mut self, pool: usize) {
         let dated = |count: &Count| Some((count.lifetime.pool_and_date().filter(|it| it.0 == pool)?.1, count.position));
         let mut names: Vec<_> = self.shards.iter().flat_map(|shard| shard.counts.values()).filter_map(dated).collect();
@@ -320,23 +331,26 @@ impl Counts {
         let (_, &mut (_, idle_through), _) = names.select_nth_unstable_by_key(median, |&(_, position)| position);
         let (_, &mut last, _) = names[..=median].select_nth_unstable(median / 2);
         let goes = |name: (u32, u64)| name.1 <= idle_through && name <= last;
-        let pool = &mut self.pools[pool];
+        let (pool, mut dates) = (&mut self.pools[pool], Vec::new());
         for Shard { counts, request_ends } in self.shards.iter_mut().map(Arc::make_mut) {
-            for (producer, _) in counts.extract_if(.., |_, count| dated(count).is_some_and(goes)) {
+            for (producer, count) in counts.extract_if(.., |_, count| dated(count).is_some_and(goes)) {
+                dates.extend(count.lifetime.date());
                 request_ends.remove(&producer);
                 (self.producers, pool.names) = (self.producers - 1, pool.names - 1);
             }
         }
-        pool.forgotten_through = pool.forgotten_through.max(Some(last.0));
+        pool.forgotten.extend(dates);
     }
 }
 
 /// The counts are encoded as one list of pairs, in order of id, and then the writer epochs.
 impl BorshSerialize for Counts {
     fn serialize<W: borsh::io::Write>(&self, writer: &mut W) -> borsh::io::Result<()> {
-        match self.pools.map(|pool| pool.forgotten_through) {
-            [dated, None] => (FORMAT_2, self.dated_max, dated).serialize(writer),
-            [dated, Some(retrying)] => (FORMAT_5, self.dated_max, dated, retrying).serialize(writer),
+        match self.pools.each_ref().map(|pool| &pool.forgotten) {
+            [dated, retrying] if dated.is_empty() && retrying.is_empty() => {
+                (FORMAT_2, self.dated_max, None::<u32>).serialize(writer)
+            }
+            forgotten => (FORMAT_5, self.dated_max, forgotten).serialize(writer),
         }?;
         ((self.producers + self.writer_epochs.iter().len()) as u32).serialize(writer)?;
         for (&producer, count) in self.shards.iter().flat_map(|shard| &shard.counts) {
@@ -397,7 +411,7 @@ mod tests {
             counts.note_request_end(id, counts.get(id).unwrap());
         }
         (10..40).for_each(|second| write(&mut counts, &name(NOW + second), NOW + second, second));
-        assert!(counts.may_have_forgotten(&name(NOW)) && !counts.may_have_forgotten(&idle));
+        assert!(counts.may_have_forgotten(&name(NOW + 10)) && !counts.may_have_forgotten(&idle));
         assert!(counts.request_ends(id).iter().map(|end| end.position).eq(4..10));
         assert_eq!(Counts::read(&mut &scree_base::encode(&counts)[..], 0).unwrap(), counts);
         (40..70).for_each(|second| write(&mut counts, &retrying(NOW + second), NOW + second, second));
@@ -410,9 +424,19 @@ mod tests {
     fn a_clock_that_steps_back_brings_no_name_back() {
         let mut counts = Counts::new(4);
         (0..20).for_each(|second| write(&mut counts, &name(NOW + second), NOW + second, second));
-        let through = counts.pools[0].forgotten_through;
         (0..20).for_each(|second| write(&mut counts, &name(second), second, 20 + second));
-        assert!(through.is_some() && counts.pools[0].forgotten_through >= through);
+        let is_told_apart =
+            |name: String| counts.get(ProducerId::of(&name)).is_some() || counts.may_have_forgotten(&name);
+        assert!(counts.producers() <= 4 && (NOW..NOW + 20).chain(0..20).map(name).all(is_told_apart));
+    }
+
+    #[test]
+    fn a_spell_with_a_clock_that_was_ahead_bars_no_later_name() {
+        let (mut counts, ahead) = (Counts::new(4), NOW + 365 * 86_400);
+        (0..20).for_each(|second| write(&mut counts, &name(ahead + second), ahead + second, second));
+        assert!(counts.may_have_forgotten(&name(ahead)) && !counts.may_have_forgotten(&name(NOW)));
+        assert_eq!(counts.fresh_date(NOW), NOW);
+        assert!(!counts.may_have_forgotten(&name(counts.fresh_date(ahead))));
     }
 
     #[test]

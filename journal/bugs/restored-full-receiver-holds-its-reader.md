@@ -1,0 +1,24 @@
+# A full receiver held the reader that had to make room
+
+**Found by** an independent test of the disks, and one of the operator's procedures.
+
+## How it showed
+
+A receiver that was full of unconfirmed messages was restored from a backup, or was a group and restarted. It held its reader until it had
+the sender's backlog, for which only that reader could make room.
+
+## Cause
+
+Only a single receiver on a current folder, beside a single sender, was excused from the backlog.
+
+## Fix
+
+A full receiver serves what it has, and names no end, once it has all that either anchor has seen output.
+
+## Test
+
+`a_restored_receiver_serves_its_readers_once_it_is_as_full_as_it_was` in `recovery/pruning.rs`.
+
+## Cost
+
+None. One that lacks saved messages, or has lost its anchor, still holds its readers, and so does a group whose logs are old. It needs more room.
