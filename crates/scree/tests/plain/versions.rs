@@ -5,6 +5,7 @@
 //! `tests/format-2` was written at 96a3072. It has twelve saved messages, and the sender eight more that it has accepted.
 //! `tests/format-3` was written at 5d7c667, with anchors. It has the same messages, and format 1's exclusions. The reader
 //! `scada` has confirmed 8, and `rash` 4 before it was refused for claiming 99. `mark` is that of message 12.
+//! `tests/format-4` has the same from cdcd9d7f, without the exclusions, and the folders of a member of each end.
 
 use std::fs;
 use std::io::{Read, Write};
@@ -90,16 +91,41 @@ fn a_folder_of_format_2_is_carried_on_and_marked_so_that_its_version_refuses_it(
 
 #[test]
 fn folders_of_format_3_open_whole_and_outlast_the_loss_of_either() {
-    let mut mesh = mesh_on_old_folders("format-3");
+    let mesh = open_whole("format-3");
+    let exclusions: Vec<serde_json::Value> = serde_json::from_str(&mesh.get("sender", "/exclusions").1).unwrap();
+    assert!(exclusions.iter().map(|exclusion| &exclusion["relay"]).eq(["r0", "r1"]));
+    lose_either(mesh);
+}
+
+#[test]
+fn so_do_those_of_format_4() {
+    let mesh = open_whole("format-4");
+    assert!(["sender", "receiver"].iter().all(|node| mesh.path(node).join("data/format-5").exists()));
+    lose_either(mesh);
+}
+
+/// Its ring has the eight that were only accepted.
+#[test]
+fn a_senders_anchor_of_format_4_outlasts_its_data_folder() {
+    let mut mesh = mesh_on_old_folders("format-4");
+    fs::remove_dir_all(mesh.path("sender/data")).and_then(|()| fs::create_dir(mesh.path("sender/data"))).unwrap();
+    ["r0", "r1", "receiver", "sender"].into_iter().for_each(|node| mesh.start(node));
+    assert!(mesh.succeed("read", "") == lines(1..=20));
+}
+
+fn open_whole(format: &str) -> Mesh {
+    let mut mesh = mesh_on_old_folders(format);
     mesh.configure_stream(|stream| stream.readers = vec!["scada".into(), "rash".into()]);
     mesh.start_all();
     let mark = fs::read_to_string(mesh.path("old/mark")).unwrap();
     assert!(mesh.succeed(&format!("read --as scada --after {mark}"), "") == lines(13..=20));
     assert_eq!(mesh.status("receiver")["confirmed_through"], 4);
-    let exclusions: Vec<serde_json::Value> = serde_json::from_str(&mesh.get("sender", "/exclusions").1).unwrap();
-    assert!(exclusions.iter().map(|exclusion| &exclusion["relay"]).eq(["r0", "r1"]));
     mesh.succeed("send --resume old", &lines(1..=30));
     assert!(["sender", "receiver"].iter().all(|node| mesh.status(node)["refilled_bytes"] == 0));
+    mesh
+}
+
+fn lose_either(mut mesh: Mesh) {
     for node in ["receiver", "sender"] {
         mesh.fail("read --as rash", "", "claimed position 99");
         replace_disk(&mut mesh, node);

@@ -13,6 +13,7 @@ mod inputs;
 mod lingering;
 mod losses;
 mod marks;
+mod mishaps;
 mod mixtures;
 mod overrules;
 mod pruning;

@@ -5,12 +5,12 @@ use scree_stream::NeedsMark;
 use super::damage::find_text;
 use super::*;
 
-fn folders(world: &World) -> [SimDisk; 2] {
+pub fn folders(world: &World) -> [SimDisk; 2] {
     [world.sites[0].host.disk.snapshot(), world.receiver.disk.snapshot()]
 }
 
 /// The same machines on those folders, with a checker that does not remember what is rolled back.
-fn restored(earlier: &World, folders: [SimDisk; 2]) -> World {
+pub fn restored(earlier: &World, folders: [SimDisk; 2]) -> World {
     let mut world = World::new(2, earlier.settings.clone(), 0);
     (world.followers, world.twins.guests) = (Vec::new(), vec!["new"]);
     world.sites[0].host.anchor = earlier.sites[0].host.anchor.snapshot();
@@ -20,7 +20,7 @@ fn restored(earlier: &World, folders: [SimDisk; 2]) -> World {
     world
 }
 
-fn overrule_at(world: &mut World, end: NodeId) {
+pub fn overrule_at(world: &mut World, end: NodeId) {
     if end == NodeId::SENDER { overrule_sender(world, 0) } else { overrule_receiver(world) }
 }
 
