@@ -12,7 +12,8 @@ pub fn folders(world: &World) -> [SimDisk; 2] {
 /// The same machines on those folders, with a checker that does not remember what is rolled back.
 pub fn restored(earlier: &World, folders: [SimDisk; 2]) -> World {
     let mut world = World::new(2, earlier.settings.clone(), 0);
-    (world.followers, world.twins.guests) = (Vec::new(), vec!["new"]);
+    // No two starts may draw the same incarnation.
+    (world.followers, world.twins.guests, world.dice) = (Vec::new(), vec!["new"], earlier.dice.clone());
     world.sites[0].host.anchor = earlier.sites[0].host.anchor.snapshot();
     world.receiver.anchor = earlier.receiver.anchor.snapshot();
     [world.sites[0].host.disk, world.receiver.disk] = folders;
