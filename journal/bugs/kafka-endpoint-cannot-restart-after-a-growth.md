@@ -17,3 +17,6 @@ A start only logs that, and goes on as the member ran before. `scree check` stil
 ## Test
 
 `test_members_start_though_the_group_has_outgrown_their_brokers` in `tests/test_kafka_limits.py`.
+
+The status also warns of `brokers_missing` as soon as the growth is published, which
+`a_growth_that_the_brokers_lack_is_reported_and_bars_no_restart` in `crates/scree/tests/plain/groups.rs` shows.

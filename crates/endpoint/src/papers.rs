@@ -26,7 +26,7 @@ pub struct Papers {
     charter: watch::Sender<Arc<Verified<Charter>>>,
     is_retired: watch::Sender<bool>,
     disk: Arc<dyn Disk>,
-    /// A member has none.
+    /// Only a lone end's.
     anchor: Option<Arc<dyn Disk>>,
 }
 
@@ -46,7 +46,7 @@ impl Papers {
         // A member takes its roster from just one of the copies.
         published::mend(config)?;
         let labels = watch::Sender::new(labels::load(config, &charter).into());
-        let intake = IntakeSwitch::open(anchor.as_ref().unwrap_or(&disk).clone())?.into();
+        let intake = IntakeSwitch::open(anchor.clone())?.into();
         Ok(Papers {
             access,
             intake,

@@ -11,6 +11,7 @@ mod batch;
 mod checkpoint;
 mod endpoint;
 mod forgotten;
+mod given_up;
 mod identity;
 mod inbox;
 mod job;
@@ -57,5 +58,6 @@ pub use seated::{ReadIndex, Seated};
 pub use sender::{Answer, Bookmark, Fill, Locator, Placement, Reason, Refusal, Resend, Sender, Verification, Verifier};
 pub use settings::Settings;
 pub use store::{
-    ANCHORED_FORMATS, FORMAT, OpenError, Store, allow_plain_clients, found, found_keeping, overrule, ring_bytes_max,
+    ANCHORED_FORMATS, DRAINED, FORMAT, OpenError, Store, allow_plain_clients, found, found_keeping, is_lone_anchor,
+    overrule, ring_bytes_max,
 };

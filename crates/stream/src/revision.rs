@@ -9,7 +9,7 @@ use std::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::StreamId;
-use crate::recovery::admission::{Meeting, Terms};
+use crate::recovery::admission::{Assurance, Meeting, Terms};
 use crate::recovery::lineage::Generation;
 
 /// One process gives out all revisions of a generation and a term, so no restore makes one come twice.
@@ -53,7 +53,7 @@ impl Revision {
             // Every stream begins with one, so that the lack of one means that it is lost.
             None if meeting.output_through().max(terms.accepted.position) == 0 => Some(Revision::origin(self.stream)),
             // Only a receiver that has run throughout is sure to have the last, and sends it.
-            None => (!meeting.receiver.has_caught_up).then_some(self),
+            None => (meeting.receiver.assurance != Assurance::HasCaughtUp).then_some(self),
         }
     }
 

@@ -26,6 +26,7 @@ pub fn condition_of(finding: &Finding) -> Condition {
         | "forgotten"
         | "plain_client_refused"
         | "kafka_full"
+        | "brokers_missing"
         | "many_names"
         | "reader_lags"
         | "readers_differ"
