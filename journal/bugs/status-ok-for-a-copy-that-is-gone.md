@@ -14,12 +14,18 @@ A start goes by the files' names, and the scrubber had yet to get there.
 
 The pass that opens each file after a start also compares its length with its name, and the log counts as a copy only once that pass has ended.
 
-Rot within a file of the right length still shows only when it is read. Reading a whole log first would keep the status from 0 for hours after each restart.
+Rot within a file of the right length shows only when it is read. So the log also waits for the first pass of the scan, at 80 MB/s, for
+up to 256 MiB. That begins with the oldest files, which the other end is likeliest to have pruned.
 
 ## Test
 
-`a_file_that_came_back_short_is_mended_before_the_first_good_status` in `crates/scree/tests/plain/verdicts.rs`.
+`a_file_that_came_back_short_is_mended_before_the_first_good_status` and `so_is_one_that_came_back_rotted` in `crates/scree/tests/plain/verdicts.rs`.
 
 ## Cost
 
-After a start, `one_copy` lasts a second for every 10,000 files.
+After a start, `one_copy` lasts a second for every 10,000 files, and up to 3 s for the scan.
+
+## What is left
+
+Rot beyond those 256 MiB, or after the scan has passed, still goes with a good status until the scan comes by. A byte can rot just after any
+read, so no status can rule that out. Reading all of a long log would only narrow it, and keep the status from 0 for hours after each restart.

@@ -74,6 +74,8 @@ pub const SCRUB_LISTING: usize = 20;
 pub const SCRUB_LISTED_FILES: usize = 500;
 /// After a start, each tending opens this many files, to see that a restore has left all of them readable.
 pub const SCRUB_OPENED_FILES: usize = 1024;
+/// It also reads this much at the top rate, which takes 3 s, before the log counts as a copy.
+pub const SCRUB_PROOF_BYTES: usize = 256 << 20;
 /// Tendings without scrubbing between two passes, or a short log would be read without end.
 pub const SCRUB_REST: u32 = 300;
 /// Tendings between two passes through the sender's ring.

@@ -92,6 +92,15 @@ fn a_member_that_hears_no_majority_says_to_ask_the_others_first() {
 
 #[test]
 fn a_file_that_came_back_short_is_mended_before_the_first_good_status() {
+    harm_a_file_and_lose_the_other_copy(|file| file.set_len(1 << 18));
+}
+
+#[test]
+fn so_is_one_that_came_back_rotted() {
+    harm_a_file_and_lose_the_other_copy(|file| std::os::unix::fs::FileExt::write_all_at(file, b"rot", 1 << 18));
+}
+
+fn harm_a_file_and_lose_the_other_copy(harm: fn(&fs::File) -> std::io::Result<()>) {
     let mut mesh = Mesh::init();
     mesh.configure_stream(|stream| stream.segment_bytes = 1 << 20);
     mesh.start_all();
@@ -99,7 +108,7 @@ fn a_file_that_came_back_short_is_mended_before_the_first_good_status() {
     wait_until("a checkpoint", || checkpoint_position(&mesh, "receiver") == Some(20_000));
     mesh.kill("receiver");
     let newest = fs::File::options().write(true).open(segments(&mesh, "receiver").iter().nth_back(1).unwrap());
-    newest.unwrap().set_len(1 << 18).unwrap();
+    harm(&newest.unwrap()).unwrap();
     mesh.start("receiver");
     mesh.await_ok(&["sender"]);
     crate::storage::replace_disk(&mut mesh, "sender");

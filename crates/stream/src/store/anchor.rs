@@ -144,6 +144,11 @@ impl Anchor {
         self.state.is_some_and(|state| state.overrule.is_given())
     }
 
+    /// An order covers a note that cannot be read only if it has found that so.
+    pub fn may_have_lost_note(&self) -> bool {
+        self.is_overruled() && (self.is_foreign || self.state.is_some_and(|state| state.has_missed_sessions))
+    }
+
     /// It covers what this machine has last stopped for in the data folder's stream.
     pub fn overrule(&mut self, has_lost_note: bool) -> io::Result<()> {
         let state = self.kept_state.get().map(|it| it.0).unwrap_or_default();

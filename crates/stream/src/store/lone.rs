@@ -82,7 +82,7 @@ impl Store {
         let mut stamps = Stamps::open(disk.clone(), migration::stamps(disk.clone())?)?;
         let milestones = Milestones::open(disk.clone(), &mut checkpoint, &mut stamps)?;
         let anchor = Anchor::open(disk.clone(), anchor_disk.clone(), checkpoint.get().map(|it| it.stream))?;
-        let anchored_reach = Reach::open(anchor_disk.clone(), anchor.lineage(), anchor.is_overruled())?;
+        let anchored_reach = Reach::open(anchor_disk.clone(), anchor.lineage(), anchor.may_have_lost_note())?;
         let mut unconfirmed_tail = UnconfirmedTail::open(disk.clone())?;
         let files = scree_log::drop_earlier_versions(&*disk)?;
         let checkpoint_position = checkpoint.get().map_or(0, |checkpoint| checkpoint.mark.position);

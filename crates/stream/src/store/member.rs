@@ -49,6 +49,19 @@ impl Store {
         anchor: Option<Arc<dyn Disk>>,
         settings: &Settings,
         seed: [u8; 32],
+        notes_of: impl Fn(&Recovered) -> Vec<u8>,
+    ) -> Result<(Store, scree_group::Recovered, Backfiller), OpenError> {
+        Reserve::lend_to_start(&*disk, || {
+            Store::try_open_member(node, disk.clone(), anchor.clone(), settings, seed, &notes_of)
+        })
+    }
+
+    fn try_open_member(
+        node: NodeId,
+        disk: Arc<dyn Disk>,
+        anchor: Option<Arc<dyn Disk>>,
+        settings: &Settings,
+        seed: [u8; 32],
         notes_of: impl FnOnce(&Recovered) -> Vec<u8>,
     ) -> Result<(Store, scree_group::Recovered, Backfiller), OpenError> {
         let mut rng = ChaCha20Rng::from_seed(seed);

@@ -5,8 +5,8 @@ use std::io;
 use scree_log::{BadFile, Cursor, Log, OpenFiles, Span, Spans};
 
 use crate::limits::{
-    SCRUB_APPENDED_BYTES_MAX, SCRUB_BYTES, SCRUB_LISTED_FILES, SCRUB_LISTING, SCRUB_OPENED_FILES, SCRUB_REST,
-    SCRUB_SMALL_FILES,
+    SCRUB_APPENDED_BYTES_MAX, SCRUB_BYTES, SCRUB_LISTED_FILES, SCRUB_LISTING, SCRUB_OPENED_FILES, SCRUB_PROOF_BYTES,
+    SCRUB_REST, SCRUB_SMALL_FILES,
 };
 
 /// Its cursor notes any damage in the log's index.
@@ -28,6 +28,8 @@ pub struct Scrubber {
     is_barred: bool,
     /// As the log said before the last slice, so that whatever was found damaged by then is in the same inventory.
     is_unsynced: bool,
+    /// What the first pass has yet to read before the log counts as a copy, unless it ends sooner.
+    unproven_bytes: usize,
 }
 
 pub enum Scrubbed {
@@ -51,6 +53,7 @@ impl Scrubber {
             unopened: Some(1),
             is_barred: false,
             is_unsynced: false,
+            unproven_bytes: SCRUB_PROOF_BYTES,
         }
     }
 
@@ -59,12 +62,12 @@ impl Scrubber {
     }
 
     pub fn is_opening_files(&self) -> bool {
-        self.is_unsynced || self.unopened.is_some() && !self.is_barred
+        self.is_unsynced || (self.unopened.is_some() || self.unproven_bytes > 0) && !self.is_barred
     }
 
     /// Does one tending's share.
     pub fn scrub(&mut self, appended_bytes: usize) -> io::Result<Scrubbed> {
-        let bytes = SCRUB_BYTES + appended_bytes.min(SCRUB_APPENDED_BYTES_MAX);
+        let bytes = SCRUB_BYTES + appended_bytes.max(self.unproven_bytes).min(SCRUB_APPENDED_BYTES_MAX);
         self.is_unsynced = self.log.is_unsynced();
         if let Some(first) = self.unopened {
             let rest = self.log.check_access(first, SCRUB_OPENED_FILES);
@@ -90,11 +93,12 @@ impl Scrubber {
         }
         // A pass that chased the head might never get back to the start.
         let pass = self.pass.unwrap_or_else(|| Span::new(1, self.log.reach()));
+        self.unproven_bytes = self.unproven_bytes.saturating_sub(bytes);
         let next = self.read(pass, bytes)?;
         self.pass = next.map(|next| Span::new(next, pass.last)).filter(|rest| !rest.is_empty());
         self.slices += 1;
         if self.pass.is_none() {
-            (self.cursor, self.rest) = (Cursor::uncached(&self.log, 1), SCRUB_REST);
+            (self.cursor, self.rest, self.unproven_bytes) = (Cursor::uncached(&self.log, 1), SCRUB_REST, 0);
         } else if self.slices < SCRUB_SMALL_FILES {
             return Ok(Scrubbed::Slice);
         }

@@ -28,3 +28,18 @@ fn an_overrule_gets_past_any_lost_file_and_the_anchor_counts_as_forgetful() -> O
     }
     Ok(())
 }
+
+#[test]
+fn an_order_for_something_else_gives_up_no_note_that_cannot_be_read_later() -> Outcome {
+    let world = &mut world()?;
+    world.sites[0].host.overrule().unwrap();
+    let anchor = world.sites[0].host.anchor.clone();
+    (0..anchor.open("reach").unwrap().size().unwrap())
+        .step_by(10)
+        .for_each(|offset| anchor.spoil_sector("reach", offset));
+    anchor.evict("reach");
+    assert!(matches!(world.start_sender(0), Err(scree_stream::OpenError::UnreadableAnchor(_))));
+    anchor.heal_sectors();
+    world.start_sender(0).unwrap();
+    drain(world)
+}
