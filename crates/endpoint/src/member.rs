@@ -6,11 +6,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use scree_base::{NodeId, SecretKey, decode};
-use scree_group::{Member, Refusal, Report, Seat};
+use scree_group::{Refusal, Report, Seat};
 use scree_group_net::Arrival;
-use scree_mesh::{MeshEndpoint, Routes};
+use scree_mesh::{Line, MeshEndpoint, Routes};
 use scree_net::Handle;
 use scree_node::process;
+use scree_stream::{Endpoint, Machine, State};
 use tokio::runtime;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
@@ -18,8 +19,10 @@ use tokio::time::sleep;
 use super::driver::{Driver, Role, order};
 use super::exclusions::Exclusions;
 use super::leadership::member_at;
+use super::papers::Papers;
 use super::peers::{Gossip, Peers};
-use super::stranding::Stranding;
+use super::stranding::{Comparison, Way};
+use super::vetting::Trust;
 use super::watch::Watch;
 
 /// So old are the routes that a successor starts from, at most.
@@ -39,6 +42,7 @@ pub struct Joining {
 /// The parts of the process that a member's peers bear on.
 pub struct Parts<R> {
     pub node: NodeId,
+    pub papers: Papers,
     pub driver: Arc<Driver<R>>,
     pub mesh_endpoint: Handle<MeshEndpoint>,
     pub exclusions: Exclusions,
@@ -53,8 +57,8 @@ impl Joining {
         runtime.spawn(parts.clone().enforce_exclusions());
         runtime.spawn(parts.clone().gossip(self.peers.clone()));
         let roster = order(&driver, |member| member.roster().clone())?;
-        let tasks = runtime.clone();
-        self.peers.connect(&self.key, &roster, self.socket, move |arrival| parts.deliver(arrival, &tasks))?;
+        let (tasks, peers) = (runtime.clone(), self.peers.clone());
+        self.peers.connect(&self.key, &roster, self.socket, move |arrival| parts.deliver(arrival, &peers, &tasks))?;
         process::before_termination(HANDOVER_WAIT_MAX, move || match runtime.block_on(hand_over(&driver, None)) {
             Ok(heir) => tracing::info!("handed over to {heir}, and stopping"),
             Err(error) if error.downcast_ref() == Some(&Refusal::NotLeader) => {}
@@ -107,13 +111,14 @@ fn seat_of(driver: &Driver<impl Role>, name: NodeId) -> Result<Seat> {
 
 impl<R: Role> Parts<R> {
     /// Runs on the connection's thread, which saves a wake-up on the way to each commit.
-    fn deliver(&self, arrival: Arrival, tasks: &runtime::Handle) {
+    fn deliver(&self, arrival: Arrival, peers: &Peers, tasks: &runtime::Handle) {
         match arrival {
             Arrival::Frame(from, frame) => {
                 if let Ok(Err(error)) = order(&self.driver, |member| member.handle_frame(&from, &frame)) {
                     tracing::debug!(%error, %from, "dropped a member's frame");
                 }
             }
+            Arrival::Part(from) => drop(order(&self.driver, |member| member.handle_part(&from))),
             Arrival::Hangup(from) => drop(order(&self.driver, |member| member.handle_hangup(&from))),
             Arrival::Gossip(from, frame) => match decode(&frame) {
                 Ok(Gossip::Routes(routes)) => self.mesh_endpoint.call(move |mesh_endpoint, now| {
@@ -123,6 +128,9 @@ impl<R: Role> Parts<R> {
                 Ok(Gossip::Profile(member, profile)) => self.watch.note_profile(member, profile),
                 Ok(Gossip::Question(nonce, it)) => drop(tasks.spawn(self.watch.clone().answer(from, nonce, it))),
                 Ok(Gossip::Answer(nonce, answer)) => self.watch.handle_answer(nonce, answer),
+                Ok(Gossip::Trust(its)) => {
+                    peers.vetting().handle_trust(from, &its, &Trust::of(&self.papers.charter()));
+                }
                 Ok(Gossip::Kafka(message)) => self.coordinator.iter().for_each(|it| it.handle_gossip(&message)),
                 Err(error) => tracing::debug!(%error, %from, "dropped a member's gossip"),
             },
@@ -130,42 +138,42 @@ impl<R: Role> Parts<R> {
     }
 
     async fn gossip(self: Arc<Self>, peers: Arc<Peers>) {
-        let mut stranding = Stranding::new(Instant::now());
+        let mut comparison = Comparison::default();
         loop {
+            peers.gossip_to_all(&Gossip::Trust(Trust::of(&self.papers.charter())));
             sleep(GOSSIP_GAP).await;
-            let (reply, answer) = oneshot::channel();
-            self.mesh_endpoint.call(|mesh_endpoint, now| {
-                reply
-                    .send((
-                        mesh_endpoint.hears_neighbours(now),
-                        mesh_endpoint.is_leading().then(|| mesh_endpoint.export_routes(now)),
-                    ))
-                    .ok();
+            let ((reply, answer), lacked) = (oneshot::channel(), comparison.lacked());
+            self.mesh_endpoint.call(move |mesh_endpoint, now| {
+                mesh_endpoint.try_lines(now, &lacked);
+                let lead =
+                    mesh_endpoint.is_leading().then(|| (mesh_endpoint.export_routes(now), mesh_endpoint.silence(now)));
+                reply.send((mesh_endpoint.lines_heard(now), lead)).ok();
             });
-            let (hears_mesh, routes) = answer.await.unwrap_or_default();
-            self.watch.set_hears_mesh(hears_mesh);
-            let profile = self.watch.own_profile();
+            let (lines, lead) = answer.await.unwrap_or_default();
+            self.watch.set_lines(lines.clone());
+            let (profile, fitness) = (self.watch.own_profile(), self.watch.fitness());
+            self.driver.inspect(|role, _| role.leadership().seated.set_fitness(fitness));
             self.watch.note_profile(self.node, profile.clone());
             peers.gossip_to_all(&Gossip::Profile(self.node, profile));
-            let heirs = match routes {
-                Some(routes) if hears_mesh => {
-                    peers.gossip_to_all(&Gossip::Routes(routes.to_bytes()));
-                    Vec::new()
-                }
-                Some(_) => self.watch.members_that_hear_mesh(),
-                None => Vec::new(),
+            let Some((routes, silence)) = lead else {
+                comparison = Comparison::default();
+                continue;
             };
-            if stranding.is_handover_due(Instant::now(), !heirs.is_empty()) {
-                self.make_way_for(&heirs);
+            if !lines.is_empty() {
+                peers.gossip_to_all(&Gossip::Routes(routes.to_bytes()));
             }
+            self.compare_ways(&mut comparison, lines, silence);
         }
     }
 
-    fn make_way_for(&self, heirs: &[NodeId]) {
-        let offer = |member: &mut Member| heirs.iter().find(|heir| member.hand_over(Some(heir.seat().into())).is_ok());
-        if let Ok(Some(heir)) = order(&self.driver, offer) {
-            tracing::warn!("this member hears no neighbour, and hands over to {heir}, which does");
-        }
+    fn compare_ways(&self, comparison: &mut Comparison, lines: Vec<Line>, silence: Duration) {
+        let followers = self.watch.lines_of_others();
+        self.driver.drive(|role, now| {
+            let seated = &mut role.leadership().seated;
+            let is_late = seated.leader().is_some_and(|it| it.is_late() || it.report().state == State::CatchingUp);
+            let stranding = comparison.review(GOSSIP_GAP, &Way { lines, silence, is_late }, &followers);
+            seated.with_member(now, |member| member.set_stranding(stranding));
+        });
     }
 
     async fn enforce_exclusions(self: Arc<Self>) {

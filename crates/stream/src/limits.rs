@@ -20,6 +20,8 @@ pub const DATED_PRODUCERS_MAX: u32 = 1 << 18;
 pub const WRITER_EPOCHS_MAX: usize = 1 << 16;
 /// What one step of a lookup reads of the sender's log, give or take a segment.
 pub const LOOKUP_BYTES: usize = 64 << 20;
+/// A lookup that goes back holds so many of a segment's messages, in 40 bytes each, and reads it again for the rest.
+pub const LOOKUP_STEPS_MAX: usize = (1 << 18) - 1;
 
 /// The most that a mesh endpoint takes as one item.
 pub const ITEM_BYTES_MAX: usize = 1 << 20;
@@ -50,6 +52,8 @@ pub const FETCH_BYTES_MAX: usize = 1 << 20;
 
 /// A member that has asked a peer for a backfill asks again after this, and then another if it can.
 pub const PEER_PATIENCE: Duration = Duration::from_secs(2);
+/// It waits twice as long as the last answer took, if that is longer, and counts no more than this of that.
+pub const PEER_DELAY_MAX: Duration = Duration::from_secs(60);
 /// A member tells its peers of this many runs of positions that it holds. The last stands for all further ones.
 pub const PEER_SPANS_MAX: usize = 1024;
 /// Between two writes of damaged batches from a member's memory.
@@ -72,6 +76,8 @@ pub const SCRUB_LISTING: usize = 20;
 pub const SCRUB_LISTED_FILES: usize = 500;
 /// After a start, each tending opens this many files, to see that a restore has left all of them readable.
 pub const SCRUB_OPENED_FILES: usize = 1024;
+/// It also reads this much at the top rate, which takes 3 s, before the log counts as a copy.
+pub const SCRUB_PROOF_BYTES: usize = 256 << 20;
 /// Tendings without scrubbing between two passes, or a short log would be read without end.
 pub const SCRUB_REST: u32 = 300;
 /// Tendings between two passes through the sender's ring.
@@ -90,6 +96,8 @@ pub const SEARCH_POSITIONS_MAX: u64 = 8192;
 /// A start replays the log from the last checkpoint. One is taken after this long, or after this much was appended.
 pub const CHECKPOINT_PERIOD: Duration = Duration::from_secs(1);
 pub const REPLAY_BYTES: u64 = 32 << 20;
+/// Once so much more has been appended, the commit worker takes the checkpoint itself.
+pub const CHECKPOINT_LATE_BYTES_MAX: u64 = 128 << 20;
 /// A milestone is taken after this many segments. So a backup that is restored over the folder adds as many to a replay.
 pub const MILESTONE_SEGMENTS: u64 = 4;
 /// Each further this much in a checkpoint puts off the next by one more period, or one more `REPLAY_BYTES`.
@@ -115,6 +123,10 @@ pub const BACKFILL_ROOM_BYTES_MAX: u64 = 2 * BACKFILL_BYTES_MAX;
 pub const BACKFILL_ROOM_SEGMENTS: u64 = 4;
 /// A member sets aside this much more, unless a segment is less, for the batches that a leader had under way.
 pub const BATCH_ROOM_BYTES_MAX: u64 = (APPENDS_OUT_MAX * COMMIT_BYTES_MAX) as u64;
+/// A message that has waited this long for its receipt is late. The leaders of groups then look for a better way.
+pub const LATENESS: Duration = Duration::from_secs(3);
+/// A member whose background job takes longer yields the lead.
+pub const CHORE_PATIENCE: Duration = Duration::from_secs(5);
 /// How soon a failed commit is tried again.
 pub const RETRY_PERIOD: Duration = Duration::from_millis(250);
 /// The last item is followed by a probe this often, until the far end has answered one.

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use scree_base::{Charter, Instant, NodeId, SecretKey, Signed, Verified, decode, encode};
-use scree_group::{Config, Event, Member, Roster};
+use scree_base::{Charter, Incarnation, Instant, NodeId, SecretKey, Signed, Verified, decode, encode};
+use scree_group::{Config, Event, Fitness, Member, Refusal, Roster, TICK};
 use scree_log::Disk;
 
 use super::applied::{Applied, Notes};
@@ -16,12 +16,15 @@ use super::headroom::Headroom;
 use super::reign::Reign;
 use crate::backfill::Backfiller;
 use crate::endpoint::{Machine, Parts};
+use crate::given_up::GivenUp;
 use crate::identity::Identity;
 use crate::job::{GroupState, Outcome, Purpose, Task};
-use crate::limits::{GROUP_SLACK_BYTES, group_log_bytes_max};
+use crate::limits::{CHORE_PATIENCE, GROUP_SLACK_BYTES, group_log_bytes_max};
 use crate::outbox::Outbox;
+use crate::recovery::reach::{GroupReach, Recollection};
 use crate::recovery::tenure::Tenure;
-use crate::{Done, Endpoint, Job, MeshCall, OpenError, Receipt, Report, Settings, State, Store, Worker};
+use crate::wire::Ballot;
+use crate::{DRAINED, Done, Endpoint, Job, MeshCall, OpenError, Receipt, Report, Settings, State, Store, Worker};
 
 pub struct Replica<E> {
     pub member: Member,
@@ -33,9 +36,17 @@ pub struct Replica<E> {
     /// Of the last term in which this member led.
     farewell: Option<Farewell>,
     headroom: Headroom,
-    /// Whether each worker has a job.
+    /// What the start has found in the anchor.
+    anchored: Option<GroupReach>,
+    /// All that the log has named since this process started.
+    given_up: GivenUp,
+    /// Format 4 kept that order in each member's folder.
+    was_drained: bool,
+    /// Whether the commit worker has a job, and for how many ticks the other has had its own.
     is_writing: bool,
-    is_tending: bool,
+    tending_ticks: Option<u32>,
+    /// What the process has found of the disk, outside those jobs.
+    pub fitness: Fitness,
     /// They go ahead of the machine's.
     calls: VecDeque<MeshCall>,
     /// Of the last input.
@@ -53,6 +64,7 @@ struct SoftState {
     saved_position: u64,
     lacks_headroom: bool,
     farewell: Option<Farewell>,
+    anchored: Option<GroupReach>,
 }
 
 /// A term that is over, and its last receipt.
@@ -74,6 +86,7 @@ impl<E: Machine> Replica<E> {
         seed: [u8; 32],
     ) -> Result<(Replica<E>, Store), OpenError> {
         let mut rng = ChaCha20Rng::from_seed(seed);
+        let was_drained = disk.list_unsealed()?.iter().any(|name| name == DRAINED);
         let (store, recovered, backfiller) =
             Store::open_member(E::END, disk, anchor, &settings, rng.random(), |lone| {
                 encode(&Notes::of(lone, &roster))
@@ -87,8 +100,12 @@ impl<E: Machine> Replica<E> {
             compacted: 0,
             farewell: None,
             headroom: Headroom::new(E::END, &settings),
+            anchored: store.anchored_reach(),
+            given_up: GivenUp::default(),
+            was_drained,
             is_writing: false,
-            is_tending: false,
+            tending_ticks: None,
+            fitness: Fitness::Fit,
             calls: VecDeque::new(),
             now,
             identity,
@@ -96,6 +113,7 @@ impl<E: Machine> Replica<E> {
             rng,
         };
         replica.settle(now);
+        replica.renew_soft_state();
         Ok((replica, store))
     }
 
@@ -118,6 +136,21 @@ impl<E: Machine> Replica<E> {
         backfiller_of(&mut self.role)
     }
 
+    pub fn applied_index(&self) -> u64 {
+        self.applied.point().index
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.applied.notes.is_drained.unwrap_or(self.was_drained)
+    }
+
+    /// Gives the term, and the index of the note.
+    pub fn propose_drain(&mut self, is_drained: bool) -> Result<(u64, u64), Refusal> {
+        let Some(Role::Leader(reign)) = &mut self.role else { return Err(Refusal::NotLeader) };
+        reign.proposals.propose_drain(&mut self.member, is_drained)?;
+        Ok((reign.term, self.member.end().index))
+    }
+
     /// Ends every input.
     pub fn settle(&mut self, now: Instant) {
         self.now = now;
@@ -138,7 +171,7 @@ impl<E: Machine> Replica<E> {
                 (self.applied, self.compacted) = (Applied::restore(&snapshot), snapshot.point.index);
                 self.member.set_stream(self.applied.saved().map(|saved| saved.stream.0));
                 backfiller_of(&mut self.role).note_adopted(snapshot.point.position, None);
-                self.note_refusals();
+                self.take_notes();
             }
             Event::Commit(entry) if entry.span().is_some() => {
                 let parsed = self.reign_mut().and_then(|reign| reign.proposals.take_batch(entry.point));
@@ -149,7 +182,7 @@ impl<E: Machine> Replica<E> {
             }
             Event::Commit(entry) => {
                 self.applied.apply(entry, None);
-                self.note_refusals();
+                self.take_notes();
             }
             Event::Lead { term, .. } => self.lead(term),
             Event::StepDown => {
@@ -157,7 +190,7 @@ impl<E: Machine> Replica<E> {
                 let mut backfiller = self.take_backfiller();
                 backfiller.follow();
                 self.role = Some(Role::Follower(backfiller.into()));
-                self.note_refusals();
+                self.take_notes();
                 self.calls.push_back(MeshCall::Follow);
                 self.renew_soft_state();
                 self.member.send_soft_state();
@@ -171,16 +204,34 @@ impl<E: Machine> Replica<E> {
         backfiller.lead();
         let needs_confirming = E::END == NodeId::RECEIVER && self.member.introduction().needs_recovery_epoch;
         self.applied.save_through(if needs_confirming { self.member.vouched_by_any() } else { 0 });
+        let (recollection, mut recovered) = (self.recollect(), self.applied.recovered(needs_confirming));
+        if let Some(Recollection { furthest, is_log_old: true, .. }) = recollection {
+            // No epoch may come twice, since fencing tokens begin with it.
+            let last = Ballot { epoch: furthest.epoch, incarnation: Incarnation::draw(&mut self.rng) };
+            recovered.term.ballot = recovered.term.ballot.filter(|own| own.epoch >= last.epoch).or(Some(last));
+            recovered.anchored_stream = Some(furthest.stream);
+        }
+        let mut tenure = Tenure::new(term, &self.member, self.applied.notes.handoff, recollection);
+        tenure.has_torn_request = self.applied.is_inside_request();
+        tenure.has_caught_up = self.applied.notes.has_caught_up;
         let machine = E::new(Parts {
             identity: self.identity.clone(),
             settings: self.settings.clone(),
-            recovered: self.applied.recovered(needs_confirming),
+            recovered,
             backfiller,
-            tenure: Some(Tenure::new(term, &self.member, self.applied.notes.handoff, self.applied.is_inside_request())),
+            tenure: Some(tenure),
             rng: ChaCha20Rng::from_seed(self.rng.random()),
         });
         self.role = Some(Role::Leader(Reign::new(term, machine).into()));
         self.calls.push_back(MeshCall::Lead(term));
+    }
+
+    fn recollect(&self) -> Option<Recollection> {
+        let (roster, stream) = (self.member.roster(), self.applied.saved().map(|saved| saved.stream));
+        let of_peer = |seat| decode::<SoftState>(self.member.soft_state(seat)).ok()?.anchored;
+        let anchors = (0..roster.seats.len()).filter_map(of_peer).chain(self.anchored).collect();
+        let cold_rank = self.member.introduction().needs_recovery_epoch.then(|| self.member.end().rank());
+        Recollection::of(anchors, roster.majority(), stream, cold_rank)
     }
 
     fn take_backfiller(&mut self) -> Backfiller {
@@ -190,7 +241,8 @@ impl<E: Machine> Replica<E> {
         }
     }
 
-    fn note_refusals(&mut self) {
+    fn take_notes(&mut self) {
+        self.given_up.add(&self.applied.notes.given_up);
         backfiller_of(&mut self.role).note_refusals_committed(self.applied.notes.refusals.clone());
     }
 
@@ -223,6 +275,7 @@ impl<E: Machine> Replica<E> {
             saved_position,
             lacks_headroom: self.headroom.is_lacking,
             farewell: self.farewell.clone(),
+            anchored: self.anchored,
         };
         self.member.set_soft_state(encode(&state).into()).expect("it is short");
     }
@@ -235,12 +288,26 @@ impl<E: Machine> Replica<E> {
         }
     }
 
+    fn review_fitness(&mut self) {
+        self.tending_ticks.iter_mut().for_each(|ticks| *ticks = ticks.saturating_add(1));
+        let of_upkeep = match self.tending_ticks {
+            Some(ticks) if TICK * ticks >= CHORE_PATIENCE => Fitness::Hung,
+            _ if self.backfiller().is_impaired() => Fitness::Impaired,
+            _ => Fitness::Fit,
+        };
+        self.member.set_fitness(of_upkeep.min(self.fitness));
+    }
+
     fn tick(&mut self, now: Instant) {
+        self.review_fitness();
         self.review_headroom(now);
         self.renew_soft_state();
         self.member.handle_timeout(now);
         if let Some(Role::Leader(reign)) = &mut self.role {
-            reign.tick(&mut self.member);
+            reign.tick(now, &mut self.member, &self.applied);
+            if self.was_drained && self.applied.notes.is_drained.is_none() && !reign.proposals.has_ordered_drain {
+                reign.proposals.propose_drain(&mut self.member, true).ok();
+            }
         }
     }
 
@@ -275,7 +342,7 @@ impl<E: Machine> Replica<E> {
         let saved = self.applied.saved();
         Report {
             stream: saved.map(|saved| saved.stream.to_string()),
-            synced_through: self.applied.whole_through(),
+            synced_through: self.applied.whole_tip().position,
             saved_through: self.applied.saved_point().position,
             producers: saved.map_or(0, |saved| saved.counts.producers()),
             permanent_producers: saved.map_or(0, |saved| saved.counts.permanent()),
@@ -309,7 +376,11 @@ impl<E: Machine> Endpoint for Replica<E> {
 
     fn handle_done(&mut self, now: Instant, done: Done) {
         let is_write = matches!(&done.0, Outcome::Group(done) if done.worker() == scree_group::Worker::Commit);
-        *if is_write { &mut self.is_writing } else { &mut self.is_tending } = false;
+        if is_write {
+            self.is_writing = false;
+        } else {
+            self.tending_ticks = None;
+        }
         match (done.0, self.role.as_mut().expect("it has a role")) {
             (Outcome::Group(done), _) => self.member.handle_done(done),
             // The log may have been reset meanwhile.
@@ -342,11 +413,11 @@ impl<E: Machine> Endpoint for Replica<E> {
                 self.propose();
                 of_group(&mut self.member, scree_group::Worker::Commit).inspect(|_| self.is_writing = true)
             }
-            Worker::Background if !self.is_tending => {
+            Worker::Background if self.tending_ticks.is_none() => {
                 let job = of_group(&mut self.member, scree_group::Worker::Background)
                     .or_else(|| Some(Job(Task::Encode(self.poll_state(now)?.into()))))
                     .or_else(|| self.poll_chore(now));
-                job.inspect(|_| self.is_tending = true)
+                job.inspect(|_| self.tending_ticks = Some(0))
             }
             _ => None,
         }
@@ -378,6 +449,9 @@ impl<E: Machine> Endpoint for Replica<E> {
             Some(reign) if reign.may_answer() => reign.machine.report(),
             _ => self.followers_report(),
         };
+        let mut given_up = self.given_up.clone();
+        self.reign().and_then(|reign| reign.machine.given_up()).into_iter().for_each(|own| given_up.add(own));
+        let report = Report { rolled_back: given_up.rolled_back, unsaved_lost: given_up.unsaved_lost, ..report };
         match self.member.report().disk_failure.filter(|_| report.stop.is_none()) {
             Some(failure) => report.in_state(None, Some(&format!("the disk failed: {failure}")), true),
             None => report,

@@ -1,12 +1,15 @@
 //! Stories of ends that are groups. "Mend" with a number names a counterexample in `journal/groups.md`.
 
+mod anchors;
 mod deposed;
 mod disks;
+mod drains;
 mod failovers;
 mod seeds;
 mod storage;
 mod successors;
 mod wrong_folders;
+mod yielding;
 
 use std::time::Duration;
 
