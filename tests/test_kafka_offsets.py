@@ -2,6 +2,8 @@
 
 import json
 import shutil
+import subprocess
+import time
 import zlib
 
 import pytest
@@ -9,7 +11,18 @@ from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
 from conftest import PATIENCE_S, eventually, run_scree
 from kafka_site import ADMIN, ENDS, KAFKA, QUICK, TOPIC, Site, batch, partition, text
 from test_kafka_clients import await_leader, take
-from test_kafka_protocol import EARLIEST, PRUNING, REFUSED, fill, settled
+from test_kafka_protocol import EARLIEST, LATEST, PRUNING, REFUSED, fill, settled
+
+HOUR_AHEAD = b"""
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t id, struct timespec *time) {
+    int result = syscall(SYS_clock_gettime, id, time);
+    if (id == CLOCK_REALTIME) time->tv_sec += 3600;
+    return result;
+}
+"""
 
 
 def test_a_lower_commit_is_refused_aloud_whoever_sends_it(stack, folder):
@@ -181,3 +194,34 @@ def test_a_commit_that_is_not_stored_releases_nothing_for_pruning(stack, folder)
     assert receiver.commit("scada", 8) == KafkaError.NOT_COORDINATOR
     status = run_scree("status", "--json", "--at", site.address("receiver", ADMIN)).stdout
     assert json.loads(status)["confirmed_through"] <= 3
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/kafka-group-without-a-commit-skips.md")
+def test_a_start_is_learnt_though_the_receiver_restarts_just_before_the_first_fetch(stack, folder):
+    site, assignments = Site(stack, folder), []
+    fill(site, 5)
+    with site.consumer("scada") as member:
+        # It only keeps the group joined. The bare client makes its calls, so that the restart falls between them.
+        member.subscribe([TOPIC], on_assign=lambda it, _: assignments.append(it.assign([])))
+        eventually(lambda: member.poll(0.1) or assignments)
+        receiver = site.bare("receiver")
+        receiver.committed("scada")
+        receiver.offset_at(LATEST)
+        site.kill("receiver")
+        site.start("receiver")
+        receiver = site.bare("receiver")
+        settled(receiver.committed, "other")
+        receiver.fetch(5, wait_ms=100)
+        assert receiver.committed("scada") == (0, 5)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/time-search-after-a-clock-step.md")
+def test_a_search_by_time_skips_nothing_after_the_senders_clock_has_stepped_back(stack, folder, monkeypatch):
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", folder / "clock.so"], input=HOUR_AHEAD, check=True)
+    site = Site(stack, folder)
+    for preload, count in [(folder / "clock.so", 1), ("", 4)]:
+        site.kill("sender")
+        monkeypatch.setenv("LD_PRELOAD", str(preload))
+        site.start("sender")
+        fill(site, count)
+    assert site.bare("receiver").offset_at(int(time.time() + 1800) * 1000) == (0, 0)

@@ -97,3 +97,14 @@ def test_any_window_and_any_number_of_frames_is_taken(stack, folder):
 
 def stored_zstd(plain, window_log=20):
     return b"\x28\xb5\x2f\xfd\0" + bytes([window_log - 10 << 3]) + (len(plain) << 3 | 1).to_bytes(3, "little") + plain
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/kafka-producer-goes-on-after-a-failed-record.md")
+def test_a_failed_record_is_remembered_across_a_restart(stack, folder):
+    site = Site(stack, folder)
+    sender = site.bare("sender")
+    own = sender.new_id()
+    sender.produce(batch(own, 0, [TOO_LARGE]))
+    site.kill("sender")
+    site.start("sender")
+    assert site.bare("sender").produce(batch(own, 0, [b"next"]))[0] == KafkaError.PRODUCER_FENCED

@@ -18,3 +18,6 @@ The old demand stands in `both_narrow_and_long_paths_are_used_on_every_seed`, ov
 **The version of the ends' messages** was first raised in the name of the mesh's shared key. That changed the ciphertext of every simulated run, also of those without a stream.
 `sinkholes_that_open_during_the_first_dials...` and `among_scapegoats_on_every_seed` then failed, and the expected failure `a_sweep_through_all_relays...` passed. The mesh's own messages have not
 changed, so the stream now has a version of its own, and those tests keep their draws. They hold only by them, which [was known](../bugs/t3-lucky-router.md) for the second.
+
+A second reader compared the test with its old form. The account is true: one case is kinder by half, and the rest is unchanged. The expected failure is no equal
+successor, since it passes as soon as any of 24 seeds misses, as it would have at cdcd9d7f. So nothing now guards that case between half a path and a whole one.

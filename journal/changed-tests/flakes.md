@@ -17,3 +17,4 @@
 
 `procedures::disasters::saved_messages_lost` failed in 3 of about 33 plays at single ends. It took a file away before the first checkpoint had
 passed it, and a hole there stops the stream by design. It now waits for that checkpoint, as `status.rs` does. No assertion has changed.
+A second reader found that the wait comes before the fault, and asserts nothing away. The table above was not read again.

@@ -7,3 +7,6 @@
 | `it_begins_though_the_receivers_site_was_lost_first`, `one_replacement_and_a_later_blackout_demand_none_beside_a_lost_receiver` | They demand the stop `Unvouched`, and overrule it. | A group that has just started no longer vouches for a lost site. |
 | The trial's operator | It accepts that stop beside a group whose recovery epoch has changed, as it did beside a single end. | The same. |
 | The trial's check of needless demands for bookmarks | It excuses one if the receiver's site is lost before the sender's first session. | That loss used to go unnoticed. A single sender demands them then too. |
+
+A second reader compared the last four rows with their old forms. The named tests keep every assertion. The trial's two excuses are **kinder**, each by the
+case that is stated: a stop that takes an operator, and a demand for bookmarks. The first row's old test is gone under that name, and its successors were not compared.
