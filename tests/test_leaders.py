@@ -30,13 +30,13 @@ class Site:
             stack.callback(start(stack, [*self._enter, *command]).kill)
         eventually(lambda: self.saves(1))
 
-    def succeeds(self, command: str, text: bytes = b"") -> bool:
+    def succeeds(self, command: str, text: bytes = b"", timeout_s: float | None = None) -> bool:
         words = [*self._enter, PROGRAMS / "scree", *command.split()]
-        return subprocess.run(words, input=text, check=False).returncode == 0
+        return subprocess.run(words, input=text, timeout=timeout_s, check=False).returncode == 0
 
-    def saves(self, messages: int) -> bool:
+    def saves(self, messages: int, timeout_s: float | None = None) -> bool:
         command = f"send --to {at([7400, 7410, 7420])} --patience {PATIENCE_S}"
-        return self.succeeds(command, (b"x" * 1000 + b"\n") * messages)
+        return self.succeeds(command, (b"x" * 1000 + b"\n") * messages, timeout_s)
 
 
 def at(ports: list[int]) -> str:
@@ -76,3 +76,24 @@ def test_an_idle_leader_whose_probe_fails_makes_way(stack: ExitStack, folder: Pa
     status = f"http://{groups.admin(old)}/status"
     with tampering(stack, "fsync,fdatasync:error=EIO", "-p", *threads(groups.processes[old].pid, "probe")):
         eventually(lambda: json.loads(fetch(status))["group"]["leader"] not in {old, None})
+
+
+# Not strict, since the policer may happen to silence the link, and then the leader does yield.
+OPEN = pytest.mark.xfail(
+    strict=False, raises=subprocess.TimeoutExpired, reason="journal/bugs/leader-behind-a-narrow-link-stays.md"
+)
+
+
+@pytest.mark.parametrize("leader", [pytest.param("sender", marks=OPEN), "sender.1"])
+def test_one_members_narrow_link_does_not_hold_up_the_stream(
+    hosts: Hosts,  # noqa: F811
+    stack: ExitStack,
+    folder: Path,
+    leader: str,
+) -> None:
+    site = Site(hosts, stack, folder, [("sender", "r0"), ("r0", "r1"), ("r1", "receiver")])
+    eventually(lambda: site.succeeds(f"group handover --to {leader} --at {at(ADMINS['sender'])}"))
+    hosts.run("router", "ip link set lo mtu 1500 gso_max_segs 1")
+    link = f"ip saddr {{ 127.0.0.1, {ADDRESSES['sender']} }} ip daddr {ADDRESSES['r0']}"
+    hosts.firewall("router", "input", f"{link} meta length > 500 limit rate over 40 kbytes/second drop")
+    assert site.saves(5000, timeout_s=30)

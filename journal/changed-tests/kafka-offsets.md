@@ -9,3 +9,7 @@
 
 - `test_no_compression_and_no_count_makes_the_sender_swell` ended with a sound record under the id and number of seven refused ones, which is the gap that is now refused. It takes a new id for that record.
 - The script of `kafka-python-stays-at-evacuated-sender` has a twin that follows the runbook's new step. The original stays, and still fails.
+
+A second reader compared the test with its old form. The bombs, their refusals, the bound on memory and the last record's offset are
+unchanged, and `test_the_number_of_a_failed_record_goes_to_no_other` now covers the old id. It is no kinder. The twin script is not in the
+repository, and was not read.
