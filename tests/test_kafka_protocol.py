@@ -275,6 +275,14 @@ def empty_senders_site(site):
     site.start("sender")
 
 
+def go_on_unvouched(site):
+    """The sender's anchor has forgotten, and the receiver has restarted too."""
+    eventually(lambda: "has stopped" in run_scree("status", "--at", site.address("sender", ADMIN)).stdout)
+    site.kill("sender")
+    run_scree("reinstate", "--overrule", "--config", site.folder / "sender/config.toml").check_returncode()
+    site.start("sender")
+
+
 @pytest.mark.parametrize("has_met_new_sender", [True, False])
 def test_no_old_offset_comes_back_after_the_senders_site_was_emptied(stack, folder, has_met_new_sender):
     site, config = Site(stack, folder), folder / "receiver/config.toml"
@@ -295,6 +303,8 @@ def test_no_old_offset_comes_back_after_the_senders_site_was_emptied(stack, fold
     for path, content in backup.items():
         path.write_bytes(content)
     site.start("receiver")
+    if not has_met_new_sender:
+        go_on_unvouched(site)
     assert settled(site.bare("receiver").committed, "scada") == REFUSED
 
 
@@ -321,6 +331,7 @@ def test_nor_after_the_senders_revision_has_rotted(stack, folder, has_grown):
     run_scree("reinstate", "--overrule", "--config", folder / "sender/config.toml").check_returncode()
     for node in ["sender", "receiver"]:
         site.start(node)
+    go_on_unvouched(site)
     assert settled(site.bare("receiver").committed, "scada") == REFUSED
 
 

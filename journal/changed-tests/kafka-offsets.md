@@ -13,3 +13,8 @@
 A second reader compared the test with its old form. The bombs, their refusals, the bound on memory and the last record's offset are
 unchanged, and `test_the_number_of_a_failed_record_goes_to_no_other` now covers the old id. It is no kinder. The twin script is not in the
 repository, and was not read.
+
+## A second stop
+
+`test_nor_after_the_senders_revision_has_rotted` and one case of `test_no_old_offset_comes_back_after_the_senders_site_was_emptied` relied on an early overrule
+to lift the stop `Unvouched` too, which [it no longer does](absence-and-overrules.md). They now demand that stop and overrule it. The group must still be refused.

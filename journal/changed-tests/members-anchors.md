@@ -9,4 +9,4 @@
 | The trial's check of needless demands for bookmarks | It excuses one if the receiver's site is lost before the sender's first session. | That loss used to go unnoticed. A single sender demands them then too. |
 
 A second reader compared the last four rows with their old forms. The named tests keep every assertion. The trial's two excuses are **kinder**, each by the
-case that is stated: a stop that takes an operator, and a demand for bookmarks. The first row's old test is gone under that name, and its successors were not compared.
+case that is stated: a stop that takes an operator, and a demand for bookmarks. The first row's successor demands the same failure once all disks are lost.
