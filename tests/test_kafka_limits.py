@@ -9,7 +9,6 @@ from contextlib import suppress
 from confluent_kafka import KafkaError
 from conftest import eventually, run_scree
 from kafka_site import ADMIN, Site, batch
-from test_kafka_clients import await_leader
 from test_kafka_protocol import fill
 
 API_VERSIONS = 18
@@ -76,4 +75,6 @@ def test_members_start_though_the_group_has_outgrown_their_brokers(stack, folder
         config = folder / node / "config.toml"
         config.write_text(re.sub(r"brokers = .*", 'brokers = ["a:1", "b:1"]', config.read_text()))
         site.start(node)
-    fill(site, 1, node=await_leader(site, "sender"))
+    members = [site.bare(node) for node in site.members["sender"]]
+    record = batch(members[0].new_id(), 0, [b"x"])
+    eventually(lambda: any(member.produce(record) == (0, 0) for member in members))

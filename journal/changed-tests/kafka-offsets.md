@@ -18,3 +18,5 @@ repository, and was not read.
 
 `test_nor_after_the_senders_revision_has_rotted` and one case of `test_no_old_offset_comes_back_after_the_senders_site_was_emptied` relied on an early overrule
 to lift the stop `Unvouched` too, which [it no longer does](absence-and-overrules.md). They now demand that stop and overrule it. The group must still be refused.
+
+`test_members_start_though_the_group_has_outgrown_their_brokers` found the leader by a good status, which now rightly warns of `brokers_missing`. It asks each member, and still demands a saved record.
