@@ -38,6 +38,21 @@ def test_the_last_five_batches_are_known_after_both_ends_have_pruned_them(stack,
     assert sender.produce(batch(own, 60, [b"other"] * 20))[0] == KafkaError.PRODUCER_FENCED
 
 
+def test_no_success_overtakes_a_batch_that_is_to_be_sent_again(stack, folder):
+    site = Site(stack, folder)
+    sender = site.bare("sender")
+    own = sender.new_id()
+    first, second, third = (batch(own, sequence, [b"x"]) for sequence in range(3))
+    assert sender.produce(first) == (0, 0)
+    site.kill("r0")
+    assert sender.produce(second, timeout_ms=2000)[0] == KafkaError.REQUEST_TIMED_OUT
+    site.start("r0")
+    sender.offer(third)
+    assert sender.answers.read(1) == b""
+    sender = site.bare("sender")
+    assert [sender.produce(second), sender.produce(third)] == [(0, 1), (0, 2)]
+
+
 def test_the_number_of_a_failed_record_goes_to_no_other(stack, folder):
     sender = Site(stack, folder).bare("sender")
     own, wrapped = sender.new_id(), sender.new_id()
@@ -82,3 +97,14 @@ def test_any_window_and_any_number_of_frames_is_taken(stack, folder):
 
 def stored_zstd(plain, window_log=20):
     return b"\x28\xb5\x2f\xfd\0" + bytes([window_log - 10 << 3]) + (len(plain) << 3 | 1).to_bytes(3, "little") + plain
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/kafka-producer-goes-on-after-a-failed-record.md")
+def test_a_failed_record_is_remembered_across_a_restart(stack, folder):
+    site = Site(stack, folder)
+    sender = site.bare("sender")
+    own = sender.new_id()
+    sender.produce(batch(own, 0, [TOO_LARGE]))
+    site.kill("sender")
+    site.start("sender")
+    assert site.bare("sender").produce(batch(own, 0, [b"next"]))[0] == KafkaError.PRODUCER_FENCED
