@@ -48,6 +48,8 @@ pub trait Machine: Endpoint + Sized {
     fn set_disk_failure(&mut self, failure: Option<String>);
     fn saved_position(&self) -> u64;
     fn is_stopped(&self) -> bool;
+    /// Messages have waited seconds for their receipts, as the sender last found.
+    fn is_late(&self) -> bool;
 
     /// By a sender, since it was made.
     fn given_up(&self) -> Option<&GivenUp> {

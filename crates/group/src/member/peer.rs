@@ -3,10 +3,11 @@
 use bytes::Bytes;
 use scree_base::Incarnation;
 
+use super::passage::Passage;
 use crate::entry::Point;
 use crate::limits::SILENCE_TICKS;
 use crate::replica::Round;
-use crate::wire::Status;
+use crate::wire::{Fitness, Status};
 
 #[derive(Clone, Default)]
 pub struct Peer {
@@ -20,6 +21,7 @@ pub struct Peer {
     pub other_stream_at: Option<u64>,
     pub status: Option<Status>,
     pub soft_state: Bytes,
+    pub passage: Passage,
     pub grant: Option<Grant>,
     /// The last term that it has helped this member to win in a cold election.
     pub elected_in: Option<u64>,
@@ -49,6 +51,10 @@ impl Peer {
     /// Of the log on its disk.
     pub fn end(&self) -> Option<Point> {
         self.status.map(|status| status.synced)
+    }
+
+    pub fn fitness(&self) -> Fitness {
+        self.status.map(|status| status.fitness).unwrap_or_default()
     }
 
     pub fn has_other_stream(&self, tick: u64) -> bool {

@@ -59,6 +59,7 @@ impl Member {
             Body::Ack(_) | Body::Reject { .. } | Body::Diverged | Body::HeartbeatReply { .. } => {
                 self.handle_answer(seat, header, &body);
             }
+            Body::Crossing(crossing) => self.handle_crossing(seat, crossing),
             _ => self.handle_order(seat, header.term, &body, blobs)?,
         }
         Ok(())
@@ -121,7 +122,7 @@ impl Member {
                 return;
             }
         }
-        self.replica.handle(id, header.term, body, Cargo::None);
+        self.replica.handle_answer(id, header.term, body, self.peers[seat].passage.has_order());
     }
 
     /// From a leader.
@@ -133,7 +134,7 @@ impl Member {
         self.note_leader();
         let snapshot = |point| Snapshot { point, state: blobs[0].clone() };
         let (cargo, has_diverged) = match *body {
-            Body::Append { .. } | Body::Snapshot(_) | Body::Reset(_) if self.replica.writes.is_full() => return Ok(()),
+            Body::Append { .. } | Body::Snapshot(_) | Body::Reset(_) if self.is_full() => return Ok(()),
             Body::Append { after, entries: ref kinds, .. } => {
                 let entries = chain(after, kinds, blobs)?;
                 let mut points = entries.iter().map(|entry| entry.point).chain([after]);
