@@ -18,7 +18,7 @@ sender could fetch them from the receiver, which helps until that has pruned too
 
 ## Test
 
-None.
+`tests/open_bugs/producers/bookmark-resume-fails-after-pruning.py` is expected to fail.
 
 ## Cost
 

@@ -27,3 +27,10 @@ inode was considered: it misses a cloned disk, which is the usual clone.
 
 A call without a bookmark that begins with a question waits one round trip, and for the whole of an outage. After 2 s it is told why.
 Calls with a bookmark, calls that begin with their next message, and calls that are open are served as before.
+
+## Still open
+
+An independent test of the fix showed two ways round it. A call that was open before the cut is told its count at once when it asks again,
+and so is one that repeats a first message which happens to be the last. A producer that takes that for the name's count is misled as before.
+The fix left is to hold every answer to a request without a new message. That would also hold a producer that only polls during an outage, and
+has not been tried. `tests/open_bugs/limits/open-call-gets-old-counts-from-a-cloned-sender.py` is expected to fail.

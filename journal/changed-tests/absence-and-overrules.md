@@ -18,3 +18,7 @@ A second reader compared the first four rows with their old forms. The fourth ha
 demands that stop. The others are as strict or stricter. `a_sender_keeps_what_it_has_found_intact...` no longer waits for two copies
 beside the read errors, which would now be a false claim, and at its end waits for no hole in place of no loss.
 `a_receiver_starts_on_a_full_disk` changed too: it tries 13 sizes of room, among them the old one.
+
+`a_sender_is_fenced_once_a_copy_of_its_disk_has_taken_over` in `plain/storage.rs` sent to the woken sender at once. Now and then that accepted
+the message before it had heard of its successor. The later overrule used to give that up unseen, and now rightly stops for it. The test
+waits for the fence before it sends. `an_overruled_sender_drops_its_unsaved_batches...` and its neighbours cover the other order.

@@ -197,6 +197,8 @@ fn a_sender_is_fenced_once_a_copy_of_its_disk_has_taken_over() {
     clone.kill("sender");
 
     kill_process(Pid::from_child(mesh.process("sender")), Signal::CONT).unwrap();
+    // Until it has heard, it may accept the message, and taking the stream back would then stop for that.
+    wait_until("it has heard", || mesh.status("sender")["state"] == "stopped");
     mesh.fail("send", "forked\n", "another sender has taken over");
     assert_eq!(mesh.status("sender")["state"], "stopped");
     assert_eq!(mesh.succeed("read --allow-behind", ""), "first\nsecond\n");

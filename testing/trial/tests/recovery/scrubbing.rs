@@ -213,3 +213,17 @@ fn rot_is_mended_under_load_long_before_it_is_pruned() -> Outcome {
     assert!(lead > 400, "damage was found at most {lead} messages ahead of the low watermark");
     Ok(())
 }
+
+/// Known issue (`journal/bugs/status-ok-for-a-copy-that-is-gone.md`). The scan rests for 30 s between two passes.
+#[test]
+#[should_panic(expected = "it counts as a copy")]
+fn a_file_that_rots_after_the_scan_has_passed_is_no_copy() {
+    let world = &mut world().unwrap();
+    world.start_receiver().unwrap();
+    drain(world).unwrap();
+    let disk = world.receiver.disk.clone();
+    disk.flip_bit(&disk.list().unwrap().into_iter().find(|name| name.ends_with(".log")).unwrap(), 8 * 60);
+    world.run_for(A_WHILE).unwrap();
+    let report = receiver(world).report();
+    assert!(report.only_one_copy || report.refilled_bytes > 0, "it counts as a copy");
+}

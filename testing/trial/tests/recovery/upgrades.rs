@@ -142,6 +142,19 @@ fn an_overrule_keeps_the_last_write_of_a_backup_that_is_too_old_to_judge() -> Ou
     Ok(())
 }
 
+/// Known issue (`journal/bugs/any-overrule-lifts-the-stop-for-a-log-too-old.md`).
+#[test]
+#[should_panic(expected = "it has gone on")]
+fn an_order_that_was_given_before_does_not_vouch_for_a_log_that_is_too_old() {
+    let history = History::default().then("true", 12);
+    let world = &mut start_on([history.pruned_folder(8), history.folder(12)]);
+    world.run_until("two copies", |world| world.is_healthy()).unwrap();
+    world.receiver.replace_disk(History::default().then("dead", 4).folder(4));
+    overrule_receiver(world);
+    world.run_for(3 * A_WHILE).unwrap();
+    assert_eq!(sender_report(world).stop, Some(Stop::TooOld { position: 4 }), "it has gone on");
+}
+
 /// Its checkpoint is at 4, messages up to 10 were saved, and the rest never arrived. The stream has gone on from another
 /// folder, and has lost those ten.
 #[test]
