@@ -28,3 +28,8 @@ a client, since the queues are in proxies and in the client.
 **The cost.** Each `Confirm` that raises the position takes two syncs of the anchor, which take turns with the stream's commits, or one
 note in a group. On tmpfs the manual's gateway confirmed 10,000 commands one by one in 17 s; real disks were not measured. A reader that
 confirms has a second connection. After a rollback or a lost site, an operator must reset exclusive names.
+
+**What no client can prevent.** A holder that freezes between its check of the lease and its act wakes up beside its successor. Only the
+plant can refuse that, by the token. A kill can cut `scree read`'s write to a file or socket anywhere, since the kernel makes only a pipe's
+whole. The newline is the frame, and the manual says to act on no line without it. A line can also go stale while it waits in a pipe,
+so a slow consumer has to judge the deadline that `--json` prints.
