@@ -180,7 +180,12 @@ def test_an_exit_in_the_heartbeats_callback_ends_the_iteration(plant):
         rescue.cancel()
 
 
-def test_a_receiver_that_is_restored_on_an_idle_stream_takes_nobody_for_the_holder(plant, stack, folder):
+# See journal/bugs/restored-receiver-has-two-holders.md.
+UNSEEN = pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="without a confirmation it is a restart")
+
+
+@pytest.mark.parametrize("position", [2, pytest.param(0, marks=UNSEEN)])
+def test_a_receiver_that_is_restored_on_an_idle_stream_takes_nobody_for_the_holder(plant, stack, folder, position):
     send(plant, 9)
     plain, disk = PlainReader(stack, plant), plant.path("receiver", "")
     displaced = plain.lease(from_position=1).fencing_token
@@ -189,7 +194,7 @@ def test_a_receiver_that_is_restored_on_an_idle_stream_takes_nobody_for_the_hold
     shutil.copytree(disk, folder / "snapshot")
     plant.processes["receiver"].send_signal(signal.SIGCONT)
     successor = plain.lease(from_position=1).fencing_token
-    assert plain.confirm(position=2, fencing_token=successor) == grpc.StatusCode.OK
+    assert plain.confirm(position=position, fencing_token=successor) == grpc.StatusCode.OK
     # Two round trips, which the confirmation's copy is ahead of.
     assert [run_scree("status", "--at", plant.sender_admin).returncode for _ in range(2)] == [0, 0]
     kill(plant, "receiver")
@@ -197,7 +202,7 @@ def test_a_receiver_that_is_restored_on_an_idle_stream_takes_nobody_for_the_hold
     shutil.move(folder / "snapshot", disk)
     plant.start(stack, "receiver")
     await_listener(plant.receiver_api)
-    with pytest.raises(grpc.RpcError, match="3 to 9 may have been confirmed"):
+    with pytest.raises(grpc.RpcError, match=f"{position + 1} to 9 may have been confirmed"):
         PlainReader(stack, plant).lease(from_position=9, fencing_token=displaced, done_through=0)
 
 
@@ -214,3 +219,11 @@ def test_poll_gives_no_confirmation_that_it_does_not_know(plant, stack):
     plant.start(stack, "r0")
     eventually(lambda: poll.future(PollRequest(reader="scada")).code() == grpc.StatusCode.OK)
     assert poll(PollRequest(reader="scada")).confirmed_through == 2
+
+
+@pytest.mark.xfail(raises=grpc.RpcError, strict=True, reason="journal/bugs/earlier-gateways-stop-at-the-new-leases.md")
+def test_a_lone_gateway_that_gives_no_done_through_goes_on_after_two_crashes(plant, stack):
+    """These are the requests of the library of 0.4.0, if each crash comes before the confirmation."""
+    send(plant, 9)
+    plain = PlainReader(stack, plant)
+    assert [plain.lease(from_position=start).from_position for start in (1, 3, 6)] == [1, 3, 6]

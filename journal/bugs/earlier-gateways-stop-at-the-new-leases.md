@@ -25,6 +25,7 @@ longer compare marks. The remedy is the new library, or `scree confirm` with wha
 ## Test
 
 `test_a_displaced_readers_confirmation_waits_for_that_of_its_successor` in `tests/test_control_room.py`.
+`test_a_lone_gateway_that_gives_no_done_through_goes_on_after_two_crashes` in `tests/test_handovers.py` is expected to fail.
 
 ## Cost
 

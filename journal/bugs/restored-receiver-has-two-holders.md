@@ -23,6 +23,7 @@ waiting for the sender at each grant could show it, and a standby has to take ov
 ## Test
 
 `test_a_receiver_that_is_restored_on_an_idle_stream_takes_nobody_for_the_holder` in `tests/test_handovers.py`.
+Its case without a confirmation is expected to fail.
 
 ## Cost
 

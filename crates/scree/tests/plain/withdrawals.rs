@@ -192,7 +192,7 @@ fn a_member_that_is_deployed_afresh_takes_no_part_while_it_trusts_a_withdrawn_ke
     wait_until("all have it", || RECEIVERS.iter().all(|member| mesh.status(member)["charter_serial"] == 2));
     // So nobody brings it the change.
     ["r0", "r1", "r2", "r3", SENDERS[0], SENDERS[1], "receiver.1"].into_iter().for_each(|node| mesh.kill(node));
-    for folder in ["data", "published"] {
+    for folder in ["data", "config.anchor", "published"] {
         fs::remove_dir_all(mesh.path("receiver.1").join(folder)).unwrap();
     }
     mesh.start("receiver.1");
@@ -202,4 +202,21 @@ fn a_member_that_is_deployed_afresh_takes_no_part_while_it_trusts_a_withdrawn_ke
     ["r0", "r1", "r2", "r3", SENDERS[0], SENDERS[1]].into_iter().for_each(|node| mesh.start(node));
     mesh.await_whole(RECEIVERS);
     assert_eq!(mesh.status("receiver.1")["charter_serial"], 2);
+}
+
+/// `journal/bugs/restored-endpoint-trusts-a-retired-key.md`
+#[test]
+#[should_panic(expected = "it trusts the retired key")]
+fn an_endpoint_that_is_restored_whole_trusts_no_key_that_was_retired_since() {
+    let mut mesh = enrolled_mesh("tcp");
+    let retired = mesh.config("sender").identity().unwrap().key.public();
+    mesh.kill("receiver");
+    mesh.copy_folder(&mesh.path("receiver"), &mesh.path("backup"));
+    mesh.start("receiver");
+    rotate(&mesh, "sender");
+    NODES.into_iter().for_each(|node| mesh.kill(node));
+    fs::remove_dir_all(mesh.path("receiver")).unwrap();
+    fs::rename(mesh.path("backup"), mesh.path("receiver")).unwrap();
+    let trusts = |it: scree_net::Identity| it.charter.accepts(NodeId::SENDER, &retired);
+    assert!(!mesh.config("receiver").identity().is_ok_and(trusts), "it trusts the retired key");
 }
