@@ -5,9 +5,10 @@ import shutil
 import subprocess
 import time
 import zlib
+from contextlib import closing
 
 import pytest
-from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
+from confluent_kafka import OFFSET_END, Consumer, KafkaError, KafkaException, TopicPartition
 from conftest import PATIENCE_S, eventually, run_scree
 from kafka_site import ADMIN, ENDS, KAFKA, QUICK, TOPIC, Site, batch, partition, text
 from test_kafka_clients import await_leader, take
@@ -149,6 +150,29 @@ def test_a_group_that_has_committed_nothing_goes_on_where_it_began(stack, folder
     assert settled(site.bare("receiver").committed, "scada") == (0, first)
     with site.consumer("scada", {"auto.offset.reset": reset}) as consumer:
         assert [it.offset() for it in take(consumer, 10 - first)] == list(range(first, 10))
+
+
+@pytest.mark.parametrize("is_group", [True, False])
+def test_a_paused_group_is_not_given_the_start_of_a_neighbour_with_its_client_id(stack, folder, is_group):
+    site = Site(stack, folder)
+    fill(site, 5)
+
+    def pause(consumer, assigned):
+        consumer.assign(assigned)
+        consumer.pause(assigned)
+
+    statistics = []
+    with site.consumer("ledger", {"statistics.interval.ms": 50, "stats_cb": statistics.append}) as ledger:
+        ledger.subscribe([TOPIC], on_assign=pause)
+        eventually(lambda: ledger.poll(0.1) is None and any('"fetch_state":"active"' in it for it in statistics))
+        settings = {"bootstrap.servers": site.address("receiver", KAFKA), "enable.partition.eof": True}
+        with closing(Consumer(settings | QUICK | {"group.id": "tail"})) as tail:
+            if is_group:
+                tail.subscribe([TOPIC])
+            else:
+                tail.assign([TopicPartition(TOPIC, 0, OFFSET_END)])
+            eventually(lambda: (event := tail.poll(0.1)) is not None and event.error())
+    assert settled(site.bare("receiver").committed, "ledger") == REFUSED
 
 
 def test_new_groups_start_after_an_upgrade_at_which_none_had_been_used(stack, folder):

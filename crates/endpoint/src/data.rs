@@ -27,6 +27,8 @@ const FORMAT_PREFIX: &str = "format-";
 const EARLIER_FORMATS: [&str; 3] = ["format-1", "format-2", "format-3"];
 /// Their programs neither read nor write an anchor.
 const UNANCHORED_FORMATS: [&str; 2] = ["format-1", "format-2"];
+/// Its program keeps an anchor only for a lone end.
+const UNANCHORED_MEMBERS_FORMAT: &str = "format-4";
 const UNUSABLE_ANCHOR: &str = "cannot use the anchor's folder, which `anchor` in [endpoint] can put elsewhere";
 /// Where the systemd unit makes an endpoint's folders before each start.
 const UNITS_FOLDER: &str = "var/lib/scree";
@@ -157,13 +159,16 @@ pub fn check_data(config: &Config, charter: &Verified<Charter>) -> Result<()> {
     let (data, anchor) = (&config.endpoint()?.data, anchor_path(config)?);
     folder::check(data).context("cannot use the data folder")?;
     folder::check(&anchor).context(UNUSABLE_ANCHOR)?;
-    if charter.is_group(config.node) {
-        return check(&folder::list(data)?, charter);
-    }
     let files = folder::list(data)?;
+    if charter.is_group(config.node) {
+        if latest_format(&files) == Some(UNANCHORED_MEMBERS_FORMAT) {
+            upgrade::check_anchor_is_not_left_over(data, &anchor, upgrade::has_members_anchor)?;
+        }
+        return check(&files, charter);
+    }
     upgrade::check_room(config, &anchor, is_earlier(&files))?;
     if latest_format(&files).is_some_and(|name| UNANCHORED_FORMATS.contains(&name)) {
-        upgrade::check_anchor_is_not_left_over(data, &anchor)?;
+        upgrade::check_anchor_is_not_left_over(data, &anchor, upgrade::has_anchor)?;
     }
     check(&[files, folder::list(&anchor)?].concat(), charter)
 }

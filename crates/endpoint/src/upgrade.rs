@@ -14,7 +14,9 @@ use scree_stream::ring_bytes_max;
 
 /// The copies of the anchor's record, either of which makes a folder an anchor.
 const RECORD: [&str; 2] = ["anchor.0", "anchor.1"];
-/// Its other files in format 3.
+/// All that a member's anchor has, at the sender and at the receiver.
+const LABELS: [&str; 2] = ["sent", "received"];
+/// A lone end's other files in format 3.
 const OTHERS: [&str; 5] = ["reach", "lives.0", "lives.1", "stop.0", "stop.1"];
 
 /// A first upgrade is refused if the sender's ring could not hold a whole window. Any other start only warns, since
@@ -43,10 +45,10 @@ pub fn check_room(config: &Config, path: &Path, is_earlier_format: bool) -> Resu
 
 /// For a data folder from before there were anchors. If a program is running on it, the stream has gone on without this
 /// one. Otherwise the folder may be a backup, which only the anchor shows to be old.
-pub fn check_anchor_is_not_left_over(data: &Path, anchor: &Path) -> Result<()> {
+pub fn check_anchor_is_not_left_over(data: &Path, anchor: &Path, is_anchor: fn(&[String]) -> bool) -> Result<()> {
     let is_in_use = || File::open(data).is_ok_and(|it| matches!(it.try_lock_shared(), Err(TryLockError::WouldBlock)));
     ensure!(
-        !(has_anchor(&folder::list(anchor)?) && is_in_use()),
+        !(is_anchor(&folder::list(anchor)?) && is_in_use()),
         "the anchor in {} is left from an upgrade that was taken back, and would stop the stream for the messages that \
          were given up then; the version that runs now does not use it, so move its files away, at both ends",
         anchor.display()
@@ -64,6 +66,10 @@ fn free_bytes(folder: &Path) -> rustix::io::Result<u64> {
 
 pub fn has_anchor(files: &[String]) -> bool {
     files.iter().any(|name| RECORD.contains(&name.as_str()))
+}
+
+pub fn has_members_anchor(files: &[String]) -> bool {
+    files.iter().any(|name| LABELS.contains(&name.as_str()))
 }
 
 /// Format 3 kept the anchor in the data folder if it could write nowhere else. One that is outside too is the later.

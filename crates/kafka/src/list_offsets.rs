@@ -73,7 +73,7 @@ impl Connection {
                 if end == End::Earliest { kept.start } else { kept.end }
             }
         };
-        self.front_end.coordinator().inspect(|it| it.newcomers().handle_told(client, end, offset));
+        self.note_told(client, end, offset).await;
         Ok((offset as i64, NONE))
     }
 

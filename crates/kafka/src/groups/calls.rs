@@ -1,5 +1,6 @@
 //! The six calls that go to a group's coordinator.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -19,8 +20,8 @@ use tokio::time::timeout;
 
 use super::coordinator::{Coordinator, SENDER_WAIT_MAX, State};
 use super::membership::Claim;
-use super::newcomers::Client;
-use super::table::Commit;
+use super::newcomers::{Client, End};
+use super::table::{Commit, Start};
 use crate::Refusal;
 use crate::connection::Connection;
 use crate::limits::{METADATA_BYTES_MAX, NAME_BYTES_MAX, REQUEST_BYTES_MAX, TABLE_BYTES_MAX};
@@ -134,10 +135,25 @@ impl Connection {
         Ok(OffsetFetchResponse::default().with_topics(topics.collect()).with_error_code(error_code))
     }
 
-    /// Precedes the first records from `offset`. Without the sender, the start is only stored here.
+    /// Precedes the answer that `offset` is that end of the stream.
+    pub async fn note_told(&self, client: &Client, end: End, offset: u64) -> Option<()> {
+        let coordinator = self.front_end.coordinator()?;
+        let (groups, start) =
+            coordinator.newcomers().handle_told(Instant::now(), client, self.opened_at, end, offset)?;
+        self.store_start(groups, start).await
+    }
+
+    /// Precedes the first records from `offset`.
     pub async fn note_first_fetch(&self, client: &Client, offset: u64) -> Option<()> {
         let coordinator = self.front_end.coordinator()?;
-        let (mut groups, start) = coordinator.newcomers().handle_first_fetch(Instant::now(), client, offset)?;
+        let (groups, start) =
+            coordinator.newcomers().handle_first_fetch(Instant::now(), client, self.opened_at, offset)?;
+        self.store_start(groups, start).await
+    }
+
+    /// Without the sender, it is only stored here.
+    async fn store_start(&self, mut groups: BTreeSet<String>, start: Start) -> Option<()> {
+        let coordinator = self.front_end.coordinator()?;
         groups.retain(|group| self.caller.may_confirm(group));
         let note = |state: &mut State| {
             groups.retain(|group| state.table.rosters.contains_key(group) && !state.table.commits.contains_key(group));

@@ -26,7 +26,7 @@ pub struct Table {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Start {
     At(u64),
-    /// Its client has begun at both ends of the stream, with several consumers that cannot be told apart.
+    /// Its client has several consumers that cannot be told apart, and they may begin at both ends of the stream.
     Unknown,
 }
 

@@ -29,6 +29,7 @@ struct State {
     /// The capacity is a quota, which allows no new file either.
     is_quota: bool,
     copies_on_write: bool,
+    truncation_needs_room: bool,
     mounts: u32,
     has_links: bool,
     /// `None` until somebody asks.
@@ -76,6 +77,11 @@ impl SimDisk {
     /// From now on even an overwrite needs room, as on btrfs.
     pub fn copy_on_write(&self) {
         self.state().copies_on_write = true;
+    }
+
+    /// From now on a full disk cannot shorten a file, as happens on btrfs.
+    pub fn need_room_to_truncate(&self) {
+        self.state().truncation_needs_room = true;
     }
 
     /// Files that are open can no longer be written or told apart.
@@ -260,6 +266,10 @@ impl File for SimFile {
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
+        let is_full = |state: &State| state.capacity_bytes.is_some_and(|capacity| state.used_bytes() >= capacity);
+        if Some(self.disk.state()).is_some_and(|state| state.truncation_needs_room && is_full(&state)) {
+            return Err(ErrorKind::StorageFull.into());
+        }
         let is_own = |(_, content): &(&String, &Arc<_>)| Arc::ptr_eq(content, &self.content);
         let name = || self.disk.state().names.iter().find(is_own).map(|(name, _)| name.clone());
         self.disk.watching(name, || self.disk.begin_change().map(|_| lock(&self.content).truncate(size as usize)))

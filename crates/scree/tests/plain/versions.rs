@@ -202,6 +202,27 @@ fn check_refuses_a_second_upgrade_beside_the_anchor_of_the_first() {
     }
 }
 
+#[test]
+fn check_refuses_a_members_second_upgrade_beside_the_anchor_of_the_first() {
+    let mut mesh = Mesh::running_groups();
+    mesh.succeed("send", "given up\n");
+    for (node, label) in [("sender", "sent"), ("receiver", "received")] {
+        let [data, anchor] = ["data", "config.anchor"].map(|name| mesh.path(node).join(name));
+        let check = format!("check --config {node}/config.toml");
+        wait_until("it has an anchor", || anchor.join(label).exists());
+        mesh.succeed(&check, "");
+        mesh.kill(node);
+        fs::remove_dir_all(&data).unwrap();
+        mesh.copy_folder(&Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/format-4/{node}.member")), &data);
+        fs::write(data.join("format-4"), "").unwrap();
+        mesh.succeed(&check, "");
+        let _earlier_program = Folder::lock(&data).unwrap();
+        mesh.fail(&check, "", "is left from an upgrade that was taken back");
+        fs::remove_dir_all(anchor).unwrap();
+        mesh.succeed(&check, "");
+    }
+}
+
 /// Its eight messages are one commit, so nothing in it says whose it is. The stream may have gone on without them.
 #[test]
 fn an_earlier_senders_file_in_the_receivers_folder_is_output_only_once_a_sender_has_agreed() {

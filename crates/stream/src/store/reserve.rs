@@ -118,5 +118,17 @@ fn rewrite(disk: &dyn Disk, bytes_max: u64) -> io::Result<()> {
 fn release(disk: &dyn Disk, kept: impl FnOnce(u64) -> u64) -> io::Result<u64> {
     let file = disk.open(NAME)?;
     let size = file.size()?;
-    file.truncate(kept(size)).and_then(|()| file.sync()).map(|()| size)
+    let kept = kept(size);
+    match file.truncate(kept).and_then(|()| file.sync()) {
+        // A full btrfs may have no room to shorten a file, but can still remove it.
+        Err(error) if is_full(&error) => {
+            drop(file);
+            disk.remove(NAME).and_then(|()| disk.sync())?;
+            if kept > 0 {
+                disk.create(NAME).and_then(|file| file.write_at(0, &vec![0; kept as usize])).ok();
+            }
+            Ok(size)
+        }
+        outcome => outcome.map(|()| size),
+    }
 }

@@ -844,12 +844,22 @@ fn a_full_receiver_meets_a_sender_that_has_restarted() -> Outcome {
 
 #[test]
 fn a_start_needs_no_free_space_where_each_write_takes_some() -> Outcome {
+    start_on_a_full_disk_that_copies(|_| ())
+}
+
+#[test]
+fn a_start_needs_no_free_space_where_shortening_a_file_takes_some() -> Outcome {
+    start_on_a_full_disk_that_copies(|world| world.receiver.disk.need_room_to_truncate())
+}
+
+fn start_on_a_full_disk_that_copies(prepare: impl FnOnce(&World)) -> Outcome {
     let settings = Settings { readers: vec!["reader".into()], keep_bytes: Some(0), segment_bytes: 8000, ..settings() };
     let world = &mut World::new(1, settings, 3);
     world.followers.clear();
     offer(world, 600).and_then(|()| world.run_for(A_WHILE))?;
     world.start_receiver().unwrap();
     world.receiver.kill();
+    prepare(world);
     world.receiver.disk.copy_on_write();
     world.receiver.disk.set_capacity(Some(world.receiver.disk.used_bytes()));
     world.start_receiver().unwrap();
