@@ -7,9 +7,12 @@ About 5,900 of 10,010 accepted messages arrived, and the status was good.
 
 **Cause.** Each start deleted all that followed its damage, and no finding said so.
 
-**Fix, in part.** A start [sets those batches aside](../setting-aside.md), and `set_aside` names them. **They still do not arrive.**
-For that, a damaged member would have to fetch its missing entries from a peer before it votes, and then go on with its own.
+**Fix.** A start [sets those batches aside](../setting-aside.md), and also keeps them in memory. The member then gives a cold
+candidate with a longer log no vote before it has asked that one for the gap. It takes the answer only if the digests lead to its own
+next entry, so it gets back a log that it has had, and the rules of elections stay as they were.
 
-**Test.** `what_follows_a_batch_that_is_damaged_everywhere_is_kept_and_reported`, in `testing/trial/tests/groups/wrong_folders.rs`.
+**Test.** `members_that_are_each_damaged_elsewhere_lose_nothing` and
+`what_follows_a_batch_that_is_damaged_everywhere_is_kept_and_reported`, in `testing/trial/tests/groups/wrong_folders.rs`.
 
-**Cost.** Disk space, until an operator removes the files.
+**Limits.** The batches are only kept and reported if the members restart again before they have met, or if the candidate's snapshot
+lies beyond the gap. Reading them back from the files would also take the entries between them, which a start drops.

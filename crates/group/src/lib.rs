@@ -18,6 +18,7 @@
 //! 7. The far end keeps a [`Witness`], and gives no session to a roster that it has seen replaced.
 //! 8. Elections compare each log's [`Rank`] first, so terms that were won without the far end only break ties.
 //! 9. A cut deletes only what was never committed. It sets all else aside, for the application to judge.
+//! 10. A member whose log is damaged fills the gap from a cold candidate's, if it can, before it votes.
 //!
 //! So a committed batch lasts as long as the members that have lost data, and are not yet current again, are a minority.
 #![forbid(unsafe_code)]
@@ -29,6 +30,7 @@ mod member;
 mod replica;
 mod roster;
 mod store;
+mod stranded;
 pub mod wire;
 mod witness;
 
@@ -38,4 +40,5 @@ pub use limits::{DIRECT_BYTES_MAX, FRAME_BYTES_MAX, NOTE_BYTES_MAX, SOFT_STATE_B
 pub use member::{BadFrame, Config, Event, Member, MemberReport, Read, Refusal, Report, Standing, Transmit, Wait};
 pub use roster::{BadRoster, Holder, Roster, Seat};
 pub use store::{Hooks, OnDamage, OpenError, Recovered, Store, check_end, found, found_with_batches, is_founded};
+pub use stranded::Stranded;
 pub use witness::{Introduction, RecoveryEpoch, Superseded, Witness};

@@ -83,6 +83,13 @@ pub enum Body {
     TakeOver,
     /// The blobs are the application's, and no part of the log.
     Direct,
+    /// In place of a vote: the author's log is damaged after this point.
+    Gap(Point),
+    /// Some of what follows that point, or nothing if the author lacks it. Each entry has a blob.
+    Filling {
+        after: Point,
+        entries: Vec<Kind>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -134,7 +141,10 @@ impl Body {
     }
 
     pub fn lane(&self) -> Lane {
-        if matches!(self, Body::Append { .. } | Body::Snapshot(_) | Body::Reset(_) | Body::Direct) {
+        if matches!(
+            self,
+            Body::Append { .. } | Body::Filling { .. } | Body::Snapshot(_) | Body::Reset(_) | Body::Direct
+        ) {
             Lane::Bulk
         } else {
             Lane::Live
@@ -146,7 +156,8 @@ impl Body {
         let has_one_blob = |bytes_max| matches!(*blobs, [bytes] if bytes as usize <= bytes_max);
         let has_shape = match self {
             Body::Status(_) => has_one_blob(SOFT_STATE_BYTES_MAX),
-            Body::Append { after, entries, .. } => {
+            Body::Gap(after) => after.is_valid() && blobs.is_empty(),
+            Body::Append { after, entries, .. } | Body::Filling { after, entries } => {
                 let is_later = |kind: &Kind| matches!(*kind, Kind::Elected { term: won, .. } | Kind::ElectedCold { term: won, .. } if won > term);
                 let has_blobs = entries.len() == blobs.len() && entries.len() <= APPEND_ENTRIES_MAX;
                 fits(after) && has_blobs && !entries.iter().any(is_later)

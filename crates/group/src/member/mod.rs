@@ -5,6 +5,7 @@ mod election;
 mod events;
 mod leading;
 mod membership;
+mod mending;
 mod outbox;
 mod peer;
 mod proposals;
@@ -23,6 +24,7 @@ use self::election::Election;
 use self::events::Told;
 pub use self::events::{Event, Read};
 use self::leading::Reign;
+use self::mending::Mending;
 use self::outbox::Outbox;
 pub use self::outbox::Transmit;
 use self::peer::Peer;
@@ -60,6 +62,7 @@ pub struct Member {
     /// By seat. This member's own stays blank.
     peers: Vec<Peer>,
     election: Election,
+    mending: Mending,
     /// While it leads.
     reign: Option<Reign>,
     outbox: Outbox,
@@ -73,12 +76,18 @@ pub struct Member {
 
 impl Member {
     /// `seed` must be fresh at each start.
-    pub fn new(now: Instant, mut config: Config, recovered: Recovered, seed: [u8; 32]) -> Result<Member, BadRoster> {
+    pub fn new(
+        now: Instant,
+        mut config: Config,
+        mut recovered: Recovered,
+        seed: [u8; 32],
+    ) -> Result<Member, BadRoster> {
         let configured = config.roster.clone();
         config.roster = membership::newer(config.roster, recovered.roster.clone());
         config.roster.check()?;
         let seat = config.roster.seat_of(&config.key).ok_or(BadRoster::NotSeated(config.roster.serial))?;
         let (seats, is_stored) = (config.roster.seats.len(), recovered.roster.as_ref() == Some(config.roster.signed()));
+        let mending = Mending::new(std::mem::take(&mut recovered.stranded));
         let mut replica = Replica::new(seat, seats, recovered, ChaCha20Rng::from_seed(seed));
         if !is_stored {
             replica.writes.push(Step::Roster(config.roster.signed().clone()));
@@ -90,6 +99,7 @@ impl Member {
             seat,
             stream: None,
             election: Election::new(replica.term()),
+            mending,
             replica,
             peers: vec![Peer::default(); seats],
             reign: None,

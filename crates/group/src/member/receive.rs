@@ -55,6 +55,8 @@ impl Member {
             Body::Status(status) => self.handle_status(seat, status, &blobs[0]),
             _ if header.to != Some(self.replica.incarnation()) => {}
             Body::Direct => self.handle_direct(seat, blobs),
+            Body::Gap(after) => self.handle_gap(seat, after),
+            Body::Filling { after, entries } => self.handle_filling(seat, after, chain(after, &entries, blobs)?),
             Body::VoteRequest { .. } | Body::Vote { .. } => self.handle_election(seat, header, &body),
             Body::Ack(_) | Body::Reject { .. } | Body::Diverged | Body::HeartbeatReply { .. } => {
                 self.handle_answer(seat, header, &body);

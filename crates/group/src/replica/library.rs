@@ -114,6 +114,7 @@ impl View {
             }
             Body::TakeOver => Message { msg_type: MsgTimeoutNow, ..blank },
             Body::Status(_) | Body::Roster(_) | Body::Diverged | Body::Reset(_) | Body::Direct => return None,
+            Body::Gap(_) | Body::Filling { .. } => return None,
         })
     }
 

@@ -233,13 +233,26 @@ impl Replica {
     /// Replaces the whole log. Raft has not ordered that loss, so a new incarnation begins.
     pub fn reset(&mut self, term: u64, snapshot: Snapshot) {
         assert!(term >= self.term());
-        let (own, seats) =
-            (Id::from_number(self.raft.id).expect("it has a seat"), self.raft.store().members.voters.len());
         self.writes.push(Step::Term(term));
         self.writes.reset(snapshot.clone());
-        self.raft = library::start(own.seat, seats, term, Tail::new(snapshot));
+        self.start_anew(term, Tail::new(snapshot));
         self.stored_term = term;
         self.begin_incarnation();
+    }
+
+    /// Appends entries that this log had before it was damaged. No leader may have been heard since the start.
+    pub fn restore(&mut self, entries: impl Iterator<Item = Entry>) {
+        let mut tail = std::mem::replace(&mut self.raft.mut_store().tail, Tail::new(Snapshot::default()));
+        for entry in entries {
+            self.writes.append(&entry);
+            tail.push(entry);
+        }
+        self.start_anew(self.term(), tail);
+    }
+
+    fn start_anew(&mut self, term: u64, tail: Tail) {
+        let own = Id::from_number(self.raft.id).expect("it has a seat");
+        self.raft = library::start(own.seat, self.raft.store().members.voters.len(), term, tail);
     }
 
     /// It is recovering again, as after a start.

@@ -31,6 +31,7 @@ use crate::entry::{Entry, Kind, Label, Point, Rank, Snapshot, recovery_epoch_of}
 use crate::job::{Batches, Done, Job, Step, Worker};
 use crate::limits::WRITE_BYTES;
 use crate::roster::Roster;
+use crate::stranded::{Stranded, batch_after};
 
 /// One member's folder. Clones are handles to it, for the threads of the two workers.
 #[derive(Clone)]
@@ -57,6 +58,7 @@ pub struct Recovered {
     pub vouched: Point,
     /// The positions that were set aside since they are damaged, or follow damage.
     pub dropped: Option<Span>,
+    pub stranded: Stranded,
 }
 
 /// For an application that keeps the segments up to the snapshot, and more files beside them.
@@ -146,7 +148,7 @@ pub fn found_with_batches(
         while records.peek().is_some() {
             let mut batches = Batches::default();
             while let Some(record) = records.next_if(|_| batches.bytes < WRITE_BYTES) {
-                let entry = recovery::batch_after(end, record).expect("the batches follow on");
+                let entry = batch_after(end, record).expect("the batches follow on");
                 batches.push(&entry);
                 end = entry.point;
             }
@@ -217,6 +219,8 @@ impl Store {
         // In a backup the snapshot can be later than the register.
         let end = entries.last().map_or(snapshot.point, |entry| entry.point);
         let term = term.max(end.term);
+        let bytes_left = bytes_max.saturating_sub(entries.iter().map(Entry::bytes).sum());
+        let stranded = recovery::stranded(&log, end, head.entries(), if is_damaged { bytes_left } else { 0 })?;
         let cut = match is_damaged {
             true if end.recovery_epoch() == recovery_epoch_of(term) => Cut::Stranded(end.recovery_epoch()),
             true => Cut::Doubtful,
@@ -230,7 +234,7 @@ impl Store {
         // What is left over would otherwise be counted into the log that grows over it.
         store.take(&Step::Cut { index, position: Some(position), cut }, &())?;
         lock(&store.0.head).sync(snapshot.point.index)?;
-        Ok((store, Recovered { term, roster, snapshot, entries, vouched, dropped }))
+        Ok((store, Recovered { term, roster, snapshot, entries, vouched, dropped, stranded }))
     }
 
     /// Blocks until the job is done or has failed.

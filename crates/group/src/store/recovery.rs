@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use scree_log::{Cursor, Cut, Log, Record};
+use scree_log::{Cursor, Cut, Log};
 
 use super::OpenError;
 use crate::entry::{Entry, Kind, Point};
+use crate::stranded::{Stranded, batch_after};
 
 pub struct Replay {
     pub entries: Vec<Entry>,
@@ -51,7 +52,21 @@ pub fn cut_dead_copies(log: &Log, start: Point, entries: &[Entry], cut: Cut) -> 
     log.cut_where(start.position, cut, |record| bodies.get(&record.span.first) != Some(&&record.body))
 }
 
-pub fn batch_after(point: Point, Record { span, body }: Record) -> Option<Entry> {
-    (span.first == point.position + 1).then_some(())?;
-    point.next(Kind::Batch { count: (span.last - point.position).try_into().ok()? }, body)
+/// What is intact beyond `end`, within `bytes_left`.
+pub fn stranded(log: &Log, end: Point, registered: &[Entry], mut bytes_left: usize) -> io::Result<Stranded> {
+    let later = registered.iter().filter(|entry| entry.point.index > end.index);
+    let mut stranded =
+        Stranded { registered: later.map(|it| (it.point.index, it.clone())).collect(), ..Stranded::default() };
+    let mut cursor = Cursor::new(log, end.position + 1);
+    while bytes_left > 0 {
+        if let Some((record, tag)) = cursor.read_tagged(|record, tag| Some((record, tag)))? {
+            bytes_left = bytes_left.saturating_sub(record.body.len());
+            stranded.batches.insert(record.span.first, (record, tag));
+        } else if let Some(next) = log.held().iter().map(|span| span.first).find(|&first| first > cursor.position()) {
+            cursor.seek(next);
+        } else {
+            break;
+        }
+    }
+    Ok(stranded)
 }

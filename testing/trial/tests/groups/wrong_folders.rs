@@ -176,3 +176,15 @@ fn what_follows_a_batch_that_is_damaged_everywhere_is_kept_and_reported() {
     assert_eq!((guests_output(&world), set_aside::<Sender>(&mut world, 0)), (2, 3));
     assert!(find(&world.senders.hosts[0].disk, b"open breaker 6").iter().any(|(name, _)| name.ends_with(".aside")));
 }
+
+#[test]
+fn members_that_are_each_damaged_elsewhere_lose_nothing() {
+    for victims in [[1, 3, 5], [4, 2, 4], [5, 5, 1], [6, 6, 5]] {
+        let mut world = running([3, 3]);
+        rot(&mut world, victims);
+        recover(&mut world);
+        world.run_for(3 * SECOND).unwrap();
+        assert_eq!(guests_output(&world), 6, "{victims:?}");
+        assert_eq!([0, 1, 2].map(|seat| set_aside::<Sender>(&mut world, seat)), [0; 3], "{victims:?}");
+    }
+}
