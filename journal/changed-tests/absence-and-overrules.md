@@ -13,3 +13,8 @@ All are in `testing/trial/tests/recovery`.
 
 The finders' cases for `plain-reader-skips-after-a-rollback` and `senders-allow-plain-forgets-the-rollback` wait for a healthy stream just
 after their own reader was refused. They now allow the finding `plain_client_refused` there, and are otherwise unchanged.
+
+A second reader compared the first four rows with their old forms. The fourth had become kinder: it passed with or without the second stop. It now
+demands that stop. The others are as strict or stricter. `a_sender_keeps_what_it_has_found_intact...` no longer waits for two copies
+beside the read errors, which would now be a false claim, and at its end waits for no hole in place of no loss.
+`a_receiver_starts_on_a_full_disk` changed too: it tries 13 sizes of room, among them the old one.

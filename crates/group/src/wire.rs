@@ -83,6 +83,7 @@ pub enum Body {
     TakeOver,
     /// The blobs are the application's, and no part of the log.
     Direct,
+    Crossing(Crossing),
     /// In place of a vote: the author's log is damaged after this point.
     Gap(Point),
     /// Some of what follows that point, or nothing if the author lacks it. Each entry has a blob.
@@ -90,6 +91,16 @@ pub enum Body {
         after: Point,
         entries: Vec<Kind>,
     },
+}
+
+/// How far frames have got on the bulk lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Crossing {
+    /// Follows so many on that lane.
+    Marker(u64),
+    Echo(u64),
+    /// Rises while a long one arrives.
+    Parts(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -113,6 +124,20 @@ pub struct Status {
     pub is_stalled: bool,
     /// Its disk is so far behind that it takes no entries.
     pub is_full: bool,
+    pub fitness: Fitness,
+}
+
+/// How well a member's disk would serve a leader, the worst first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Fitness {
+    /// Writes fail or hang.
+    Unwritable,
+    /// A job in the background does not end, and so the log is not compacted.
+    Hung,
+    /// Some reads fail or hang, or upkeep fails.
+    Impaired,
+    #[default]
+    Fit,
 }
 
 impl Message {
@@ -141,14 +166,17 @@ impl Body {
     }
 
     pub fn lane(&self) -> Lane {
-        if matches!(
-            self,
-            Body::Append { .. } | Body::Filling { .. } | Body::Snapshot(_) | Body::Reset(_) | Body::Direct
-        ) {
+        if self.carries_log()
+            || matches!(self, Body::Direct | Body::Filling { .. } | Body::Crossing(Crossing::Marker(_)))
+        {
             Lane::Bulk
         } else {
             Lane::Live
         }
+    }
+
+    pub(crate) fn carries_log(&self) -> bool {
+        matches!(self, Body::Append { .. } | Body::Snapshot(_) | Body::Reset(_))
     }
 
     fn is_valid(&self, term: u64, blobs: &[u32]) -> bool {
@@ -171,6 +199,6 @@ impl Body {
         // Raft takes a message of term 0 for one of its own.
         has_shape
             && term <= NUMBER_MAX
-            && (term > 0 || matches!(self, Body::Status(_) | Body::Roster(_) | Body::Direct))
+            && (term > 0 || matches!(self, Body::Status(_) | Body::Roster(_) | Body::Direct | Body::Crossing(_)))
     }
 }

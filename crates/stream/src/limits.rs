@@ -50,6 +50,8 @@ pub const FETCH_BYTES_MAX: usize = 1 << 20;
 
 /// A member that has asked a peer for a backfill asks again after this, and then another if it can.
 pub const PEER_PATIENCE: Duration = Duration::from_secs(2);
+/// It waits twice as long as the last answer took, if that is longer, and counts no more than this of that.
+pub const PEER_DELAY_MAX: Duration = Duration::from_secs(60);
 /// A member tells its peers of this many runs of positions that it holds. The last stands for all further ones.
 pub const PEER_SPANS_MAX: usize = 1024;
 /// Between two writes of damaged batches from a member's memory.
@@ -115,6 +117,10 @@ pub const BACKFILL_ROOM_BYTES_MAX: u64 = 2 * BACKFILL_BYTES_MAX;
 pub const BACKFILL_ROOM_SEGMENTS: u64 = 4;
 /// A member sets aside this much more, unless a segment is less, for the batches that a leader had under way.
 pub const BATCH_ROOM_BYTES_MAX: u64 = (APPENDS_OUT_MAX * COMMIT_BYTES_MAX) as u64;
+/// A message that has waited this long for its receipt is late. The leaders of groups then look for a better way.
+pub const LATENESS: Duration = Duration::from_secs(3);
+/// A member whose background job takes longer yields the lead.
+pub const CHORE_PATIENCE: Duration = Duration::from_secs(5);
 /// How soon a failed commit is tried again.
 pub const RETRY_PERIOD: Duration = Duration::from_millis(250);
 /// The last item is followed by a probe this often, until the far end has answered one.

@@ -3,10 +3,12 @@
 mod direct;
 mod election;
 mod events;
+mod fitness;
 mod leading;
 mod membership;
 mod mending;
 mod outbox;
+mod passage;
 mod peer;
 mod proposals;
 mod receive;
@@ -23,6 +25,8 @@ use scree_base::{Incarnation, Instant, PublicKey, Verified};
 use self::election::Election;
 use self::events::Told;
 pub use self::events::{Event, Read};
+pub use self::fitness::Stranding;
+use self::fitness::Yielding;
 use self::leading::Reign;
 use self::mending::Mending;
 use self::outbox::Outbox;
@@ -65,6 +69,7 @@ pub struct Member {
     mending: Mending,
     /// While it leads.
     reign: Option<Reign>,
+    yielding: Yielding,
     outbox: Outbox,
     told: Told,
     soft_state: Bytes,
@@ -103,6 +108,7 @@ impl Member {
             replica,
             peers: vec![Peer::default(); seats],
             reign: None,
+            yielding: Yielding::default(),
             outbox: Outbox::default(),
             told: Told::default(),
             soft_state: Bytes::new(),
@@ -139,6 +145,7 @@ impl Member {
         }
         if self.tick.is_multiple_of(HEARTBEAT_TICKS) {
             self.send_soft_state();
+            self.send_markers();
         }
         if self.replica.leads() {
             self.tick_leader()
