@@ -7,3 +7,4 @@
 | `it_begins_though_the_receivers_site_was_lost_first`, `one_replacement_and_a_later_blackout_demand_none_beside_a_lost_receiver` | They demand the stop `Unvouched`, and overrule it. | A group that has just started no longer vouches for a lost site. |
 | The trial's operator | It accepts that stop beside a group whose recovery epoch has changed, as it did beside a single end. | The same. |
 | The trial's check of needless demands for bookmarks | It excuses one if the receiver's site is lost before the sender's first session. | That loss used to go unnoticed. A single sender demands them then too. |
+| `a_group_that_waits_goes_on_without_the_member_that_is_excused` | The operator removes the excused member's `contradicted` files, as the manual says. | If that member alone had a batch, `set_aside` rightly lasts until then. The test failed whenever it had one. |

@@ -212,13 +212,22 @@ impl Meeting {
             self.sender.reused.filter(|_| self.has_receiver_forgotten() || self.confirmed < self.sender.lineage.anchor),
         ];
         let output = outputs.into_iter().filter(|tip| !is_lacked(tip)).fold(log.tip(log.shared_through), Tip::max);
+        // A group's last leader may have had nothing saved. What its predecessors have brought to the receiver stays.
+        let received =
+            self.ancestry.iter().any(is_ancestor).then_some(self.receiver.output).filter(|it| !is_lacked(it));
+        let first_unsaved = |tip| match self.cold_tail {
+            Some(_) if tip == self.accepted => {
+                Some(log.first_unproven(tip, &self.ancestry)?.max(received.map_or(0, |it| it.position + 1)))
+            }
+            _ => log.first_lacked(tip),
+        };
         Ok(Terms {
             output,
             accepted: if is_lacked(&self.accepted) { output } else { self.accepted.max(output) },
             reused: reused.into_iter().flatten().reduce(Reused::join),
             ancestry: log.ancestry(),
             rolled_back,
-            unsaved_lost: self.lacked_of_accepted(|tip| log.first_lacked(tip)).filter(|_| rolled_back.is_none()),
+            unsaved_lost: self.lacked_of_accepted(first_unsaved).filter(|_| rolled_back.is_none()),
         })
     }
 

@@ -81,6 +81,10 @@ fn a_group_that_has_restarted_does_not_vouch_for_a_site_that_has_lost_its_anchor
 #[test]
 fn a_site_that_has_lost_its_data_folders_names_what_it_had_accepted() {
     let world = &mut running([3, 3]);
+    // Nothing that the next leader writes is saved.
+    fail_over::<Sender>(world);
+    world.start_all();
+    settle(world);
     accept_unsaved(world);
     world.run_for(SECOND).unwrap();
     let position = world.checker.output() + 1;

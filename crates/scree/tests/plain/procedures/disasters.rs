@@ -122,6 +122,14 @@ fn a_group_that_waits_goes_on_without_the_member_that_is_excused() {
             site.mesh.succeed(&format!("group excuse {absent} {}", site.mesh.at(&end)), "");
             site.flows();
             site.mesh.spawn(absent);
+            // It may have had a batch that the others lacked, which the producer has resent.
+            wait_until("nothing is set aside", || {
+                let files =
+                    fs::read_dir(site.mesh.path(&format!("{absent}/data"))).unwrap().map(|it| it.unwrap().path());
+                let contradicted = files.filter(|it| it.to_string_lossy().ends_with(".contradicted.aside"));
+                contradicted.for_each(|it| fs::remove_file(it).unwrap());
+                site.mesh.run(&format!("status {}", site.mesh.at(&end)), "").status.success()
+            });
             site.await_ok();
         }
     });
