@@ -111,11 +111,17 @@ fn full_group_is_cured_by_a_restart_with_a_limit<E: Side>() {
     let disks = Vec::from_iter(seats::<E>(world)[1..].iter().map(|&seat| E::of(world).hosts[seat].disk.clone()));
     let fill = || disks.iter().for_each(|disk| disk.set_capacity(Some(disk.used_bytes())));
     fill();
-    while world.reports().flatten().filter(|report| report.state == State::StorageFailed).count() < 2 {
+    // Without a pause, since a receiver's leader holds batches back once it knows that they are full.
+    let have_failed =
+        |world: &World| world.reports().flatten().filter(|it| it.state == State::StorageFailed).count() >= 2;
+    while !have_failed(world) {
         let next = guests_counts(world).accepted_through + 1;
         assert_eq!(machine::<Sender>(world).handle_submit(GUEST, next, &[[7; 12_000]]), None);
-        world.run_for(SECOND).unwrap();
+        world
+            .run_until("it to be saved or to fail", |it| have_failed(it) || guests_counts(it).saved.seq == next)
+            .unwrap();
     }
+    world.run_for(SECOND).unwrap();
     world.settings.keep_bytes = Some(0);
     E::of(world).hosts.iter_mut().for_each(|host| host.kill());
     // A start gives back the room of a torn write.
