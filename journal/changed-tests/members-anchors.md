@@ -9,3 +9,4 @@
 | The trial's check of needless demands for bookmarks | It excuses one if the receiver's site is lost before the sender's first session. | That loss used to go unnoticed. A single sender demands them then too. |
 | `a_group_that_waits_goes_on_without_the_member_that_is_excused` | The operator removes the excused member's `contradicted` files, as the manual says. | If that member alone had a batch, `set_aside` rightly lasts until then. The test failed whenever it had one. |
 | `a_group_whose_disks_are_full_is_cured_by_a_restart_with_a_limit` | Each message follows once the last is saved, and not a second later. The wait has a bound. | If the first one fitted, the receiver's leader learnt in that second of the full disks and rightly held the rest back, so the loop never ended. |
+| `only_the_very_next_leader_inherits_the_counts_of_one_that_hands_over` | The heir's last frames arrive before it is killed. | The story needs the third member to follow. A heartbeat that overtook the hangup left that to random timers. |

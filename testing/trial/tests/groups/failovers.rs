@@ -86,6 +86,9 @@ fn only_the_very_next_leader_inherits_the_counts_of_one_that_hands_over() {
     let Answer { accepted_through, refusal, .. } = guests_counts(&mut world);
     assert_eq!((accepted_through, refusal), (1, None));
 
+    // A heartbeat that came after the hangup would leave it to chance who follows.
+    world.senders.isolate(&[(first + 1) % 3]);
+    world.run_for(MOMENT / 10).unwrap();
     // The others cannot know what the heir calls saved.
     fail_over::<Sender>(&mut world);
     assert_eq!(leader::<Sender>(&mut world), (first + 2) % 3);
