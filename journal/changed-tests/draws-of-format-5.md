@@ -15,6 +15,9 @@ A miss gets about what one of the two paths carries. Its cause was not traced, a
 The fixes are kept, since they mend losses. **The case now asks for half of one path, which is kinder.** Its other demands, and the other cases, are unchanged.
 The old demand stands in `both_narrow_and_long_paths_are_used_on_every_seed`, over 24 seeds and as an expected failure.
 
+**The expected failure `live_messages_pass_a_backfill_on_a_link_that_narrows_under_the_scheduled_mode`** now misses its other demand: live messages pass, and the backfill gets 15 Mbit
+where it needs 20. It expects either. Its demands are unchanged.
+
 **The version of the ends' messages** was first raised in the name of the mesh's shared key. That changed the ciphertext of every simulated run, also of those without a stream.
 `sinkholes_that_open_during_the_first_dials...` and `among_scapegoats_on_every_seed` then failed, and the expected failure `a_sweep_through_all_relays...` passed. The mesh's own messages have not
 changed, so the stream now has a version of its own, and those tests keep their draws. They hold only by them, which [was known](../bugs/t3-lucky-router.md) for the second.

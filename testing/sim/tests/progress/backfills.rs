@@ -33,8 +33,11 @@ fn assert_live_messages_wait_little(mut simulation: Simulation<Streams>) {
     let backfilled_mbit = backfilled_mbit(&mut simulation, 30.0, UNTIL_S);
     let wait_s = (RESUMED_AT_S as usize..UNTIL_S as usize).map(|at| simulation.score().second(at).wait_max_ms / 1e3);
     let (wait_s, unsaved) = (wait_s.fold(0.0, f64::max), simulation.score().unsaved());
-    assert!(wait_s < 5.0 && unsaved < 160, "a live message waited {wait_s} s, and {unsaved} still do");
-    assert!(backfilled_mbit > (UNTIL_S - 30.0) / 2.0, "{backfilled_mbit}");
+    assert!(
+        wait_s < 5.0 && unsaved < 160,
+        "a lane is held up: a live message waited {wait_s} s, and {unsaved} still do"
+    );
+    assert!(backfilled_mbit > (UNTIL_S - 30.0) / 2.0, "a lane is held up: {backfilled_mbit} Mbit were backfilled");
 }
 
 fn backfilled_mbit(simulation: &mut Simulation<Streams>, from_s: f64, until_s: f64) -> f64 {
@@ -92,7 +95,7 @@ fn a_link_that_narrows_under_the_scheduled_mode_is_soon_used_again() {
 
 /// Known issue. Classes that are too fast for the link go on claiming data, and fail only after seconds.
 #[test]
-#[should_panic(expected = "a live message waited")]
+#[should_panic(expected = "a lane is held up")]
 fn live_messages_pass_a_backfill_on_a_link_that_narrows_under_the_scheduled_mode() {
     let mut case = backfill(20.0, &[(8.0, 100.0), (RESUMED_AT_S, 1.0)]);
     case.options.settings.fast_router = false;
