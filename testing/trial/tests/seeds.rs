@@ -18,7 +18,7 @@ fn run(seed: u64) -> Tally {
 #[test]
 fn a_fixed_set_passes_and_reaches_the_rare_branches() {
     let mut total = Tally::default();
-    (0..200).for_each(|seed| total.merge(&run(seed)));
+    (0..400).for_each(|seed| total.merge(&run(seed)));
     for event in [
         "ambushes stopped",
         "backups restored over a folder",
