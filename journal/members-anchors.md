@@ -34,5 +34,6 @@ keeps fencing tokens rising, and the ends of six incarnations. Without those a r
 ## Limits
 
 - The sender's labels lag by up to 50 ms, so what it names after the loss of all its data folders can be short by that much.
-- After more than five changes of the sender's leader since a backup, a rollback names too many positions.
+- After more than five changes of the sender's leader since a backup, a rollback names too many positions. So it
+  [can after one](bugs/rollback-of-groups-names-the-whole-stream.md), within 50 ms of that leader's first batch.
 - Members that are restored with their anchors, at both ends, are noticed only by a mark or a bookmark.

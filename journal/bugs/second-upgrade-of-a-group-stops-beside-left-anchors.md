@@ -7,3 +7,5 @@ new anchors. `scree check` passed, and both ends stopped. An overrule lost nothi
 
 **Cause.** The labels of the first upgrade outrank the log, just as they would if a backup had been restored by mistake. The stop is
 right for all that the members can know, but `scree check` does not foresee it for a member.
+
+**Test.** `tests/open_bugs/groups/second-upgrade-of-a-group-stops-beside-left-anchors.py`.

@@ -128,7 +128,13 @@ fn a_backup_on_the_new_members_takes_no_accepted_message_from_the_original() {
 
 #[test]
 fn nor_does_it_cut_a_receivers_log_back() {
+    (0..6).for_each(grow_receiver_beside_backups);
+}
+
+/// If the logs tied, the `turn` would decide who wins.
+fn grow_receiver_beside_backups(turn: u32) {
     let world = &mut running([1, 1]);
+    world.dice = rand::SeedableRng::seed_from_u64(turn.into());
     let backup = world.receivers.hosts[0].disk.snapshot();
     recover(world);
     grow::<Receiver>(world, 5);
