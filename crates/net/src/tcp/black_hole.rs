@@ -14,12 +14,25 @@ const SMALL_SEGMENT_BYTES: u32 = 1220;
 /// What fits the 576 bytes that every IPv4 host takes. It costs a tenth of a link, so it waits for more evidence.
 const TINY_SEGMENT_BYTES: u32 = 536;
 const STALLS_BEFORE_TINY: u32 = 2;
+/// Smaller ones cost far more. Each of these halvings takes so many connections in a row that stall at their very start.
+const STILLBORN_PER_HALVING: u32 = 3;
+const START_BYTES: u64 = 4 << 10;
+/// The least that Linux takes.
+const SEGMENT_BYTES_MIN: u32 = 88;
 /// A direction that has carried this much has probably carried a full segment. If not, the next connection shows it.
 const PROOF_BYTES: u64 = 64 << 10;
 
-/// For each neighbour, how many dialled connections have stalled as they would at a black hole, since one last carried data.
+/// For each neighbour whose dialled connections have stalled as they would at a black hole, since one last carried data.
 #[derive(Default)]
-pub(crate) struct BlackHoles(BTreeMap<NodeId, u32>);
+pub(crate) struct BlackHoles(BTreeMap<NodeId, Stalls>);
+
+#[derive(Default)]
+struct Stalls {
+    count: u32,
+    /// In a row, with tiny segments or smaller ones of the present size.
+    stillborn: u32,
+    halvings: u32,
+}
 
 /// How far a connection got.
 #[derive(Clone, Copy, Default)]
@@ -35,7 +48,7 @@ pub(crate) struct Progress {
 impl BlackHoles {
     /// For the next dial. `None` leaves it to the kernel.
     pub fn segment_bytes_max(&self, peer: NodeId) -> Option<u32> {
-        self.0.get(&peer).map(|&stalls| segment_bytes_after(stalls))
+        self.0.get(&peer).map(Stalls::segment_bytes)
     }
 
     /// A dialled connection, or a spare attempt at one, has ended. Either end may have given it up, and often does so
@@ -44,17 +57,38 @@ impl BlackHoles {
         if progress.acknowledged_bytes >= PROOF_BYTES {
             self.0.remove(&peer);
         }
-        let is_stuck =
-            progress.acknowledged_bytes < PROOF_BYTES && progress.in_flight_bytes > TINY_SEGMENT_BYTES.into();
+        // Anything shorter would go out just the same after the next step down.
+        let short_bytes = match self.segment_bytes_max(peer) {
+            Some(bytes @ ..=TINY_SEGMENT_BYTES) => bytes / 2,
+            _ => TINY_SEGMENT_BYTES,
+        };
+        let is_stuck = progress.acknowledged_bytes < PROOF_BYTES && progress.in_flight_bytes > short_bytes.into();
+        let has_started = progress.acknowledged_bytes + progress.received_bytes >= START_BYTES;
         if is_stuck || progress.received_bytes < PROOF_BYTES && progress.has_seen_gap {
             tracing::debug!("large packets may not cross the link to {peer}, so smaller ones are tried");
-            self.0.entry(peer).and_modify(|stalls| *stalls = stalls.saturating_add(1)).or_insert(1);
+            self.0.entry(peer).or_default().add(has_started);
+        } else if has_started {
+            self.0.entry(peer).and_modify(|stalls| stalls.stillborn = 0);
         }
     }
 }
 
-fn segment_bytes_after(stalls: u32) -> u32 {
-    if stalls < STALLS_BEFORE_TINY { SMALL_SEGMENT_BYTES } else { TINY_SEGMENT_BYTES }
+impl Stalls {
+    fn add(&mut self, has_started: bool) {
+        self.stillborn = if has_started || self.count < STALLS_BEFORE_TINY { 0 } else { self.stillborn + 1 };
+        self.count = self.count.saturating_add(1);
+        if self.stillborn == STILLBORN_PER_HALVING {
+            self.halvings += u32::from(self.segment_bytes() > SEGMENT_BYTES_MIN);
+            self.stillborn = 0;
+        }
+    }
+
+    fn segment_bytes(&self) -> u32 {
+        match self.count {
+            ..STALLS_BEFORE_TINY => SMALL_SEGMENT_BYTES,
+            _ => SEGMENT_BYTES_MIN.max(TINY_SEGMENT_BYTES >> self.halvings),
+        }
+    }
 }
 
 #[cfg(test)]
@@ -80,6 +114,18 @@ mod tests {
     fn segments_shrink_while_none_gets_through_and_grow_again_once_some_have() {
         let (hole, outage) = (stall(700, 14_000), stall(1 << 20, 14_000));
         assert_eq!(sizes_after([hole, stall(700, 200), hole, outage]), [Some(1220), Some(1220), Some(536), None]);
+    }
+
+    #[test]
+    fn segments_shrink_as_far_as_they_can_while_connections_stall_at_their_start() {
+        let sizes = sizes_after([stall(300, 1400); 99]);
+        assert_eq!([1, 3, 4, 7, 10, 98].map(|index| sizes[index].unwrap()), [536, 536, 268, 134, 88, 88]);
+    }
+
+    #[test]
+    fn outages_of_a_link_that_carries_little_leave_segments_that_every_host_takes() {
+        let sizes = sizes_after::<99>(std::array::from_fn(|index| stall([300, 300, 9000][index % 3], 1400)));
+        assert_eq!(sizes[98], Some(536));
     }
 
     #[test]
