@@ -104,7 +104,7 @@ impl Peers {
     pub fn sweep(&mut self, now: Instant) {
         if now >= self.sweep_at && !self.attempts.is_empty() {
             self.sweep_at = now + SWEEP_GAP;
-            let expired: Vec<_> = self.peers.values().flat_map(|peer| peer.expired(now)).collect();
+            let expired: Vec<_> = self.peers.values_mut().flat_map(|peer| peer.expire(now)).collect();
             expired.into_iter().for_each(|socket| self.close(socket));
         }
     }

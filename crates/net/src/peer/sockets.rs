@@ -20,6 +20,8 @@ const ATTEMPTS_SPARED: usize = 2;
 const ATTEMPT_AGE_MAX: Duration = Duration::from_secs(5);
 /// Of a dial over TCP that the far end's kernel has answered. It needs two round trips, and may be on a slow link.
 const ANSWERED_DIAL_AGE_MAX: Duration = Duration::from_secs(10);
+/// Both double whenever they have not been enough, this often at most. A slow handshake leaves them doubled.
+const AGE_DOUBLINGS_MAX: u32 = 4;
 /// A dial that took longer has probably been repeated, and tells nothing of the round trip.
 const ROUND_TRIP_MAX: Duration = Duration::from_micros(312_500);
 /// Twice the pace of an honest dialler. At under a millisecond each, a neighbour can claim 2% of a core.
@@ -89,6 +91,8 @@ pub(crate) struct Peer {
     pub handshake_time: Option<Duration>,
     /// How many there have been since a dial last got through, and when the latest was.
     pub quic_dials: (u32, Instant),
+    /// For the next call, and for the next dial.
+    age_doublings: [u32; 2],
 }
 
 pub(crate) struct Open {
@@ -105,6 +109,7 @@ pub(crate) struct Attempt {
     pub purpose: Purpose,
     pub class: Class,
     started: Instant,
+    age_doublings: u32,
     /// Known once our dial has got through, which took one round trip. The handshake takes one more.
     answer_due: Option<Instant>,
 }
@@ -126,6 +131,7 @@ impl Peer {
             dials: [LIMIT; 2],
             handshake_time: None,
             quic_dials: (0, now),
+            age_doublings: [0; 2],
         }
     }
 
@@ -201,7 +207,13 @@ impl Peer {
             }
         }
         let class = self.class(purpose);
-        self.attempts.push(Attempt { socket, purpose, class, started: now, answer_due: None });
+        // A dialler needs only its oldest attempts to last. A callee cannot tell which those are.
+        let is_spared = self.alike(socket.0, class).count() < ATTEMPTS_SPARED;
+        let age_doublings = match purpose {
+            Purpose::Dial | Purpose::Inquiry if !is_spared => 0,
+            _ => *self.age_doublings(purpose),
+        };
+        self.attempts.push(Attempt { socket, purpose, class, started: now, age_doublings, answer_due: None });
         let nth = |place| self.alike(socket.0, class).nth(place);
         nth(ATTEMPTS_MAX).and(nth(ATTEMPTS_SPARED)).map(|attempt| attempt.socket)
     }
@@ -217,6 +229,8 @@ impl Peer {
     pub fn adopt(&mut self, now: Instant, socket: Socket, number: u32) -> Vec<Socket> {
         let index = self.attempts.iter().position(|attempt| attempt.socket == socket).expect("it is an attempt");
         let Attempt { purpose, class, started, .. } = self.attempts[index];
+        let is_too_short = |&doublings: &u32| ATTEMPT_AGE_MAX * (1 << doublings) < now - started;
+        *self.age_doublings(purpose) = (0..AGE_DOUBLINGS_MAX).take_while(is_too_short).count() as u32;
         if purpose == Purpose::Dial {
             self.quic_dials.0 = 0;
             self.handshake_time = Some(now - started);
@@ -249,9 +263,19 @@ impl Peer {
         self.connections.retain(|open| open.socket != socket);
     }
 
-    pub fn expired(&self, now: Instant) -> impl Iterator<Item = Socket> {
-        let expired = move |attempt: &&Attempt| attempt.started + attempt.age_max() <= now;
-        self.attempts.iter().filter(expired).map(|attempt| attempt.socket)
+    /// The attempts that have to go. The next get longer, since the link may be slower than these have allowed for.
+    pub fn expire(&mut self, now: Instant) -> Vec<Socket> {
+        let expired = self.attempts.iter().filter(|attempt| attempt.started + attempt.age_max() <= now);
+        let expired = Vec::from_iter(expired.map(|attempt| (attempt.socket, attempt.purpose, attempt.age_doublings)));
+        for &(_, purpose, doublings) in &expired {
+            let next = self.age_doublings(purpose);
+            *next = AGE_DOUBLINGS_MAX.min(doublings + 1).max(*next);
+        }
+        expired.into_iter().map(|(socket, ..)| socket).collect()
+    }
+
+    fn age_doublings(&mut self, purpose: Purpose) -> &mut u32 {
+        &mut self.age_doublings[usize::from(!matches!(purpose, Purpose::Call(_)))]
     }
 
     /// The more dials over QUIC have gone unanswered, the longer the next one waits. On a link that may be narrow it is
@@ -289,7 +313,7 @@ impl Attempt {
     fn age_max(&self) -> Duration {
         let is_answered_dial =
             (self.socket.0, self.class) == (TransportKind::Tcp, Class::Dial) && self.answer_due.is_some();
-        if is_answered_dial { ANSWERED_DIAL_AGE_MAX } else { ATTEMPT_AGE_MAX }
+        (if is_answered_dial { ANSWERED_DIAL_AGE_MAX } else { ATTEMPT_AGE_MAX }) * (1 << self.age_doublings)
     }
 }
 
@@ -339,8 +363,26 @@ mod tests {
         let (now, round_trip) = (Instant::now(), Duration::from_secs(4));
         let mut peer = peer_with(now, &[Purpose::Dial; 2]);
         peer.note_writable(now + round_trip, tcp(0));
-        assert_eq!(Vec::from_iter(peer.expired(now + 2 * round_trip)), [tcp(1)]);
-        assert_eq!(peer.expired(now + ANSWERED_DIAL_AGE_MAX).count(), 2);
+        assert_eq!(peer.expire(now + 2 * round_trip), [tcp(1)]);
+        assert_eq!(peer.expire(now + ANSWERED_DIAL_AGE_MAX).len(), 2);
+    }
+
+    #[test]
+    fn attempts_get_longer_until_a_slow_handshake_fits_and_short_again_after_a_quick_one() {
+        for purpose in [Dial, Call(Cookie::draw())] {
+            let mut now = Instant::now();
+            let mut peer = Peer::new(now);
+            let mut connects = |seconds| {
+                peer.begin(now, tcp(0), purpose);
+                now += Duration::from_secs(seconds);
+                let is_alive = peer.expire(now).is_empty();
+                is_alive.then(|| peer.adopt(now, tcp(0), 0));
+                peer.forget(tcp(0));
+                is_alive
+            };
+            assert_eq!([12, 12, 12, 12, 1, 12].map(&mut connects), [false, false, true, true, true, false]);
+            assert_eq!([81; 9].map(connects), [false; 9]);
+        }
     }
 
     #[test]

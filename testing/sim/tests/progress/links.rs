@@ -74,6 +74,15 @@ fn a_link_with_a_round_trip_of_four_seconds_is_used() {
     slow_link(2.0, 300.0, 2000.0).assert_holds();
 }
 
+/// Known issue. The handshake gets through, but a new connection's first reply is not waited for that long.
+#[test]
+#[should_panic(expected = "a long gap")]
+fn a_link_with_a_round_trip_of_eight_seconds_is_used_over_the_real_transports() {
+    let mut case = slow_link(1.0, 200.0, 4000.0).gaps_from(90.0);
+    case.options.links = scree_sim::Links::Auto;
+    case.assert_holds();
+}
+
 #[test]
 fn a_link_whose_round_trip_grows_to_four_seconds_is_used() {
     Case::new(2.0, 100.0).chain(2, 5.0).shape(20.0, middle(), 2000.0).share_from(60.0).assert_holds();
