@@ -19,6 +19,9 @@ pub(super) struct Recorder(Arc<Mutex<Record>>);
 struct Record {
     fates: Fates,
     numbers: Numbers,
+    oncoming: Oncoming,
+    /// Beyond the highest of the far end's packets.
+    next_number: u64,
     is_shut: bool,
     /// The far end's.
     ack_delay_max: Duration,
@@ -47,6 +50,14 @@ pub(super) struct Numbers {
     pub acknowledged: u64,
 }
 
+/// The far end's packets.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Oncoming {
+    /// As their numbers show.
+    pub sent: u64,
+    pub arrived: u64,
+}
+
 impl Recorder {
     pub fn new(side: Side) -> Recorder {
         Recorder(Arc::new(Record { ack_delay_max: acks::delay_max(!side), ..Record::default() }.into()))
@@ -54,6 +65,23 @@ impl Recorder {
 
     pub fn take(&self) -> Fates {
         std::mem::take(&mut self.lock().fates)
+    }
+
+    /// For each packet of the far end that is authentic, after the handshake.
+    pub fn note_arrival(&self, number: u64) {
+        let Record { oncoming, next_number, .. } = &mut *self.lock();
+        let sent = (number + 1).saturating_sub(*next_number);
+        *oncoming = Oncoming { sent: oncoming.sent + sent, arrived: oncoming.arrived + 1 };
+        *next_number += sent;
+    }
+
+    /// Since `forget_oncoming`.
+    pub fn oncoming(&self) -> Oncoming {
+        self.lock().oncoming
+    }
+
+    pub fn forget_oncoming(&self) {
+        self.lock().oncoming = Oncoming::default();
     }
 
     pub fn numbers(&self) -> Numbers {

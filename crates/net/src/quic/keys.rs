@@ -14,6 +14,7 @@ use quinn_proto::transport_parameters::TransportParameters;
 use quinn_proto::{ConnectError, ConnectionId, Side, TransportError};
 
 use super::acks;
+use super::fates::Recorder;
 use super::screen::{Stage, is_ordinary};
 
 /// Under each key of a handshake. An honest end that is not answered repeats itself two dozen times.
@@ -23,11 +24,12 @@ const PACKET_NUMBER_MAX: u64 = 1 << 48;
 /// Takes the place of a packet that is refused. No frame is of this kind, so QUIC ends the connection.
 const REFUSAL: &[u8] = &[0x3f];
 
-pub(super) struct Screened<T>(pub T);
+pub(super) struct Screened<T>(pub T, pub Recorder);
 
 struct ScreeningKey {
     key: Box<dyn PacketKey>,
     handshake_packets: AtomicU32,
+    recorder: Recorder,
 }
 
 impl PacketKey for ScreeningKey {
@@ -41,6 +43,8 @@ impl PacketKey for ScreeningKey {
         } else if stage == Stage::Handshake {
             // A piece that comes early is kept, and must not keep all that came with it.
             *payload = payload[..].into();
+        } else {
+            self.recorder.note_arrival(number);
         }
         Ok(())
     }
@@ -62,12 +66,15 @@ impl PacketKey for ScreeningKey {
     }
 }
 
-fn screening(KeyPair { local, remote }: KeyPair<Box<dyn PacketKey>>) -> KeyPair<Box<dyn PacketKey>> {
-    KeyPair { local, remote: Box::new(ScreeningKey { key: remote, handshake_packets: AtomicU32::new(0) }) }
-}
+impl<T> Screened<T> {
+    fn screening(&self, KeyPair { local, remote }: KeyPair<Box<dyn PacketKey>>) -> KeyPair<Box<dyn PacketKey>> {
+        let remote = ScreeningKey { key: remote, handshake_packets: AtomicU32::new(0), recorder: self.1.clone() };
+        KeyPair { local, remote: Box::new(remote) }
+    }
 
-fn all_screening(Keys { header, packet }: Keys) -> Keys {
-    Keys { header, packet: screening(packet) }
+    fn all_screening(&self, Keys { header, packet }: Keys) -> Keys {
+        Keys { header, packet: self.screening(packet) }
+    }
 }
 
 impl Session for Screened<Box<dyn Session>> {
@@ -81,15 +88,15 @@ impl Session for Screened<Box<dyn Session>> {
     }
 
     fn initial_keys(&self, id: &ConnectionId, side: Side) -> Keys {
-        all_screening(self.0.initial_keys(id, side))
+        self.all_screening(self.0.initial_keys(id, side))
     }
 
     fn write_handshake(&mut self, buffer: &mut Vec<u8>) -> Option<Keys> {
-        self.0.write_handshake(buffer).map(all_screening)
+        self.0.write_handshake(buffer).map(|keys| self.all_screening(keys))
     }
 
     fn next_1rtt_keys(&mut self) -> Option<KeyPair<Box<dyn PacketKey>>> {
-        self.0.next_1rtt_keys().map(screening)
+        self.0.next_1rtt_keys().map(|keys| self.screening(keys))
     }
 
     fn read_handshake(&mut self, bytes: &[u8]) -> Result<bool, TransportError> {
@@ -128,7 +135,10 @@ impl<T: ClientConfig> ClientConfig for Screened<Arc<T>> {
         name: &str,
         parameters: &TransportParameters,
     ) -> Result<Box<dyn Session>, ConnectError> {
-        Ok(Box::new(Screened(self.0.clone().start_session(version, name, &with_ack_delay(parameters))?)))
+        Ok(Box::new(Screened(
+            self.0.clone().start_session(version, name, &with_ack_delay(parameters))?,
+            self.1.clone(),
+        )))
     }
 }
 
@@ -142,11 +152,11 @@ fn with_ack_delay(parameters: &TransportParameters) -> TransportParameters {
 
 impl<T: ServerConfig> ServerConfig for Screened<Arc<T>> {
     fn start_session(self: Arc<Self>, version: u32, parameters: &TransportParameters) -> Box<dyn Session> {
-        Box::new(Screened(self.0.clone().start_session(version, parameters)))
+        Box::new(Screened(self.0.clone().start_session(version, parameters), self.1.clone()))
     }
 
     fn initial_keys(&self, version: u32, id: &ConnectionId) -> Result<Keys, UnsupportedVersion> {
-        self.0.initial_keys(version, id).map(all_screening)
+        self.0.initial_keys(version, id).map(|keys| self.all_screening(keys))
     }
 
     fn retry_tag(&self, version: u32, id: &ConnectionId, packet: &[u8]) -> [u8; 16] {

@@ -8,11 +8,13 @@
 //! | group u16 | packet's bytes u16 | pieces u8 | checks u8 | place u8 | mended u8 | rung u7, patient u1 | piece or check |
 //! ```
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use bytes::BytesMut;
 use scree_base::reed_solomon::{append_check, rebuild};
 
+use super::latecomers::{GroupId, Latecomers};
 use super::mtu::DATAGRAM_BYTES_MIN;
 use crate::Batch;
 
@@ -69,6 +71,8 @@ pub struct Protector {
 pub struct Mender {
     /// Oldest first.
     open: Vec<Group>,
+    /// Strangers have none.
+    latecomers: BTreeMap<SocketAddr, Box<Latecomers>>,
 }
 
 struct Group {
@@ -96,6 +100,7 @@ pub enum Source {
 pub struct Arrival {
     pub packet: BytesMut,
     pub feedback: Feedback,
+    /// Pieces that count as [lost](super::latecomers).
     pub mended: usize,
     pub datagram_bytes: usize,
 }
@@ -160,29 +165,45 @@ impl Mender {
 
     pub fn take(&mut self, from: SocketAddr, batch: Batch, source: Source, mut deliver: impl FnMut(Arrival)) {
         let mut members = batch.datagrams().filter_map(Member::parse).peekable();
+        let mut latecomers = (source != Source::Stranger).then(|| self.latecomers.entry(from).or_default());
         while let Some(&Member { label, body, .. }) = members.peek() {
             let open = self.open.iter().rposition(|group| group.label == label && group.from == from);
             let mut group = open.map_or_else(|| Group::new(from, label), |index| self.open.remove(index));
             while let Some(member) = members.next_if(|member| member.label == label) {
+                if let Some(latecomers) = latecomers.as_mut().filter(|_| member.place < label.pieces()) {
+                    latecomers.note_piece(label.id(), member.place);
+                }
                 group.add(member);
             }
-            if let Some((packet, mended)) = group.take_packet(source) {
-                let datagram_bytes = HEADER_BYTES + body.len();
-                deliver(Arrival { packet, feedback: label.feedback, mended, datagram_bytes });
+            if let Some(packet) = group.take_packet(source) {
+                let missing = group.missing_pieces();
+                let mended = match &mut latecomers {
+                    Some(latecomers) => latecomers.note_whole(label.id(), missing),
+                    None => Some(missing.count_ones() as usize),
+                };
+                // A repeat tells of no loss in either direction. Only QUIC can be sure that it is one.
+                let feedback = Feedback { mended: mended.map_or(0, |_| label.feedback.mended), ..label.feedback };
+                let (mended, datagram_bytes) = (mended.unwrap_or(0), HEADER_BYTES + body.len());
+                deliver(Arrival { packet, feedback, mended, datagram_bytes });
             }
             if group.awaits_more() && (open.is_some() || source != Source::Stranger) {
-                self.make_way();
+                make_way(&mut self.open);
                 self.open.push(group);
             }
         }
     }
 
-    fn make_way(&mut self) {
-        let share = |group: &Group| self.open.iter().filter(|other| other.from == group.from).count();
-        if self.open.len() == OPEN_GROUPS_MAX {
-            let weakest = (0..OPEN_GROUPS_MAX).rev().max_by_key(|&index| share(&self.open[index]));
-            self.open.remove(weakest.expect("it is full"));
-        }
+    /// For an address that has become a stranger.
+    pub(super) fn forget(&mut self, address: SocketAddr) {
+        self.latecomers.remove(&address);
+    }
+}
+
+fn make_way(open: &mut Vec<Group>) {
+    let share = |group: &Group| open.iter().filter(|other| other.from == group.from).count();
+    if open.len() == OPEN_GROUPS_MAX {
+        let weakest = (0..OPEN_GROUPS_MAX).rev().max_by_key(|&index| share(&open[index]));
+        open.remove(weakest.expect("it is full"));
     }
 }
 
@@ -201,8 +222,7 @@ impl Group {
         }
     }
 
-    /// With the number of pieces that had to be mended.
-    fn take_packet(&mut self, source: Source) -> Option<(BytesMut, usize)> {
+    fn take_packet(&mut self, source: Source) -> Option<BytesMut> {
         let label = self.label;
         if (self.places.count_ones() as usize) < label.pieces() {
             return None;
@@ -212,7 +232,12 @@ impl Group {
         let data = self.data.take_if(|_| mended == 0 || source == Source::Paying || !label.is_dear())?;
         let mut packet = if mended == 0 && order.is_sorted() { data } else { arrange(order, &data) };
         packet.truncate(label.bytes.into());
-        Some((packet, mended))
+        Some(packet)
+    }
+
+    /// A bit for each.
+    fn missing_pieces(&self) -> u64 {
+        (!self.places & ((1 << self.label.pieces()) - 1)) as u64
     }
 
     /// A check that came after its group was forgotten would open another.
@@ -222,6 +247,10 @@ impl Group {
 }
 
 impl Label {
+    fn id(self) -> GroupId {
+        (self.number, self.bytes)
+    }
+
     fn pieces(self) -> usize {
         self.pieces.into()
     }
@@ -342,6 +371,14 @@ mod tests {
                 assert!(arrivals.iter().map(|arrival| arrival.mended).eq([lost]));
             }
         }
+    }
+
+    #[test]
+    fn a_group_that_comes_twice_tells_of_no_loss_and_gives_its_feedback_once() {
+        let cut = Cut { checks: 1, feedback: Feedback { mended: 3, ..Feedback::default() }, ..Cut::default() };
+        let doubled = Vec::from_iter(datagrams(&[7; 100], cut).into_iter().flat_map(|it| [it.clone(), it]));
+        let arrivals = arrivals(&doubled, 1, Source::Paying);
+        assert_eq!(Vec::from_iter(arrivals.iter().map(|it| (it.mended, it.feedback.mended))), [(0, 3), (0, 0)]);
     }
 
     #[test]

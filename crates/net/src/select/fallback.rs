@@ -1,7 +1,8 @@
 //! When a link is dialled over TCP: where QUIC gets no answer, and where a firewall lets less UDP through than TCP.
 //!
 //! A throttle looks like any narrow line, so only a trial tells them apart. TCP stays for as long as it carries clearly
-//! more than QUIC did, and each trial that it loses puts off the next. The dialler decides alone, and this does no IO.
+//! more than QUIC did, and each trial that it loses puts off the next. The dialler decides alone, by what it sends and by
+//! what comes back. This does no IO.
 
 use std::time::{Duration, Instant};
 
@@ -18,18 +19,29 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(64);
 /// A connection is judged this often, or once in so many round trips.
 const PERIOD_MIN: Duration = Duration::from_secs(1);
 const PERIOD_RTTS: u32 = 8;
-/// A trial begins at this strain. A period in which the window was cut with no queue, as at a policer, adds a quarter. One
-/// in which a queue stood adds little, since any full line has that. Other periods take as much away.
+/// A trial begins at this strain. A period in which the window was cut with no queue, as at a policer, adds a quarter, and
+/// so does one that lost many of the far end's packets. One in which a queue stood adds little, since any full line has
+/// that. Other periods take a quarter away.
 const STRAIN_MAX: u32 = 64;
 const STRAIN_OF_CUTS: u32 = STRAIN_MAX / 4;
 const STRAIN_OF_QUEUE: u32 = 1;
-/// The end of a connection counts as cuts do, if it has lost this much more than it ever delivered.
+/// Many is over this part of them, for all their parity, and more than so few.
+const MISSED_ONE_IN: u64 = 4;
+const MISSED_BY_CHANCE: u64 = 3;
+/// The end of a connection counts as cuts do, if it has lost this much more than it ever delivered, or if neither it nor the
+/// one before has lasted a period without strain.
 const STALL_BYTES_MIN: usize = 4 << 10;
 /// In each so many periods of a trial, TCP has to carry this many times QUIC's best rate under strain.
 const TRIAL_PERIODS: u32 = 4;
 const GAIN_MIN: f64 = 1.5;
+/// If QUIC's best was less than this, the mesh may have no more to send over TCP either. TCP then also wins by being
+/// answered that much more often, and keeps the link for all of its stay.
+const TRICKLE_BYTES_PER_S: f64 = 16e3;
 /// QUIC is tried again after so many periods, however well TCP does.
 const STAY_PERIODS: u32 = 32;
+/// In its first so many periods after that stay, QUIC has to get this part of the answers that TCP did, or TCP is back at once.
+const PROBATION_PERIODS: u32 = 16;
+const PROBATION_ONE_IN: f64 = 3.0;
 /// Each trial that TCP wins doubles that stay, and each that it loses doubles the strain that the next one takes.
 const DOUBLINGS_MAX: u32 = 5;
 /// Until its outcome is forgotten.
@@ -45,6 +57,14 @@ pub(crate) struct Fallback {
     period: Duration,
     /// Whether the connection would add strain by ending now.
     is_stalled: bool,
+    /// Connections over QUIC since one last had a period without strain.
+    unproven_connections: u32,
+    /// Since the strain began, or the trial.
+    answers: Answers,
+    /// Whether there has been one in this period.
+    is_answered: bool,
+    /// While QUIC is on probation.
+    tcp_answers_per_s: Option<f64>,
     trial: Option<Trial>,
     tried_at: Option<Instant>,
     /// Trials in a row that TCP has won, or has lost.
@@ -69,6 +89,15 @@ struct Trial {
     judged_at: Instant,
     sent_bytes: usize,
     is_won: bool,
+    quic_answers_per_s: f64,
+    is_answered_better: bool,
+}
+
+/// Frames from the far end, which show that both directions work.
+#[derive(Default)]
+struct Answers {
+    count: u32,
+    since: Option<Instant>,
 }
 
 impl Fallback {
@@ -77,6 +106,7 @@ impl Fallback {
         if std::mem::take(&mut self.is_stalled) {
             self.add_strain(now, STRAIN_OF_CUTS);
         }
+        self.judge_probation(now);
         self.judge_trial(now);
         let both_from = match self.state {
             State::Dialling(both_from) => both_from,
@@ -97,10 +127,18 @@ impl Fallback {
         self.state = match transport {
             TransportKind::Tcp => State::OnTcp(now, RETRY_PAUSE_MIN),
             TransportKind::Quic => {
-                self.trial = None;
+                (self.trial, self.unproven_connections) = (None, self.unproven_connections.saturating_add(1));
+                self.is_answered = false;
+                if self.answers.since.is_none() {
+                    self.answers = Answers::starting(now);
+                }
                 State::OnQuic(now, Totals::default())
             }
         };
+    }
+
+    pub fn handle_answer(&mut self) {
+        (self.answers.count, self.is_answered) = (self.answers.count.saturating_add(1), true);
     }
 
     /// For each frame that goes over TCP. Returns whether to dial over QUIC, which replaces the connection if it answers.
@@ -120,23 +158,33 @@ impl Fallback {
     /// For each frame that goes over QUIC. Returns whether to end the connection for a trial of TCP.
     pub fn handle_quic_send(&mut self, now: Instant, totals: Totals) -> bool {
         self.period = PERIOD_MIN.max(PERIOD_RTTS * totals.round_trip);
-        self.is_stalled = totals.sent_bytes >= 2 * totals.delivered_bytes + STALL_BYTES_MIN;
+        self.is_stalled =
+            totals.sent_bytes >= 2 * totals.delivered_bytes + STALL_BYTES_MIN || self.unproven_connections > 1;
         let State::OnQuic(judged_at, before) = self.state else { return false };
-        self.is_stalled |= totals.cuts_without_queue > before.cuts_without_queue;
+        let is_policed = is_policed(before, totals);
+        self.is_stalled |= is_policed;
         let elapsed = (now - judged_at).max(PERIOD_MIN);
         let bytes_per_s = (totals.delivered_bytes - before.delivered_bytes) as f64 / elapsed.as_secs_f64();
         self.quic_bytes_per_s = if self.strain == 0 { bytes_per_s } else { self.quic_bytes_per_s.max(bytes_per_s) };
+        if self.judge_probation(now) {
+            return true;
+        }
         // A silent spell counts for nothing: it is an outage, or the connection is soon given up.
         if now < judged_at + self.period || totals.rounds == before.rounds {
             return false;
         }
         self.state = State::OnQuic(now, totals);
-        if totals.cuts_without_queue > before.cuts_without_queue {
+        let is_answered = std::mem::take(&mut self.is_answered);
+        if is_policed {
             self.add_strain(now, STRAIN_OF_CUTS)
         } else if 2 * (totals.queued_rounds - before.queued_rounds) > totals.rounds - before.rounds {
+            self.unproven_connections = 0;
             self.add_strain(now, STRAIN_OF_QUEUE)
         } else {
-            self.strain = self.strain.saturating_sub(STRAIN_OF_CUTS);
+            // The handshake alone makes a round.
+            if is_answered {
+                (self.strain, self.unproven_connections) = (self.strain.saturating_sub(STRAIN_OF_CUTS), 0);
+            }
             false
         }
     }
@@ -146,28 +194,77 @@ impl Fallback {
         if self.tried_at.is_some_and(|at| now >= at + TRIAL_MEMORY) {
             (self.wins, self.losses) = (0, 0);
         }
+        if self.strain == 0 && self.tcp_answers_per_s.is_none() {
+            self.answers = Answers::starting(now);
+        }
         // Once TCP has won, a queue is as telling as cuts are.
         self.strain += if self.wins > 0 { STRAIN_OF_CUTS } else { strain };
-        if self.strain < STRAIN_MAX << self.losses {
+        let is_due = self.strain >= STRAIN_MAX << self.losses;
+        if is_due {
+            self.begin_trial(now);
+        }
+        is_due
+    }
+
+    /// Returns whether a trial begins.
+    fn judge_probation(&mut self, now: Instant) -> bool {
+        let Some((tcp_answers_per_s, since)) = self.tcp_answers_per_s.zip(self.answers.since) else { return false };
+        if now >= since + PROBATION_PERIODS * self.period {
+            self.tcp_answers_per_s = None;
             return false;
         }
+        let has_failed = now >= since + self.period && PROBATION_ONE_IN * self.answers.per_s(now) < tcp_answers_per_s;
+        if has_failed {
+            self.begin_trial(now);
+        }
+        has_failed
+    }
+
+    fn begin_trial(&mut self, now: Instant) {
         let ends_at = now + (STAY_PERIODS << self.wins) * self.period;
-        self.trial = Some(Trial { ends_at, judged_at: now, sent_bytes: 0, is_won: false });
+        let quic_answers_per_s = std::mem::replace(&mut self.answers, Answers::starting(now)).per_s(now);
+        let (sent_bytes, is_won, is_answered_better) = Default::default();
+        self.trial =
+            Some(Trial { ends_at, judged_at: now, sent_bytes, is_won, quic_answers_per_s, is_answered_better });
         // It counts as lost until it is won, since it may end unjudged.
         (self.strain, self.tried_at, self.losses) = (0, Some(now), DOUBLINGS_MAX.min(self.losses + 1));
-        true
+        (self.is_stalled, self.tcp_answers_per_s) = (false, None);
     }
 
     fn judge_trial(&mut self, now: Instant) {
         let is_due = |trial: &mut Trial| now >= trial.judged_at + TRIAL_PERIODS * self.period;
         let Some(trial) = self.trial.take_if(is_due) else { return };
-        let is_won = trial.sent_bytes as f64 / (now - trial.judged_at).as_secs_f64() > GAIN_MIN * self.quic_bytes_per_s;
+        let is_answered_better = trial.is_answered_better
+            || self.quic_bytes_per_s < TRICKLE_BYTES_PER_S
+                && self.answers.per_s(now) > GAIN_MIN * trial.quic_answers_per_s;
+        let bytes_per_s = trial.sent_bytes as f64 / (now - trial.judged_at).as_secs_f64();
+        let is_won = is_answered_better || bytes_per_s > GAIN_MIN * self.quic_bytes_per_s;
         if !trial.is_won {
             (self.wins, self.losses) = if is_won { (DOUBLINGS_MAX.min(self.wins + 1), 0) } else { (0, self.losses) };
         }
-        self.trial =
-            (is_won && now < trial.ends_at).then_some(Trial { judged_at: now, sent_bytes: 0, is_won, ..trial });
+        if is_won && now < trial.ends_at {
+            self.trial = Some(Trial { judged_at: now, sent_bytes: 0, is_won, is_answered_better, ..trial });
+        } else if is_won {
+            self.tcp_answers_per_s = Some(std::mem::take(&mut self.answers).per_s(now));
+        }
     }
+}
+
+impl Answers {
+    fn starting(now: Instant) -> Answers {
+        Answers { count: 0, since: Some(now) }
+    }
+
+    fn per_s(&self, now: Instant) -> f64 {
+        f64::from(self.count) / PERIOD_MIN.max(now - self.since.unwrap_or(now)).as_secs_f64()
+    }
+}
+
+/// Whether either direction has lost packets as it would at a policer.
+fn is_policed(before: Totals, after: Totals) -> bool {
+    let sent = after.oncoming.sent - before.oncoming.sent;
+    let missed = sent.saturating_sub(after.oncoming.arrived - before.oncoming.arrived);
+    after.cuts_without_queue > before.cuts_without_queue || missed > MISSED_BY_CHANCE.max(sent / MISSED_ONE_IN)
 }
 
 #[cfg(test)]
@@ -237,6 +334,70 @@ mod tests {
         let (start, mut fallback) = (Instant::now(), Fallback::default());
         fallback.handle_connected(start, Quic);
         assert_eq!((0..40).position(|tenths| fallback.dial(start + tenths * SECOND / 10) == [Quic, Tcp]), Some(30));
+    }
+
+    #[test]
+    fn a_policer_on_the_way_back_alone_brings_a_trial_and_light_loss_there_none() {
+        let first_trial = |arrived| {
+            let (start, mut fallback, mut totals) = (Instant::now(), Fallback::default(), Totals::default());
+            fallback.handle_connected(start, Quic);
+            (1..100).find(|&second| {
+                totals.rounds += 10;
+                totals.oncoming.sent += 100;
+                totals.oncoming.arrived += arrived;
+                fallback.handle_quic_send(start + second * SECOND, totals)
+            })
+        };
+        assert_eq!([50, 90].map(first_trial), [Some(4), None]);
+    }
+
+    /// A handshake gets through whenever it is tried, and each connection over QUIC is given up unanswered a second later.
+    #[test]
+    fn a_link_with_little_to_send_stays_on_tcp_while_quic_carries_only_handshakes() {
+        let (start, mut fallback, mut transport) = (Instant::now(), Fallback::default(), Quic);
+        fallback.handle_connected(start, transport);
+        let play = |second| {
+            let now = start + second * SECOND;
+            let next = if transport == Quic {
+                fallback.handle_quic_send(now, Totals { sent_bytes: 3000, delivered_bytes: 2400, ..Totals::default() });
+                fallback.dial(now)[0]
+            } else {
+                fallback.handle_answer();
+                if !fallback.handle_tcp_send(now, 200) {
+                    return Tcp;
+                }
+                Quic
+            };
+            fallback.handle_connected(now, next);
+            std::mem::replace(&mut transport, next)
+        };
+        let seconds = seconds_on_tcp(&Vec::from_iter((1..=1200).map(play)));
+        assert!(seconds > 1170, "{seconds}");
+    }
+
+    #[test]
+    fn quic_gets_a_link_back_from_tcp_only_if_it_is_answered_about_as_well() {
+        let last_minute_on_tcp = |quic_answers| {
+            let (start, mut fallback, mut transport) = (Instant::now(), Fallback::default(), Quic);
+            let mut totals = Totals::default();
+            fallback.handle_connected(start, transport);
+            let play = |second| {
+                let now = start + second * SECOND;
+                totals.rounds += 1;
+                totals.cuts_without_queue += u32::from(second < 5);
+                (0..if transport == Tcp { 100 } else { quic_answers }).for_each(|_| fallback.handle_answer());
+                let next = match transport {
+                    Quic if fallback.handle_quic_send(now, totals) => fallback.dial(now)[0],
+                    Tcp if fallback.handle_tcp_send(now, 1000) => Quic,
+                    _ => return transport,
+                };
+                fallback.handle_connected(now, next);
+                totals = Totals::default();
+                std::mem::replace(&mut transport, next)
+            };
+            seconds_on_tcp(&Vec::from_iter((1..=180).map(play))[120..])
+        };
+        assert_eq!([2, 90].map(last_minute_on_tcp), [60, 0]);
     }
 
     #[test]

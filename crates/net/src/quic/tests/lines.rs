@@ -9,7 +9,17 @@ use crate::Simulated;
 
 const MS: Duration = Duration::from_millis(1);
 const FRAME_BYTES: usize = 30_000;
-pub(super) const WIDE: Line = Line { mbit_s: 1000.0, queue_ms: 50, delay_ms: 5, jitter_ms: 0, loss: 0.0, mtu: 1500 };
+pub(super) const WIDE: Line = Line {
+    mbit_s: 1000.0,
+    queue_ms: 50,
+    delay_ms: 5,
+    jitter_ms: 0,
+    spread_ms: 0,
+    copies: 1,
+    loss: 0.0,
+    loss_back: 0.0,
+    mtu: 1500,
+};
 
 /// Each way has one.
 #[derive(Clone, Copy, Debug)]
@@ -19,7 +29,13 @@ pub(super) struct Line {
     pub delay_ms: u32,
     /// What is sent together takes up to this much longer. Order is kept.
     jitter_ms: u32,
+    /// Each datagram takes up to this much longer, and is overtaken meanwhile.
+    spread_ms: u32,
+    /// Of each datagram that has crossed.
+    copies: usize,
     pub loss: f64,
+    /// The way back loses this much, if it is more.
+    loss_back: f64,
     /// What exceeds it is dropped without a word.
     mtu: usize,
 }
@@ -89,6 +105,54 @@ fn jitter_leaves_a_line_well_used() {
         let [_, share] = [10_000; 2].map(|ms| rig.run(ms, 40).frame_bytes as f64 * 8e-7 / mbit_s);
         assert!(share > share_min, "{:?}: {share:.2}", rig.line);
     }
+}
+
+#[test]
+fn datagrams_that_overtake_each_other_leave_a_line_well_used() {
+    for (mbit_s, spread_ms, share_min) in [(25.0, 5, 0.8), (25.0, 10, 0.33), (100.0, 10, 0.33), (4.0, 10, 0.33)] {
+        let mut rig = Rig::new(Line { mbit_s, spread_ms, queue_ms: 100, ..WIDE });
+        rig.run(5000, 0);
+        let [_, counts] = [10_000, 20_000].map(|ms| rig.run(ms, 40));
+        let share = counts.frame_bytes as f64 * 4e-7 / mbit_s;
+        assert!(share > share_min, "{:?}: {share:.2}, {counts:?}", rig.line);
+    }
+}
+
+/// Known issue. QUIC itself takes a packet for lost once three later ones are acknowledged.
+#[test]
+#[should_panic(expected = "only a share of")]
+fn datagrams_that_overtake_each_other_by_far_leave_a_third_of_a_line() {
+    let mut rig = Rig::new(Line { mbit_s: 4.0, spread_ms: 50, queue_ms: 100, ..WIDE });
+    rig.run(5000, 0);
+    let [_, share] = [10_000, 20_000].map(|ms| rig.run(ms, 40).frame_bytes as f64 * 4e-7 / 4.0);
+    assert!(share > 0.33, "only a share of {share:.2}");
+}
+
+/// Short frames have a check each while the link is new.
+#[test]
+fn datagrams_that_come_twice_are_not_taken_for_losses() {
+    let mut rig = Rig::new(Line { copies: 2, ..WIDE });
+    for _ in 0..200 {
+        rig.pair.send(vec![0; 10].into());
+        rig.run(20, 0);
+    }
+    let window = &rig.pair.near.sessions.values().next().unwrap().path.window;
+    assert!(window.memory.loss.is_assumed() && window.totals.cuts_without_queue == 0);
+}
+
+#[test]
+fn a_dialler_sees_how_many_of_the_far_ends_packets_are_lost() {
+    let mut rig = Rig::new(WIDE);
+    let mut missed_share = |loss| {
+        let oncoming = |rig: &Rig| rig.pair.near.totals(*rig.pair.near.sessions.keys().next().unwrap()).oncoming;
+        let before = oncoming(&rig);
+        rig.line.loss_back = loss;
+        rig.run(200, 40);
+        let after = oncoming(&rig);
+        1.0 - (after.arrived - before.arrived) as f64 / (after.sent - before.sent) as f64
+    };
+    let shares = [0.0, 0.7].map(&mut missed_share);
+    assert!(shares[0] < 0.02 && shares[1] > 0.25, "{shares:?}");
 }
 
 #[test]
@@ -227,9 +291,15 @@ impl Rig {
                 continue;
             }
             *idle_at = now.max(*idle_at) + Duration::from_secs_f64((datagram.len() + 48) as f64 * 8e-6 / line.mbit_s);
-            travelling.extend(
-                (!self.rng.random_bool(line.loss)).then_some((*idle_at + line.delay_ms * MS + jitter, datagram)),
-            );
+            if self.rng.random_bool(if way == 1 { line.loss.max(line.loss_back) } else { line.loss }) {
+                continue;
+            }
+            let (mut at, mut place) = (*idle_at + line.delay_ms * MS + jitter, travelling.len());
+            if line.spread_ms > 0 {
+                at += (line.spread_ms * MS).mul_f64(self.rng.random());
+                place = travelling.partition_point(|&(other, _)| other <= at);
+            }
+            (0..line.copies).for_each(|_| travelling.insert(place, (at, datagram.clone())));
         }
     }
 
