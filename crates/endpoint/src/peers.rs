@@ -3,21 +3,24 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::net::TcpListener;
-use std::sync::{Arc, OnceLock, RwLock, RwLockReadGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, RwLockReadGuard};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use scree_base::{NodeId, PublicKey, SecretKey, encode};
 use scree_group::{Roster, Transmit};
 use scree_group_net::{Arrival, Transport};
+use scree_mesh::Line;
 
 use super::case_exchange::Update;
 use super::finding::Finding;
+use super::vetting::{Trust, Vetting};
 
 /// Nothing is sent before [`Peers::connect`]. No call blocks.
 pub struct Peers {
     transport: OnceLock<RwLock<Transport>>,
     is_isolated: Box<dyn Fn() -> bool + Send + Sync>,
+    vetting: Mutex<Vetting>,
 }
 
 /// What members tell each other outside the group's log. It may be lost.
@@ -32,6 +35,7 @@ pub enum Gossip {
     /// With a random number, which the answer repeats.
     Question(u64, Question),
     Answer(u64, Answer),
+    Trust(Trust),
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -59,14 +63,15 @@ pub struct Profile {
     pub missing_messages: Option<u64>,
     /// Those of them that no backfill can bring. Only a leader knows.
     pub lost_messages: u64,
-    pub hears_mesh: bool,
+    /// Those to its neighbours that it has lately heard.
+    pub lines: Vec<Line>,
     /// Those that are of this member alone.
     pub findings: Vec<Finding>,
 }
 
 impl Peers {
     pub fn new(is_isolated: impl Fn() -> bool + Send + Sync + 'static) -> Arc<Peers> {
-        Arc::new(Peers { transport: OnceLock::new(), is_isolated: Box::new(is_isolated) })
+        Arc::new(Peers { transport: OnceLock::new(), is_isolated: Box::new(is_isolated), vetting: Mutex::default() })
     }
 
     pub fn connect(
@@ -78,7 +83,8 @@ impl Peers {
     ) -> io::Result<()> {
         let peers = self.clone();
         let transport = Transport::start(key, roster, socket, move |arrival| {
-            if !(peers.is_isolated)() {
+            let is_unheeded = matches!(&arrival, Arrival::Frame(from, _) if !peers.vetting().heeds(from));
+            if !is_unheeded && !(peers.is_isolated)() {
                 deliver(arrival);
             }
         })?;
@@ -89,6 +95,10 @@ impl Peers {
     pub fn set_roster(&self, roster: &Roster) -> io::Result<()> {
         let transport = self.transport.get().ok_or(io::ErrorKind::NotConnected)?;
         transport.write().expect("nothing panics under this lock").set_roster(roster)
+    }
+
+    pub fn vetting(&self) -> MutexGuard<'_, Vetting> {
+        self.vetting.lock().expect("nothing panics under this lock")
     }
 
     pub fn keys(&self) -> Vec<PublicKey> {

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use scree_base::{Incarnation, Lane, Malformed, Rope, Signed};
 
-use crate::entry::{Kind, Point, Rank};
+use crate::entry::{Kind, Label, Point, Rank};
 use crate::limits::{APPEND_ENTRIES_MAX, DIRECT_BYTES_MAX, NUMBER_MAX, SOFT_STATE_BYTES_MAX, STATE_BYTES_MAX};
 use crate::roster::Roster;
 pub use crate::roster::RosterId;
@@ -31,6 +31,7 @@ pub struct Header {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[expect(clippy::large_enum_variant, reason = "none is kept, and statuses are the most frequent")]
 pub enum Body {
     /// From each member to each other, as often as heartbeats and for each commit marker. The blob is its soft state.
     Status(Status),
@@ -82,6 +83,17 @@ pub enum Body {
     TakeOver,
     /// The blobs are the application's, and no part of the log.
     Direct,
+    Crossing(Crossing),
+}
+
+/// How far frames have got on the bulk lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Crossing {
+    /// Follows so many on that lane.
+    Marker(u64),
+    Echo(u64),
+    /// Rises while a long one arrives.
+    Parts(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -101,10 +113,24 @@ pub struct Status {
     pub synced: Point,
     /// The commit marker that the author has synced, and the one that it asks for as the leader.
     pub vouched: Point,
-    pub to_vouch: Option<Point>,
+    pub to_vouch: Option<(Point, Label)>,
     pub is_stalled: bool,
     /// Its disk is so far behind that it takes no entries.
     pub is_full: bool,
+    pub fitness: Fitness,
+}
+
+/// How well a member's disk would serve a leader, the worst first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Fitness {
+    /// Writes fail or hang.
+    Unwritable,
+    /// A job in the background does not end, and so the log is not compacted.
+    Hung,
+    /// Some reads fail or hang, or upkeep fails.
+    Impaired,
+    #[default]
+    Fit,
 }
 
 impl Message {
@@ -133,11 +159,15 @@ impl Body {
     }
 
     pub fn lane(&self) -> Lane {
-        if matches!(self, Body::Append { .. } | Body::Snapshot(_) | Body::Reset(_) | Body::Direct) {
+        if self.carries_log() || matches!(self, Body::Direct | Body::Crossing(Crossing::Marker(_))) {
             Lane::Bulk
         } else {
             Lane::Live
         }
+    }
+
+    pub(crate) fn carries_log(&self) -> bool {
+        matches!(self, Body::Append { .. } | Body::Snapshot(_) | Body::Reset(_))
     }
 
     fn is_valid(&self, term: u64, blobs: &[u32]) -> bool {
@@ -159,6 +189,6 @@ impl Body {
         // Raft takes a message of term 0 for one of its own.
         has_shape
             && term <= NUMBER_MAX
-            && (term > 0 || matches!(self, Body::Status(_) | Body::Roster(_) | Body::Direct))
+            && (term > 0 || matches!(self, Body::Status(_) | Body::Roster(_) | Body::Direct | Body::Crossing(_)))
     }
 }

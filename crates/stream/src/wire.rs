@@ -6,7 +6,7 @@ use scree_base::{Incarnation, Lane, Malformed, PerLane, Rope, Signable, Signed};
 pub use scree_group::{Introduction, RecoveryEpoch};
 use scree_log::Spans;
 
-pub use crate::recovery::admission::{Reused, Testimony, Tip};
+pub use crate::recovery::admission::{Assurance, Reused, Testimony, Tip};
 pub use crate::recovery::anchored::{Holder, Predecessor};
 pub use crate::recovery::lineage::{Generation, Lineage};
 pub use crate::recovery::overrule::Order;
@@ -64,6 +64,8 @@ pub struct SenderStatus {
     pub standing: Option<Standing>,
     /// Stops the receiver whose challenge this is, since another machine has its place.
     pub dismissed: Option<Session>,
+    /// Messages have waited seconds for their receipts.
+    pub is_late: bool,
 }
 
 /// Asks for a new session.

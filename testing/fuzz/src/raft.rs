@@ -117,9 +117,10 @@ impl Liar<'_> {
                 number: self.near(9)?,
                 synced: self.point()?,
                 vouched: self.point()?,
-                to_vouch: Some(self.point()?),
+                to_vouch: Some((self.point()?, [0; 128])),
                 is_stalled: self.flag()?,
                 is_full: self.flag()?,
+                fitness: Default::default(),
             }),
             1 => {
                 let campaign = *self.input.choose(&[Campaign::PreVote, Campaign::Election, Campaign::Handover])?;

@@ -3,9 +3,11 @@
 mod direct;
 mod election;
 mod events;
+mod fitness;
 mod leading;
 mod membership;
 mod outbox;
+mod passage;
 mod peer;
 mod proposals;
 mod receive;
@@ -22,6 +24,8 @@ use scree_base::{Incarnation, Instant, PublicKey, Verified};
 use self::election::Election;
 use self::events::Told;
 pub use self::events::{Event, Read};
+pub use self::fitness::Stranding;
+use self::fitness::Yielding;
 use self::leading::Reign;
 use self::outbox::Outbox;
 pub use self::outbox::Transmit;
@@ -62,6 +66,7 @@ pub struct Member {
     election: Election,
     /// While it leads.
     reign: Option<Reign>,
+    yielding: Yielding,
     outbox: Outbox,
     told: Told,
     soft_state: Bytes,
@@ -93,6 +98,7 @@ impl Member {
             replica,
             peers: vec![Peer::default(); seats],
             reign: None,
+            yielding: Yielding::default(),
             outbox: Outbox::default(),
             told: Told::default(),
             soft_state: Bytes::new(),
@@ -129,6 +135,7 @@ impl Member {
         }
         if self.tick.is_multiple_of(HEARTBEAT_TICKS) {
             self.send_soft_state();
+            self.send_markers();
         }
         if self.replica.leads() {
             self.tick_leader()

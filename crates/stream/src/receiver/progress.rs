@@ -6,6 +6,7 @@ use std::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::token::FencingToken;
+use crate::wire::Generation;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReaderRecords {
@@ -32,6 +33,14 @@ impl ReaderRecords {
         ReaderRecords { are_lost: true, names: BTreeMap::new() }
     }
 
+    /// The most that they can take with these names.
+    pub fn bytes_max(names: &[String]) -> usize {
+        let holder = Some(FencingToken { generation: Generation::default(), term: 0, count: 0 });
+        let fullest = Record { holder, fenced: Some((0, 0)), ..Record::default() };
+        let names = names.iter().map(|name| (name.clone(), fullest)).collect();
+        scree_base::encode(&ReaderRecords { are_lost: false, names }).len()
+    }
+
     /// Reads the last field of a record, which formats before 5 lack.
     pub fn read_if_any(reader: &mut impl Read) -> io::Result<ReaderRecords> {
         ReaderRecords::deserialize_reader(&mut reader.chain(&[0; 5][..]))
@@ -49,6 +58,8 @@ impl ReaderRecords {
 pub struct Progress {
     latest: ReaderRecords,
     synced: ReaderRecords,
+    /// As this incarnation or term has found them.
+    first: ReaderRecords,
     pub syncs: u64,
     pub is_writing: bool,
     /// The last commit was theirs, so the next is the stream's if it has one.
@@ -63,9 +74,9 @@ impl Progress {
     pub fn new(stored: ReaderRecords, names: &[String]) -> Progress {
         let names = names.iter().map(|name| (name.clone(), stored.get(name))).collect();
         let synced = ReaderRecords { names, ..stored };
-        let latest = synced.clone();
         Progress {
-            latest,
+            latest: synced.clone(),
+            first: synced.clone(),
             synced,
             syncs: 0,
             is_writing: false,
@@ -89,6 +100,12 @@ impl Progress {
 
     pub fn are_lost(&self) -> bool {
         self.latest.are_lost
+    }
+
+    /// Whether it has found less than `once_synced` for an exclusive name.
+    pub fn began_behind(&self, once_synced: impl Fn(&str) -> u64) -> bool {
+        let is_behind = |name: &str, it: &Record| it.holder.is_some() && it.confirmed < once_synced(name);
+        self.first.names.iter().any(|(name, record)| is_behind(name, record))
     }
 
     /// No reader had seen more than `head`. Whoever has a token below `fence` may have been displaced.

@@ -5,6 +5,7 @@
 
 mod applied;
 mod copies;
+mod drain;
 mod headroom;
 mod proposals;
 mod reign;
@@ -14,7 +15,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use scree_base::{Charter, Instant, SecretKey, Verified};
-use scree_group::{Member, Read, Roster, Seat, Transmit};
+use scree_group::{Fitness, Member, Read, Roster, Seat, Transmit};
 use scree_log::Disk;
 
 use self::replica::Replica;
@@ -45,7 +46,7 @@ impl<E: Machine> Seated<E> {
     }
 
     /// Opens a member's folder, and blocks while it reads the recent part of the log. A lone end's folder becomes a
-    /// member's, for which its `anchor` is needed once. `seed` must be fresh randomness at each start.
+    /// member's, with what its `anchor` holds. Without one, nothing shows that the folder is old. `seed` must be fresh randomness at each start.
     #[expect(clippy::too_many_arguments, reason = "those of a lone end's `open`, with the time and the roster")]
     pub fn open(
         now: Instant,
@@ -117,6 +118,11 @@ impl<E: Machine> Seated<E> {
         let result = feed(&mut replica.member);
         replica.settle(now);
         Some(result)
+    }
+
+    /// What probes and the clients' reads show of the disk. A leader yields to a member that is fitter.
+    pub fn set_fitness(&mut self, fitness: Fitness) {
+        self.replica_mut().into_iter().for_each(|replica| replica.fitness = fitness);
     }
 
     pub fn poll_transmit(&mut self) -> Option<Transmit> {

@@ -107,6 +107,10 @@ impl<E: Machine + Role> End<E> {
                 self.with_member(now, frame.to, |member| member.handle_frame(&key, &frame.bytes).ok());
             }
         }
+        for (from, to) in self.network.crossings(millis(now)).into_iter().filter(|_| millis(now).is_multiple_of(250)) {
+            let key = self.public_keys[from];
+            self.with_member(now, to, |member| member.handle_part(&key));
+        }
         for (from, host) in self.hosts.iter_mut().enumerate() {
             host.deliver(arrivals);
             host.step(now, out, dice);
@@ -147,6 +151,11 @@ impl<E: Machine + Role> End<E> {
 
     pub fn member(&self, host: usize) -> Option<&Member> {
         self.hosts[host].process.as_ref()?.endpoint.member()
+    }
+
+    /// The leader's, which is 0 after a cold election.
+    pub fn recovery_epoch(&self) -> Option<u32> {
+        Some(self.member(self.leader()?)?.report().committed.granted)
     }
 
     pub fn are_all_current(&self) -> bool {

@@ -22,6 +22,10 @@ pub fn at_lone_ends(scene: &mut Scene) -> Result<()> {
         mesh.restart(node)?;
         for copy in [None, Some(backup_of(node))] {
             clients.hang_gateway()?;
+            // A backup has the anchor too.
+            if node == RECEIVER && copy.is_some() {
+                clients.expect_restored_site();
+            }
             replace_disk(&mut mesh, &clients, node, copy.as_deref())?;
         }
     }
@@ -48,6 +52,7 @@ pub fn in_groups(scene: &mut Scene) -> Result<()> {
         mesh.signal(&frozen, Signal::CONT)?;
         leader(&mesh)?;
     }
+    clients.expect_restored_site();
     restart_receivers(&mut mesh, |mesh, member| mesh.restore(&backup_of(member), member))?;
     clients.hang_gateway()?;
     freeze_senders(&mesh, &clients, &members(SENDER))?;
