@@ -74,11 +74,11 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
     fn receive(&mut self, now: Instant, mut deliver: impl FnMut(Input)) {
         self.peers.sweep(now);
         let mut hear = |transport, input| {
-            match &input {
-                &Input::Connected(Connection { peer, side: Side::Dialled }) => {
+            match input {
+                Input::Connected(Connection { peer, side: Side::Dialled }) => {
                     self.fallbacks.entry(peer).and_modify(|it| it.handle_connected(now, transport));
                 }
-                &Input::Frame(Connection { peer, side: Side::Dialled }, _) => {
+                Input::Frame(Connection { peer, side: Side::Dialled }, _) => {
                     self.fallbacks.entry(peer).and_modify(Fallback::handle_answer);
                 }
                 _ => {}
