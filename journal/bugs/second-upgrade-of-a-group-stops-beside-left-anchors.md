@@ -21,4 +21,9 @@ a restored backup, whose anchor has to stay. So the manual now says that the che
 
 ## Cost
 
-None. An upgrade that skips the check, or stops the members before it, still stops until an overrule.
+None.
+
+## Still open
+
+An upgrade that skips the check, or stops the members before it, still stops until an overrule, as that of a lone end does.
+`tests/open_bugs/groups/second-upgrade-of-a-group-stops-beside-left-anchors.py` checks stopped members, and so shows it.
