@@ -59,6 +59,13 @@ impl Batch {
         Ok(Batch { before, end, bytes, payload_bytes, counts: counts.into(), is_continued, writer_epoch })
     }
 
+    /// Formats 1 and 2 had none. From format 4 on, a sender that knows the time puts it in every batch.
+    pub fn has_signs(&self) -> bool {
+        let mut has_time = false;
+        let frame = walk(&self.bytes, |seen| has_time |= seen.accepted_unix_us.is_some());
+        has_time || frame.is_ok_and(|frame| frame.writer_epoch.is_some() || frame.is_continued)
+    }
+
     pub fn span(&self) -> Span {
         Span::new(self.before.position + 1, self.end.position)
     }

@@ -18,7 +18,7 @@ use scree_log::{Cursor, Log, Origin, Sought, Span, Spans, Writer, is_full};
 
 use super::invalid;
 use super::stamps::{Released, Stamp, Stamps, Through};
-use super::untied::{Agreement, agreement};
+use super::untied::{Agreement, agreement, has_trust_failed};
 use crate::Mark;
 use crate::batch::{Batch, whole_requests};
 use crate::checkpoint::Checkpoint;
@@ -179,9 +179,7 @@ impl VerifiedExtents {
 
     /// What is hidden in files from before there were writer epochs, and may yet be [taken on trust](super::untied).
     pub fn untied(&self) -> Spans {
-        let old = self.history.as_ref().map_or(0, |it| it.writer_epochs.predated_through().min(it.position));
-        let loose: Spans = self.loose.values().flat_map(|loose| loose.spans.iter()).collect();
-        loose.within(&self.log.held().gaps_in(Span::new(1, old))).without(&self.disputed)
+        self.loose_spans().within(&self.log.held().gaps_in(Span::new(1, self.old_through()))).without(&self.disputed)
     }
 
     /// No other disk has any of `unobtainable`.
@@ -206,7 +204,7 @@ impl VerifiedExtents {
 
     /// For each hole, the part of it in its last hidden file. A backfill of that may verify all the others.
     pub fn last_hidden(&self, holes: &Spans) -> Spans {
-        let hidden = self.loose.values().flat_map(|loose| loose.spans.iter()).collect::<Spans>();
+        let hidden = self.loose_spans();
         let last_of = |hole: Span| {
             let last = Spans::from_iter([hole]).within(&hidden).iter().next_back()?.last;
             let (_, file) = self.log.files_in(Span::new(last, last)).pop()?;
@@ -276,6 +274,24 @@ impl VerifiedExtents {
         let position = checkpoint.map_or(0, |mark| mark.position);
         self.through = start.map(|it| self.stamps.extents_in(it)).unwrap_or_default();
         (self.ahead, self.history) = (self.stamps.ahead_of(position), start.map(|it| Stamp::new(it, Through::new())));
+        self.loosen_the_rest(&written);
+        let (marks, old) = (trusted.into_iter().chain(checkpoint), self.old_through());
+        let put_back = self.loose_spans().without(&after(&self.loose_spans(), old));
+        self.follow_chain_from(marks.clone())?;
+        for stretch in put_back.iter() {
+            if has_trust_failed(&self.log, stretch, &self.through)? {
+                // The stamps do not say which of the old files were proven, so all have to be again.
+                self.through.retain(|_, through| *through > old);
+                self.loosen_the_rest(&written);
+                self.follow_chain_from(marks)?;
+                break;
+            }
+        }
+        self.read_loose(&written, position)
+    }
+
+    /// All that is `written` and not verified becomes loose.
+    fn loosen_the_rest(&mut self, written: &BTreeMap<Writer, Spans>) {
         let loose_of = |(&writer, spans)| {
             let (through, earlier) = (self.through(writer), self.loose.get(&writer));
             let shown_through = earlier.map_or(u64::MAX, |loose| loose.shown_through.max(through));
@@ -283,8 +299,15 @@ impl VerifiedExtents {
             Some((writer, Loose { spans: after(spans, through), shown_through })).filter(|(_, it)| !it.spans.is_empty())
         };
         (self.loose, self.marks) = (written.iter().filter_map(loose_of).collect(), BTreeMap::new());
-        self.follow_chain_from(trusted.into_iter().chain(checkpoint))?;
-        self.read_loose(&written, position)
+    }
+
+    fn loose_spans(&self) -> Spans {
+        self.loose.values().flat_map(|loose| loose.spans.iter()).collect()
+    }
+
+    /// The last position up to the checkpoint that is from before there were writer epochs.
+    fn old_through(&self) -> u64 {
+        self.history.as_ref().map_or(0, |it| it.writer_epochs.predated_through().min(it.position))
     }
 
     /// Hides all that is still loose up to the checkpoint.

@@ -119,6 +119,48 @@ fn old_files_that_contradict_a_neighbour_are_not_taken_on_trust() -> Outcome {
     Ok(())
 }
 
+#[test]
+fn a_file_of_a_later_format_is_not_taken_on_trust() -> Outcome {
+    let (history, mut other) = (History::default().then("true", 24), History::default().then("other", 8));
+    for seq in 9..=12u64 {
+        let time_sign = (0u8, 77u64, 1u32 << 30);
+        other.0.push(encode(&(other.mark(seq - 1), time_sign, *b"\x01p", seq, vec!["other".to_owned()])));
+    }
+    let world = &mut start_with_a_file_amid_a_gap(&history, &other);
+    world.run_for(3 * A_WHILE)?;
+    assert_eq!(words(world, 16), [&["true"; 4][..], &[""; 12]].concat());
+    assert_eq!(receiver(world).report().lost_messages, 12);
+    Ok(())
+}
+
+/// The files that are put back cover the trusted one, or only follow it.
+#[test]
+fn a_proven_file_ends_the_trust_in_one_that_contradicts_it() -> Outcome {
+    let (history, other) = (History::default().then("true", 24), History::default().then("other", 12));
+    for first in [5, 9, 13] {
+        let world = &mut start_with_a_file_amid_a_gap(&history, &other);
+        world.run_until("the trust", |world| words(world, 9)[8] == "other")?;
+        world.receiver.kill();
+        history.write(&world.receiver.disk, first, 16);
+        let expected = Vec::from_iter((1..=24).map(|at| if (5..first).contains(&at) { "" } else { "true" }));
+        for _ in 0..2 {
+            world.start_receiver().unwrap();
+            assert_eq!(words(world, 24)[4..], expected[4..]);
+            world.run_for(3 * A_WHILE)?;
+            assert_eq!(words(world, 24), expected);
+            world.receiver.kill();
+        }
+    }
+    Ok(())
+}
+
+/// Both ends lack 5 to 16 of `history`, and the receiver has 9 to 12 of `other`.
+fn start_with_a_file_amid_a_gap(history: &History, other: &History) -> World {
+    let folder = [5, 9, 13].into_iter().fold(history.folder(24), without_file);
+    other.write(&folder, 9, 12);
+    start_on([history.pruned_folder(20), folder])
+}
+
 /// The backup has caught message 5 during its sync, and the sender has pruned that and the next.
 #[test]
 fn an_overrule_keeps_the_last_write_of_a_backup_that_is_too_old_to_judge() -> Outcome {
