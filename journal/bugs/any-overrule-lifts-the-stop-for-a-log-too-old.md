@@ -19,6 +19,7 @@ the anchor and the status.
 ## Test
 
 `an_order_that_was_given_before_does_not_vouch_for_a_log_that_is_too_old` in `recovery/upgrades.rs` is expected to fail.
+`tests/open_bugs/limits/any-overrule-lifts-the-stop-for-a-log-too-old.py` shows it on real processes, where ten abandoned messages are served.
 
 ## Cost
 
