@@ -84,6 +84,13 @@ pub enum Body {
     /// The blobs are the application's, and no part of the log.
     Direct,
     Crossing(Crossing),
+    /// In place of a vote: the author's log is damaged after this point.
+    Gap(Point),
+    /// Some of what follows that point, or nothing if the author lacks it. Each entry has a blob.
+    Filling {
+        after: Point,
+        entries: Vec<Kind>,
+    },
 }
 
 /// How far frames have got on the bulk lane.
@@ -159,7 +166,9 @@ impl Body {
     }
 
     pub fn lane(&self) -> Lane {
-        if self.carries_log() || matches!(self, Body::Direct | Body::Crossing(Crossing::Marker(_))) {
+        if self.carries_log()
+            || matches!(self, Body::Direct | Body::Filling { .. } | Body::Crossing(Crossing::Marker(_)))
+        {
             Lane::Bulk
         } else {
             Lane::Live
@@ -175,7 +184,8 @@ impl Body {
         let has_one_blob = |bytes_max| matches!(*blobs, [bytes] if bytes as usize <= bytes_max);
         let has_shape = match self {
             Body::Status(_) => has_one_blob(SOFT_STATE_BYTES_MAX),
-            Body::Append { after, entries, .. } => {
+            Body::Gap(after) => after.is_valid() && blobs.is_empty(),
+            Body::Append { after, entries, .. } | Body::Filling { after, entries } => {
                 let is_later = |kind: &Kind| matches!(*kind, Kind::Elected { term: won, .. } | Kind::ElectedCold { term: won, .. } if won > term);
                 let has_blobs = entries.len() == blobs.len() && entries.len() <= APPEND_ENTRIES_MAX;
                 fits(after) && has_blobs && !entries.iter().any(is_later)
