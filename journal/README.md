@@ -12,7 +12,7 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 
 ## Where the work stands
 
-[The final figures](final-figures.md) give each target with its result, and [the last check](last-check.md) each promise. No loss or wrong answer is known, beyond [the stated limits](../docs/promises.md).
+[The final figures](final-figures.md) give each target with its result, and [the last check](last-check.md) each promise. Both describe cdcd9d7f. Many losses and wrong answers have been found since, and [the list of bugs](bugs/README.md) says which are left.
 
 | step | state |
 |---|---|

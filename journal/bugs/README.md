@@ -5,7 +5,53 @@ who did not write the fix tried to break it. [Checking the promises](../checking
 
 ## Open
 
-Worst first. Each test that is named runs, and is expected to fail.
+Worst first: 3 losses, 11 wrong answers and 1 security hole, and then the stops and the paths. Each test that is named runs, and is expected to fail. Names that end in `.py` are in `tests/open_bugs`.
+
+| kind | bug | test | next |
+|---|---|---|---|
+| loss | [a replaced majority accepts what is never saved](replaced-majority-accepts-what-is-never-saved.md) | `replaced-majority-accepts-what-is-never-saved.py` | no fix is possible |
+| loss | [rot that the scan has yet to reach counts as a copy](status-ok-for-a-copy-that-is-gone.md) | `a_file_that_rots_after_the_scan_has_passed_is_no_copy` | a start scans 256 MiB; the argument is in the entry |
+| loss | [a restored receiver keeps a displaced holder](restored-receiver-has-two-holders.md) | `test_a_receiver_that_is_restored_on_an_idle_stream...` | mended if any confirmation shows the restore |
+| wrong | [an open call gets old counts from a cloned sender](cloned-sender-calls-a-skipped-message-saved.md) | `open-call-gets-old-counts-from-a-cloned-sender.py` | close the gate again for each question |
+| wrong | [any overrule lifts the stop for a log that is too old](any-overrule-lifts-the-stop-for-a-log-too-old.md) | the script of that name | not tried; it needs the anchor and the status |
+| wrong | [another stream's old file is served in a gap](another-streams-file-is-served-in-an-old-gap.md); **new with a fix** | `another-streams-old-file-is-served-in-a-gap.py` | partly mended; compare producers' names |
+| wrong | [old files of an abandoned history are served](upgrade-hides-intact-messages-before-a-gap.md), as by the old program; **new with that fix** | **none** | nothing in them can tell |
+| wrong | [a rollback of groups names too much](rollback-of-groups-names-the-whole-stream.md) | the script of that name | not tried |
+| wrong | [kafkajs reorders](kafkajs-retry-reorders-records.md) | the script of that name | no broker can see it |
+| wrong | [kafka-python goes on behind a failed record](kafka-producer-goes-on-after-a-failed-record.md) | `producer-goes-on-after-a-failed-record.py` | no broker can see it |
+| wrong | so does kafkajs, across a restart | `test_a_failed_record_is_remembered_across_a_restart` | store the refusals |
+| wrong | [a new Kafka group skips](kafka-group-without-a-commit-skips.md) if the receiver fails before its first fetch | `test_a_start_is_learnt_though_the_receiver_restarts...` | partly mended |
+| wrong | [a search by time skips after a clock step](time-search-after-a-clock-step.md) | `test_a_search_by_time_skips_nothing...` | not tried |
+| wrong | [honest relays are named like droppers](honest-relays-are-named-like-droppers.md) | `siege-names-honest-relays-like-droppers.py` | not tried |
+| security | [an endpoint that is restored whole trusts retired keys](restored-endpoint-trusts-a-retired-key.md) | `an_endpoint_that_is_restored_whole_trusts_no_key...` | no fix is possible |
+| stop | [a resume fails after pruning](bookmark-resume-fails-after-pruning.md) | the script of that name | not tried |
+| stop | [gateways on the earlier library are refused](earlier-gateways-stop-at-the-new-leases.md); **new with a fix** | `test_a_lone_gateway_that_gives_no_done_through...` | serving them could skip commands |
+| stop | [throwaway Kafka groups fill the table](throwaway-groups-shut-out-all-new-groups.md); **new with a fix** | the script of that name | dropping their starts would bring the skip back |
+| stop | [kafka-python stays at an evacuated sender](kafka-python-stays-at-evacuated-sender.md) | the script of that name | it follows to a listed spare |
+| stop | [grpcio aborts behind nginx](python-clients-abort-behind-nginx.md) | the script of that name | rare; the trigger is unknown |
+| stop | [a second upgrade of groups stops](second-upgrade-of-a-group-stops-beside-left-anchors.md) | the script of that name | `scree check` sees it only while the old program runs |
+| stop | [a leader behind a narrow link stays](leader-behind-a-narrow-link-stays.md) | `test_one_members_narrow_link...` | not tried |
+| stop | [a full receiver that lacks messages holds its readers](restored-full-receiver-holds-its-reader.md) | **none** that fails | |
+| small | [distant standbys take over late](two-distant-standbys-take-over-late.md) | the script of that name | not tried |
+| path | [TCP keeps a link after the policer is gone](tcp-keeps-a-link-after-the-policer-is-gone.md); **new with a fix** | the script of that name | judge the answers anew |
+| path | [slow handshakes](slow-handshakes-never-finish.md), [far reordering](late-and-doubled-datagrams-count-as-lost.md) | named in each | partly mended |
+| path | [jitter](jitter-passes-for-a-queue.md), [the narrowest lines](narrowest-lines-are-overrun.md), [20 kbit/s](link-of-20-kbit.md), [copies](scheduled-mode-sends-a-storm-of-copies.md), [the search](search-starves-the-mesh.md) | scripts in `paths`, `mesh` and `trickle` | not tried |
+| path | [one of two narrowed paths goes unused](../changed-tests/draws-of-format-5.md) | `both_narrow_and_long_paths_are_used_on_every_seed` | not traced |
+
+**Suspected from reading, and without a test:**
+
+- Rot on every member is only reported if they restart again before they meet. A sender group that loses all its data folders forgets a drain, and does not name its last 50 ms.
+- A Kafka consumer that dies between two of its first calls can be given a neighbour's start. `scree send` saves the front of UTF-32 input before it refuses.
+- `echo N | scree confirm` may get past a running lease, and `scree confirm` waits for a commit for each line.
+- A fork that 0.4.0 has signed may pass for an ancestor, and lose its withdrawals. After `restate`, `undo --to N` means the restored CA's N. A stray file defeats the check for a redeployed end.
+- A start that borrows the reserve tries again with the same seed. A withheld `OUT_OF_SEQUENCE` is dropped if the call sends again first.
+- With 200 named readers a group's `raft` file outgrows its reserve. A load of 900,000 messages at a group stalled once on busy cores, unexplained.
+
+**Still to do:** a model check of the members' anchors and of the mending of rot; the invariant of the last copy and the new faults in the main trial; a replay of all planted bugs; most suspected siblings;
+the rows of the older lists below; the kinder tests in [changed tests](../changed-tests); and the whole [check](../checking-the-promises.md), whose storms need porting to the new leases. Nobody else has attacked the last fixes of
+Kafka's starts, of old files and of the reserve. [What the fixes cost](../cost-of-format-5.md) has its own entry.
+
+Older ones:
 
 | bug | what is left | test | next |
 |---|---|---|---|
@@ -31,14 +77,11 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [S3](s3-takeovers.md) | a twin with the same key at another address gets no items | `a_twin_at_another_address...` | relays cannot tell it from a thief |
 | [addresses](../addresses.md#the-black-hole) | a connection keeps its small segments after their cause has gone | `test_segments_grow_again_once_large_packets_cross` | not tried |
 | [G9](g9-extreme-links.md) | ten slow links that pass only floods, which the promise does not cover | `the_answer_to_a_flood_counts...` | |
-| [status](../last-check.md#each-failure) | `scree status` exits with 0 for 0.3 s after a member has exited, so scripted maintenance can stop a group | **none** | perhaps warn if an address in `--at` does not answer |
 | [T1](t1-starved-cores.md) | some tests fail when many more run at once than there are cores | **none**: it depends on the machine | |
 | [stalls](../changed-tests/stalls.md) | inside the whole attack, an honest relay can be shown as avoided before a rare dropper is | `no_honest_relay_is_named_before_that_dropper` | it answers for false pleas that it passes on; ignoring the first 4 s did not help |
 | [stalls](../changed-tests/stalls.md) | among throttles on two cores, the rate can dip to 73% for a second after the ninth | `the_path_is_found_among_throttles_and_then_kept_busy` | a relay on the path in use began to swallow at 9.3 s, so the test may ask too much |
 | [stalls](../out-of-a-stall.md#what-is-left) | waits stay long after a sweep | `a_sweep_through_all_relays_leaves_the_mesh_as_it_was` | a healed suspect gets no data that would clear it |
 | [stalls](../out-of-a-stall.md#what-is-left) | the second of the receiver's last two neighbours can go unused | none; `the_receivers_last_two_neighbours...` shows it on 1 to 3 seeds of 20 | with one lane no relay counts as shared, so the other is not probed first |
-
-Paths that [carry nothing](../../crates/mesh/DEFENCES.md#known-weaknesses), such as a link of 20 kbit/s, have no test.
 
 **Tests that hold by a thin margin:** a change to the mesh draws their runs anew. `among_scapegoats` and `calm_on_a_real_network` miss on some seeds, `a_path_with_a_round_trip_of_half_a_minute_is_used` did on 6 of 12, `live_messages_pass_a_refill...over_the_real_transports` has missed on a nearby build, and `a_slow_backfill_ends` has about two seconds to spare. [`among_scapegoats_on_every_seed`](t3-lucky-router.md) may hold only by its draw.
 
@@ -70,6 +113,171 @@ A plain call that begins by resending *other* messages [is refused](w11-displace
 ## All files
 
 A bug is fixed unless it is [listed above](#open).
+
+### Found since cdcd9d7f
+
+- [Another stream's file was served in an old gap (partly open)](another-streams-file-is-served-in-an-old-gap.md)
+- [Any overrule lifts the stop for a log that is too old (open)](any-overrule-lifts-the-stop-for-a-log-too-old.md)
+- [The API chose HTTP/1.1](api-picks-http1-and-cannot-speak-it.md)
+- [A producer that waits for each message cannot resume after pruning (open)](bookmark-resume-fails-after-pruning.md)
+- [Both clients hung on an endpoint that was silent behind a gRPC proxy](calls-hang-on-an-endpoint-that-is-silent-behind-a-proxy.md)
+- [`scree check` passed nodes that could not start](check-passes-a-taken-kafka-port.md)
+- [`scree check` passed TLS files that shut clients out](check-passes-tls-files-that-shut-clients-out.md)
+- [A cloned sender called a skipped message saved](cloned-sender-calls-a-skipped-message-saved.md)
+- [`send` and `read` failed on a non-blocking pipe](commands-fail-on-a-non-blocking-pipe.md)
+- [Refused confirmations passed for successful](confirmations-after-a-handover-are-dropped.md)
+- [A member started on the roster of a stale or damaged copy](crash-during-a-replacement-leaves-group-without-leader.md)
+- [A disk sized by the manual filled without a fault](disk-sized-by-the-guide-fills-without-a-fault.md)
+- [`scree drain` never ended after a torn request](drain-never-ends-after-a-torn-request.md)
+- [Gateways by the earlier manual stopped at the new rules for leases](earlier-gateways-stop-at-the-new-leases.md)
+- [An emptied sender group believed a restored receiver group](emptied-sender-group-believes-a-restored-receiver.md)
+- [An entry under `[neighbours]` barred a restart](endpoint-cannot-restart-after-a-published-removal.md)
+- [An order before the unit's first start was lost](evacuation-forgets-allow-plain-clients.md)
+- [A Kafka commit that had failed released records for pruning](failed-kafka-commit-releases-records.md)
+- [Files counted as a copy after a failed sync, or although they did not open](failed-sync-and-files-that-do-not-open.md)
+- [A Fetch ignored the consumer's limit](fetch-ignores-the-consumers-size-limit.md)
+- [`scree fleet` called relays silent that it had not called](fleet-calls-uncalled-relays-silent.md)
+- [`scree fleet` refused a monitor](fleet-refuses-the-watch-right.md)
+- [One member on a wrong folder wiped the others](foreign-folder-wipes-the-other-members.md)
+- [Children aborted if they were forked beside a client of a group](forked-children-abort-beside-an-open-client.md)
+- [A full anchor disk shut out the first reader](full-anchor-disk-shuts-out-the-first-reader.md)
+- [A full btrfs could not truncate the reserve](full-btrfs-cannot-truncate-the-reserve.md)
+- [A full btrfs disk barred the start](full-btrfs-disk-bars-the-start.md)
+- [The shipped HAProxy dropped the leader](full-disk-locks-out-the-reader-behind-haproxy.md)
+- [A full follower never pruned](full-follower-never-prunes.md)
+- [A full receiver could not meet a sender that had restarted](full-receiver-and-sender-restart-lock-out-kafka-reader.md)
+- [Giving up a damaged end by hand dropped intact messages](giving-up-by-hand-drops-intact-messages.md)
+- [A group forgot a drain, or brought back one that was undone](group-forgets-a-drain.md)
+- [A group named saved messages as lost](group-names-saved-messages-as-lost.md)
+- [Kafka consumers jumped over pruned records, or back to the start](group-skips-pruned-records.md)
+- [A Kafka group from before a rollback skipped new records](group-skips-records-after-rollback.md)
+- [Growth lost messages if the new members began on a backup](growth-loses-messages-beside-seeded-members.md)
+- [Heartbeats, renewals and confirmations waited behind messages](heartbeats-lie-behind-a-backlog.md)
+- [A producer held commands back during an outage of the mesh](held-back-commands-pass-for-fresh.md)
+- [Under attack, honest relays are shown like droppers (open)](honest-relays-are-named-like-droppers.md)
+- [A follower whose background job hung kept every entry in memory](hung-follower-grows-without-bound.md)
+- [Other programs' names displaced an idle Kafka producer](idle-kafka-producer-is-fenced.md)
+- [Jitter with a little loss leaves a tenth of the path (open)](jitter-passes-for-a-queue.md)
+- [Sound Kafka batches were refused](kafka-batches-within-the-limits-are-refused.md)
+- [Idle Kafka connections stopped all producers, and a consumer too many got silence](kafka-crowds-stop-those-who-are-served.md)
+- [Members that served Kafka could not restart after a growth](kafka-endpoint-cannot-restart-after-a-growth.md)
+- [A Kafka group replayed after the sender's revision was lost](kafka-group-replays-after-the-senders-revision-is-lost.md)
+- [A Kafka group that had committed nothing skipped records at its next start](kafka-group-without-a-commit-skips.md)
+- [Kafka groups waited for one dead member](kafka-groups-wait-for-one-dead-member.md)
+- [A Kafka producer went on behind a failed record](kafka-producer-goes-on-after-a-failed-record.md)
+- [kafka-python stayed at an evacuated sender](kafka-python-stays-at-evacuated-sender.md)
+- [A named Kafka group could not join on a full disk](kafka-reader-cannot-join-on-a-full-disk.md)
+- [A Kafka retry of a pruned record got no offset, or was fenced](kafka-retry-of-a-pruned-record.md)
+- [kafkajs was told that a saved record had failed](kafkajs-retry-is-fenced.md)
+- [kafkajs reorders sends that overlap (open)](kafkajs-retry-reorders-records.md)
+- [Datagrams that came late or twice counted as lost](late-and-doubled-datagrams-count-as-lost.md)
+- [A late commit set a Kafka group back](late-commit-undoes-synchronous-commits.md)
+- [Open: a leader whose own link is narrow keeps the lead](leader-behind-a-narrow-link-stays.md)
+- [A leader that could not write or read kept the lead](leader-with-a-bad-disk-keeps-the-lead.md)
+- [A leader whose only neighbour led nowhere kept the lead](leader-without-a-path-never-hands-over.md)
+- [A frozen standby got a whole lease](lease-goes-to-a-frozen-standby.md)
+- [librdkafka reported saved records without an offset](librdkafka-is-acknowledged-without-an-offset.md)
+- [librdkafka never read after two assignments while the sender was away](librdkafka-stuck-after-a-second-assignment.md)
+- [librdkafka never read after NOT_COORDINATOR](librdkafka-stuck-after-not-coordinator.md)
+- [A link of 20 kbit/s carries next to nothing (open)](link-of-20-kbit.md)
+- [A link left working TCP for dead QUIC, and missed a throttle on the way back](links-stay-on-throttled-udp.md)
+- [Over a thousand named readers stopped a receiver group](many-named-readers-stop-a-receiver-group.md)
+- [A member confirmed a replacement that it never took](member-confirms-a-replacement-and-never-takes-it.md)
+- [A member behind a narrow line never caught up](members-time-transfers.md)
+- [Mended damage let the log outgrow `keep_bytes`](mended-damage-lets-the-log-outgrow-keep-bytes.md)
+- [`member remove R1` removed R2](name-in-capitals-signs-for-another-relay.md)
+- [Lines with queues of one datagram get under a third (open)](narrowest-lines-are-overrun.md)
+- [A needless overrule gave up a note that could not be read](needless-overrule-gives-up-an-unreadable-note.md)
+- [Readers with heartbeats died at a receiver that was yet to be upgraded](new-clients-die-at-an-older-receiver.md)
+- [A new holder died on its pruned mark](new-holder-dies-on-its-pruned-mark.md)
+- [New Kafka groups were refused after an upgrade](new-kafka-groups-refused-after-an-upgrade.md)
+- [A new producer took another's message for its own](new-producer-takes-anothers-message-for-its-own.md)
+- [Plain producers were refused while the status was good](new-root-key-locks-out-plain-producers.md)
+- [`scree status` took an older endpoint for no answer](new-status-cannot-read-old-endpoints.md)
+- [The newest folder did not end the stop beside a group](newest-folder-does-not-end-the-stop.md)
+- [Old or empty members had the newest one delete its log](newest-folder-is-wiped-when-it-is-put-back.md)
+- [An old backup lost its last commit](old-backup-loses-its-last-commit.md)
+- [A charter of another fork revived a key](older-charter-is-installed-and-revives-a-key.md)
+- [One hung read made the next start load the log](one-hung-read-makes-the-next-start-load-the-log.md)
+- [Another payload passed for saved during the sender's backfill](other-payload-is-called-saved-during-a-backfill.md)
+- [An overrule for a lost anchor gave up saved messages](overrule-for-a-lost-anchor-gives-up-saved-messages.md)
+- [A passing read error was told as a loss](passing-read-error-is-called-data-loss.md)
+- [A reader without a mark skipped messages after a rollback](plain-reader-skips-after-a-rollback.md)
+- [`plan` counted one provider three times](plan-counts-one-provider-twice.md)
+- [`Poll` said that nothing was confirmed](poll-says-nothing-is-confirmed.md)
+- [A power cut after `init` emptied the keys](power-cut-after-init-empties-the-keys.md)
+- [Producers never finished behind nginx](producers-never-finish-behind-nginx.md)
+- [A proxy's OK passed for the end of the stream](proxys-own-ok-passes-for-the-end.md)
+- [All nodes confirmed a withdrawal that none had applied](publish-confirms-a-withdrawal-that-nobody-took.md)
+- [A change on a full disk kept an endpoint from starting](publish-on-a-full-disk-keeps-endpoint-from-starting.md)
+- [`publish` took five seconds of silence for consent](publish-shuts-out-a-running-receiver.md)
+- [A published growth barred the start after a lost disk](published-growth-bars-the-start-after-a-lost-disk.md)
+- [Python built a request that the sender refuses](python-builds-a-request-that-is-refused.md)
+- [Python clients aborted behind nginx](python-clients-abort-behind-nginx.md)
+- [`receipt verify` accepted a retired key](receipt-verify-accepts-a-retired-key.md)
+- [The low watermark was taken for the first kept position](receivers-downtime-counts-as-age.md)
+- [The receiver's status was good while it was far behind](receivers-status-ok-while-far-behind.md)
+- [A member that was deployed afresh trusted a retired key](redeployed-member-trusts-a-retired-key.md)
+- [A replaced majority accepts what is never saved](replaced-majority-accepts-what-is-never-saved.md)
+- [A sender that knew of its replacement went on accepting](replaced-sender-knows-it-and-goes-on-accepting.md)
+- [A restart took 2.7 times the window in memory](restart-takes-twice-the-window-in-memory.md)
+- [`restate` brought a removed relay back](restate-merges-from-the-wrong-roster.md)
+- [`restate` overwrote the offline CA's own withdrawals](restate-reverses-the-refused-withdrawal.md)
+- [`restate` revived a key that `undo` had withdrawn](restate-revives-a-key-that-undo-withdrew.md)
+- [`restate` skipped a retirement](restate-revives-a-retired-key.md)
+- [A new volume replaced a log that it knew nothing of](restored-ca-is-published-without-restate.md)
+- [An endpoint that is restored whole trusts a key that was retired since](restored-endpoint-trusts-a-retired-key.md)
+- [Restored files counted as a copy before they were synced](restored-files-count-as-a-copy-before-they-are-synced.md)
+- [A full receiver held the reader that had to make room](restored-full-receiver-holds-its-reader.md)
+- [Restored groups gave saved positions away](restored-groups-give-saved-positions-away.md)
+- [A restored receiver took a displaced gateway for the holder](restored-receiver-has-two-holders.md)
+- [A resume with tickets never ended](resume-with-positions-hangs-after-pruning.md)
+- [A resuming producer loaded a whole log file](resuming-producer-loads-a-whole-log-file.md)
+- [A resuming producer waited for the sender's whole backfill](resuming-producer-waits-for-the-whole-backfill.md)
+- [An endpoint claimed a next key that it had lost](retire-is-published-though-the-next-key-is-gone.md)
+- [A retired endpoint drew clients away](retired-endpoint-switched-on-draws-clients-away.md)
+- [An overruled endpoint trusted a retired key](retired-key-counts-after-the-log-is-lost.md)
+- [A returning group dropped accepted messages without naming them](returning-group-drops-accepted-messages.md)
+- [A revoked intermediate authority still admitted clients](revoked-intermediate-still-admits.md)
+- [A revoked Kafka connection stayed open](revoked-kafka-connection-stays-open.md)
+- [A named Kafka group was set back into records that were then pruned](rewound-named-group-is-pruned.md)
+- [A rollback of groups can name the whole stream](rollback-of-groups-names-the-whole-stream.md)
+- [The guide's rolling restart stopped a group](rolling-restart-by-the-guide-stops-a-group.md)
+- [Scattered rot dropped accepted messages silently](scattered-rot-drops-accepted-messages-silently.md)
+- [The scheduled mode sends a storm of copies (open)](scheduled-mode-sends-a-storm-of-copies.md)
+- [The search starves the mesh that it searches (open)](search-starves-the-mesh.md)
+- [A second upgrade could not start after going back](second-upgrade-cannot-start-after-going-back.md)
+- [A group's second upgrade passed the check and stopped the stream](second-upgrade-of-a-group-stops-beside-left-anchors.md)
+- [A second upgrade passed the check and stopped the stream](second-upgrade-stops-the-stream.md)
+- [`send` used up its input although it could not connect](send-eats-input-when-it-cannot-connect.md)
+- [`send` signed several commands as one](send-joins-lines-that-end-in-cr.md)
+- [The sender kept a dead handle to its ring](sender-keeps-a-dead-handle-to-its-ring.md)
+- [The sender pruned the only copy after its disk had failed for a while](sender-prunes-the-only-copy-after-a-disk-outage.md)
+- [Leave for plain producers made the sender forget a rollback](senders-allow-plain-forgets-the-rollback.md)
+- [Nothing crossed a link with a round trip of over 5 s (partly fixed)](slow-handshakes-never-finish.md)
+- [Nothing crossed a black hole with an MTU under 576 bytes](small-mtu-carries-nothing.md)
+- [A small MTU between members stopped their group](small-mtu-stops-a-group.md)
+- [An overrule that was never spent accepted a later loss](spent-overrule-lets-saved-messages-go.md)
+- [A standby's pipeline lost its `scree confirm`](standby-pipeline-loses-its-confirm.md)
+- [A standby repeated confirmed commands](standby-repeats-acknowledged-confirmations.md)
+- [A standby skipped new commands after a rollback](standby-skips-new-commands-after-a-rollback.md)
+- [The status was good before an empty disk was backfilled](status-is-ok-before-an-empty-disk-is-backfilled.md)
+- [The status was good before an emptied member had anything](status-ok-before-an-emptied-member-is-refilled.md)
+- [A follower with a dead disk, or far behind, counted as a spare](status-ok-beside-a-follower-with-a-dead-disk.md)
+- [A file that came back short counted as a copy](status-ok-for-a-copy-that-is-gone.md)
+- [TCP keeps a lossy link after the policer is gone (open)](tcp-keeps-a-link-after-the-policer-is-gone.md)
+- [Throwaway Kafka groups shut out all new groups (open)](throwaway-groups-shut-out-all-new-groups.md)
+- [A search by time skips records after the sender's clock has stepped back (open)](time-search-after-a-clock-step.md)
+- [A search by time never ended in a large segment](time-search-never-ends.md)
+- [With two distant standbys, every other takeover takes 2.5 s](two-distant-standbys-take-over-late.md)
+- [A gateway that got the lease back skipped commands](two-handovers-make-gateways-skip.md)
+- [`undo` after `restate` went back to the backup](undo-after-restate-takes-back-missed-changes.md)
+- [`undo` reached only 19 changes](undo-reaches-only-19-changes.md)
+- [An interrupted `undo` was undone by its second run](undo-run-again-signs-the-mistake-again.md)
+- [An upgrade hid the intact messages before a gap](upgrade-hides-intact-messages-before-a-gap.md)
+- [`send --valid-for` began to count after an outage](valid-for-starts-only-after-the-outage.md)
+- [A bad TLS file held up a withdrawal](withdrawal-waits-for-tls-files.md)
+- [A wrong clock barred all new producers for good](wrong-clock-bars-all-new-producers-for-good.md)
 
 ### W: lost data and wrong answers
 

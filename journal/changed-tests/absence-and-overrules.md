@@ -22,3 +22,6 @@ beside the read errors, which would now be a false claim, and at its end waits f
 `a_sender_is_fenced_once_a_copy_of_its_disk_has_taken_over` in `plain/storage.rs` sent to the woken sender at once. Now and then that accepted
 the message before it had heard of its successor. The later overrule used to give that up unseen, and now rightly stops for it. The test
 waits for the fence before it sends. `an_overruled_sender_drops_its_unsaved_batches...` and its neighbours cover the other order.
+
+Another reader compared the latest rows, without running them. Two tests are **kinder,** and remain so. `it_begins_though_the_receivers_anchor_was_lost_first` passes with or without the stop.
+`an_overruled_sender_drops_its_unsaved_batches...` no longer demands `AcceptedMissing`, whatever its row says, since the order for `Unvouched` now gives those messages up. The others are as strict.

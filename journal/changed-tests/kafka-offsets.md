@@ -20,3 +20,5 @@ repository, and was not read.
 to lift the stop `Unvouched` too, which [it no longer does](absence-and-overrules.md). They now demand that stop and overrule it. The group must still be refused.
 
 `test_members_start_though_the_group_has_outgrown_their_brokers` found the leader by a good status, which now rightly warns of `brokers_missing`. It asks each member, and still demands a saved record.
+
+Another reader compared the latest ports, without running them. They keep their refusals, but accept any stop and not `Unvouched` by name. `test_members_start_though...` is **kinder:** it no longer needs a good status.

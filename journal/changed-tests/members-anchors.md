@@ -13,3 +13,6 @@
 
 A second reader compared rows two to five with their old forms. The named tests keep every assertion. The trial's two excuses are **kinder**, each by the
 case that is stated: a stop that takes an operator, and a demand for bookmarks. The first row's successor demands the same failure once all disks are lost.
+
+Another reader compared the last three rows, without running them. All keep their assertions. The excused member's test is **kinder:** it deletes that member's `contradicted` files
+without looking at them. In the test of full disks each wait has a bound, but the outer loop has none.
