@@ -14,7 +14,7 @@ SCRIPTS = sorted(str(path.relative_to(HERE)) for path in HERE.glob("*/*.*") if o
 ISOLATED = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 SHOWN, GONE = 1, 0
 PLAY_S_MAX = 240
-RELEASES = ["96a3072", "5d7c667"]
+RELEASES = ["96a3072", "5d7c667", "cdcd9d7f"]
 
 
 # Not strictly, since many are races or depend on the machine's speed.
