@@ -8,7 +8,7 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 [the guarantee](guarantee.md), [records](evidence.md) and [recovery](stream-recovery.md), in that order.
 [The glossary](glossary.md) explains the terms, the workloads and the attacks.
 
-[The bugs](bugs/README.md) have a list of their own, with one file for each.
+[The bugs](bugs/README.md) have a list of their own, with one file for each, and [what their fixes cost](cost-of-format-5.md).
 
 ## Where the work stands
 

@@ -9,4 +9,20 @@ cdcd9d7f against c1caf628, in three alternating runs on a machine of 32 cores, b
 | cdcd9d7f | 54-67 | 167-208 | 326-358 | 14.2-15.9 |
 | c1caf628 | 53-65 | 219-243 | 329-371 | 14.3-15.7 |
 
-All held the full rate, with no violation. The p99 is higher in each pair of runs, and the cause was not traced.
+The p99 is higher in each pair of runs, and the cause was not traced. The same way against c487f05c:
+
+    bench/play --seed 120902 'corvane --seconds 20' 'field --seconds 20'
+
+| | median wait, ms | p99, ms | cores |
+|---|---|---|---|
+| `corvane`, cdcd9d7f | 45-47 | 52-60 | 10.2-10.5 |
+| `corvane`, c487f05c | 47-48 | 55-59 | 10.2-10.8 |
+| `field`, cdcd9d7f | 62-66 | 77-99 | 12.2-12.8 |
+| `field`, c487f05c | 63-65 | 73-85 | 11.7-11.9 |
+
+All these runs held the full rate, with no violation.
+
+**The status is good later after a start,** since each file must open first. With a week's 369,000 files that took 39 s in two runs, against 3 s in one of cdcd9d7f. With 44 files it took 3.4 s, against 0.4.
+Those runs of `long-log-slows-stream` shared their cores with the whole test suite. Its own demand, on the mean wait, failed in the first. In the second it held, while cdcd9d7f failed it. So it has no verdict.
+
+**An upgrade** from cdcd9d7f kept everything in six cases, for single ends and groups. The stream waits while the ends' versions differ. That check was ported to expect the refusal of exclusive readers after a whole receiver group is restored.

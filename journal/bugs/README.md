@@ -33,7 +33,7 @@ Worst first: 3 losses, 11 wrong answers and 1 security hole, and then the stops 
 | stop | [a leader behind a narrow link stays](leader-behind-a-narrow-link-stays.md) | `test_one_members_narrow_link...` | not tried |
 | stop | [a full receiver that lacks messages holds its readers](restored-full-receiver-holds-its-reader.md) | **none** that fails | |
 | small | [distant standbys take over late](two-distant-standbys-take-over-late.md) | the script of that name | not tried |
-| path | [TCP keeps a link after the policer is gone](tcp-keeps-a-link-after-the-policer-is-gone.md); **new with a fix** | the script of that name | judge the answers anew |
+| path | [TCP keeps a link after the policer is gone](tcp-keeps-a-link-after-the-policer-is-gone.md); **likelier since a fix** | the script of that name | judge the answers anew |
 | path | [slow handshakes](slow-handshakes-never-finish.md), [far reordering](late-and-doubled-datagrams-count-as-lost.md) | named in each | partly mended |
 | path | [jitter](jitter-passes-for-a-queue.md), [the narrowest lines](narrowest-lines-are-overrun.md), [20 kbit/s](link-of-20-kbit.md), [copies](scheduled-mode-sends-a-storm-of-copies.md), [the search](search-starves-the-mesh.md) | scripts in `paths`, `mesh` and `trickle` | not tried |
 | path | [one of two narrowed paths goes unused](../changed-tests/draws-of-format-5.md) | `both_narrow_and_long_paths_are_used_on_every_seed` | not traced |
@@ -45,6 +45,7 @@ Worst first: 3 losses, 11 wrong answers and 1 security hole, and then the stops 
 - `echo N | scree confirm` may get past a running lease, and `scree confirm` waits for a commit for each line.
 - A fork that 0.4.0 has signed may pass for an ancestor, and lose its withdrawals. After `restate`, `undo --to N` means the restored CA's N. A stray file defeats the check for a redeployed end.
 - A start that borrows the reserve tries again with the same seed. A withheld `OUT_OF_SEQUENCE` is dropped if the call sends again first.
+- A quiet link that loses 40% can be held on TCP, as at cdcd9d7f. A black hole of 200 bytes carries next to nothing for over a minute.
 - With 200 named readers a group's `raft` file outgrows its reserve. A load of 900,000 messages at a group stalled once on busy cores, unexplained.
 
 **Still to do:** a model check of the members' anchors and of the mending of rot; the invariant of the last copy and the new faults in the main trial; a replay of all planted bugs; most suspected siblings;

@@ -1,8 +1,8 @@
 # TCP keeps a lossy link after the policer is gone (open)
 
-**Found by** an independent test of the links' fixes. It is new with them.
+**Found by** an independent test of the links' fixes. They have made it much likelier.
 
-**How it shows.** A link moves to TCP because UDP is throttled. The throttling ends. At 10% loss the link then carries 13 to 37 of 150 messages a second, and tries no UDP, in 4 of 4 runs. cdcd9d7f carries all 150.
+**How it shows.** A link moves to TCP because UDP is throttled. The throttling ends. At 10% loss the link then carries 13 to 37 of 150 messages a second, and tries no UDP, in 7 of 8 runs, against 1 of 6 at cdcd9d7f.
 
 **Cause.** In `judge_trial`, `is_answered_better` holds for the whole stay on TCP, which can last 1,024 periods.
 
