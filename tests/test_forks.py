@@ -82,3 +82,8 @@ listeners()
 """
     command = [sys.executable, "-c", program, *(Scripted(stack).address for _ in range(3))]
     assert subprocess.check_output(command, text=True, timeout=PATIENCE_S).split() == ["0", "3"]
+
+
+def test_no_thread_of_a_closed_client_is_left_at_a_fork(stack):
+    count = "print(sum(thread.name.startswith('scree ') for thread in __import__('threading').enumerate()))"
+    assert fork(stack, before="producer.close(); reader.close()", child="pass", after=count) == "works\n0\n"

@@ -117,6 +117,7 @@ A bug is fixed unless it is [listed above](#open).
 
 ### Found since cdcd9d7f
 
+- [A forked child hung although its parent had closed its clients](child-hangs-after-its-parents-clients-are-closed.md)
 - [Another stream's file was served in an old gap (partly open)](another-streams-file-is-served-in-an-old-gap.md)
 - [Any overrule lifts the stop for a log that is too old (open)](any-overrule-lifts-the-stop-for-a-log-too-old.md)
 - [The API chose HTTP/1.1](api-picks-http1-and-cannot-speak-it.md)

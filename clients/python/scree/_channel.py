@@ -3,6 +3,7 @@
 import math
 import os
 import re
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
@@ -31,6 +32,8 @@ _YOUNG_WAITS_MAX = 4
 # Only the words of an error tell silence from a close: those of a ping, of the keepalive and of the kernel.
 _SILENCE = re.compile("timeout|timed out", re.IGNORECASE)
 _FORK_ADVICE = "close all clients before a fork, or use multiprocessing's spawn or forkserver"
+# A closed client's threads may be in their longest pause.
+_FORK_WAIT_MAX_S = 2 * _RETRY_GAP_MAX_S
 _OPTIONS = {
     "grpc.keepalive_time_ms": 2000,
     "grpc.http2.max_pings_without_data": 0,
@@ -155,6 +158,19 @@ class Connection:
         for channel in self._controls:
             channel.close()
         self._unclosed.discard(self)
+
+
+def _await_closed_clients() -> None:
+    """`close` does not wait for a client's threads, and a child cannot use grpcio if one was in there at the fork."""
+    if not Connection._unclosed:
+        deadline = time.monotonic() + _FORK_WAIT_MAX_S
+        for thread in threading.enumerate():
+            if thread.name.startswith("scree ") and thread.is_alive() and thread is not threading.current_thread():
+                thread.join(max(0, deadline - time.monotonic()))
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(before=_await_closed_clients)
 
 
 def _find_outage(channels: list[grpc.Channel], tries: int = 3) -> grpc.Call | None:
