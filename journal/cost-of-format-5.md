@@ -1,24 +1,24 @@
 # What the fixes of format 5 cost
 
-cdcd9d7f against c1caf628, in three alternating runs on a machine of 32 cores, built without LTO. Each bug's file has the costs of its own fix, and [the changelog](../CHANGELOG.md) those in availability.
+cdcd9d7f against 13c4454c, in three alternating runs on a machine of 32 cores, built without LTO. Each bug's file has the costs of its own fix, and [the changelog](../CHANGELOG.md) those in availability.
 
     bench/play --seed 120901 'failover --seconds 25'
 
 | `failover` | median wait, ms | p99, ms | longest wait, ms | cores |
 |---|---|---|---|---|
 | cdcd9d7f | 54-67 | 167-208 | 326-358 | 14.2-15.9 |
-| c1caf628 | 53-65 | 219-243 | 329-371 | 14.3-15.7 |
+| 13c4454c | 53-65 | 219-243 | 329-371 | 14.3-15.7 |
 
-The p99 is higher in each pair of runs, and the cause was not traced. The same way against c487f05c:
+The p99 is higher in each pair of runs, and the cause was not traced. The same way against 746a64e1:
 
     bench/play --seed 120902 'corvane --seconds 20' 'field --seconds 20'
 
 | | median wait, ms | p99, ms | cores |
 |---|---|---|---|
 | `corvane`, cdcd9d7f | 45-47 | 52-60 | 10.2-10.5 |
-| `corvane`, c487f05c | 47-48 | 55-59 | 10.2-10.8 |
+| `corvane`, 746a64e1 | 47-48 | 55-59 | 10.2-10.8 |
 | `field`, cdcd9d7f | 62-66 | 77-99 | 12.2-12.8 |
-| `field`, c487f05c | 63-65 | 73-85 | 11.7-11.9 |
+| `field`, 746a64e1 | 63-65 | 73-85 | 11.7-11.9 |
 
 All these runs held the full rate, with no violation.
 
