@@ -17,7 +17,7 @@ A group kept everything in its members' data folders, which are what operators b
 | **Note each commit marker** | It is committed, so any one member's word is true. The receiver waits for markers anyway |
 
 The label has the log's rank, so a lost confirmation or ballot shows as well as a lost message. It also has the last epoch, which
-keeps fencing tokens rising, and the ends of six incarnations. Without those a rollback named every position from 1.
+keeps fencing tokens rising, and the ends of 24 incarnations. Without those a rollback named every position from 1. A sender's says whether it is drained.
 
 ## What a label proves
 
@@ -28,12 +28,10 @@ keeps fencing tokens rising, and the ends of six incarnations. Without those a r
 ## Costs
 
 - The receiver syncs two files for each marker, side by side. A confirmation now waits for a marker, which is one more sync.
-- The sender syncs a marker every 50 ms while its log grows. No answer waits for it.
+- The sender syncs a marker every 20 ms while its log grows, and when it rests. ["Accepted" waits for it.](bugs/group-does-not-name-its-last-messages.md)
 - A member whose anchor fails counts as one whose disk fails.
 
 ## Limits
 
-- The sender's labels lag by up to 50 ms, so what it names after the loss of all its data folders can be short by that much.
-- After more than five changes of the sender's leader since a backup, a rollback names too many positions. So it
-  [can after one](bugs/rollback-of-groups-names-the-whole-stream.md), within 50 ms of that leader's first batch.
+- After more than 23 changes of the sender's leader since a backup, a rollback names too many positions, as after 24 starts of a single sender.
 - Members that are restored with their anchors, at both ends, are noticed only by a mark or a bookmark.

@@ -13,4 +13,4 @@ such a note, and a leader that has one proposes it.
 **Test.** `testing/trial/tests/groups/drains.rs`, and `a_member_that_loses_its_disk_gets_the_order_back` in
 `crates/scree/tests/plain/draining.rs`.
 
-**Cost.** A group without a leader can be neither drained nor opened. One that loses all its disks still forgets the order.
+**Cost.** A group without a leader can be neither drained nor opened.

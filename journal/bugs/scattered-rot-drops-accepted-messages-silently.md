@@ -14,5 +14,4 @@ next entry, so it gets back a log that it has had, and the rules of elections st
 **Test.** `members_that_are_each_damaged_elsewhere_lose_nothing` and
 `what_follows_a_batch_that_is_damaged_everywhere_is_kept_and_reported`, in `testing/trial/tests/groups/wrong_folders.rs`.
 
-**Limits.** The batches are only kept and reported if the members restart again before they have met, or if the candidate's snapshot
-lies beyond the gap. Reading them back from the files would also take the entries between them, which a start drops.
+**Since.** That left three cases, and [the exchange was turned round](rot-beside-a-laggard-drops-accepted-messages.md).

@@ -41,7 +41,9 @@ pub use member::{
     BadFrame, Config, Event, Member, MemberReport, Read, Refusal, Report, Standing, Stranding, Transmit, Wait,
 };
 pub use roster::{BadRoster, Holder, Roster, Seat};
-pub use store::{Hooks, OnDamage, OpenError, Recovered, Store, check_end, found, found_with_batches, is_founded};
+pub use store::{
+    Hooks, OnDamage, OpenError, Recovered, Store, check_end, found, found_with_batches, has_served, is_founded,
+};
 pub use stranded::Stranded;
 pub use wire::Fitness;
 pub use witness::{Introduction, RecoveryEpoch, Superseded, Witness};

@@ -1,4 +1,4 @@
-//! The intact entries that follow damage in a member's log. Their digests show which entries belong in the gap.
+//! The intact entries that follow damage in a member's log. Their digests show which logs they can follow.
 
 use std::collections::BTreeMap;
 
@@ -8,24 +8,25 @@ use crate::entry::{Entry, Kind, Point};
 
 #[derive(Default)]
 pub struct Stranded {
-    /// By their first position.
-    pub(crate) batches: BTreeMap<u64, (Record, Tag)>,
-    /// All other entries, by index.
-    pub(crate) registered: BTreeMap<u64, Entry>,
+    /// By their first position and their tag.
+    pub(crate) batches: BTreeMap<(u64, Tag), Record>,
+    /// All other entries.
+    pub(crate) registered: Vec<Entry>,
 }
 
 impl Stranded {
-    pub(crate) fn has_batches_after(&self, point: Point) -> bool {
-        self.batches.range(point.position + 1..).next().is_some()
+    pub(crate) fn is_empty(&self) -> bool {
+        self.batches.is_empty()
     }
 
     /// The entry that this log had after that point, if it had the point.
     pub(crate) fn entry_after(&self, point: Point) -> Option<Entry> {
-        if let Some(stored) = self.registered.get(&(point.index + 1)) {
-            return point.next(stored.kind, stored.body.clone()).filter(|next| next == stored);
-        }
-        let (record, tag) = self.batches.get(&(point.position + 1))?;
-        batch_after(point, record.clone()).filter(|next| next.point.digest == *tag)
+        let follows = |it: &&Entry| point.next(it.kind, it.body.clone()).as_ref() == Some(it);
+        let registered = self.registered.iter().filter(|it| it.point.index == point.index + 1).find(follows);
+        let mut batches = self.batches.range((point.position + 1, Tag::MIN)..=(point.position + 1, Tag::MAX));
+        registered.cloned().or_else(|| {
+            batches.find_map(|(&(_, tag), it)| batch_after(point, it.clone()).filter(|next| next.point.digest == tag))
+        })
     }
 }
 

@@ -84,9 +84,9 @@ pub enum Body {
     /// The blobs are the application's, and no part of the log.
     Direct,
     Crossing(Crossing),
-    /// In place of a vote: the author's log is damaged after this point.
+    /// Answers a filling: the author's log now ends here.
     Gap(Point),
-    /// Some of what follows that point, or nothing if the author lacks it. Each entry has a blob.
+    /// In place of a vote: some of what has followed that point in the author's damaged log. Each entry has a blob.
     Filling {
         after: Point,
         entries: Vec<Kind>,

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::atomic::Ordering;
 
 use crate::record::Scanner;
-use crate::{Cut, Log, Offcut, Record, is_damage, or_if_gone};
+use crate::{Cut, Log, Offcut, Record, Tag, is_damage, or_if_gone};
 
 impl Log {
     /// The last positions first. The folder is listed only while it may have any, since an operator may remove them.
@@ -21,13 +21,22 @@ impl Log {
 
     /// Shows its intact records in order. Says whether the device has read all of it.
     pub fn read_offcut(&self, offcut: &Offcut, mut visit: impl FnMut(Record) -> io::Result<()>) -> io::Result<bool> {
+        self.read_tagged_offcut(offcut, |record, _| visit(record))
+    }
+
+    /// The same, with their tags.
+    pub fn read_tagged_offcut(
+        &self,
+        offcut: &Offcut,
+        mut visit: impl FnMut(Record, Option<Tag>) -> io::Result<()>,
+    ) -> io::Result<bool> {
         let mut scanner = match self.disk().open_to_read(&offcut.name()) {
             Err(error) if is_damage(&error) || error.kind() == io::ErrorKind::NotFound => return Ok(false),
             file => Scanner::new(file?, offcut.segment.id.salt),
         };
         while let Some(entry) = scanner.next(offcut.segment.bytes)? {
             if !entry.record.span.is_empty() && offcut.span().contains(entry.record.span.last) {
-                visit(entry.record)?;
+                visit(entry.record, entry.tag)?;
             }
         }
         Ok(scanner.bad_until == 0)

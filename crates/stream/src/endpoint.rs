@@ -13,6 +13,7 @@ use crate::given_up::GivenUp;
 use crate::identity::Identity;
 use crate::recovery::anchored::Anchoring;
 use crate::recovery::tenure::Tenure;
+use crate::recovery::writer_epochs::WriterEpoch;
 use crate::store::Recovered;
 use crate::{Done, Job, MeshCall, OpenError, Receipt, Report, Settings, Store, Worker};
 
@@ -54,6 +55,16 @@ pub trait Machine: Endpoint + Sized {
     /// By a sender, since it was made.
     fn given_up(&self) -> Option<&GivenUp> {
         None
+    }
+
+    /// That of a sender's batches.
+    fn writer_epoch(&self) -> Option<WriterEpoch> {
+        None
+    }
+
+    /// A sender may call its messages accepted up to `position`. Says whether others wait for nothing else.
+    fn note_vouched(&mut self, _position: u64) -> bool {
+        false
     }
 
     /// Of a sender that steps down. No producer has heard of a higher one.

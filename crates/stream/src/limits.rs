@@ -96,6 +96,8 @@ pub const SEARCH_POSITIONS_MAX: u64 = 8192;
 /// A start replays the log from the last checkpoint. One is taken after this long, or after this much was appended.
 pub const CHECKPOINT_PERIOD: Duration = Duration::from_secs(1);
 pub const REPLAY_BYTES: u64 = 32 << 20;
+/// Or after this much of a group's notes. They share a register, whose copies must fit the reserve of a full disk.
+pub const CHECKPOINT_NOTE_BYTES: u64 = RESERVE_BYTES_MAX / 16;
 /// Once so much more has been appended, the commit worker takes the checkpoint itself.
 pub const CHECKPOINT_LATE_BYTES_MAX: u64 = 128 << 20;
 /// A milestone is taken after this many segments. So a backup that is restored over the folder adds as many to a replay.

@@ -93,7 +93,6 @@ impl Member {
     }
 
     pub(super) fn note_leader(&mut self) {
-        self.mending = Default::default();
         (self.election.leader_heard_at, self.election.lost_campaigns) = (Some(self.tick), 0);
         self.restart_timer();
     }
@@ -106,6 +105,7 @@ impl Member {
         }
         if self.leader().is_some() && self.replica.is_current() && self.replica.committed().term == term {
             (self.election.excused, self.election.lost_campaigns) = (0, 0);
+            self.mending = Default::default();
         }
     }
 
@@ -125,7 +125,7 @@ impl Member {
                 let refusal = Body::vote(campaign == Campaign::PreVote, false);
                 return self.send(seat, refusal, Vec::new());
             }
-            Body::VoteRequest { last_index, .. } if !header.is_current && self.ask_for_gap(seat, last_index) => return,
+            Body::VoteRequest { last_index, .. } if self.offer_stranded(seat, last_index) => return,
             Body::VoteRequest { campaign: Campaign::PreVote, rank, last_index, last_term } => {
                 self.weigh_rival(seat, (rank, last_term, last_index));
             }
@@ -150,9 +150,6 @@ impl Member {
         if is_warm || is_unanimous && are_configured && are_known && self.has_majority(|seat| voters.contains(&seat)) {
             if !is_warm && !round.is_pre_vote {
                 voters.iter().for_each(|&seat| self.peers[seat].elected_in = Some(round.term));
-            }
-            if !round.is_pre_vote {
-                self.mending = Default::default();
             }
             self.replica.win(round, &voters, !is_warm);
         }

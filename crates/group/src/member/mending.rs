@@ -1,7 +1,7 @@
-//! A member that has started on a damaged log fills the gap from a candidate's before it votes in a cold election.
+//! A member that has started on a damaged log gives a candidate what follows the damage, before it votes.
 //!
-//! It may have the only copy of what follows, if the others are damaged further on. It takes only entries that lead to
-//! its own, so it gets back a log that it has had.
+//! It may have the only copy of that, if the others lag or are damaged further on. The digests show that its log has had
+//! the candidate's end. So the candidate gets no other log than an undamaged voter could have won with.
 
 use std::iter::successors;
 
@@ -12,14 +12,12 @@ use crate::roster::Seat;
 use crate::stranded::Stranded;
 use crate::wire::Body;
 
-/// It ends with the first order of a leader.
+/// It lasts until this member is current.
 #[derive(Default)]
 pub struct Mending {
     stranded: Stranded,
-    /// They follow the log's end, and have yet to meet a stranded entry.
-    fetched: Vec<Entry>,
-    /// By seat, the last index of the log that is being asked, and whether that has turned out to be of no help.
-    asked: [Option<(u64, bool)>; 5],
+    /// By seat, the end of its log when it was last given entries, and whether it has taken none of them.
+    offered: [Option<(Point, bool)>; 5],
 }
 
 impl Mending {
@@ -29,56 +27,64 @@ impl Mending {
 }
 
 impl Member {
-    /// Says whether the candidate must wait for its vote. Its next request repeats a question that is lost.
-    pub(super) fn ask_for_gap(&mut self, seat: Seat, last_index: u64) -> bool {
-        let (after, asked) = (self.fetched_end(), &mut self.mending.asked[seat]);
-        let is_due = last_index > after.index && *asked != Some((last_index, true));
-        if is_due && self.mending.stranded.has_batches_after(self.replica.tail().end()) {
-            *asked = Some((last_index, false));
-            self.send(seat, Body::Gap(after), Vec::new());
-            return true;
+    /// Says whether the candidate must wait for its vote. Its next request makes up for a frame that is lost.
+    pub(super) fn offer_stranded(&mut self, seat: Seat, last_index: u64) -> bool {
+        match self.peers[seat].end().filter(|end| end.index == last_index) {
+            Some(end) => self.mending.offered[seat] != Some((end, true)) && self.give_after(seat, end),
+            None => !self.mending.stranded.is_empty(),
         }
-        false
     }
 
-    pub(super) fn handle_gap(&mut self, seat: Seat, after: Point) {
-        let (tail, mut bytes) = (self.replica.tail(), 0);
-        let following =
-            (after.index.saturating_add(1)..).map_while(|index| tail.entry(index).filter(|_| tail.holds(after)));
-        let fits = |entry: &&Entry| (bytes < APPEND_BYTES && !is_adoption(entry), bytes += entry.bytes()).0;
-        let taken = following.take(APPEND_ENTRIES_MAX).take_while(fits);
-        let (entries, blobs) = taken.map(|entry| (entry.kind, entry.body.clone())).unzip();
-        self.send(seat, Body::Filling { after, entries }, blobs);
+    pub(super) fn handle_gap(&mut self, seat: Seat, end: Point) {
+        match &mut self.mending.offered[seat] {
+            Some((after, is_refused)) if *after == end => *is_refused = true,
+            _ => drop(self.give_after(seat, end)),
+        }
     }
 
-    pub(super) fn handle_filling(&mut self, seat: Seat, after: Point, entries: Vec<Entry>) {
-        let Some((last_index, false)) = self.mending.asked[seat].filter(|_| after == self.fetched_end()) else {
+    /// A current majority needs none of this, since it has all that was committed.
+    pub(super) fn handle_filling(&mut self, seat: Seat, after: Point, mut entries: Vec<Entry>) {
+        let is_warm = self.replica.is_current() && self.sound_members() >= self.config.roster.majority();
+        if is_warm || self.leader().is_some() || self.replica.writes.is_full() || after != self.end() {
             return;
-        };
-        let is_of_use = !entries.is_empty() && self.mending.stranded.has_batches_after(after);
-        let term = self.replica.term();
-        let may_follow = |entry: &Entry| entry.point.term <= term && !is_adoption(entry);
-        for entry in entries.into_iter().take_while(may_follow) {
-            let Mending { stranded, fetched, .. } = &mut self.mending;
-            let next = |point| stranded.entry_after(point).filter(may_follow);
-            let own: Vec<Entry> = successors(next(entry.point), |last| next(last.point)).collect();
-            fetched.push(entry);
-            if !own.is_empty() {
-                self.replica.restore(fetched.drain(..).chain(own));
-                break;
-            }
         }
-        if !is_of_use || self.fetched_end() == after || !self.ask_for_gap(seat, last_index) {
-            (self.mending.asked[seat], self.mending.fetched) = (Some((last_index, true)), Vec::new());
+        entries.extend(self.stranded_after(entries.last().map_or(after, |last| last.point)));
+        let term = self.replica.term();
+        if !self.replica.tail().is_adopting() {
+            self.replica.restore(entries.into_iter().take_while(|entry| may_be_given(entry, term)));
+        }
+        self.send(seat, Body::Gap(self.end()), Vec::new());
+    }
+
+    /// Says whether it has any.
+    fn give_after(&mut self, seat: Seat, after: Point) -> bool {
+        let mut bytes = 0;
+        let fits = |entry: &Entry| (bytes < APPEND_BYTES, bytes += entry.bytes()).0;
+        let given = self.stranded_after(after).take(APPEND_ENTRIES_MAX).take_while(fits);
+        let (entries, blobs): (Vec<_>, _) = given.map(|entry| (entry.kind, entry.body)).unzip();
+        let has_any = !entries.is_empty();
+        if has_any {
+            self.mending.offered[seat] = Some((after, false));
+            self.send(seat, Body::Filling { after, entries }, blobs);
+        }
+        has_any
+    }
+
+    /// At a start. A crash may have come after the gap was filled, and before the rest was written again.
+    pub(super) fn take_own_stranded(&mut self) {
+        let entries: Vec<Entry> = self.stranded_after(self.end()).collect();
+        if !entries.is_empty() && !self.replica.tail().is_adopting() {
+            self.replica.restore(entries.into_iter());
         }
     }
 
-    fn fetched_end(&self) -> Point {
-        self.mending.fetched.last().map_or(self.replica.tail().end(), |last| last.point)
+    fn stranded_after(&self, point: Point) -> impl Iterator<Item = Entry> {
+        let next = |point| self.mending.stranded.entry_after(point).filter(|it| may_be_given(it, self.replica.term()));
+        successors(next(point), move |last| next(last.point))
     }
 }
 
-/// No batch follows one in a stored log.
-fn is_adoption(entry: &Entry) -> bool {
-    matches!(entry.kind, Kind::Adopt { .. })
+/// No batch follows an adoption in a stored log.
+fn may_be_given(entry: &Entry, term: u64) -> bool {
+    entry.point.term <= term && !matches!(entry.kind, Kind::Adopt { .. })
 }

@@ -97,7 +97,7 @@ impl Member {
         if !is_stored {
             replica.writes.push(Step::Roster(config.roster.signed().clone()));
         }
-        Ok(Member {
+        let mut member = Member {
             config,
             configured,
             carried_over: None,
@@ -116,7 +116,9 @@ impl Member {
             statuses_sent: 0,
             tick: 0,
             next_tick_at: now,
-        })
+        };
+        member.take_own_stranded();
+        Ok(member)
     }
 
     pub fn seat(&self) -> Seat {

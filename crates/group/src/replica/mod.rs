@@ -255,14 +255,16 @@ impl Replica {
         self.begin_incarnation();
     }
 
-    /// Appends entries that this log had before it was damaged. No leader may have been heard since the start.
+    /// Appends entries that have followed this log's end in one that was damaged. It must know of no leader.
     pub fn restore(&mut self, entries: impl Iterator<Item = Entry>) {
+        let (committed, persisted) = (self.raft.raft_log.committed, self.raft.raft_log.persisted);
         let mut tail = std::mem::replace(&mut self.raft.mut_store().tail, Tail::new(Snapshot::default()));
         for entry in entries {
             self.writes.append(&entry);
             tail.push(entry);
         }
         self.start_anew(self.term(), tail);
+        (self.raft.raft_log.committed, self.raft.raft_log.persisted) = (committed, persisted);
     }
 
     fn start_anew(&mut self, term: u64, tail: Tail) {

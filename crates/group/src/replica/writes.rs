@@ -21,8 +21,10 @@ pub struct Writes {
     vouched: Point,
     label: Option<Label>,
     snapshots: u64,
-    /// It may not overtake the writes before it.
-    compaction: Option<(Barrier, Step)>,
+    /// With the writes before it, and its position.
+    compaction: Option<(Barrier, u64, Step)>,
+    /// The last write that takes something out of the log.
+    last_cut: Barrier,
     workers: [Slot; 2],
 }
 
@@ -51,7 +53,9 @@ impl Writes {
     pub fn push(&mut self, step: Step) {
         // Elections may go on for ever around a member whose disk hangs.
         self.steps.pop_back_if(|last| matches!((last, &step), (Step::Term(_), Step::Term(_))));
+        let cuts = matches!(step, Step::Cut { .. } | Step::Clear { .. } | Step::Adopt { .. } | Step::Install { .. });
         self.steps.push_back(step);
+        self.last_cut = if cuts { self.barrier() } else { self.last_cut };
     }
 
     pub fn append(&mut self, entry: &Entry) {
@@ -68,7 +72,8 @@ impl Writes {
     }
 
     pub fn compact(&mut self, snapshot: Snapshot) {
-        self.compaction = Some((self.barrier(), Step::Compact { version: self.next_version(), snapshot }));
+        let (position, version) = (snapshot.point.position, self.next_version());
+        self.compaction = Some((self.barrier(), position, Step::Compact { version, snapshot }));
     }
 
     pub fn adopt(&mut self, snapshot: Snapshot) {
@@ -104,7 +109,13 @@ impl Writes {
                 self.running_bytes = std::mem::take(&mut self.queued_bytes);
                 std::mem::take(&mut self.steps)
             }
-            Worker::Background => [self.compaction.take_if(|(barrier, _)| *barrier <= self.done)?.1].into(),
+            // It needs only its own batches. On a full disk, the other writes may need the room that it makes.
+            Worker::Background => {
+                let has_batches = |position| self.last_cut <= self.done && position <= self.synced.position;
+                let is_due =
+                    |(barrier, position, _): &mut (Barrier, u64, Step)| *barrier <= self.done || has_batches(*position);
+                [self.compaction.take_if(is_due)?.2].into()
+            }
         };
         slot.age = Some(0);
         Some(Job {

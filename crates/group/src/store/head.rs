@@ -1,6 +1,6 @@
 //! Where the log grows: the register `raft` and the open segment.
 
-use std::io;
+use std::io::{self, Read};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -23,6 +23,9 @@ struct Value {
     roster: Option<Signed<Roster>>,
     /// All but batches, in order.
     entries: Vec<Entry>,
+    /// Those that a start has cut with the batches around them, which it has set aside. Format 4 lacks them.
+    #[borsh(deserialize_with = "read_if_any")]
+    stranded: Vec<Entry>,
 }
 
 impl Head {
@@ -41,6 +44,17 @@ impl Head {
 
     pub fn entries(&self) -> &[Entry] {
         &self.value.entries
+    }
+
+    pub fn stranded(&self) -> &[Entry] {
+        &self.value.stranded
+    }
+
+    /// Precedes a cut, and keeps a copy of what that takes until a snapshot has passed it.
+    pub fn strand_after(&mut self, index: u64) {
+        let is_new = |entry: &&Entry| entry.point.index > index && !self.stranded().contains(entry);
+        let later: Vec<Entry> = self.entries().iter().filter(is_new).cloned().collect();
+        later.into_iter().for_each(|entry| self.change().stranded.push(entry));
     }
 
     pub fn set_term(&mut self, term: u64) {
@@ -67,6 +81,7 @@ impl Head {
         let mut covered = self.entries().iter().take_while(|entry| entry.point.index <= compacted);
         if !self.is_synced || covered.any(|entry| matches!(entry.kind, Kind::Adopt { .. })) {
             self.change().entries.retain(|entry| entry.point.index > compacted);
+            self.change().stranded.retain(|entry| entry.point.index > compacted);
             self.register.store(&scree_base::encode(&self.value))?;
             self.is_synced = true;
         }
@@ -93,4 +108,8 @@ impl Head {
 fn read(disk: Arc<dyn Disk>) -> io::Result<(Register, Value)> {
     let (register, stored) = Register::open(disk, "raft")?;
     Ok((register, stored.map(|bytes| borsh::from_slice(&bytes)).transpose()?.unwrap_or_default()))
+}
+
+fn read_if_any(reader: &mut impl Read) -> io::Result<Vec<Entry>> {
+    Vec::deserialize_reader(&mut reader.chain(&[0; 4][..]))
 }

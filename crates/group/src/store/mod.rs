@@ -183,6 +183,11 @@ pub fn check_end(disk: Arc<dyn Disk>, end: NodeId) -> Result<(), OpenError> {
     stored.filter(|&stored| stored != end).map_or(Ok(()), |other| Err(OpenError::OtherEnd(other)))
 }
 
+/// Whether a member has run on the folder.
+pub fn has_served(disk: Arc<dyn Disk>) -> io::Result<bool> {
+    Ok(Head::stored_roster(disk)?.is_some())
+}
+
 /// Whether the folder has a snapshot.
 pub fn is_founded(disk: Arc<dyn Disk>) -> io::Result<bool> {
     Ok(Snapshots::open(disk)?.1.is_some())
@@ -206,7 +211,7 @@ impl Store {
             return Err(OpenError::NoSnapshot);
         }
         let (slate, vouched) = open_commit_marker(disk.clone())?;
-        let (head, snapshot) = (Head::open(disk, &log)?, snapshot.unwrap_or_default());
+        let (mut head, snapshot) = (Head::open(disk, &log)?, snapshot.unwrap_or_default());
         let recovery::Replay { entries, position, is_damaged, is_unreadable } =
             recovery::replay(&log, snapshot.point, head.entries(), bytes_max)?;
         if is_unreadable {
@@ -219,8 +224,9 @@ impl Store {
         // In a backup the snapshot can be later than the register.
         let end = entries.last().map_or(snapshot.point, |entry| entry.point);
         let term = term.max(end.term);
-        let bytes_left = bytes_max.saturating_sub(entries.iter().map(Entry::bytes).sum());
-        let stranded = recovery::stranded(&log, end, head.entries(), if is_damaged { bytes_left } else { 0 })?;
+        if is_damaged || log.offcuts()?.iter().any(|offcut| recovery::may_follow(offcut, position)) {
+            head.strand_after(index);
+        }
         let cut = match is_damaged {
             true if end.recovery_epoch() == recovery_epoch_of(term) => Cut::Stranded(end.recovery_epoch()),
             true => Cut::Doubtful,
@@ -234,6 +240,9 @@ impl Store {
         // What is left over would otherwise be counted into the log that grows over it.
         store.take(&Step::Cut { index, position: Some(position), cut }, &())?;
         lock(&store.0.head).sync(snapshot.point.index)?;
+        let bytes_left = bytes_max.saturating_sub(entries.iter().map(Entry::bytes).sum());
+        let batches = recovery::stranded(&store.0.log, position, bytes_left)?;
+        let stranded = Stranded { batches, registered: lock(&store.0.head).stranded().to_vec() };
         Ok((store, Recovered { term, roster, snapshot, entries, vouched, dropped, stranded }))
     }
 

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use scree_log::{Cursor, Cut, Log};
+use scree_log::{Cursor, Cut, Log, Offcut, Record, Tag};
 
 use super::OpenError;
 use crate::entry::{Entry, Kind, Point};
-use crate::stranded::{Stranded, batch_after};
+use crate::stranded::batch_after;
 
 pub struct Replay {
     pub entries: Vec<Entry>,
@@ -52,21 +52,24 @@ pub fn cut_dead_copies(log: &Log, start: Point, entries: &[Entry], cut: Cut) -> 
     log.cut_where(start.position, cut, |record| bodies.get(&record.span.first) != Some(&&record.body))
 }
 
-/// What is intact beyond `end`, within `bytes_left`.
-pub fn stranded(log: &Log, end: Point, registered: &[Entry], mut bytes_left: usize) -> io::Result<Stranded> {
-    let later = registered.iter().filter(|entry| entry.point.index > end.index);
-    let mut stranded =
-        Stranded { registered: later.map(|it| (it.point.index, it.clone())).collect(), ..Stranded::default() };
-    let mut cursor = Cursor::new(log, end.position + 1);
-    while bytes_left > 0 {
-        if let Some((record, tag)) = cursor.read_tagged(|record, tag| Some((record, tag)))? {
-            bytes_left = bytes_left.saturating_sub(record.body.len());
-            stranded.batches.insert(record.span.first, (record, tag));
-        } else if let Some(next) = log.held().iter().map(|span| span.first).find(|&first| first > cursor.position()) {
-            cursor.seek(next);
-        } else {
+/// The batches beyond `position` that this start or an earlier one has set aside, within `bytes_left`.
+pub fn stranded(log: &Log, position: u64, mut bytes_left: usize) -> io::Result<BTreeMap<(u64, Tag), Record>> {
+    let mut batches = BTreeMap::new();
+    for offcut in log.offcuts()?.iter().rev().filter(|offcut| may_follow(offcut, position)) {
+        if bytes_left == 0 {
             break;
         }
+        log.read_tagged_offcut(offcut, |record, tag| {
+            if let Some(tag) = tag.filter(|_| record.span.first > position) {
+                bytes_left = bytes_left.saturating_sub(record.body.len());
+                batches.insert((record.span.first, tag), record);
+            }
+            Ok(())
+        })?;
     }
-    Ok(stranded)
+    Ok(batches)
+}
+
+pub fn may_follow(offcut: &Offcut, position: u64) -> bool {
+    offcut.span().last > position && matches!(offcut.cut, Cut::Stranded(_) | Cut::Doubtful)
 }

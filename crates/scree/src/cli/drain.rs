@@ -32,7 +32,7 @@ impl Drain {
     pub fn run(self) -> Result<()> {
         let answers = self.admins.ask_all()?;
         ensure!(answers[0].status.summary.node.end() == NodeId::SENDER, "only the sender can be drained");
-        // Once every member has the order, it outlasts the loss of all disks but one.
+        // Once every member has the order, it outlasts the loss of all machines but one.
         let untold = silent_members(&answers, &self.without).join(" and ");
         ensure!(
             untold.is_empty(),
@@ -48,11 +48,17 @@ impl Drain {
         if self.undo { Ok(()) } else { self.await_saved() }
     }
 
-    /// A group's leader commits it, so it may have to be given again after an election.
+    /// Only a group's leader need take it, so it may have to be given again after an election.
     fn order(&self) -> Result<()> {
-        let Answer { admin, status, .. } = self.admins.ask_for_end()?;
-        let (node, path) = (status.summary.node, if self.undo { "/intake/open" } else { "/intake/close" });
-        say(&format!("{node} {}", admin.order(path).with_context(|| format!("{node} refuses"))?));
+        let (answers, path) = (self.admins.ask()?, if self.undo { "/intake/open" } else { "/intake/close" });
+        let node = answers[0].status.summary.node;
+        let words = answers[0].admin.order(path).with_context(|| format!("{node} refuses"))?;
+        for Answer { admin, status: Status { summary, .. }, .. } in self.admins.ask_all()? {
+            if summary.intake_closed == self.undo && !self.without.contains(&summary.node) {
+                admin.order(path).with_context(|| format!("{node} {words}, but {} lacks the order", summary.node))?;
+            }
+        }
+        say(&format!("{node} {words}"));
         Ok(())
     }
 

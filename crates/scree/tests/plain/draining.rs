@@ -1,7 +1,11 @@
 //! `scree drain`
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpListener;
 use std::process::Stdio;
+use std::sync::mpsc;
+use std::thread;
 
 use crate::groups::SENDERS;
 use crate::mesh::{Mesh, Process, wait_until};
@@ -55,7 +59,9 @@ fn it_fails_at_once_if_the_group_loses_the_order_with_all_its_disks() {
     let drain = mesh.command(&format!("drain {}", mesh.at(&SENDERS))).stderr(Stdio::piped()).spawn().unwrap();
     wait_until("all are closed", || SENDERS.iter().all(|member| mesh.status(member)["intake_closed"] == true));
     SENDERS.into_iter().for_each(|member| mesh.kill(member));
-    SENDERS.iter().for_each(|member| fs::remove_dir_all(mesh.path(&format!("{member}/data"))).unwrap());
+    for folder in ["data", "config.anchor"] {
+        SENDERS.iter().for_each(|member| fs::remove_dir_all(mesh.path(member).join(folder)).unwrap());
+    }
     SENDERS.into_iter().chain(["r0"]).for_each(|node| mesh.start(node));
     let words = String::from_utf8(drain.wait_with_output().unwrap().stderr).unwrap();
     assert!(words.contains("takes messages again"), "{words}");
@@ -73,4 +79,26 @@ fn every_member_must_be_told_so_that_no_successor_takes_messages() {
     wait_until("another leads", || others.iter().any(|member| mesh.get(member, "/readyz").0 == 200));
     mesh.fail("send --patience 1", "refused\n", "gave up");
     assert!(mesh.succeed(&format!("{drain} --without {leader}"), "").ends_with("through position 1.\n"));
+}
+
+/// The follower's stand-in keeps the order for itself, as a member of 0.4.0 does.
+#[test]
+fn an_order_is_answered_only_once_each_member_has_it() {
+    let mesh = Mesh::running_groups();
+    let [leader, other, follower] = mesh.await_whole(SENDERS);
+    mesh.succeed(&format!("drain {}", mesh.at(&SENDERS)), "");
+    let (closed, admin) = (mesh.status(follower), TcpListener::bind("127.0.0.1:0").unwrap());
+    let undo = format!("drain --undo {},{}", mesh.at(&[leader, other]), admin.local_addr().unwrap());
+    let (sender, requests) = mpsc::channel();
+    thread::spawn(move || {
+        for mut caller in admin.incoming().flatten() {
+            let mut request = [0; 4096];
+            let length = caller.read(&mut request).unwrap();
+            sender.send(request[..length].to_vec()).unwrap();
+            write!(caller, "HTTP/1.0 200 OK\r\n\r\n{closed}").ok();
+        }
+    });
+    mesh.succeed(&undo, "");
+    assert!(requests.try_iter().any(|request| request.starts_with(b"POST /intake/open ")));
+    assert_eq!(mesh.status(other)["intake_closed"], false);
 }

@@ -85,6 +85,10 @@ impl Backfiller {
         self.schedule.take_checkpoint(now, saved.counts.bytes())
     }
 
+    pub fn count_note(&mut self, bytes: usize) {
+        self.schedule.count_note(bytes as u64);
+    }
+
     /// Only these count as synced.
     pub fn note_refusals_committed(&mut self, refusals: Refusals) {
         if !self.group_mut().leads || refusals.version > self.retention.refusals.version {

@@ -3,8 +3,8 @@
 use scree_base::Instant;
 
 use crate::limits::{
-    CHECKPOINT_LATE_BYTES_MAX, CHECKPOINT_PERIOD, CHECKPOINT_STEP_BYTES, REPLAY_BYTES, REPLAY_BYTES_MAX, TEND_BYTES,
-    TEND_PERIOD, TORRENT_BYTES,
+    CHECKPOINT_LATE_BYTES_MAX, CHECKPOINT_NOTE_BYTES, CHECKPOINT_PERIOD, CHECKPOINT_STEP_BYTES, REPLAY_BYTES,
+    REPLAY_BYTES_MAX, TEND_BYTES, TEND_PERIOD, TORRENT_BYTES,
 };
 
 #[derive(Default)]
@@ -30,6 +30,11 @@ struct Due {
 impl Schedule {
     pub fn note_appended(&mut self, bytes: u64) {
         self.appended_bytes += bytes;
+    }
+
+    /// A group's notes bring the next checkpoint on far sooner than batches.
+    pub fn count_note(&mut self, bytes: u64) {
+        self.checkpoint.bytes = self.checkpoint.bytes.saturating_sub(bytes * (REPLAY_BYTES / CHECKPOINT_NOTE_BYTES));
     }
 
     pub fn hurry(&mut self) {

@@ -1,7 +1,6 @@
 //! What the members' anchors tell a group whose data folders may all have gone back (`journal/members-anchors.md`).
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use scree_base::encode;
 use scree_group::{Label, Rank};
 
 use super::admission::{Ancestry, Tip};
@@ -16,8 +15,10 @@ pub struct GroupReach {
     pub epoch: u64,
     /// The end of the last whole request.
     pub tip: Tip,
-    /// Where the incarnations before that one's ended, so that a rollback need not name all of the stream.
-    pub ancestors: [Tip; 5],
+    /// Where the latest incarnations ended, so that a rollback need not name all of the stream. The leader's own is
+    /// among them before it has written anything, since its first receipt may come before the next commit marker.
+    pub ancestry: Ancestry,
+    pub is_drained: bool,
 }
 
 /// What the members have found in their anchors as they started.
@@ -31,14 +32,10 @@ pub struct Recollection {
 }
 
 impl GroupReach {
-    pub fn ancestry(self) -> Ancestry {
-        let mut tips = [self.tip].into_iter().chain(self.ancestors);
-        std::array::from_fn(|_| tips.next().unwrap_or_default())
-    }
-
     pub fn label(self) -> Label {
-        let bytes = encode(&self);
-        std::array::from_fn(|index| bytes.get(index).copied().unwrap_or(0))
+        let mut label = [0; _];
+        self.serialize(&mut &mut label[..]).expect("it fits");
+        label
     }
 
     pub fn of_label(label: &Label) -> Option<GroupReach> {

@@ -7,11 +7,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::{Verified, decode, encode};
 use scree_group::{Entry, Introduction, Kind, Point, Roster, Snapshot};
 
+use super::drain::Drain;
 use crate::Revision;
 use crate::batch::{Batch, whole_requests};
 use crate::checkpoint::Checkpoint;
 use crate::given_up::GivenUp;
 use crate::job::{GroupState, Purpose, Term};
+use crate::limits::ANCHORED_INCARNATIONS_MAX;
 use crate::receiver::ReaderRecords;
 use crate::recovery::admission::Tip;
 use crate::recovery::anchored::AnchorState;
@@ -35,6 +37,8 @@ pub struct Applied {
     saved: Option<Checkpoint>,
     /// The entries after that point.
     later: VecDeque<Later>,
+    /// Where the latest incarnations took over, the last first.
+    ancestors: VecDeque<Tip>,
 }
 
 /// What a lone end has in its anchor and its small files.
@@ -51,7 +55,7 @@ pub struct Notes {
     readers: ReaderRecords,
     /// `None` until the group's first such order.
     #[borsh(deserialize_with = "read_or_zeros")]
-    pub is_drained: Option<bool>,
+    pub drain: Option<Drain>,
     /// Since the last session was established. The leader that gives messages up is seldom the one that goes on.
     #[borsh(deserialize_with = "read_or_zeros")]
     pub given_up: GivenUp,
@@ -72,7 +76,7 @@ pub enum Note {
     Reserved(u64),
     Revision(Revision),
     Readers(ReaderRecords),
-    Drain(bool),
+    Drain(Drain),
     /// Adds to it.
     GivenUp(GivenUp),
     /// Stands for a cold election, and is never stored. All disks may have gone back, so the ends must compare their logs.
@@ -105,8 +109,11 @@ impl Applied {
         if stored.len() < encode(&notes).len() {
             notes.revision.get_or_insert(Revision::origin(checkpoint.stream));
         }
+        let writer_epochs = &checkpoint.counts.writer_epochs;
+        let tip_at = |(position, _)| Tip { position, writer_epoch: writer_epochs.at(position) };
+        let ancestors = writer_epochs.iter().rev().take(ANCHORED_INCARNATIONS_MAX).map(tip_at).collect();
         let (saved_point, saved, later) = (snapshot.point, Some(checkpoint), VecDeque::new());
-        Applied { saved_notes: notes.clone(), notes, saved_point, saved, later }
+        Applied { saved_notes: notes.clone(), notes, saved_point, saved, later, ancestors }
     }
 
     /// `parsed` spares a leader from reading its own batch again.
@@ -122,6 +129,10 @@ impl Applied {
             self.later.back().map_or_else(|| self.saved_tip().writer_epoch, |last| last.writer_epoch);
         match &change {
             Change::Batch(batch) => {
+                if batch.writer_epoch.is_some() {
+                    self.ancestors.push_front(Tip { position: batch.before.position, writer_epoch });
+                    self.ancestors.truncate(ANCHORED_INCARNATIONS_MAX);
+                }
                 (is_inside_request, writer_epoch) = (batch.is_continued, batch.writer_epoch.or(writer_epoch))
             }
             Change::Note(note) => self.notes.apply(note.clone()),
@@ -167,17 +178,19 @@ impl Applied {
         last.map_or_else(|| self.saved_tip(), |it| Tip { position: it.point.position, writer_epoch: it.writer_epoch })
     }
 
-    /// `None` while the log is blank.
-    pub fn reach(&self) -> Option<GroupReach> {
-        let epoch = self.notes.term.ballot.map_or(0, |ballot| ballot.epoch);
-        let (saved, tip) = (self.saved.as_ref()?, self.whole_tip());
-        let writer_epochs = &saved.counts.writer_epochs;
-        let earlier =
-            writer_epochs.iter().rev().map(|(position, _)| Tip { position, writer_epoch: writer_epochs.at(position) });
-        let mut ancestors =
-            [self.saved_tip()].into_iter().filter(|it| it.writer_epoch != tip.writer_epoch).chain(earlier);
-        let ancestors = std::array::from_fn(|_| ancestors.next().unwrap_or_default());
-        Some(GroupReach { stream: saved.stream, rank: self.point().rank(), epoch, tip, ancestors })
+    /// `None` while the log is blank. `writer_epoch` is that of the batches that are to follow, if that is known.
+    pub fn reach(&self, writer_epoch: Option<WriterEpoch>) -> Option<GroupReach> {
+        let (epoch, tip) = (self.notes.term.ballot.map_or(0, |ballot| ballot.epoch), self.whole_tip());
+        let next = Some(Tip { position: 0, writer_epoch }).filter(|_| writer_epoch != tip.writer_epoch);
+        let mut tips = next.into_iter().chain([tip]).chain(self.ancestors.iter().copied());
+        Some(GroupReach {
+            stream: self.saved.as_ref()?.stream,
+            rank: self.point().rank(),
+            epoch,
+            tip,
+            ancestry: std::array::from_fn(|_| tips.next().unwrap_or_default()),
+            is_drained: self.notes.drain.is_some_and(|drain| drain.is_drained),
+        })
     }
 
     fn saved_tip(&self) -> Tip {
@@ -237,7 +250,7 @@ impl Notes {
             refusals: lone.retention.refusals.clone(),
             revision,
             readers: lone.readers.clone(),
-            is_drained: lone.is_drained.then_some(true),
+            drain: lone.is_drained.then(|| Drain::new(true, None)),
             given_up: GivenUp::default(),
             has_caught_up: false,
         }
@@ -256,7 +269,7 @@ impl Notes {
             Note::Refusals(refusals) => self.refusals = refusals,
             Note::Revision(revision) => self.revision = Some(revision),
             Note::Readers(readers) => self.readers = readers,
-            Note::Drain(is_drained) => self.is_drained = Some(is_drained),
+            Note::Drain(drain) => self.drain = Some(drain),
             Note::GivenUp(given_up) => self.given_up.add(&given_up),
             Note::Reserved(_) => {}
         }

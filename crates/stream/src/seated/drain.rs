@@ -1,9 +1,35 @@
-//! An operator's order that a sender group take no new messages. It is a note in the log, so no lost or old disk undoes it.
+//! An operator's order that a sender group take no new messages. It is a note in the log, and part of each label in the
+//! members' anchors. So no lost or old data folders undo it.
 
-use scree_group::Refusal;
+use borsh::{BorshDeserialize, BorshSerialize};
+use scree_group::{Rank, Refusal};
 
 use super::Seated;
 use crate::endpoint::Machine;
+use crate::recovery::reach::Recollection;
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Drain {
+    pub is_drained: bool,
+    /// Of the furthest label when it was given. A log that has gone back stays below that until the far end answers.
+    follows: Rank,
+}
+
+impl Drain {
+    pub fn new(is_drained: bool, recollection: Option<Recollection>) -> Drain {
+        Drain { is_drained, follows: recollection.map(|it| it.furthest.rank).unwrap_or_default() }
+    }
+
+    /// The order that a new leader must give again, since its log lacks it. Format 4 kept `was_drained` in a file.
+    pub fn forgotten(logged: Option<Drain>, recollection: Option<Recollection>, was_drained: bool) -> Option<bool> {
+        let lost = recollection.filter(|it| it.is_log_old && logged.is_none_or(|own| own.follows < it.furthest.rank));
+        let is_drained = lost.map(|it| it.furthest.is_drained);
+        match logged {
+            None if was_drained => is_drained.or(Some(true)),
+            _ => is_drained.filter(|&is_drained| is_drained != logged.is_some_and(|own| own.is_drained)),
+        }
+    }
+}
 
 /// An order that the leader of one term has proposed.
 #[derive(Clone, Copy, Debug)]
@@ -25,7 +51,6 @@ impl<E: Machine> Seated<E> {
 
     /// Fails if the term has ended, since the next leader may or may not have the order.
     pub fn is_committed(&self, Proposed { term, index }: Proposed) -> Result<bool, Refusal> {
-        let replica = self.replica().filter(|it| it.reign().is_some_and(|reign| reign.term == term));
-        Ok(replica.ok_or(Refusal::NotLeader)?.applied_index() >= index)
+        Ok(self.replica().and_then(|it| it.lasting_index(term)).ok_or(Refusal::NotLeader)? >= index)
     }
 }

@@ -10,6 +10,7 @@ use crate::batch::Batch;
 use crate::checkpoint::Checkpoint;
 use crate::given_up::GivenUp;
 use crate::job::{Commit, GroupState};
+use crate::recovery::writer_epochs::WriterEpoch;
 use crate::retention::Refusals;
 
 /// What the group refuses for now is proposed again later. No commit fails: it is done, or else the term ends.
@@ -25,7 +26,6 @@ pub struct Proposals {
     refusals_index: u64,
     /// What this term has noted.
     given_up: GivenUp,
-    pub has_ordered_drain: bool,
     /// Of the last commit marker that was asked for.
     marker_index: u64,
     /// The index that a majority vouches for. Only at a receiver that has no unconfirmed tail.
@@ -62,19 +62,15 @@ impl Proposals {
         Ok(())
     }
 
-    pub fn propose_drain(&mut self, member: &mut Member, is_drained: bool) -> Result<(), Refusal> {
-        note(member, Note::Drain(is_drained)).map(|()| self.has_ordered_drain = true)
-    }
-
-    /// Has the members note all that is committed, in their folders and their anchors.
-    pub fn vouch(&mut self, member: &mut Member, applied: &Applied) {
+    /// Has the members note all that is committed, in their folders and their anchors. Says whether that is news.
+    pub fn vouch(&mut self, member: &mut Member, applied: &Applied, writer_epoch: Option<WriterEpoch>) -> bool {
         let point = applied.point();
-        if self.marker_index != point.index
-            && let Some(reach) = applied.reach()
-        {
-            self.marker_index = point.index;
-            member.vouch(point, reach.label());
-        }
+        let Some(reach) = (self.marker_index != point.index).then(|| applied.reach(writer_epoch)).flatten() else {
+            return false;
+        };
+        self.marker_index = point.index;
+        member.vouch(point, reach.label());
+        true
     }
 
     /// From now on no commit is done before a majority has done so.
@@ -152,6 +148,6 @@ impl Proposals {
     }
 }
 
-fn note(member: &mut Member, note: Note) -> Result<(), Refusal> {
+pub fn note(member: &mut Member, note: Note) -> Result<(), Refusal> {
     member.propose_note(encode(&note).into()).map(drop)
 }

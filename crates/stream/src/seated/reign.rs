@@ -9,17 +9,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use scree_base::{Instant, NodeId};
-use scree_group::{Introduction, Member, Read};
+use scree_group::{Introduction, Member, Read, Refusal};
 
-use super::applied::Applied;
-use super::proposals::Proposals;
+use super::applied::{Applied, Note};
+use super::drain::Drain;
+use super::proposals::{Proposals, note};
 use crate::endpoint::Machine;
 use crate::job::{Outcome, Task};
 use crate::recovery::anchored::Holder;
 use crate::{Done, Job, MeshCall, Worker};
 
-/// No answer waits for a sender's commit markers. Anchors that lag the receiver's merely count as old.
-const SENDERS_MARKER_GAP: Duration = Duration::from_millis(50);
+/// Between a sender's commit markers, while further batches follow. Only the answer "accepted" waits for them.
+const SENDERS_MARKER_GAP: Duration = Duration::from_millis(20);
 
 pub struct Reign<E> {
     pub term: u64,
@@ -33,7 +34,12 @@ pub struct Reign<E> {
     /// Began after the machine had stopped.
     stop_check: Option<Read>,
     has_proposed_recovery_epoch: bool,
+    /// The index and the last whole position of a sender's commit marker, until a majority has it.
+    marker: Option<(u64, u64)>,
     vouch_at: Instant,
+    /// That position of the last which a majority has. Before the first, no count may be given.
+    vouched: Option<u64>,
+    forgotten_drain: Option<bool>,
     pub has_inherited: bool,
     /// Only a new machine acts on an operator's order, or asks again for a recovery epoch that a new roster has voided.
     pub is_resigning: bool,
@@ -43,10 +49,11 @@ pub struct Reign<E> {
 struct Held<T>(VecDeque<(Read, T)>);
 
 impl<E: Machine> Reign<E> {
-    pub fn new(term: u64, mut machine: E) -> Reign<E> {
+    pub fn new(term: u64, mut machine: E, forgotten_drain: Option<bool>) -> Reign<E> {
         Reign {
             term,
             last_introduction: machine.shared().tenure.introduction,
+            vouched: (E::END != NodeId::SENDER || machine.shared().tenure.is_cold()).then_some(0),
             machine,
             proposals: Proposals::default(),
             confirmed: None,
@@ -54,7 +61,9 @@ impl<E: Machine> Reign<E> {
             introductions: Held(VecDeque::new()),
             stop_check: None,
             has_proposed_recovery_epoch: false,
+            marker: None,
             vouch_at: Instant::START,
+            forgotten_drain,
             has_inherited: false,
             is_resigning: false,
         }
@@ -62,7 +71,13 @@ impl<E: Machine> Reign<E> {
 
     /// A deposed leader takes its successor for a rival, and stops. Clients must not hear of that.
     pub fn may_answer(&self) -> bool {
-        !self.machine.is_stopped() || self.stop_check.is_some() && self.stop_check <= self.confirmed
+        let is_stop_checked = self.stop_check.is_some() && self.stop_check <= self.confirmed;
+        if self.machine.is_stopped() { is_stop_checked } else { self.vouched.is_some() }
+    }
+
+    pub fn propose_drain(&mut self, member: &mut Member, is_drained: bool) -> Result<(), Refusal> {
+        let drain = Drain::new(is_drained, self.machine.shared().tenure.recollection);
+        note(member, Note::Drain(drain)).map(|()| self.forgotten_drain = None)
     }
 
     pub fn handle_status(&mut self, now: Instant, status: Bytes, member: &mut Member) {
@@ -86,11 +101,14 @@ impl<E: Machine> Reign<E> {
         self.machine.shared().tenure.stored = member.stored().map_or(0, |point| point.position);
         if E::END == NodeId::RECEIVER && !self.machine.shared().tenure.is_cold() {
             // A cold start shows readers no more than that, and a restored group must know all that it has answered.
-            self.proposals.vouch(member, applied);
+            self.proposals.vouch(member, applied, None);
             self.proposals.await_vouching(member);
         }
         while let Some(commit) = self.proposals.poll_done(member, applied) {
             self.machine.handle_done(now, Done(Outcome::Commit(Ok(commit))));
+        }
+        if E::END == NodeId::SENDER && !self.machine.shared().tenure.is_cold() {
+            self.vouch_for_sender(now, member, applied);
         }
         while E::END == NodeId::RECEIVER
             && let Some(status) = self.statuses.pop(self.confirmed)
@@ -104,11 +122,7 @@ impl<E: Machine> Reign<E> {
         self.stop_check = if is_stopped { self.stop_check.or_else(|| member.begin_read().ok()) } else { None };
     }
 
-    pub fn tick(&mut self, now: Instant, member: &mut Member, applied: &Applied) {
-        if E::END == NodeId::SENDER && now >= self.vouch_at && !self.machine.shared().tenure.is_cold() {
-            self.vouch_at = now + SENDERS_MARKER_GAP;
-            self.proposals.vouch(member, applied);
-        }
+    pub fn tick(&mut self, member: &mut Member) {
         self.machine.set_disk_failure(member.report().disk_failure);
         if self.is_resigning && self.machine.shared().anchoring.is_synced() {
             member.hand_over(None).ok();
@@ -126,7 +140,9 @@ impl<E: Machine> Reign<E> {
 
     /// Hands the group what the machine has to commit.
     pub fn propose(&mut self, now: Instant, member: &mut Member, applied: &Applied) {
-        if self.machine.given_up().is_some_and(|it| self.proposals.propose_given_up(member, it).is_err()) {
+        if self.machine.given_up().is_some_and(|it| self.proposals.propose_given_up(member, it).is_err())
+            || self.forgotten_drain.is_some_and(|is_drained| self.propose_drain(member, is_drained).is_err())
+        {
             return;
         }
         self.proposals.propose(member, applied, || match self.machine.poll_job(now, Worker::Commit)? {
@@ -138,6 +154,21 @@ impl<E: Machine> Reign<E> {
         {
             self.has_proposed_recovery_epoch = member.propose_recovery_epoch(recovery_epoch).is_ok();
             self.is_resigning |= !self.has_proposed_recovery_epoch && recovery_epoch.roster != member.roster().serial;
+        }
+    }
+
+    /// A message is accepted once most anchors have its position, so that it is named if the data folders lose it.
+    fn vouch_for_sender(&mut self, now: Instant, member: &mut Member, applied: &Applied) {
+        if let Some((_, position)) = self.marker.take_if(|(index, _)| *index <= member.vouched_by_majority()) {
+            self.vouched = Some(position);
+        }
+        let is_awaited = self.machine.note_vouched(self.vouched.unwrap_or(0));
+        if self.marker.is_none()
+            && (is_awaited || now >= self.vouch_at)
+            && self.proposals.vouch(member, applied, self.machine.writer_epoch())
+        {
+            self.marker = Some((applied.point().index, applied.whole_tip().position));
+            self.vouch_at = now + SENDERS_MARKER_GAP;
         }
     }
 }

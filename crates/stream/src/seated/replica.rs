@@ -12,6 +12,7 @@ use scree_group::{Config, Event, Fitness, Member, Refusal, Roster, TICK};
 use scree_log::Disk;
 
 use super::applied::{Applied, Notes};
+use super::drain::Drain;
 use super::headroom::Headroom;
 use super::reign::Reign;
 use crate::backfill::Backfiller;
@@ -136,18 +137,21 @@ impl<E: Machine> Replica<E> {
         backfiller_of(&mut self.role)
     }
 
-    pub fn applied_index(&self) -> u64 {
-        self.applied.point().index
+    /// How far the log is committed, and noted in the anchors unless the group is cold. `None` once that term is over.
+    pub fn lasting_index(&self, term: u64) -> Option<u64> {
+        self.reign().filter(|reign| reign.term == term)?;
+        let is_cold = self.member.introduction().needs_recovery_epoch;
+        Some(if is_cold { self.applied.point().index } else { self.member.vouched_by_majority() })
     }
 
     pub fn is_drained(&self) -> bool {
-        self.applied.notes.is_drained.unwrap_or(self.was_drained)
+        self.applied.notes.drain.map_or(self.was_drained, |drain| drain.is_drained)
     }
 
     /// Gives the term, and the index of the note.
     pub fn propose_drain(&mut self, is_drained: bool) -> Result<(u64, u64), Refusal> {
         let Some(Role::Leader(reign)) = &mut self.role else { return Err(Refusal::NotLeader) };
-        reign.proposals.propose_drain(&mut self.member, is_drained)?;
+        reign.propose_drain(&mut self.member, is_drained)?;
         Ok((reign.term, self.member.end().index))
     }
 
@@ -181,6 +185,7 @@ impl<E: Machine> Replica<E> {
                 self.applied.apply(entry, parsed);
             }
             Event::Commit(entry) => {
+                backfiller_of(&mut self.role).count_note(entry.body.len());
                 self.applied.apply(entry, None);
                 self.take_notes();
             }
@@ -222,7 +227,8 @@ impl<E: Machine> Replica<E> {
             tenure: Some(tenure),
             rng: ChaCha20Rng::from_seed(self.rng.random()),
         });
-        self.role = Some(Role::Leader(Reign::new(term, machine).into()));
+        let forgotten_drain = Drain::forgotten(self.applied.notes.drain, recollection, self.was_drained);
+        self.role = Some(Role::Leader(Reign::new(term, machine, forgotten_drain).into()));
         self.calls.push_back(MeshCall::Lead(term));
     }
 
@@ -246,11 +252,12 @@ impl<E: Machine> Replica<E> {
         backfiller_of(&mut self.role).note_refusals_committed(self.applied.notes.refusals.clone());
     }
 
-    /// A follower has it from the leader whose log it applies.
+    /// A follower has it from the leader whose log it applies. It goes no further than its own disk, so that it can
+    /// store a snapshot while that is full.
     fn saved_position(&self) -> u64 {
         let told = || {
             let SoftState { term, saved_position, .. } = decode(self.member.soft_state(self.member.leader()?)).ok()?;
-            (term == self.applied.point().term).then_some(saved_position)
+            (term == self.applied.point().term).then_some(saved_position.min(self.member.stored()?.position))
         };
         self.reign().map(|reign| reign.machine.saved_position()).or_else(told).unwrap_or(0)
     }
@@ -304,10 +311,7 @@ impl<E: Machine> Replica<E> {
         self.renew_soft_state();
         self.member.handle_timeout(now);
         if let Some(Role::Leader(reign)) = &mut self.role {
-            reign.tick(now, &mut self.member, &self.applied);
-            if self.was_drained && self.applied.notes.is_drained.is_none() && !reign.proposals.has_ordered_drain {
-                reign.proposals.propose_drain(&mut self.member, true).ok();
-            }
+            reign.tick(&mut self.member);
         }
     }
 

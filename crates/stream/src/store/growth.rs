@@ -31,6 +31,10 @@ pub fn grow_if_lone(
     let anchored = anchor.as_ref().map_or(Ok(Vec::new()), |it| or_if_gone(it.list(), Vec::new()));
     let anchored = anchored.map_err(OpenError::UnreadableAnchor)?;
     let anchor = anchor.filter(|_| is_lone_anchor(&anchored));
+    // The start that founds a folder retires the anchor before the member runs.
+    if anchor.is_some() && anchored.iter().any(|name| name == Ring::NAME) && scree_group::has_served(disk.clone())? {
+        return Err(OpenError::LoneAnchor);
+    }
     let may_be_lone = has_register(&disk.list_unsealed()?, REPLACED[0]) || anchor.is_some();
     if may_be_lone && !scree_group::is_founded(disk.clone())? {
         // Without an anchor it is new, or a backup from before the group. That is an old disk like any other.

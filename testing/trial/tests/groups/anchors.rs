@@ -95,6 +95,84 @@ fn a_site_that_has_lost_its_data_folders_names_what_it_had_accepted() {
 }
 
 #[test]
+fn a_message_is_named_though_the_folders_go_the_moment_that_it_is_accepted() {
+    for (seats, is_empty) in [(3, true), (3, false), (5, true)] {
+        let world = &mut running([seats, 3]);
+        let old = if is_empty { (0..seats).map(|_| SimDisk::default()).collect() } else { backups::<Sender>(world) };
+        let first = world.checker.output() + 1;
+        accept_unsaved(world);
+        machine::<Sender>(world).handle_submit(GUEST, 2, &[b"close breaker 7"]);
+        world.run_until("its acceptance", |world| guests_counts(world).accepted_through == 2).unwrap();
+        restore::<Sender>(world, &old);
+        world.forward.forget();
+        recover(world);
+        assert_eq!(world.senders.report().unwrap().unsaved_lost, spans(first, first + 1));
+    }
+}
+
+#[test]
+fn so_it_is_if_one_holder_loses_its_folder_and_the_other_is_excused() {
+    let world = &mut running([3, 3]);
+    let (first, position) = (leader::<Sender>(world), world.checker.output() + 1);
+    let [laggard, emptied] = [(first + 1) % 3, (first + 2) % 3];
+    world.senders.hosts[laggard].kill();
+    accept_unsaved(world);
+    world.senders.hosts.iter_mut().for_each(|host| host.kill());
+    (world.senders.hosts[emptied].disk, world.forward.weather) = Default::default();
+    world.lost_sites += 1;
+    for seat in [laggard, emptied] {
+        world.senders.start(seat, &world.keys, &world.settings, &mut world.dice).unwrap();
+    }
+    world.run_for(SECOND).unwrap();
+    for seat in [laggard, emptied] {
+        world.senders.with_member(world.now, seat, |member| member.excuse(first).unwrap());
+    }
+    work(world);
+    assert_eq!(world.senders.report().unwrap().unsaved_lost, spans(position, position));
+}
+
+#[test]
+fn a_rollback_names_no_more_than_it_gives_up_however_the_lead_has_changed() {
+    for failovers in [1, 8] {
+        let world = &mut running([3, 3]);
+        let (kept, old) = (world.checker.output(), [backups::<Sender>(world), backups::<Receiver>(world)]);
+        for seq in 1..=failovers {
+            world.start_all();
+            settle(world);
+            fail_over::<Sender>(world);
+            world.run_until("an intake", |world| !machine::<Sender>(world).is_catching_up()).unwrap();
+            let anchors: Vec<SimDisk> = world.senders.hosts.iter().map(|host| host.anchor.snapshot()).collect();
+            machine::<Sender>(world).handle_submit(GUEST, seq, &[b"open breaker 7"]);
+            world.run_until("it to be saved", |world| guests_counts(world).saved.seq == seq).unwrap();
+            if seq == failovers {
+                // A receipt can be quicker than the next commit marker.
+                restore::<Sender>(world, &old[0]);
+                world.senders.hosts.iter_mut().zip(anchors).for_each(|(host, anchor)| host.anchor = anchor);
+            }
+        }
+        restore::<Receiver>(world, &old[1]);
+        [&mut world.forward, &mut world.back].into_iter().for_each(|channel| channel.forget());
+        world.are_clients_away = true;
+        assert_eq!(stop(world), Some(Stop::Outdated));
+        overrule(world);
+        assert_eq!(world.senders.report().unwrap().rolled_back, spans(kept + 1, kept + failovers));
+    }
+}
+
+#[test]
+fn an_emptied_receiver_group_stops_beside_a_restored_sender_group() {
+    for keeps_anchors in [true, false] {
+        let world = &mut running([3, 3]);
+        restore_both(world);
+        restore::<Receiver>(world, &[(); 3].map(|()| SimDisk::default()));
+        if !keeps_anchors {
+            lose_site::<Receiver>(world);
+        }
+        assert_eq!(stop(world), Some(if keeps_anchors { Stop::Outdated } else { Stop::Unvouched }));
+    }
+}
+
+#[test]
 fn a_site_that_returns_with_accepted_messages_stops_and_names_them() {
     let world = &mut running([3, 3]);
     accept_unsaved(world);

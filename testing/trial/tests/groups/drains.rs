@@ -3,7 +3,7 @@
 use scree_log::{Disk, SimDisk};
 use scree_stream::DRAINED;
 
-use crate::disks::backups;
+use crate::disks::{backups, restore};
 use crate::storage::growth::grow;
 use crate::*;
 
@@ -52,4 +52,36 @@ fn the_files_of_format_4_count_until_the_log_has_an_order() {
     assert_eq!(drained_after(world, SimDisk::default()), [Some(true); 3]);
     order(world, false);
     assert_eq!(drained_after(world, SimDisk::default()), [Some(false); 3]);
+}
+
+#[test]
+fn the_last_order_holds_though_all_data_folders_go_back_the_moment_that_it_is_answered() {
+    for (is_drained, is_empty) in [(true, true), (true, false), (false, false)] {
+        let world = &mut running([3, 3]);
+        order(world, !is_drained);
+        let old = if is_empty { (0..3).map(|_| SimDisk::default()).collect() } else { backups::<Sender>(world) };
+        let seat = leader::<Sender>(world);
+        let proposed = world.senders.hosts[seat].process.as_mut().unwrap().endpoint.propose_drain(is_drained).unwrap();
+        let is_answered = |world: &mut World| {
+            world.senders.hosts[seat].process.as_ref().unwrap().endpoint.is_committed(proposed).unwrap()
+        };
+        world.run_until("the answer", is_answered).unwrap();
+        restore::<Sender>(world, &old);
+        assert_eq!(drained_after(world, SimDisk::default()), [Some(is_drained); 3]);
+    }
+}
+
+#[test]
+fn the_anchors_undo_no_order_that_was_given_since_the_folders_went_back() {
+    let world = &mut running([3, 3]);
+    let old = backups::<Sender>(world);
+    recover(world);
+    restore::<Sender>(world, &old);
+    world.forward.weather.is_blocked = true;
+    world.start_all();
+    world.run_for(2 * SECOND).unwrap();
+    order(world, true);
+    world.senders.hosts.iter_mut().for_each(|host| host.kill());
+    world.forward.weather.is_blocked = false;
+    assert_eq!(drained_after(world, SimDisk::default()), [Some(true); 3]);
 }

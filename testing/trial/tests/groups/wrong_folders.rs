@@ -1,5 +1,7 @@
 //! Old, empty, foreign and damaged folders beside one that has the last copy.
 
+use std::ops::RangeInclusive;
+
 use scree_base::NodeId;
 use scree_log::{Disk, SimDisk, Span};
 use scree_stream::{OpenError, Stop};
@@ -152,20 +154,25 @@ fn what_a_snapshot_has_cut_comes_back_if_no_other_copy_is_left() {
 
 /// Six messages are accepted one by one. The site then loses power, and each seat finds one of them damaged.
 fn rot(world: &mut World, victims: [u64; 3]) {
+    accept(world, 1..=6);
+    victims.into_iter().enumerate().for_each(|(seat, seq)| kill_and_damage(world, seat, seq));
+}
+
+fn accept(world: &mut World, seqs: RangeInclusive<u64>) {
     world.forward.weather.is_blocked = true;
-    let payload = |seq| format!("open breaker {seq}");
-    for seq in 1..=6 {
-        machine::<Sender>(world).handle_submit(GUEST, seq, &[payload(seq).as_bytes()]);
+    for seq in seqs {
+        machine::<Sender>(world).handle_submit(GUEST, seq, &[format!("open breaker {seq}").as_bytes()]);
         world.run_for(MOMENT).unwrap();
-    }
-    assert_eq!(guests_counts(world).accepted_through, 6);
-    for (host, seq) in world.senders.hosts.iter_mut().zip(victims) {
-        host.kill();
-        find(&host.disk, payload(seq).as_bytes())
-            .iter()
-            .for_each(|(name, offset)| host.disk.flip_bit(name, offset * 8));
+        assert_eq!(guests_counts(world).accepted_through, seq);
     }
     world.forward.forget();
+}
+
+fn kill_and_damage(world: &mut World, seat: usize, seq: u64) {
+    let host = &mut world.senders.hosts[seat];
+    host.kill();
+    let places = find(&host.disk, format!("open breaker {seq}").as_bytes());
+    places.iter().for_each(|(name, offset)| host.disk.flip_bit(name, offset * 8));
 }
 
 #[test]
@@ -187,4 +194,50 @@ fn members_that_are_each_damaged_elsewhere_lose_nothing() {
         assert_eq!(guests_output(&world), 6, "{victims:?}");
         assert_eq!([0, 1, 2].map(|seat| set_aside::<Sender>(&mut world, seat)), [0; 3], "{victims:?}");
     }
+}
+
+#[test]
+fn nor_do_they_if_they_restart_again_before_they_have_met() {
+    let world = &mut running([3, 3]);
+    accept(world, 1..=4);
+    // That puts an entry which is no batch among them.
+    let first = leader::<Sender>(world);
+    world.senders.with_member(world.now, first, |member| member.hand_over(None).unwrap());
+    world.run_for(SECOND).unwrap();
+    accept(world, 5..=6);
+    (0..3).for_each(|seat| kill_and_damage(world, seat, seat as u64 + 1));
+    for _ in 0..2 {
+        world.start_all();
+        world.senders.hosts.iter_mut().for_each(|host| host.cut_power(&mut world.dice));
+    }
+    recover(world);
+    assert_eq!(guests_output(world), 6);
+}
+
+#[test]
+fn nor_beside_a_laggard_that_has_kept_running() {
+    let world = &mut running([3, 3]);
+    let laggard = (leader::<Sender>(world) + 1) % 3;
+    accept(world, 1..=3);
+    world.senders.isolate(&[laggard]);
+    accept(world, 4..=6);
+    (0..3).filter(|&seat| seat != laggard).for_each(|seat| kill_and_damage(world, seat, 2));
+    recover(world);
+    assert_eq!(guests_output(world), 6);
+}
+
+#[test]
+fn a_group_that_adopts_the_receivers_checkpoint_keeps_the_last_copy_of_what_is_before_it() {
+    let world = &mut running([3, 1]);
+    accept(world, 1..=2);
+    let old = backups::<Sender>(world);
+    recover(world);
+    fail_over::<Sender>(world);
+    recover(world);
+    restore::<Sender>(world, &old);
+    let disk = &world.receivers.hosts[0].disk;
+    find(disk, b"open breaker 2").iter().for_each(|(name, offset)| disk.flip_bit(name, offset * 8));
+    restart::<Receiver>(world);
+    recover(world);
+    read_all(world);
 }

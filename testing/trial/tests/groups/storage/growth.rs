@@ -144,3 +144,17 @@ fn grow_receiver_beside_backups(turn: u32) {
     world.run_for(3 * SECOND).unwrap();
     assert_eq!(machine::<Receiver>(world).horizon().through, world.checker.output());
 }
+
+#[test]
+fn a_members_folder_beside_the_anchor_of_a_lone_sender_costs_nothing_that_only_the_anchor_has() {
+    let world = &mut running([1, 1]);
+    let backup = world.senders.hosts[0].disk.snapshot();
+    accept_unsaved(world);
+    grow::<Sender>(world, 3);
+    world.senders.hosts[0].disk = running([3, 1]).senders.hosts[0].disk.snapshot();
+    let refusal = world.senders.start(0, &world.keys, &world.settings, &mut world.dice).err();
+    restart_on::<Sender>(world, 0, backup);
+    recover(world);
+    assert_eq!(guests_output(world), 1);
+    assert!(refusal.unwrap().to_string().contains("single sender"));
+}

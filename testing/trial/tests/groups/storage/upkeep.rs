@@ -1,7 +1,7 @@
 //! Pruning, scrubbing and dead branches, at followers too.
 
 use scree_stream::State;
-use scree_trial::copy_file;
+use scree_trial::{Host, copy_file};
 
 use super::backfills::hold_up_backfills;
 use super::*;
@@ -157,5 +157,51 @@ fn a_full_follower_prunes_what_is_confirmed_although_the_sender_has_a_new_leader
     world.run_for(3 * SECOND).unwrap();
     world.settings.readers = readers;
     world.run_until("room", |world| report::<Receiver>(world, full).state != State::StorageFailed).unwrap();
+    recover(world);
+}
+
+/// Each confirmation is a note with all readers' records, and the notes since the snapshot are in one file.
+#[test]
+fn six_hundred_readers_confirm_within_the_reserve_of_full_disks() {
+    const RESERVE_BYTES: u64 = 1 << 20;
+    let world = &mut running([3, 3]);
+    let readers: Vec<String> = (0..600).map(|number| format!("gateway-{number:028}")).collect();
+    world.settings.readers.extend(readers.clone());
+    world.settings.segment_bytes = RESERVE_BYTES;
+    world.receivers.hosts.iter_mut().for_each(|host| host.kill());
+    recover(world);
+    world.receivers.hosts.iter().for_each(|host| host.disk.set_capacity(Some(host.disk.used_bytes())));
+    let position = world.checker.output();
+    for reader in &readers {
+        machine::<Receiver>(world).handle_confirm(reader, position).unwrap();
+        world.run_for(SECOND / 200).unwrap();
+        let bytes = |host: &Host<_>| host.disk.open("raft.0").unwrap().size().unwrap();
+        // It has two copies, and a third while one is replaced.
+        assert!(world.receivers.hosts.iter().all(|host| 3 * bytes(host) <= RESERVE_BYTES));
+    }
+    let is_confirmed = |world: &mut World| world.receivers.report().unwrap().confirmed_through == Some(position);
+    world.run_until("all to be confirmed", is_confirmed).unwrap();
+}
+
+/// Only what lies before a stored snapshot can be pruned.
+#[test]
+fn a_follower_whose_disk_fills_between_two_snapshots_prunes_and_catches_up() {
+    (0..4).for_each(|quarter| fill_a_follower_after(3 * SECOND + SECOND * quarter / 4));
+}
+
+fn fill_a_follower_after(rest: Duration) {
+    let world = &mut running([3, 3]);
+    world.settings.keep_bytes = Some(0);
+    world.receivers.hosts.iter_mut().for_each(|host| host.kill());
+    recover(world);
+    world.run_for(rest).unwrap();
+    let full = seats::<Receiver>(world)[1];
+    let disk = world.receivers.hosts[full].disk.clone();
+    disk.set_capacity(Some(disk.used_bytes() + (2 << 20)));
+    let fills = |_| {
+        write_megabyte(world);
+        report::<Receiver>(world, full).state == State::StorageFailed
+    };
+    assert!(Vec::from_iter((0..8).map(fills)).contains(&true));
     recover(world);
 }

@@ -1,0 +1,13 @@
+# A follower on a small disk stayed full for good
+
+**Found by** an independent test of the groups, as a lead.
+
+**How it showed.** Its disk filled between two snapshots. The leader let all those messages go, but the follower pruned none and never came back.
+
+**Cause.** It prunes only up to its stored snapshot. The next one covered batches that had found no room, and waited for every write before it.
+
+**Fix.** A follower's snapshot goes no further than its own disk, and waits only for its own batches and for cuts.
+
+**Test.** `a_follower_whose_disk_fills_between_two_snapshots_prunes_and_catches_up` in `testing/trial/tests/groups/storage/upkeep.rs`.
+
+**Cost.** None.

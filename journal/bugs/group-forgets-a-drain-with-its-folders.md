@@ -1,0 +1,15 @@
+# A group forgot a drain with its data folders
+
+**Found by** reading the fix for [one member's disk](group-forgets-a-drain.md).
+
+**How it showed.** All members of a drained sender were emptied or restored, and took messages again. A single sender stays closed. Backups from
+during a drain brought it back.
+
+**Cause.** The order was only in the log.
+
+**Fix.** It is part of each [label](../members-anchors.md), and is answered once a majority has that. A leader whose log is older than a label
+gives the label's order again, unless one has been given since the folders went back.
+
+**Tests.** The last two in `testing/trial/tests/groups/drains.rs`.
+
+**Cost.** One more sync for each order. Between a cold election and the far end's answer an order is only in the log, and `scree drain` does not succeed before that answer.
