@@ -5,9 +5,10 @@
 **How it showed.** Its disk filled between two snapshots. The leader let all those messages go, but the follower pruned none and never came back.
 
 **Cause.** It prunes only up to its stored snapshot. The next one covered batches that had found no room, and waited for every write before it.
+And up to 64 MiB of batches gathered behind the failure, which counted only once all had found room.
 
-**Fix.** A follower's snapshot goes no further than its own disk, and waits only for its own batches and for cuts.
+**Fix.** A follower's snapshot goes no further than its own disk, and waits only for its own batches and for cuts. Each write that succeeds counts, although a later one fails.
 
 **Test.** `a_follower_whose_disk_fills_between_two_snapshots_prunes_and_catches_up` in `testing/trial/tests/groups/storage/upkeep.rs`.
 
-**Cost.** None.
+**Cost.** None. Once it is pruned, the disk still needs room for one write, of up to 8 MiB.

@@ -10,6 +10,6 @@ during a drain brought it back.
 **Fix.** It is part of each [label](../members-anchors.md), and is answered once a majority has that. A leader whose log is older than a label
 gives the label's order again, unless one has been given since the folders went back.
 
-**Tests.** The last two in `testing/trial/tests/groups/drains.rs`.
+**Tests.** `the_last_order_holds_though_all_data_folders_go_back...` and the next, in `testing/trial/tests/groups/drains.rs`.
 
 **Cost.** One more sync for each order. Between a cold election and the far end's answer an order is only in the log, and `scree drain` does not succeed before that answer.

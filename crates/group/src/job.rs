@@ -29,6 +29,8 @@ pub struct Job {
     pub(crate) label: Option<Box<Label>>,
     /// Where the stored log ends afterwards.
     pub(crate) end: Point,
+    /// The last of its batches that is stored, should it fail before its end.
+    pub(crate) reached: Option<Point>,
     /// An election or a note waits for its batches.
     pub(crate) is_blocking: bool,
 }
@@ -63,6 +65,7 @@ impl Done {
 pub struct Batches {
     pub records: Vec<Record>,
     pub tags: Vec<Tag>,
+    pub end: Point,
     pub bytes: usize,
 }
 
@@ -72,6 +75,7 @@ impl Batches {
         if let Some(span) = entry.span() {
             self.records.push(Record { span, body: entry.body.clone() });
             self.tags.push(entry.point.digest);
+            self.end = entry.point;
             self.bytes += entry.bytes();
         }
     }
@@ -111,4 +115,11 @@ pub enum Step {
         version: u64,
         snapshot: Snapshot,
     },
+}
+
+impl Step {
+    /// Whether it may take something out of the log.
+    pub fn cuts(&self) -> bool {
+        matches!(self, Step::Cut { .. } | Step::Clear { .. } | Step::Adopt { .. } | Step::Install { .. })
+    }
 }

@@ -53,7 +53,7 @@ impl Writes {
     pub fn push(&mut self, step: Step) {
         // Elections may go on for ever around a member whose disk hangs.
         self.steps.pop_back_if(|last| matches!((last, &step), (Step::Term(_), Step::Term(_))));
-        let cuts = matches!(step, Step::Cut { .. } | Step::Clear { .. } | Step::Adopt { .. } | Step::Install { .. });
+        let cuts = step.cuts();
         self.steps.push_back(step);
         self.last_cut = if cuts { self.barrier() } else { self.last_cut };
     }
@@ -124,6 +124,7 @@ impl Writes {
             commit_marker,
             label: commit_marker.and(self.label).map(Box::new),
             end,
+            reached: None,
             is_blocking: false,
         })
     }
@@ -133,6 +134,9 @@ impl Writes {
         let slot = &mut self.workers[job.worker as usize];
         let age = slot.age.expect("the job was this member's");
         if let Err(error) = result {
+            if let Some(point) = job.reached.filter(|_| !job.steps.iter().chain(&self.steps).any(Step::cuts)) {
+                (self.synced, self.last_cut) = (point, self.done);
+            }
             (slot.failure, slot.retry) = (Some(error.to_string()), Some((age + DISK_RETRY_TICKS, job)));
             return None;
         }

@@ -134,15 +134,14 @@ pub fn found(disk: Arc<dyn Disk>, position: u64, state: Bytes) -> Result<(), Ope
 }
 
 /// The same for a folder that has a `log`, with the batches that follow `position`. They are written again, with tags.
-/// The first start cuts all others beyond that position. Of two such folders, the one with the higher `age` wins.
+/// The first start cuts all others beyond that position. Of two such folders, the one with the higher `rank` wins.
 pub fn found_with_batches(
     disk: Arc<dyn Disk>,
     log: &Log,
     (position, state): (u64, Bytes),
-    age: (u32, u64),
+    rank: Rank,
     records: impl IntoIterator<Item = Record>,
 ) -> Result<(), OpenError> {
-    let rank = Rank { term: age.0.into(), index: age.1 + 1 };
     found_after(disk, position, state, Some(rank), |mut end| {
         let (mut appender, mut records) = (Appender::background(log), records.into_iter().peekable());
         while records.peek().is_some() {
@@ -318,10 +317,11 @@ impl Store {
     fn take_all(&self, job: &mut Job, hooks: &dyn Hooks) -> io::Result<()> {
         while let Some(step) = job.steps.front() {
             match step {
-                Step::Batches(_) => {
+                Step::Batches(batches) => {
                     hooks.with_room(&|| self.sync_register())?;
                     let take = || self.take(step, hooks);
                     if job.is_blocking { hooks.with_room_for_batches(&take) } else { take() }?;
+                    job.reached = Some(batches.end);
                 }
                 _ => hooks.with_room(&|| self.take(step, hooks))?,
             }

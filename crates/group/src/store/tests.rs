@@ -220,7 +220,14 @@ fn a_lone_folder_is_left_alone_until_it_is_founded_and_then_keeps_its_tail() {
     for _ in 0..2 {
         let segments = Log::open(Arc::new(disk.clone()), 400, rng.random()).unwrap();
         let tail = [4, 6, 7].map(|at| Record { span: log[at].span().unwrap(), body: log[at].body.clone() });
-        found_with_batches(Arc::new(disk.clone()), &segments, (6, "checkpoint".into()), (0, 0), tail).unwrap();
+        found_with_batches(
+            Arc::new(disk.clone()),
+            &segments,
+            (6, "checkpoint".into()),
+            Rank { term: 0, index: 1 },
+            tail,
+        )
+        .unwrap();
     }
     let recovered = open(&disk, OnDamage::Refuse, rng).unwrap().1;
     assert_eq!((recovered.snapshot.point.index, recovered.snapshot.point.term), (1, 1));

@@ -1,7 +1,7 @@
 //! `scree drain`
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 use std::process::Stdio;
 use std::sync::mpsc;
@@ -56,15 +56,17 @@ fn it_fails_at_once_if_the_group_loses_the_order_with_all_its_disks() {
     let mut producer = Process::start(&mesh, "send");
     producer.feed("second\n");
     wait_until("that is accepted", || mesh.status(leader)["synced_through"] == 2);
-    let drain = mesh.command(&format!("drain {}", mesh.at(&SENDERS))).stderr(Stdio::piped()).spawn().unwrap();
-    wait_until("all are closed", || SENDERS.iter().all(|member| mesh.status(member)["intake_closed"] == true));
+    let mut drain = mesh.command(&format!("drain {}", mesh.at(&SENDERS))).stderr(Stdio::piped()).spawn().unwrap();
+    let mut words = BufReader::new(drain.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(words.next().unwrap().contains("takes no new messages"));
+    assert!(SENDERS.iter().all(|member| mesh.status(member)["intake_closed"] == true));
     SENDERS.into_iter().for_each(|member| mesh.kill(member));
     for folder in ["data", "config.anchor"] {
         SENDERS.iter().for_each(|member| fs::remove_dir_all(mesh.path(member).join(folder)).unwrap());
     }
     SENDERS.into_iter().chain(["r0"]).for_each(|node| mesh.start(node));
-    let words = String::from_utf8(drain.wait_with_output().unwrap().stderr).unwrap();
-    assert!(words.contains("takes messages again"), "{words}");
+    let words: String = words.collect();
+    assert!(!drain.wait().unwrap().success() && words.contains("takes messages again"), "{words}");
 }
 
 #[test]

@@ -299,7 +299,7 @@ impl Outline {
         self.first_lacked(tip).map(|first| proven.fold(first, u64::max))
     }
 
-    fn ancestry(&self) -> Ancestry {
+    pub fn ancestry(&self) -> Ancestry {
         let mut ends: Vec<u64> = self.writer_epochs.iter().map(|(position, _)| position).chain([self.head]).collect();
         std::array::from_fn(|_| self.tip(ends.pop().unwrap_or(0)))
     }

@@ -20,14 +20,15 @@ impl Drain {
         Drain { is_drained, follows: recollection.map(|it| it.furthest.rank).unwrap_or_default() }
     }
 
-    /// The order that a new leader must give again, since its log lacks it. Format 4 kept `was_drained` in a file.
+    /// The order that a new leader must give again, since its log lacks it. Format 4 kept `was_drained` in a file, which
+    /// any label outdates.
     pub fn forgotten(logged: Option<Drain>, recollection: Option<Recollection>, was_drained: bool) -> Option<bool> {
-        let lost = recollection.filter(|it| it.is_log_old && logged.is_none_or(|own| own.follows < it.furthest.rank));
-        let is_drained = lost.map(|it| it.furthest.is_drained);
-        match logged {
-            None if was_drained => is_drained.or(Some(true)),
-            _ => is_drained.filter(|&is_drained| is_drained != logged.is_some_and(|own| own.is_drained)),
-        }
+        let Some(Recollection { furthest, is_log_old, .. }) = recollection else {
+            return (was_drained && logged.is_none()).then_some(true);
+        };
+        let own = logged.unwrap_or(Drain::new(false, None));
+        let is_lost = is_log_old && own.follows < furthest.rank && own.is_drained != furthest.is_drained;
+        is_lost.then_some(furthest.is_drained)
     }
 }
 

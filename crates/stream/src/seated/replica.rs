@@ -41,7 +41,7 @@ pub struct Replica<E> {
     anchored: Option<GroupReach>,
     /// All that the log has named since this process started.
     given_up: GivenUp,
-    /// Format 4 kept that order in each member's folder.
+    /// Format 4 kept that order in each member's folder. It counts until a group of this format has been seen to go on.
     was_drained: bool,
     /// Whether the commit worker has a job, and for how many ticks the other has had its own.
     is_writing: bool,
@@ -248,6 +248,10 @@ impl<E: Machine> Replica<E> {
     }
 
     fn take_notes(&mut self) {
+        let point = self.applied.point();
+        if self.was_drained && self.member.leader().is_some() && point.is_renewed() {
+            self.was_drained = point.term != self.member.report().term;
+        }
         self.given_up.add(&self.applied.notes.given_up);
         backfiller_of(&mut self.role).note_refusals_committed(self.applied.notes.refusals.clone());
     }

@@ -7,13 +7,18 @@ use std::io;
 use std::sync::Arc;
 
 use scree_base::NodeId;
+use scree_group::Rank;
 use scree_log::{Disk, Register, Ring, SimDisk, or_if_gone};
 
 use super::anchor::of_anchor;
+use super::member_anchor::MemberAnchor;
 use super::state::encode_state;
 use super::{DRAINED, OpenError, Recovered, Store, migration, milestone};
 use crate::Settings;
 use crate::batch::{Batch, chain, whole_requests};
+use crate::checkpoint::Checkpoint;
+use crate::recovery::admission::Outline;
+use crate::recovery::reach::GroupReach;
 
 /// An empty file in an anchor whose content is in the group's log.
 const RETIRED: &str = "retired";
@@ -42,7 +47,7 @@ pub fn grow_if_lone(
         let (store, mut lone) = Store::open(node, disk.clone(), anchor.clone().unwrap_or_else(blank), settings, seed)?;
         lone.is_drained = anchor.is_some() && anchored.iter().any(|name| name == DRAINED);
         anchor.iter().try_for_each(|_| check_whole(&lone))?;
-        found(node, disk, &store, &lone, &notes_of(&lone))?;
+        found(node, disk, anchor.clone(), &store, &lone, &notes_of(&lone))?;
     }
     anchor.iter().try_for_each(|anchor| retire(&**anchor).map_err(|error| OpenError::Disk(of_anchor(error))))
 }
@@ -82,7 +87,14 @@ fn check_whole(lone: &Recovered) -> Result<(), OpenError> {
     }
 }
 
-fn found(node: NodeId, disk: &Arc<dyn Disk>, store: &Store, lone: &Recovered, notes: &[u8]) -> Result<(), OpenError> {
+fn found(
+    node: NodeId,
+    disk: &Arc<dyn Disk>,
+    anchor: Option<Arc<dyn Disk>>,
+    store: &Store,
+    lone: &Recovered,
+    notes: &[u8],
+) -> Result<(), OpenError> {
     let Some(mut checkpoint) = lone.checkpoint.clone() else { return Ok(()) };
     let mut batches: Vec<Batch> = chain(&lone.batches, checkpoint.mark).cloned().collect();
     let end = batches.last().map_or(checkpoint.mark, |last| last.end).position;
@@ -97,10 +109,23 @@ fn found(node: NodeId, disk: &Arc<dyn Disk>, store: &Store, lone: &Recovered, no
         batches.retain(|batch| batch.end.position <= output.map_or(sure, |mark| sure.max(mark.position)));
         whole_requests(&std::mem::take(&mut batches)).iter().for_each(|batch| checkpoint.advance(batch));
     }
-    let start = (checkpoint.mark.position, encode_state(notes, &checkpoint));
     // Another member may have been given a backup of this folder.
-    let age = (lone.lineage.folder.epoch.try_into().unwrap_or(u32::MAX), end);
-    Ok(scree_group::found_with_batches(disk.clone(), store.log(), start, age, batches.iter().map(Batch::record))?)
+    let rank = Rank { term: lone.lineage.folder.epoch.min(u32::MAX.into()), index: end + 1 };
+    if let Some(anchor) = anchor {
+        let label = reach(lone, checkpoint.clone(), &batches, rank).label();
+        MemberAnchor::open(node, anchor)?.keep_beside(label, &mut || ())?;
+    }
+    let start = (checkpoint.mark.position, encode_state(notes, &checkpoint));
+    Ok(scree_group::found_with_batches(disk.clone(), store.log(), start, rank, batches.iter().map(Batch::record))?)
+}
+
+/// It stands in for the retired anchor, until the group has its first commit marker.
+fn reach(lone: &Recovered, mut end: Checkpoint, batches: &[Batch], rank: Rank) -> GroupReach {
+    whole_requests(batches).iter().for_each(|batch| end.advance(batch));
+    let head = end.mark.position;
+    let ancestry = Outline { writer_epochs: end.counts.writer_epochs.clone(), shared_through: head, head }.ancestry();
+    let epoch = lone.term.ballot.map_or(0, |ballot| ballot.epoch);
+    GroupReach { stream: end.stream, rank, epoch, tip: ancestry[0], ancestry, is_drained: lone.is_drained }
 }
 
 /// The ring goes only to give its room back.

@@ -5,6 +5,7 @@ use scree_stream::DRAINED;
 
 use crate::disks::{backups, restore};
 use crate::storage::growth::grow;
+use crate::storage::make_leader;
 use crate::*;
 
 fn order(world: &mut World, is_drained: bool) {
@@ -46,6 +47,7 @@ fn the_files_of_format_4_count_until_the_log_has_an_order() {
     for host in &mut world.senders.hosts {
         host.kill();
         host.disk.create(DRAINED).unwrap();
+        host.anchor = SimDisk::default();
     }
     world.start_all();
     settle(world);
@@ -84,4 +86,19 @@ fn the_anchors_undo_no_order_that_was_given_since_the_folders_went_back() {
     world.senders.hosts.iter_mut().for_each(|host| host.kill());
     world.forward.weather.is_blocked = false;
     assert_eq!(drained_after(world, SimDisk::default()), [Some(true); 3]);
+}
+
+#[test]
+fn a_file_of_format_4_in_a_backup_drains_no_group_that_has_gone_on() {
+    for restarted in [1, 3] {
+        let world = &mut running([3, 3]);
+        world.senders.hosts[..restarted].iter_mut().for_each(|host| {
+            host.kill();
+            host.disk.create(DRAINED).unwrap();
+        });
+        world.start_all();
+        settle(world);
+        make_leader::<Sender>(world, 0);
+        assert_eq!(drained_after(world, SimDisk::default()), [Some(false); 3]);
+    }
 }

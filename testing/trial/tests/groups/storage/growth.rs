@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use rand::Rng;
 use scree_base::NodeId;
-use scree_stream::{FORMAT, OpenError, Seated};
+use scree_log::Span;
+use scree_stream::{FORMAT, OpenError, Seated, Stop};
 use scree_trial::Host;
 
 use super::*;
@@ -157,4 +158,36 @@ fn a_members_folder_beside_the_anchor_of_a_lone_sender_costs_nothing_that_only_t
     recover(world);
     assert_eq!(guests_output(world), 1);
     assert!(refusal.unwrap().to_string().contains("single sender"));
+}
+
+/// The first machine makes its folder a member's, and gets this one before the others have started.
+fn grow_and_go_back<E: Side>(world: &mut World, disk: SimDisk) {
+    grow::<E>(world, 3);
+    let own = E::of(world).hosts[0].disk.clone();
+    restart_on::<E>(world, 0, own);
+    world.run_for(SECOND).unwrap();
+    restart_on::<E>(world, 0, disk);
+    world.lost_sites += 1;
+}
+
+#[test]
+fn the_anchors_notice_backups_before_the_groups_have_met() {
+    let world = &mut running([1, 1]);
+    let old = (world.senders.hosts[0].disk.snapshot(), world.receivers.hosts[0].disk.snapshot());
+    recover(world);
+    grow_and_go_back::<Sender>(world, old.0);
+    grow_and_go_back::<Receiver>(world, old.1);
+    world.start_all();
+    world.run_for(5 * SECOND).unwrap();
+    assert_eq!(world.senders.report().unwrap().stop, Some(Stop::Outdated));
+}
+
+#[test]
+fn they_name_what_was_accepted_if_the_folder_is_lost_then() {
+    let world = &mut running([1, 1]);
+    accept_unsaved(world);
+    let position = world.checker.output() + 1;
+    grow_and_go_back::<Sender>(world, SimDisk::default());
+    recover(world);
+    assert_eq!(Vec::from_iter(world.senders.report().unwrap().unsaved_lost.iter()), [Span::new(position, position)]);
 }

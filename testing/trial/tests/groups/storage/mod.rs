@@ -41,7 +41,7 @@ fn restart_on<E: Side>(world: &mut World, seat: usize, disk: SimDisk) {
     world.dice = dice;
 }
 
-fn make_leader<E: Side>(world: &mut World, seat: usize) {
+pub fn make_leader<E: Side>(world: &mut World, seat: usize) {
     let leads = |world: &mut World| {
         let (now, end) = (world.now, E::of(world));
         end.leader().and_then(|leader| end.with_member(now, leader, |member| member.hand_over(Some(seat))));
