@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::io;
 
 use scree_base::Signed;
-use scree_log::{Cut, Record, Tag};
+use scree_log::{Appender, Cut, Record, Tag};
 
 use crate::entry::{Entry, Label, Point, Snapshot};
+use crate::limits::ENTRY_OVERHEAD_BYTES;
 use crate::roster::Roster;
 
 /// Who runs a job. Each has one at a time, and the two should run side by side.
@@ -64,18 +65,30 @@ impl Done {
 #[derive(Default)]
 pub struct Batches {
     pub records: Vec<Record>,
-    pub tags: Vec<Tag>,
-    pub end: Point,
+    pub points: Vec<Point>,
     pub bytes: usize,
 }
 
 impl Batches {
+    pub fn append_to(&self, appender: &mut Appender) -> io::Result<()> {
+        let tags: Vec<Tag> = self.points.iter().map(|point| point.digest).collect();
+        appender.append_tagged(&self.records, &tags)
+    }
+
+    /// Keeps as many as reach `bytes`, and gives any others.
+    pub fn split_after(&mut self, bytes: usize) -> Option<Batches> {
+        let mut kept = 0;
+        let mut reaches = |record: &Record| (kept += ENTRY_OVERHEAD_BYTES + record.body.len(), kept >= bytes).1;
+        let count = 1 + self.records.split_last()?.1.iter().position(&mut reaches)?;
+        let rest = std::mem::replace(&mut self.bytes, kept) - kept;
+        Some(Batches { records: self.records.split_off(count), points: self.points.split_off(count), bytes: rest })
+    }
+
     /// Ignores any other entry than a batch.
     pub fn push(&mut self, entry: &Entry) {
         if let Some(span) = entry.span() {
             self.records.push(Record { span, body: entry.body.clone() });
-            self.tags.push(entry.point.digest);
-            self.end = entry.point;
+            self.points.push(entry.point);
             self.bytes += entry.bytes();
         }
     }

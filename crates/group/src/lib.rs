@@ -8,7 +8,7 @@
 //! 1. Each start, an *incarnation*, begins as *recovering*. It is *current* once it has synced a committed entry that
 //!    names it.
 //! 2. A current candidate wins with a majority of current members. Any candidate wins with all members, which is a
-//!    *cold* election.
+//!    *cold* election. Only a majority of those need sync the term.
 //! 3. A recovering member's acknowledgements count only for a leader that it has helped to elect in a cold election.
 //! 4. Each message is for one incarnation, and a member grants only a vote that raises its term.
 //! 5. After a cold election the group takes no batch before it has elected a leader in a new *recovery epoch*, the
@@ -18,7 +18,7 @@
 //! 7. The far end keeps a [`Witness`], and gives no session to a roster that it has seen replaced.
 //! 8. Elections compare each log's [`Rank`] first, so terms that were won without the far end only break ties.
 //! 9. A cut deletes only what was never committed. It sets all else aside, for the application to judge.
-//! 10. A member whose log is damaged fills the gap from a cold candidate's, if it can, before it votes.
+//! 10. A member whose log is damaged gives a candidate whatever of the rest follows that one's log, before it votes.
 //!
 //! So a committed batch lasts as long as the members that have lost data, and are not yet current again, are a minority.
 #![forbid(unsafe_code)]

@@ -15,6 +15,8 @@ pub const LEASE_TICKS: u64 = 12;
 pub const SILENCE_TICKS: u64 = 30;
 /// A write that takes longer has stalled.
 pub const STALL_TICKS: u64 = 25;
+/// After this the others elect without waiting for it. That is no sooner, since they then need the far end.
+pub const STAND_ASIDE_TICKS: u64 = 300;
 /// After this the leader gives a handover up, and takes proposals again.
 pub const HANDOVER_TICKS: u64 = 50;
 /// A leader that commits nothing for this long, among sound members, makes way. A transport has dialled anew by then.

@@ -43,8 +43,8 @@ pub enum Body {
         last_index: u64,
         last_term: u64,
     },
-    /// `excused` has a bit for each seat that the voter was told to do without. It `is_configured` if its config has
-    /// all of the roster's keys.
+    /// `excused` has a bit for each seat that the voter was told to do without, and its own if it stands aside. It
+    /// `is_configured` if its config has all of the roster's keys.
     Vote {
         is_pre_vote: bool,
         is_granted: bool,
@@ -122,6 +122,8 @@ pub struct Status {
     pub vouched: Point,
     pub to_vouch: Option<(Point, Label)>,
     pub is_stalled: bool,
+    /// That has lasted so long that it votes without a sync, which counts only towards unanimity.
+    pub stands_aside: bool,
     /// Its disk is so far behind that it takes no entries.
     pub is_full: bool,
     pub fitness: Fitness,

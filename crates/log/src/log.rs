@@ -90,6 +90,10 @@ impl Log {
         })))
     }
 
+    pub fn segment_bytes(&self) -> u64 {
+        self.0.spares.segment_bytes
+    }
+
     /// Whether read errors hid from this start how far a file went, so that [`Log::reach`] may be too low.
     pub fn has_unreadable_end(&self) -> bool {
         self.0.has_unreadable_end

@@ -117,6 +117,7 @@ impl Liar<'_> {
                 number: self.near(9)?,
                 synced: self.point()?,
                 vouched: self.point()?,
+                stands_aside: false,
                 to_vouch: Some((self.point()?, [0; _])),
                 is_stalled: self.flag()?,
                 is_full: self.flag()?,

@@ -114,8 +114,9 @@ impl Member {
             Body::Vote { is_pre_vote, is_granted: true, excused, is_configured } => {
                 let round = Round { term: header.term, is_pre_vote };
                 if self.replica.round() == Some(round) {
-                    self.peers[seat].grant =
-                        Some(Grant { round, was_current: header.is_current, excused, is_configured });
+                    let is_synced = excused & 1 << seat == 0;
+                    let was_current = header.is_current && is_synced;
+                    self.peers[seat].grant = Some(Grant { round, is_synced, was_current, excused, is_configured });
                 }
                 return;
             }
@@ -139,14 +140,14 @@ impl Member {
         let can_lead = self.replica.writes.is_idle() && self.replica.tail().end().index < NUMBER_MAX;
         let Some(round) = self.replica.round().filter(|_| can_lead) else { return };
         let grant = |seat: Seat| self.peers[seat].grant.filter(|grant| grant.round == round);
-        let voters: Vec<Seat> = self.others().filter(|&seat| grant(seat).is_some()).collect();
+        let voters: Vec<Seat> = self.others().filter(|&seat| grant(seat).is_some_and(|it| it.is_synced)).collect();
         let is_warm =
             self.replica.is_current() && self.has_majority(|seat| grant(seat).is_some_and(|it| it.was_current));
         let excused = self.others().filter_map(grant).fold(self.election.excused, |by_all, it| by_all & it.excused);
-        let is_unanimous = self.others().all(|seat| voters.contains(&seat) || excused & 1 << seat != 0);
+        let is_unanimous = self.others().all(|seat| grant(seat).is_some() || excused & 1 << seat != 0);
         let are_configured = self.is_configured() && self.others().filter_map(grant).all(|it| it.is_configured);
         // A cold leader goes by what their statuses say of the past.
-        let are_known = voters.iter().all(|&seat| self.peers[seat].status.is_some());
+        let are_known = self.others().all(|seat| grant(seat).is_none() || self.peers[seat].status.is_some());
         if is_warm || is_unanimous && are_configured && are_known && self.has_majority(|seat| voters.contains(&seat)) {
             if !is_warm && !round.is_pre_vote {
                 voters.iter().for_each(|&seat| self.peers[seat].elected_in = Some(round.term));
@@ -159,7 +160,7 @@ impl Member {
     /// needs every vote.
     pub(super) fn must_make_way(&self) -> bool {
         self.others().any(|seat| self.is_outranked_by(seat))
-            && self.others().all(|seat| self.peers[seat].is_working(self.tick))
+            && self.others().all(|seat| self.peers[seat].may_vote(self.tick))
     }
 
     fn is_outranked_by(&self, seat: Seat) -> bool {
@@ -201,7 +202,22 @@ impl Member {
         if self.sound_members() >= self.config.roster.majority() && !outranks_them {
             return self.replica.is_current();
         }
-        self.others().all(|seat| self.peers[seat].is_working(self.tick) || self.election.is_excused(seat))
+        self.may_elect_cold()
+    }
+
+    /// This leader can commit nothing, not even a newcomer's entry. After a cold election that one would count.
+    pub(super) fn needs_cold_election(&self) -> bool {
+        let stands_aside = |seat: Seat| self.peers[seat].stands_aside(self.tick);
+        let counts = |seat: Seat| self.id_of(seat).is_voter && !stands_aside(seat);
+        self.others().any(stands_aside)
+            && !self.has_majority(counts)
+            && !self.replica.writes.is_stalled()
+            && self.may_elect_cold()
+    }
+
+    fn may_elect_cold(&self) -> bool {
+        self.others().all(|seat| self.peers[seat].may_vote(self.tick) || self.election.is_excused(seat))
+            && self.has_majority(|seat| self.peers[seat].is_working(self.tick))
     }
 
     fn restart_timer(&mut self) {

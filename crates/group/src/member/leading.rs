@@ -59,7 +59,7 @@ impl Member {
     pub(super) fn tick_leader(&mut self) {
         if self.is_stuck() {
             return self.abstain();
-        } else if self.must_make_way() {
+        } else if self.must_make_way() || self.needs_cold_election() {
             return self.replica.stand_down();
         }
         let tick = self.tick;

@@ -67,6 +67,7 @@ impl Member {
             to_vouch: self.reign.as_ref().and_then(|reign| reign.to_vouch),
             synced: writes.synced(),
             is_stalled: writes.is_stalled(),
+            stands_aside: writes.is_long_stalled(),
             is_full: self.is_full(),
             fitness: self.fitness(),
         };
@@ -90,7 +91,8 @@ impl Member {
                 // It may cover the entry that names the peer's incarnation, which the peer would then never see.
                 Body::Snapshot(point) => peer.follower.join = peer.follower.join.filter(|&join| join > point.index),
                 Body::Vote { excused, is_configured, .. } => {
-                    (*excused, *is_configured) = (self.election.excused(), self.is_configured());
+                    let own = u8::from(self.replica.writes.is_long_stalled()) << self.seat;
+                    (*excused, *is_configured) = (self.election.excused() | own, self.is_configured());
                 }
                 _ => {}
             }
@@ -109,6 +111,7 @@ impl Member {
         let (replica, roster) = (&self.replica, &self.config.roster);
         let (incarnation, is_current, to) = (replica.incarnation(), replica.is_current(), self.peers[seat].incarnation);
         let must_wait = matches!(body, Body::Vote { .. } | Body::Ack(_) | Body::Reject { .. });
+        let must_wait = must_wait && !matches!(body, Body::Vote { excused, .. } if excused & 1 << self.seat != 0);
         let message =
             Message { header: Header { roster: RosterId::of(roster), incarnation, is_current, term, to }, body, blobs };
         if must_wait && !replica.writes.is_idle() {

@@ -32,6 +32,7 @@ pub struct Peer {
 #[derive(Clone, Copy)]
 pub struct Grant {
     pub round: Round,
+    pub is_synced: bool,
     pub was_current: bool,
     pub excused: u8,
     pub is_configured: bool,
@@ -68,6 +69,14 @@ impl Peer {
     /// It can vote and acknowledge, for all that this member knows.
     pub fn is_working(&self, tick: u64) -> bool {
         self.is_heard(tick) && !self.status.is_some_and(|status| status.is_stalled)
+    }
+
+    pub fn stands_aside(&self, tick: u64) -> bool {
+        self.is_heard(tick) && self.status.is_some_and(|status| status.stands_aside)
+    }
+
+    pub fn may_vote(&self, tick: u64) -> bool {
+        self.is_working(tick) || self.stands_aside(tick)
     }
 
     pub fn is_sound(&self, tick: u64) -> bool {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use crate::entry::{Entry, Label, Point, Snapshot};
 use crate::job::{Batches, Done, Job, Step, Worker};
-use crate::limits::{DISK_RETRY_TICKS, STALL_TICKS, UNSYNCED_BYTES_MAX, WRITE_BYTES};
+use crate::limits::{DISK_RETRY_TICKS, STALL_TICKS, STAND_ASIDE_TICKS, UNSYNCED_BYTES_MAX, WRITE_BYTES};
 
 #[derive(Default)]
 pub struct Writes {
@@ -175,6 +175,10 @@ impl Writes {
 
     pub fn is_stalled(&self) -> bool {
         self.workers[Worker::Commit as usize].age >= Some(STALL_TICKS)
+    }
+
+    pub fn is_long_stalled(&self) -> bool {
+        self.workers[Worker::Commit as usize].age >= Some(STAND_ASIDE_TICKS)
     }
 
     pub fn synced(&self) -> Point {

@@ -29,7 +29,7 @@ use self::head::Head;
 use self::snapshots::Snapshots;
 use crate::entry::{Entry, Kind, Label, Point, Rank, Snapshot, recovery_epoch_of};
 use crate::job::{Batches, Done, Job, Step, Worker};
-use crate::limits::WRITE_BYTES;
+use crate::limits::{APPEND_BYTES, WRITE_BYTES};
 use crate::roster::Roster;
 use crate::stranded::{Stranded, batch_after};
 
@@ -151,7 +151,7 @@ pub fn found_with_batches(
                 batches.push(&entry);
                 end = entry.point;
             }
-            appender.append_tagged(&batches.records, &batches.tags)?;
+            batches.append_to(&mut appender)?;
         }
         appender.finish();
         Ok(())
@@ -315,13 +315,20 @@ impl Store {
     }
 
     fn take_all(&self, job: &mut Job, hooks: &dyn Hooks) -> io::Result<()> {
-        while let Some(step) = job.steps.front() {
+        while let Some(front) = job.steps.front_mut() {
+            // A disk may have room for only a few segments beyond what it keeps.
+            if let Step::Batches(batches) = front
+                && let Some(rest) = batches.split_after(APPEND_BYTES.max(self.0.log.segment_bytes() as usize))
+            {
+                job.steps.insert(1, Step::Batches(rest));
+            }
+            let step = &job.steps[0];
             match step {
                 Step::Batches(batches) => {
                     hooks.with_room(&|| self.sync_register())?;
                     let take = || self.take(step, hooks);
                     if job.is_blocking { hooks.with_room_for_batches(&take) } else { take() }?;
-                    job.reached = Some(batches.end);
+                    job.reached = batches.points.last().copied();
                 }
                 _ => hooks.with_room(&|| self.take(step, hooks))?,
             }
@@ -337,11 +344,11 @@ impl Store {
             Step::Term(term) => head().set_term(*term),
             Step::Roster(roster) => head().set_roster(roster.clone()),
             Step::Entry(entry) => head().push(entry.clone()),
-            Step::Batches(Batches { records, tags, .. }) => head().appender.append_tagged(records, tags)?,
+            Step::Batches(batches) => batches.append_to(&mut head().appender)?,
             // It may fail, since later writes must not wait for it. The application then finds the damage again.
-            Step::Rewrite(Batches { records, tags, .. }) => {
+            Step::Rewrite(batches) => {
                 let mut appender = Appender::background(&self.0.log);
-                appender.append_tagged(records, tags).ok();
+                batches.append_to(&mut appender).ok();
                 appender.finish();
             }
             // The term that orders it goes first, and then the segments. Dead batches would pass for damage.

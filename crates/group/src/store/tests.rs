@@ -55,6 +55,7 @@ fn end(recovered: &Recovered) -> Point {
 
 fn run(store: &Store, steps: Vec<Step>) -> Done {
     store.run(Job {
+        reached: None,
         worker: Worker::Commit,
         steps: steps.into(),
         commit_marker: None,

@@ -52,7 +52,7 @@ fn it_fails_at_once_if_the_group_loses_the_order_with_all_its_disks() {
     let mut mesh = Mesh::running_groups();
     mesh.succeed("send", "first\n");
     let [leader, ..] = mesh.await_whole(SENDERS);
-    mesh.kill("r0");
+    ["r0", "r2"].into_iter().for_each(|relay| mesh.kill(relay));
     let mut producer = Process::start(&mesh, "send");
     producer.feed("second\n");
     wait_until("that is accepted", || mesh.status(leader)["synced_through"] == 2);

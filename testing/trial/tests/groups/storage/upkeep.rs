@@ -205,3 +205,40 @@ fn fill_a_follower_after(rest: Duration) {
     assert!(Vec::from_iter((0..8).map(fills)).contains(&true));
     recover(world);
 }
+
+#[test]
+fn a_member_may_restart_beside_one_whose_disk_stays_full() {
+    fn story<E: Side>(restarted: usize) {
+        let world = &mut running([3, 3]);
+        let seats = seats::<E>(world);
+        let [disk, full] = [restarted, 2].map(|place| E::of(world).hosts[seats[place]].disk.clone());
+        full.set_capacity(Some(full.used_bytes()));
+        (0..3).for_each(|_| write_megabyte(world));
+        restart_on::<E>(world, seats[restarted], disk);
+        work(world);
+        full.set_capacity(None);
+        recover(world);
+        assert_all_whole(world);
+    }
+    (0..2).for_each(story::<Sender>);
+    (0..2).for_each(story::<Receiver>);
+}
+
+#[test]
+fn nobody_is_elected_without_what_only_a_full_member_has() {
+    let world = &mut running([3, 3]);
+    let [first, laggard, full] = seats::<Sender>(world);
+    world.senders.isolate(&[laggard]);
+    accept_unsaved(world);
+    let disk = world.senders.hosts[full].disk.clone();
+    disk.set_capacity(Some(disk.used_bytes()));
+    machine::<Sender>(world).handle_submit(GUEST, 2, &[[7; 60_000].as_slice(); 17]);
+    world.run_for(MOMENT).unwrap();
+    restart_on::<Sender>(world, first, SimDisk::default());
+    world.senders.network.heal();
+    world.run_for(10 * SECOND).unwrap();
+    assert_eq!(world.senders.leader(), None);
+    disk.set_capacity(None);
+    recover(world);
+    assert!(guests_output(world) >= 1);
+}
