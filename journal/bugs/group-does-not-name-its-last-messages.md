@@ -3,8 +3,7 @@
 **Found by** a review of [the members' anchors](../members-anchors.md).
 
 **How it showed.** A sender group lost its data folders within 50 ms of accepting a message. It went on, and `unsaved_lost` lacked that message.
-So it did if one holder lost its folder and the other was excused. An independent test of the operator's tools found a third form: the receiver had more than the
-labels, so sound anchors passed for old ones, and both ends stopped.
+So it did if one holder lost its folder and the other was excused.
 
 **Cause.** A message was accepted once it was committed, and the anchors noted that afterwards.
 
