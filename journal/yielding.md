@@ -33,7 +33,7 @@ no end, so that some leader always gets time to warm up.
 | Its other path is policed to 40 KB/s, and 20 MB wait, at the sender or the receiver | 17 and 18 s |
 | The ends are cut apart for 30 s, and all members have the same links | no handover |
 
-**Left.** A leader whose link to an honest relay is alive, and far narrower than a follower's, [stays](bugs/leader-behind-a-narrow-link-stays.md).
+A link that is alive and narrow shows only by [trying each member](bugs/leader-behind-a-narrow-link-stays.md).
 
 ## The trial's demand
 

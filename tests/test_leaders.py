@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import time
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -78,13 +79,28 @@ def test_an_idle_leader_whose_probe_fails_makes_way(stack: ExitStack, folder: Pa
         eventually(lambda: json.loads(fetch(status))["group"]["leader"] not in {old, None})
 
 
-# Not strict, since the policer may happen to silence the link, and then the leader does yield.
-OPEN = pytest.mark.xfail(
-    strict=False, raises=subprocess.TimeoutExpired, reason="journal/bugs/leader-behind-a-narrow-link-stays.md"
-)
+def test_a_relays_restart_costs_a_quiet_group_no_leader(stack: ExitStack, folder: Path) -> None:
+    groups = Groups(stack, folder)
+    leader = groups.await_leader("receiver")
+    status = f"http://{groups.admin(leader)}/status"
+
+    def hear_mesh() -> set[bool]:
+        return {member["hears_mesh"] for member in json.loads(fetch(status))["group"]["members"]}
+
+    time.sleep(5.5)
+    for node in ["r0", *MEMBERS[:3]]:
+        groups.processes[node].kill()
+        groups.processes[node].wait()
+    eventually(lambda: hear_mesh() == {False})
+    time.sleep(2.5)
+    stack.callback(start(stack, [PROGRAMS / "scree", "relay", "--config", folder / "r0/config.toml"]).kill)
+    eventually(lambda: hear_mesh() == {True})
+    # A leader tries a link for 3 s, and bears the silence for one more.
+    time.sleep(6)
+    assert json.loads(fetch(status))["group"]["leader"] == leader
 
 
-@pytest.mark.parametrize("leader", [pytest.param("sender", marks=OPEN), "sender.1"])
+@pytest.mark.parametrize("leader", ["sender", "sender.1"])
 def test_one_members_narrow_link_does_not_hold_up_the_stream(
     hosts: Hosts,  # noqa: F811
     stack: ExitStack,

@@ -12,18 +12,16 @@ The anchors of the first upgrade had stayed. The check for that knew only [lone 
 
 ## Fix
 
-It also refuses a member's anchor beside a folder of format 4 on which a program is running. With nothing running, the folder may be
-a restored backup, whose anchor has to stay. So the manual now says that the check tells only while the old program runs, which is when the playbook asks.
+The check refuses a member's anchor beside a folder of format 4 on which a program is running. With nothing running, the folder may be
+a restored backup, whose anchor has to stay. So the first upgrade notes the folder's recovery epoch in the anchor. Going back takes a cold election, and no backup has a later epoch.
+Both the check and the start refuse a folder that has, before anything is upgraded.
+
+Dropping the anchor unasked was rejected. It is the only record that saved messages were given up.
 
 ## Test
 
-`check_refuses_a_members_second_upgrade_beside_the_anchor_of_the_first` in `plain/versions.rs`.
+`check_refuses_a_members_second_upgrade_beside_the_anchor_of_the_first` and the next, in `plain/versions.rs`.
 
 ## Cost
 
-None.
-
-## Still open
-
-An upgrade that skips the check, or stops the members before it, still stops until an overrule, as that of a lone end does.
-`tests/open_bugs/groups/second-upgrade-of-a-group-stops-beside-left-anchors.py` checks stopped members, and so shows it.
+None. Groups that went back to backups from before an earlier cold election can still meet the stop, which an overrule ends.

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, bail};
 use rustix::fs::Access;
 use rustix::io::Errno;
 use scree_base::{Charter, Verified};
-use scree_log::{Disk, Folder, or_if_gone};
+use scree_log::{Disk, Folder, Overlay, or_if_gone};
 use scree_node::membership::serials;
 use scree_node::{Config, folder, process};
 use scree_stream::{ANCHORED_FORMATS, FORMAT, OpenError};
@@ -71,10 +71,16 @@ pub fn lock_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Folder> {
 
 /// A member's anchor needs no room for a ring, unless it is that of a lone end which has yet to be upgraded.
 pub fn lock_members_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Arc<dyn Disk>> {
-    if is_earlier(&data.list_unsealed().context("cannot list the data folder")?) {
+    let files = data.list_unsealed().context("cannot list the data folder")?;
+    if is_earlier(&files) {
         return Ok(Arc::new(lock_anchor(config, data)?));
     }
-    Ok(Arc::new(Folder::lock_lasting(&anchor_path(config)?).context(UNUSABLE_ANCHOR)?))
+    let path = anchor_path(config)?;
+    let anchor = Folder::lock_lasting(&path).context(UNUSABLE_ANCHOR)?;
+    if latest_format(&files) == Some(UNANCHORED_MEMBERS_FORMAT) {
+        upgrade::check_member_has_not_gone_back(data.clone(), &path)?.inspect(|marker| mark(&anchor, &[], marker));
+    }
+    Ok(Arc::new(anchor))
 }
 
 /// Like [`lock_anchor`], for an operator's command. Outside the unit, that could move the anchor to where the
@@ -163,6 +169,7 @@ pub fn check_data(config: &Config, charter: &Verified<Charter>) -> Result<()> {
     if charter.is_group(config.node) {
         if latest_format(&files) == Some(UNANCHORED_MEMBERS_FORMAT) {
             upgrade::check_anchor_is_not_left_over(data, &anchor, upgrade::has_members_anchor)?;
+            upgrade::check_member_has_not_gone_back(Arc::new(Overlay::new(data, files.clone())), &anchor)?;
         }
         return check(&files, charter);
     }

@@ -21,7 +21,7 @@ use super::exclusions::Exclusions;
 use super::leadership::member_at;
 use super::papers::Papers;
 use super::peers::{Gossip, Peers};
-use super::stranding::{Comparison, Way};
+use super::stranding::{Comparison, Crawl, Way};
 use super::vetting::Trust;
 use super::watch::Watch;
 
@@ -138,7 +138,7 @@ impl<R: Role> Parts<R> {
     }
 
     async fn gossip(self: Arc<Self>, peers: Arc<Peers>) {
-        let mut comparison = Comparison::default();
+        let (mut comparison, mut crawl) = (Comparison::default(), Crawl::default());
         loop {
             peers.gossip_to_all(&Gossip::Trust(Trust::of(&self.papers.charter())));
             sleep(GOSSIP_GAP).await;
@@ -150,7 +150,8 @@ impl<R: Role> Parts<R> {
                 reply.send((mesh_endpoint.lines_heard(now), lead)).ok();
             });
             let (lines, lead) = answer.await.unwrap_or_default();
-            self.watch.set_lines(lines.clone());
+            crawl.review(GOSSIP_GAP, self.late_position());
+            self.watch.set_way(lines.clone(), crawl.rate());
             let (profile, fitness) = (self.watch.own_profile(), self.watch.fitness());
             self.driver.inspect(|role, _| role.leadership().seated.set_fitness(fitness));
             self.watch.note_profile(self.node, profile.clone());
@@ -162,17 +163,23 @@ impl<R: Role> Parts<R> {
             if !lines.is_empty() {
                 peers.gossip_to_all(&Gossip::Routes(routes.to_bytes()));
             }
-            self.compare_ways(&mut comparison, lines, silence);
+            self.compare_ways(&mut comparison, &crawl, lines, silence);
         }
     }
 
-    fn compare_ways(&self, comparison: &mut Comparison, lines: Vec<Line>, silence: Duration) {
-        let followers = self.watch.lines_of_others();
+    fn late_position(&self) -> Option<u64> {
+        self.driver
+            .inspect(|role, _| role.leadership().seated.leader().filter(|it| it.is_late()).map(Machine::saved_position))
+    }
+
+    fn compare_ways(&self, comparison: &mut Comparison, crawl: &Crawl, lines: Vec<Line>, silence: Duration) {
+        let (followers, rates): (Vec<_>, Vec<_>) =
+            self.watch.profiles_of_others().map(|(seat, it)| ((seat, it.lines), (seat, it.crawl_rate))).unzip();
         self.driver.drive(|role, now| {
             let seated = &mut role.leadership().seated;
             let is_late = seated.leader().is_some_and(|it| it.is_late() || it.report().state == State::CatchingUp);
             let stranding = comparison.review(GOSSIP_GAP, &Way { lines, silence, is_late }, &followers);
-            seated.with_member(now, |member| member.set_stranding(stranding));
+            seated.with_member(now, |member| member.set_stranding(stranding.or_else(|| crawl.stranding(&rates))));
         });
     }
 

@@ -65,6 +65,8 @@ pub struct Profile {
     pub lost_messages: u64,
     /// Those to its neighbours that it has lately heard.
     pub lines: Vec<Line>,
+    /// In messages a second, if it has lately led while they were late.
+    pub crawl_rate: Option<f32>,
     /// Those that are of this member alone.
     pub findings: Vec<Finding>,
 }

@@ -2,8 +2,10 @@
 //!
 //! No follower can know whether it has a path. But an honest one begins with a link, so a follower can only do better if
 //! it has a link that the leader has not. A far end that is down therefore costs no handover, which would hold up clients.
+//!
+//! Nor can a follower know how wide its links are. So while the stream crawls, each member gets one try, and the quickest stays.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -14,6 +16,13 @@ use scree_mesh::Line;
 const SILENCE: Duration = Duration::from_millis(1500);
 /// A leader keeps up only the links that it uses. It has this long to try the others.
 const TRIAL: Duration = Duration::from_secs(3);
+/// A crawl is measured over at least so long, and at most.
+const CRAWL_MIN: Duration = Duration::from_secs(5);
+const CRAWL_MAX: Duration = Duration::from_secs(30);
+/// A third of the rated load. A leader that is quicker is overloaded, and stays.
+const CRAWL_MESSAGES_PER_S_MAX: f32 = 13_000.0;
+/// A member that has crawled gets no further try for so long, unless the leader is under half as quick.
+const CRAWL_MEMORY: Duration = Duration::from_secs(600);
 
 /// What a leader finds of its own way.
 pub struct Way {
@@ -23,6 +32,15 @@ pub struct Way {
     pub silence: Duration,
     /// Messages or a handshake are late.
     pub is_late: bool,
+}
+
+/// How quickly the stream has got on under this member, when its messages were last late for long.
+#[derive(Default)]
+pub struct Crawl {
+    /// The saved position after each gap, while they are late.
+    positions: VecDeque<u64>,
+    /// In messages a second, and with its age.
+    last: Option<(f32, Duration)>,
 }
 
 /// For one term.
@@ -57,6 +75,34 @@ impl Comparison {
     }
 }
 
+impl Crawl {
+    /// Call it after each `gap`, with the saved position while this member leads and messages are late.
+    pub fn review(&mut self, gap: Duration, late_position: Option<u64>) {
+        self.last = self.last.map(|(rate, age)| (rate, age + gap)).filter(|&(_, age)| age < CRAWL_MEMORY);
+        let Some(position) = late_position else { return self.positions.clear() };
+        let span = gap * self.positions.len() as u32;
+        self.positions.push_back(position);
+        if span >= CRAWL_MIN {
+            let rate = position.saturating_sub(self.positions[0]) as f32 / span.as_secs_f32();
+            self.last = Some((rate, Duration::ZERO));
+        }
+        self.positions.pop_front_if(|_| span >= CRAWL_MAX);
+    }
+
+    pub fn rate(&self) -> Option<f32> {
+        self.last.map(|(rate, _)| rate)
+    }
+
+    /// A stream that stands has another cause than a narrow link, such as a full disk.
+    pub fn stranding(&self, followers: &[(Seat, Option<f32>)]) -> Option<(Stranding, Vec<Seat>)> {
+        let (own, _) =
+            self.last.filter(|&(rate, age)| age.is_zero() && rate > 0.0 && rate < CRAWL_MESSAGES_PER_S_MAX)?;
+        let may_be_quicker = |(_, rate): &&(Seat, Option<f32>)| rate.is_none_or(|rate| rate > 2.0 * own);
+        let heirs: Vec<Seat> = followers.iter().filter(may_be_quicker).map(|&(seat, _)| seat).collect();
+        (!heirs.is_empty()).then_some((Stranding::Trickle, heirs))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use scree_base::NodeId;
@@ -72,6 +118,19 @@ mod tests {
         let own = Way { lines: lines(own), silence: Duration::from_secs(silence_s), is_late };
         let mut comparison = Comparison::default();
         [TRIAL / 2; 2].map(|gap| comparison.review(gap, &own, &[(1, lines(&[0])), (2, lines(&[0, 1]))]))
+    }
+
+    /// Seat 1 has never been late, seat 2 was at 150 messages a second, and seat 3 at 250.
+    fn heirs(messages_per_s: u64, late_s: u64) -> Vec<Seat> {
+        let mut crawl = Crawl::default();
+        (0..late_s).for_each(|at| crawl.review(Duration::from_secs(1), Some(at * messages_per_s)));
+        crawl.stranding(&[(1, None), (2, Some(150.0)), (3, Some(250.0))]).map_or(Vec::new(), |(_, heirs)| heirs)
+    }
+
+    #[test]
+    fn a_leader_that_crawls_yields_only_to_one_that_is_untried_or_was_far_quicker() {
+        assert_eq!([heirs(100, 6), heirs(200, 60)], [vec![1, 3], vec![1]]);
+        assert!([heirs(100, 4), heirs(0, 60), heirs(20_000, 60)].iter().all(Vec::is_empty));
     }
 
     #[test]

@@ -14,8 +14,10 @@ use scree_stream::ring_bytes_max;
 
 /// The copies of the anchor's record, either of which makes a folder an anchor.
 const RECORD: [&str; 2] = ["anchor.0", "anchor.1"];
-/// All that a member's anchor has, at the sender and at the receiver.
+/// What a member's anchor has, at the sender and at the receiver.
 const LABELS: [&str; 2] = ["sent", "received"];
+/// An empty file in a member's anchor. The last recovery epoch before its upgrade follows.
+const UPGRADED: &str = "upgraded-after-";
 /// A lone end's other files in format 3.
 const OTHERS: [&str; 5] = ["reach", "lives.0", "lives.1", "stop.0", "stop.1"];
 
@@ -47,10 +49,25 @@ pub fn check_room(config: &Config, path: &Path, is_earlier_format: bool) -> Resu
 /// one. Otherwise the folder may be a backup, which only the anchor shows to be old.
 pub fn check_anchor_is_not_left_over(data: &Path, anchor: &Path, is_anchor: fn(&[String]) -> bool) -> Result<()> {
     let is_in_use = || File::open(data).is_ok_and(|it| matches!(it.try_lock_shared(), Err(TryLockError::WouldBlock)));
+    refuse_left_anchor_if(is_anchor(&folder::list(anchor)?) && is_in_use(), anchor)
+}
+
+/// The same for a member, whether or not it runs. No backup is of a later recovery epoch than the upgrade. Gives the file
+/// that a first upgrade must leave in the anchor.
+pub fn check_member_has_not_gone_back(data: Arc<dyn Disk>, anchor: &Path) -> Result<Option<String>> {
+    let (epoch, files) = (scree_group::stored_recovery_epoch(data)?, folder::list(anchor)?);
+    if !has_members_anchor(&files) {
+        return Ok(Some(format!("{UPGRADED}{epoch}")));
+    }
+    let upgraded: Option<u32> = files.iter().filter_map(|name| name.strip_prefix(UPGRADED)?.parse().ok()).max();
+    refuse_left_anchor_if(upgraded.is_some_and(|upgraded| upgraded < epoch), anchor).map(|()| None)
+}
+
+fn refuse_left_anchor_if(is_left: bool, anchor: &Path) -> Result<()> {
     ensure!(
-        !(is_anchor(&folder::list(anchor)?) && is_in_use()),
+        !is_left,
         "the anchor in {} is left from an upgrade that was taken back, and would stop the stream for the messages that \
-         were given up then; the version that runs now does not use it, so move its files away, at both ends",
+         were given up then; the earlier version does not use it, so move its files away, at both ends",
         anchor.display()
     );
     Ok(())

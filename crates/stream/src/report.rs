@@ -54,6 +54,9 @@ pub struct Report {
     pub only_one_copy: bool,
     /// The last that was heard of the far end came from a machine that has its key, and not its anchor.
     pub has_refused_far_end: bool,
+    /// It was a group under a roster that has been replaced.
+    #[serde(skip)]
+    pub is_far_roster_old: bool,
     /// A sender demands bookmarks, or a receiver demands marks at positions that were rolled back.
     pub refuses_plain_clients: bool,
     pub refilled_bytes: u64,

@@ -137,7 +137,13 @@ impl Facts<'_> {
 
     fn refused_far_end(&self) -> Option<Finding> {
         let far_end = if self.is_sender() { "receiver" } else { "sender" };
-        let words = format!("A {far_end} was refused, since its key has served with another anchor. See its status.");
+        let cause = match self.report.is_far_roster_old {
+            true => {
+                "its members run under an earlier charter. Give them the newest, or stop them if they were replaced"
+            }
+            false => "its key has served with another anchor. See its status",
+        };
+        let words = format!("A {far_end} was refused, since {cause}.");
         self.report.has_refused_far_end.then(|| critical("far_end_refused", words))
     }
 

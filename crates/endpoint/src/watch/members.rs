@@ -35,6 +35,11 @@ impl Group {
                 format!("Another machine has replaced this one as {own}. Switch it off."),
             ));
         }
+        if self.members[usize::from(own.seat())].state == MemberState::OtherRoster {
+            let words = "This member's charter is older than its anchor, and names machines that have been replaced. \
+                         Install the newest with `scree install --charter`, and restart it.";
+            return Some(critical("group_waits", words.to_owned()));
+        }
         let strangers = self.members.iter().filter(|it| self.leader.is_none() && it.state == MemberState::OtherStream);
         if let Some(names) = names(strangers) {
             let words = format!(

@@ -22,7 +22,7 @@ const COMMITTED_SAMPLES: usize = 4;
 #[derive(Default)]
 pub struct Profiles {
     latest: BTreeMap<NodeId, Heard>,
-    lines: Vec<Line>,
+    way: (Vec<Line>, Option<f32>),
     /// The group's position at the last few samples, oldest first.
     committed: VecDeque<u64>,
 }
@@ -42,18 +42,20 @@ impl<R: Role> Watch<R> {
             let seated = &role.leadership().seated;
             (seated.missing_here(), seated.report())
         });
+        let (lines, crawl_rate) = self.samples().profiles.way.clone();
         Profile {
             readers: self.readers.clone(),
             synced_through,
             missing_messages,
             lost_messages: report.missing.within(&report.lost).positions(),
-            lines: self.samples().profiles.lines.clone(),
+            lines,
+            crawl_rate,
             findings,
         }
     }
 
-    pub fn set_lines(&self, lines: Vec<Line>) {
-        self.samples().profiles.lines = lines;
+    pub fn set_way(&self, lines: Vec<Line>, crawl_rate: Option<f32>) {
+        self.samples().profiles.way = (lines, crawl_rate);
     }
 
     /// As far as the probe and the clients' reads show it.
@@ -74,9 +76,9 @@ impl<R: Role> Watch<R> {
         }
     }
 
-    pub fn lines_of_others(&self) -> Vec<(Seat, Vec<Line>)> {
+    pub fn profiles_of_others(&self) -> impl Iterator<Item = (Seat, Profile)> {
         let others = self.last_roll().profiles.into_iter().filter(|&(member, _)| member != self.node);
-        others.map(|(member, profile)| (member.seat().into(), profile.lines)).collect()
+        others.map(|(member, profile)| (member.seat().into(), profile))
     }
 
     /// What an earlier incarnation has said was of a disk that may be gone.

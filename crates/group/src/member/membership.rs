@@ -45,12 +45,22 @@ impl Member {
         Ok(())
     }
 
+    /// Says that this machine has had that roster, which its config and its folder have both forgotten. It takes part in no
+    /// cold election under an earlier one.
+    pub fn await_roster(&mut self, serial: u64) {
+        self.awaited_roster = serial;
+    }
+
+    pub(super) fn awaits_roster(&self) -> bool {
+        self.config.roster.serial < self.awaited_roster
+    }
+
     pub(super) fn has_in_config(&self, seat: Seat) -> bool {
         self.configured.seat_of(&self.config.roster.seats[seat].key) == Some(seat)
     }
 
     pub(super) fn is_configured(&self) -> bool {
-        self.others().all(|seat| self.has_in_config(seat))
+        !self.awaits_roster() && self.others().all(|seat| self.has_in_config(seat))
     }
 
     /// An incarnation from before a change of keys may have joined among retired machines, while the others went on in

@@ -58,6 +58,8 @@ pub struct Member {
     config: Config,
     /// The newest roster that the application has given, and so the one that an emptied folder would start with.
     configured: Verified<Roster>,
+    /// The serial below which it is known to have retired keys in its roster.
+    awaited_roster: u64,
     /// The incarnation that was running at the last change of keys.
     carried_over: Option<Incarnation>,
     seat: Seat,
@@ -100,6 +102,7 @@ impl Member {
         let mut member = Member {
             config,
             configured,
+            awaited_roster: 0,
             carried_over: None,
             seat,
             stream: None,

@@ -110,6 +110,7 @@ impl Member {
         let peer = &self.peers[seat];
         let (is_stalled, is_current) = match peer.other_roster {
             _ if seat == self.seat && self.is_retired() => return Standing::Retired,
+            _ if seat == self.seat && self.awaits_roster() => return Standing::OtherRoster(self.awaited_roster),
             _ if seat == self.seat => (self.replica.writes.is_stalled(), self.replica.is_current()),
             _ if !self.has_in_config(seat) => return Standing::NotConfigured,
             _ if peer.is_heard(self.tick) => (!peer.is_working(self.tick), peer.is_current),

@@ -20,6 +20,8 @@ pub struct Writes {
     begun_commit_marker: Point,
     vouched: Point,
     label: Option<Label>,
+    /// Of the last entry that is no batch.
+    last_other_index: u64,
     snapshots: u64,
     /// With the writes before it, and its position.
     compaction: Option<(Barrier, u64, Step)>,
@@ -61,7 +63,10 @@ impl Writes {
     pub fn append(&mut self, entry: &Entry) {
         self.queued_bytes += entry.bytes();
         match self.steps.back_mut() {
-            _ if entry.span().is_none() => self.push(Step::Entry(entry.clone())),
+            _ if entry.span().is_none() => {
+                self.last_other_index = entry.point.index;
+                self.push(Step::Entry(entry.clone()));
+            }
             Some(Step::Batches(batches)) if batches.bytes < WRITE_BYTES => batches.push(entry),
             _ => {
                 let mut batches = Batches::default();
@@ -148,9 +153,10 @@ impl Writes {
         })
     }
 
-    /// Whether an entry that is no batch is in that job, or waits behind it.
+    /// Whether an entry that is no batch waits for that job, or its commit marker does.
     pub fn has_other_entries(&self, job: &Job) -> bool {
-        job.steps.iter().chain(&self.steps).any(|step| matches!(step, Step::Entry(_)))
+        self.vouched.index < self.last_other_index
+            || job.steps.iter().chain(&self.steps).any(|step| matches!(step, Step::Entry(_)))
     }
 
     pub fn tick(&mut self) {

@@ -34,8 +34,8 @@ impl Head {
         Ok(Head { appender: Appender::urgent(log), register, value, is_synced: true })
     }
 
-    pub fn stored_roster(disk: Arc<dyn Disk>) -> io::Result<Option<Signed<Roster>>> {
-        Ok(read(disk)?.1.roster)
+    pub fn stored_promises(disk: Arc<dyn Disk>) -> io::Result<(u64, Option<Signed<Roster>>)> {
+        read(disk).map(|(_, value)| (value.term, value.roster))
     }
 
     pub fn promises(&self) -> (u64, Option<Signed<Roster>>) {

@@ -178,13 +178,18 @@ fn found_after(
 
 /// Precedes whatever else a start does. Both ends have the same stream, so only the roster tells their folders apart.
 pub fn check_end(disk: Arc<dyn Disk>, end: NodeId) -> Result<(), OpenError> {
-    let stored = Head::stored_roster(disk)?.map(|roster| roster.unverified().end);
+    let stored = Head::stored_promises(disk)?.1.map(|roster| roster.unverified().end);
     stored.filter(|&stored| stored != end).map_or(Ok(()), |other| Err(OpenError::OtherEnd(other)))
 }
 
 /// Whether a member has run on the folder.
 pub fn has_served(disk: Arc<dyn Disk>) -> io::Result<bool> {
-    Ok(Head::stored_roster(disk)?.is_some())
+    Ok(Head::stored_promises(disk)?.1.is_some())
+}
+
+/// That of the last term which the folder has seen.
+pub fn stored_recovery_epoch(disk: Arc<dyn Disk>) -> io::Result<u32> {
+    Head::stored_promises(disk).map(|(term, _)| recovery_epoch_of(term))
 }
 
 /// Whether the folder has a snapshot.

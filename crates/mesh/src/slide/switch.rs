@@ -20,6 +20,8 @@ use crate::{Connection, Input, Output, Side};
 
 /// Of a heartbeat or a role. Longer frames pass undecoded.
 const OWN_FRAME_BYTES_MAX: usize = 10;
+/// Of a leader, once a neighbour has called anew. It must have dialled again before it takes the link for dead, and yields.
+const DOUBTED_PATIENCE_MAX: Duration = Duration::from_millis(1500);
 /// A relay or a lone end always speaks for itself, and yields to any elected member.
 pub const LONE_TERM: Option<u64> = Some(0);
 
@@ -50,6 +52,8 @@ struct Open {
     /// By when the last heartbeat has to be answered, and how long each has.
     answer_by: Option<Instant>,
     patience: Duration,
+    /// The layers have sent nothing since the last heartbeat.
+    is_idle: bool,
     /// For the frames that end here.
     allowance: RateLimit<Instant>,
 }
@@ -131,7 +135,12 @@ impl Switch {
             }
             Output::Dial(_) | Output::Keep(Connection { side: Side::Dialled, .. }) => self.outputs.push_back(output),
             Output::Keep(call) => self.outputs.extend(self.below(call).map(Output::Keep)),
-            Output::Send(to, transmit) => self.outputs.extend(self.below(to).map(|to| Output::Send(to, transmit))),
+            Output::Send(to, transmit) => {
+                if let Some(to) = self.below(to) {
+                    self.open.entry(to).and_modify(|open| open.is_idle = false);
+                    self.outputs.push_back(Output::Send(to, transmit));
+                }
+            }
             Output::Close(connection) => {
                 if let Some(connection) = self.below(connection) {
                     self.hide(connection);
@@ -169,6 +178,14 @@ impl Switch {
         self.open.insert(connection, Open::new(connection, dial_time));
         // A peer that calls anew may have restarted, and then the connection to it is dead.
         self.open.entry(Connection::dialled(connection.peer)).and_modify(|open| open.heartbeat_at = Instant::START);
+        if connection.side != Side::Dialled
+            && self.term > LONE_TERM
+            && !self.groups.contains_key(&connection.peer.end())
+            && let Some(open) = self.open.get_mut(&Connection::dialled(connection.peer))
+        {
+            open.patience = open.patience.min(DOUBTED_PATIENCE_MAX);
+            open.answer_by = open.answer_by.min(Some(now + open.patience));
+        }
         match connection.side {
             Side::Dialled => self.choose_leader(connection.peer.end()),
             Side::Accepted(_) if self.term != LONE_TERM => self.announce(connection),
@@ -213,6 +230,8 @@ impl Switch {
 
     fn tend(&mut self, now: Instant, peer: NodeId) {
         let (connection, is_leader) = (Connection::dialled(peer), self.is_leader(peer));
+        let is_member = self.groups.contains_key(&peer.end());
+        let is_left_to_layers = |open: &Open| is_leader && (is_member || !open.is_idle);
         let wanted = self.wanted.entry(peer).or_default();
         if now >= wanted.keep_again_at {
             wanted.keep_again_at = now + KEEP_TIME / 3;
@@ -223,10 +242,13 @@ impl Switch {
                 wanted.dialled_at.get_or_insert(now);
                 self.outputs.push_back(Output::Dial(peer));
             }
-            // The layers time the leader's connection themselves, and a heartbeat may wait behind their packets.
-            Some(open) if !is_leader && open.answer_by.is_some_and(|by| now >= by) => self.close(connection),
+            // The layers time the leader's connection while they use it, and a heartbeat may wait behind their packets.
+            Some(open) if !is_left_to_layers(open) && open.answer_by.is_some_and(|by| now >= by) => {
+                self.close(connection)
+            }
             Some(open) if open.answer_by.is_none() && now >= open.heartbeat_at => {
                 (open.heartbeat_at, open.answer_by) = (now + HEARTBEAT_INTERVAL, Some(now + open.patience));
+                open.is_idle = true;
                 self.outputs.push_back(Output::Send(connection, Frame::Heartbeat.encode()));
             }
             Some(_) => {}
@@ -298,6 +320,7 @@ impl Open {
             term: LONE_TERM.filter(|_| connection.peer.seat() == 0),
             heartbeat_at: Instant::START,
             answer_by: None,
+            is_idle: false,
             patience: HEARTBEAT_PATIENCE + dial_time.min(LINK_ROUND_TRIP_MAX),
             allowance: RateLimit::per_second(ANSWERS_PER_S_MAX),
         }

@@ -17,6 +17,7 @@ use scree_base::NodeId;
 use scree_log::{Folder, Log, Origin};
 use scree_net::{Cookie, Preambles};
 
+use crate::groups::SENDERS;
 use crate::mesh::{Mesh, NODES, lines, wait_until};
 use crate::status::checkpoint_position;
 use crate::storage::replace_disk;
@@ -221,6 +222,31 @@ fn check_refuses_a_members_second_upgrade_beside_the_anchor_of_the_first() {
         fs::remove_dir_all(anchor).unwrap();
         mesh.succeed(&check, "");
     }
+}
+
+#[test]
+fn so_do_check_and_the_start_once_the_earlier_program_has_stopped() {
+    let mut mesh = Mesh::running_groups();
+    let [data, backup, anchor] = ["data", "backup", "config.anchor"].map(|name| mesh.path("sender").join(name));
+    let run_and_stop = |mesh: &mut Mesh| {
+        mesh.succeed("send", "line\n");
+        mesh.await_whole(SENDERS);
+        SENDERS.into_iter().for_each(|member| mesh.kill(member));
+        fs::remove_file(data.join("format-5")).unwrap();
+        fs::write(data.join("format-4"), "").unwrap();
+    };
+    run_and_stop(&mut mesh);
+    fs::remove_dir_all(&anchor).unwrap();
+    mesh.copy_folder(&data, &backup);
+    // This run is the upgrade to the anchor, and the one after going back to the folder.
+    SENDERS.into_iter().for_each(|member| mesh.start(member));
+    run_and_stop(&mut mesh);
+    for command in ["check", "sender"] {
+        mesh.fail(&format!("{command} --config sender/config.toml"), "", "is left from an upgrade that was taken back");
+    }
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(backup, &data).unwrap();
+    mesh.succeed("check --config sender/config.toml", "");
 }
 
 /// Its eight messages are one commit, so nothing in it says whose it is. The stream may have gone on without them.

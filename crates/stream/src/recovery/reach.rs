@@ -1,9 +1,11 @@
 //! What the members' anchors tell a group whose data folders may all have gone back (`journal/members-anchors.md`).
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use scree_group::{Label, Rank};
+use scree_base::Verified;
+use scree_group::{Introduction, Label, Rank, Roster};
 
 use super::admission::{Ancestry, Tip};
+use super::anchored::{Holder, KeyId};
 use crate::StreamId;
 
 /// How far a group had got at a commit marker.
@@ -19,6 +21,26 @@ pub struct GroupReach {
     /// among them before it has written anything, since its first receipt may come before the next commit marker.
     pub ancestry: Ancestry,
     pub is_drained: bool,
+    pub seating: Seating,
+}
+
+/// Stands for a roster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seating {
+    root: [u8; 4],
+    pub serial: u64,
+    keys: KeyId,
+}
+
+impl Seating {
+    pub fn of(roster: &Verified<Roster>) -> Seating {
+        let (root, keys) = (Introduction::first(roster).root, Holder::of_group(roster, 0).key);
+        Seating { root, serial: roster.serial, keys }
+    }
+
+    pub fn retires_keys_of(self, other: Seating) -> bool {
+        self.root == other.root && self.serial > other.serial && self.keys != other.keys
+    }
 }
 
 /// What the members have found in their anchors as they started.

@@ -18,7 +18,7 @@ use crate::receiver::ReaderRecords;
 use crate::recovery::admission::Tip;
 use crate::recovery::anchored::AnchorState;
 use crate::recovery::lineage::Lineage;
-use crate::recovery::reach::GroupReach;
+use crate::recovery::reach::{GroupReach, Seating};
 use crate::recovery::tenure::Handoff;
 use crate::recovery::writer_epochs::WriterEpoch;
 use crate::retention::Refusals;
@@ -179,7 +179,7 @@ impl Applied {
     }
 
     /// `None` while the log is blank. `writer_epoch` is that of the batches that are to follow, if that is known.
-    pub fn reach(&self, writer_epoch: Option<WriterEpoch>) -> Option<GroupReach> {
+    pub fn reach(&self, seating: Seating, writer_epoch: Option<WriterEpoch>) -> Option<GroupReach> {
         let (epoch, tip) = (self.notes.term.ballot.map_or(0, |ballot| ballot.epoch), self.whole_tip());
         let next = Some(Tip { position: 0, writer_epoch }).filter(|_| writer_epoch != tip.writer_epoch);
         let mut tips = next.into_iter().chain([tip]).chain(self.ancestors.iter().copied());
@@ -187,6 +187,7 @@ impl Applied {
             stream: self.saved.as_ref()?.stream,
             rank: self.point().rank(),
             epoch,
+            seating,
             tip,
             ancestry: std::array::from_fn(|_| tips.next().unwrap_or_default()),
             is_drained: self.notes.drain.is_some_and(|drain| drain.is_drained),

@@ -10,6 +10,7 @@ use crate::batch::Batch;
 use crate::checkpoint::Checkpoint;
 use crate::given_up::GivenUp;
 use crate::job::{Commit, GroupState};
+use crate::recovery::reach::Seating;
 use crate::recovery::writer_epochs::WriterEpoch;
 use crate::retention::Refusals;
 
@@ -65,7 +66,10 @@ impl Proposals {
     /// Has the members note all that is committed, in their folders and their anchors. Says whether that is news.
     pub fn vouch(&mut self, member: &mut Member, applied: &Applied, writer_epoch: Option<WriterEpoch>) -> bool {
         let point = applied.point();
-        let Some(reach) = (self.marker_index != point.index).then(|| applied.reach(writer_epoch)).flatten() else {
+        let Some(reach) = (self.marker_index != point.index)
+            .then(|| applied.reach(Seating::of(member.roster()), writer_epoch))
+            .flatten()
+        else {
             return false;
         };
         self.marker_index = point.index;

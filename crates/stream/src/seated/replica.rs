@@ -22,7 +22,7 @@ use crate::identity::Identity;
 use crate::job::{GroupState, Outcome, Purpose, Task};
 use crate::limits::{CHORE_PATIENCE, GROUP_SLACK_BYTES, group_log_bytes_max};
 use crate::outbox::Outbox;
-use crate::recovery::reach::{GroupReach, Recollection};
+use crate::recovery::reach::{GroupReach, Recollection, Seating};
 use crate::recovery::tenure::Tenure;
 use crate::wire::Ballot;
 use crate::{DRAINED, Done, Endpoint, Job, MeshCall, OpenError, Receipt, Report, Settings, State, Store, Worker};
@@ -113,6 +113,10 @@ impl<E: Machine> Replica<E> {
             settings,
             rng,
         };
+        let seating = Seating::of(replica.member.roster());
+        if let Some(later) = replica.anchored.filter(|it| it.seating.retires_keys_of(seating)) {
+            replica.member.await_roster(later.seating.serial);
+        }
         replica.settle(now);
         replica.renew_soft_state();
         Ok((replica, store))

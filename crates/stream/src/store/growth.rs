@@ -18,7 +18,7 @@ use crate::Settings;
 use crate::batch::{Batch, chain, whole_requests};
 use crate::checkpoint::Checkpoint;
 use crate::recovery::admission::Outline;
-use crate::recovery::reach::GroupReach;
+use crate::recovery::reach::{GroupReach, Seating};
 
 /// An empty file in an anchor whose content is in the group's log.
 const RETIRED: &str = "retired";
@@ -125,7 +125,15 @@ fn reach(lone: &Recovered, mut end: Checkpoint, batches: &[Batch], rank: Rank) -
     let head = end.mark.position;
     let ancestry = Outline { writer_epochs: end.counts.writer_epochs.clone(), shared_through: head, head }.ancestry();
     let epoch = lone.term.ballot.map_or(0, |ballot| ballot.epoch);
-    GroupReach { stream: end.stream, rank, epoch, tip: ancestry[0], ancestry, is_drained: lone.is_drained }
+    GroupReach {
+        stream: end.stream,
+        rank,
+        epoch,
+        tip: ancestry[0],
+        ancestry,
+        is_drained: lone.is_drained,
+        seating: Seating::default(),
+    }
 }
 
 /// The ring goes only to give its room back.

@@ -123,7 +123,7 @@ fn retired_machines_are_refused<E: Side, Far: Side>(seats: [usize; 2]) {
     world.run_for(5 * SECOND).unwrap();
     assert!(E::of(&mut world).leader() >= Some(3));
     let far = Far::of(&mut world).report().unwrap();
-    assert!(far.has_refused_far_end && far.sessions == 0, "{far:?}");
+    assert!(far.has_refused_far_end && far.is_far_roster_old && far.sessions == 0, "{far:?}");
     recover(&mut world);
 }
 
@@ -174,4 +174,32 @@ fn assert_takes_plain_calls_after_a_blackout(world: &mut World) {
     world.senders.hosts.iter_mut().for_each(|host| host.kill());
     recover(world);
     assert_eq!(guests_counts(world).refusal, None);
+}
+
+#[test]
+fn a_member_that_is_restored_with_its_config_makes_no_majority_with_retired_machines() {
+    let world = &mut running([3, 1]);
+    let (old_keys, old_disk) = (world.keys.of_seat(0), world.senders.hosts[0].disk.snapshot());
+    for seat in 1..3 {
+        world.keys.seat_anew(NodeId::SENDER, [seat]);
+        world.senders.replace(&world.keys, seat);
+        world.senders.hosts[3..].iter_mut().for_each(|host| host.kill());
+        world.reload();
+        recover(world);
+    }
+    let (own_keys, own_disk) = (world.keys.of_seat(0), world.senders.hosts[0].disk.snapshot());
+    for (host, seat) in [(0, 0), (3, 1), (4, 2)] {
+        world.senders.hosts[host].replace_disk(old_disk.snapshot());
+        world.senders.hosts[host].own_keys = Some(old_keys.of_seat(seat));
+        if host > 0 {
+            world.senders.hosts[host].anchor = Default::default();
+        }
+        world.senders.start(host, &old_keys, &world.settings, &mut world.dice).unwrap();
+    }
+    world.senders.isolate(&[0, 3, 4]);
+    world.run_for(5 * SECOND).unwrap();
+    assert!(world.senders.leaders().all(|leader| [1, 2].contains(&leader.host)));
+    world.senders.hosts[0].replace_disk(own_disk);
+    world.senders.hosts[0].own_keys = Some(own_keys);
+    recover(world);
 }

@@ -242,3 +242,19 @@ fn nobody_is_elected_without_what_only_a_full_member_has() {
     recover(world);
     assert!(guests_output(world) >= 1);
 }
+
+#[test]
+fn a_confirmation_is_answered_though_batches_that_find_no_room_follow_it() {
+    for delay in (0..40).step_by(2).map(Duration::from_millis) {
+        let world = &mut running([3, 3]);
+        world.settings.readers.push("slow".to_owned());
+        world.receivers.hosts.iter_mut().for_each(|host| host.kill());
+        recover(world);
+        world.receivers.hosts.iter().for_each(|host| host.disk.set_capacity(Some(host.disk.used_bytes() + 8000)));
+        machine::<Sender>(world).handle_submit(GUEST, 1, &[[7; 44_000]]);
+        world.run_for(delay).unwrap();
+        machine::<Receiver>(world).handle_confirm("slow", 1).unwrap();
+        let is_confirmed = |world: &mut World| machine::<Receiver>(world).synced_confirmation("slow") == 1;
+        world.run_until("the confirmation", is_confirmed).unwrap();
+    }
+}
