@@ -1,26 +1,29 @@
-# Any overrule lifts the stop for a log that is too old (open)
+# Any overrule lifted the stop for a log that is too old
 
 **Found by** reading, and then a story.
 
 ## How it showed
 
 A receiver got an abandoned folder of format 1, whose place the sender had pruned, and an overrule before the ends had met. It went on
-without the stop that asks whether that folder is of this history. By reading, the same holds for an anchor of another stream beside an empty folder.
+without the stop that asks whether that folder is of this history, and served ten abandoned messages. An anchor of another stream beside an empty
+folder was passed over in the same way.
 
 ## Cause
 
-An order records the loss that it was shown, and not the kind of the stop. These two stops name no loss.
+An order recorded the loss that it was shown, and these two stops name no loss.
 
 ## Fix
 
-None yet. An order would have to gather each kind that it has been shown, or two stops in a row would undo each other's orders. That changes
-the anchor and the status.
+They now show a *pairing*, a digest of the two streams and of the older folder's mark. An order covers only the pairing of the last stop, so it
+does not cover another folder that ends at the same position either. It keeps what an earlier order has covered of a loss, and the reverse, or two
+stops in a row would undo each other's orders. Only the sender judges orders now, so either end can vouch for either folder.
 
 ## Test
 
-`an_order_that_was_given_before_does_not_vouch_for_a_log_that_is_too_old` in `recovery/upgrades.rs` is expected to fail.
-`tests/open_bugs/limits/any-overrule-lifts-the-stop-for-a-log-too-old.py` shows it on real processes, where ten abandoned messages are served.
+`an_order_vouches_only_for_the_old_log_that_a_stop_has_shown` in `recovery/upgrades.rs`, and `an_earlier_order_joins_no_other_stream...` in
+`recovery/overrules.rs`.
 
 ## Cost
 
-None.
+Two bytes in the receiver's status while it has an order, which were its last. So the digest has 16 bits, and one wrong folder in 65,535 would
+pass under an order that was given for another.

@@ -62,8 +62,8 @@ pub struct Report {
 impl Report {
     /// Adds what is left, for the one stop that does not say so itself.
     pub(crate) fn with_loss(mut self, shown: Option<Shown>) -> Report {
-        if let (Some(Stop::Outdated), Some(detail), Some(shown)) = (self.stop, &mut self.detail, shown) {
-            *detail += &format!(", which keeps what the two folders hold up to position {}", shown.kept_through);
+        if let (Some(Stop::Outdated), Some(detail), Some(Shown::Loss(loss))) = (self.stop, &mut self.detail, shown) {
+            *detail += &format!(", which keeps what the two folders hold up to position {}", loss.kept_through);
         }
         self
     }

@@ -9,7 +9,7 @@ use scree_log::Spans;
 pub use crate::recovery::admission::{Assurance, Reused, Testimony, Tip};
 pub use crate::recovery::anchored::{Holder, Predecessor};
 pub use crate::recovery::lineage::{Generation, Lineage};
-pub use crate::recovery::overrule::Order;
+pub use crate::recovery::overrule::{Order, Pairing, Shown};
 use crate::recovery::writer_epochs::WriterEpoch;
 pub use crate::retention::{Limits, Watermarks};
 use crate::{Digest, Mark, Receipt, Revision, ShortDigest, Stop, StreamId};
@@ -119,13 +119,14 @@ pub struct Echo {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Verdict {
     /// The sender is behind, and asks for the receiver's checkpoint, provided that this comes after its own `saved` mark.
-    Behind { partial: Option<Partial>, saved: Option<Mark> },
+    /// If that is too old to tell, it takes an operator's word.
+    Behind { partial: Option<Partial>, saved: Option<Mark>, is_pairing_chosen: bool },
     /// The receiver's disk is a backup. It is to drop its unconfirmed tail, and start over.
     Rewind,
     /// The logs agree.
     Open(Extent),
-    /// With the position up to which an overrule would keep the stream, if that would give anything up.
-    Stopped(Stop, Option<u64>),
+    /// With what an overrule would accept, if anything.
+    Stopped(Stop, Option<Shown>),
     /// An operator has given up the damaged end of the receiver's log. It is to drop that, and start over.
     GiveUp,
 }

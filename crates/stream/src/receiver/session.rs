@@ -41,7 +41,7 @@ pub struct SessionState {
 /// Of the checkpoint, to a sender that is behind.
 enum Handover {
     Unasked,
-    Asked { partial: Option<Partial>, saved: Option<Mark> },
+    Asked { partial: Option<Partial>, saved: Option<Mark>, is_pairing_chosen: bool },
     Answered,
 }
 
@@ -64,8 +64,8 @@ impl Receiver {
             self.anchoring.state.partner = Some(holder);
         }
         match standing.verdict {
-            Verdict::Behind { partial, saved } if matches!(session_state.handover, Handover::Unasked) => {
-                session_state.handover = Handover::Asked { partial, saved };
+            Verdict::Behind { partial, saved, is_pairing_chosen } if matches!(session_state.handover, Handover::Unasked) => {
+                session_state.handover = Handover::Asked { partial, saved, is_pairing_chosen };
                 self.hand_over();
             }
             Verdict::Behind { .. } => {}
@@ -101,7 +101,7 @@ impl Receiver {
                     self.judge_earlier_claims();
                 }
             }
-            Verdict::Stopped(stop, kept_through) => {
+            Verdict::Stopped(stop, shown) => {
                 let Lineage { folder, anchor, .. } = self.anchoring.lineage;
                 let latest = if self.anchoring.state.has_missed_sessions { folder } else { anchor };
                 // The generations of two streams say nothing of each other.
@@ -109,7 +109,7 @@ impl Receiver {
                 session_state.is_stray = is_overtaken && !self.anchoring.lineage.is_old(Lineage::default());
                 session_state.far_stop = Some(stop);
                 self.target.take_if(|_| matches!(stop, Stop::Outdated | Stop::Unvouched) && !session_state.is_stray);
-                kept_through.into_iter().for_each(|it| self.anchoring.state.note_stop(session_state.claim.anchor, it));
+                shown.into_iter().for_each(|shown| self.anchoring.state.overrule.note_stop(shown));
                 self.backfiller.end_agreement();
             }
         }
@@ -141,12 +141,12 @@ impl Receiver {
     /// Waits until the log has been searched for the sender's mark.
     pub(super) fn hand_over(&mut self) {
         let (Some(session_state), Some(synced)) = (&mut self.session_state, self.ledger.synced()) else { return };
-        let Handover::Asked { partial, saved } = session_state.handover else { return };
+        let Handover::Asked { partial, saved, is_pairing_chosen } = session_state.handover else { return };
         let Some(kinship) = saved.map_or(Some(Kinship::Same), |mark| self.backfiller.compare(mark)) else { return };
         session_state.handover = Handover::Answered;
         let is_too_old = |mark: Mark| mark != synced.mark && synced.counts.writer_epochs.are_silent_on(mark.position);
         match kinship {
-            Kinship::Unknown if saved.is_some_and(is_too_old) && !self.anchoring.state.overrule.is_given() => {
+            Kinship::Unknown if saved.is_some_and(is_too_old) && !is_pairing_chosen => {
                 session_state.stop = saved.map(|Mark { position, .. }| Stop::TooOld { position });
             }
             Kinship::Same | Kinship::Unknown => {

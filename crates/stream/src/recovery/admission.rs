@@ -5,7 +5,7 @@ use scree_base::NodeId;
 use scree_log::Span;
 
 use super::lineage::{Generation, Lineage};
-use super::overrule::Order;
+use super::overrule::{Loss, Order, Pairing, Shown};
 use super::writer_epochs::{Saved, WriterEpoch, WriterEpochs};
 use crate::Stop;
 use crate::limits::ANCHORED_INCARNATIONS_MAX;
@@ -92,6 +92,7 @@ pub struct Meeting {
     pub has_credit: bool,
     /// How far the files of the longer log go, damage aside.
     pub logs_end: u64,
+    pub pairing: Pairing,
 }
 
 /// Such a log may end in batches that a backup caught before they were committed, and that the stream went on without.
@@ -146,22 +147,30 @@ impl Meeting {
         self.orders().next().is_some()
     }
 
+    /// Whether an operator has been shown this very pairing, and has said that it is right.
+    pub fn is_pairing_chosen(&self) -> bool {
+        self.orders().any(|order| order.pairing == self.pairing)
+    }
+
     /// Whether an operator has given up the damaged end of the receiver's log, from `first` on.
     pub fn gives_up_from(&self, first: u64) -> bool {
         self.orders().any(|order| order.kept_through < first && order.releases == [true; 2])
     }
 
-    /// How far an overrule of `stop` would keep what may have been saved. `None` if it would give up nothing.
-    pub fn kept_through(&self, stop: Stop) -> Option<u64> {
+    /// What an overrule of `stop` would accept, if anything.
+    pub fn shown_by(&self, stop: Stop) -> Option<Shown> {
         let kept = self.logs_end.min(self.output_through());
-        match stop {
-            Stop::Outdated | Stop::AcceptedMissing { .. } => Some(kept),
-            Stop::Unvouched => Some(self.logs_end),
+        let kept_through = match stop {
+            Stop::Outdated | Stop::AcceptedMissing { .. } => kept,
+            Stop::Unvouched => self.logs_end,
             Stop::Lost { first, .. } | Stop::Damaged { first, .. } | Stop::OnlyCopyDamaged { first, .. } => {
-                Some(kept.min(first.saturating_sub(1)))
+                kept.min(first.saturating_sub(1))
             }
-            _ => None,
-        }
+            Stop::TooOld { .. } | Stop::OtherStream => return Some(Shown::Pairing(self.pairing)),
+            Stop::Fenced | Stop::Displaced | Stop::OtherAnchor | Stop::BothEmpty | Stop::Forked { .. } => return None,
+        };
+        let generation = self.sender.lineage.anchor.max(self.receiver.lineage.anchor);
+        Some(Shown::Loss(Loss { generation, kept_through }))
     }
 
     /// The last position that may have been saved or output.

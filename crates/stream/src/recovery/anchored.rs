@@ -6,7 +6,7 @@ use scree_group::{Introduction, RecoveryEpoch, Roster, Witness};
 
 use super::admission::{Ancestry, Assurance, Meeting, Reused, Testimony, Tip};
 use super::lineage::{Generation, Lineage};
-use super::overrule::{Overrule, Shown};
+use super::overrule::Overrule;
 
 /// The front of a public key. Keys that share it count as one, which can only refuse a replacement.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -168,10 +168,6 @@ impl AnchorState {
             // The place of the fork stays, since a later rollback may go back to the abandoned side of it.
             _ => AnchorState { reused: self.reused.map(|reused| Reused { last: 0, ..reused }), ..self },
         }
-    }
-
-    pub fn note_stop(&mut self, far: Generation, kept_through: u64) {
-        self.overrule.note_stop(Shown { generation: self.generation.max(far), kept_through });
     }
 
     /// Both anchors have the generation, so an operator's word has had its effect.

@@ -1,8 +1,10 @@
-//! An operator's order gives up only the loss that a stop has shown, and lasts until the ends next agree.
+//! An operator's order covers only what a stop has shown, and lasts until the ends next agree.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use scree_base::encode;
 
 use super::lineage::Generation;
+use crate::{Digest, Mark, StreamId};
 
 /// What an anchor has of stops and orders since its last session.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -12,21 +14,34 @@ pub enum Overrule {
     /// An order in format 4. It names no loss and may have been spent, so it counts for nothing.
     Unbounded(Generation),
     Stopped(Shown),
+    /// The ends can stop for a pairing and then for a loss, so the order for one keeps that for the other.
     Given {
-        covered: Option<Shown>,
+        loss: Option<Loss>,
+        pairing: Pairing,
         /// By the last stop, which may have come after the order.
         shown: Option<Shown>,
     },
 }
 
-/// The loss that a stop has asked an operator to accept.
+/// What a stop asks an operator to accept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Shown {
+pub enum Shown {
+    Loss(Loss),
+    Pairing(Pairing),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Loss {
     /// The later of the two anchors'. What a still later one has seen is not part of it.
     pub generation: Generation,
     /// Nor is anything up to this position.
     pub kept_through: u64,
 }
+
+/// Stands for two ends as they have met, where only an operator can tell that they belong together. A status has no room
+/// for a longer digest. The default stands for none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pairing(u16);
 
 /// An order, as it bears on one meeting of the ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,18 +50,37 @@ pub struct Order {
     pub kept_through: u64,
     /// Whether it gives up what the sender's anchor has seen beyond the logs, and what the receiver's has.
     pub releases: [bool; 2],
+    pub pairing: Pairing,
+}
+
+impl Pairing {
+    /// By the stream that each end speaks for, and the mark that its folder has saved. Only the older one is in doubt.
+    pub fn of(streams: [Option<StreamId>; 2], marks: [Option<Mark>; 2]) -> Pairing {
+        let older = marks.into_iter().min_by_key(|mark| mark.map(|it| it.position));
+        let [low, high, ..] = Digest::of(&encode(&(streams, older))).0;
+        Pairing(u16::from_le_bytes([low, high]).max(1))
+    }
 }
 
 impl Overrule {
-    pub fn note_stop(&mut self, shown: Shown) {
-        *self = match *self {
-            Overrule::Given { covered, .. } => Overrule::Given { covered, shown: Some(shown) },
-            _ => Overrule::Stopped(shown),
-        };
+    pub fn note_stop(&mut self, stop: Shown) {
+        match self {
+            Overrule::Given { shown, .. } => *shown = Some(stop),
+            _ => *self = Overrule::Stopped(stop),
+        }
     }
 
     pub fn give(&mut self) {
-        *self = Overrule::Given { covered: self.shown(), shown: self.shown() };
+        let (mut loss, mut pairing) = match *self {
+            Overrule::Given { loss, pairing, .. } => (loss, pairing),
+            _ => (None, Pairing::default()),
+        };
+        match self.shown() {
+            Some(Shown::Loss(shown)) => loss = Some(shown),
+            Some(Shown::Pairing(shown)) => pairing = shown,
+            None => {}
+        }
+        *self = Overrule::Given { loss, pairing, shown: self.shown() };
     }
 
     pub fn is_given(self) -> bool {
@@ -63,15 +97,17 @@ impl Overrule {
 
     /// For another stream, of which no stop has shown anything.
     pub fn without_loss(self) -> Overrule {
-        if self.is_given() { Overrule::Given { covered: None, shown: None } } else { Overrule::None }
+        let blank = Overrule::Given { loss: None, pairing: Pairing::default(), shown: None };
+        if self.is_given() { blank } else { Overrule::None }
     }
 
     /// `anchors` are the generations of the sender's and the receiver's.
     pub fn order(self, anchors: [Generation; 2]) -> Option<Order> {
-        let Overrule::Given { covered, .. } = self else { return None };
+        let Overrule::Given { loss, pairing, .. } = self else { return None };
         Some(Order {
-            kept_through: covered.map_or(u64::MAX, |loss| loss.kept_through),
-            releases: anchors.map(|anchor| covered.is_some_and(|loss| anchor <= loss.generation)),
+            kept_through: loss.map_or(u64::MAX, |loss| loss.kept_through),
+            releases: anchors.map(|anchor| loss.is_some_and(|loss| anchor <= loss.generation)),
+            pairing,
         })
     }
 }

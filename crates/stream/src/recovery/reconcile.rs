@@ -81,7 +81,7 @@ pub fn plan(own: History, far: Far, meeting: &Meeting) -> Result<Plan, Stop> {
     if let Err(Stop::BothEmpty | Stop::OtherStream) = plan {
         return plan;
     }
-    if is_too_old && !meeting.is_overruled() {
+    if is_too_old && !meeting.is_pairing_chosen() {
         return Err(Stop::TooOld { position });
     }
     // What was only accepted may follow on from the receiver's log, in a lone sender's ring.

@@ -18,8 +18,8 @@ use crate::recovery::reconcile::{Far, Plan, outline, plan};
 use crate::recovery::tenure::{Handoff, Leg, Tenure};
 use crate::transfer::Assembly;
 use crate::wire::{
-    Ballot, Echo, Extent, Generation, Grant, Holder, Holes, Item, Kind, Partial, Piece, Predecessor, RecoveryEpoch,
-    Remark, Session, Speaker, Standing, Testimony, Tip, Verdict,
+    Ballot, Echo, Extent, Generation, Grant, Holder, Holes, Item, Kind, Pairing, Partial, Piece, Predecessor, RecoveryEpoch,
+    Remark, Session, Shown, Speaker, Standing, Testimony, Tip, Verdict,
 };
 use crate::{Mark, Receipt, Revision, Stop};
 
@@ -145,9 +145,9 @@ impl SessionState {
         matches!(self.phase, Phase::Open(..))
     }
 
-    /// If the session has stopped for a loss: the receiver's anchor, and how far an overrule would keep the stream.
-    pub fn loss(&self) -> Option<(Generation, u64)> {
-        Some((self.meeting.receiver.lineage.anchor, self.meeting.kept_through(self.stop()?)?))
+    /// If the session has stopped, what an overrule would accept.
+    pub fn shown(&self) -> Option<Shown> {
+        self.meeting.shown_by(self.stop()?)
     }
 
     pub fn standing(
@@ -162,11 +162,11 @@ impl SessionState {
             Phase::Undecided | Phase::Bridging => return None,
             Phase::Rewinding => Verdict::Rewind,
             Phase::GivingUp => Verdict::GiveUp,
-            Phase::Fetching { partial, saved, .. } => Verdict::Behind { partial, saved },
+            Phase::Fetching { partial, saved, .. } => Verdict::Behind { partial, saved, is_pairing_chosen: self.meeting.is_pairing_chosen() },
             Phase::Open(extent, _) => {
                 backfiller.stop().map_or(Verdict::Open(extent), |stop| Verdict::Stopped(stop, None))
             }
-            Phase::Stopped(stop) => Verdict::Stopped(stop, self.meeting.kept_through(stop)),
+            Phase::Stopped(stop) => Verdict::Stopped(stop, self.shown()),
         };
         let (is_anchored, echo) = (self.is_anchored, Echo { senders: asked, receivers: self.asked });
         // A group that is renewed outranks its members' earlier logs, so it must first have adopted what is saved.
@@ -231,7 +231,7 @@ impl Sender {
         let is_superseded = speaker.group.is_some() && far.has_unconfirmed_tail && far.has_gone_back;
         let is_superseded = is_superseded && grant.testimony.assurance != Assurance::Anchored;
         let output = if is_superseded { Tip::default() } else { grant.testimony.output };
-        let meeting = self.meet(Testimony { output, ..grant.testimony }, far);
+        let meeting = self.meet(Testimony { output, ..grant.testimony }, far, speaker);
         let (own_lineage, far_lineage) = (meeting.sender.lineage, meeting.receiver.lineage);
         far.is_newer = own_lineage.is_old(far_lineage) && !far_lineage.lags(own_lineage);
         let is_other_stream = speaker.is_of_other_stream(self.speaker());
@@ -307,7 +307,7 @@ impl Sender {
     }
 
     /// Each folder is measured by both anchors, since its own may have gone back with it.
-    fn meet(&mut self, mut receiver: Testimony, far: Far) -> Meeting {
+    fn meet(&mut self, mut receiver: Testimony, far: Far, speaker: Speaker) -> Meeting {
         let anchors = [self.anchoring.lineage.anchor, receiver.lineage.anchor];
         let logs_end = self.backfiller.files_end(self.backlog.history().end()).max(far.reach);
         let (mut sender, mut accepted) =
@@ -330,7 +330,9 @@ impl Sender {
             end: self.backlog.tip(self.backlog.synced_position()),
             committed: tenure.recollection.filter(|it| !it.is_log_old).map(|it| it.furthest.tip).unwrap_or_default(),
         });
-        Meeting { sender, receiver, accepted, ancestry, confirmed, cold_tail, has_credit, logs_end }
+        let marks = [self.backlog.saved().map(|saved| saved.mark), far.mark()];
+        let pairing = Pairing::of([self.speaker().stream, speaker.stream], marks);
+        Meeting { sender, receiver, accepted, ancestry, confirmed, cold_tail, has_credit, logs_end, pairing }
     }
 
     pub(super) fn handle_grant(&mut self, grant: Grant, holder: Holder) {
@@ -537,7 +539,7 @@ impl Sender {
     fn carry_out_plan(&mut self, session_state: &SessionState) -> Result<Phase, Stop> {
         let (session, &SessionState { far, meeting, .. }) = (session_state.session(), session_state);
         let plan = plan(self.backlog.history(), far, &meeting);
-        if session_state.is_other_stream && !meeting.is_overruled() && plan != Err(Stop::BothEmpty) {
+        if session_state.is_other_stream && !meeting.is_pairing_chosen() && plan != Err(Stop::BothEmpty) {
             return Err(Stop::OtherStream);
         }
         let phase = match plan? {

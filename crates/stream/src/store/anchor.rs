@@ -244,3 +244,18 @@ fn is_damaged(disk: &Arc<dyn Disk>, name: &str) -> bool {
 pub fn of_anchor(error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("the anchor: {error}"))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::recovery::overrule::{Loss, Shown};
+
+    /// A byte of 1 makes each option `Some`.
+    #[test]
+    fn the_fullest_state_fits_its_padding() {
+        let mut state = AnchorState::deserialize_reader(&mut io::repeat(1)).unwrap();
+        state.overrule.note_stop(Shown::Loss(Loss { generation: Generation::default(), kept_through: 1 }));
+        state.overrule.give();
+        assert_eq!(borsh::to_vec(&Padded(state)).unwrap().len(), Padded::BYTES);
+    }
+}

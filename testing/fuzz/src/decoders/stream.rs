@@ -92,7 +92,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         testimony: Testimony {
             lineage: generation.lineage(),
             output,
-            overrule: Some(Order { kept_through: 3, releases: [true, false] }),
+            overrule: Some(Order { kept_through: 3, releases: [true, false], pairing: Default::default() }),
             reused,
             ..Testimony::default()
         },

@@ -73,6 +73,26 @@ fn an_order_for_a_lost_anchor_does_not_vouch_for_the_far_end() -> Outcome {
     world.run_until("two copies", |world| world.is_healthy())
 }
 
+/// The receiver's folder is empty, and the sender is a machine of another stream, which is shorter.
+#[test]
+fn an_earlier_order_joins_no_other_stream_and_two_stops_in_a_row_take_two_orders() -> Outcome {
+    for end in [NodeId::SENDER, NodeId::RECEIVER] {
+        let (anchor, world) = (world()?.receiver.anchor.snapshot(), &mut World::new(5, settings(), 0));
+        world.replace_key(NodeId::SENDER);
+        world.start_sender(0).unwrap();
+        world.run_until("two copies", |world| world.is_healthy())?;
+        world.receiver.anchor = anchor;
+        restart_receiver_on(world, SimDisk::default());
+        for stop in [Stop::OtherStream, Stop::Outdated] {
+            overrule_at(world, end);
+            assert_eq!(await_stop(world)?, stop);
+        }
+        overrule_at(world, end);
+        world.run_until("two copies", |world| world.is_healthy())?;
+    }
+    Ok(())
+}
+
 /// The checkpoint still goes as far as it did.
 #[test]
 fn files_that_are_moved_out_after_the_stop_stop_the_stream_again() -> Outcome {

@@ -4,6 +4,7 @@
 use scree_log::{Appender, Files, Log, Origin, Record, Register};
 use scree_stream::{ATTRIBUTES_BYTES_MAX, Attributes, Digest, Draft, Mark, ProducerId, StreamId};
 
+use super::overrules::overrule_at;
 use super::*;
 
 const STREAM: StreamId = StreamId([7; 16]);
@@ -184,17 +185,27 @@ fn an_overrule_keeps_the_last_write_of_a_backup_that_is_too_old_to_judge() -> Ou
     Ok(())
 }
 
-/// Known issue (`journal/bugs/any-overrule-lifts-the-stop-for-a-log-too-old.md`).
+/// The first order comes before any stop. The second was for another folder that ends at the same position.
 #[test]
-#[should_panic(expected = "it has gone on")]
-fn an_order_that_was_given_before_does_not_vouch_for_a_log_that_is_too_old() {
-    let history = History::default().then("true", 12);
-    let world = &mut start_on([history.pruned_folder(8), history.folder(12)]);
-    world.run_until("two copies", |world| world.is_healthy()).unwrap();
-    world.receiver.replace_disk(History::default().then("dead", 4).folder(4));
-    overrule_receiver(world);
-    world.run_for(3 * A_WHILE).unwrap();
-    assert_eq!(sender_report(world).stop, Some(Stop::TooOld { position: 4 }), "it has gone on");
+fn an_order_vouches_only_for_the_old_log_that_a_stop_has_shown() -> Outcome {
+    let ends = [NodeId::SENDER, NodeId::RECEIVER];
+    for (old_end, ordered_end) in ends.into_iter().flat_map(|old| ends.map(|ordered| (old, ordered))) {
+        let history = History::default().then("true", 12);
+        let folders = [(); 2].map(|()| history.pruned_folder(8));
+        folders.iter().for_each(|folder| store(folder, "floor", encode(&8u64)));
+        let world = &mut start_on(folders);
+        world.run_until("two copies", |world| world.is_healthy())?;
+        for word in ["true", "dead"] {
+            let restart = if old_end == NodeId::SENDER { restart_sender_on } else { restart_receiver_on };
+            restart(world, History::default().then(word, 4).folder(4));
+            overrule_at(world, ordered_end);
+            world.run_for(3 * A_WHILE)?;
+            assert_eq!(sender_report(world).stop, Some(Stop::TooOld { position: 4 }), "it has gone on");
+        }
+        overrule_at(world, ordered_end);
+        world.run_until("two copies", |world| world.is_healthy())?;
+    }
+    Ok(())
 }
 
 /// Its checkpoint is at 4, messages up to 10 were saved, and the rest never arrived. The stream has gone on from another
@@ -212,7 +223,7 @@ fn going_back_to_an_old_senders_folder_brings_back_all_that_it_had_saved() -> Ou
         world.run_for(A_WHILE)?;
 
         restart_sender_on(world, history.then("dead", dead).folder(4));
-        let is_too_old = |world: &mut World| sender_report(world).stop == Some(Stop::TooOld { position: 4 });
+        let is_too_old = |world: &mut World| receiver(world).report().stop == Some(Stop::TooOld { position: 4 });
         world.run_until("a verdict", |world| is_too_old(world) || sender_report(world).saved_through == 13)?;
         if is_too_old(world) {
             world.receiver.kill();
