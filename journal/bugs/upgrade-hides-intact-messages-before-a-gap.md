@@ -24,8 +24,6 @@ A stop that asks the operator was considered. It would halt a live stream after 
 
 ## Cost
 
-Suppose that a folder mixes files from both sides of a rollback made under formats 1 or 2, a gap hides the fork, and no other disk has
-those positions. The abandoned messages are then served, as the older program served them. The bytes are the same as for a true log with
-a gap, so no program can serve the one and not the other.
+[Files of an abandoned history can be served](abandoned-old-files-are-served.md), as the older program served them.
 
 In a group only a leader takes its files on trust.

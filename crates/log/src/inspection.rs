@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 
 use crate::segment::{Segment, SegmentId};
-use crate::{Cursor, Files, Log, Sought, Span, Writer};
+use crate::{Cursor, Files, Log, Record, Sought, Span, Writer};
 
 impl Log {
     /// The writer's record that contains `position`, even if it is hidden. That is quick at either end of a file.
@@ -18,6 +18,17 @@ impl Log {
             }
         }
         Ok(outcome)
+    }
+
+    /// Whether any intact record of the writer's within `span` passes the test, even if it is hidden.
+    pub fn has_record(&self, writer: Writer, span: Span, test: impl Fn(&Record) -> bool) -> io::Result<bool> {
+        let segments: Vec<Segment> = self.index().overlapping(span).cloned().collect();
+        for segment in segments.iter().filter(|segment| segment.id.writer() == writer) {
+            if Cursor::find_in(self, segment, span.first, |it| it.span.first <= span.last && test(it))?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Fails if one of the first `count` files that begin at `first` or later may not be read, and notes the

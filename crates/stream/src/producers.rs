@@ -240,6 +240,13 @@ impl Counts {
         self.shard_mut(producer).request_ends.insert(producer, ends);
     }
 
+    /// Whether the producer can have got from `earlier` to what is counted here.
+    pub fn may_follow(&self, producer: ProducerId, earlier: Count) -> bool {
+        let Some(later) = self.get(producer) else { return self.has_forgotten(earlier.lifetime) };
+        let steps = later.seq.checked_sub(earlier.seq).zip(later.position.checked_sub(earlier.position));
+        steps.is_some_and(|(seqs, positions)| seqs <= positions && (seqs > 0 || later.checksum == earlier.checksum))
+    }
+
     /// For a name that has no count: whether it may once have had one.
     pub fn may_have_forgotten(&self, name: &str) -> bool {
         self.has_forgotten(Lifetime::claimed_by(name))

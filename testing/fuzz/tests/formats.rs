@@ -8,7 +8,7 @@ use scree_stream::{Mark, Stop, StreamId};
 
 /// If one of these has to change, so does the version of that format. `crates/mesh/FORMATS.md` says where each is.
 const DIGESTS: [(&str, &str); 3] =
-    [("connection", "4bfb23f81afd0ebe"), ("frame", "40552647672dc484"), ("stream", "0daf44e54bce2631")];
+    [("connection", "4bfb23f81afd0ebe"), ("frame", "40552647672dc484"), ("stream", "e5e0b5d14968f187")];
 
 #[test]
 fn each_version_is_written_as_it_always_was() {
@@ -23,7 +23,8 @@ fn the_longest_statuses_fit_the_mesh_endpoint() {
     let grant = receivers.grant.as_mut().unwrap();
     grant.remark = Remark::Stop(Stop::Lost { first: 1, last: 2 });
     let saved = Some(Mark::origin(fullest(decode::<StreamId>)));
-    senders.standing.as_mut().unwrap().verdict = Verdict::Behind { partial: grant.partial, saved };
+    senders.standing.as_mut().unwrap().verdict =
+        Verdict::Behind { partial: grant.partial, saved, is_pairing_chosen: true };
     let lengths = [encode(&senders).len(), encode(&receivers).len()];
     println!("{lengths:?} bytes");
     assert!(lengths.iter().all(|&length| length <= STATUS_BYTES_MAX));

@@ -591,14 +591,16 @@ impl Backfiller {
             saved.filter(|saved| self.group.is_none() && saved.mark.position > self.inventory.checkpoint_position);
         let checkpoint = moved.filter(|saved| self.schedule.take_checkpoint(now, saved.counts.bytes())).cloned();
         let is_filling = self.pull().is_some() || self.group.as_ref().is_some_and(|group| group.peers.is_pulling());
+        // The far end's backfill may verify what it has of them.
+        let is_far_done = self.exchange.as_ref().is_some_and(|exchange| exchange.far_holes != Holes::Open);
+        let holes = Some(self.unobtainable()).filter(|holes| is_far_done && !holes.is_empty());
+        let unobtainable = holes.and_then(|holes| Some((holes, saved?.clone())));
         let saved = saved.map(|saved| saved.mark).or(self.inventory.base.as_ref().map(|base| base.mark));
         let (saved_position, consent) = (saved.map_or(0, |mark| mark.position), self.consent());
         let (far_ages, lends_room) = (self.far_ages.take(), self.lends_room);
         let denied = self.exchange_with_lack().map(|exchange| exchange.denied.clone());
-        // The far end's backfill may verify what it has of them.
-        let is_far_done = self.exchange.as_ref().is_some_and(|exchange| exchange.far_holes != Holes::Open);
         let tend = Tend {
-            unobtainable: if is_far_done { self.unobtainable() } else { Spans::default() },
+            unobtainable,
             checkpoint,
             retention: self.retention.clone(),
             now,

@@ -64,7 +64,9 @@ impl Receiver {
             self.anchoring.state.partner = Some(holder);
         }
         match standing.verdict {
-            Verdict::Behind { partial, saved, is_pairing_chosen } if matches!(session_state.handover, Handover::Unasked) => {
+            Verdict::Behind { partial, saved, is_pairing_chosen }
+                if matches!(session_state.handover, Handover::Unasked) =>
+            {
                 session_state.handover = Handover::Asked { partial, saved, is_pairing_chosen };
                 self.hand_over();
             }

@@ -18,8 +18,8 @@ use crate::recovery::reconcile::{Far, Plan, outline, plan};
 use crate::recovery::tenure::{Handoff, Leg, Tenure};
 use crate::transfer::Assembly;
 use crate::wire::{
-    Ballot, Echo, Extent, Generation, Grant, Holder, Holes, Item, Kind, Pairing, Partial, Piece, Predecessor, RecoveryEpoch,
-    Remark, Session, Shown, Speaker, Standing, Testimony, Tip, Verdict,
+    Ballot, Echo, Extent, Generation, Grant, Holder, Holes, Item, Kind, Pairing, Partial, Piece, Predecessor,
+    RecoveryEpoch, Remark, Session, Shown, Speaker, Standing, Testimony, Tip, Verdict,
 };
 use crate::{Mark, Receipt, Revision, Stop};
 
@@ -162,7 +162,9 @@ impl SessionState {
             Phase::Undecided | Phase::Bridging => return None,
             Phase::Rewinding => Verdict::Rewind,
             Phase::GivingUp => Verdict::GiveUp,
-            Phase::Fetching { partial, saved, .. } => Verdict::Behind { partial, saved, is_pairing_chosen: self.meeting.is_pairing_chosen() },
+            Phase::Fetching { partial, saved, .. } => {
+                Verdict::Behind { partial, saved, is_pairing_chosen: self.meeting.is_pairing_chosen() }
+            }
             Phase::Open(extent, _) => {
                 backfiller.stop().map_or(Verdict::Open(extent), |stop| Verdict::Stopped(stop, None))
             }

@@ -191,7 +191,9 @@ impl Chores {
             reserve.spend_on(|| self.memory.keep_pruning(watermarks.at_most(needless), confirmations.clone())),
             self.retries.tend(&self.log, Span::new(1, needless)),
             reserve.spend_on(|| self.prune(&tend, needless)),
-            reserve.spend_on(|| lock(&store.0.extents).trust_untied(&tend.unobtainable)),
+            tend.unobtainable
+                .iter()
+                .try_for_each(|(holes, saved)| reserve.spend_on(|| lock(&store.0.extents).trust_untied(holes, saved))),
             store.lone().filter(|_| is_current).map_or(Ok(()), |lone| lone.anchor_watermarks(self.memory.watermarks())),
             store.watch_head(),
             self.memory.watch(is_current).and(store.watch_registers(is_current)),

@@ -183,12 +183,14 @@ impl VerifiedExtents {
     }
 
     /// No other disk has any of `unobtainable`.
-    pub fn trust_untied(&mut self, unobtainable: &Spans) -> io::Result<()> {
-        let Some(history) = self.history.as_ref().filter(|_| !unobtainable.is_empty()) else { return Ok(()) };
+    pub fn trust_untied(&mut self, unobtainable: &Spans, saved: &Checkpoint) -> io::Result<()> {
+        let Some(history) = &self.history else { return Ok(()) };
         let checkpoint = history.digest.map(|digest| Mark { position: history.position, digest });
         let known = Vec::from_iter(checkpoint.into_iter().chain([Mark::origin(history.stream)]));
         for stretch in self.untied().within(unobtainable).iter() {
-            match agreement(&self.log, stretch, &known)? {
+            let first = unobtainable.around(stretch.first).map_or(stretch.first, |hole| hole.first);
+            let has_replaced_others = self.has_lost_a_file_in(Span::new(first, stretch.last));
+            match if has_replaced_others { Agreement::Broken } else { agreement(&self.log, stretch, &known, saved)? } {
                 Agreement::Whole => {
                     for (writer, file) in self.log.files_in(stretch) {
                         self.verify(writer, file.last.min(stretch.last));
@@ -310,6 +312,16 @@ impl VerifiedExtents {
         self.history.as_ref().map_or(0, |it| it.writer_epochs.predated_through().min(it.position))
     }
 
+    /// An old file is remembered when it is gone, until its positions are pruned. So it counts again if it is put back,
+    /// and no other is trusted in its place.
+    fn is_remembered(&self, writer: Writer, through: u64) -> bool {
+        self.log.has_files_of(writer) || self.released.watermarks.receiver < through && through <= self.old_through()
+    }
+
+    fn has_lost_a_file_in(&self, span: Span) -> bool {
+        self.through.iter().any(|(&writer, &through)| span.contains(through) && !self.log.has_files_of(writer))
+    }
+
     /// Hides all that is still loose up to the checkpoint.
     fn verify_the_rest(&mut self, checkpoint: Option<Mark>) -> io::Result<()> {
         self.note_true(self.verified_neighbours(&self.log.written())?);
@@ -321,7 +333,7 @@ impl VerifiedExtents {
     fn keep_at_start(&mut self) -> io::Result<()> {
         // This writer has no file yet, and the reserve may need the room.
         let mut stamp = self.stamp();
-        stamp.iter_mut().for_each(|stamp| stamp.through.retain(|&writer, _| self.log.has_files_of(writer)));
+        stamp.iter_mut().for_each(|stamp| stamp.through.retain(|&writer, last| self.is_remembered(writer, *last)));
         // A full disk must not keep an endpoint from starting, and the next checkpoint tries again.
         self.keep_with(stamp).or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })
     }
@@ -465,7 +477,7 @@ impl VerifiedExtents {
 
     fn in_use(&self) -> Through {
         let mut through = self.through.clone();
-        through.retain(|&writer, _| self.log.has_files_of(writer) || writer == self.log.writer());
+        through.retain(|&writer, last| self.is_remembered(writer, *last) || writer == self.log.writer());
         through
     }
 

@@ -1,17 +1,18 @@
 //! Files from before there were writer epochs, which a gap cuts off from the checkpoint (`journal/old-files.md`).
 //!
 //! The programs that wrote them served them on trust. So does this one, once no disk has anything else for their
-//! positions, and unless they are of a later format, or disagree with each other or with what is known.
+//! positions, and unless something that is known speaks against them.
 
 use std::collections::BTreeSet;
 use std::io;
 
-use scree_log::{Cursor, Log, Sought, Span, Writer};
+use scree_log::{Log, Record, Sought, Span, Writer};
 
 use super::invalid;
 use super::stamps::Through;
 use crate::Mark;
 use crate::batch::Batch;
+use crate::checkpoint::Checkpoint;
 
 pub enum Agreement {
     Whole,
@@ -21,10 +22,14 @@ pub enum Agreement {
 }
 
 /// Compares the marks at both ends of each file in `stretch` with those that any other file has there, and with `known`.
-pub fn agreement(log: &Log, stretch: Span, known: &[Mark]) -> io::Result<Agreement> {
+/// The batches there must also be such as can have led to `saved`.
+pub fn agreement(log: &Log, stretch: Span, known: &[Mark], saved: &Checkpoint) -> io::Result<Agreement> {
+    let is_alien = |batch: &Batch| {
+        batch.has_signs() || !batch.counts.iter().all(|&(producer, count)| saved.counts.may_follow(producer, count))
+    };
     for (writer, file) in log.files_in(stretch) {
         let part = Span::new(file.first.max(stretch.first), file.last.min(stretch.last));
-        if is_of_a_later_format(log, writer, part)? {
+        if has_any(log, writer, part, is_alien)? {
             return Ok(Agreement::Broken);
         }
         let mut is_unread = true;
@@ -57,18 +62,13 @@ pub fn has_trust_failed(log: &Log, stretch: Span, verified: &Through) -> io::Res
     Ok(false)
 }
 
-/// A batch at either end tells. If both are damaged, the others do.
-fn is_of_a_later_format(log: &Log, writer: Writer, part: Span) -> io::Result<bool> {
-    for position in [part.last, part.first] {
-        if let Sought::Found(record) = log.record_of(writer, position)? {
-            return Ok(Batch::parse(record.body).map_err(invalid)?.has_signs());
-        }
+/// The batches at both ends tell. If one is damaged, the others do.
+fn has_any(log: &Log, writer: Writer, part: Span, test: impl Fn(&Batch) -> bool) -> io::Result<bool> {
+    let test = |record: &Record| Batch::parse(record.body.clone()).ok().is_none_or(|batch| test(&batch));
+    match (log.record_of(writer, part.first)?, log.record_of(writer, part.last)?) {
+        (Sought::Found(first), Sought::Found(last)) => Ok(test(&first) || test(&last)),
+        _ => log.has_record(writer, part, test),
     }
-    let mut has_signs = false;
-    Cursor::of_writer(log, writer).survey(part, |record| {
-        Batch::parse(record.body.clone()).map(|batch| has_signs |= batch.has_signs()).map_err(invalid)
-    })?;
-    Ok(has_signs)
 }
 
 /// Of each writer's files up to `through`. Also says whether read errors may have hidden another.

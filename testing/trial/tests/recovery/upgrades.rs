@@ -4,6 +4,7 @@
 use scree_log::{Appender, Files, Log, Origin, Record, Register};
 use scree_stream::{ATTRIBUTES_BYTES_MAX, Attributes, Digest, Draft, Mark, ProducerId, StreamId};
 
+use super::damage::find_text;
 use super::overrules::overrule_at;
 use super::*;
 
@@ -132,6 +133,62 @@ fn a_file_of_a_later_format_is_not_taken_on_trust() -> Outcome {
     assert_eq!(words(world, 16), [&["true"; 4][..], &[""; 12]].concat());
     assert_eq!(receiver(world).report().lost_messages, 12);
     Ok(())
+}
+
+/// They are of another stream, or were rolled back. The stream has never had the producer, or not that many of its messages.
+#[test]
+fn nor_is_one_whose_counts_cannot_have_led_to_the_checkpoint() -> Outcome {
+    for (name, first_seq, is_end_damaged) in [(b'q', 1, false), (b'p', 30, false), (b'p', 1, false), (b'q', 1, true)] {
+        let (history, mut other) = (History::default().then("true", 24), History::default().then("true", 9));
+        for (seq, word) in (first_seq..).zip(["other", "other", "last"]) {
+            let before = other.mark(other.0.len() as u64);
+            other.0.push(encode(&(before, [1, name], seq as u64, vec![word.to_owned()])));
+        }
+        let folder = [5, 9, 13].into_iter().fold(history.folder(24), without_file);
+        other.write(&folder, 9, 12);
+        if is_end_damaged {
+            let (name, offset) = find_text(&folder, b"last");
+            folder.flip_bit(&name, 8 * offset);
+        }
+        let world = &mut start_on([history.pruned_folder(20), folder]);
+        world.run_for(3 * A_WHILE)?;
+        assert_eq!(words(world, 16), [&["true"; 4][..], &[""; 12]].concat());
+    }
+    Ok(())
+}
+
+/// Its producer and its numbers are the same. The folder's own file counts again, though nothing ties it to the rest.
+#[test]
+fn nor_is_one_in_the_place_of_files_that_were_proven() -> Outcome {
+    let (history, other) = (History::default().then("true", 24), History::default().then("other", 12));
+    let world = &mut start_on([history.pruned_folder(20), history.folder(24)]);
+    world.run_until("two copies", |world| world.is_healthy())?;
+    world.receiver.kill();
+    [5, 9, 13].into_iter().fold(world.receiver.disk.clone(), without_file);
+    world.start_receiver().unwrap();
+    world.run_for(A_WHILE)?;
+    assert_eq!(sender(world).handle_submit("new", 1, &[b"true"]), None);
+    for (put_back, word) in [(other, ""), (history, "true")] {
+        world.run_for(A_WHILE)?;
+        world.receiver.kill();
+        put_back.write(&world.receiver.disk, 9, 12);
+        world.start_receiver().unwrap();
+        world.run_for(3 * A_WHILE)?;
+        assert_eq!(words(world, 16), [["true"; 4], [""; 4], [word; 4], [""; 4]].concat());
+    }
+    Ok(())
+}
+
+/// Known issue (`journal/bugs/abandoned-old-files-are-served.md`). The same bytes could be a true log with a gap.
+#[test]
+#[should_panic(expected = "a dead message is read")]
+fn old_files_of_an_abandoned_history_are_not_served_although_a_gap_hides_the_fork() {
+    let (history, folder) = (History::default().then("true", 24), History::default().then("dead", 8).folder(0));
+    history.write(&folder, 13, 24);
+    history.write_checkpoint(&folder, 24);
+    let world = &mut start_on([history.pruned_folder(20), folder]);
+    world.run_for(3 * A_WHILE).unwrap();
+    assert_eq!(words(world, 8), [""; 8], "a dead message is read");
 }
 
 /// The files that are put back cover the trusted one, or only follow it.
