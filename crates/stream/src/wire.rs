@@ -9,7 +9,7 @@ use scree_log::Spans;
 pub use crate::recovery::admission::{Assurance, Reused, Testimony, Tip};
 pub use crate::recovery::anchored::{Holder, Predecessor};
 pub use crate::recovery::lineage::{Generation, Lineage};
-pub use crate::recovery::overrule::{Order, Pairing, Shown};
+pub use crate::recovery::overrule::{Order, Pairing, Release, Shown};
 use crate::recovery::writer_epochs::WriterEpoch;
 pub use crate::retention::{Limits, Watermarks};
 use crate::{Digest, Mark, Receipt, Revision, ShortDigest, Stop, StreamId};

@@ -5,7 +5,7 @@ use scree_base::NodeId;
 use scree_log::Span;
 
 use super::lineage::{Generation, Lineage};
-use super::overrule::{Loss, Order, Pairing, Shown};
+use super::overrule::{Loss, Order, Pairing, Release, Shown};
 use super::writer_epochs::{Saved, WriterEpoch, WriterEpochs};
 use crate::Stop;
 use crate::limits::ANCHORED_INCARNATIONS_MAX;
@@ -154,23 +154,28 @@ impl Meeting {
 
     /// Whether an operator has given up the damaged end of the receiver's log, from `first` on.
     pub fn gives_up_from(&self, first: u64) -> bool {
-        self.orders().any(|order| order.kept_through < first && order.releases == [true; 2])
+        self.orders().any(|order| order.kept_through < first && order.releases == [Release::Saved; 2])
     }
 
     /// What an overrule of `stop` would accept, if anything.
     pub fn shown_by(&self, stop: Stop) -> Option<Shown> {
         let kept = self.logs_end.min(self.output_through());
-        let kept_through = match stop {
-            Stop::Outdated | Stop::AcceptedMissing { .. } => kept,
-            Stop::Unvouched => self.logs_end,
+        let before = |first: u64| kept.min(first.saturating_sub(1));
+        let (release, kept_through) = match stop {
+            Stop::Outdated => (Release::Saved, kept),
+            Stop::Unvouched => (Release::Unseen, self.logs_end),
+            Stop::AcceptedMissing { first, .. } => {
+                (Release::Accepted, first.saturating_sub(1).clamp(kept, self.logs_end))
+            }
+            Stop::Damaged { first, .. } if first > self.output_through() => (Release::Accepted, kept),
             Stop::Lost { first, .. } | Stop::Damaged { first, .. } | Stop::OnlyCopyDamaged { first, .. } => {
-                kept.min(first.saturating_sub(1))
+                (Release::Saved, before(first))
             }
             Stop::TooOld { .. } | Stop::OtherStream => return Some(Shown::Pairing(self.pairing)),
             Stop::Fenced | Stop::Displaced | Stop::OtherAnchor | Stop::BothEmpty | Stop::Forked { .. } => return None,
         };
         let generation = self.sender.lineage.anchor.max(self.receiver.lineage.anchor);
-        Some(Shown::Loss(Loss { generation, kept_through }))
+        Some(Shown::Loss(Loss { generation, kept_through, release }))
     }
 
     /// The last position that may have been saved or output.
@@ -187,14 +192,19 @@ impl Meeting {
     /// The rule. `first_lacked` gives the first position up to a tip that the log lacks, or has another message at.
     pub fn check(&self, first_lacked: impl Fn(Tip) -> Option<u64>) -> Result<(), Stop> {
         let ends = [(NodeId::SENDER, self.sender), (NodeId::RECEIVER, self.receiver)];
-        if ends.iter().any(|(end, testimony)| self.is_binding(*end) && first_lacked(testimony.output).is_some()) {
+        if ends
+            .iter()
+            .any(|(end, testimony)| !self.releases(*end, Release::Saved) && first_lacked(testimony.output).is_some())
+        {
             return Err(Stop::Outdated);
         }
         if !self.is_end_known() && !self.is_end_chosen() {
             return Err(Stop::Unvouched);
         }
         let is_owed = self.cold_tail.is_none_or(|tail| first_lacked(tail.committed).is_some());
-        let unsaved = self.lacked_of_accepted(first_lacked).filter(|_| self.is_binding(NodeId::SENDER) && is_owed);
+        let unsaved = self
+            .lacked_of_accepted(first_lacked)
+            .filter(|_| is_owed && !self.releases(NodeId::SENDER, Release::Accepted));
         unsaved.map_or(Ok(()), |Span { first, last }| Err(Stop::AcceptedMissing { first, last }))
     }
 
@@ -210,7 +220,13 @@ impl Meeting {
             !self.has_sender_forgotten() && !self.has_receiver_forgotten() || self.ancestry.iter().any(is_ancestor);
         let own =
             [self.sender.output].into_iter().chain(sent).filter_map(|tip| log.first_unproven(tip, &self.ancestry));
-        let far = log.first_unproven(self.receiver.output, if is_one_history { &self.ancestry } else { &[] });
+        // Each later history has what was once saved, unless an anchor remembers a rollback or is another stream's.
+        let is_unbroken = !self.has_receiver_forgotten()
+            && self.receiver.reused.or(self.sender.reused).is_none()
+            && !self.is_pairing_chosen();
+        let saved = is_unbroken.then_some(self.sender.output);
+        let far =
+            log.first_unproven(self.receiver.output, if is_one_history { &self.ancestry } else { saved.as_slice() });
         let first_gone = own.chain(far).min();
         let last_gone = outputs.into_iter().chain([self.accepted]).filter(is_lacked).max();
         let rolled_back = first_gone.zip(last_gone).map(|(first, last)| Span::new(first, last.position));
@@ -265,12 +281,12 @@ impl Meeting {
 
     /// Whether an operator has been shown where the logs end, and has given up whatever may have followed.
     fn is_end_chosen(&self) -> bool {
-        !self.is_binding(NodeId::SENDER) && !self.is_binding(NodeId::RECEIVER)
+        self.releases(NodeId::SENDER, Release::Unseen) && self.releases(NodeId::RECEIVER, Release::Unseen)
     }
 
-    /// Whether the log must have all that this end's anchor has seen.
-    fn is_binding(&self, end: NodeId) -> bool {
-        !self.orders().any(|order| order.releases[end.index()] && order.kept_through <= self.logs_end)
+    /// Whether the log may lack that much of what this end's anchor stands for.
+    fn releases(&self, end: NodeId, release: Release) -> bool {
+        self.orders().any(|order| order.releases[end.index()] >= release && order.kept_through <= self.logs_end)
     }
 
     fn lacked_of_accepted(&self, first_lacked: impl Fn(Tip) -> Option<u64>) -> Option<Span> {

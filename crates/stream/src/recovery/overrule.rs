@@ -36,6 +36,17 @@ pub struct Loss {
     pub generation: Generation,
     /// Nor is anything up to this position.
     pub kept_through: u64,
+    pub release: Release,
+}
+
+/// What is given up beyond the logs. Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Release {
+    Nothing,
+    /// Whatever may have come that no anchor has seen.
+    Unseen,
+    Accepted,
+    Saved,
 }
 
 /// Stands for two ends as they have met, where only an operator can tell that they belong together. A status has no room
@@ -48,8 +59,8 @@ pub struct Pairing(u16);
 pub struct Order {
     /// It gives up nothing unless the logs still go this far.
     pub kept_through: u64,
-    /// Whether it gives up what the sender's anchor has seen beyond the logs, and what the receiver's has.
-    pub releases: [bool; 2],
+    /// For the sender's anchor, and for the receiver's.
+    pub releases: [Release; 2],
     pub pairing: Pairing,
 }
 
@@ -106,7 +117,8 @@ impl Overrule {
         let Overrule::Given { loss, pairing, .. } = self else { return None };
         Some(Order {
             kept_through: loss.map_or(u64::MAX, |loss| loss.kept_through),
-            releases: anchors.map(|anchor| loss.is_some_and(|loss| anchor <= loss.generation)),
+            releases: anchors
+                .map(|anchor| loss.filter(|it| anchor <= it.generation).map_or(Release::Nothing, |it| it.release)),
             pairing,
         })
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use scree_base::{NodeId, PerLane, decode, encode};
 use scree_stream::wire::{
     Backfill, Ballot, Claim, Condition, Echo, Extent, Generation, Grant, Holdings, Holes, IncarnationId, Inquiry,
-    Introduction, Item, Kind, Limits, Loss, Order, Partial, ReceiverStatus, RecoveryEpoch, Remark, Reused,
+    Introduction, Item, Kind, Limits, Loss, Order, Partial, ReceiverStatus, RecoveryEpoch, Release, Remark, Reused,
     SenderStatus, Session, Speaker, Standing, Testimony, Tip, Verdict, Want, Watermarks,
 };
 use scree_stream::{
@@ -92,7 +92,11 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         testimony: Testimony {
             lineage: generation.lineage(),
             output,
-            overrule: Some(Order { kept_through: 3, releases: [true, false], pairing: Default::default() }),
+            overrule: Some(Order {
+                kept_through: 3,
+                releases: [Release::Unseen, Release::Nothing],
+                pairing: Default::default(),
+            }),
             reused,
             ..Testimony::default()
         },

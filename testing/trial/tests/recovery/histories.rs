@@ -207,6 +207,11 @@ fn such_a_history_is_taken_only_on_purpose_whatever_its_length_and_its_end() -> 
         watch_for_dead_messages(world)?;
         let stop = if dead == 10 { Stop::Outdated } else { Stop::Unvouched };
         assert_eq!(sender_report(world).stop, Some(stop), "{dead} messages at end {end}");
+        if stop == Stop::Unvouched {
+            overrule_the_receiver(world);
+            watch_for_dead_messages(world)?;
+            assert_eq!(sender_report(world).stop, Some(Stop::Outdated), "{dead} messages at end {end}");
+        }
 
         overrule_the_receiver(world);
         world.run_until("the backfill", |world| world.is_healthy())?;

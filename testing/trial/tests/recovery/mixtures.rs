@@ -282,9 +282,11 @@ fn a_rollback_names_what_a_dead_backlog_replaces_and_all_beyond_it_in_any_sessio
             world.replace_key(NodeId::SENDER);
         }
         world.start_sender(0).and(world.start_receiver()).unwrap();
-        assert_eq!(await_stop(world)?, if has_anchor || backlog < 6 { Stop::Outdated } else { Stop::Unvouched });
-        overrule(Arc::new(backup), Arc::new(anchor)).unwrap();
-        world.start_sender(0).unwrap();
+        for stop in (!has_anchor && backlog >= 6).then_some(Stop::Unvouched).into_iter().chain([Stop::Outdated]) {
+            assert_eq!(await_stop(world)?, stop);
+            overrule(Arc::new(backup.clone()), Arc::new(anchor.clone())).unwrap();
+            world.start_sender(0).unwrap();
+        }
         world.run_until("the backlog", |world| world.reports()[1].as_ref().unwrap().synced_through > 2)?;
         world.back.flush();
         world.start_receiver().unwrap();

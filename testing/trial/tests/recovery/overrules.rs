@@ -73,6 +73,41 @@ fn an_order_for_a_lost_anchor_does_not_vouch_for_the_far_end() -> Outcome {
     world.run_until("two copies", |world| world.is_healthy())
 }
 
+/// The first sender comes back with a backlog that is longer than what its successor has saved at those positions.
+#[test]
+fn an_order_for_a_restart_gives_up_nothing_that_an_anchor_has_seen() -> Outcome {
+    for (end, is_disk_lost) in [NodeId::SENDER, NodeId::RECEIVER].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let world = &mut world()?;
+        (world.followers, world.twins.guests) = (Vec::new(), vec!["last", "new"]);
+        let first = world.checker.output() + 1;
+        assert_eq!(sender(world).handle_submit("last", 1, &[b"x"; 3]), None);
+        run_commits(world);
+        let Host { disk, anchor, .. } = std::mem::replace(&mut world.sites[0].host, Host::new(SimDisk::default()));
+        world.forward.forget();
+        world.replace_key(NodeId::SENDER);
+        world.sites[0].host.allow_plain_clients().and_then(|()| world.start_sender(0)).unwrap();
+        world.run_until("two copies", |world| world.is_healthy())?;
+        assert_eq!(sender(world).handle_submit("new", 1, &[b"y"; 2]), None);
+        world.run_for(A_WHILE)?;
+
+        world.sites[0].host = Host { anchor, ..Host::new(disk) };
+        restart_receiver_on(world, if is_disk_lost { SimDisk::default() } else { world.receiver.disk.clone() });
+        world.replace_key(NodeId::SENDER);
+        world.start_sender(0).unwrap();
+        let loss = if is_disk_lost { Stop::Outdated } else { Stop::AcceptedMissing { first, last: first + 2 } };
+        for stop in [Stop::Unvouched, loss] {
+            world.run_for(A_WHILE)?;
+            assert_eq!(sender_report(world).stop, Some(stop));
+            overrule_at(world, end);
+        }
+        world.run_until("the loss to be named", |world| sender(world).has_given_up_messages())?;
+        let Report { rolled_back, unsaved_lost, .. } = sender_report(world);
+        let (named, last) = if is_disk_lost { (rolled_back, first + 1) } else { (unsaved_lost, first + 2) };
+        assert_eq!(Vec::from_iter(named.iter()), [Span::new(first, last)]);
+    }
+    Ok(())
+}
+
 /// The receiver's folder is empty, and the sender is a machine of another stream, which is shorter.
 #[test]
 fn an_earlier_order_joins_no_other_stream_and_two_stops_in_a_row_take_two_orders() -> Outcome {

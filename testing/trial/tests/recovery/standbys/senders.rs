@@ -394,6 +394,7 @@ fn an_overruled_sender_drops_its_unsaved_batches_for_a_receiver_that_was_catchin
     overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
     world.start_sender(0).and(world.start_receiver()).unwrap();
     vouch(world)?;
+    give_up_accepted(world)?;
     world.run_for(PATIENCE)?;
     assert!(!sender_report(world).unsaved_lost.is_empty());
     assert_eq!((sender_report(world).stop, sender_report(world).state), (None, State::Running));
