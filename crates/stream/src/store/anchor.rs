@@ -248,13 +248,17 @@ pub fn of_anchor(error: io::Error) -> io::Error {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::recovery::overrule::{Loss, Shown};
+    use crate::recovery::overrule::{Loss, Release, Shown};
 
     /// A byte of 1 makes each option `Some`.
     #[test]
     fn the_fullest_state_fits_its_padding() {
         let mut state = AnchorState::deserialize_reader(&mut io::repeat(1)).unwrap();
-        state.overrule.note_stop(Shown::Loss(Loss { generation: Generation::default(), kept_through: 1 }));
+        state.overrule.note_stop(Shown::Loss(Loss {
+            generation: Generation::default(),
+            kept_through: 1,
+            release: Release::Saved,
+        }));
         state.overrule.give();
         assert_eq!(borsh::to_vec(&Padded(state)).unwrap().len(), Padded::BYTES);
     }
