@@ -120,6 +120,22 @@ class Bare:
         self.send(2, 1, struct.pack(">i", -1) + partition(struct.pack(">q", unix_ms)))
         return self.about_partition(0, ">h8xq")[:2]
 
+    def offer_join(self, group):
+        protocols = struct.pack(">i", 1) + text("range") + sized(b"")
+        self.send(11, 0, text(group) + struct.pack(">i", 300_000) + text("") + text("consumer") + protocols)
+
+    def sync(self, group):
+        """Follows `offer_join`, as the only member."""
+        error, generation = struct.unpack_from(">hi", joined := self.answer())
+        if not error:
+            self.member = joined[13:47]
+            self.send(14, 0, text(group) + struct.pack(">i", generation) + self.member + bytes(4))
+        return error or struct.unpack_from(">h", self.answer())[0]
+
+    def leave(self, group, member):
+        self.send(13, 0, text(group) + member)
+        return struct.unpack(">h", self.answer())[0]
+
     def offer_commit(self, group, offset):
         outsider = text(group) + struct.pack(">i", -1) + text("") + struct.pack(">q", -1)
         self.send(8, 2, outsider + partition(struct.pack(">q", offset) + text("")))

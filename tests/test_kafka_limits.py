@@ -6,9 +6,9 @@ import struct
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
-from confluent_kafka import KafkaError
-from conftest import eventually, run_scree
-from kafka_site import ADMIN, Site, batch
+from confluent_kafka import KafkaError, KafkaException, TopicPartition
+from conftest import PATIENCE_S, eventually, run_scree
+from kafka_site import ADMIN, TOPIC, Site, batch
 from test_kafka_protocol import fill
 
 API_VERSIONS = 18
@@ -66,6 +66,19 @@ def test_a_slow_search_by_time_is_seen_through(stack, folder):
         wait([search], 4)
         site.start("r0")
         assert search.result() == (0, 0)
+
+
+def test_a_search_that_outlasts_its_request_is_not_taken_for_the_end(stack, folder):
+    site = Site(stack, folder)
+    fill(site, 1)
+    site.kill("r0")
+    with site.consumer("any") as consumer, ThreadPoolExecutor() as pool:
+        consumer.unsubscribe()
+        search = pool.submit(consumer.offsets_for_times, [TopicPartition(TOPIC, 0, 1)], 2 * PATIENCE_S)
+        wait([search], 22)
+        site.start("r0")
+        assert isinstance(search.exception(), KafkaException) or search.result()[0].offset == 0
+        assert consumer.offsets_for_times([TopicPartition(TOPIC, 0, 1)], PATIENCE_S)[0].offset == 0
 
 
 def test_members_start_though_the_group_has_outgrown_their_brokers(stack, folder):

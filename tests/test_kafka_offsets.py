@@ -12,7 +12,7 @@ from confluent_kafka import OFFSET_END, Consumer, KafkaError, KafkaException, To
 from conftest import PATIENCE_S, eventually, run_scree
 from kafka_site import ADMIN, ENDS, KAFKA, QUICK, TOPIC, Site, batch, partition, text
 from test_kafka_clients import await_leader, take
-from test_kafka_protocol import EARLIEST, LATEST, PRUNING, REFUSED, fill, settled
+from test_kafka_protocol import EARLIEST, PRUNING, REFUSED, fill, settled
 
 HOUR_AHEAD = b"""
 #include <sys/syscall.h>
@@ -218,25 +218,6 @@ def test_a_commit_that_is_not_stored_releases_nothing_for_pruning(stack, folder)
     assert receiver.commit("scada", 8) == KafkaError.NOT_COORDINATOR
     status = run_scree("status", "--json", "--at", site.address("receiver", ADMIN)).stdout
     assert json.loads(status)["confirmed_through"] <= 3
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/kafka-group-without-a-commit-skips.md")
-def test_a_start_is_learnt_though_the_receiver_restarts_just_before_the_first_fetch(stack, folder):
-    site, assignments = Site(stack, folder), []
-    fill(site, 5)
-    with site.consumer("scada") as member:
-        # It only keeps the group joined. The bare client makes its calls, so that the restart falls between them.
-        member.subscribe([TOPIC], on_assign=lambda it, _: assignments.append(it.assign([])))
-        eventually(lambda: member.poll(0.1) or assignments)
-        receiver = site.bare("receiver")
-        receiver.committed("scada")
-        receiver.offset_at(LATEST)
-        site.kill("receiver")
-        site.start("receiver")
-        receiver = site.bare("receiver")
-        settled(receiver.committed, "other")
-        receiver.fetch(5, wait_ms=100)
-        assert receiver.committed("scada") == (0, 5)
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/time-search-after-a-clock-step.md")

@@ -21,7 +21,7 @@ EARLIEST, LATEST = -2, -1
 METADATA = 3
 PRUNING = {"segment_bytes": 16 << 10, "keep_bytes": 16 << 10}
 REFUSED = (KafkaError.GROUP_AUTHORIZATION_FAILED, -1)
-PASSING = [KafkaError.NOT_COORDINATOR, KafkaError.COORDINATOR_LOAD_IN_PROGRESS, KafkaError.LEADER_NOT_AVAILABLE]
+PASSING = [KafkaError.NOT_COORDINATOR, KafkaError.COORDINATOR_LOAD_IN_PROGRESS, KafkaError.OFFSET_NOT_AVAILABLE]
 
 
 def fill(site, count, size=1, node="sender"):

@@ -159,13 +159,11 @@ impl<R: Role> Host for Endpoint<R> {
     }
 }
 
-impl Visitor {
+impl Caller for Visitor {
     fn note_refusal(&self) {
         *self.crowding.lock().expect("nothing panics under this lock") = Some(Instant::now());
     }
-}
 
-impl Caller for Visitor {
     fn connect_api(&self, pipe: DuplexStream) {
         let (mut client, api) =
             (Client::in_memory(pipe, self.from, self.rights.clone(), self.holder.clone()), self.api.clone());

@@ -1,6 +1,6 @@
 //! What every request of one client may use, and how long it may wait.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use kafka_protocol::ResponseError;
@@ -15,6 +15,10 @@ pub struct Connection {
     pub caller: Arc<dyn Caller>,
     pub api: Channel,
     pub opened_at: std::time::Instant,
+    /// Goes with the connection, which shows others that it has ended.
+    pub life: Arc<()>,
+    /// The consumer group for which it has spoken as a member.
+    pub member_of: OnceLock<String>,
 }
 
 impl Connection {

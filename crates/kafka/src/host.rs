@@ -47,8 +47,11 @@ pub trait Caller: Send + Sync {
     /// Takes that much of [`MEMORY_BYTES_MAX`](crate::MEMORY_BYTES_MAX), unless the client has had its share.
     fn reserve(&self, bytes: usize) -> Option<Room>;
 
-    /// The same for a newcomer, which must leave [`SPARE_BYTES`](crate::SPARE_BYTES). The status tells of a refusal.
+    /// The same for a newcomer, which must leave [`SPARE_BYTES`](crate::SPARE_BYTES). A refusal is noted.
     fn admit(&self, bytes: usize) -> Option<Room>;
+
+    /// Has the status tell that a newcomer was turned away.
+    fn note_refusal(&self);
 }
 
 /// Memory that is given back when this is dropped.

@@ -22,8 +22,7 @@ const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
 /// Stands for no offset, and for no time.
 const NONE: i64 = -1;
-/// The request has no limit of its own. After this one, the client is told to ask again. That comes late, since
-/// librdkafka hands its program the first answer's offset of -1 even after a retry. Java hangs up after 30 s.
+/// The request has no limit of its own. After this one, the client is told to ask again. Java hangs up after 30 s.
 const WAIT_MAX: Duration = Duration::from_secs(20);
 /// A client that asks later than this is not asking again, and wants a fresh answer.
 const RETRY_WAIT_MAX: Duration = Duration::from_secs(3);
@@ -65,6 +64,7 @@ impl Connection {
     }
 
     async fn find_end(&self, end: End, client: &Client, deadline: Instant) -> Result<(i64, i64), Refusal> {
+        let asked_at = std::time::Instant::now();
         let offset = match self.front_end.host.extent().filter(|extent| extent.end.is_some()) {
             // That needs no sender, so what has arrived can be read while the mesh is down.
             Some(extent) if end == End::Earliest => extent.start,
@@ -73,8 +73,7 @@ impl Connection {
                 if end == End::Earliest { kept.start } else { kept.end }
             }
         };
-        self.note_told(client, end, offset).await;
-        Ok((offset as i64, NONE))
+        Ok((self.note_told(asked_at, client, end, offset).await as i64, NONE))
     }
 
     /// Also gives the record's time.
@@ -125,6 +124,7 @@ async fn accepted_unix_ms(api: &Channel, offset: u64) -> Result<i64, Refusal> {
     Ok((unix_us.unwrap_or(0) / 1000) as i64)
 }
 
+/// At LEADER_NOT_AVAILABLE, librdkafka asks again but hands its program the first answer's -1, which means "the end".
 fn not_yet() -> Refusal {
-    ResponseError::LeaderNotAvailable.into()
+    ResponseError::OffsetNotAvailable.into()
 }

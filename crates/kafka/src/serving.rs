@@ -41,7 +41,8 @@ enum Unanswered<'a> {
 impl FrontEnd {
     /// Ends when the client leaves, or sends what cannot be answered.
     pub async fn serve(self: Arc<Self>, socket: impl AsyncRead + AsyncWrite, caller: Arc<dyn Caller>) {
-        let connection = Connection { front_end: self, api: dial(caller.clone()), caller, opened_at: Instant::now() };
+        let (api, (life, member_of)) = (dial(caller.clone()), Default::default());
+        let connection = Connection { front_end: self, api, caller, opened_at: Instant::now(), life, member_of };
         if let Err(error) = connection.run(socket).await
             && !error.is::<io::Error>()
         {

@@ -93,6 +93,8 @@ impl Host for Mock {
 }
 
 impl Caller for Mock {
+    fn note_refusal(&self) {}
+
     fn connect_api(&self, pipe: DuplexStream) {
         let pipes = tokio_stream::once(std::io::Result::Ok(pipe));
         tokio::spawn(tonic::transport::Server::builder().serve_with_incoming(SenderServer::new(self.clone()), pipes));

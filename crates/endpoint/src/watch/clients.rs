@@ -57,7 +57,8 @@ impl<R: Role> Watch<R> {
 
     pub(super) fn refused_kafka_client(&self) -> Option<Finding> {
         let refused_at = *self.kafka_crowding.lock().expect("nothing panics under this lock");
-        let words = "A new Kafka connection or consumer was turned away, since there are too many. Close idle ones.";
+        let words = "A new Kafka connection, consumer or group was turned away, since there are too many. Close idle \
+                     ones, or see `scree offsets`.";
         refused_at.filter(|at| at.elapsed() < REFUSAL_MEMORY).map(|_| warning("kafka_full", words.to_owned()))
     }
 

@@ -1,6 +1,6 @@
 //! The six calls that go to a group's coordinator.
 
-use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -20,8 +20,9 @@ use tokio::time::timeout;
 
 use super::coordinator::{Coordinator, SENDER_WAIT_MAX, State};
 use super::membership::Claim;
-use super::newcomers::{Client, End};
-use super::table::{Commit, Start};
+use super::newcomers::{Ask, Client};
+use super::starts::{Choice, End};
+use super::table::Commit;
 use crate::Refusal;
 use crate::connection::Connection;
 use crate::limits::{METADATA_BYTES_MAX, NAME_BYTES_MAX, REQUEST_BYTES_MAX, TABLE_BYTES_MAX};
@@ -42,6 +43,7 @@ impl Connection {
     }
 
     pub async fn sync_group(&self, request: SyncGroupRequest) -> SyncGroupResponse {
+        self.note_member(&request.group_id);
         let assignment = self.sync(&request).await;
         let response = SyncGroupResponse::default().with_error_code(error_code(&assignment));
         response.with_assignment(assignment.unwrap_or_default())
@@ -50,6 +52,7 @@ impl Connection {
     pub async fn heartbeat(&self, request: HeartbeatRequest) -> HeartbeatResponse {
         let (name, instance) = (request.group_id.as_str(), request.group_instance_id.as_deref());
         let claim = Claim { id: &request.member_id, instance, generation: request.generation_id };
+        self.note_member(name);
         let beat = |state: &mut State| Ok(state.with_group(name, |it, now| it.handle_heartbeat(now, claim))?);
         let outcome = async { self.coordinator(name)?.visit(beat).await }.await;
         self.confirm(name, None).await;
@@ -97,16 +100,7 @@ impl Connection {
         client: &Client,
     ) -> Result<OffsetFetchResponse> {
         let name = request.group_id.as_str();
-        let look_up = |state: &mut State| {
-            check_offset(state, name)?;
-            let commit =
-                state.table.offset(name).map_err(|why| Refusal::new(ResponseError::GroupAuthorizationFailed, why))?;
-            if commit.is_none() && state.table.rosters.contains_key(name) {
-                self.coordinator(name)?.newcomers().handle_no_offset(Instant::now(), client, name);
-            }
-            Ok(commit)
-        };
-        let mut outcome = async { self.coordinator(name)?.revise(SENDER_WAIT_MAX, look_up).await }.await;
+        let mut outcome = self.look_up(name, client).await;
         if outcome.as_ref().is_err_and(|refusal| refusal.error == ResponseError::NotCoordinator) {
             ensure!(self.front_end.host.seat().leads(), "an offset was asked of a member that does not lead");
             outcome = Err(ResponseError::CoordinatorLoadInProgress.into());
@@ -135,32 +129,69 @@ impl Connection {
         Ok(OffsetFetchResponse::default().with_topics(topics.collect()).with_error_code(error_code))
     }
 
-    /// Precedes the answer that `offset` is that end of the stream.
-    pub async fn note_told(&self, client: &Client, end: End, offset: u64) -> Option<()> {
-        let coordinator = self.front_end.coordinator()?;
-        let (groups, start) =
-            coordinator.newcomers().handle_told(Instant::now(), client, self.opened_at, end, offset)?;
-        self.store_start(groups, start).await
+    /// Precedes the answer that `offset` is that end of the stream. A group that chooses a second time is given the end
+    /// of a moment ago instead, or it would skip what has just come.
+    pub async fn note_told(&self, asked_at: Instant, client: &Client, end: End, mut offset: u64) -> u64 {
+        let Some(coordinator) = self.front_end.coordinator() else { return offset };
+        let learn = |state: &mut State| {
+            offset = state.newcomers.ceilings(asked_at, client).fold(offset, u64::min);
+            let end = if offset == state.present().start { End::Earliest } else { end };
+            let ask = Ask::new(Arc::downgrade(&self.life), end, offset);
+            let news = match state.newcomers.take_member(&ask) {
+                Some(group) => vec![(group, Choice::Made(end))],
+                None => state.newcomers.handle_ask(asked_at, client, ask),
+            };
+            state.note_choices(news)
+        };
+        coordinator.learn(learn).await;
+        offset
     }
 
     /// Precedes the first records from `offset`.
-    pub async fn note_first_fetch(&self, client: &Client, offset: u64) -> Option<()> {
-        let coordinator = self.front_end.coordinator()?;
-        let (groups, start) =
-            coordinator.newcomers().handle_first_fetch(Instant::now(), client, self.opened_at, offset)?;
-        self.store_start(groups, start).await
+    pub async fn note_first_fetch(&self, client: &Client, offset: u64) {
+        let Some(coordinator) = self.front_end.coordinator() else { return };
+        let learn = |state: &mut State| {
+            // A member that seeks asks for no offset, so this may be any group's beginning.
+            let (present, table) = (state.present(), &mut state.table);
+            let seekers = Vec::from_iter(table.rosters.keys().filter(|it| table.needs_offer(it)).cloned());
+            seekers.iter().for_each(|group| table.starts.offer(group, present.clone()));
+            let news = state.newcomers.handle_first_fetch(client, &Arc::downgrade(&self.life), offset);
+            state.note_choices(news) || !seekers.is_empty()
+        };
+        coordinator.learn(learn).await;
     }
 
-    /// Without the sender, it is only stored here.
-    async fn store_start(&self, mut groups: BTreeSet<String>, start: Start) -> Option<()> {
-        let coordinator = self.front_end.coordinator()?;
-        groups.retain(|group| self.caller.may_confirm(group));
-        let note = |state: &mut State| {
-            groups.retain(|group| state.table.rosters.contains_key(group) && !state.table.commits.contains_key(group));
-            state.table.starts.extend(groups.into_iter().map(|group| (group, start)));
-            Ok(())
+    fn note_member(&self, name: &str) {
+        self.member_of.get_or_init(|| name[..name.floor_char_boundary(NAME_BYTES_MAX)].to_owned());
+    }
+
+    async fn look_up(&self, name: &str, client: &Client) -> Result<Option<Commit>, Refusal> {
+        let (coordinator, is_member) = (self.coordinator(name)?, self.member_of.get().is_some_and(|it| it == name));
+        let look_up = |state: &mut State, may_offer: bool| {
+            check_offset(state, name)?;
+            let (present, table) = (state.present(), &mut state.table);
+            let commit = table.offset(name, &present, is_member);
+            let commit = commit.map_err(|why| Refusal::new(ResponseError::GroupAuthorizationFailed, why))?;
+            let needs_offer = table.needs_offer(name);
+            if needs_offer && may_offer {
+                table.starts.offer(name, present);
+            }
+            Ok((commit, needs_offer))
         };
-        coordinator.revise(SENDER_WAIT_MAX, note).await.ok()
+        // A group that only waits for the sender has not begun, and must not be refused for that later.
+        let (mut commit, needs_offer) = coordinator.revise(SENDER_WAIT_MAX, |state| look_up(state, false)).await?;
+        if needs_offer {
+            (commit, _) = coordinator.revise(SENDER_WAIT_MAX, |state| look_up(state, true)).await?;
+        }
+        if commit.is_none() && is_member {
+            let line = Arc::downgrade(&self.life);
+            let watch = |state: &mut State| {
+                state.newcomers.handle_no_offset(Instant::now(), client, name, line, state.table.starts.ceiling(name));
+                false
+            };
+            coordinator.learn(watch).await;
+        }
+        Ok(commit)
     }
 
     async fn join(&self, request: JoinGroupRequest) -> Result<JoinGroupResponse, Refusal> {
@@ -243,11 +274,12 @@ impl Connection {
         timeout(CONFIRM_WAIT_MAX, ReceiverClient::new(self.api.clone()).confirm(request)).await.ok()?.ok().map(drop)
     }
 
-    fn check_room(&self, state: &State, name: &str, grows: bool) -> Result<(), Refusal> {
+    fn check_room(&self, state: &mut State, name: &str, grows: bool) -> Result<(), Refusal> {
         let bytes_max = if state.table.knows(name) { TABLE_BYTES_MAX } else { TABLE_BYTES_MAX / 2 };
         let reason = match grows {
-            true if state.table_bytes() > bytes_max => {
-                "there are too many consumer groups; see `scree offsets --forget`"
+            true if !state.shrink_to(bytes_max) => {
+                self.caller.note_refusal();
+                "there are too many consumer groups; see `scree offsets`"
             }
             true if state.is_cramped && !self.front_end.settings.readers.contains(name) => {
                 "the disk is full, and what is left is for the groups in `readers`"

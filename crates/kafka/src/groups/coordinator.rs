@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -19,10 +20,10 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::membership::Group;
-use super::newcomers::Newcomers;
+use super::newcomers::{Newcomers, News};
 use super::replica::{Replica, Version, Versioned};
 use super::shelf::Shelf;
-use super::table::{Commit, Start, Table};
+use super::table::{Commit, Table};
 use crate::connection::retry_for;
 use crate::limits::NAME_BYTES_MAX;
 use crate::{Extent, Host, Refusal};
@@ -38,7 +39,6 @@ pub(super) const SENDER_WAIT_MAX: Duration = Duration::from_secs(8);
 pub struct Coordinator {
     host: Arc<dyn Host>,
     shelf: Mutex<Shelf>,
-    newcomers: Mutex<Newcomers>,
     state: Mutex<State>,
     has_work: Notify,
     /// Whenever a change may have come to count.
@@ -67,6 +67,7 @@ pub(super) struct State {
     term: Option<u64>,
     pub table: Table,
     groups: BTreeMap<String, Group>,
+    pub newcomers: Newcomers,
     pub extent: Option<Extent>,
     revisions: Option<Revisions>,
     /// It goes to the sender once that version counts.
@@ -94,6 +95,7 @@ impl Coordinator {
             term,
             table,
             groups,
+            newcomers: Newcomers::default(),
             extent,
             revisions,
             unsent,
@@ -103,14 +105,7 @@ impl Coordinator {
             followed_at,
             is_cramped,
         };
-        Ok(Coordinator {
-            host,
-            shelf: shelf.into(),
-            newcomers: Mutex::default(),
-            state: Mutex::new(state),
-            has_work,
-            progress,
-        })
+        Ok(Coordinator { host, shelf: shelf.into(), state: Mutex::new(state), has_work, progress })
     }
 
     /// Never ends.
@@ -156,16 +151,13 @@ impl Coordinator {
             let fault = table.find_fault(name, state.extent).map_or("", |_| ", REFUSED: pruned or beyond the end");
             format!("{name:?}: offset {offset}, members {members}{fault}")
         };
-        let begun = |(name, start): (&String, &Start)| match start {
-            Start::At(offset) => format!("{name:?}: began at offset {offset}, and has committed nothing"),
-            Start::Unknown => format!("{name:?}: has committed nothing, REFUSED: it is not known where it began"),
-        };
+        let present = state.present();
         let others = match (state.term, table.is_complete) {
             (None, _) => "This may be old, and no group is served: this member does not lead, or waits for others.",
             (_, true) => "Any other group starts as a new one.",
             (_, false) => "Any other group is REFUSED, since it may have had an offset that is not known here.",
         };
-        Ok(table.commits.iter().map(line).chain(table.starts.iter().map(begun)).chain([others.to_owned()]).collect())
+        Ok(table.commits.iter().map(line).chain(table.starts.report(&present)).chain([others.to_owned()]).collect())
     }
 
     /// Returns once it is synced.
@@ -186,8 +178,11 @@ impl Coordinator {
         self.revise(SENDER_WAIT_MAX, |state| Ok(state.obey(order, &*self.host))).await.map_err(unserved)?
     }
 
-    pub(crate) fn newcomers(&self) -> MutexGuard<'_, Newcomers> {
-        self.newcomers.lock().expect("nothing panics under this lock")
+    /// Lets a serving member `learn`, which says whether it has changed the table. Nothing waits for the sender.
+    pub(super) async fn learn(&self, learn: impl FnOnce(&mut State) -> bool) {
+        if Some(self.lock()).filter(|state| state.term.is_some()).is_some_and(|mut state| learn(&mut state)) {
+            self.revise(Duration::ZERO, |_| Ok(())).await.ok();
+        }
     }
 
     /// Waits until this member serves. Also gives the term.
@@ -283,10 +278,36 @@ impl State {
             }
             None => self.table.rosters.remove(name),
         };
+        if before.as_ref().map(|it| it.generation) != roster.as_ref().map(|it| it.generation) {
+            self.table.starts.end_generation(name);
+        }
         if before != roster {
             self.replica.propose(encode(&self.table));
         }
         outcome
+    }
+
+    /// The offsets that are kept.
+    pub fn present(&self) -> Range<u64> {
+        self.extent.map_or(0..0, |extent| extent.start..extent.end.unwrap_or(extent.start))
+    }
+
+    /// Says whether the table has changed.
+    pub fn note_choices(&mut self, news: News) -> bool {
+        news.into_iter().filter(|(group, choice)| self.table.starts.note_choice(group, *choice)).count() > 0
+    }
+
+    /// Says whether the table is now within that size.
+    pub fn shrink_to(&mut self, bytes_max: usize) -> bool {
+        if let Some(excess @ 1..) = self.replica.value().len().checked_sub(bytes_max) {
+            let Table { starts, rosters, .. } = &mut self.table;
+            starts.shed(excess, |group| !rosters.contains_key(group));
+            let value = encode(&self.table);
+            if value != self.replica.value() {
+                self.replica.propose(value);
+            }
+        }
+        self.replica.value().len() <= bytes_max
     }
 
     /// Whether an operator may have set the group's offset since then, here or at another leader.
@@ -303,10 +324,6 @@ impl State {
         self.replica.is_committed(self.replica.version())
     }
 
-    pub fn table_bytes(&self) -> usize {
-        self.replica.value().len()
-    }
-
     fn follow_replica(&mut self) {
         // The members bring each other up to date without the sender, but no client is served.
         let term = self.replica.serving_term().filter(|_| self.revisions.is_some());
@@ -316,7 +333,7 @@ impl State {
             (self.term, self.table) = (term.filter(|_| table.is_some()), table.unwrap_or_default());
             let rosters = self.table.rosters.clone().into_iter();
             self.groups = rosters.map(|(name, roster)| (name, Group::restore(Instant::now(), roster))).collect();
-            self.unsent = None;
+            (self.unsent, self.newcomers) = Default::default();
         }
     }
 
@@ -367,6 +384,11 @@ impl State {
     fn expire(&mut self, now: Instant) {
         let changed = self.groups.iter_mut().filter_map(|(name, it)| it.handle_timeout(now).then(|| name.clone()));
         Vec::from_iter(changed).iter().for_each(|name| self.with_group(name, |_, _| ()));
+        let news = self.newcomers.handle_timeout(now);
+        if self.note_choices(news) {
+            self.raise_revision();
+            self.replica.propose(encode(&self.table));
+        }
     }
 
     fn obey(&mut self, order: Order, host: &dyn Host) -> Result<()> {
@@ -394,10 +416,13 @@ impl State {
                 ensure!(!self.groups.contains_key(&group), "that group has members");
                 ensure!(self.table.knows(&group), "no such group is known");
                 self.table.commits.remove(&group);
-                self.table.starts.remove(&group);
+                self.table.starts.forget(&group);
                 self.set_at.remove(&group);
             }
-            Order::AllowNewGroups => self.table.is_complete = true,
+            Order::AllowNewGroups => {
+                self.table.is_complete = true;
+                self.table.starts.forget_shed();
+            }
             Order::StartOver => tracing::warn!("an operator has given up the consumer groups' offsets"),
         }
         Ok(())

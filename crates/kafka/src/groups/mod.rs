@@ -6,7 +6,9 @@ mod membership;
 mod newcomers;
 mod replica;
 mod shelf;
+mod starts;
 mod table;
 
 pub use self::coordinator::{Coordinator, Order};
-pub(crate) use self::newcomers::{Client, End};
+pub(crate) use self::newcomers::Client;
+pub(crate) use self::starts::End;

@@ -1,174 +1,266 @@
-//! Finds out where a group begins that has no offset.
+//! Finds out at which end of the stream a group begins that has no offset.
 //!
-//! Its client settles that alone, by `auto.offset.reset`, and may commit nothing for days. Its next start would settle it
-//! anew, and skip what has come or gone meanwhile. Neither ListOffsets nor Fetch names a group, and they come on other
-//! connections. So a client is known by its address and id: it is told that a group has no offset, asks for an end of
-//! the stream, and begins to fetch there. Other consumers may share both, so a start that passes over records is
-//! given only while nothing shows that the group's own consumer may be another. It does no IO.
+//! Its client settles that alone, by `auto.offset.reset`. Neither ListOffsets nor Fetch names a group, and most clients
+//! send them on other connections. So a client is known by its address and id: its member is told that there is no
+//! offset, and it at once asks for an end, and then fetches there. Other consumers may share both, so each member must
+//! be matched by a reader that comes and goes with it. If nothing is found out, the group is refused at its next start.
+//! It does no IO.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::sync::Weak;
 use std::time::{Duration, Instant};
 
-use super::table::Start;
+use super::starts::{Choice, End};
 use crate::limits::NEWCOMERS_MAX;
 
-/// Java's default for the time between two polls.
-const BEGINNING_MAX: Duration = Duration::from_secs(300);
-/// After as many beginnings as groups, a further one still shows that an earlier one may have been somebody else's.
-const DOUBT_MAX: Duration = Duration::from_secs(2);
+/// A consumer that is told of no offset asks for an end within this time, or not because of that.
+const ASKING_MAX: Duration = Duration::from_secs(3);
+/// How long it is watched after that. This is Java's default for the time between two polls.
+const WATCH_MAX: Duration = Duration::from_secs(300);
+/// Between the ends of one consumer's connections. No new group gets an assignment so soon.
+const PARTING_MAX: Duration = Duration::from_millis(500);
+/// For each member. More than that many askers leave the choice in doubt.
+const ASKS_MAX: usize = 16;
 
 pub type Client = (IpAddr, String);
-/// Tells a client's consumers apart: when the connection was opened on which one has asked for an end.
-pub type Asker = Instant;
+/// Stands for a connection, and lives while that is open.
+pub type Line = Weak<()>;
+/// Groups, and what is now known of each.
+pub type News = Vec<(String, Choice)>;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum End {
-    Earliest,
-    Latest,
-}
-
+/// The latest round is last.
 #[derive(Default)]
-pub struct Newcomers(HashMap<Client, Newcomer>);
+pub struct Newcomers(Vec<Round>);
 
-/// One program may begin several groups at once.
-struct Newcomer {
-    groups: BTreeSet<String>,
-    /// The ends that it was told, and at which it has not begun.
-    told: Vec<(Asker, End, u64)>,
-    /// For each end, the lowest offset at which it has.
-    begun: [Option<u64>; 2],
-    beginners: Vec<Asker>,
-    until: Instant,
+/// The groups that one client begins at once.
+struct Round {
+    client: Client,
+    members: BTreeMap<String, Line>,
+    asks: Vec<Ask>,
+    asks_until: Instant,
+    ceiling: Option<u64>,
+    choice: Choice,
+    matched_at: Instant,
 }
 
-impl Newcomer {
-    /// A consumer that is paused asks for its end, but does not fetch. One that has begun may ask for either end, to
-    /// learn its lag.
-    fn start(&self) -> Option<Start> {
-        let lowest = |end: End| {
-            let waiting = self.told.iter().filter(|it| it.1 == end && !self.beginners.contains(&it.0));
-            waiting.map(|it| it.2).chain(self.begun[end as usize]).min()
-        };
-        let Some(latest) = self.begun[End::Latest as usize].and(lowest(End::Latest)) else {
-            return self.begun[End::Earliest as usize].and(lowest(End::Earliest)).map(Start::At);
-        };
-        let is_certain = match lowest(End::Earliest) {
-            Some(earliest) => earliest == latest,
-            None => latest == 0 || self.beginners.len() >= self.groups.len(),
-        };
-        Some(if is_certain { Start::At(latest) } else { Start::Unknown })
-    }
+/// A question for an end of the stream, with its answer.
+pub struct Ask {
+    line: Line,
+    end: End,
+    /// The lowest and the highest, if it was asked again.
+    offsets: (u64, u64),
+    has_begun: bool,
 }
 
 impl Newcomers {
-    pub fn handle_no_offset(&mut self, now: Instant, client: &Client, group: &str) {
-        self.0.retain(|known, it| now < it.until && (known != client || it.beginners.len() < it.groups.len()));
-        if self.0.values().map(|it| it.groups.len()).sum::<usize>() < NEWCOMERS_MAX {
-            let (groups, told, begun, beginners) = Default::default();
-            let newcomer =
-                self.0.entry(client.clone()).or_insert(Newcomer { groups, told, begun, beginners, until: now });
-            newcomer.groups.insert(group.to_owned());
-            newcomer.until = now + BEGINNING_MAX;
+    pub fn handle_no_offset(&mut self, now: Instant, client: &Client, group: &str, member: Line, ceiling: Option<u64>) {
+        for round in self.0.iter_mut().filter(|it| it.choice == Choice::Open) {
+            round.members.remove(group);
+        }
+        if self.0.iter().map(|it| it.members.len().max(1)).sum::<usize>() >= NEWCOMERS_MAX {
+            return;
+        }
+        let asks_until = now + ASKING_MAX;
+        match self.latest(now, client).filter(|it| it.choice == Choice::Open) {
+            Some(round) => {
+                round.members.insert(group.to_owned(), member);
+                (round.asks_until, round.ceiling) = (asks_until, round.ceiling.or(ceiling));
+            }
+            None => self.0.push(Round {
+                client: client.clone(),
+                members: [(group.to_owned(), member)].into(),
+                asks: Vec::new(),
+                asks_until,
+                ceiling,
+                choice: Choice::Open,
+                matched_at: now,
+            }),
         }
     }
 
-    /// Gives the groups whose start this puts in doubt, and what it is now.
-    pub fn handle_told(
-        &mut self,
-        now: Instant,
-        client: &Client,
-        asker: Asker,
-        end: End,
-        offset: u64,
-    ) -> Option<(BTreeSet<String>, Start)> {
-        let newcomer = self.0.get_mut(client).filter(|it| now < it.until)?;
-        let (before, told) = (newcomer.start(), &mut newcomer.told);
-        told.retain(|&it| it != (asker, end, offset));
-        told.push((asker, end, offset));
-        if told.len() > 4 * newcomer.groups.len().max(1) {
-            // The lowest is what shows a doubt.
-            told.remove(usize::from(told.iter().all(|it| it.2 >= told[0].2)));
-        }
-        newcomer.start().filter(|&start| Some(start) != before).map(|start| (newcomer.groups.clone(), start))
-    }
-
-    /// Gives the groups that may begin with this fetch, and where they do.
-    pub fn handle_first_fetch(
-        &mut self,
-        now: Instant,
-        client: &Client,
-        fetcher: Asker,
-        offset: u64,
-    ) -> Option<(BTreeSet<String>, Start)> {
-        let newcomer = self.0.get_mut(client).filter(|it| now < it.until)?;
-        let found = newcomer.told.iter().enumerate().filter(|(_, it)| it.2 == offset);
-        // Some clients ask on one connection and fetch on another.
-        let (index, _) = found.max_by_key(|(_, it)| it.0 == fetcher)?;
-        let (asker, end, _) = newcomer.told.remove(index);
-        let begun = &mut newcomer.begun[end as usize];
-        *begun = Some(begun.map_or(offset, |begun| begun.min(offset)));
-        newcomer.beginners.push(asker);
-        if newcomer.beginners.len() == newcomer.groups.len() {
-            newcomer.until = now + DOUBT_MAX;
-        }
-        let (groups, start) = (newcomer.groups.clone(), newcomer.start()?);
-        // Another member was asked to begin, and has lost the partition.
+    /// See [`Starts::ceiling`](super::starts::Starts::ceiling). One machine's connections may have several addresses.
+    pub fn ceilings(&self, asked_at: Instant, (_, id): &Client) -> impl Iterator<Item = u64> {
         self.0
-            .iter_mut()
-            .filter(|(other, _)| *other != client)
-            .for_each(|(_, it)| it.groups.retain(|it| !groups.contains(it)));
-        Some((groups, start))
+            .iter()
+            .filter(move |it| it.client.1 == *id && asked_at < it.asks_until && it.choice == Choice::Open)
+            .filter_map(|it| it.ceiling)
     }
+
+    /// The group whose member asks this on its own connection, as kafkajs does. That leaves nothing to find out.
+    pub fn take_member(&mut self, ask: &Ask) -> Option<String> {
+        let take = |round: &mut Round| round.members.extract_if(.., |_, line| line.ptr_eq(&ask.line)).next();
+        self.0.iter_mut().find_map(take).map(|(group, _)| group)
+    }
+
+    pub fn handle_ask(&mut self, asked_at: Instant, client: &Client, ask: Ask) -> News {
+        let Some(round) = self.latest(asked_at, client) else { return News::new() };
+        let is_full = round.asks.len() >= ASKS_MAX * round.members.len();
+        match round.asks.iter_mut().find(|it| it.line.ptr_eq(&ask.line) && it.end == ask.end) {
+            Some(earlier) => earlier.offsets.1 = ask.offsets.1,
+            None if is_full => return round.settle(Choice::Doubtful),
+            None => round.asks.push(ask),
+        }
+        round.judge()
+    }
+
+    pub fn handle_first_fetch(&mut self, client: &Client, line: &Line, offset: u64) -> News {
+        let rounds = self.0.iter().enumerate().filter(|(_, round)| round.client == *client);
+        let asks = rounds.flat_map(|(at, round)| round.waiting().map(move |(index, ask)| (at, index, ask)));
+        let fitting = asks.filter(|(.., ask)| (ask.offsets.0..=ask.offsets.1).contains(&offset));
+        // Some clients ask on one connection and fetch on another.
+        let Some((at, index, _)) = fitting.max_by_key(|(.., ask)| ask.line.ptr_eq(line)) else { return News::new() };
+        self.0[at].asks[index].has_begun = true;
+        self.0[at].judge()
+    }
+
+    /// Takes back a start that passes over records, if its reader turns out to be another program.
+    pub fn handle_timeout(&mut self, now: Instant) -> News {
+        let mut news = News::new();
+        self.0.retain_mut(|round| {
+            let is_suspect = round.choice == Choice::Made(End::Latest) && !round.is_matched();
+            if !is_suspect {
+                round.matched_at = now;
+                return now < round.asks_until + WATCH_MAX && round.members.values().any(is_open);
+            }
+            let has_parted = now >= round.matched_at + PARTING_MAX;
+            if has_parted {
+                news.extend(round.settle(Choice::Open));
+            }
+            !has_parted
+        });
+        news
+    }
+
+    fn latest(&mut self, now: Instant, client: &Client) -> Option<&mut Round> {
+        self.0.iter_mut().rfind(|it| it.client == *client).filter(|it| now < it.asks_until)
+    }
+}
+
+impl Round {
+    fn judge(&mut self) -> News {
+        let has_begun = |end| self.asks.iter().any(|it| it.has_begun && it.end == end);
+        // A consumer that is paused asks for its end, but does not fetch.
+        let may_want_all = has_begun(End::Earliest) || self.waiting().any(|(_, it)| it.end == End::Earliest);
+        match (self.is_matched(), has_begun(End::Latest), may_want_all) {
+            (_, true, true) => self.settle(Choice::Doubtful),
+            (false, ..) => News::new(),
+            (_, true, false) => self.settle(Choice::Made(End::Latest)),
+            (_, false, _) => self.settle(Choice::Made(End::Earliest)),
+        }
+    }
+
+    fn settle(&mut self, choice: Choice) -> News {
+        let is_new = std::mem::replace(&mut self.choice, choice) != choice;
+        self.members.keys().filter(|_| is_new).map(|group| (group.clone(), choice)).collect()
+    }
+
+    /// Whether there is a reader for each member that is there, and one has gone for each that has gone.
+    fn is_matched(&self) -> bool {
+        [true, false].into_iter().all(|open| {
+            let readers = self.asks.iter().filter(|it| it.has_begun && is_open(&it.line) == open);
+            readers.count() >= self.members.values().filter(|it| is_open(it) == open).count()
+        })
+    }
+
+    /// Leaves out a consumer that has begun, which may ask for either end to learn its lag.
+    fn waiting(&self) -> impl Iterator<Item = (usize, &Ask)> {
+        let begun = BTreeSet::from_iter(self.asks.iter().filter(|it| it.has_begun).map(|it| it.line.as_ptr()));
+        self.asks.iter().enumerate().filter(move |(_, it)| !begun.contains(&it.line.as_ptr()))
+    }
+}
+
+impl Ask {
+    pub fn new(line: Line, end: End, offset: u64) -> Ask {
+        Ask { line, end, offsets: (offset, offset), has_begun: false }
+    }
+}
+
+fn is_open(line: &Line) -> bool {
+    line.strong_count() > 0
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
 
-    fn begin(
-        newcomers: &mut Newcomers,
+    /// One client's consumers, on a stream that ends at 9.
+    struct Machine {
+        newcomers: Newcomers,
+        client: Client,
         now: Instant,
-        client: &Client,
-        end: End,
-        offset: u64,
-    ) -> Option<(usize, Start)> {
-        newcomers.handle_told(now, client, now, end, offset);
-        newcomers.handle_first_fetch(now, client, now, offset).map(|(groups, start)| (groups.len(), start))
+        choices: BTreeMap<String, Choice>,
+    }
+
+    impl Machine {
+        fn new() -> Machine {
+            let client = (IpAddr::from([127, 0, 0, 1]), "shared".to_owned());
+            Machine { newcomers: Newcomers::default(), client, now: Instant::now(), choices: BTreeMap::new() }
+        }
+
+        fn member(&mut self, group: &str) -> Arc<()> {
+            let line = Arc::new(());
+            self.newcomers.handle_no_offset(self.now, &self.client, group, Arc::downgrade(&line), None);
+            line
+        }
+
+        fn ask(&mut self, line: &Arc<()>, end: End) {
+            let ask = Ask::new(Arc::downgrade(line), end, 9 * end as u64);
+            self.choices.extend(self.newcomers.handle_ask(self.now, &self.client, ask));
+        }
+
+        fn reader(&mut self, end: End) -> Arc<()> {
+            let line = Arc::new(());
+            self.ask(&line, end);
+            self.choices.extend(self.newcomers.handle_first_fetch(
+                &self.client,
+                &Arc::downgrade(&line),
+                9 * end as u64,
+            ));
+            line
+        }
+
+        fn after(&mut self, wait: Duration, group: &str) -> Choice {
+            self.now += wait;
+            self.choices.extend(self.newcomers.handle_timeout(self.now));
+            self.choices.get(group).copied().unwrap_or(Choice::Open)
+        }
     }
 
     #[test]
-    fn a_start_is_told_only_where_it_is_certain() {
-        let (now, newcomers) = (Instant::now(), &mut Newcomers::default());
-        let [own, other] = ["own", "other"].map(|id| (IpAddr::from([127, 0, 0, 1]), id.to_owned()));
-        newcomers.handle_no_offset(now, &own, "a");
-        assert_eq!(begin(newcomers, now, &other, End::Earliest, 0), None);
-        assert_eq!(newcomers.handle_first_fetch(now, &own, now, 3), None);
-        assert_eq!(begin(newcomers, now, &own, End::Latest, 7), Some((1, Start::At(7))));
-        assert_eq!(begin(newcomers, now + DOUBT_MAX, &own, End::Earliest, 0), None);
-        ["b", "c", "d"].into_iter().for_each(|group| newcomers.handle_no_offset(now, &own, group));
-        assert_eq!(begin(newcomers, now, &own, End::Latest, 9), Some((3, Start::Unknown)));
-        assert_eq!(begin(newcomers, now, &own, End::Latest, 8), Some((3, Start::Unknown)));
-        assert_eq!(begin(newcomers, now, &own, End::Latest, 9), Some((3, Start::At(8))));
-        assert_eq!(begin(newcomers, now, &own, End::Earliest, 0), Some((3, Start::Unknown)));
+    fn a_choice_is_made_once_each_member_has_a_reader_and_all_agree() {
+        let mut machine = Machine::new();
+        let _lines = [machine.member("a"), machine.member("b"), machine.reader(End::Latest)];
+        assert_eq!(machine.after(PARTING_MAX, "a"), Choice::Open);
+        let second = machine.reader(End::Latest);
+        machine.ask(&second, End::Earliest);
+        assert_eq!(machine.after(PARTING_MAX, "a"), Choice::Made(End::Latest));
+        machine.ask(&Arc::new(()), End::Earliest);
+        assert_eq!(machine.after(PARTING_MAX, "b"), Choice::Doubtful);
     }
 
     #[test]
-    fn a_paused_consumer_is_not_given_the_later_start_of_a_neighbour() {
-        let (now, client) = (Instant::now(), &(IpAddr::from([127, 0, 0, 1]), "shared".to_owned()));
-        let paused = now + Duration::from_millis(1);
-        let after = |asker, end, offset| {
-            let mut newcomers = Newcomers::default();
-            newcomers.handle_no_offset(now, client, "a");
-            newcomers.handle_told(now, client, asker, end, offset);
-            (20..30).for_each(|end| drop(newcomers.handle_told(now, client, now, End::Latest, end)));
-            (begin(&mut newcomers, now, client, End::Latest, 30).unwrap().1, newcomers)
-        };
-        assert_eq!(after(paused, End::Earliest, 0).0, Start::Unknown);
-        assert_eq!(after(paused, End::Latest, 7).0, Start::At(7));
-        let (start, mut newcomers) = after(now, End::Earliest, 0);
-        assert_eq!(start, Start::At(30));
-        assert_eq!(newcomers.handle_told(now, client, now, End::Earliest, 0), None);
-        assert_eq!(newcomers.handle_told(now, client, paused, End::Earliest, 0).unwrap().1, Start::Unknown);
+    fn a_reader_that_asks_late_or_after_the_members_death_is_a_neighbour() {
+        for end in [End::Earliest, End::Latest] {
+            let mut machine = Machine::new();
+            let _member = machine.member("slow");
+            machine.after(ASKING_MAX, "slow");
+            let _late = machine.reader(end);
+            drop(machine.member("dead"));
+            let _prompt = machine.reader(end);
+            assert_eq!(machine.choices, BTreeMap::new());
+        }
+    }
+
+    #[test]
+    fn so_is_one_that_does_not_go_with_the_member() {
+        for (gone, choice) in [(0..1, Choice::Open), (1..2, Choice::Open), (0..2, Choice::Made(End::Latest))] {
+            let mut machine = Machine::new();
+            let mut lines = vec![machine.member("a"), machine.reader(End::Latest)];
+            lines.drain(gone);
+            assert_eq!(machine.after(PARTING_MAX, "a"), choice);
+        }
     }
 }

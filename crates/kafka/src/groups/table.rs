@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_stream::Revision;
 
+use super::starts::Starts;
 use crate::Extent;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -18,16 +20,9 @@ pub struct Table {
     /// Rises with each answer about an offset. The sender keeps it too, so that an old table shows.
     #[borsh(deserialize_with = "Revision::read_if_any")]
     pub revision: Option<Revision>,
-    /// Of the groups that have begun to read, and have committed nothing. Format 4 ends before them.
+    /// Format 4 ends before them.
     #[borsh(deserialize_with = "read_starts", serialize_with = "write_starts")]
-    pub starts: BTreeMap<String, Start>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Start {
-    At(u64),
-    /// Its client has several consumers that cannot be told apart, and they may begin at both ends of the stream.
-    Unknown,
+    pub starts: Starts,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -72,24 +67,26 @@ impl Table {
     }
 
     pub fn set(&mut self, group: &str, commit: Commit) {
-        self.starts.remove(group);
+        self.starts.forget(group);
         self.commits.insert(group.to_owned(), commit);
     }
 
     /// Where the group's next consumer is to go on, unless the group has never read.
-    pub fn offset(&self, group: &str) -> Result<Option<Commit>, String> {
-        match self.starts.get(group) {
-            None => Ok(self.commits.get(group).cloned()),
-            Some(&Start::At(offset)) => Ok(Some(Commit { offset, metadata: String::new() })),
-            Some(Start::Unknown) => Err(format!(
-                "the group {group:?} has committed nothing, and it is not known where it began; give each consumer \
-                 its own client.id, and see `scree offsets --help`"
-            )),
+    pub fn offset(&self, group: &str, present: &Range<u64>, is_member: bool) -> Result<Option<Commit>, String> {
+        if let Some(commit) = self.commits.get(group) {
+            return Ok(Some(commit.clone()));
         }
+        Ok(self.starts.offset(group, present, is_member)?.map(|offset| Commit { offset, metadata: String::new() }))
+    }
+
+    /// Whether a member may have the partition, and could begin to read it without leaving a trace here.
+    pub fn needs_offer(&self, group: &str) -> bool {
+        let is_assigned = self.rosters.get(group).is_some_and(|roster| roster.generation > 0);
+        is_assigned && !self.commits.contains_key(group) && self.starts.needs_offer(group)
     }
 
     pub fn knows(&self, group: &str) -> bool {
-        self.commits.contains_key(group) || self.starts.contains_key(group) || self.rosters.contains_key(group)
+        self.commits.contains_key(group) || self.starts.contains(group) || self.rosters.contains_key(group)
     }
 
     /// Why a consumer of this group would start again from an end of the stream, if it would.
@@ -105,10 +102,10 @@ impl Table {
     }
 }
 
-fn read_starts(reader: &mut impl Read) -> io::Result<BTreeMap<String, Start>> {
-    BTreeMap::deserialize_reader(&mut reader.chain(&[0; 4][..]))
+fn read_starts(reader: &mut impl Read) -> io::Result<Starts> {
+    Starts::deserialize_reader(&mut reader.chain(&[0; 8][..]))
 }
 
-fn write_starts(starts: &BTreeMap<String, Start>, writer: &mut impl Write) -> io::Result<()> {
+fn write_starts(starts: &Starts, writer: &mut impl Write) -> io::Result<()> {
     if starts.is_empty() { Ok(()) } else { starts.serialize(writer) }
 }

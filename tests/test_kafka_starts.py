@@ -1,0 +1,98 @@
+"""A group that has committed nothing goes on where it began, or is refused. It never chooses again, and skips."""
+
+import socket
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from kafka_site import Site
+from test_kafka_protocol import EARLIEST, LATEST, REFUSED, fill, settled
+
+
+@pytest.fixture
+def site(stack, folder):
+    site = Site(stack, folder)
+    fill(site, 5)
+    assert settled(site.bare("receiver").committed, "scada") == (0, -1)
+    return site
+
+
+def join(site, group="scada"):
+    member = site.bare("receiver")
+    member.offer_join(group)
+    assert member.sync(group) == 0
+    return member
+
+
+def begin(site, end):
+    reader = site.bare("receiver")
+    assert reader.fetch(reader.offset_at(end)[1], wait_ms=1)[0] == 0
+
+
+def next_start(site, member):
+    fill(site, 5)
+    receiver = site.bare("receiver")
+    assert settled(lambda: [receiver.leave("scada", member.member)]) == [0]
+    return join(site).committed("scada")
+
+
+@pytest.mark.parametrize(("asks_itself", "start"), [(True, (0, 5)), (False, REFUSED)])
+def test_nothing_is_skipped_if_the_receiver_restarts_just_before_the_first_fetch(site, asks_itself, start):
+    member = join(site)
+    assert member.committed("scada") == (0, -1)
+    assert (member if asks_itself else site.bare("receiver")).offset_at(LATEST) == (0, 5)
+    site.kill("receiver")
+    site.start("receiver")
+    assert site.bare("receiver").fetch(5, wait_ms=100)[0] == 0
+    assert next_start(site, member) == start
+    assert ("began at offset 5" if asks_itself else "from offset 0 to 5") in site.offsets()
+
+
+def test_nor_by_a_group_that_began_with_a_seek(site):
+    member = join(site)
+    assert site.bare("receiver").fetch(2)[2]
+    assert next_start(site, member) == REFUSED
+
+
+def test_nor_by_one_that_chooses_again_just_as_the_stream_grows(site):
+    first = join(site)
+    assert [first.committed("scada"), first.leave("scada", first.member)] == [(0, -1), 0]
+    second, reader = join(site), site.bare("receiver")
+    assert second.committed("scada") == (0, -1)
+    fill(site, 1)
+    assert reader.offset_at(LATEST) == (0, 5)
+
+
+def test_a_member_that_dies_before_it_asks_for_an_end_is_not_given_a_neighbours(site):
+    member = join(site)
+    assert member.committed("scada") == (0, -1)
+    member.connection.shutdown(socket.SHUT_WR)
+    assert member.answers.read() == b""
+    begin(site, LATEST)
+    assert next_start(site, member) == REFUSED
+
+
+def test_nor_is_one_that_asks_for_its_offset_again(site):
+    member = join(site)
+    assert member.committed("scada") == (0, -1)
+    begin(site, LATEST)
+    assert member.committed("scada") == (0, -1)
+    begin(site, EARLIEST)
+    assert next_start(site, member) == REFUSED
+
+
+def test_throwaway_groups_make_way_and_are_refused_if_they_return(site):
+    def visit(names):
+        member = site.bare("receiver")
+        for name in names:
+            member.offer_join(name)
+            assert [member.sync(name), member.committed(name), member.leave(name, member.member)] == [0, (0, -1), 0]
+
+    names = [f"{index:0255}" for index in range(2400)]
+    with ThreadPoolExecutor(400) as pool:
+        list(pool.map(visit, [names[first::400] for first in range(400)]))
+    fill(site, 1)
+    assert join(site).committed("scada") == (0, -1)
+    assert names[0] not in site.offsets()
+    assert site.bare("receiver").committed(names[0]) == REFUSED
+    site.offsets("--allow-new-groups")
+    assert site.bare("receiver").committed(names[0]) == (0, -1)
