@@ -1,5 +1,6 @@
 """A mesh whose ends serve Kafka's clients, and a bare client for what no stock client would send."""
 
+import shutil
 import socket
 import struct
 from contextlib import closing
@@ -43,6 +44,21 @@ class Site:
     def kill(self, node):
         self.processes[node].kill()
         self.processes[node].wait()
+
+    def copy_data(self, source, target):
+        for node in ENDS:
+            self.kill(node)
+        for node in ENDS:
+            shutil.rmtree(self.folder / node / target, ignore_errors=True)
+            shutil.copytree(self.folder / node / source, self.folder / node / target)
+            self.start(node)
+
+    def roll_back(self, backup):
+        self.copy_data(backup, "data")
+        eventually(lambda: "has stopped" in run_scree("status", "--at", self.address("receiver", ADMIN)).stdout)
+        self.kill("receiver")
+        run_scree("reinstate", "--overrule", "--config", self.folder / "receiver/config.toml").check_returncode()
+        self.start("receiver")
 
     def address(self, node, service):
         end = node.split(".")[0]

@@ -1,9 +1,6 @@
 """Only an operator moves a consumer group backwards or over a gap."""
 
 import json
-import shutil
-import subprocess
-import time
 import zlib
 from contextlib import closing
 
@@ -13,17 +10,6 @@ from conftest import PATIENCE_S, eventually, run_scree
 from kafka_site import ADMIN, ENDS, KAFKA, QUICK, TOPIC, Site, batch, partition, text
 from test_kafka_clients import await_leader, take
 from test_kafka_protocol import EARLIEST, PRUNING, REFUSED, fill, settled
-
-HOUR_AHEAD = b"""
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-int clock_gettime(clockid_t id, struct timespec *time) {
-    int result = syscall(SYS_clock_gettime, id, time);
-    if (id == CLOCK_REALTIME) time->tv_sec += 3600;
-    return result;
-}
-"""
 
 
 def test_a_lower_commit_is_refused_aloud_whoever_sends_it(stack, folder):
@@ -111,24 +97,12 @@ def test_groups_are_refused_if_the_senders_revision_is_gone_and_the_receiver_is_
 def test_a_group_from_before_a_rollback_stays_refused_when_the_stream_has_grown_past_it(stack, folder):
     site = Site(stack, folder)
 
-    def copy_data(source, target):
-        for node in ENDS:
-            site.kill(node)
-        for node in ENDS:
-            shutil.rmtree(folder / node / target, ignore_errors=True)
-            shutil.copytree(folder / node / source, folder / node / target)
-            site.start(node)
-
     fill(site, 50)
     assert site.bare("receiver").commit("scada", 50) == 0
-    copy_data("data", "backup")
+    site.copy_data("data", "backup")
     fill(site, 50)
     assert site.bare("receiver").commit("scada", 100) == 0
-    copy_data("backup", "data")
-    eventually(lambda: "has stopped" in run_scree("status", "--at", site.address("receiver", ADMIN)).stdout)
-    site.kill("receiver")
-    run_scree("reinstate", "--overrule", "--config", folder / "receiver/config.toml").check_returncode()
-    site.start("receiver")
+    site.roll_back("backup")
     sender = site.bare("sender")
     anew = batch(sender.new_id(), 0, [b"new"] * 100)
     eventually(lambda: sender.produce(anew) == (0, 50))
@@ -218,15 +192,3 @@ def test_a_commit_that_is_not_stored_releases_nothing_for_pruning(stack, folder)
     assert receiver.commit("scada", 8) == KafkaError.NOT_COORDINATOR
     status = run_scree("status", "--json", "--at", site.address("receiver", ADMIN)).stdout
     assert json.loads(status)["confirmed_through"] <= 3
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/time-search-after-a-clock-step.md")
-def test_a_search_by_time_skips_nothing_after_the_senders_clock_has_stepped_back(stack, folder, monkeypatch):
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", folder / "clock.so"], input=HOUR_AHEAD, check=True)
-    site = Site(stack, folder)
-    for preload, count in [(folder / "clock.so", 1), ("", 4)]:
-        site.kill("sender")
-        monkeypatch.setenv("LD_PRELOAD", str(preload))
-        site.start("sender")
-        fill(site, count)
-    assert site.bare("receiver").offset_at(int(time.time() + 1800) * 1000) == (0, 0)

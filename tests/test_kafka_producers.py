@@ -1,14 +1,18 @@
 """A true retry gets its first answer, and nothing passes behind a record that has failed."""
 
 import json
+import re
 import shutil
+from contextlib import closing
 
 import cramjam
+import kafka
 import pytest
 from confluent_kafka import KafkaError
-from conftest import eventually, run_scree
-from kafka_site import ADMIN, Site, batch, number
-from test_kafka_protocol import PRUNING, fill
+from conftest import PATIENCE_S, eventually, run_scree
+from kafka_site import ADMIN, KAFKA, TOPIC, Site, batch, number
+from test_kafka_clients import await_leader
+from test_kafka_protocol import METADATA, PRUNING, fill
 
 TOO_LARGE = bytes(70_000)
 
@@ -99,12 +103,45 @@ def stored_zstd(plain, window_log=20):
     return b"\x28\xb5\x2f\xfd\0" + bytes([window_log - 10 << 3]) + (len(plain) << 3 | 1).to_bytes(3, "little") + plain
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/kafka-producer-goes-on-after-a-failed-record.md")
-def test_a_failed_record_is_remembered_across_a_restart(stack, folder):
-    site = Site(stack, folder)
-    sender = site.bare("sender")
+@pytest.mark.parametrize("members", [1, 3])
+def test_a_failed_record_is_remembered_across_a_restart_or_a_change_of_leader(stack, folder, members):
+    site = Site(stack, folder, members)
+    sender = site.bare(leader := await_leader(site, "sender"))
     own = sender.new_id()
-    sender.produce(batch(own, 0, [TOO_LARGE]))
-    site.kill("sender")
+    assert sender.produce(batch(own, 0, [TOO_LARGE]))[0] == KafkaError.MSG_SIZE_TOO_LARGE
+    site.kill(leader)
+    shutil.rmtree(folder / leader / "data")
+    site.start(leader)
+    assert site.bare(await_leader(site, "sender")).produce(batch(own, 0, [b"next"]))[0] == KafkaError.PRODUCER_FENCED
+
+
+def test_a_later_record_does_not_pass_for_the_failed_one_that_it_resembles(stack, folder):
+    sender = Site(stack, folder).bare("sender")
+    own = sender.new_id()
+    assert sender.produce(batch(own, 0, [b"poll", TOO_LARGE]))[0] == KafkaError.RECORD_LIST_TOO_LARGE
+    assert sender.produce(batch(own, 0, [b"poll", b"next"], unix_ms=2))[0] == KafkaError.PRODUCER_FENCED
+
+
+def test_kafka_python_may_split_a_batch_that_is_beyond_the_window(stack, folder):
+    site = Site(stack, folder, stream={"window_messages": 10})
+    fill(site, 1)
+    with closing(kafka.KafkaProducer(bootstrap_servers=site.address("sender", KAFKA), linger_ms=500)) as producer:
+        sends = [producer.send(TOPIC, b"%d" % index) for index in range(30)]
+        assert [it.get(PATIENCE_S).offset for it in sends] == list(range(1, 31))
+
+
+def test_an_end_that_may_be_retired_for_its_spare_draws_no_clients(stack, folder):
+    site, config = Site(stack, folder), folder / "sender/config.toml"
+    for node in ["r0", "sender"]:
+        site.kill(node)
+    config.write_text(re.sub(r"(brokers = .*)]", r'\1, "spare:9092"]', config.read_text()))
     site.start("sender")
-    assert site.bare("sender").produce(batch(own, 0, [b"next"]))[0] == KafkaError.PRODUCER_FENCED
+
+    def metadata():
+        sender = site.bare("sender")
+        sender.send(METADATA, 1, bytes(4))
+        return sender.answers.read(1)
+
+    assert metadata() == b""
+    site.start("r0")
+    eventually(metadata)

@@ -8,10 +8,9 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use scree_base::NodeId;
 use scree_kafka::{
-    API_REQUEST_BYTES_MAX, Caller, Coordinator, Extent, FrontEnd, Host, MEMORY_BYTES_MAX, Room, SPARE_BYTES, Seat,
-    Settings,
+    API_REQUEST_BYTES_MAX, Caller, Extent, FrontEnd, Host, MEMORY_BYTES_MAX, Room, SPARE_BYTES, Seat, Settings,
 };
-use scree_log::Disk;
+use scree_log::{Disk, Log};
 use scree_node::Config;
 use scree_stream::{Revision, Revisions};
 use tokio::io::DuplexStream;
@@ -55,6 +54,7 @@ impl Kafka {
         driver: Arc<Driver<impl Role>>,
         peers: Option<Arc<Peers>>,
         disk: Arc<dyn Disk>,
+        log: Log,
     ) -> Result<Option<Kafka>> {
         let (endpoint, host) = (config.endpoint()?, Arc::new(Endpoint { driver: driver.clone(), peers }));
         let Some(kafka) = &endpoint.kafka else { return Ok(None) };
@@ -68,18 +68,21 @@ impl Kafka {
             allow_non_idempotent: kafka.allow_non_idempotent,
             readers: endpoint.stream.readers.iter().cloned().collect(),
         };
-        let front_end = Arc::new(match config.node.end() {
-            NodeId::SENDER => FrontEnd::at_sender(settings, host),
-            _ => FrontEnd::at_receiver(settings, host, disk).context("cannot read the consumer groups' offsets")?,
-        });
+        let front_end =
+            Arc::new(match config.node.end() {
+                NodeId::SENDER => FrontEnd::at_sender(settings, host, disk)
+                    .context("cannot read which Kafka producers have failed")?,
+                _ => FrontEnd::at_receiver(settings, host, disk, log)
+                    .context("cannot read the consumer groups' offsets")?,
+            });
         if let Some(coordinator) = front_end.coordinator().cloned() {
             driver.inspect(|role, _| role.on_revision(Box::new(move || coordinator.wake())));
         }
         Ok(Some(Kafka { listen: kafka.listen, front_end, crowding: Crowding::default() }))
     }
 
-    pub fn coordinator(&self) -> Option<Arc<Coordinator>> {
-        self.front_end.coordinator().cloned()
+    pub fn front_end(&self) -> Arc<FrontEnd> {
+        self.front_end.clone()
     }
 
     pub fn crowding(&self) -> Crowding {
@@ -92,9 +95,7 @@ impl Kafka {
 }
 
 async fn serve(mut listener: GuardedListener, Kafka { front_end, crowding, .. }: Kafka, api: mpsc::Sender<Client>) {
-    if let Some(coordinator) = front_end.coordinator() {
-        tokio::spawn(coordinator.clone().run());
-    }
+    tokio::spawn(front_end.clone().run());
     let memory = Quota::new(MEMORY_BYTES_MAX);
     loop {
         let client = listener.next().await;
@@ -123,6 +124,10 @@ impl<R: Role> Host for Endpoint<R> {
                 Seat { own: member.seat(), members: report.members.len(), term: report.term, leader: report.leader }
             })
         })
+    }
+
+    fn is_admitted(&self) -> bool {
+        self.driver.inspect(|role, _| role.leadership().subscribe().borrow().is_admitted)
     }
 
     fn extent(&self) -> Option<Extent> {

@@ -177,8 +177,8 @@ fn serve<R: Role>(
     let role = R::new(Leadership::new(config.node, seated, peers.clone()), &endpoint.stream);
     let driver = Driver::start(role, &store, mesh.handle(), mesh.clock())?;
     let api = service(driver.clone(), store.clone(), papers.intake.clone());
-    let kafka = Kafka::open(config, driver.clone(), peers, lasting_disk)?;
-    let coordinator = kafka.as_ref().and_then(Kafka::coordinator);
+    let kafka = Kafka::open(config, driver.clone(), peers, lasting_disk, store.log().clone())?;
+    let front_end = kafka.as_ref().map(Kafka::front_end);
 
     let (reloaded, stream, mesh_endpoint) = (papers.clone(), driver.clone(), mesh.handle());
     let reloader = reload::start(config, identity, courier, move |config, identity| {
@@ -199,7 +199,7 @@ fn serve<R: Role>(
     let kafka_clients = kafka.zip(entrance).map(|(kafka, api)| kafka.start(for_kafka, api)).transpose()?;
     let first_contact = || member::await_first_contact(driver.clone());
     let operators = service::start(config.admin, ("operators", 1), for_operators, |listener| {
-        let routes = admin.routes(reloader, coordinator.clone());
+        let routes = admin.routes(reloader, front_end.as_ref().and_then(|it| it.coordinator().cloned()));
         first_contact().then(|()| for_admins(listener, routes))
     })?;
     let serving = kafka_clients.iter().chain([&clients]).flat_map(|threads| threads.handles().0.to_vec());
@@ -210,7 +210,7 @@ fn serve<R: Role>(
     if let Some(joining) = joining {
         let (driver, exclusions, mesh_endpoint) = (driver.clone(), exclusions.clone(), mesh.handle());
         joining.join(
-            Parts { node, papers, driver, mesh_endpoint, exclusions, watch, coordinator },
+            Parts { node, papers, driver, mesh_endpoint, exclusions, watch, front_end },
             operators.first().clone(),
         )?;
     }

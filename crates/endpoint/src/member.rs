@@ -47,7 +47,7 @@ pub struct Parts<R> {
     pub mesh_endpoint: Handle<MeshEndpoint>,
     pub exclusions: Exclusions,
     pub watch: Arc<Watch<R>>,
-    pub coordinator: Option<Arc<scree_kafka::Coordinator>>,
+    pub front_end: Option<Arc<scree_kafka::FrontEnd>>,
 }
 
 impl Joining {
@@ -131,7 +131,7 @@ impl<R: Role> Parts<R> {
                 Ok(Gossip::Trust(its)) => {
                     peers.vetting().handle_trust(from, &its, &Trust::of(&self.papers.charter()));
                 }
-                Ok(Gossip::Kafka(message)) => self.coordinator.iter().for_each(|it| it.handle_gossip(&message)),
+                Ok(Gossip::Kafka(message)) => self.front_end.iter().for_each(|it| it.handle_gossip(&message)),
                 Err(error) => tracing::debug!(%error, %from, "dropped a member's gossip"),
             },
         }

@@ -8,7 +8,8 @@ use tokio::time::{Instant, sleep};
 use tonic::transport::Channel;
 
 use crate::limits::{REQUEST_WAIT_MAX, RETRY_GAP};
-use crate::{Caller, FrontEnd, Refusal};
+use crate::timeline::Timeline;
+use crate::{Caller, FrontEnd, Refusal, Side};
 
 pub struct Connection {
     pub front_end: Arc<FrontEnd>,
@@ -23,12 +24,12 @@ pub struct Connection {
 
 impl Connection {
     /// Whether this client may read that partition here.
-    pub fn check_readable(&self, topic: &str, partition: i32) -> Result<(), Refusal> {
+    pub fn check_readable(&self, topic: &str, partition: i32) -> Result<&Arc<Timeline>, Refusal> {
         self.front_end.check_partition(topic, partition)?;
-        let reason = match self.front_end.coordinator {
-            None => "this is the sender; consume at the receiver",
-            Some(_) if !self.caller.may_read() => "the certificate lacks scree:read",
-            Some(_) => return Ok(()),
+        let reason = match &self.front_end.side {
+            Side::Sender(_) => "this is the sender; consume at the receiver",
+            _ if !self.caller.may_read() => "the certificate lacks scree:read",
+            Side::Receiver(_, timeline) => return Ok(timeline),
         };
         Err(Refusal::new(ResponseError::TopicAuthorizationFailed, reason))
     }

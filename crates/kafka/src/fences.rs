@@ -2,40 +2,103 @@
 //!
 //! The stream takes no number before the one below it, so it is enough to guard the failed one. kafkajs gives that to
 //! its next record, and librdkafka comes round to it again. Java and kafka-python rightly use it for the first half of a
-//! batch that was too large.
+//! batch that was too large. A producer hears of its failure only once a majority of the members has synced the fence.
 
 use std::collections::VecDeque;
-use std::sync::{Mutex, MutexGuard};
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
+use scree_log::Disk;
+use scree_stream::{ProducerId, ShortDigest};
+use tokio::sync::Notify;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
 
-use crate::Refusal;
+use crate::connection::retry_for;
 use crate::limits::FENCES_MAX;
 use crate::records::{Origin, first_record};
+use crate::replica::{Replica, STORAGE_RETRY_GAP, TICK, encode};
+use crate::shelf::Shelf;
+use crate::{Host, Refusal};
 
-/// The latest is last.
-#[derive(Default)]
-pub struct Fences(Mutex<VecDeque<Fence>>);
+const FILE: &str = "kafka-fences";
+/// For a new leader to hear of the others' fences. Those who elected it answer far sooner, if they serve Kafka at all.
+const HEARING_MAX: Duration = Duration::from_secs(2);
+/// For that, or for a fence to be synced. Then the producer is told to try again.
+const WAIT_MAX: Duration = Duration::from_secs(3);
 
+pub struct Fences {
+    host: Arc<dyn Host>,
+    shelf: Mutex<Shelf>,
+    state: Mutex<State>,
+    has_work: Notify,
+}
+
+struct State {
+    replica: Replica,
+    /// The term that this member leads, and since when.
+    led: Option<(u64, Instant)>,
+    /// While it serves. The latest is last.
+    fences: Option<VecDeque<Fence>>,
+}
+
+/// This is a format: see `crates/stream/FORMATS.md`.
+#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
 struct Fence {
-    producer: String,
+    producer: ProducerId,
     sequence: u32,
     /// The only record that may have this number, if any may.
-    record: Option<u64>,
+    record: Option<ShortDigest>,
 }
 
 impl Fences {
-    /// That batch has been refused for good.
-    pub fn raise(&self, producer: &str, origin: Origin, batch: Bytes) {
-        let record = first_record(batch).filter(|_| origin.epoch == 0);
-        let mut fences = self.lock();
-        let earlier = find(&fences, producer, origin).and_then(|index| fences.remove(index));
-        let record = earlier.map_or(record, |earlier| earlier.record).filter(|_| origin.epoch == 0);
-        if fences.len() == FENCES_MAX {
-            fences.pop_front();
+    pub fn open(host: Arc<dyn Host>, disk: Arc<dyn Disk>) -> io::Result<Fences> {
+        let (shelf, stored) = Shelf::open(disk, FILE)?;
+        let state = State { replica: Replica::new(host.seat(), rand::random(), stored), led: None, fences: None };
+        Ok(Fences { host, shelf: shelf.into(), state: state.into(), has_work: Notify::new() })
+    }
+
+    /// Never ends.
+    pub async fn run(self: Arc<Self>) {
+        loop {
+            if let Err(error) = self.clone().store().await {
+                tracing::error!("cannot store which Kafka producers have failed: {error}");
+                sleep(STORAGE_RETRY_GAP).await;
+            }
+            let status = self.lock().replica.status(Instant::now());
+            self.host.gossip(encode(&status));
+            timeout(TICK, self.has_work.notified()).await.ok();
         }
-        fences.push_back(Fence { producer: producer.to_owned(), sequence: origin.sequence, record });
+    }
+
+    pub fn handle_gossip(&self, message: &[u8]) {
+        if self.lock().replica.handle_gossip(Instant::now(), message) {
+            self.has_work.notify_one();
+        }
+    }
+
+    /// Gives a new leader time to hear of the others' fences.
+    pub async fn await_known(&self) {
+        retry_for(WAIT_MAX, || Some(self.lock()).filter(|it| it.led.is_some() == it.fences.is_some()).map(drop)).await;
+    }
+
+    /// That batch is to be refused for good. The error takes that refusal's place.
+    pub async fn raise(&self, producer: &str, origin: Origin, batch: Bytes) -> Result<(), Refusal> {
+        let fence =
+            Fence { producer: ProducerId::of(producer), sequence: origin.sequence, record: first_record(batch) };
+        let (term, version) = {
+            let mut state = self.lock();
+            state.raise(fence, origin.epoch != 0)?;
+            (state.replica.serving_term(), state.replica.version())
+        };
+        self.has_work.notify_one();
+        let counts = |replica: &Replica| replica.serving_term() == term && replica.is_committed(version);
+        let stored = retry_for(WAIT_MAX, || counts(&self.lock().replica).then_some(())).await;
+        stored.ok_or_else(|| Refusal::new(ResponseError::NotEnoughReplicas, "this batch's refusal cannot be stored"))
     }
 
     pub fn check(&self, producer: &str, origin: Origin, batch: Bytes) -> Result<(), Refusal> {
@@ -43,15 +106,64 @@ impl Fences {
         if origin.epoch != 0 {
             return Err(fenced());
         }
-        let mut fences = self.lock();
-        let Some(index) = find(&fences, producer, origin) else { return Ok(()) };
+        let State { replica, fences, .. } = &mut *self.lock();
+        let fences = fences.as_mut().ok_or(ResponseError::NotLeaderOrFollower)?;
+        let Some(index) = find(fences, ProducerId::of(producer), origin.sequence) else { return Ok(()) };
         fences[index].record.filter(|&record| Some(record) == first_record(batch)).ok_or_else(fenced)?;
         fences.remove(index);
+        replica.propose(encode(fences));
         Ok(())
     }
 
-    fn lock(&self) -> MutexGuard<'_, VecDeque<Fence>> {
-        self.0.lock().expect("nothing panics under this lock")
+    /// Brings the state up to date with the endpoint's.
+    fn lock(&self) -> MutexGuard<'_, State> {
+        let mut state = self.state.lock().expect("nothing panics under this lock");
+        let (seat, now) = (self.host.seat(), Instant::now());
+        state.replica.handle_seat(seat);
+        if state.led.map(|(term, _)| term) != seat.leads().then_some(seat.term) {
+            (state.led, state.fences) = (seat.leads().then_some((seat.term, now)), None);
+        }
+        if state.fences.is_none() {
+            state.try_serving(now);
+        }
+        state
+    }
+
+    async fn store(self: Arc<Self>) -> io::Result<()> {
+        let Some(value) = self.lock().replica.unsynced() else { return Ok(()) };
+        let store = move || {
+            self.shelf.lock().expect("nothing panics under this lock").store(value.clone())?;
+            self.lock().replica.handle_synced(value);
+            Ok(())
+        };
+        spawn_blocking(store).await?
+    }
+}
+
+impl State {
+    fn try_serving(&mut self, now: Instant) {
+        if self.led.is_some_and(|(_, since)| now >= since + HEARING_MAX) {
+            self.replica.overrule();
+        }
+        if self.replica.serving_term().is_some() {
+            // Only a version of this term is sure to outlast the next election. It also makes the file in good time.
+            let fences = self.fences.insert(borsh::from_slice(self.replica.value()).unwrap_or_default());
+            self.replica.propose(encode(fences));
+        }
+    }
+
+    fn raise(&mut self, mut fence: Fence, is_for_all: bool) -> Result<(), Refusal> {
+        let fences = self.fences.as_mut().ok_or(ResponseError::NotLeaderOrFollower)?;
+        let earlier = find(fences, fence.producer, fence.sequence).and_then(|index| fences.remove(index));
+        fence.record = earlier.as_ref().unwrap_or(&fence).record.filter(|_| !is_for_all);
+        if fences.len() == FENCES_MAX {
+            fences.pop_front();
+        }
+        fences.push_back(fence);
+        if fences.back() != earlier.as_ref() {
+            self.replica.propose(encode(fences));
+        }
+        Ok(())
     }
 }
 
@@ -61,6 +173,6 @@ fn fenced() -> Refusal {
     Refusal::new(ResponseError::ProducerFenced, reason)
 }
 
-fn find(fences: &VecDeque<Fence>, producer: &str, origin: Origin) -> Option<usize> {
-    fences.iter().rposition(|fence| fence.sequence == origin.sequence && fence.producer == producer)
+fn find(fences: &VecDeque<Fence>, producer: ProducerId, sequence: u32) -> Option<usize> {
+    fences.iter().rposition(|fence| fence.sequence == sequence && fence.producer == producer)
 }

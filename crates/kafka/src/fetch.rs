@@ -19,8 +19,8 @@ impl Connection {
             let mut answers = FetchableTopicResponse::default().with_topic(topic.topic.clone());
             for partition in &topic.partitions {
                 let answer = match self.check_readable(&topic.topic, partition.partition) {
-                    Ok(()) if std::mem::take(&mut is_first) => self.read(&request, partition, client, cursor).await,
-                    Ok(()) => Err(Refusal::new(ResponseError::InvalidRequest, "the request names the partition twice")),
+                    Ok(_) if std::mem::take(&mut is_first) => self.read(&request, partition, client, cursor).await,
+                    Ok(_) => Err(Refusal::new(ResponseError::InvalidRequest, "the request names the partition twice")),
                     Err(refusal) => Err(refusal),
                 };
                 let refused = |refusal: Refusal| {

@@ -10,6 +10,11 @@ use tokio::io::DuplexStream;
 pub trait Host: Send + Sync {
     fn seat(&self) -> Seat;
 
+    /// Whether the other end has taken this process for its partner. One that was retired in its absence never is.
+    fn is_admitted(&self) -> bool {
+        true
+    }
+
     /// What a leading receiver knows without asking the sender, which may be away.
     fn extent(&self) -> Option<Extent>;
 
@@ -27,7 +32,7 @@ pub trait Host: Send + Sync {
     /// Has the sender keep it.
     fn send_revision(&self, revision: Revision);
 
-    /// For [`Coordinator::handle_gossip`](crate::Coordinator::handle_gossip) at the other members. It may be lost.
+    /// For [`FrontEnd::handle_gossip`](crate::FrontEnd::handle_gossip) at the other members. It may be lost.
     fn gossip(&self, message: Bytes);
 }
 

@@ -1,7 +1,8 @@
 //! Serves the stream to Kafka's clients, as one topic with one partition. A record's offset is its position less one.
 //!
 //! It runs in an endpoint's process, and is a client of that endpoint's gRPC API. Each Kafka connection has a gRPC
-//! connection of its own, in memory and with the same rights. Only the consumer groups keep any state here.
+//! connection of its own, in memory and with the same rights. Its own state is the consumer groups, the producers that
+//! have failed, and an index of times.
 #![forbid(unsafe_code)]
 
 mod compression;
@@ -20,21 +21,25 @@ mod produce;
 mod producer_id;
 pub mod records;
 mod refusal;
+mod replica;
 pub mod request;
 mod serving;
+mod shelf;
+mod timeline;
 
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use kafka_protocol::ResponseError;
-use scree_log::Disk;
+use scree_log::{Disk, Log};
 
 use self::fences::Fences;
 pub use self::groups::{Coordinator, Order};
 pub use self::host::{Caller, Extent, Host, Room, Seat};
 pub use self::limits::{API_REQUEST_BYTES_MAX, MEMORY_BYTES_MAX, SPARE_BYTES};
 pub use self::refusal::Refusal;
+use self::timeline::Timeline;
 
 pub struct Settings {
     pub topic: String,
@@ -48,24 +53,53 @@ pub struct Settings {
 pub struct FrontEnd {
     settings: Settings,
     host: Arc<dyn Host>,
-    /// Only the receiver has one.
-    coordinator: Option<Arc<Coordinator>>,
-    fences: Fences,
+    side: Side,
+}
+
+enum Side {
+    Sender(Arc<Fences>),
+    Receiver(Arc<Coordinator>, Arc<Timeline>),
 }
 
 impl FrontEnd {
-    pub fn at_sender(settings: Settings, host: Arc<dyn Host>) -> FrontEnd {
-        FrontEnd { settings, host, coordinator: None, fences: Fences::default() }
+    /// Keeps on `disk` which producers have failed.
+    pub fn at_sender(settings: Settings, host: Arc<dyn Host>, disk: Arc<dyn Disk>) -> io::Result<FrontEnd> {
+        let side = Side::Sender(Fences::open(host.clone(), disk)?.into());
+        Ok(FrontEnd { settings, host, side })
     }
 
-    /// Keeps the consumer groups' offsets on `disk`. They are served only while [`Coordinator::run`] runs.
-    pub fn at_receiver(settings: Settings, host: Arc<dyn Host>, disk: Arc<dyn Disk>) -> io::Result<FrontEnd> {
-        let coordinator = Some(Arc::new(Coordinator::open(host.clone(), disk)?));
-        Ok(FrontEnd { settings, host, coordinator, fences: Fences::default() })
+    /// Keeps the consumer groups' offsets on `disk`, and an index of the log's times.
+    pub fn at_receiver(settings: Settings, host: Arc<dyn Host>, disk: Arc<dyn Disk>, log: Log) -> io::Result<FrontEnd> {
+        let side = Side::Receiver(Coordinator::open(host.clone(), disk.clone())?.into(), Timeline::start(log, disk)?);
+        Ok(FrontEnd { settings, host, side })
+    }
+
+    /// Stores its state, and shares that with the other members. It never ends.
+    pub async fn run(self: Arc<Self>) {
+        match &self.side {
+            Side::Sender(fences) => fences.clone().run().await,
+            Side::Receiver(coordinator, _) => coordinator.clone().run().await,
+        }
+    }
+
+    pub fn handle_gossip(&self, message: &[u8]) {
+        match &self.side {
+            Side::Sender(fences) => fences.handle_gossip(message),
+            Side::Receiver(coordinator, _) => coordinator.handle_gossip(message),
+        }
     }
 
     pub fn coordinator(&self) -> Option<&Arc<Coordinator>> {
-        self.coordinator.as_ref()
+        let Side::Receiver(coordinator, _) = &self.side else { return None };
+        Some(coordinator)
+    }
+
+    fn fences(&self) -> Result<&Fences, Refusal> {
+        let reason = "this is the receiver; produce at the sender";
+        let Side::Sender(fences) = &self.side else {
+            return Err(Refusal::new(ResponseError::TopicAuthorizationFailed, reason));
+        };
+        Ok(fences)
     }
 
     fn check_name(&self, topic: &str, partition: i32) -> Result<(), ResponseError> {

@@ -16,7 +16,7 @@ use kafka_protocol::messages::{
 use crate::connection::retry_for;
 use crate::records::no_transactions;
 use crate::request::VERSIONS;
-use crate::{FrontEnd, Refusal};
+use crate::{FrontEnd, Refusal, Seat};
 
 /// An election is over sooner.
 const ELECTION_WAIT_MAX: Duration = Duration::from_secs(1);
@@ -53,14 +53,14 @@ impl FrontEnd {
         };
         Ok(MetadataResponse::default()
             .with_brokers(self.brokers().collect())
-            .with_cluster_id(Some(if self.coordinator.is_some() { "scree-receiver" } else { "scree-sender" }.into()))
+            .with_cluster_id(Some(if self.coordinator().is_some() { "scree-receiver" } else { "scree-sender" }.into()))
             .with_controller_id(leader)
             .with_topics(names.into_iter().map(describe).collect()))
     }
 
     pub(crate) async fn find_coordinator(&self, request: &FindCoordinatorRequest) -> Result<FindCoordinatorResponse> {
         let leader = match request.key_type {
-            OF_CONSUMER_GROUP if self.coordinator.is_none() => Err(no_groups_here()),
+            OF_CONSUMER_GROUP if self.coordinator().is_none() => Err(no_groups_here()),
             OF_CONSUMER_GROUP => Ok(self.leader().await?),
             _ => Err(no_transactions()),
         };
@@ -81,7 +81,11 @@ impl FrontEnd {
 
     /// Its error ends the connection. Told that there is no leader, a client would keep asking a member that is cut off.
     async fn leader(&self) -> Result<MetadataResponseBroker> {
-        let seat = retry_for(ELECTION_WAIT_MAX, || self.host.seat().leader).await.context("no leader is known")?;
+        // A single end that lists a spare may have been retired for it, and must then draw no clients.
+        let may_be_retired =
+            |seat: &Seat| seat.members == 1 && self.settings.brokers.len() > 1 && !self.host.is_admitted();
+        let leader = || Some(self.host.seat()).filter(|seat| !may_be_retired(seat))?.leader;
+        let seat = retry_for(ELECTION_WAIT_MAX, leader).await.context("no leader is known")?;
         self.brokers().nth(seat).context("`brokers` in [endpoint.kafka] lacks the member that leads")
     }
 

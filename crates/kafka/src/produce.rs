@@ -52,7 +52,7 @@ pub fn init_producer_id(request: &InitProducerIdRequest, host: &dyn Host) -> Ini
 }
 
 impl Connection {
-    pub fn produce(
+    pub async fn produce(
         &self,
         request: ProduceRequest,
         client_id: &str,
@@ -61,14 +61,18 @@ impl Connection {
     ) -> Produced {
         let label = &client_id[..client_id.floor_char_boundary(CLIENT_ID_BYTES_KEPT)];
         let (deadline, mut is_first) = (deadline(request.timeout_ms), true);
+        if let Ok(fences) = self.front_end.fences() {
+            fences.await_known().await;
+        }
         let mut submit = |topic: &str, index, records, claim: Option<&Claim>| {
             self.front_end.check_partition(topic, index)?;
             if !std::mem::take(&mut is_first) {
                 return Err(Refusal::new(ResponseError::InvalidRequest, "the request names the partition twice"));
             }
+            let fences = self.front_end.fences()?;
             let batch = if request.is_transactional { Err(no_transactions()) } else { self.admit(records) }?;
             if let Some(Claim { name, origin, batch }) = claim {
-                self.front_end.fences.check(name, *origin, batch.clone())?;
+                fences.check(name, *origin, batch.clone())?;
             }
             // A copy goes to the API.
             let room = self.caller.reserve(2 * batch.memory_bytes);
@@ -95,10 +99,6 @@ impl Connection {
     }
 
     fn admit(&self, records: Bytes) -> Result<Batch, Refusal> {
-        if self.front_end.coordinator.is_some() {
-            let reason = "this is the receiver; produce at the sender";
-            return Err(Refusal::new(ResponseError::TopicAuthorizationFailed, reason));
-        }
         let batch = Batch::decode(records)?;
         match batch.origin {
             None if !self.front_end.settings.allow_non_idempotent => Err(Refusal::new(
@@ -109,10 +109,12 @@ impl Connection {
         }
     }
 
-    fn note_refusal(&self, refusal: &Refusal, claim: Option<Claim>) {
-        let is_final = |claim: &Claim| !refusal.error.is_retriable() && self.caller.may_submit(&claim.name);
-        if let Some(Claim { name, origin, batch }) = claim.filter(is_final) {
-            self.front_end.fences.raise(&name, origin, batch);
+    /// Gives what the client is to be told.
+    async fn note_refusal(&self, refusal: Refusal, claim: Option<&Claim>) -> Refusal {
+        let is_final = |claim: &&Claim| !refusal.error.is_retriable() && self.caller.may_submit(&claim.name);
+        match self.front_end.fences().ok().zip(claim.filter(is_final)) {
+            Some((fences, it)) => fences.raise(&it.name, it.origin, it.batch.clone()).await.err().unwrap_or(refusal),
+            None => refusal,
         }
     }
 }
@@ -147,9 +149,12 @@ impl Produced {
             let mut topic = TopicProduceResponse::default().with_name(TopicName(name));
             for Partition { index, receipt, claim } in partitions {
                 let partition = PartitionProduceResponse::default().with_index(index).with_base_offset(-1);
-                let outcome = async { receipt?.offset().await }.await;
+                let outcome = match async { receipt?.offset().await }.await {
+                    Err(refusal) => Err(connection.note_refusal(refusal, claim.as_ref()).await),
+                    saved => saved,
+                };
                 claim.iter().try_for_each(|claim| awaited.check(claim, &outcome))?;
-                topic.partition_responses.push(match outcome.inspect_err(|it| connection.note_refusal(it, claim)) {
+                topic.partition_responses.push(match outcome {
                     Ok(Some(offset)) => partition.with_base_offset(offset as i64),
                     Ok(None) => partition,
                     Err(refusal) if !self.wants_answer => bail!(refusal.reason),

@@ -1,7 +1,5 @@
 //! Kafka's record batches, of format 2. The protocol library's own code would merge headers of the same name.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-
 use bytes::{Buf, BufMut, Bytes};
 use crc_fast::crc32_iscsi;
 use kafka_protocol::ResponseError;
@@ -9,6 +7,7 @@ use prost::Message as _;
 use prost::encoding::{decode_varint, encode_varint};
 use scree_api::v1::{Attributes, Header, Message};
 use scree_api::{ATTRIBUTES_BYTES_MAX, PAYLOAD_BYTES_MAX};
+use scree_stream::{Digest, ShortDigest};
 
 use crate::compression::decompress;
 use crate::fields::{malformed, take_nullable, too_large};
@@ -115,12 +114,12 @@ pub(crate) fn origin(mut batch: Bytes) -> Option<Origin> {
     Head::take(&mut batch).ok()?.origin
 }
 
-/// A hash of its key, value and headers, even if the batch is too large.
-pub(crate) fn first_record(mut batch: Bytes) -> Option<u64> {
-    let Head { flags, .. } = Head::take(&mut batch).ok()?;
+/// A hash of its time, key, value and headers, even if the batch is too large. A split keeps all those.
+pub(crate) fn first_record(mut batch: Bytes) -> Option<ShortDigest> {
+    let Head { flags, base_unix_ms, .. } = Head::take(&mut batch).ok()?;
     let mut record = take_field(&mut decompress(flags & CODEC_BITS, batch).0).ok()??;
-    let (_flags, _time) = (record.try_get_i8().ok()?, take_number(&mut record).ok()?);
-    Some(BuildHasherDefault::<DefaultHasher>::new().hash_one(record))
+    let (_flags, unix_ms) = (record.try_get_i8().ok()?, base_unix_ms.wrapping_add(take_number(&mut record).ok()?));
+    Some(Digest::of(&[&unix_ms.to_le_bytes(), &record[..]].concat()).short())
 }
 
 /// An uncompressed batch of messages at consecutive positions. There must be at least one.

@@ -72,7 +72,7 @@ impl Connection {
             let (frame, room) = self.read_frame(&mut socket).await?;
             let Request { reply, client_id, call } = Request::decode(frame)?;
             let unanswered = match call {
-                Call::Produce(it) => Unanswered::Produced(self.produce(it, &client_id, &room, &mut pipeline)),
+                Call::Produce(it) => Unanswered::Produced(self.produce(it, &client_id, &room, &mut pipeline).await),
                 Call::OffsetCommit(request) => {
                     let mut commit = maybe_done(self.offset_commit(request).boxed());
                     (&mut commit).now_or_never();

@@ -24,9 +24,8 @@ async fn batches_and_their_retries_keep_their_offsets_across_each_wrap() {
         let (topic, brokers, readers) = ("t".to_owned(), Vec::new(), Default::default());
         let settings = Settings { topic, brokers, allow_non_idempotent: false, readers };
         let (mut client, socket) = duplex(1 << 16);
-        tokio::spawn(
-            Arc::new(FrontEnd::at_sender(settings, Arc::new(mock.clone()))).serve(socket, Arc::new(mock.clone())),
-        );
+        let front_end = FrontEnd::at_sender(settings, Arc::new(mock.clone()), Arc::new(scree_log::SimDisk::default()));
+        tokio::spawn(Arc::new(front_end.unwrap()).serve(socket, Arc::new(mock.clone())));
         for offset in [0, 3, 6, 0, 6, 3, 9].map(|ahead| start + ahead) {
             assert_eq!(produce_three(&mut client, (offset % WRAP) as u32).await, offset);
         }

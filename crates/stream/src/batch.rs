@@ -66,6 +66,13 @@ impl Batch {
         has_time || frame.is_ok_and(|frame| frame.writer_epoch.is_some() || frame.is_continued)
     }
 
+    /// The mark before the batch in these bytes, and the latest of its times of acceptance, or 0 if it has none.
+    pub fn latest_time(bytes: &[u8]) -> Result<(Mark, u64), Malformed> {
+        let mut latest = None;
+        let frame = walk(bytes, |seen| latest = latest.max(seen.accepted_unix_us))?;
+        Ok((frame.before, latest.unwrap_or(0)))
+    }
+
     pub fn span(&self) -> Span {
         Span::new(self.before.position + 1, self.end.position)
     }

@@ -10,8 +10,6 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use borsh::BorshSerialize;
-use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use scree_log::Disk;
 use scree_stream::{Revision, Revisions};
@@ -21,16 +19,14 @@ use tokio::time::{sleep, timeout};
 
 use super::membership::Group;
 use super::newcomers::{Newcomers, News};
-use super::replica::{Replica, Version, Versioned};
-use super::shelf::Shelf;
 use super::table::{Commit, Table};
 use crate::connection::retry_for;
 use crate::limits::NAME_BYTES_MAX;
+use crate::replica::{Replica, STORAGE_RETRY_GAP, TICK, Version, Versioned, encode};
+use crate::shelf::Shelf;
 use crate::{Extent, Host, Refusal};
 
-/// Between two looks at the members' sessions, and between two statuses while nothing changes.
-const TICK: Duration = Duration::from_millis(100);
-const STORAGE_RETRY_GAP: Duration = Duration::from_secs(1);
+const FILE: &str = "kafka-groups";
 /// For a new leader to hear from the others, or for a change to be synced. Then the client looks for the coordinator.
 const WAIT_MAX: Duration = Duration::from_secs(3);
 /// For the sender to keep a revision. Then the client asks again. Its heartbeats wait meanwhile, and must not run out.
@@ -85,7 +81,7 @@ pub(super) struct State {
 
 impl Coordinator {
     pub(crate) fn open(host: Arc<dyn Host>, disk: Arc<dyn Disk>) -> io::Result<Coordinator> {
-        let (shelf, stored) = Shelf::open(disk)?;
+        let (shelf, stored) = Shelf::open(disk, FILE)?;
         let replica = Replica::new(host.seat(), rand::random(), stored);
         decode(replica.value())?;
         let (term, table, groups, extent, has_work, progress) = Default::default();
@@ -109,7 +105,7 @@ impl Coordinator {
     }
 
     /// Never ends.
-    pub async fn run(self: Arc<Self>) {
+    pub(crate) async fn run(self: Arc<Self>) {
         loop {
             let unsynced = {
                 let mut state = self.lock();
@@ -129,11 +125,10 @@ impl Coordinator {
         }
     }
 
-    pub fn handle_gossip(&self, message: &[u8]) {
-        let Ok(status) = borsh::from_slice(message) else { return };
-        let mut state = self.lock();
-        state.replica.handle_status(Instant::now(), status);
-        state.replica.unsynced().inspect(|_| self.has_work.notify_one());
+    pub(crate) fn handle_gossip(&self, message: &[u8]) {
+        if self.lock().replica.handle_gossip(Instant::now(), message) {
+            self.has_work.notify_one();
+        }
         self.progress.send_replace(());
     }
 
@@ -429,21 +424,18 @@ impl State {
     }
 }
 
-fn encode(value: &impl BorshSerialize) -> Bytes {
-    borsh::to_vec(value).expect("a vector takes all").into()
-}
-
 fn decode(value: &[u8]) -> io::Result<Table> {
     if value.is_empty() { Ok(Table::default()) } else { borsh::from_slice(value) }
 }
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
     use scree_log::SimDisk;
 
-    use super::super::shelf::Stored;
     use super::*;
     use crate::Seat;
+    use crate::shelf::Stored;
 
     /// A member that never hears the sender.
     struct CutOff(Mutex<Seat>);

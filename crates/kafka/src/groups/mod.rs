@@ -4,8 +4,6 @@ mod calls;
 mod coordinator;
 mod membership;
 mod newcomers;
-mod replica;
-mod shelf;
 mod starts;
 mod table;
 

@@ -1,4 +1,4 @@
-//! The table's file. It is longer than the table, so that on a full disk the readers whose commits free it can still join.
+//! A replica's file. It is longer than the value, so that on a full disk the readers whose commits free it can still join.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -6,9 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_log::{Disk, Register};
 
-use super::replica::Versioned;
+use crate::replica::Versioned;
 
-const FILE: &str = "kafka-groups";
 /// The zeros behind the table are one to two times this. It holds a hundred members.
 const SLACK_BYTES: usize = 8 << 10;
 
@@ -25,11 +24,11 @@ pub enum Stored {
 }
 
 impl Shelf {
-    pub fn open(disk: Arc<dyn Disk>) -> io::Result<(Shelf, Versioned)> {
-        let (register, stored) = match Register::open(disk.clone(), FILE) {
+    pub fn open(disk: Arc<dyn Disk>, file: &str) -> io::Result<(Shelf, Versioned)> {
+        let (register, stored) = match Register::open(disk.clone(), file) {
             Err(error) if error.kind() == ErrorKind::InvalidData => {
-                tracing::error!("{error}; consumer groups are refused, unless another member has their offsets");
-                Register::discard(&*disk, FILE).and_then(|()| Register::open(disk.clone(), FILE))?
+                tracing::error!("{error}; it counts as lost, unless another member has it");
+                Register::discard(&*disk, file).and_then(|()| Register::open(disk.clone(), file))?
             }
             opened => opened?,
         };
@@ -56,9 +55,9 @@ impl Shelf {
 mod tests {
     use scree_log::SimDisk;
 
-    use super::super::replica::Replica;
     use super::*;
     use crate::Seat;
+    use crate::replica::Replica;
 
     fn table(bytes: usize) -> Versioned {
         let mut replica = Replica::new(Seat::LONE, 0, Versioned::default());
@@ -70,7 +69,7 @@ mod tests {
     #[test]
     fn the_table_can_grow_on_a_full_disk_also_after_a_restart() {
         let disk = SimDisk::default();
-        let open = || Shelf::open(Arc::new(disk.clone())).unwrap();
+        let open = || Shelf::open(Arc::new(disk.clone()), "table").unwrap();
         assert!(open().0.store(table(8000)).unwrap());
         disk.set_capacity(Some(disk.used_bytes()));
         assert!(!open().0.store(table(16_000)).unwrap());

@@ -13,6 +13,9 @@ use bytes::Bytes;
 
 use crate::Seat;
 
+/// Between two statuses while nothing changes.
+pub const TICK: Duration = Duration::from_millis(100);
+pub const STORAGE_RETRY_GAP: Duration = Duration::from_secs(1);
 /// A member that has not been heard for so long is sent no values.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 
@@ -67,7 +70,12 @@ impl Replica {
         self.advance();
     }
 
-    pub fn handle_status(&mut self, now: Instant, mut status: Status) {
+    /// Takes another member's encoded status. Says whether there is something to store.
+    pub fn handle_gossip(&mut self, now: Instant, message: &[u8]) -> bool {
+        borsh::from_slice(message).map(|status| self.handle_status(now, status)).is_ok() && self.unsynced().is_some()
+    }
+
+    fn handle_status(&mut self, now: Instant, mut status: Status) {
         if let Some(value) = status.value.take().filter(|_| !self.is_serving && status.synced > self.latest.version) {
             self.latest = Versioned { version: status.synced, value };
         }
@@ -152,6 +160,10 @@ impl Replica {
     fn is_majority(&self, count: usize) -> bool {
         2 * count > self.seat.members
     }
+}
+
+pub fn encode(value: &impl BorshSerialize) -> Bytes {
+    borsh::to_vec(value).expect("a vector takes all").into()
 }
 
 #[cfg(test)]
