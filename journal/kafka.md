@@ -1,7 +1,7 @@
 # A front end for Kafka's clients
 
 **Summary.** It runs in the endpoint's process, as a client of the gRPC API. A Kafka producer is a dated name, so the stream itself tells a retry from news, and the
-front end stores nothing for it. Consumer groups are a small table beside the anchor, or on a majority of a group. Where that may be old, groups are refused.
+front end stores nothing for it unless [a batch fails](bugs/kafka-producer-goes-on-after-a-failed-record.md). Consumer groups are a small table beside the anchor, or on a majority of a group. Where that may be old, groups are refused.
 
 ## Where it runs
 

@@ -71,6 +71,14 @@ def test_a_member_that_dies_before_it_asks_for_an_end_is_not_given_a_neighbours(
     assert next_start(site, member) == REFUSED
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/kafka-group-gets-a-neighbours-start.md")
+def test_nor_is_one_that_asks_for_no_end_beside_a_neighbour_that_comes_and_goes_with_it(site):
+    member = join(site)
+    member.committed("scada")
+    begin(site, LATEST)
+    assert next_start(site, member) == REFUSED
+
+
 def test_nor_is_one_that_asks_for_its_offset_again(site):
     member = join(site)
     assert member.committed("scada") == (0, -1)

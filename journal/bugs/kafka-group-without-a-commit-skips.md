@@ -10,10 +10,14 @@ A consumer with the defaults joined on a quiet stream and restarted. It never go
 
 The client chooses its start alone, anew each time, and librdkafka commits nothing before it has consumed.
 
+A first fix stored the start once it had been learnt from the client's calls. Whenever learning failed, the skip was back. An independent test of the clients showed that with
+a seek, with a pause of five minutes, and with a broker whose name has an IPv4 and an IPv6 address. A restart of the receiver before the first fetch did it too.
+
 ## Fix
 
-The table has each such group's start, and OffsetFetch gives it. No request names both the group and the place, so it is learnt from one client's calls: it is told of no offset,
-asks for an end, and begins to fetch there. If one client begins groups at both ends at once, their starts are unknown, and they are refused until they commit or are set.
+Safety no longer rests on learning. Both ends of the stream are stored, and kept by the sender's revision, before a member hears that there is no offset. A member that seeks asks
+nothing, so any new cursor stores them for each assigned group that has none. A later generation gets the end that was chosen, or else a refusal. Only while neither end has moved
+may it choose again, and it is then told the stored end even if a record has just come. [Which end was chosen](kafka-group-gets-a-neighbours-start.md) is still learnt from the calls.
 
 | tried on paper | why not |
 |---|---|
@@ -22,22 +26,11 @@ asks for an end, and begins to fetch there. If one client begins groups at both 
 | give an old answer to the next ListOffsets | it falsifies every lag |
 | store the start as a commit | it would release records for pruning, and forbid seeking back |
 
-That first rule brought a skip of its own, which an independent test of the fix found. A paused `earliest` consumer was given the start of a neighbour with the same address and
-`client.id` that began at the end. A paused consumer does ask for its end, though, and on a connection of its own. So the latest offset is now stored only once each waiting group
-has begun, and while no other connection of that client has been told an earlier start. Otherwise the start is unknown. Of several latest offsets the lowest counts.
-
-What is left, each with a restart before any commit:
-
-- The receiver fails between telling the end and the first fetch.
-- The group's consumer asks for no end, as when it dies or hangs just after its OffsetFetch, and within five minutes a neighbour with its `client.id` uses `assign` at the end.
-  Those calls are the very ones of a single `latest` consumer.
-
 ## Test
 
-`test_a_group_that_has_committed_nothing_goes_on_where_it_began` and `test_a_paused_group_is_not_given_the_start_of_a_neighbour_with_its_client_id`
-in `tests/test_kafka_offsets.py`, and the tests in `crates/kafka/src/groups/newcomers.rs`.
+`tests/test_kafka_starts.py`, and `test_a_group_that_has_committed_nothing_goes_on_where_it_began` in `tests/test_kafka_offsets.py`.
 
 ## Cost
 
-A round trip to the sender before a new group's first records. A program that subscribes, never commits and wants the latest at each start must use `assign` or `seekToEnd`.
-New groups that share a `client.id` on one machine are more often refused at a restart before their first commit.
+A second round trip to the sender for a new group's first offset. A program that subscribes, never commits and wants the latest at each start must use `assign` or `seekToEnd`.
+A group whose choice was not seen needs an operator if it restarts before its first commit, even if it has `earliest`. So does one with `none` that has never read.

@@ -13,12 +13,22 @@ Only a raised epoch was refused. kafkajs gives the failed number to its next rec
 ## Fix
 
 After a final refusal, that number is kept for a batch that begins with the same record, which lets Java and kafka-python split. After a raised epoch it is kept for none.
+The record's time counts too: a split keeps it, and kafkajs stamps each send anew. Without that, a later send that began with an equal command got through.
 
-**Still open.** kafka-python drops its id when a batch expires (`_send_producer_data`), and asks for another with a request that is the same as a new producer's. A record that
-expires before it has a number leaves no trace at all. So no broker can see either gap, and the manual says to stop at the first error.
-The last 4,096 refusals are kept in memory only, so kafkajs gets through if the sender restarts between its failed record and its next. Storing them would take a write to the stream
-for a record that is not in it. I also tried refusing InitProducerId on a connection with a failed batch, but no listed client asks there.
+These fences were at first in memory only, so a restart or a new leader let kafkajs go on. They are now a register, which the members share as the receiver's do their offsets.
+A producer hears of its failure only once a majority has synced it, and is otherwise told to try again. A new leader takes no batch until it has heard the others, or for 2 s,
+since a member that serves no Kafka never answers. The fences are not in the stream, so they do not move to another site, and the last 4,096 are kept.
+
+**Still open, and no broker can mend it.** kafka-python drops its id when a batch expires (`_send_producer_data`), and asks for another with a request that is the same as a new
+producer's. A record that expires before it has a number leaves no trace at all. While the sender is down nothing reaches it, so what it later sees is, byte for byte, a program that
+never sent that record. Refusing InitProducerId on a connection with a failed batch was tried, but no listed client asks there.
+The manual first said to stop at the first error. That is not enough, since the client sends what it has queued by itself. It now gives a timeout of 24 days.
 
 ## Test
 
-`test_the_number_of_a_failed_record_goes_to_no_other` and `test_a_batch_that_is_too_large_may_be_split` in `tests/test_kafka_producers.py`.
+`test_the_number_of_a_failed_record_goes_to_no_other`, `test_a_failed_record_is_remembered_across_a_restart_or_a_change_of_leader`,
+`test_a_later_record_does_not_pass_for_the_failed_one_that_it_resembles` and the two tests of splits in `tests/test_kafka_producers.py`. kafka-python's case is among the open bugs' scripts.
+
+## Cost
+
+A final refusal waits for a sync. After a change of leader, Kafka's producers wait for one round of gossip, or for 2 s if most members have restarted and one is still away.

@@ -1,22 +1,27 @@
-# Throwaway Kafka groups shut out all new groups (open)
+# Throwaway Kafka groups shut out all new groups
 
 **Found by** an independent test of the fix for [groups without a commit](kafka-group-without-a-commit-skips.md), which brought it.
 
-## How it shows
+## How it showed
 
-Consumers take a fresh group id at each start, and never commit. After about 10,700 starts with a UUID for a name, each new group is refused
-with "there are too many consumer groups". Known groups go on, and nothing is lost. `scree offsets --forget` makes room, and `assign` takes none.
+Consumers took a fresh group id at each start, and never committed. After about 10,700 starts with a UUID for a name, each new group was refused, with a good status.
 
 ## Cause
 
-Each leaves its start in the table, and only a commit or an operator removes it.
+Each left its start in the table, and only a commit or an operator removed it.
 
-## Why it is open
+## Fix
 
-No fix was built. Dropping the starts of groups without members would turn a loud refusal into the silent skip that they prevent, since
-nothing tells a throwaway group from one that will return. Starts have no age, so the oldest cannot be chosen either.
-A filter of the dropped names, whose groups are then refused, is worth trying.
+When the table is full, the oldest starts of groups without members make way. Four bytes of each name's checksum stay, and such a group is refused if it returns.
+Dropping them without a trace would bring the silent skip back, since nothing tells a throwaway group from one that will return.
+
+For the same reason no bounded table can take such groups for ever. This one takes about 130,000. Then the status says `kafka_full`, and one
+`scree offsets --allow-new-groups` forgets them all. A Bloom filter of that size would hold a few times as many, and refuse far more new names by mistake.
 
 ## Test
 
-`tests/open_bugs/kafka/throwaway-groups-shut-out-all-new-groups.py`.
+`test_throwaway_groups_make_way_and_are_refused_if_they_return` in `tests/test_kafka_starts.py`.
+
+## Cost
+
+Near that limit, one new name in 33,000 is taken for an old one, and refused until it is set.

@@ -12,7 +12,7 @@ A search was dropped after 3 s, and began anew.
 
 ## Fix
 
-It goes on while its client asks again. That alone was not enough: librdkafka retried, got the offset, and gave its program the first answer's -1. So the first answer now waits for 20 s.
+It goes on while its client asks again. That alone was not enough: librdkafka retried, got the offset, and gave its program the first answer's -1. So the first answer now waits for 20 s, and then has [another error](time-search-in-an-outage-skips-everything.md).
 
 ## Test
 

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""Follows docs/evacuation.md. A kafka-python producer with the defaults has both sites' addresses, and is to go on by itself.
+"""Follows docs/evacuation.md, but does not list the spare in `brokers`. A kafka-python producer with the defaults has both
+sites' addresses, and is to go on by itself.
 
 The control makes the producer after the move.
 """

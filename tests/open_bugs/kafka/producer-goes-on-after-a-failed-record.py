@@ -2,24 +2,12 @@
 """The manual says that a failed record ends its producer, and that later records get PRODUCER_FENCED.
 
 kafka-python: record 1 times out while the sender is down (the default is 120 s; 6 s here), and record 2 follows it.
-kafkajs, if it is in $NODE_PATH: record 1 is over 64 KiB, and record 2 follows it.
 The control lets no record fail.
 """
 
 from rig import *
 
 import kafka
-
-PROGRAM = """
-const {Kafka, logLevel} = require('kafkajs'), retry = {retries: Number.MAX_SAFE_INTEGER};
-const producer = new Kafka({brokers: [process.argv[1]], logLevel: logLevel.NOTHING}).producer({idempotent: true, retry});
-(async () => {
-  await producer.connect();
-  for (const value of ['js 0', 'js 1' + ' '.repeat(+process.argv[2]), 'js 2'])
-    console.log(value.trim(), await producer.send({topic: 'scree', messages: [{value}]}).then(() => 'saved', it => it.type));
-  process.exit(0);
-})();
-"""
 
 
 def main():
@@ -46,9 +34,8 @@ def main():
     site.healthy()
     print("py 1", outcome(first))
     print("py 2", outcome(producer.send(TOPIC, b"py 2")), flush=True)
-    subprocess.run(["node", "-e", PROGRAM, site.address("sender"), "0" if CONTROL else "70000"], timeout=60)
     stream = site.stream()
-    has_gap = any(f"{it} 2" in stream and f"{it} 1" not in stream for it in ["py", "js"])
+    has_gap = "py 2" in stream and "py 1" not in stream
     return has_gap, f"expected no record behind a failed one of its producer, got the stream {stream}"
 
 
