@@ -10,6 +10,11 @@ use tokio::io::DuplexStream;
 pub trait Host: Send + Sync {
     fn seat(&self) -> Seat;
 
+    /// Whether the other end has taken this process for its partner. One that was retired in its absence never is.
+    fn is_admitted(&self) -> bool {
+        true
+    }
+
     /// What a leading receiver knows without asking the sender, which may be away.
     fn extent(&self) -> Option<Extent>;
 
@@ -27,7 +32,7 @@ pub trait Host: Send + Sync {
     /// Has the sender keep it.
     fn send_revision(&self, revision: Revision);
 
-    /// For [`Coordinator::handle_gossip`](crate::Coordinator::handle_gossip) at the other members. It may be lost.
+    /// For [`FrontEnd::handle_gossip`](crate::FrontEnd::handle_gossip) at the other members. It may be lost.
     fn gossip(&self, message: Bytes);
 }
 
@@ -47,8 +52,11 @@ pub trait Caller: Send + Sync {
     /// Takes that much of [`MEMORY_BYTES_MAX`](crate::MEMORY_BYTES_MAX), unless the client has had its share.
     fn reserve(&self, bytes: usize) -> Option<Room>;
 
-    /// The same for a newcomer, which must leave [`SPARE_BYTES`](crate::SPARE_BYTES). The status tells of a refusal.
+    /// The same for a newcomer, which must leave [`SPARE_BYTES`](crate::SPARE_BYTES). A refusal is noted.
     fn admit(&self, bytes: usize) -> Option<Room>;
+
+    /// Has the status tell that a newcomer was turned away.
+    fn note_refusal(&self);
 }
 
 /// Memory that is given back when this is dropped.
