@@ -12,4 +12,4 @@ that has no rate from the last ten minutes, or had more than twice its own. So e
 **Tests.** `tests/test_leaders.py::test_one_members_narrow_link_does_not_hold_up_the_stream`, and one in `crates/endpoint/src/stranding.rs`.
 
 **Cost.** A crawl of another cause, such as an attack or a narrow mesh, now costs each end a handover for each further member, the first after 18 s. Each restarts the mesh's warm-up.
-The patience doubles with each.
+The patience doubles with each. The cure took 18 s at a sender, and 37 s at a receiver, where the sender changed its leader too (one run each).

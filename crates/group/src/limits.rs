@@ -54,7 +54,7 @@ pub const NOTES_BEYOND_BYTES_MAX: usize = 2 * scree_log::RECORD_BYTES_MAX;
 /// It goes to each peer with every heartbeat.
 pub const SOFT_STATE_BYTES_MAX: usize = 64 << 10;
 /// Room for a checkpoint with as many producers' names as a stream allows.
-pub const STATE_BYTES_MAX: usize = 256 << 20;
+pub const STATE_BYTES_MAX: usize = 320 << 20;
 /// An append ends with the entry that reaches this.
 pub const APPEND_BYTES: usize = 1 << 20;
 pub const FRAME_BYTES_MAX: usize = STATE_BYTES_MAX + 2 * APPEND_BYTES;

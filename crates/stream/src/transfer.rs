@@ -14,6 +14,8 @@ const CHECKPOINT_BYTES_MAX: usize = (PRODUCERS_MAX + 2 * DATED_PRODUCERS_MAX as 
     * Counts::ENTRY_BYTES
     + DATED_PRODUCERS_MAX as usize * Counts::REQUEST_ENDS_BYTES_MAX
     + 128;
+// A group's snapshot has it, and the last note of each kind.
+const _: () = assert!(CHECKPOINT_BYTES_MAX + 16 * scree_group::NOTE_BYTES_MAX <= scree_group::STATE_BYTES_MAX);
 
 impl Checkpoint {
     /// Leaves out what the far end has already.

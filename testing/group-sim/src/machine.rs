@@ -75,9 +75,11 @@ impl Machine {
     }
 
     pub fn note_sent(&mut self, Message { header, body, .. }: &Message) {
+        let own_bit = self.config.roster.seat_of(&self.config.key).map_or(0, |seat| 1 << seat);
         let index = match body {
             Body::Ack(point) => point.index,
-            Body::Vote { is_pre_vote: false, .. } => 0,
+            // One that stands aside says that it has synced nothing.
+            Body::Vote { is_pre_vote: false, excused, .. } if excused & own_bit == 0 => 0,
             _ => return,
         };
         if (header.term, index) > (self.promise.term, self.promise.index) {

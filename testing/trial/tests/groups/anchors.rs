@@ -188,3 +188,20 @@ fn a_site_that_returns_with_accepted_messages_stops_and_names_them() {
     overrule(world);
     assert_eq!(world.senders.report().unwrap().unsaved_lost, spans(first, first));
 }
+
+/// Known issue (`journal/bugs/labels-that-lag-pass-for-old-anchors.md`).
+#[test]
+#[should_panic(expected = "Unvouched")]
+fn labels_that_lag_the_receiver_do_not_pass_for_old_anchors() {
+    let world = &mut running([3, 1]);
+    let old = backups::<Sender>(world);
+    recover(world);
+    // The power goes before the next commit marker is synced.
+    let anchors: Vec<SimDisk> = world.senders.hosts.iter().map(|host| host.anchor.snapshot()).collect();
+    machine::<Sender>(world).handle_submit(GUEST, 1, &[b"open breaker 7"]);
+    world.run_until("its output", |world| guests_output(world) == 1).unwrap();
+    restore::<Sender>(world, &old);
+    world.senders.hosts.iter_mut().zip(anchors).for_each(|(host, anchor)| host.anchor = anchor);
+    world.receivers.hosts[0].kill();
+    assert_eq!(stop(world), None);
+}
