@@ -17,6 +17,8 @@
 | A small MTU with a long round trip between members | Real: 1,280 bytes without ICMP, at 60, 140 and 280 ms | Start, 3 MB, a refill under load and a failover all worked. At 280 ms each took 9 to 19 s |
 | The status is good after a member has exited, or advises replacing healthy ones | Real: 18 restarts in turn under load, with a tight poll | Neither |
 | 900,000 messages stall on busy cores | Real: four such loads, on two cores beside six spinning processes | No gap of a second, and no election. The one earlier stall stays unexplained |
+| Many readers stall on full disks | Real: 8 and 200 named readers work through the backlog | The stream resumed |
+| Votes without a sync are unsafe | 6,000 seeds of the simulator, with members that stand aside after 250 ms | Held. One seed first failed through a mistake in the checker's exemption |
 | A trickle after a takeover and a restart of the receiver | The first round of two `twins` drills | Not seen. Their later rounds did not run, since they overrule before the stop |
 
 ## Not mended
@@ -25,4 +27,4 @@
   so going on could give saved positions away. The status names the cause, and an overrule or an excuse ends it.
 - **What only an excused member has accepted** is named if another holder has kept its anchor. Otherwise nothing that runs has ever known of it.
 - **Not tried:** elections on starved cores in a large mesh; a backup that is restored over a member's long log; an election that decoding millions of names may cost; needless demands for bookmarks;
-  members that dial from another address than `listen`; the p99 of `failover`.
+  the p99 of `failover`.

@@ -10,7 +10,7 @@ mod inbound;
 mod outbound;
 
 use std::io;
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +31,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// Dropping it closes all connections.
 pub struct Transport {
     key: PublicKey,
+    address: SocketAddr,
     tls: Arc<Tls>,
     listener: Listener,
     links: Vec<(Holder, [Link; 3])>,
@@ -64,9 +65,9 @@ impl Transport {
         socket: TcpListener,
         deliver: impl Fn(Arrival) + Send + Sync + 'static,
     ) -> io::Result<Transport> {
-        let tls = Arc::new(Tls::new(key));
+        let (tls, address) = (Arc::new(Tls::new(key)), socket.local_addr()?);
         let listener = Listener::start(socket, tls.clone(), Box::new(deliver))?;
-        let mut transport = Transport { key: key.public().signing, tls, listener, links: Vec::new() };
+        let mut transport = Transport { key: key.public().signing, address, tls, listener, links: Vec::new() };
         transport.set_roster(roster).map(|()| transport)
     }
 
@@ -77,7 +78,7 @@ impl Transport {
         self.links.retain(|(peer, _)| roster.seats.contains(peer));
         for &peer in peers {
             if self.links.iter().all(|(linked, _)| *linked != peer) {
-                let link = |channel| Link::start(self.tls.clone(), peer, channel);
+                let link = |channel| Link::start(self.tls.clone(), self.address, peer, channel);
                 self.links.push((peer, [link(Channel::Live)?, link(Channel::Bulk)?, link(Channel::Gossip)?]));
             }
         }

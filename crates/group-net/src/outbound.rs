@@ -37,6 +37,7 @@ pub struct Link {
 
 struct Writer {
     tls: Arc<Tls>,
+    own: SocketAddr,
     peer: Holder,
     channel: Channel,
     frames: Receiver<Rope>,
@@ -48,12 +49,13 @@ struct Writer {
 }
 
 impl Link {
-    pub fn start(tls: Arc<Tls>, peer: Holder, channel: Channel) -> io::Result<Link> {
+    pub fn start(tls: Arc<Tls>, own: SocketAddr, peer: Holder, channel: Channel) -> io::Result<Link> {
         let (sender, frames) =
             mpsc::sync_channel(if channel == Channel::Bulk { BULK_FRAMES_MAX } else { QUEUE_FRAMES_MAX });
         let link = Link { frames: sender, queued_bytes: Arc::default() };
         let writer = Writer {
             tls,
+            own,
             peer,
             channel,
             frames,
@@ -96,8 +98,8 @@ impl Writer {
     fn dial(&mut self) -> io::Result<TcpStream> {
         self.dials += 1;
         let timeout = if self.dials.is_multiple_of(DIALS_PER_PATIENT_DIAL) { PATIENCE } else { DIAL_TIMEOUT };
-        let (any_source, address) = (([0; 4], 0).into(), self.peer.address);
-        let socket = call(any_source, address, self.dials, self.black_holes.segment_bytes_max(address))?;
+        let address = self.peer.address;
+        let socket = call(self.own, address, self.dials, self.black_holes.segment_bytes_max(address))?;
         poll(&mut [PollFd::new(&socket, PollFlags::OUT)], timeout.try_into().ok().as_ref())?;
         socket.take_error()?.map_or_else(|| socket.peer_addr(), Err)?;
         self.dials = 0;

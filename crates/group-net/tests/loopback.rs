@@ -130,3 +130,12 @@ fn callers_that_say_nothing_are_closed_and_keep_no_member_out() {
         assert_eq!(caller.read(&mut [0]).unwrap(), 0);
     }
 }
+
+#[test]
+fn a_member_dials_from_the_address_that_it_listens_on() {
+    let mut roster = Roster { end: NodeId::SENDER, serial: 1, seats: Vec::new() };
+    let (peer, own) = (listen(&mut roster, 0), TcpListener::bind("127.0.0.2:0").unwrap());
+    let address = own.local_addr().unwrap();
+    let _node = start(1, &roster, own);
+    assert_eq!(peer.accept().unwrap().1.ip(), address.ip());
+}
