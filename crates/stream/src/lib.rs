@@ -35,7 +35,7 @@ mod transfer;
 pub mod wire;
 
 pub use backfill::{PeerMessage, Query};
-pub use batch::Batch;
+pub use batch::{Batch, unpack};
 pub use checkpoint::Checkpoint;
 pub use endpoint::{Endpoint, Machine};
 pub use job::{Done, Job, Worker};

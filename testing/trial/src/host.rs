@@ -70,6 +70,8 @@ pub struct Host<E> {
     pub paused_until: Instant,
     /// The chance, in each step, that a job moves on.
     pub disk_speed: f64,
+    /// It prunes all that it may, whatever the other end keeps.
+    pub keeps_nothing: bool,
 }
 
 pub struct Process<E> {
@@ -108,6 +110,7 @@ impl<E: Role> Host<E> {
             process: None,
             paused_until: Instant::START,
             disk_speed: 0.8,
+            keeps_nothing: false,
         }
     }
 
@@ -120,8 +123,9 @@ impl<E: Role> Host<E> {
     pub fn start(&mut self, keys: &Keys, settings: &Settings, dice: &mut Dice) -> Result<(), OpenError> {
         self.anchor.crash_after(None);
         let disks: Disks = [Arc::new(self.disk.clone()), Arc::new(self.anchor.clone())];
-        let (endpoint, store) =
-            E::start(disks, self.own_keys.as_ref().unwrap_or(keys), settings.clone(), dice.random())?;
+        let keep_bytes = self.keeps_nothing.then_some(0).or(settings.keep_bytes);
+        let settings = Settings { keep_bytes, ..settings.clone() };
+        let (endpoint, store) = E::start(disks, self.own_keys.as_ref().unwrap_or(keys), settings, dice.random())?;
         let workers = [(Worker::Commit, Stage::Idle), (Worker::Background, Stage::Idle)];
         let (inbox, asker, repeat_at) = (Vec::new(), Asker::default(), Instant::START);
         self.process = Some(Process {

@@ -6,6 +6,7 @@ use std::sync::Mutex;
 use std::thread;
 
 use clap::Parser;
+use scree_trial::clients::Violation;
 use scree_trial::{Tally, groups, run_trial};
 
 /// Faults both ends of the stream from seeds, and checks the promises. Exits 1 if any seed fails.
@@ -22,15 +23,24 @@ struct Args {
     /// Play ends of 1, 3 and 5 members, in place of lone ends and their standbys.
     #[arg(long)]
     groups: bool,
+    /// Play only the last part of each seed: wrong folders, passing read errors and needless overrules.
+    #[arg(long)]
+    mishaps: bool,
 }
 
 fn main() -> ExitCode {
-    let Args { from, seeds, groups } = Args::parse();
+    let Args { from, seeds, groups, mishaps } = Args::parse();
+    let play = match (groups, mishaps) {
+        (false, false) => run_trial,
+        (true, false) => groups::run_trial,
+        (false, true) => |seed| groups::mishaps::play(seed, [1, 1]),
+        (true, true) => |seed| groups::mishaps::play(seed, groups::seats_of(seed)),
+    };
     let (queue, results) = (Mutex::new(from..from + seeds), Mutex::new(Results::default()));
     let next_seed = || queue.lock().expect("nothing panics with the lock").next();
     let work = || {
         while let Some(seed) = next_seed() {
-            let outcome = run_caught(seed, groups);
+            let outcome = run_caught(seed, play);
             results.lock().expect("nothing panics with the lock").note(seed, outcome);
         }
     };
@@ -45,8 +55,8 @@ fn main() -> ExitCode {
 }
 
 /// An assertion in the product fails its seed, and the other seeds still run.
-fn run_caught(seed: u64, has_groups: bool) -> Result<Tally, String> {
-    match catch_unwind(|| if has_groups { groups::run_trial(seed) } else { run_trial(seed) }) {
+fn run_caught(seed: u64, play: fn(u64) -> Result<Tally, Violation>) -> Result<Tally, String> {
+    match catch_unwind(|| play(seed)) {
         Ok(outcome) => outcome.map_err(|violation| violation.to_string()),
         Err(_) => Err("panic".to_owned()),
     }

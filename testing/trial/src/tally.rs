@@ -7,6 +7,16 @@ use std::fmt;
 pub struct Tally(BTreeMap<&'static str, u64>);
 
 impl Tally {
+    /// Plays four shares of the seeds side by side.
+    pub fn of_seeds(seeds: u64, play: fn(u64) -> Tally) -> Tally {
+        let share = |first| std::thread::spawn(move || Vec::from_iter((first..seeds).step_by(4).map(play)));
+        let mut total = Tally::default();
+        for thread in [0, 1, 2, 3].map(share) {
+            thread.join().expect("a seed has failed").iter().for_each(|tally| total.merge(tally));
+        }
+        total
+    }
+
     pub fn note(&mut self, event: &'static str) {
         self.add(event, 1);
     }

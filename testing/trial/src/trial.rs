@@ -1,4 +1,4 @@
-//! One seed's run: a storm of faults, then a calm in which all must finish.
+//! One seed's run: a storm of faults, a calm in which all must finish, and then the mishaps.
 
 use std::time::Duration;
 
@@ -7,6 +7,7 @@ use scree_log::SimDisk;
 use scree_stream::Settings;
 
 use crate::clients::{Expiry, Follower, Violation, require};
+use crate::groups::mishaps;
 use crate::nemesis::Nemesis;
 use crate::{Dice, Tally, World};
 
@@ -20,6 +21,7 @@ pub fn run_trial(seed: u64) -> Result<Tally, Violation> {
     let mut dice = Dice::seed_from_u64(!seed);
     let mut world = World::new(seed, draw_settings(&mut dice), dice.random_range(1..6));
     let mut nemesis = Nemesis::default();
+    world.guards_copies = true;
     world.load = dice.random_range(0.02..0.2);
     world.twins.load = dice.random_range(0.0..0.05);
     storm(&mut world, &mut nemesis, dice.random_range(0.003..0.04))?;
@@ -31,6 +33,7 @@ pub fn run_trial(seed: u64) -> Result<Tally, Violation> {
     world.checker.check_stream(world.sites[0].disk_id)?;
     world.twins.check(&world.checker.twin_output)?;
     world.tally.add("messages", world.checker.output());
+    world.tally.merge(&mishaps::play(seed, [1, 1])?);
     Ok(world.tally)
 }
 

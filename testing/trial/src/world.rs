@@ -9,7 +9,7 @@ use scree_log::SimDisk;
 use scree_stream::wire::{ReceiverStatus, SenderStatus, Session};
 use scree_stream::{OpenError, Receiver, Report, Sender, Settings, State, found_keeping};
 
-use crate::clients::{Checker, Follower, Producers, Server, Twins, Violation, require};
+use crate::clients::{Checker, Follower, Producers, Server, Twins, Violation, check_copies, require};
 use crate::{Channel, Dice, Host, Keys, Tally};
 
 pub const STEP: Duration = Duration::from_millis(5);
@@ -39,6 +39,8 @@ pub struct World {
     pub load: f64,
     pub twins: Twins,
     pub tally: Tally,
+    /// Each step checks that no last copy was destroyed. That suits runs in which no saved message is given up.
+    pub guards_copies: bool,
     sender_starts: u64,
     last_disk_id: u32,
     /// How far the receiver's disk was synced when its process last said.
@@ -95,6 +97,7 @@ impl World {
             load: 0.0,
             twins: Twins::default(),
             tally: Tally::default(),
+            guards_copies: false,
             sender_starts: 0,
             last_disk_id: 0,
             receiver_synced: 0,
@@ -185,7 +188,18 @@ impl World {
             self.change_receivers();
         }
         self.note_receiver_synced();
+        if self.guards_copies {
+            self.check_copies()?;
+        }
         self.consume()
+    }
+
+    fn check_copies(&self) -> Result<(), Violation> {
+        let receivers = [&self.receiver].into_iter().chain(&self.standby).map(|host| &host.disk);
+        let folders = receivers.chain(self.sites.iter().map(|site| &site.host.disk));
+        let holder = self.sites.iter().find(|site| site.is_holder && !site.is_overtaken);
+        let anchors = self.sites.iter().map(|site| &site.host.anchor);
+        check_copies(folders, anchors, &self.checker, holder.map(|site| site.disk_id), self.confirmed)
     }
 
     /// The readers go over to the standby.

@@ -17,8 +17,7 @@ fn run(seed: u64) -> Tally {
 
 #[test]
 fn a_fixed_set_passes_and_reaches_the_rare_branches() {
-    let mut total = Tally::default();
-    (0..400).for_each(|seed| total.merge(&run(seed)));
+    let total = Tally::of_seeds(400, run);
     for event in [
         "ambushes stopped",
         "backups restored over a folder",
@@ -28,19 +27,27 @@ fn a_fixed_set_passes_and_reaches_the_rare_branches() {
         "clones refused",
         "disks emptied",
         "disks rolled back",
+        "empty folders mistaken",
+        "foreign folders mistaken",
         "handshakes replayed",
         "lookups",
         "machines put back",
         "machines replaced",
         "marks waived",
+        "needless overrules",
+        "older folders mistaken",
         "overrules",
+        "read errors on the only copy",
+        "read errors that pass",
         "receipts forged",
         "receivers fenced",
         "recoveries completed",
         "refused: storage failed",
         "refused: window full",
+        "rot beyond a minority",
         "runs that pruned",
         "sectors made unreadable",
+        "senders that keep nothing",
         "slow backups",
         "starts cut short",
         "twins: conflicts",

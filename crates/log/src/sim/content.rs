@@ -27,6 +27,10 @@ impl Content {
         Content { durable: cached.clone(), cached, dirty: Vec::new(), bad, hides_bad: false }
     }
 
+    pub fn bytes(&self) -> &[u8] {
+        &self.cached
+    }
+
     pub fn size(&self) -> u64 {
         self.cached.len() as u64
     }

@@ -189,12 +189,15 @@ impl Disk for SimDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        let mut state = self.begin_change()?;
-        let content = state.find(from)?;
-        let names = state.change_names();
-        names.remove(from);
-        names.insert(to.to_owned(), content);
-        Ok(())
+        let rename = || {
+            let mut state = self.begin_change()?;
+            let content = state.find(from)?;
+            let names = state.change_names();
+            names.remove(from);
+            names.insert(to.to_owned(), content);
+            Ok(())
+        };
+        self.watching(|| vec![from.to_owned(), to.to_owned()], rename)
     }
 
     fn link(&self, from: &str, to: &str) -> io::Result<()> {
@@ -212,7 +215,7 @@ impl Disk for SimDisk {
             state.change_names().remove(name);
             Ok(())
         };
-        self.watching(|| Some(name.to_owned()), remove)
+        self.watching(|| vec![name.to_owned()], remove)
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -271,8 +274,8 @@ impl File for SimFile {
             return Err(ErrorKind::StorageFull.into());
         }
         let is_own = |(_, content): &(&String, &Arc<_>)| Arc::ptr_eq(content, &self.content);
-        let name = || self.disk.state().names.iter().find(is_own).map(|(name, _)| name.clone());
-        self.disk.watching(name, || self.disk.begin_change().map(|_| lock(&self.content).truncate(size as usize)))
+        let names = || self.disk.state().names.iter().filter(is_own).map(|(name, _)| name.clone()).collect();
+        self.disk.watching(names, || self.disk.begin_change().map(|_| lock(&self.content).truncate(size as usize)))
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -344,6 +344,9 @@ impl Lone {
         let end = self.reach.ring().filter(|_| self.mirror.is_some()).map_or(end, |ring| ring.synced.position);
         self.reach.sync()?;
         let is_of_another_stream = lock(&self.anchor).is_foreign();
+        // An old folder joins only after its first commits. Those count, whatever has failed to be read since.
+        let written = Some(self.reach.written()).filter(|it| it.generation == lineage.folder && !is_of_another_stream);
+        let end = written.filter(|it| it.generation == lineage.anchor).map_or(end, |it| end.max(it.position));
         if is_of_another_stream || !lineage.is_short && self.reach.is_beyond(end) {
             self.reach.cut_back(end)?;
         }

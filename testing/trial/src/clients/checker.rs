@@ -102,6 +102,17 @@ impl Checker {
         (0..self.producers()).all(|id| [self.saved(id), self.producers[id].output] == [self.submitted(id); 2])
     }
 
+    /// It is saved, output or accepted under `disk`, and the stream does not have it at or before `expendable`.
+    pub fn is_owed(&self, message: &Message, disk: Option<u32>, expendable: u64) -> bool {
+        let Ok(id) = self.check_authentic(message) else {
+            return message.position > expendable && self.twin_stream.get(&message.position) == Some(message);
+        };
+        let producer = &self.producers[id];
+        let accepted = disk.and_then(|disk| producer.accepted.get(&disk)).map_or(0, Vec::len) as u64;
+        message.seq <= accepted.max(self.saved(id)).max(producer.output)
+            && !self.stream.iter().take(expendable as usize).any(|&it| it == Some((id, message.seq)))
+    }
+
     pub fn note_submitted(&mut self, producer: usize, through: u64) {
         self.tick += 1;
         extend_to(&mut self.producers[producer].submitted, through, self.tick);

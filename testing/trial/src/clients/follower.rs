@@ -11,12 +11,14 @@ pub struct Follower {
     pub expendable: u64,
     /// It comes again after an error of the disk, as it is told to.
     pub bears_read_errors: bool,
+    /// The same while the only copy is not in place.
+    pub bears_losses: bool,
     reader: Option<Reader>,
 }
 
 impl Follower {
     pub fn new(position: u64, allow_behind: bool) -> Follower {
-        Follower { position, allow_behind, expendable: 0, bears_read_errors: false, reader: None }
+        Follower { position, allow_behind, expendable: 0, bears_read_errors: false, bears_losses: false, reader: None }
     }
 
     /// The next to be read.
@@ -59,6 +61,7 @@ impl Follower {
             // The operator judges the stops, and the overrule that the others need.
             Err(ReadError::Stopped(_) | ReadError::NeedsMark(_) | ReadError::Unproven { .. }) => Ok(()),
             Err(ReadError::Unreadable { .. } | ReadError::Disk(_)) if self.bears_read_errors => Ok(()),
+            Err(ReadError::Lost { .. }) if self.bears_losses => Ok(()),
             Err(error) => Err(Violation { check: "unreadable", detail: error.to_string() }),
         }
     }

@@ -2,6 +2,7 @@
 
 mod asker;
 mod checker;
+mod copies;
 mod expiry;
 mod follower;
 mod producers;
@@ -10,6 +11,7 @@ mod twins;
 pub(crate) use asker::Asker;
 pub(crate) use checker::require;
 pub use checker::{Checker, Violation};
+pub(crate) use copies::check_copies;
 pub use expiry::Expiry;
 pub use follower::Follower;
 pub use producers::Producers;

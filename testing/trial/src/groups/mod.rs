@@ -3,6 +3,7 @@
 mod demand;
 mod end;
 pub mod lasting;
+pub mod mishaps;
 mod nemesis;
 mod world;
 
@@ -18,16 +19,21 @@ use crate::clients::{Follower, Violation, require};
 use crate::trial::{ATTENTION, CALM_MAX, STORM, draw_settings};
 use crate::{Dice, Tally};
 
-/// The sender's seats and the receiver's, by the seed.
 const SHAPES: [[usize; 2]; 8] = [[3, 3], [3, 1], [1, 3], [5, 5], [3, 3], [5, 3], [3, 5], [1, 1]];
 
-/// One seed's run: a storm of faults, a calm in which all must finish, and a lasting fault at each group.
+/// The sender's and the receiver's.
+pub fn seats_of(seed: u64) -> [usize; 2] {
+    SHAPES[seed as usize % SHAPES.len()]
+}
+
+/// One seed's run: a storm of faults, a calm in which all must finish, lasting faults at each group, and [`mishaps`].
 pub fn run_trial(seed: u64) -> Result<Tally, Violation> {
     let mut dice = Dice::seed_from_u64(!seed);
-    let seats = SHAPES[seed as usize % SHAPES.len()];
+    let seats = seats_of(seed);
     let mut world = World::new(seed, seats, draw_settings(&mut dice), dice.random_range(1..6));
     let mut nemesis = Nemesis::new(seats, BULK_PRODUCERS.into_iter().filter(|_| dice.random_bool(0.1)).collect());
     (world.load, world.twins.load) = (dice.random_range(0.02..0.2), dice.random_range(0.0..0.05));
+    world.guards_copies = true;
     world.twins.guests.extend(BULK_PRODUCERS);
     let violence = dice.random_range(0.003..0.025);
     while world.now.since_start() < STORM {
@@ -47,9 +53,12 @@ pub fn run_trial(seed: u64) -> Result<Tally, Violation> {
     lasting::strike_leader(&mut world, |world| &mut world.receivers)?;
     calm(&mut world, &mut nemesis)?;
     read_again(&mut world, false)?;
+    lasting::strike_minorities(&mut world)?;
+    calm(&mut world, &mut nemesis)?;
     world.tally.add("runs that pruned", world.receivers.report().is_some_and(|it| it.pruned_through > 0).into());
     read_the_senders_copy(&mut world)?;
     check_output(&mut world)?;
+    world.tally.merge(&mishaps::play(seed, seats)?);
     Ok(world.tally)
 }
 

@@ -10,7 +10,7 @@ use scree_log::SimDisk;
 use scree_stream::{Machine, ReadIndex, Receiver, Report, Seated, Sender, Settings, State, found_keeping};
 
 use super::end::{End, Leader};
-use crate::clients::{Checker, Follower, Producers, Server, Twins, Violation, require};
+use crate::clients::{Checker, Follower, Producers, Server, Twins, Violation, check_copies, require};
 use crate::world::{DATED_PRODUCERS_MAX, STEP, WAIT_MAX, signed_by};
 use crate::{Channel, Dice, Keys, Process, Role, Tally};
 
@@ -33,10 +33,15 @@ pub struct World {
     pub load: f64,
     pub twins: Twins,
     pub tally: Tally,
+    /// Each step checks that no last copy was destroyed. That suits runs in which no saved message is given up.
+    pub guards_copies: bool,
     /// How often a majority of the sender's disks was lost. What was accepted since then must be output.
     pub lost_sites: u32,
     /// For a story in which an operator gives up what they have seen.
     pub are_clients_away: bool,
+    pub are_producers_away: bool,
+    /// Data folders that the operator has taken out at some time. They count as copies.
+    pub shelf: Vec<SimDisk>,
     confirmed: u64,
     submitting: Call,
     producers: Option<Producers>,
@@ -73,8 +78,11 @@ impl World {
             load: 0.0,
             twins: Twins::default(),
             tally: Tally::default(),
+            guards_copies: false,
             lost_sites: 0,
             are_clients_away: false,
+            are_producers_away: false,
+            shelf: Vec::new(),
             confirmed: 0,
             submitting: Call::default(),
             producers: None,
@@ -107,11 +115,17 @@ impl World {
         self.now += STEP;
         let arrivals = self.back.take_arrivals(self.now, &mut self.dice);
         self.senders.step(self.now, &arrivals, &mut self.forward, &mut self.dice);
-        if !self.are_clients_away {
+        if !self.are_clients_away && !self.are_producers_away {
             self.produce()?;
         }
         let arrivals = self.forward.take_arrivals(self.now, &mut self.dice);
         self.receivers.step(self.now, &arrivals, &mut self.back, &mut self.dice);
+        if self.guards_copies {
+            let senders = self.senders.hosts.iter().map(|host| &host.disk);
+            let folders = self.receivers.hosts.iter().map(|host| &host.disk).chain(senders).chain(&self.shelf);
+            let anchors = self.senders.hosts.iter().map(|host| &host.anchor);
+            check_copies(folders, anchors, &self.checker, Some(self.lost_sites), self.confirmed)?;
+        }
         if self.are_clients_away {
             return Ok(());
         }
@@ -170,7 +184,17 @@ impl World {
         self.checker.is_drained() && self.twins.running() == 0 && is_read && is_sent
     }
 
+    /// The producers have been told to ask where they stand, and to send the rest again.
+    pub fn give_up_accepted(&mut self) {
+        (self.lost_sites, self.submitting.to) = (self.lost_sites + 1, None);
+    }
+
+    pub fn may_prune(&self) -> bool {
+        self.settings.keep_bytes.or(self.settings.keep_seconds).is_some() || self.senders.hosts[0].keeps_nothing
+    }
+
     fn produce(&mut self) -> Result<(), Violation> {
+        let may_prune = self.may_prune();
         if self.submitting.redial(self.now, &mut self.senders, &mut self.dice) {
             self.producers = Some(Producers::new(&self.checker, self.lost_sites));
         }
@@ -181,7 +205,6 @@ impl World {
         };
         let sender = endpoint.leader_mut().expect("the call would have ended");
         let answers = producers.collect(sender, &mut self.checker)?;
-        let may_prune = self.settings.keep_bytes.or(self.settings.keep_seconds).is_some();
         let server = Server { process: self.submitting.number, sender, store, answers, may_prune };
         self.twins.step(server, &mut self.dice, &mut self.tally)?;
         producers.step(sender, self.load, &mut self.checker, &mut self.dice, &mut self.tally)

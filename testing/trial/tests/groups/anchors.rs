@@ -188,3 +188,24 @@ fn a_site_that_returns_with_accepted_messages_stops_and_names_them() {
     overrule(world);
     assert_eq!(world.senders.report().unwrap().unsaved_lost, spans(first, first));
 }
+
+/// An old folder joins the session's generation only after its first batches, which may by then have failed to be read.
+#[test]
+fn a_read_error_makes_no_anchor_forget_what_was_saved() {
+    for delay in 0..40 {
+        let world = &mut running([1, 1]);
+        accept_unsaved(world);
+        restore::<Receiver>(world, &[SimDisk::default()]);
+        world.start_all();
+        world.receivers.hosts[0].disk.fail_reads(true);
+        world.followers[0].bears_read_errors = true;
+        world.run_for(delay * MOMENT / 40).unwrap();
+        world.forward.weather.is_blocked = false;
+        world.run_for(SECOND).unwrap();
+        assert_eq!(guests_counts(world).saved.seq, 1);
+
+        restore::<Receiver>(world, &[SimDisk::default()]);
+        world.senders.hosts[0].kill();
+        assert_eq!(stop(world), None, "{delay}");
+    }
+}

@@ -9,23 +9,31 @@ fn run(seed: u64) -> Tally {
 
 #[test]
 fn a_fixed_set_passes_and_reaches_the_rare_branches() {
-    let mut total = Tally::default();
-    (0..64).for_each(|seed| total.merge(&run(seed)));
+    let total = Tally::of_seeds(64, run);
     for event in [
         "backups restored over a folder",
         "bits flipped",
         "disks emptied",
         "disks rolled back",
+        "empty folders mistaken",
+        "foreign folders mistaken",
         "handovers",
         "handshakes replayed",
+        "lasting faults of minorities",
         "lasting faults",
         "lone ends grown",
         "members replaced",
+        "needless overrules",
+        "older folders mistaken",
+        "read errors on the only copy",
+        "read errors that pass",
         "receipts forged",
         "recoveries completed",
         "requests of several batches",
+        "rot beyond a minority",
         "runs that pruned",
         "seats excused",
+        "senders that keep nothing",
         "sites lost",
     ] {
         assert!(total.get(event) > 0, "{event}:\n{total}");
