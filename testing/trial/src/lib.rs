@@ -12,6 +12,7 @@ pub mod groups;
 mod host;
 mod keys;
 mod nemesis;
+mod plan;
 mod tally;
 mod trial;
 mod world;

@@ -4,17 +4,12 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use scree_log::SimDisk;
-use scree_stream::Settings;
 
 use crate::clients::{Expiry, Follower, Violation, require};
 use crate::groups::mishaps;
 use crate::nemesis::Nemesis;
+use crate::plan::{ATTENTION, CALM_MAX, STORM, draw_settings};
 use crate::{Dice, Tally, World};
-
-pub const STORM: Duration = Duration::from_secs(20);
-pub const CALM_MAX: Duration = Duration::from_secs(600);
-/// The chance, in each step, that the operator looks in.
-pub const ATTENTION: f64 = 0.04;
 
 pub fn run_trial(seed: u64) -> Result<Tally, Violation> {
     // The world has dice of its own, which must not roll the same.
@@ -35,19 +30,6 @@ pub fn run_trial(seed: u64) -> Result<Tally, Violation> {
     world.tally.add("messages", world.checker.output());
     world.tally.merge(&mishaps::play(seed, [1, 1])?);
     Ok(world.tally)
-}
-
-/// Small enough that windows fill, segments roll and pruning bites.
-pub fn draw_settings(dice: &mut Dice) -> Settings {
-    let prunes = dice.random_bool(0.3);
-    Settings {
-        window_messages: 1 << dice.random_range(3..9),
-        segment_bytes: 1 << dice.random_range(9..15),
-        keep_bytes: (prunes && dice.random()).then(|| dice.random_range(0..20_000)),
-        keep_seconds: (prunes && dice.random()).then(|| dice.random_range(0..8)),
-        readers: prunes.then(|| "reader".to_owned()).into_iter().collect(),
-        ..Settings::default()
-    }
 }
 
 /// `violence` is the chance of a fault in each step.

@@ -16,7 +16,7 @@ use super::lasting::{self, Pick};
 use super::{End, World, read_again};
 use crate::clients::{Violation, require};
 use crate::nemesis::{Event, copy_file, rot, upset};
-use crate::trial::{ATTENTION, draw_settings};
+use crate::plan::{ATTENTION, draw_settings};
 use crate::{Dice, Role, Tally};
 
 /// A group does not wait for an operator then, and names what only those folders had.

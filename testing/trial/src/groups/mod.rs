@@ -16,7 +16,7 @@ pub use self::end::{End, Leader};
 use self::nemesis::{BULK_MESSAGES, BULK_PRODUCERS, Nemesis};
 pub use self::world::World;
 use crate::clients::{Follower, Violation, require};
-use crate::trial::{ATTENTION, CALM_MAX, STORM, draw_settings};
+use crate::plan::{ATTENTION, CALM_MAX, STORM, draw_settings};
 use crate::{Dice, Tally};
 
 const SHAPES: [[usize; 2]; 8] = [[3, 3], [3, 1], [1, 3], [5, 5], [3, 3], [5, 3], [3, 5], [1, 1]];
