@@ -13,12 +13,14 @@ Only a single receiver on a current folder, beside a single sender, was excused 
 
 ## Fix
 
-A full receiver serves what it has, and names no end, once it has all that either anchor has seen output.
+A full receiver serves what it has, and names no end, once it has all that either anchor has seen output. If its own anchors are lost or old, it goes by the
+sender, which now says how much can have been saved also to an old folder.
 
 ## Test
 
-`a_restored_receiver_serves_its_readers_once_it_is_as_full_as_it_was` in `recovery/pruning.rs`.
+`a_restored_receiver_serves_its_readers_once_it_is_as_full_as_it_was` in `recovery/pruning.rs`, and the two that follow it.
 
 ## Cost
 
-None. One that lacks saved messages, or has lost its anchor, still holds its readers, and so does a group whose logs are old. It needs more room.
+None. One that may lack saved messages still holds its readers, as is promised of an old disk. That takes a sender that has restarted too, since a running
+one hands over its checkpoint. A reader with `allow_behind` can confirm, which makes room.

@@ -24,7 +24,6 @@ None. A backup with a gap that has the sender's very last commit is just like a 
 **Attacked.** The tester's case passes. So did 43 restores of backups with up to two files taken out, in and after outages, some with kills in the recovery: a numbered producer's messages all came out once and in order.
 On a standby with a new anchor such a backup still stops both ends as damaged, where an empty folder goes on (3 of 3). No anchor there shows it to be a backup.
 
-**Open:** a standby on such a backup stops too, and names the remedy (`a_standby_goes_on_from_a_backup_with_a_gap...` is expected to fail). Its anchor has seen nothing, so its folder is just a kept disk
-that was moved and has lost a file. To go on would delete accepted messages there, and no anchor could name them.
-The receiver cannot tell either, since it has seen none of them. A tag that is not on the last segment would show many slow backups, but not this one, and also a kept folder that has lost it. That was not built.
-By its files, a storm met the same stop in a sender that had lost its anchor.
+**That stop has to stay.** A new anchor has seen nothing, so the folder is just a kept disk that was moved and has lost a file. To go on would give up
+accepted messages that the missing file can bring back. But the remedy was to empty the folder, which also gave up the intact ones before the gap, unnamed.
+An overrule now cuts at the gap and names the rest as `unsaved_lost`. `a_standby_goes_on_from_a_backup_with_a_gap...` tries both remedies.

@@ -23,12 +23,11 @@ A start moves the checkpoint on to a later milestone, if the seams show that the
 
 Two more copies of the checkpoint on disk, written in the background once in 256 MiB by default. Speed was not measured. Earlier programs ignore the files.
 What the backup has beyond its own checkpoint is hidden unless its marks tie it to the later log. Restore into an empty folder to get that.
-A start still reads it all if both copies of the milestone are damaged, or if the disk is too full to move on to it.
-`a_backup_over_a_long_log_takes_no_more_memory_although_both_copies...` shows the first, and is expected to fail. It takes the anchor too, since a sender otherwise goes on from its saved mark.
+A start still reads it all if the disk is too full to move on to the milestone.
 
-Four ways to mend that were weighed, and none was built. The damaged milestone's name does not say of which history its position is, so trusting it could call a backup's unsent messages saved.
-Taking all but the last window for saved goes wrong in the same way once the window has been lowered. Leaving the middle unread would stop the only copy as damaged, and refusing the start would stop one that has the memory.
-What would be sound is a backlog that reads its batches from the log as it sends them.
+If both copies of the milestone are damaged, its name does not say of which history its position is. Trusting it could call a backup's unsent messages saved. Such a start
+used to read the whole log. It now refuses as below, and an operator who has the memory can raise `window_bytes`
+(`a_backup_over_a_long_log_takes_no_more_memory_although_both_copies...`).
 
 If the backup is of another stream or history, and over `window_bytes` lie between its checkpoint and the milestone, the start now refuses and says to restore into an empty folder.
 Either history may be the true one, so it does not choose (`a_backup_of_another_stream_over_a_long_log_is_not_read_into_memory`, which failed before).

@@ -185,7 +185,15 @@ fn serve<R: Role>(
         reloaded.reload(config, identity, &stream, &mesh_endpoint)
     })?;
     let crowding = kafka.as_ref().map(Kafka::crowding).unwrap_or_default();
-    let watch = Watch::new(papers.clone(), driver.clone(), exclusions.clone(), reloader.clone(), crowding, config)?;
+    let watch = Watch::new(
+        papers.clone(),
+        driver.clone(),
+        exclusions.clone(),
+        reloader.clone(),
+        crowding,
+        store.log().clone(),
+        config,
+    )?;
     let (node, config, access) = (config.node, config.endpoint()?, papers.access.clone());
     let api = watch.add_grpc_services(api)?;
     let admin = Admin::new(watch.clone(), driver.clone(), exclusions.clone(), papers.clone());

@@ -5,6 +5,10 @@ use std::io::{self, ErrorKind};
 use crate::segment::{Segment, SegmentId};
 use crate::{Cursor, Files, Log, Record, Sought, Span, Writer};
 
+/// Two days at the rated load.
+const LISTED_FILES_MAX: usize = 110_000;
+const GLANCED_FILES: usize = 1024;
+
 impl Log {
     /// The writer's record that contains `position`, even if it is hidden. That is quick at either end of a file.
     pub fn record_of(&self, writer: Writer, position: u64) -> io::Result<Sought> {
@@ -37,6 +41,8 @@ impl Log {
         let segments: Vec<Segment> = self.index().range(SegmentId::new(first, 0)..).take(count).cloned().collect();
         for segment in segments.iter().filter(|segment| segment.sealed) {
             match self.disk().open_to_read(&segment.sealed_name()).and_then(|file| file.size()) {
+                // A crash has cut its sealing short, and no limit counts the rest. The next start tries again.
+                Ok(size) if size > segment.bytes && !segment.is_aside => drop(self.trim(segment)),
                 Ok(size) if size >= segment.bytes => {}
                 Err(error) if error.kind() == ErrorKind::PermissionDenied => return Err(error),
                 _ => Cursor::of_writer(self, segment.id.writer()).survey(segment.span(), |_| Ok(()))?,
@@ -55,6 +61,16 @@ impl Log {
             Cursor::of_writer(self, segment.id.writer()).survey(segment.span(), |_| Ok(()))?;
         }
         Ok(())
+    }
+
+    /// The same for somebody who waits. Of a folder that takes seconds to list, it opens the files at both ends.
+    pub fn glance_at_files(&self) -> io::Result<()> {
+        match self.newest_first().nth(GLANCED_FILES - 1).filter(|_| self.files() > LISTED_FILES_MAX) {
+            Some(recent) => {
+                [1, recent.id.first].iter().try_for_each(|&it| self.check_access(it, GLANCED_FILES).map(drop))
+            }
+            None => self.notice_missing_files(),
+        }
     }
 
     /// Looks again at the first damage within `span` that no other segment makes up for, since read errors can pass.

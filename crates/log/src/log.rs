@@ -431,8 +431,8 @@ impl Log {
         kept.filter(|_| old.is_aside).map_or(Ok(()), |kept| self.trim(&kept))
     }
 
-    /// For a file that was aside, and still has the size of a spare. Its name must vouch for its last records first.
-    fn trim(&self, sealed: &Segment) -> io::Result<()> {
+    /// For a file that still has the size of a spare. Its name must vouch for its last records first.
+    pub(crate) fn trim(&self, sealed: &Segment) -> io::Result<()> {
         self.disk().sync()?;
         or_if_gone(self.disk().open(&sealed.sealed_name()).and_then(|file| file.truncate(sealed.bytes)), ())
     }

@@ -78,6 +78,8 @@ pub const SCRUB_LISTED_FILES: usize = 500;
 pub const SCRUB_OPENED_FILES: usize = 1024;
 /// It also reads this much at the top rate, which takes 3 s, before the log counts as a copy.
 pub const SCRUB_PROOF_BYTES: usize = 256 << 20;
+/// A pass stores its place after this many tendings, so that restarts do not keep it from the end of a long log.
+pub const SCRUB_PLACE_SLICES: u32 = 30;
 /// Tendings without scrubbing between two passes, or a short log would be read without end.
 pub const SCRUB_REST: u32 = 300;
 /// Tendings between two passes through the sender's ring.
@@ -138,6 +140,8 @@ pub const ANCHORED_INCARNATIONS_MAX: usize = 24;
 pub const CLAIMS_MAX: usize = 10_000;
 /// A sender that has had a session leaves one that outbids it this long to finish its handshake.
 pub const TAKEOVER_PATIENCE: Duration = Duration::from_secs(5);
+/// A receiver leaves the sender that it had this long to come back, before it tells readers that another has stopped.
+pub const RETURN_PATIENCE: Duration = Duration::from_secs(2);
 /// The shortest and the longest wait of a sender that has been outbid.
 pub const BID_BACKOFF_MIN: Duration = Duration::from_millis(100);
 pub const BID_BACKOFF_MAX: Duration = Duration::from_secs(80);

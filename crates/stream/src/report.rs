@@ -120,8 +120,8 @@ pub enum Stop {
     Lost { first: u64, last: u64 },
     #[error(
         "the sender's log is damaged {}, which the receiver lacks; if read errors were the cause, restart it; \
-         to give them up, so that producers resend, see that the receiver misses nothing older, \
-         and then empty the sender's data folder and run `scree reinstate --overrule` there",
+         put back any file that is missing, or to give up its messages from there on, so that producers resend, stop it \
+         and run `scree reinstate --overrule` there",
         extent_of_damage(*first, *last)
     )]
     Damaged { first: u64, last: u64 },
@@ -167,9 +167,20 @@ pub enum Stop {
          producers must resend them, stop it and run `scree reinstate --overrule`"
     )]
     AcceptedMissing { first: u64, last: u64 },
+    #[error(
+        "the {}'s disk gave read errors at its start, which may hide the only copy of saved messages from position \
+         {first} on; mend that disk and restart it; see \"Saved messages unreadable\" in docs/operations.md",
+        if *is_senders { "sender" } else { "receiver" }
+    )]
+    Unreadable { is_senders: bool, first: u64 },
 }
 
 impl Stop {
+    /// Whether it says that no disk has some saved messages. Only logs that were read to their ends can prove that.
+    pub(crate) fn denies_saved(self) -> bool {
+        matches!(self, Stop::Outdated | Stop::Lost { .. })
+    }
+
     /// Another machine has this end. Relays cannot tell two holders of one key apart, so this one is to leave the mesh.
     pub fn is_dismissal(self) -> bool {
         matches!(self, Stop::Fenced | Stop::Displaced | Stop::OtherAnchor)

@@ -134,8 +134,8 @@ pub enum Verdict {
 /// How far the stream can have got before this session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Extent {
-    /// Readers are held until the receiver has this. No producer has been told that more is saved.
-    pub due: u64,
+    /// No producer has been told that more is saved.
+    pub saved_max: u64,
     /// No reader has seen more.
     pub head: u64,
     /// The receiver's folder is seen to be old. It joins this generation only once it has all up to `head`.
@@ -146,6 +146,13 @@ pub struct Extent {
     pub output: Tip,
     pub reused: Option<Reused>,
     pub requires_bookmarks: bool,
+}
+
+impl Extent {
+    /// Readers are held until the receiver has this, unless it takes them to make room. An old folder catches up in full.
+    pub fn due(self) -> u64 {
+        if self.is_far_old { self.head } else { self.saved_max }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

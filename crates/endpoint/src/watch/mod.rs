@@ -29,6 +29,7 @@ use crate::access::Handles;
 use anyhow::Result;
 use scree_api::v1::{DESCRIPTORS, receiver_server, sender_server};
 use scree_base::NodeId;
+use scree_log::Log;
 use scree_mesh::{MeshEndpoint, Survey};
 use scree_net::Handle;
 use scree_node::census::{Census, Turnout};
@@ -128,6 +129,7 @@ impl<R: Role> Watch<R> {
         exclusions: Exclusions,
         reloader: reload::Handle,
         kafka_crowding: Crowding,
+        log: Log,
         config: &Config,
     ) -> Result<Arc<Watch<R>>> {
         let (endpoint, anchor) = (config.endpoint()?, anchor_path(config)?);
@@ -160,7 +162,7 @@ impl<R: Role> Watch<R> {
             evidence: None.into(),
             driver,
             exclusions,
-            probe: Probe::start(endpoint.data.clone(), Some(anchor), move || noted.note_again())?,
+            probe: Probe::start(log, endpoint.data.clone(), Some(anchor), move || noted.note_again())?,
             has_fast_router: endpoint.mesh.fast_router,
             census: Census::new(reloader.clone()).into(),
             reloader,

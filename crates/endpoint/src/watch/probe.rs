@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use rustix::fs::{Advice, Mode, OFlags};
 use rustix::io::Errno;
+use scree_log::{Log, Spans};
 use tokio::sync::watch;
 
 const PROBE_GAP: Duration = Duration::from_secs(2);
@@ -23,25 +24,39 @@ pub struct Probe {
 
 #[derive(Clone)]
 pub struct Reading {
+    /// Of the last probe that somebody has asked for.
     began_at: Instant,
     pub taken_at: Instant,
     pub free_bytes: Option<u64>,
     pub failure: Option<String>,
     /// The anchor's folder has been on another file system than at the start. Each may then lack some of its notes.
     pub has_anchor_moved: bool,
+    /// What the log's files are known to lack.
+    pub damaged: Spans,
 }
 
 impl Probe {
     /// `tend` is called after each round, and may block on those disks.
-    pub fn start(data: PathBuf, anchor: Option<PathBuf>, tend: impl Fn() + Send + 'static) -> io::Result<Probe> {
+    pub fn start(
+        log: Log,
+        data: PathBuf,
+        anchor: Option<PathBuf>,
+        tend: impl Fn() + Send + 'static,
+    ) -> io::Result<Probe> {
         let now = Instant::now();
-        let reading =
-            Reading { began_at: now, taken_at: now, free_bytes: None, failure: None, has_anchor_moved: false };
+        let reading = Reading {
+            began_at: now,
+            taken_at: now,
+            free_bytes: None,
+            failure: None,
+            has_anchor_moved: false,
+            damaged: Spans::default(),
+        };
         let ((sender, readings), home) = (watch::channel(reading), anchor.as_deref().and_then(device));
         let (wake, wakes) = mpsc::sync_channel(1);
         thread::Builder::new()
             .name("probe".into())
-            .spawn(move || run(&sender, &wakes, &data, anchor.as_deref(), home, tend))?;
+            .spawn(move || run(&sender, &wakes, (&log, &data), anchor.as_deref(), home, tend))?;
         Ok(Probe { readings, wake })
     }
 
@@ -60,26 +75,38 @@ impl Probe {
 fn run(
     readings: &watch::Sender<Reading>,
     wakes: &mpsc::Receiver<()>,
-    data: &Path,
+    (log, data): (&Log, &Path),
     anchor: Option<&Path>,
     home: Option<u64>,
     tend: impl Fn(),
 ) {
     let (mut file, mut has_anchor_moved, mut tend_at) = (None, false, Instant::now());
+    let (mut began_at, mut is_asked) = (readings.borrow().began_at, false);
     loop {
-        let began_at = Instant::now();
+        let now = Instant::now();
         let free_bytes = rustix::fs::statvfs(data).ok().map(|disk| disk.f_bavail * disk.f_frsize);
         readings.send_modify(|reading| reading.free_bytes = free_bytes);
         // A file that is kept open would stop an operator from making the anchor's disk read-only.
-        let failure = fault(data, &mut file).or_else(|| fault(anchor?, &mut None));
+        let mut failure = fault(data, &mut file).or_else(|| fault(anchor?, &mut None));
+        if is_asked {
+            began_at = now;
+            failure = failure.or_else(|| fault_in(data, log.glance_at_files()));
+        }
         has_anchor_moved |= home.zip(anchor.and_then(device)).is_some_and(|(home, present)| home != present);
-        readings.send_replace(Reading { began_at, taken_at: Instant::now(), free_bytes, failure, has_anchor_moved });
-        if tend_at <= began_at {
+        readings.send_replace(Reading {
+            began_at,
+            taken_at: Instant::now(),
+            free_bytes,
+            failure,
+            has_anchor_moved,
+            damaged: log.unmended(),
+        });
+        if tend_at <= now {
             tend();
-            tend_at = began_at + PROBE_GAP;
+            tend_at = now + PROBE_GAP;
         }
         thread::sleep(PROBE_GAP_MIN);
-        wakes.recv_timeout(PROBE_GAP).ok();
+        is_asked = wakes.recv_timeout(PROBE_GAP).is_ok();
     }
 }
 
@@ -88,7 +115,11 @@ fn device(folder: &Path) -> Option<u64> {
 }
 
 fn fault(folder: &Path, kept: &mut Option<File>) -> Option<String> {
-    write(folder, kept).err().filter(is_fault).map(|error| format!("{error} in {}", folder.display()))
+    fault_in(folder, write(folder, kept))
+}
+
+fn fault_in(folder: &Path, outcome: io::Result<()>) -> Option<String> {
+    outcome.err().filter(is_fault).map(|error| format!("{error} in {}", folder.display()))
 }
 
 /// The file has no name, so no backup sees it. Where there can be no such file, the folder is synced instead.

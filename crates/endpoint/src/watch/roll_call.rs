@@ -89,6 +89,14 @@ impl<R: Role> Watch<R> {
     async fn fresh_profile(&self, term: u64, due: u64) -> Option<Profile> {
         let deadline = Instant::now() + CATCH_UP_WAIT_MAX;
         self.probe.take_anew().await;
+        // The next tending tells the stream of any file that the probe has found gone.
+        loop {
+            let damaged = self.probe.read().damaged;
+            if !self.driver.inspect(|role, _| role.leadership().seated.counts_on(&damaged)) {
+                break;
+            }
+            sleep(LOOK_GAP).await;
+        }
         while self.synced_through() < due && Instant::now() < deadline {
             sleep(LOOK_GAP).await;
         }

@@ -116,6 +116,22 @@ fn harm_a_file_and_lose_the_other_copy(harm: fn(&fs::File) -> std::io::Result<()
 }
 
 #[test]
+fn files_that_go_under_a_running_end_are_back_at_the_next_good_status() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| stream.segment_bytes = 1 << 16);
+    mesh.start_all();
+    (0..5).for_each(|round| drop(mesh.succeed("send", &lines(1000 * round + 1..=1000 * round + 1000))));
+    for (asked, emptied) in [("sender", "receiver"), ("receiver", "sender")] {
+        mesh.await_ok(&[asked]);
+        segments(&mesh, emptied).iter().for_each(|file| fs::remove_file(file).unwrap());
+        mesh.await_ok(&[asked]);
+        mesh.signal(emptied, Signal::STOP);
+        assert!(mesh.holds(emptied, 1), "the {emptied} has no copy");
+        mesh.signal(emptied, Signal::CONT);
+    }
+}
+
+#[test]
 fn a_listed_address_that_does_not_answer_is_a_warning() {
     let mesh = Mesh::running();
     mesh.await_ok(&["sender"]);

@@ -377,6 +377,10 @@ impl Backfiller {
         self.holes.around(end).map_or(end, |hole| hole.first - 1)
     }
 
+    pub fn counts_on(&self, spans: &Spans) -> bool {
+        !self.inventory.held.within(spans).is_empty()
+    }
+
     /// Pruning waits for a named reader that has a hole ahead.
     pub fn has_unconfirmed_holes(&self) -> bool {
         self.first_unconfirmed_hole().is_some()

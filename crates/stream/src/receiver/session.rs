@@ -1,13 +1,14 @@
 //! The receiver's course through one session: grant it, hear the sender's verdict, then take its items.
 
-use scree_base::NodeId;
+use scree_base::{Instant, NodeId};
 
-use super::Receiver;
 use super::gate::Gate;
 use super::ledger::Ledger;
+use super::{Receiver, Target};
 use crate::batch::Batch;
 use crate::inbox::{Broken, Inbox};
 use crate::job::Kinship;
+use crate::limits::RETURN_PATIENCE;
 use crate::recovery::admission::Assurance;
 use crate::recovery::tenure::{Handoff, Leg, Tenure};
 use crate::transfer::Assembly;
@@ -32,6 +33,8 @@ pub struct SessionState {
     pub far_stop: Option<Stop>,
     /// Another machine has served this folder since that one, and may be heard at any time. So readers are never told.
     pub is_stray: bool,
+    /// Until then the sender of this incarnation's last session may still come back, so they are not told either.
+    pub spares_readers_until: Option<Instant>,
     /// Once the sender has opened it.
     extent: Option<Extent>,
     /// The sender's count in the echo.
@@ -46,7 +49,12 @@ enum Handover {
 }
 
 impl Receiver {
-    pub(super) fn handle_standing(&mut self, standing: Standing, Speaker { stream, holder, .. }: Speaker) {
+    pub(super) fn handle_standing(
+        &mut self,
+        now: Instant,
+        standing: Standing,
+        Speaker { stream, holder, .. }: Speaker,
+    ) {
         self.follow_leg(standing.session);
         let Some(session_state) =
             self.session_state.as_mut().filter(|session_state| session_state.leg.session() == standing.session)
@@ -63,6 +71,8 @@ impl Receiver {
         if holder.is_group() && self.anchoring.state.generation == session_state.claim.generation() {
             self.anchoring.state.partner = Some(holder);
         }
+        let first = self.ledger.position() + 1;
+        let unreadable = (first <= self.unread_through).then_some(Stop::Unreadable { is_senders: false, first });
         match standing.verdict {
             Verdict::Behind { partial, saved, is_pairing_chosen }
                 if matches!(session_state.handover, Handover::Unasked) =>
@@ -72,6 +82,8 @@ impl Receiver {
             }
             Verdict::Behind { .. } => {}
             Verdict::Rewind => self.rewind(),
+            Verdict::GiveUp if unreadable.is_some() => session_state.stop = unreadable,
+            Verdict::Stopped(stop, _) if stop.denies_saved() && unreadable.is_some() => session_state.stop = unreadable,
             Verdict::GiveUp => {
                 self.ledger.queue_giving_up();
                 self.end_session();
@@ -83,7 +95,7 @@ impl Receiver {
                 self.join_generation_if_whole();
                 if extent.is_far_old {
                     // The folder may catch up before this session is anchored, and the next will not find it old.
-                    self.target = self.target.and(Some(extent));
+                    self.target = self.target.and(Some(Target::of(extent)));
                     if extent.has_far_forgotten || !self.has_anchored_refusals {
                         self.backfiller.yield_refusals(standing.holdings.refusals_version);
                     }
@@ -109,7 +121,10 @@ impl Receiver {
                 // The generations of two streams say nothing of each other.
                 let is_overtaken = session_state.claim.anchor < latest && stop != Stop::OtherStream;
                 session_state.is_stray = is_overtaken && !self.anchoring.lineage.is_old(Lineage::default());
-                session_state.far_stop = Some(stop);
+                let is_newcomer = self.target.is_some() && session_state.claim.ballot.epoch > self.gate.agreed_epoch();
+                if session_state.far_stop.replace(stop).is_none() && is_newcomer {
+                    session_state.spares_readers_until = Some(now + RETURN_PATIENCE);
+                }
                 self.target.take_if(|_| matches!(stop, Stop::Outdated | Stop::Unvouched) && !session_state.is_stray);
                 shown.into_iter().for_each(|shown| self.anchoring.state.overrule.note_stop(shown));
                 self.backfiller.end_agreement();
@@ -128,8 +143,8 @@ impl Receiver {
         }
         self.anchoring.state.confirm();
         self.anchoring.state.note_senders_demand(extent.requires_bookmarks);
-        let Extent { due, head, .. } = self.target.filter(|_| !extent.is_far_old).unwrap_or(extent);
-        self.target = Some(Extent { due: due.min(extent.head), head: head.min(extent.head), ..extent });
+        let Target { due, head, .. } = self.target.filter(|_| !extent.is_far_old).unwrap_or(Target::of(extent));
+        self.target = Some(Target { due: due.min(extent.head), head: head.min(extent.head), last: extent });
     }
 
     pub(super) fn join_generation_if_whole(&mut self) {
@@ -137,6 +152,7 @@ impl Receiver {
             && (!extent.is_far_old || self.ledger.synced().is_some_and(|synced| synced.mark.position >= extent.head))
         {
             self.anchoring.join(claim.generation());
+            self.unread_through = 0;
         }
     }
 
@@ -288,6 +304,7 @@ impl Receiver {
             stop: None,
             far_stop: None,
             is_stray: false,
+            spares_readers_until: None,
             extent: None,
             asked: 0,
         });
@@ -338,7 +355,12 @@ impl Receiver {
             confirmed: self.backfiller.confirmed,
             limits: self.backfiller.receivers_limits,
             holds_pruning: self.backfiller.cleared_through == 0 && are_readers_waiting,
-            remark: self.backfiller.stop().or(session_state.stop).map_or(inquiry, Remark::Stop),
+            remark: self
+                .backfiller
+                .stop()
+                .or(session_state.stop)
+                .or(session_state.far_stop)
+                .map_or(inquiry, Remark::Stop),
             partial: session_state.partial,
             probed: session_state.inbox.probed(),
             holdings: self.backfiller.holdings(),

@@ -157,12 +157,19 @@ impl Meeting {
         self.orders().any(|order| order.kept_through < first && order.releases == [Release::Saved; 2])
     }
 
+    /// The same for the sender's unsaved messages.
+    pub fn gives_up_unsaved_from(&self, first: u64) -> bool {
+        let covers = |order: Order| order.kept_through < first && order.releases == [Release::Accepted; 2];
+        self.output_through() < first && self.orders().any(covers)
+    }
+
     /// What an overrule of `stop` would accept, if anything.
     pub fn shown_by(&self, stop: Stop) -> Option<Shown> {
         let kept = self.logs_end.min(self.output_through());
         let before = |first: u64| kept.min(first.saturating_sub(1));
         let (release, kept_through) = match stop {
             Stop::Outdated => (Release::Saved, kept),
+            Stop::Unreadable { .. } => (Release::Nothing, kept),
             Stop::Unvouched => (Release::Unseen, self.logs_end),
             Stop::AcceptedMissing { first, .. } => {
                 (Release::Accepted, first.saturating_sub(1).clamp(kept, self.logs_end))
@@ -266,13 +273,15 @@ impl Meeting {
         }
     }
 
+    /// Whether the anchors of a receiver's group know all that it has output.
+    pub fn is_receiver_anchored(&self) -> bool {
+        self.receiver.assurance == Assurance::Anchored && self.receiver.output.position >= self.sender.output.position
+    }
+
     /// A group that has forgotten still knows where the stream ended, if its members have kept their anchors.
     fn is_end_known(&self) -> bool {
-        let Meeting { sender, receiver, .. } = self;
-        let is_sender_sure = !self.has_sender_forgotten() || sender.assurance == Assurance::Anchored;
-        let is_receiver_anchored =
-            receiver.assurance == Assurance::Anchored && receiver.output.position >= sender.output.position;
-        self.is_vouched_for() || is_sender_sure && (!self.has_receiver_forgotten() || is_receiver_anchored)
+        let is_sender_sure = !self.has_sender_forgotten() || self.sender.assurance == Assurance::Anchored;
+        self.is_vouched_for() || is_sender_sure && (!self.has_receiver_forgotten() || self.is_receiver_anchored())
     }
 
     fn orders(&self) -> impl Iterator<Item = Order> {

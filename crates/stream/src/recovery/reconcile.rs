@@ -77,7 +77,8 @@ pub fn plan(own: History, far: Far, meeting: &Meeting) -> Result<Plan, Stop> {
         && own.writer_epochs.is_some_and(|writer_epochs| writer_epochs.are_silent_on(position));
     // Only an operator can vouch for such a log, and does so for its last write too, which may be the only copy.
     let is_vouched_for = is_too_old && far.reach <= position;
-    let plan = reconcile(own, Far { has_unconfirmed_tail: far.has_unconfirmed_tail && !is_vouched_for, ..far });
+    let plan =
+        reconcile(own, Far { has_unconfirmed_tail: far.has_unconfirmed_tail && !is_vouched_for, ..far }, meeting);
     if let Err(Stop::BothEmpty | Stop::OtherStream) = plan {
         return plan;
     }
@@ -120,7 +121,7 @@ fn extend(mut writer_epochs: WriterEpochs, start: Mark, batches: &[Batch]) -> (W
     (writer_epochs, end)
 }
 
-fn reconcile(own: History, far: Far) -> Result<Plan, Stop> {
+fn reconcile(own: History, far: Far, meeting: &Meeting) -> Result<Plan, Stop> {
     let (start, plan) = match (own.saved, far.receipt) {
         (None, None) => return Err(Stop::BothEmpty),
         (None, Some(receipt)) => (receipt.mark, Plan::Adopt { cut_after: None }),
@@ -135,7 +136,7 @@ fn reconcile(own: History, far: Far) -> Result<Plan, Stop> {
             Err(Stop::OnlyCopyDamaged { first, last })
         }
         // A backup can miss a file that is being sealed. It is no worse than an empty folder for that.
-        Err(Stop::Damaged { .. }) if far.is_newer => Ok(match plan {
+        Err(Stop::Damaged { first, .. }) if far.is_newer || meeting.gives_up_unsaved_from(first) => Ok(match plan {
             Plan::Adopt { cut_after: Some(_) } => plan,
             _ => Plan::Adopt { cut_after: Some(own.end_from(start)) },
         }),
@@ -165,6 +166,12 @@ impl<'a> History<'a> {
     pub fn end(self) -> u64 {
         let last = self.batches.last().map(|batch| batch.end).or(self.saved.map(|saved| saved.mark));
         last.map_or(0, |mark| mark.position).max(self.reach)
+    }
+
+    /// What it may have had after `position`. Of an end that read errors hide, only the first position can be named.
+    pub fn beyond(self, position: u64) -> Span {
+        let reach = if self.reach == u64::MAX { position + 1 } else { self.reach };
+        Span::new(position + 1, History { reach, ..self }.end())
     }
 
     /// Whether the batches that follow on from the saved mark are seen to be of another history than `far`.

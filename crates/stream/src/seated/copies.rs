@@ -1,5 +1,7 @@
 //! What it takes to learn whether every copy of the stream is sound.
 
+use scree_log::Spans;
+
 use super::{Place, Seated};
 use crate::backfill::{Backfiller, Query};
 use crate::endpoint::Machine;
@@ -25,6 +27,11 @@ impl<E: Machine> Seated<E> {
     /// How many saved messages this member has yet to be backfilled with. `None` until it knows.
     pub fn missing_here(&self) -> Option<u64> {
         self.replica()?.backfiller().missing_here()
+    }
+
+    /// Whether the report takes any of these positions for held.
+    pub fn counts_on(&mut self, spans: &Spans) -> bool {
+        self.backfiller_mut().counts_on(spans)
     }
 
     fn backfiller_mut(&mut self) -> &mut Backfiller {

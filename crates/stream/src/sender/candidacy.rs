@@ -7,7 +7,7 @@ use scree_base::{Incarnation, Instant};
 use crate::Stop;
 use crate::job::Term;
 use crate::limits::{BID_BACKOFF_MAX, BID_BACKOFF_MIN, TAKEOVER_PATIENCE};
-use crate::wire::{Ballot, Claim, Generation, Grant, IncarnationId, ReceiverStatus, Session};
+use crate::wire::{Ballot, Claim, Generation, Grant, IncarnationId, ReceiverStatus, Remark, Session};
 
 pub struct Candidacy {
     incarnation: Incarnation,
@@ -102,6 +102,12 @@ impl Candidacy {
             let is_overtaken = self.turn > 0 && status.granted.is_some();
             let wait = if is_overtaken { self.backoff.max(TAKEOVER_PATIENCE) } else { self.backoff };
             (self.bid_at, self.backoff) = (Some(now + wait), BID_BACKOFF_MAX.min(4 * wait));
+        }
+        // A rival that has stopped has no handshake left to finish.
+        let has_rival_stopped = rival.is_some_and(|rival| rival.epoch == self.rival_epoch)
+            && status.grant.as_ref().is_some_and(|grant| matches!(grant.remark, Remark::Stop(_)));
+        if has_rival_stopped && self.has_served() && !is_other_stream {
+            self.bid_at = self.bid_at.map(|at| at.min(now + BID_BACKOFF_MIN));
         }
         match status.grant.clone().filter(|_| status.promised == self.own_ballot()) {
             Some(grant) if Some(grant.session) == session => {

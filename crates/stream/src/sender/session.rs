@@ -150,6 +150,13 @@ impl SessionState {
         self.meeting.shown_by(self.stop()?)
     }
 
+    /// Read errors may hide this end's log from `first` on.
+    pub fn note_unread(&mut self, first: u64) {
+        if self.stop().is_some_and(Stop::denies_saved) {
+            self.phase = Phase::Stopped(Stop::Unreadable { is_senders: true, first });
+        }
+    }
+
     pub fn standing(
         &self,
         backfiller: &Backfiller,
@@ -257,9 +264,9 @@ impl Sender {
     pub(super) fn resume(&mut self, handoff: Handoff) {
         let (AnchorState { output, reused, .. }, head) = (self.anchoring.state, self.backlog.synced_position());
         // The receiver has all that was saved, so its readers need not wait for the backlog.
-        let (due, requires_bookmarks) = (0, self.requires_bookmarks());
+        let (saved_max, requires_bookmarks) = (0, self.requires_bookmarks());
         let extent =
-            Extent { due, head, is_far_old: false, has_far_forgotten: false, output, reused, requires_bookmarks };
+            Extent { saved_max, head, is_far_old: false, has_far_forgotten: false, output, reused, requires_bookmarks };
         self.session_state = Some(SessionState {
             is_anchored: true,
             is_confirmed: true,
@@ -455,7 +462,7 @@ impl Sender {
     pub(super) fn seek_clearance(&mut self) {
         let Some(session_state) = &mut self.session_state else { return };
         let may_need_room = !session_state.is_anchored && self.commits.failure().is_some();
-        if matches!(session_state.phase, Phase::Open(extent, _) if may_need_room || session_state.position() >= Some(extent.due))
+        if matches!(session_state.phase, Phase::Open(extent, _) if may_need_room || session_state.position() >= Some(extent.due()))
         {
             session_state.clearance.ask_if_due(self.backfiller.prunable_through(), &mut self.asked);
         }
@@ -502,7 +509,8 @@ impl Sender {
                 *phase = Phase::Stopped(Stop::Forked { position });
                 return Ok(());
             }
-            let terms = match meeting.admit(&outline(&checkpoint, &self.backlog.following(checkpoint.mark), *far)) {
+            let log = outline(&checkpoint, &self.backlog.following(checkpoint.mark), *far);
+            let terms = match meeting.admit(&log) {
                 Ok(terms) => terms,
                 Err(stop) => {
                     *phase = Phase::Stopped(stop);
@@ -514,6 +522,11 @@ impl Sender {
                 // The next leader must not miss what this one drops, so it is named first.
                 terms.unsaved_lost.into_iter().for_each(|span| self.given_up.unsaved_lost.insert(span));
                 self.anchoring.state.accepted = Tip::default();
+            }
+            // A new anchor has not seen them, so no later session would name them.
+            let cut_off = self.backlog.history().beyond(log.head);
+            if cut_after == Some(log.head) && meeting.gives_up_unsaved_from(cut_off.first) {
+                self.given_up.unsaved_lost.insert(cut_off);
             }
             // The receiver may have lost them, so that these are the last copy.
             let history = self.backlog.history();
@@ -576,10 +589,15 @@ impl Sender {
     fn open_session(&mut self, session_state: &SessionState, is_offered: bool) -> Result<Phase, Stop> {
         let (terms, SessionState { far, meeting, .. }) = (self.admit(session_state)?, session_state);
         let is_far_old = is_offered || far.has_gone_back || meeting.receiver.lineage.lags(meeting.sender.lineage);
-        // The anchor may have been lost, so an earlier incarnation may have reported all that is on this disk. And a
-        // receiver whose disk is old is to catch up in full before it answers.
         let head = self.backlog.synced_position();
-        let due = if self.intake.is_none() || is_far_old { head } else { self.backlog.saved_position() };
+        let is_anchored =
+            self.tenure.is_none() && meeting.covers_all_saved(terms.output.position) || meeting.is_receiver_anchored();
+        let saved_max = match self.intake {
+            Some(_) => self.backlog.saved_position(),
+            None if is_far_old && is_anchored => terms.output.position,
+            // The anchor may have been lost, so an earlier incarnation may have reported all that is on this disk.
+            None => head,
+        };
         if let Some(stream) = self.backlog.saved().map(|saved| saved.stream) {
             let opening = Revision { stream, generation: session_state.generation, term: 0, count: 0 };
             let first = opening.first_to_keep(self.revision, meeting, &terms);
@@ -593,7 +611,7 @@ impl Sender {
         let (state, group) = (&self.anchoring.state, self.tenure.as_ref().map(|tenure| tenure.introduction));
         let requires_bookmarks = self.requires_bookmarks()
             || state.bookmarks != Bookmarks::Waived && state.may_have_twin(group, meeting, session_state.predecessor);
-        let extent = Extent { due, head, is_far_old, has_far_forgotten, output, reused, requires_bookmarks };
+        let extent = Extent { saved_max, head, is_far_old, has_far_forgotten, output, reused, requires_bookmarks };
         Ok(Phase::Open(extent, terms.into()))
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::Instant;
-use scree_log::Disk;
+use scree_log::{Disk, Span, Spans};
 
 use super::kept::Kept;
 use crate::limits::{AGE_STAMPS, AGE_STEP_MAX, AGES_PERIOD_MAX, AGES_UNSYNCED_SHARE};
@@ -23,6 +23,8 @@ pub struct Ages {
     timeline: Timeline,
     /// The running time at this start.
     start_ms: u64,
+    /// How far the folder went then. The far end knows no better how old that is here.
+    found_through: u64,
     counted_until: Option<Instant>,
 }
 
@@ -46,12 +48,14 @@ impl Ages {
     pub fn open(disk: Arc<dyn Disk>, saved: u64) -> io::Result<Ages> {
         let kept = Kept::open_or_discard(disk, NAME)?;
         let timeline: Timeline = kept.get().cloned().unwrap_or_default();
-        let mut ages = Ages { kept, start_ms: timeline.running_ms, timeline, counted_until: None };
+        let mut ages =
+            Ages { kept, start_ms: timeline.running_ms, found_through: saved, timeline, counted_until: None };
         ages.cut_after(saved);
         Ok(ages)
     }
 
     pub fn cut_after(&mut self, position: u64) {
+        self.found_through = self.found_through.min(position);
         self.timeline.stamps.iter_mut().for_each(|stamp| stamp.position = stamp.position.min(position));
     }
 
@@ -69,9 +73,18 @@ impl Ages {
         stamps.iter().filter(|stamp| stamp.position > 0).map(age).collect()
     }
 
-    /// Takes the far end's age of a position wherever that is the greater, or a backfill would start them all anew.
-    pub fn merge(&mut self, far: &[Age], saved: u64, keep: Duration) {
-        let mut ages = [&self.list(), far].concat();
+    /// Takes the far end's ages of what this folder has missed, or a backfill would start them all anew.
+    ///
+    /// They make the folder's own messages older too. So the time since the last missed one is left out, in which this
+    /// end may have been down.
+    pub fn merge(&mut self, far: &[Age], held: &Spans, saved: u64, keep: Duration) {
+        let first = self.found_through + 1;
+        let lacked_through = held.gaps_in(Span::new(first, saved)).iter().next_back().map_or(0, |hole| hole.last);
+        let missed = Span::new(first, if first == 1 { u64::MAX } else { lacked_through });
+        let far = || far.iter().filter(|age| missed.contains(age.position));
+        let down_ms = far().map(|age| age.ms).min().filter(|_| first > 1).unwrap_or(0);
+        let mut ages = self.list();
+        ages.extend(far().map(|&age| Age { ms: age.ms - down_ms, ..age }));
         ages.sort_by_key(|age| Reverse(age.ms));
         let running_ms = self.timeline.running_ms.max(ages.first().map_or(0, |oldest| oldest.ms));
         self.start_ms += running_ms - self.timeline.running_ms;

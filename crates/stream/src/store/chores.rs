@@ -54,7 +54,7 @@ pub struct Chores {
 impl Chores {
     pub fn new(node: NodeId, log: &Log, settings: &Settings, memory: Memory, ages: Ages) -> Chores {
         let (filler, fetcher) = (Appender::background(log), Cursor::new(log, 1));
-        let scrubber = Scrubber::new(log, memory.damaged());
+        let scrubber = Scrubber::new(log, memory.damaged(), memory.scan_place());
         let (log, limits) = (log.clone(), Limits::of(settings));
         let (prunable_through, filled, bypassed, retries) = (0, None, None, Retries::default());
         let unread_at_start = log.held().gaps_in(Span::new(memory.watermarks().of(node) + 1, log.unread_through()));
@@ -180,7 +180,7 @@ impl Chores {
         let needless = store.checkpoint_position();
         let keep_age = self.limits.keep_age().unwrap_or_default();
         self.ages.advance(tend.now, needless, keep_age);
-        tend.far_ages.iter().for_each(|far| self.ages.merge(far, needless, keep_age));
+        tend.far_ages.iter().for_each(|far| self.ages.merge(far, &self.log.held(), needless, keep_age));
         let Retention { watermarks, confirmations, .. } = &tend.retention;
         // One that was displaced while it was cut off still counts as agreed.
         self.is_overtaken = store.lone().is_some_and(|lone| lone.is_overtaken());
@@ -200,6 +200,7 @@ impl Chores {
             self.ages.keep(),
             if self.is_suspended { Ok(()) } else { self.tend_offcuts(store) },
             self.scrub(store),
+            reserve.spend_on(|| self.memory.keep_scan_place(self.scrubber.place)),
             reserve.spend_on(|| self.memory.keep_alarms(&self.damaged(), &tend.retention)),
         ];
         reserve.replenish(!tend.lends_room);

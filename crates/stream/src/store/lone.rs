@@ -64,7 +64,9 @@ impl Store {
         settings: &Settings,
         seed: [u8; 32],
     ) -> Result<(Store, Recovered), OpenError> {
-        Reserve::lend_to_start(&*disk, || Store::try_open(node, disk.clone(), anchor_disk.clone(), settings, seed))
+        Reserve::lend_to_start(&*disk, seed, |seed| {
+            Store::try_open(node, disk.clone(), anchor_disk.clone(), settings, seed)
+        })
     }
 
     fn try_open(
@@ -122,7 +124,7 @@ impl Store {
         if start.is_none() && log.bytes() > settings.segment_bytes.saturating_add(REPLAY_BYTES) {
             return Err(OpenError::NoCheckpoint);
         }
-        if start.is_some_and(|it| log.followed_by(settings.window_bytes, milestones.foreign_position) > it.position) {
+        if start.is_some_and(|it| log.followed_by(settings.window_bytes, milestones.unproven_position) > it.position) {
             return Err(OpenError::TwoHistories);
         }
         let (mut extents, mut batches, own_through) =
@@ -185,6 +187,7 @@ impl Store {
             ring,
             own_through,
             reach,
+            unread_through: log.unreadable().iter().map(|span| span.last).fold(log.unread_through(), u64::max),
             anchored_saved: anchor.stream().and(anchored_reach.saved()),
             has_credit: anchored_reach.ring().is_some_and(|marks| marks.standing == Standing::MayBeSaved),
             unconfirmed_from: unconfirmed_tail.first().or(unreadable_end),

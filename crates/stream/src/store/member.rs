@@ -51,7 +51,7 @@ impl Store {
         seed: [u8; 32],
         notes_of: impl Fn(&Recovered) -> Vec<u8>,
     ) -> Result<(Store, scree_group::Recovered, Backfiller), OpenError> {
-        Reserve::lend_to_start(&*disk, || {
+        Reserve::lend_to_start(&*disk, seed, |seed| {
             Store::try_open_member(node, disk.clone(), anchor.clone(), settings, seed, &notes_of)
         })
     }

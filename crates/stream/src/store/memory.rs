@@ -18,6 +18,7 @@ pub struct Memory {
     pruning: Kept<Pruning>,
     receivers_watermark: Kept<u64>,
     alarms: Kept<Alarms>,
+    scan: Kept<u64>,
     /// As they were found, or were last synced wherever they are kept.
     refusals: Refusals,
     anchored: Option<AnchoredRefusals>,
@@ -61,9 +62,10 @@ impl Memory {
         let pruning = Kept::<Pruning>::open(disk.clone(), "retention")?;
         let shared = pruning.get().filter(|_| node == NodeId::RECEIVER).map_or(0, |pruning| pruning.senders_watermark);
         let first_watermark = super::migration::receivers_watermark(shared, held);
+        let scan = Kept::open_or_discard(disk.clone(), "scan")?;
         let (receivers_watermark, alarms) = (Kept::open(disk.clone(), "floor")?, Kept::<Alarms>::open(disk, "alarms")?);
         let refusals = alarms.get().map(|alarms| alarms.refusals.clone()).unwrap_or_default();
-        Ok(Memory { pruning, receivers_watermark, alarms, refusals, anchored: None, first_watermark })
+        Ok(Memory { pruning, receivers_watermark, alarms, scan, refusals, anchored: None, first_watermark })
     }
 
     /// Keeps the refusals in the anchor too, and says whether that had any version of them.
@@ -103,6 +105,14 @@ impl Memory {
 
     pub fn damaged(&self) -> Spans {
         self.alarms.get().map(|alarms| spans(&alarms.damaged)).unwrap_or_default()
+    }
+
+    pub fn scan_place(&self) -> u64 {
+        self.scan.get().copied().unwrap_or(0)
+    }
+
+    pub fn keep_scan_place(&mut self, place: u64) -> io::Result<()> {
+        if place == self.scan_place() { Ok(()) } else { self.scan.set(place) }
     }
 
     pub fn refusals(&self) -> Refusals {

@@ -27,12 +27,12 @@ pub struct Milestones {
     disk: Arc<dyn Disk>,
     /// Of the last one up to the checkpoint, or 0.
     pub position: u64,
-    /// Of a later one that the checkpoint is not known to lead to, or 0. A start would read all the way there.
-    pub foreign_position: u64,
+    /// Of a later one that is damaged, or that the checkpoint is not known to lead to, or 0.
+    pub unproven_position: u64,
 }
 
 impl Milestones {
-    /// Moves the checkpoint on to the latest one that it is known to lead to. One that is damaged is done without.
+    /// Moves the checkpoint on to the latest one that it is known to lead to.
     pub fn open(disk: Arc<dyn Disk>, checkpoint: &mut Kept<Checkpoint>, stamps: &mut Stamps) -> io::Result<Milestones> {
         let position_of = |kept: &Kept<Checkpoint>| kept.get().map_or(0, |it| it.mark.position);
         let (positions, start) = (positions(&*disk)?, position_of(checkpoint));
@@ -42,16 +42,17 @@ impl Milestones {
         };
         let later = positions.iter().filter(|&&it| it > start).filter_map(read).collect::<io::Result<Vec<_>>>()?;
         let follows = |later: &Milestone| checkpoint.get().is_some_and(|it| it.is_before(&later.checkpoint));
-        let (own, foreign): (Vec<_>, Vec<_>) = later.into_iter().partition(follows);
-        let foreign_position = foreign.last().map_or(0, |it| it.checkpoint.mark.position);
-        if let Some(later) = own.into_iter().next_back() {
+        let own = later.into_iter().rfind(follows);
+        let proven = own.as_ref().map_or(start, |it| it.checkpoint.mark.position);
+        let unproven_position = positions.last().copied().filter(|&last| last > proven).unwrap_or(0);
+        if let Some(later) = own {
             let stamp = without_guesses(Stamp::new(&later.checkpoint, later.extents));
             let moved = stamps.add(stamp).and_then(|()| checkpoint.set(later.checkpoint));
             // A full disk must not keep an endpoint from starting.
             moved.or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })?;
         }
         let position = positions.range(..=position_of(checkpoint)).next_back().copied().unwrap_or(0);
-        Ok(Milestones { disk, position, foreign_position })
+        Ok(Milestones { disk, position, unproven_position })
     }
 
     /// Removes all others, or on a failure this one, since the room may be needed.

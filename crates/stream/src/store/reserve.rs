@@ -12,8 +12,8 @@ use scree_base::NodeId;
 use scree_log::{Disk, is_full};
 
 use super::{OpenError, lock};
-use crate::Settings;
 use crate::limits::{BACKFILL_ROOM_BYTES_MAX, BACKFILL_ROOM_SEGMENTS, BATCH_ROOM_BYTES_MAX, RESERVE_BYTES_MAX};
+use crate::{Digest, Settings};
 
 const NAME: &str = "reserve";
 
@@ -37,9 +37,17 @@ impl Reserve {
     }
 
     /// A start writes each register again, which takes room where no file is changed in place. If it finds the disk full,
-    /// it is made once more without the reserve, and then takes back what is left.
-    pub fn lend_to_start<T>(disk: &dyn Disk, mut start: impl FnMut() -> Result<T, OpenError>) -> Result<T, OpenError> {
-        start().or_else(|error| if error.is_full() && release(disk, |_| 0).is_ok() { start() } else { Err(error) })
+    /// it is made once more without the reserve, and then takes back what is left. The first may have stored a salt, so
+    /// the second gets another seed.
+    pub fn lend_to_start<T>(
+        disk: &dyn Disk,
+        seed: [u8; 32],
+        mut start: impl FnMut([u8; 32]) -> Result<T, OpenError>,
+    ) -> Result<T, OpenError> {
+        match start(seed) {
+            Err(error) if error.is_full() && release(disk, |_| 0).is_ok() => start(Digest::of(&seed).0),
+            started => started,
+        }
     }
 
     /// Takes what room there is, or gives up that for backfills. Nothing depends on the file, so no failure counts.
@@ -130,5 +138,25 @@ fn release(disk: &dyn Disk, kept: impl FnOnce(u64) -> u64) -> io::Result<u64> {
             Ok(size)
         }
         outcome => outcome.map(|()| size),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use scree_log::SimDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_start_that_borrows_the_reserve_has_a_seed_of_its_own() {
+        let (disk, mut seeds) = (SimDisk::default(), Vec::new());
+        Reserve::open(Arc::new(disk.clone()), NodeId::SENDER, &Settings::default());
+        disk.set_capacity(Some(disk.used_bytes()));
+        let start = |seed| {
+            seeds.push(seed);
+            Ok(disk.create("register")?.write_at(0, &seed)?)
+        };
+        Reserve::lend_to_start(&disk, [1; 32], start).unwrap();
+        assert!(matches!(seeds[..], [first, second] if first != second));
     }
 }

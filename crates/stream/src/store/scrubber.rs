@@ -5,8 +5,8 @@ use std::io;
 use scree_log::{BadFile, Cursor, Log, OpenFiles, Span, Spans};
 
 use crate::limits::{
-    SCRUB_APPENDED_BYTES_MAX, SCRUB_BYTES, SCRUB_LISTED_FILES, SCRUB_LISTING, SCRUB_OPENED_FILES, SCRUB_PROOF_BYTES,
-    SCRUB_REST, SCRUB_SMALL_FILES,
+    SCRUB_APPENDED_BYTES_MAX, SCRUB_BYTES, SCRUB_LISTED_FILES, SCRUB_LISTING, SCRUB_OPENED_FILES, SCRUB_PLACE_SLICES,
+    SCRUB_PROOF_BYTES, SCRUB_REST, SCRUB_SMALL_FILES,
 };
 
 /// Its cursor notes any damage in the log's index.
@@ -17,6 +17,8 @@ pub struct Scrubber {
     suspects: Spans,
     /// What is left of the pass that is under way.
     pass: Option<Span>,
+    /// How far that had come a moment ago, even before this start, or 0.
+    pub place: u64,
     /// Of the log, since the small and the open files had their turn.
     slices: u32,
     open_files: OpenFiles,
@@ -39,13 +41,14 @@ pub enum Scrubbed {
 }
 
 impl Scrubber {
-    pub fn new(log: &Log, suspects: Spans) -> Scrubber {
+    pub fn new(log: &Log, suspects: Spans, place: u64) -> Scrubber {
         let (cursor, open_files) = (Cursor::uncached(log, 1), OpenFiles::default());
         Scrubber {
             log: log.clone(),
             cursor,
             suspects,
             pass: None,
+            place,
             slices: 0,
             open_files,
             rest: 0,
@@ -94,9 +97,13 @@ impl Scrubber {
         // A pass that chased the head might never get back to the start.
         let pass = self.pass.unwrap_or_else(|| Span::new(1, self.log.reach()));
         self.unproven_bytes = self.unproven_bytes.saturating_sub(bytes);
-        let next = self.read(pass, bytes)?;
+        let next =
+            self.read(pass, bytes)?.map(|next| if self.unproven_bytes == 0 { next.max(self.place) } else { next });
         self.pass = next.map(|next| Span::new(next, pass.last)).filter(|rest| !rest.is_empty());
         self.slices += 1;
+        if self.pass.is_none() || self.slices.is_multiple_of(SCRUB_PLACE_SLICES) {
+            self.place = self.pass.map_or(0, |rest| rest.first.max(self.place));
+        }
         if self.pass.is_none() {
             (self.cursor, self.rest, self.unproven_bytes) = (Cursor::uncached(&self.log, 1), SCRUB_REST, 0);
         } else if self.slices < SCRUB_SMALL_FILES {

@@ -57,7 +57,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
     let (output, reused) = (Tip { position: 9, writer_epoch: 24.try_into().ok() }, Some(Reused { first: 3, last: 4 }));
     let (verdict, echo) = (
         Verdict::Open(Extent {
-            due: 9,
+            saved_max: 9,
             head: 10,
             is_far_old: true,
             has_far_forgotten: false,

@@ -471,17 +471,36 @@ fn an_idle_sender_puts_back_an_open_file_that_was_deleted() -> Outcome {
     demand_saved(world, 1)
 }
 
-/// Known issue. Without the anchor that is just a disk which was moved, and has lost a file of accepted messages.
+/// Without the anchor that is just a disk which was moved, and has lost a file of accepted messages. So it must not go
+/// on by itself. The file is put back, or else an operator gives up what follows the intact messages.
 #[test]
-#[should_panic(expected = "Damaged")]
-fn a_standby_goes_on_from_a_backup_with_a_gap_among_unsaved_messages() {
-    let world = &mut world_with_last_words_in_a_new_file().unwrap();
-    let backup = world.sites[0].host.disk.snapshot();
-    backup.remove(&find_text(&backup, LAST_WORDS).0).unwrap();
-    world.sites[0].host = Host::new(backup);
-    overrule_sender(world, 0);
-    vouch(world).unwrap();
-    demand_saved(world, 0).unwrap();
+fn a_standby_goes_on_from_a_backup_with_a_gap_among_unsaved_messages() -> Outcome {
+    for (is_removed, is_put_back) in [(true, true), (true, false), (false, false)] {
+        let world = &mut world_with_last_words_in_a_new_file()?;
+        let ([backup, whole], last) =
+            ([(); 2].map(|()| world.sites[0].host.disk.snapshot()), sender_report(world).synced_through);
+        let (name, offset) = find_text(&backup, LAST_WORDS);
+        if is_removed {
+            backup.remove(&name).unwrap()
+        } else {
+            backup.flip_bit(&name, 8 * (offset + 1000))
+        }
+        world.sites[0].host = Host::new(backup.clone());
+        overrule_sender(world, 0);
+        vouch(world)?;
+        let intact = u64::from(!is_removed);
+        let first = last - 2 + intact;
+        assert_eq!(await_stop(world)?, Stop::Damaged { first, last: last - 1 });
+        if is_put_back {
+            copy_file(&whole, &backup, &name).unwrap();
+        } else {
+            overrule_sender(world, 0);
+            world.run_until("two copies", |world| world.is_healthy())?;
+            assert_eq!(Vec::from_iter(sender_report(world).unsaved_lost.iter()), [Span::new(first, last)]);
+        }
+        demand_saved(world, if is_put_back { 3 } else { intact })?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -73,19 +73,35 @@ fn nor_does_the_receivers_status_show_its_stop() {
     assert_eq!(receiver(world).report().stop, None, "the status shows a stop");
 }
 
-/// Known issue. Until the current sender bids again, this is just that machine on the wrong folder.
+/// Until the current sender bids again, this is just that machine on the wrong folder. So is one of another stream.
 #[test]
-#[should_panic(expected = "the status shows a stop")]
-fn nor_does_that_of_one_with_a_copy_of_the_anchor() {
-    let (world, [backup, _]) = &mut world_after_a_rollback(20, 100, None).unwrap();
-    world.add_site(backup.snapshot());
-    world.sites[1].host.anchor = world.sites[0].host.anchor.snapshot();
-    world.start_sender(1).unwrap();
-    world.run_for(A_WHILE).unwrap();
-    let stop = receiver(world).report().stop;
-    world.run_for(2 * A_WHILE).unwrap();
-    assert_eq!(receiver(world).report().state, State::Running);
-    assert_eq!(stop, None, "the status shows a stop");
+fn nor_does_that_of_one_with_a_copy_of_the_anchor() -> Outcome {
+    for is_other_stream in [false, true] {
+        let (world, [backup, _]) = &mut world_after_a_rollback(20, 100, None)?;
+        world.add_site(if is_other_stream {
+            World::new(2, settings(), 0).sites[0].host.disk.snapshot()
+        } else {
+            backup.snapshot()
+        });
+        world.sites[1].host.anchor = world.sites[0].host.anchor.snapshot();
+        world.start_sender(1).unwrap();
+        for state in [State::Stopped, State::Running] {
+            let end = world.now + Duration::from_secs(1);
+            world.run_until("the next state", |world| {
+                assert!(
+                    read(world, 1, false).is_ok() && receiver(world).check_running().is_ok(),
+                    "readers are sent away"
+                );
+                assert!(world.now < end, "the status shows a stop, or never did");
+                receiver(world).report().state == state
+            })?;
+        }
+        for _ in 0..3 {
+            world.run_for(A_WHILE)?;
+            assert_eq!(receiver(world).report().state, State::Running);
+        }
+    }
+    Ok(())
 }
 
 #[test]

@@ -775,22 +775,26 @@ fn a_senders_dead_branch_is_shown_to_no_reader_although_the_first_entry_of_its_s
     assert_eq!(read(world, saved + 1, true).unwrap_or(0), 0, "a reader got the sender's dead branch");
 }
 
-/// Known issue. Only the saved mark in a sender's anchor also says how much of that log was saved, and that is lost.
+/// Nothing then shows how much of that log was saved. Either remedy works.
 #[test]
-#[should_panic(expected = "the whole log is in memory")]
-fn a_backup_over_a_long_log_takes_no_more_memory_although_both_copies_of_the_milestone_are_damaged() {
-    let world = &mut world().unwrap();
+fn a_backup_over_a_long_log_takes_no_more_memory_although_both_copies_of_the_milestone_are_damaged() -> Outcome {
+    let world = &mut world()?;
     let (disk, backup) = (world.sites[0].host.disk.clone(), world.sites[0].host.disk.snapshot());
     offer(world, 2 * settings().window_messages).and_then(|()| drain(world)).unwrap();
     world.sites[0].host.kill();
     for name in disk.list().unwrap().iter().filter(|name| name.contains(".milestone")) {
         (0..content(&disk, name).len() as u64).for_each(|byte| disk.flip_bit(name, 8 * byte));
     }
-    world.sites[0].host.anchor = SimDisk::default();
+    let anchor = std::mem::take(&mut world.sites[0].host.anchor);
     copy(&backup, &disk, is_small);
-    world.start_sender(0).unwrap();
-    let fill = sender(world).fill();
-    assert!(fill.taken_through - fill.saved_through <= settings().window_messages, "the whole log is in memory");
+    world.settings.window_bytes = 4 * settings().segment_bytes;
+    assert!(matches!(world.start_sender(0), Err(scree_stream::OpenError::TwoHistories)), "the whole log is in memory");
+    (world.settings, world.sites[0].host.anchor) = (settings(), anchor);
+    for folder in [disk, backup] {
+        restart_sender_on(world, folder);
+        offer(world, 20).and_then(|()| drain(world))?;
+    }
+    Ok(())
 }
 
 /// Once both ends say that there are two copies, the receiver's may go.

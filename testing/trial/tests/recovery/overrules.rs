@@ -154,14 +154,8 @@ fn files_that_are_moved_out_after_the_stop_stop_the_stream_again() -> Outcome {
 #[test]
 fn giving_up_the_receivers_damaged_end_keeps_the_rest_of_its_file() -> Outcome {
     for end in [NodeId::SENDER, NodeId::RECEIVER] {
-        let world = &mut World::new(1, Settings { segment_bytes: 20_000, ..settings() }, 0);
-        (world.followers, world.twins.guests) = (Vec::new(), vec!["old"]);
-        world.run_until("two copies", |world| world.is_healthy())?;
-        let [backup, early] = folders(world);
-        for seq in 1..=6 {
-            sender(world).handle_submit("old", seq, &[format!("message {seq}")]);
-            world.run_until("the save", |world| sender_report(world).saved_through == seq)?;
-        }
+        let (mut world, [backup, early]) = world_with_six_messages()?;
+        let world = &mut world;
         let damaged = world.receiver.disk.snapshot();
         hold_checkpoint_back(&early, &damaged);
         let (name, offset) = find_text(&damaged, b"message 4");
@@ -179,6 +173,51 @@ fn giving_up_the_receivers_damaged_end_keeps_the_rest_of_its_file() -> Outcome {
         }
     }
     Ok(())
+}
+
+/// The other end is on an old backup. The errors hide one message, or all from there to the file's end.
+#[test]
+fn read_errors_at_a_start_are_not_called_a_loss_and_no_order_gives_up_what_they_hide() -> Outcome {
+    for (end, hides_end) in [(1, false), (1, true), (0, true)] {
+        let (world, backups) = &mut world_with_six_messages()?;
+        let mut disks = backups.clone();
+        disks[end] = folders(world)[end].clone();
+        let failing = disks[end].clone();
+        hold_checkpoint_back(&backups[end], &failing);
+        let (name, offset) = find_text(&failing, b"message 4");
+        let until = if hides_end { content(&failing, &name).len() as u64 } else { offset + 1 };
+        (offset..until).for_each(|offset| failing.spoil_sector(&name, offset));
+        failing.evict(&name);
+
+        let world = &mut restored(world, disks);
+        for _ in 0..2 {
+            let stop = await_stop(world)?;
+            assert!(
+                matches!(stop, Stop::Unreadable { is_senders, first: ..=4 } if is_senders == (end == 0)),
+                "{stop:?}"
+            );
+            assert_eq!(receiver(world).report().stop, Some(stop));
+            [NodeId::SENDER, NodeId::RECEIVER].into_iter().for_each(|end| overrule_at(world, end));
+        }
+        failing.heal_sectors();
+        if end == 0 { world.start_sender(0) } else { world.start_receiver() }.unwrap();
+        world.run_for(A_WHILE)?;
+        assert!(world.is_healthy() && (1..=6).all(|position| read(world, position, false).is_ok_and(|it| it == 1)));
+    }
+    Ok(())
+}
+
+/// Also gives the folders from before them.
+fn world_with_six_messages() -> Result<(World, [SimDisk; 2]), Violation> {
+    let mut world = World::new(1, Settings { segment_bytes: 20_000, ..settings() }, 0);
+    (world.followers, world.twins.guests) = (Vec::new(), vec!["old"]);
+    world.run_until("two copies", |world| world.is_healthy())?;
+    let backups = folders(&world);
+    for seq in 1..=6 {
+        sender(&mut world).handle_submit("old", seq, &[format!("message {seq}")]);
+        world.run_until("the save", |world| sender_report(world).saved_through == seq)?;
+    }
+    Ok((world, backups))
 }
 
 /// The sender's pruning has raised the receiver's low watermark past files that it still serves.

@@ -83,6 +83,40 @@ fn a_backfill_brings_the_ages_along() -> Outcome {
     Ok(())
 }
 
+/// The sender keeps everything. The receiver has lost a file meanwhile, or its last messages.
+#[test]
+fn a_backfill_does_not_make_downtime_count_as_age() -> Outcome {
+    for is_restored in [false, true] {
+        let world = &mut world()?;
+        let backup = world.receiver.disk.snapshot();
+        offer(world, 2000).and_then(|()| drain(world))?;
+        world.receiver.kill();
+        world.run_for(6 * KEEP)?;
+        let disk = if is_restored { backup } else { world.receiver.disk.clone() };
+        disk.remove(&segments(&disk)[1]).unwrap();
+        world.settings.keep_seconds = Some(5 * KEEP.as_secs());
+        restart_receiver_on(world, disk);
+        drain(world)?;
+        assert!(watermarks(world) == [0, 0] && receiver(world).report().refilled_bytes > 0);
+    }
+    Ok(())
+}
+
+/// Or the disk would have to hold the backup's messages beside all that is to be kept.
+#[test]
+fn the_time_that_the_stream_has_run_since_a_backup_does_count() -> Outcome {
+    let world = &mut world()?;
+    let (backup, end) = (world.receiver.disk.snapshot(), world.checker.output());
+    offer(world, 100).and_then(|()| world.run_for(2 * KEEP))?;
+    offer(world, 500).and_then(|()| drain(world))?;
+    world.followers.clear();
+    (world.settings, world.forward.bytes_per_s) = (by_age(), Some(50_000));
+    restart_receiver_on(world, backup);
+    world.run_for(A_WHILE)?;
+    assert!(watermarks(world)[1] >= end);
+    Ok(())
+}
+
 #[test]
 fn a_missing_file_is_backfilled_and_not_taken_for_expired() -> Outcome {
     for end in 0..2 {
@@ -884,6 +918,51 @@ fn a_restored_receiver_serves_its_readers_once_it_is_as_full_as_it_was() -> Outc
     Ok(())
 }
 
+/// Its anchor has gone back too, so only the sender knows what was saved.
+#[test]
+fn so_does_one_whose_whole_machine_was_restored() -> Outcome {
+    let world = &mut World::new(1, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() }, 3);
+    (world.followers, world.twins.guests) = (Vec::new(), vec!["filler"]);
+    offer(world, 3000).and_then(|()| world.run_for(A_WHILE))?;
+    let (backup, anchor) = (world.receiver.disk.snapshot(), world.receiver.anchor.snapshot());
+    submit_filler(world, 1..=10).and_then(|()| world.run_for(A_WHILE))?;
+    world.receiver.kill();
+    submit_filler(world, 11..=600).and_then(|()| world.run_for(A_WHILE))?;
+    backup.set_capacity(Some(backup.used_bytes() + 4000));
+    world.receiver.anchor = anchor;
+    restart_receiver_on(world, backup);
+    world.run_until("a full disk", |world| receiver(world).report().state == State::StorageFailed)?;
+    assert!(!receiver(world).horizon().caught_up, "it names an end");
+    read_and_confirm_all(world, false)
+}
+
+/// That alone must make room for the sender's backlog.
+fn read_and_confirm_all(world: &mut World, allow_behind: bool) -> Outcome {
+    let (mut done, end) = (0, sender_report(world).synced_through);
+    world.run_until("the reader to make room", |world| {
+        done += read(world, done + 1, allow_behind).unwrap() as u64;
+        receiver(world).handle_confirm("reader", done).is_ok() && done == end
+    })
+}
+
+/// A sender that has restarted cannot tell how much of its backlog was saved, so that remedy has to work.
+#[test]
+fn a_full_receiver_that_may_lack_saved_messages_is_cured_by_a_reader_that_allows_that() -> Outcome {
+    let world = &mut World::new(1, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() }, 3);
+    (world.followers, world.twins.guests) = (Vec::new(), vec!["filler"]);
+    offer(world, 3000).and_then(|()| world.run_for(A_WHILE))?;
+    let [senders, backup] = super::overrules::folders(world);
+    submit_filler(world, 1..=600).and_then(|()| world.run_for(A_WHILE))?;
+    hold_checkpoint_back(&senders, &world.sites[0].host.disk);
+    hold_receipts_back(world);
+    world.start_sender(0).unwrap();
+    backup.set_capacity(Some(backup.used_bytes()));
+    restart_receiver_on(world, backup);
+    world.run_for(A_WHILE)?;
+    assert_eq!((receiver(world).report().state, read(world, 1, false).unwrap()), (State::StorageFailed, 0));
+    read_and_confirm_all(world, true)
+}
+
 #[test]
 fn a_disk_with_the_room_that_the_manual_asks_for_does_not_fill_for_good() -> Outcome {
     let (keep, window, segment) = (400_000, 10_000, 40_000);
@@ -929,4 +1008,20 @@ fn a_read_that_hangs_does_not_hold_up_the_checkpoints() -> Outcome {
 fn the_readers_records_have_their_files_from_the_first_start() {
     let world = World::new(1, Settings { readers: vec!["reader".into()], ..settings() }, 0);
     assert!(["readers.0", "readers.1"].iter().all(|name| !content(&world.receiver.anchor, name).is_empty()));
+}
+
+/// A power cut between the renaming and the shortening leaves them so.
+#[test]
+fn sealed_files_that_still_have_the_size_of_a_spare_give_that_room_back() -> Outcome {
+    let world = &mut world()?;
+    world.receiver.kill();
+    let disk = world.receiver.disk.clone();
+    let names = Vec::from_iter(disk.list().unwrap().into_iter().filter(|name| name.ends_with(".log")));
+    let contents = || Vec::from_iter(names.iter().map(|name| content(&disk, name)));
+    let sealed = contents();
+    names.iter().for_each(|name| disk.open(name).unwrap().truncate(100_000).unwrap());
+    world.start_receiver().unwrap();
+    drain(world)?;
+    assert!(!sealed.is_empty() && contents() == sealed);
+    Ok(())
 }

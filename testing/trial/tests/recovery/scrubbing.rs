@@ -214,6 +214,33 @@ fn rot_is_mended_under_load_long_before_it_is_pruned() -> Outcome {
     Ok(())
 }
 
+/// One start reads the oldest 256 MiB and some 20 MB more.
+#[test]
+fn rot_at_the_end_of_a_long_log_is_found_although_the_end_keeps_restarting() -> Outcome {
+    let world = &mut World::new(1, Settings { segment_bytes: 4 << 20, ..settings() }, 0);
+    (world.followers, world.twins.guests) = (Vec::new(), vec!["last"]);
+    world.run_until("service", |world| world.is_healthy())?;
+    for first_seq in (1..8900).step_by(100) {
+        assert_eq!(sender(world).handle_submit("last", first_seq, &vec![[7; PAYLOAD_BYTES]; 100]), None);
+        world.run_until("the save", |world| sender_report(world).saved_through == first_seq + 99)?;
+    }
+    world.run_for(A_WHILE)?;
+    world.sites[0].host.kill();
+    let disk = world.receiver.disk.clone();
+    disk.flip_bit(
+        &disk.list().unwrap().into_iter().filter(|name| name.ends_with(".log")).nth_back(1).unwrap(),
+        8 * 100,
+    );
+    let mut is_found = || {
+        world.start_receiver().unwrap();
+        world.run_for(Duration::from_secs(7)).unwrap();
+        !receiver(world).report().missing.is_empty()
+    };
+    assert!(!is_found(), "the log is too short for this story");
+    assert!((0..8).any(|_| is_found()), "the scan never gets there");
+    Ok(())
+}
+
 /// Known issue (`journal/bugs/status-ok-for-a-copy-that-is-gone.md`). The scan rests for 30 s between two passes.
 #[test]
 #[should_panic(expected = "it counts as a copy")]
