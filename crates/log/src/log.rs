@@ -237,6 +237,11 @@ impl Log {
     /// The highest position that is followed by `bytes` of whole segments which end by `through`, or 0. Each counts by
     /// the share of its positions that are neither hidden nor in a later one.
     pub fn followed_by(&self, bytes: u64, through: u64) -> u64 {
+        self.followed_by_counting(bytes, through, false)
+    }
+
+    /// The same, but by the room that is taken if it `counts_copies`, such as the damage that a later file has mended.
+    pub fn followed_by_counting(&self, bytes: u64, through: u64, counts_copies: bool) -> u64 {
         let (mut position, mut counted, mut covered) = (through, 0u64, Spans::default());
         for segment in self.newest_first() {
             if counted >= bytes {
@@ -245,7 +250,9 @@ impl Log {
             let shown = segment.shown();
             if !shown.is_empty() && shown.last <= through {
                 let [own, all] = [covered.gaps_in(shown).positions(), segment.last + 1 - shown.first].map(u128::from);
-                covered.insert(shown);
+                if !counts_copies {
+                    covered.insert(shown);
+                }
                 (position, counted) =
                     (shown.first - 1, counted.saturating_add((u128::from(segment.bytes) * own / all) as u64));
             }

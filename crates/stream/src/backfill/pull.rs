@@ -17,9 +17,8 @@ pub struct Pull {
     arrived: Vec<(Backfill, Bytes)>,
     /// How many of `arrived` are in the job that is out, or that failed.
     writing: usize,
-    /// Fewer after a failure of those that `make_room`, since the room that is kept for them may hold few.
+    /// Fewer after a failure, since there may be room for few, and it may take those to make older files due for pruning.
     writing_max: usize,
-    makes_room: bool,
     /// Since when a reader has waited beyond `next`.
     skipped_at: Option<Instant>,
 }
@@ -27,15 +26,7 @@ pub struct Pull {
 impl Pull {
     pub fn new(id: u32, span: Span) -> Pull {
         let want = Want { id, first: span.first, last: span.last, credit_bytes: BACKFILL_BYTES_MAX };
-        Pull {
-            want,
-            next: span.first,
-            arrived: Vec::new(),
-            writing: 0,
-            writing_max: usize::MAX,
-            makes_room: false,
-            skipped_at: None,
-        }
+        Pull { want, next: span.first, arrived: Vec::new(), writing: 0, writing_max: usize::MAX, skipped_at: None }
     }
 
     pub fn want(&self) -> Want {
@@ -79,7 +70,6 @@ impl Pull {
         self.writing = run.len();
         let makes_room =
             run.iter().any(|(backfill, _)| needed.is_some_and(|it| (backfill.first..=backfill.last).contains(&it)));
-        self.makes_room = makes_room;
         Some(Chore::Fill { batches: run.iter().map(|(_, body)| body.clone()).collect(), saved, makes_room })
     }
 
@@ -108,7 +98,7 @@ impl Pull {
 
     /// Only while no job is out.
     pub fn allow_retry(&mut self) {
-        if self.writing > 0 && self.makes_room {
+        if self.writing > 0 {
             self.writing_max = self.writing.div_ceil(2);
         }
         self.writing = 0;

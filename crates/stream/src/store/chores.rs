@@ -185,12 +185,13 @@ impl Chores {
         // One that was displaced while it was cut off still counts as agreed.
         self.is_overtaken = store.lone().is_some_and(|lone| lone.is_overtaken());
         let is_current = tend.consent.is_some() && !self.is_overtaken;
+        let is_full = reserve.take_was_full();
         let outcomes = [
             checkpointed,
             reserve.spend_on(|| lock(&store.0.extents).keep_released()),
             reserve.spend_on(|| self.memory.keep_pruning(watermarks.at_most(needless), confirmations.clone())),
             self.retries.tend(&self.log, Span::new(1, needless)),
-            reserve.spend_on(|| self.prune(&tend, needless)),
+            reserve.spend_on(|| self.prune(&tend, needless, is_full)),
             tend.unobtainable
                 .iter()
                 .try_for_each(|(holes, saved)| reserve.spend_on(|| lock(&store.0.extents).trust_untied(holes, saved))),
@@ -208,12 +209,15 @@ impl Chores {
         outcomes.into_iter().collect::<io::Result<()>>().map(|()| Yield::Tended { spare_is_unfinished })
     }
 
-    fn prune(&mut self, tend: &Tend, needless: u64) -> io::Result<()> {
+    fn prune(&mut self, tend: &Tend, needless: u64, is_full: bool) -> io::Result<()> {
         self.prunable_through = 0;
         let Some(consent) = tend.consent else { return Ok(()) };
         self.log.drop_replaced(needless)?;
-        let let_go = |limits: Limits| self.expired(limits, tend.saved_position).min(limits.released(consent.confirmed));
-        let (own, receivers) = (let_go(self.limits), let_go(consent.receivers_limits));
+        let let_go = |limits: Limits, is_full| {
+            self.expired(limits, tend.saved_position, is_full).min(limits.released(consent.confirmed))
+        };
+        let (own, receivers) =
+            (let_go(self.limits, is_full), let_go(consent.receivers_limits, is_full && self.node == NodeId::RECEIVER));
         let unwanted = receivers.max(self.memory.watermarks().receiver);
         let due = own.min(needless).min(if consent.is_receiver_short { unwanted } else { u64::MAX });
         // Whatever kept these from the receiver may pass. Their files stay, and hold up no others.
@@ -233,10 +237,11 @@ impl Chores {
     }
 
     /// How far the log is beyond either limit. A backlog counts for neither, since the receiver does not have it.
-    fn expired(&self, limits: Limits, saved_position: u64) -> u64 {
+    /// Second copies push no message out, unless the disk `is_full`.
+    fn expired(&self, limits: Limits, saved_position: u64, is_full: bool) -> u64 {
         // The filter spares most tendings a walk through the whole log.
         let exceeded = limits.keep_bytes().filter(|&bytes| bytes <= self.log.bytes_after_oldest());
-        let by_size = exceeded.map(|bytes| self.log.followed_by(bytes, saved_position));
+        let by_size = exceeded.map(|bytes| self.log.followed_by_counting(bytes, saved_position, is_full));
         by_size.max(limits.keep_age().map(|age| self.ages.older_than(age))).unwrap_or(0)
     }
 

@@ -25,6 +25,7 @@ pub struct Reserve {
     /// A member's, between those two.
     batch_bytes: u64,
     is_short: AtomicBool,
+    was_full: AtomicBool,
 }
 
 impl Reserve {
@@ -60,6 +61,15 @@ impl Reserve {
         self.room_bytes > 0 && self.is_short.load(Ordering::Relaxed)
     }
 
+    pub fn note_failure(&self, error: &io::Error) {
+        self.was_full.fetch_or(is_full(error), Ordering::Relaxed);
+    }
+
+    /// Whether a write has found no room since the last call.
+    pub fn take_was_full(&self) -> bool {
+        self.was_full.swap(false, Ordering::Relaxed)
+    }
+
     /// Tries again with the reserve if the disk is full. What is left is taken back at once, or the log would have it.
     pub fn spend_on(&self, write: impl FnMut() -> io::Result<()>) -> io::Result<()> {
         self.spend(|size| size.saturating_sub(self.bytes), write)
@@ -87,13 +97,21 @@ impl Reserve {
         if rewrite(&*disk, bytes + batch_bytes + room_bytes).is_err() {
             disk.remove(NAME).and_then(|()| disk.sync()).ok();
         }
-        let reserve = Reserve { disk: disk.into(), bytes, room_bytes, batch_bytes, is_short: AtomicBool::new(false) };
+        let reserve = Reserve {
+            disk: disk.into(),
+            bytes,
+            room_bytes,
+            batch_bytes,
+            is_short: false.into(),
+            was_full: false.into(),
+        };
         reserve.replenish(true);
         reserve
     }
 
     fn spend<T>(&self, kept: impl FnOnce(u64) -> u64, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
         write().or_else(|error| {
+            self.note_failure(&error);
             let disk = lock(&self.disk);
             let Some(Ok(size)) = is_full(&error).then(|| release(&**disk, kept)) else { return Err(error) };
             let outcome = write();

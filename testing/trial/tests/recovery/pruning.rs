@@ -1025,3 +1025,52 @@ fn sealed_files_that_still_have_the_size_of_a_spare_give_that_room_back() -> Out
     assert!(!sealed.is_empty() && contents() == sealed);
     Ok(())
 }
+
+#[test]
+fn mended_damage_does_not_fill_the_disk_for_good() -> Outcome {
+    for end in 0..2 {
+        let world = &mut world_at_its_limit()?;
+        let disk = super::overrules::folders(world)[end].clone();
+        segments(&disk).iter().for_each(|name| disk.open(name).unwrap().write_at(5000, &[0; 10_000]).unwrap());
+        demand_a_backfill_within_the_sizing(world, end, disk)?;
+    }
+    Ok(())
+}
+
+/// Its files are due only once the backfill is nearly whole.
+#[test]
+fn nor_does_a_backup_whose_messages_have_been_pruned_since() -> Outcome {
+    for end in 0..2 {
+        let world = &mut world_at_its_limit()?;
+        let backup = super::overrules::folders(world)[end].clone();
+        save_more_than_the_limit(world)?;
+        demand_a_backfill_within_the_sizing(world, end, backup)?;
+    }
+    Ok(())
+}
+
+fn world_at_its_limit() -> Result<World, Violation> {
+    let settings = Settings { keep_bytes: Some(400_000), window_bytes: 10_000, segment_bytes: 20_000, ..settings() };
+    let mut world = World::new(1, settings, 0);
+    (world.followers, world.twins.guests) = (Vec::new(), vec!["filler"]);
+    save_more_than_the_limit(&mut world).map(|()| world)
+}
+
+fn save_more_than_the_limit(world: &mut World) -> Outcome {
+    let goal = sender_report(world).saved_through + 150;
+    world.run_until("more to be saved", |world| {
+        let saved = sender_report(world).saved_through;
+        sender(world).handle_submit("filler", saved + 1, &[[7; 4000]]);
+        saved >= goal
+    })?;
+    world.run_for(A_WHILE)
+}
+
+fn demand_a_backfill_within_the_sizing(world: &mut World, end: usize, disk: SimDisk) -> Outcome {
+    let Settings { keep_bytes, window_bytes, segment_bytes, .. } = world.settings;
+    disk.set_capacity(keep_bytes.map(|kept| kept + window_bytes + 4 * segment_bytes));
+    [restart_sender_on, restart_receiver_on][end](world, disk);
+    world.run_for(A_WHILE)?;
+    world.run_until("two copies", |world| world.is_healthy())?;
+    save_more_than_the_limit(world)
+}
