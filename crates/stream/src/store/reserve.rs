@@ -170,7 +170,7 @@ mod tests {
         let (disk, mut seeds) = (SimDisk::default(), Vec::new());
         Reserve::open(Arc::new(disk.clone()), NodeId::SENDER, &Settings::default());
         disk.set_capacity(Some(disk.used_bytes()));
-        let start = |seed| {
+        let start = |seed: [u8; 32]| {
             seeds.push(seed);
             Ok(disk.create("register")?.write_at(0, &seed)?)
         };
