@@ -1,10 +1,11 @@
 //! What the members' anchors tell a group whose data folders may all have gone back (`journal/members-anchors.md`).
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use scree_base::encode;
-use scree_group::{Label, Rank};
+use scree_base::Verified;
+use scree_group::{Introduction, Label, Rank, Roster};
 
 use super::admission::{Ancestry, Tip};
+use super::anchored::{Holder, KeyId};
 use crate::StreamId;
 
 /// How far a group had got at a commit marker.
@@ -16,8 +17,30 @@ pub struct GroupReach {
     pub epoch: u64,
     /// The end of the last whole request.
     pub tip: Tip,
-    /// Where the incarnations before that one's ended, so that a rollback need not name all of the stream.
-    pub ancestors: [Tip; 5],
+    /// Where the latest incarnations ended, so that a rollback need not name all of the stream. The leader's own is
+    /// among them before it has written anything, since its first receipt may come before the next commit marker.
+    pub ancestry: Ancestry,
+    pub is_drained: bool,
+    pub seating: Seating,
+}
+
+/// Stands for a roster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seating {
+    root: [u8; 4],
+    pub serial: u64,
+    keys: KeyId,
+}
+
+impl Seating {
+    pub fn of(roster: &Verified<Roster>) -> Seating {
+        let (root, keys) = (Introduction::first(roster).root, Holder::of_group(roster, 0).key);
+        Seating { root, serial: roster.serial, keys }
+    }
+
+    pub fn retires_keys_of(self, other: Seating) -> bool {
+        self.root == other.root && self.serial > other.serial && self.keys != other.keys
+    }
 }
 
 /// What the members have found in their anchors as they started.
@@ -31,14 +54,10 @@ pub struct Recollection {
 }
 
 impl GroupReach {
-    pub fn ancestry(self) -> Ancestry {
-        let mut tips = [self.tip].into_iter().chain(self.ancestors);
-        std::array::from_fn(|_| tips.next().unwrap_or_default())
-    }
-
     pub fn label(self) -> Label {
-        let bytes = encode(&self);
-        std::array::from_fn(|index| bytes.get(index).copied().unwrap_or(0))
+        let mut label = [0; _];
+        self.serialize(&mut &mut label[..]).expect("it fits");
+        label
     }
 
     pub fn of_label(label: &Label) -> Option<GroupReach> {
