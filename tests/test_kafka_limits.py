@@ -9,7 +9,8 @@ from contextlib import suppress
 from confluent_kafka import KafkaError, KafkaException, TopicPartition
 from conftest import PATIENCE_S, eventually, run_scree
 from kafka_site import ADMIN, TOPIC, Site, batch
-from test_kafka_protocol import fill
+from test_kafka_clients import await_leader
+from test_kafka_protocol import METADATA, fill
 
 API_VERSIONS = 18
 
@@ -91,3 +92,13 @@ def test_members_start_though_the_group_has_outgrown_their_brokers(stack, folder
     members = [site.bare(node) for node in site.members["sender"]]
     record = batch(members[0].new_id(), 0, [b"x"])
     eventually(lambda: any(member.produce(record) == (0, 0) for member in members))
+
+
+def test_a_member_at_a_new_address_is_named_by_the_others(stack, folder):
+    site, config = Site(stack, folder, members=3), folder / "sender.2/config.toml"
+    site.kill("sender.2")
+    config.write_text(re.sub(r"(brokers = .*,).*", r'\1 "halden:9092"]', config.read_text()))
+    site.start("sender.2")
+    await_leader(site, "sender")
+    sender = site.bare("sender")
+    eventually(lambda: sender.send(METADATA, 1, bytes(4)) or b"halden" in sender.answer())

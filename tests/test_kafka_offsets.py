@@ -1,6 +1,7 @@
 """Only an operator moves a consumer group backwards or over a gap."""
 
 import json
+import signal
 import zlib
 from contextlib import closing
 
@@ -9,7 +10,7 @@ from confluent_kafka import OFFSET_END, Consumer, KafkaError, KafkaException, To
 from conftest import PATIENCE_S, eventually, run_scree
 from kafka_site import ADMIN, ENDS, KAFKA, QUICK, TOPIC, Site, batch, partition, text
 from test_kafka_clients import await_leader, take
-from test_kafka_protocol import EARLIEST, PRUNING, REFUSED, fill, settled
+from test_kafka_protocol import EARLIEST, PASSING, PRUNING, REFUSED, fill, settled
 
 
 def test_a_lower_commit_is_refused_aloud_whoever_sends_it(stack, folder):
@@ -192,3 +193,28 @@ def test_a_commit_that_is_not_stored_releases_nothing_for_pruning(stack, folder)
     assert receiver.commit("scada", 8) == KafkaError.NOT_COORDINATOR
     status = run_scree("status", "--json", "--at", site.address("receiver", ADMIN)).stdout
     assert json.loads(status)["confirmed_through"] <= 3
+
+
+def test_no_commit_is_acknowledged_whose_confirmation_a_crash_could_lose(stack, folder):
+    """A consumer with `assign` would never repeat it, and a full disk would stay full."""
+    site = Site(stack, folder, stream={"readers": ["scada"]})
+    fill(site, 10)
+    receiver = site.bare("receiver")
+    assert receiver.commit("scada", 3) == 0
+    for path in list(folder.glob("receiver/config.anchor/readers.[01]")):
+        path.unlink()
+        path.mkdir()
+    assert receiver.commit("scada", 8) in PASSING
+
+
+def test_an_offset_is_told_though_the_senders_answer_outlasts_each_question(stack, folder):
+    site = Site(stack, folder)
+    fill(site, 10)
+    receiver = site.bare("receiver")
+    assert receiver.commit("scada", 3) == 0
+    site.processes["sender"].send_signal(signal.SIGSTOP)
+    assert receiver.committed("scada")[0] == KafkaError.COORDINATOR_LOAD_IN_PROGRESS
+    site.processes["sender"].send_signal(signal.SIGCONT)
+    assert receiver.commit("other", 1) == 0
+    site.processes["sender"].send_signal(signal.SIGSTOP)
+    assert receiver.committed("scada") == (0, 3)

@@ -4,7 +4,9 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from kafka_site import Site
+from confluent_kafka import OFFSET_END, TopicPartition
+from conftest import eventually
+from kafka_site import TOPIC, Site
 from test_kafka_protocol import EARLIEST, LATEST, REFUSED, fill, settled
 
 
@@ -86,6 +88,25 @@ def test_nor_is_one_that_asks_for_its_offset_again(site):
     assert member.committed("scada") == (0, -1)
     begin(site, EARLIEST)
     assert next_start(site, member) == REFUSED
+
+
+def test_librdkafka_keeps_the_partition_while_it_asks_for_an_end(site):
+    """At an answer that comes after a rebalance it asks anew, and jumps there from wherever it has got to."""
+    states, revoked = [], []
+    settings = {"auto.offset.reset": "latest", "statistics.interval.ms": 50, "stats_cb": states.append}
+
+    def seek_end(consumer, partitions):
+        consumer.assign([TopicPartition(TOPIC, 0, OFFSET_END) for _ in partitions])
+
+    site.kill("r0")
+    with site.consumer("scada", settings) as first:
+        first.subscribe([TOPIC], on_assign=seek_end, on_revoke=lambda _, partitions: revoked.extend(partitions))
+        eventually(lambda: first.poll(0.1) or any('"fetch_state":"offset-wait"' in it for it in states))
+        with site.consumer("scada"):
+            eventually(lambda: first.poll(0.1) or len(states) > 80)
+            assert revoked == []
+            site.start("r0")
+            eventually(lambda: first.poll(0.1) or revoked)
 
 
 def test_throwaway_groups_make_way_and_are_refused_if_they_return(site):

@@ -1,12 +1,13 @@
 //! What every request of one client may use, and how long it may wait.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use kafka_protocol::ResponseError;
 use tokio::time::{Instant, sleep};
 use tonic::transport::Channel;
 
+use crate::groups::Overdue;
 use crate::limits::{REQUEST_WAIT_MAX, RETRY_GAP};
 use crate::timeline::Timeline;
 use crate::{Caller, FrontEnd, Refusal, Side};
@@ -20,6 +21,7 @@ pub struct Connection {
     pub life: Arc<()>,
     /// The consumer group for which it has spoken as a member.
     pub member_of: OnceLock<String>,
+    pub overdue: Mutex<Option<Overdue>>,
 }
 
 impl Connection {

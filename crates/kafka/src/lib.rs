@@ -5,6 +5,7 @@
 //! have failed, and an index of times.
 #![forbid(unsafe_code)]
 
+mod brokers;
 mod compression;
 mod connection;
 mod cursor;
@@ -34,6 +35,7 @@ use std::sync::Arc;
 use kafka_protocol::ResponseError;
 use scree_log::{Disk, Log};
 
+use self::brokers::Brokers;
 use self::fences::Fences;
 pub use self::groups::{Coordinator, Order};
 pub use self::host::{Caller, Extent, Host, Room, Seat};
@@ -53,6 +55,7 @@ pub struct Settings {
 pub struct FrontEnd {
     settings: Settings,
     host: Arc<dyn Host>,
+    brokers: Brokers,
     side: Side,
 }
 
@@ -65,25 +68,27 @@ impl FrontEnd {
     /// Keeps on `disk` which producers have failed.
     pub fn at_sender(settings: Settings, host: Arc<dyn Host>, disk: Arc<dyn Disk>) -> io::Result<FrontEnd> {
         let side = Side::Sender(Fences::open(host.clone(), disk)?.into());
-        Ok(FrontEnd { settings, host, side })
+        Ok(FrontEnd { brokers: Brokers::new(&settings.brokers), settings, host, side })
     }
 
     /// Keeps the consumer groups' offsets on `disk`, and an index of the log's times.
     pub fn at_receiver(settings: Settings, host: Arc<dyn Host>, disk: Arc<dyn Disk>, log: Log) -> io::Result<FrontEnd> {
         let side = Side::Receiver(Coordinator::open(host.clone(), disk.clone())?.into(), Timeline::start(log, disk)?);
-        Ok(FrontEnd { settings, host, side })
+        Ok(FrontEnd { brokers: Brokers::new(&settings.brokers), settings, host, side })
     }
 
     /// Stores its state, and shares that with the other members. It never ends.
     pub async fn run(self: Arc<Self>) {
+        let announce = self.brokers.announce(&*self.host);
         match &self.side {
-            Side::Sender(fences) => fences.clone().run().await,
-            Side::Receiver(coordinator, _) => coordinator.clone().run().await,
-        }
+            Side::Sender(fences) => tokio::join!(announce, fences.clone().run()),
+            Side::Receiver(coordinator, _) => tokio::join!(announce, coordinator.clone().run()),
+        };
     }
 
     pub fn handle_gossip(&self, message: &[u8]) {
         match &self.side {
+            _ if self.brokers.handle_gossip(message) => {}
             Side::Sender(fences) => fences.handle_gossip(message),
             Side::Receiver(coordinator, _) => coordinator.handle_gossip(message),
         }

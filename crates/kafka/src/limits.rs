@@ -19,6 +19,8 @@ pub const REQUESTS_UNANSWERED_MAX: usize = 16;
 pub const TRANSFER_TIME_MAX: Duration = Duration::from_secs(60);
 /// No Produce or Fetch waits longer, whatever it asks for.
 pub const REQUEST_WAIT_MAX: Duration = Duration::from_secs(60);
+/// A client that asks later than this is not asking again, and wants a fresh answer.
+pub const RETRY_WAIT_MAX: Duration = Duration::from_secs(3);
 
 /// A longer Produce ends the connection. Up to here it gets an error that says what is too large.
 pub const PRODUCE_BYTES_MAX: usize = 16 << 20;

@@ -19,6 +19,7 @@ use crate::Refusal;
 use crate::connection::Connection;
 use crate::cursor::unreadable;
 use crate::groups::{Client, End};
+use crate::limits::RETRY_WAIT_MAX;
 use crate::timeline::Timeline;
 
 const LATEST: i64 = -1;
@@ -27,8 +28,6 @@ const EARLIEST: i64 = -2;
 const NONE: i64 = -1;
 /// The request has no limit of its own. After this one, the client is told to ask again. Java hangs up after 30 s.
 const WAIT_MAX: Duration = Duration::from_secs(20);
-/// A client that asks later than this is not asking again, and wants a fresh answer.
-const RETRY_WAIT_MAX: Duration = Duration::from_secs(3);
 
 /// A search by time, which goes on while its client is told to ask again.
 pub struct Search {
@@ -67,7 +66,7 @@ impl Connection {
     }
 
     async fn find_end(&self, end: End, client: &Client, deadline: Instant) -> Result<(i64, i64), Refusal> {
-        let asked_at = std::time::Instant::now();
+        let (asked_at, _question) = (std::time::Instant::now(), self.note_question(client));
         let offset = match self.front_end.host.extent().filter(|extent| extent.end.is_some()) {
             // That needs no sender, so what has arrived can be read while the mesh is down.
             Some(extent) if end == End::Earliest => extent.start,

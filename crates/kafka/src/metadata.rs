@@ -86,13 +86,15 @@ impl FrontEnd {
             |seat: &Seat| seat.members == 1 && self.settings.brokers.len() > 1 && !self.host.is_admitted();
         let leader = || Some(self.host.seat()).filter(|seat| !may_be_retired(seat))?.leader;
         let seat = retry_for(ELECTION_WAIT_MAX, leader).await.context("no leader is known")?;
-        self.brokers().nth(seat).context("`brokers` in [endpoint.kafka] lacks the member that leads")
+        self.brokers()
+            .find(|it| it.node_id == BrokerId(seat as i32))
+            .context("`brokers` in [endpoint.kafka] lacks the member that leads")
     }
 
     fn brokers(&self) -> impl Iterator<Item = MetadataResponseBroker> {
-        (0..).zip(&self.settings.brokers).map(|(seat, (host, port))| {
-            let broker = MetadataResponseBroker::default().with_node_id(BrokerId(seat));
-            broker.with_host(host.clone().into()).with_port((*port).into())
+        self.brokers.all().into_iter().map(|(seat, (host, port))| {
+            let broker = MetadataResponseBroker::default().with_node_id(BrokerId(seat.into()));
+            broker.with_host(host.into()).with_port(port.into())
         })
     }
 }

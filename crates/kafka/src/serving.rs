@@ -41,8 +41,9 @@ enum Unanswered<'a> {
 impl FrontEnd {
     /// Ends when the client leaves, or sends what cannot be answered.
     pub async fn serve(self: Arc<Self>, socket: impl AsyncRead + AsyncWrite, caller: Arc<dyn Caller>) {
-        let (api, (life, member_of)) = (dial(caller.clone()), Default::default());
-        let connection = Connection { front_end: self, api, caller, opened_at: Instant::now(), life, member_of };
+        let (api, (life, member_of, overdue)) = (dial(caller.clone()), Default::default());
+        let connection =
+            Connection { front_end: self, api, caller, opened_at: Instant::now(), life, member_of, overdue };
         if let Err(error) = connection.run(socket).await
             && !error.is::<io::Error>()
         {
@@ -146,7 +147,7 @@ impl Connection {
             Call::ListOffsets(request) => reply.frame(&self.list_offsets(request, client, search).await),
             Call::JoinGroup(request) => reply.frame(&self.join_group(request).await),
             Call::SyncGroup(request) => reply.frame(&self.sync_group(request).await),
-            Call::Heartbeat(request) => reply.frame(&self.heartbeat(request).await),
+            Call::Heartbeat(request) => reply.frame(&self.heartbeat(request, client).await),
             Call::LeaveGroup(request) => reply.frame(&self.leave_group(request).await),
             Call::OffsetFetch(request) => reply.frame(&self.offset_fetch(request, reply.version, client).await?),
             Call::Produce(_) | Call::OffsetCommit(_) => unreachable!("it was passed on when it came"),

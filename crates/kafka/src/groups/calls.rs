@@ -17,15 +17,16 @@ use kafka_protocol::messages::{
 use scree_api::v1::ConfirmRequest;
 use scree_api::v1::receiver_client::ReceiverClient;
 use tokio::time::timeout;
+use tonic::Code;
 
-use super::coordinator::{Coordinator, SENDER_WAIT_MAX, State};
+use super::coordinator::{Coordinator, SENDER_WAIT_MAX, State, Ticket};
 use super::membership::Claim;
 use super::newcomers::{Ask, Client};
 use super::starts::{Choice, End};
 use super::table::Commit;
 use crate::Refusal;
 use crate::connection::Connection;
-use crate::limits::{METADATA_BYTES_MAX, NAME_BYTES_MAX, REQUEST_BYTES_MAX, TABLE_BYTES_MAX};
+use crate::limits::{METADATA_BYTES_MAX, NAME_BYTES_MAX, REQUEST_BYTES_MAX, RETRY_WAIT_MAX, TABLE_BYTES_MAX};
 use crate::metadata::no_groups_here;
 use crate::refusal::{CROWDED, error_code};
 
@@ -35,6 +36,15 @@ const CONFIRM_WAIT_MAX: Duration = Duration::from_millis(500);
 const COMMIT_WAIT_MAX: Duration = Duration::from_secs(600);
 /// Of OffsetFetch. Before it only a partition can have an error.
 const VERSION_WITH_GROUPS_ERROR: i16 = 2;
+
+/// An offset that the sender had not vouched for in time. Its client asks again, and on a slow path would never be told
+/// if that began a new round trip.
+pub struct Overdue {
+    group: String,
+    commit: Option<Commit>,
+    ticket: Ticket,
+    since: Instant,
+}
 
 impl Connection {
     pub async fn join_group(&self, request: JoinGroupRequest) -> JoinGroupResponse {
@@ -49,13 +59,22 @@ impl Connection {
         response.with_assignment(assignment.unwrap_or_default())
     }
 
-    pub async fn heartbeat(&self, request: HeartbeatRequest) -> HeartbeatResponse {
+    /// A new group's member hears of no rebalance while it asks for an end. If the answer came afterwards, librdkafka
+    /// would ask anew, and jump there from wherever it had got to.
+    pub async fn heartbeat(&self, request: HeartbeatRequest, client: &Client) -> HeartbeatResponse {
         let (name, instance) = (request.group_id.as_str(), request.group_instance_id.as_deref());
         let claim = Claim { id: &request.member_id, instance, generation: request.generation_id };
         self.note_member(name);
-        let beat = |state: &mut State| Ok(state.with_group(name, |it, now| it.handle_heartbeat(now, claim))?);
+        let beat = |state: &mut State| match state.with_group(name, |it, now| it.handle_heartbeat(now, claim)) {
+            Err(ResponseError::RebalanceInProgress)
+                if !state.table.commits.contains_key(name) && state.newcomers.is_asking(client) =>
+            {
+                Ok(())
+            }
+            outcome => Ok(outcome?),
+        };
         let outcome = async { self.coordinator(name)?.visit(beat).await }.await;
-        self.confirm(name, None).await;
+        timeout(CONFIRM_WAIT_MAX, self.confirm(name, None)).await.ok();
         HeartbeatResponse::default().with_error_code(error_code(&outcome))
     }
 
@@ -75,13 +94,16 @@ impl Connection {
         for topic in &request.topics {
             let mut answers = OffsetCommitResponseTopic::default().with_name(topic.name.clone());
             for partition in &topic.partitions {
-                let outcome = self.commit(name, claim, &topic.name, partition).await;
+                let mut outcome = self.commit(name, claim, &topic.name, partition).await;
                 ensure!(
                     !matches!(outcome, Ok(false)),
                     "the offset of the group {name:?} may have been set since this commit was sent"
                 );
                 if outcome.is_ok() {
-                    self.confirm(name, Some(partition.committed_offset as u64)).await;
+                    // A consumer with `assign` has no heartbeats, so only its retry would confirm again.
+                    let confirmed =
+                        timeout(SENDER_WAIT_MAX, self.confirm(name, Some(partition.committed_offset as u64))).await;
+                    outcome = confirmed.unwrap_or_else(|_| Err(ResponseError::NotCoordinator.into())).and(outcome);
                 }
                 let answer = OffsetCommitResponsePartition::default().with_partition_index(partition.partition_index);
                 answers.partitions.push(answer.with_error_code(error_code(&outcome)));
@@ -129,6 +151,13 @@ impl Connection {
         Ok(OffsetFetchResponse::default().with_topics(topics.collect()).with_error_code(error_code))
     }
 
+    /// The client counts as asking for an end until the result is dropped.
+    pub fn note_question(&self, client: &Client) -> Option<Arc<()>> {
+        let question = Arc::new(());
+        self.front_end.coordinator()?.watch(|it| it.newcomers.handle_question(client, Arc::downgrade(&question)));
+        Some(question)
+    }
+
     /// Precedes the answer that `offset` is that end of the stream. A group that chooses a second time is given the end
     /// of a moment ago instead, or it would skip what has just come.
     pub async fn note_told(&self, asked_at: Instant, client: &Client, end: End, mut offset: u64) -> u64 {
@@ -167,7 +196,30 @@ impl Connection {
 
     async fn look_up(&self, name: &str, client: &Client) -> Result<Option<Commit>, Refusal> {
         let (coordinator, is_member) = (self.coordinator(name)?, self.member_of.get().is_some_and(|it| it == name));
-        let look_up = |state: &mut State, may_offer: bool| {
+        // A group that only waits for the sender has not begun, and must not be refused for that later.
+        let (mut commit, needs_offer) = self.look_up_once(name, is_member, false).await?;
+        if needs_offer {
+            (commit, _) = self.look_up_once(name, is_member, true).await?;
+        }
+        if commit.is_none() && is_member {
+            let line = Arc::downgrade(&self.life);
+            coordinator.watch(|it| {
+                it.newcomers.handle_no_offset(Instant::now(), client, name, line, it.table.starts.ceiling(name))
+            });
+        }
+        Ok(commit)
+    }
+
+    /// Also says whether the group lacked a start.
+    async fn look_up_once(
+        &self,
+        name: &str,
+        is_member: bool,
+        may_offer: bool,
+    ) -> Result<(Option<Commit>, bool), Refusal> {
+        let overdue = || self.overdue.lock().expect("nothing panics under this lock");
+        let earlier = overdue().take().filter(|it| it.group == name && it.since.elapsed() < RETRY_WAIT_MAX);
+        let look_up = |state: &mut State| {
             check_offset(state, name)?;
             let (present, table) = (state.present(), &mut state.table);
             let commit = table.offset(name, &present, is_member);
@@ -176,22 +228,17 @@ impl Connection {
             if needs_offer && may_offer {
                 table.starts.offer(name, present);
             }
-            Ok((commit, needs_offer))
+            let ticket = earlier.filter(|it| it.commit == commit).map_or_else(|| state.ticket(), |it| it.ticket);
+            Ok((commit, needs_offer, ticket))
         };
-        // A group that only waits for the sender has not begun, and must not be refused for that later.
-        let (mut commit, needs_offer) = coordinator.revise(SENDER_WAIT_MAX, |state| look_up(state, false)).await?;
-        if needs_offer {
-            (commit, _) = coordinator.revise(SENDER_WAIT_MAX, |state| look_up(state, true)).await?;
+        let coordinator = self.coordinator(name)?;
+        let (commit, needs_offer, ticket) = coordinator.change(look_up).await?;
+        let outcome = coordinator.redeem(SENDER_WAIT_MAX, ticket).await;
+        if outcome.as_ref().is_err_and(|refusal| refusal.error == ResponseError::CoordinatorLoadInProgress) {
+            *overdue() =
+                Some(Overdue { group: name.to_owned(), commit: commit.clone(), ticket, since: Instant::now() });
         }
-        if commit.is_none() && is_member {
-            let line = Arc::downgrade(&self.life);
-            let watch = |state: &mut State| {
-                state.newcomers.handle_no_offset(Instant::now(), client, name, line, state.table.starts.ceiling(name));
-                false
-            };
-            coordinator.learn(watch).await;
-        }
-        Ok(commit)
+        outcome.map(|()| (commit, needs_offer))
     }
 
     async fn join(&self, request: JoinGroupRequest) -> Result<JoinGroupResponse, Refusal> {
@@ -263,15 +310,21 @@ impl Connection {
     }
 
     /// Lets the stream be pruned as far as a named reader's group has committed, once a majority has that commit.
-    async fn confirm(&self, name: &str, stored: Option<u64>) -> Option<()> {
-        let coordinator = self.front_end.settings.readers.get(name).and_then(|name| self.coordinator(name).ok())?;
+    async fn confirm(&self, name: &str, stored: Option<u64>) -> Result<(), Refusal> {
+        if !self.front_end.settings.readers.contains(name) {
+            return Ok(());
+        }
         let look_up = |state: &mut State| {
             Ok(stored.or(state.table.commits.get(name).filter(|_| state.is_settled()).map(|it| it.offset)))
         };
         // The offset of the next record is the position of the last.
-        let position = coordinator.visit(look_up).await.ok()?.0?;
+        let Some(position) = self.coordinator(name)?.visit(look_up).await?.0 else { return Ok(()) };
         let request = ConfirmRequest { reader: name.to_owned(), position, ..ConfirmRequest::default() };
-        timeout(CONFIRM_WAIT_MAX, ReceiverClient::new(self.api.clone()).confirm(request)).await.ok()?.ok().map(drop)
+        match ReceiverClient::new(self.api.clone()).confirm(request).await {
+            Err(status) if status.code() == Code::Unavailable => Err(ResponseError::NotCoordinator.into()),
+            // No retry cures any other error, and the commit stands.
+            _ => Ok(()),
+        }
     }
 
     fn check_room(&self, state: &mut State, name: &str, grows: bool) -> Result<(), Refusal> {

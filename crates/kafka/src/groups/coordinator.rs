@@ -57,6 +57,14 @@ pub enum Order {
     StartOver,
 }
 
+/// A revision that is on its way to the sender.
+#[derive(Clone, Copy)]
+pub(super) struct Ticket {
+    revision: Revision,
+    /// The term, and how often the table had been dropped.
+    table: (Option<u64>, u64),
+}
+
 pub(super) struct State {
     replica: Replica,
     /// The term in which this member serves. What follows is of that term.
@@ -173,9 +181,14 @@ impl Coordinator {
         self.revise(SENDER_WAIT_MAX, |state| Ok(state.obey(order, &*self.host))).await.map_err(unserved)?
     }
 
+    /// Does nothing unless this member serves.
+    pub(super) fn watch<T>(&self, watch: impl FnOnce(&mut State) -> T) -> Option<T> {
+        Some(self.lock()).filter(|state| state.term.is_some()).map(|mut state| watch(&mut state))
+    }
+
     /// Lets a serving member `learn`, which says whether it has changed the table. Nothing waits for the sender.
     pub(super) async fn learn(&self, learn: impl FnOnce(&mut State) -> bool) {
-        if Some(self.lock()).filter(|state| state.term.is_some()).is_some_and(|mut state| learn(&mut state)) {
+        if self.watch(learn) == Some(true) {
             self.revise(Duration::ZERO, |_| Ok(())).await.ok();
         }
     }
@@ -206,14 +219,18 @@ impl Coordinator {
         wait: Duration,
         change: impl FnOnce(&mut State) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
-        let revise = |state: &mut State| Ok((change(state)?, state.raise_revision(), (state.term, state.drops)));
-        let (outcome, revision, table) = self.change(revise).await?;
+        let (outcome, ticket) = self.change(|state| Ok((change(state)?, state.ticket()))).await?;
+        self.redeem(wait, ticket).await.map(|()| outcome)
+    }
+
+    /// Returns once the sender keeps that revision.
+    pub(super) async fn redeem(&self, wait: Duration, Ticket { revision, table }: Ticket) -> Result<(), Refusal> {
         let is_kept = |state: &State| match (state.term, state.drops) == table {
             true => Ok(state.revisions.is_some_and(|revisions| revisions.include(revision))),
             false => Err(ResponseError::NotCoordinator.into()),
         };
         let is_kept = self.wait_until(wait, is_kept).await?;
-        is_kept.then_some(outcome).ok_or(ResponseError::CoordinatorLoadInProgress.into())
+        is_kept.then_some(()).ok_or(ResponseError::CoordinatorLoadInProgress.into())
     }
 
     /// Says whether it came true in time.
@@ -280,6 +297,10 @@ impl State {
             self.replica.propose(encode(&self.table));
         }
         outcome
+    }
+
+    pub fn ticket(&mut self) -> Ticket {
+        Ticket { revision: self.raise_revision(), table: (self.term, self.drops) }
     }
 
     /// The offsets that are kept.

@@ -7,6 +7,7 @@ mod newcomers;
 mod starts;
 mod table;
 
+pub(crate) use self::calls::Overdue;
 pub use self::coordinator::{Coordinator, Order};
 pub(crate) use self::newcomers::Client;
 pub(crate) use self::starts::End;

@@ -29,9 +29,13 @@ pub type Line = Weak<()>;
 /// Groups, and what is now known of each.
 pub type News = Vec<(String, Choice)>;
 
-/// The latest round is last.
 #[derive(Default)]
-pub struct Newcomers(Vec<Round>);
+pub struct Newcomers {
+    /// The latest is last.
+    rounds: Vec<Round>,
+    /// Questions for an end. Each lives until it is answered.
+    questions: Vec<(Client, Weak<()>)>,
+}
 
 /// The groups that one client begins at once.
 struct Round {
@@ -55,10 +59,10 @@ pub struct Ask {
 
 impl Newcomers {
     pub fn handle_no_offset(&mut self, now: Instant, client: &Client, group: &str, member: Line, ceiling: Option<u64>) {
-        for round in self.0.iter_mut().filter(|it| it.choice == Choice::Open) {
+        for round in self.rounds.iter_mut().filter(|it| it.choice == Choice::Open) {
             round.members.remove(group);
         }
-        if self.0.iter().map(|it| it.members.len().max(1)).sum::<usize>() >= NEWCOMERS_MAX {
+        if self.rounds.iter().map(|it| it.members.len().max(1)).sum::<usize>() >= NEWCOMERS_MAX {
             return;
         }
         let asks_until = now + ASKING_MAX;
@@ -67,7 +71,7 @@ impl Newcomers {
                 round.members.insert(group.to_owned(), member);
                 (round.asks_until, round.ceiling) = (asks_until, round.ceiling.or(ceiling));
             }
-            None => self.0.push(Round {
+            None => self.rounds.push(Round {
                 client: client.clone(),
                 members: [(group.to_owned(), member)].into(),
                 asks: Vec::new(),
@@ -81,7 +85,7 @@ impl Newcomers {
 
     /// See [`Starts::ceiling`](super::starts::Starts::ceiling). One machine's connections may have several addresses.
     pub fn ceilings(&self, asked_at: Instant, (_, id): &Client) -> impl Iterator<Item = u64> {
-        self.0
+        self.rounds
             .iter()
             .filter(move |it| it.client.1 == *id && asked_at < it.asks_until && it.choice == Choice::Open)
             .filter_map(|it| it.ceiling)
@@ -90,7 +94,15 @@ impl Newcomers {
     /// The group whose member asks this on its own connection, as kafkajs does. That leaves nothing to find out.
     pub fn take_member(&mut self, ask: &Ask) -> Option<String> {
         let take = |round: &mut Round| round.members.extract_if(.., |_, line| line.ptr_eq(&ask.line)).next();
-        self.0.iter_mut().find_map(take).map(|(group, _)| group)
+        self.rounds.iter_mut().find_map(take).map(|(group, _)| group)
+    }
+
+    pub fn handle_question(&mut self, client: &Client, question: Weak<()>) {
+        self.questions.push((client.clone(), question));
+    }
+
+    pub fn is_asking(&self, client: &Client) -> bool {
+        self.questions.iter().any(|(asker, question)| asker == client && is_open(question))
     }
 
     pub fn handle_ask(&mut self, asked_at: Instant, client: &Client, ask: Ask) -> News {
@@ -105,19 +117,20 @@ impl Newcomers {
     }
 
     pub fn handle_first_fetch(&mut self, client: &Client, line: &Line, offset: u64) -> News {
-        let rounds = self.0.iter().enumerate().filter(|(_, round)| round.client == *client);
+        let rounds = self.rounds.iter().enumerate().filter(|(_, round)| round.client == *client);
         let asks = rounds.flat_map(|(at, round)| round.waiting().map(move |(index, ask)| (at, index, ask)));
         let fitting = asks.filter(|(.., ask)| (ask.offsets.0..=ask.offsets.1).contains(&offset));
         // Some clients ask on one connection and fetch on another.
         let Some((at, index, _)) = fitting.max_by_key(|(.., ask)| ask.line.ptr_eq(line)) else { return News::new() };
-        self.0[at].asks[index].has_begun = true;
-        self.0[at].judge()
+        self.rounds[at].asks[index].has_begun = true;
+        self.rounds[at].judge()
     }
 
     /// Takes back a start that passes over records, if its reader turns out to be another program.
     pub fn handle_timeout(&mut self, now: Instant) -> News {
+        self.questions.retain(|(_, question)| is_open(question));
         let mut news = News::new();
-        self.0.retain_mut(|round| {
+        self.rounds.retain_mut(|round| {
             let is_suspect = round.choice == Choice::Made(End::Latest) && !round.is_matched();
             if !is_suspect {
                 round.matched_at = now;
@@ -133,7 +146,7 @@ impl Newcomers {
     }
 
     fn latest(&mut self, now: Instant, client: &Client) -> Option<&mut Round> {
-        self.0.iter_mut().rfind(|it| it.client == *client).filter(|it| now < it.asks_until)
+        self.rounds.iter_mut().rfind(|it| it.client == *client).filter(|it| now < it.asks_until)
     }
 }
 

@@ -25,7 +25,7 @@ pub struct Table {
     pub starts: Starts,
 }
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Commit {
     /// Of the next record to be consumed.
     pub offset: u64,
