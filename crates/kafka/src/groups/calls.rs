@@ -19,10 +19,11 @@ use scree_api::v1::receiver_client::ReceiverClient;
 use tokio::time::timeout;
 use tonic::Code;
 
-use super::coordinator::{Coordinator, SENDER_WAIT_MAX, State, Ticket};
+use super::coordinator::{Coordinator, SENDER_WAIT_MAX, State};
 use super::membership::Claim;
 use super::newcomers::{Ask, Client};
 use super::starts::{Choice, End};
+use super::ticket::Overdue;
 use super::table::Commit;
 use crate::Refusal;
 use crate::connection::Connection;
@@ -36,15 +37,6 @@ const CONFIRM_WAIT_MAX: Duration = Duration::from_millis(500);
 const COMMIT_WAIT_MAX: Duration = Duration::from_secs(600);
 /// Of OffsetFetch. Before it only a partition can have an error.
 const VERSION_WITH_GROUPS_ERROR: i16 = 2;
-
-/// An offset that the sender had not vouched for in time. Its client asks again, and on a slow path would never be told
-/// if that began a new round trip.
-pub struct Overdue {
-    group: String,
-    commit: Option<Commit>,
-    ticket: Ticket,
-    since: Instant,
-}
 
 impl Connection {
     pub async fn join_group(&self, request: JoinGroupRequest) -> JoinGroupResponse {

@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use super::membership::Group;
 use super::newcomers::{Newcomers, News};
+use super::ticket::Ticket;
 use super::table::{Commit, Table};
 use crate::connection::retry_for;
 use crate::limits::NAME_BYTES_MAX;
@@ -55,14 +56,6 @@ pub enum Order {
     AllowNewGroups,
     /// Gives up all offsets, and with them the wait for members that may have newer ones.
     StartOver,
-}
-
-/// A revision that is on its way to the sender.
-#[derive(Clone, Copy)]
-pub(super) struct Ticket {
-    revision: Revision,
-    /// The term, and how often the table had been dropped.
-    table: (Option<u64>, u64),
 }
 
 pub(super) struct State {

@@ -6,8 +6,9 @@ mod membership;
 mod newcomers;
 mod starts;
 mod table;
+mod ticket;
 
-pub(crate) use self::calls::Overdue;
+pub(crate) use self::ticket::Overdue;
 pub use self::coordinator::{Coordinator, Order};
 pub(crate) use self::newcomers::Client;
 pub(crate) use self::starts::End;
