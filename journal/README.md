@@ -172,6 +172,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [A manual that can be read](manual.md). What stayed, where the rest went, and what a new user met.
 - [The Python client](python-client.md). Pure Python, and no producer's name twice.
 - [Clients on ordinary networks](clients-and-proxies.md). Only a refusal ends a client; forks, names and Windows text.
+- [What Kafka's clients do with our errors](kafka-errors.md), and [the leads and the check of the front end](siblings-kafka.md).
 - [A front end for Kafka's clients](kafka.md). A client of the API that stores only the failures of producers, and refuses groups whose offsets may be old.
 - [The sender keeps the revision of the groups' offsets](offset-revisions.md). A commit waits a round trip, so that no restore brings back an old offset.
 - [Two producers under one name](twins.md). A checksum for each name, which the sender compares for each call.

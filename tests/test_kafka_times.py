@@ -4,8 +4,9 @@ import subprocess
 import time
 
 import pytest
+from confluent_kafka import KafkaError
 from conftest import eventually, run_scree
-from kafka_site import Site, batch
+from kafka_site import ENDS, Site, batch
 from test_kafka_protocol import fill, settled
 
 HOUR_AHEAD = b"""
@@ -66,3 +67,16 @@ def test_nor_by_the_times_of_records_that_were_rolled_back(stack, folder, fill_b
     site.start("receiver")
     fill_by_clock(site, [1], is_ahead=True)
     assert first_ahead(site) == (0, 2)
+
+
+def test_a_search_passes_lost_records_only_if_an_earlier_time_follows_them(stack, folder):
+    site, times = Site(stack, folder, stream={"segment_bytes": 16 << 10}), []
+    for _ in range(12):
+        time.sleep(0.005)
+        times.append(time.time_ns() // 10**6)
+        fill(site, 1, size=20_000)
+    for end in ENDS:
+        eventually(lambda end=end: next(folder.glob(f"{end}/data/{3:020}-*.log"), None)).write_bytes(bytes(30_000))
+    receiver = site.bare("receiver")
+    assert settled(receiver.offset_at, times[9]) == (0, 9)
+    assert settled(receiver.offset_at, times[2])[0] == KafkaError.TOPIC_AUTHORIZATION_FAILED

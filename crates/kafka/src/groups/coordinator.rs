@@ -19,8 +19,8 @@ use tokio::time::{sleep, timeout};
 
 use super::membership::Group;
 use super::newcomers::{Newcomers, News};
-use super::ticket::Ticket;
 use super::table::{Commit, Table};
+use super::ticket::Ticket;
 use crate::connection::retry_for;
 use crate::limits::NAME_BYTES_MAX;
 use crate::replica::{Replica, STORAGE_RETRY_GAP, TICK, Version, Versioned, encode};

@@ -8,7 +8,7 @@ mod starts;
 mod table;
 mod ticket;
 
-pub(crate) use self::ticket::Overdue;
 pub use self::coordinator::{Coordinator, Order};
 pub(crate) use self::newcomers::Client;
 pub(crate) use self::starts::End;
+pub(crate) use self::ticket::Overdue;
