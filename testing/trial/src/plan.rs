@@ -24,4 +24,3 @@ pub fn draw_settings(dice: &mut Dice) -> Settings {
         ..Settings::default()
     }
 }
-
