@@ -11,6 +11,9 @@ use scree_base::Issue;
 use crate::membership::{FOUNDING_SERIAL, serials};
 use crate::{Config, Standing, folder, output, published};
 
+/// In every format, a lone end's data folder has the first two from its founding, and a used anchor the others.
+const SIGNS: [&str; 4] = ["checkpoint.0", "checkpoint.1", "anchor.0", "anchor.1"];
+
 /// Whether the node has had nothing that `standing` lacks.
 pub fn check(config: &Config, standing: &Standing) -> Result<()> {
     if config.node.is_relay() {
@@ -41,7 +44,7 @@ pub fn check_not_redeployed(config: &Config, standing: &Standing) -> Result<()> 
     let is_founder = standing.charter.edition.serial == FOUNDING_SERIAL && !standing.charter.is_group(config.node);
     let Some(endpoint) = config.endpoint.as_ref().filter(|_| is_founder) else { return Ok(()) };
     // The start itself complains of a folder that it cannot list.
-    let is_empty = |path: PathBuf| folder::list(&path).is_ok_and(|all| all.iter().all(|it| path.join(it).is_dir()));
+    let is_empty = |path: PathBuf| folder::list(&path).is_ok_and(|all| !all.iter().any(|it| SIGNS.contains(&&**it)));
     let is_bare = published::anchors(config).chain([endpoint.data.clone()]).all(is_empty);
     if is_bare { check_record(config, standing) } else { Ok(()) }
 }

@@ -27,7 +27,9 @@ pub(crate) fn read_if_there(path: &Path, root: &PublicKey) -> Result<ChangeLog> 
 
 fn fill_if_there(empty: ChangeLog, path: &Path, root: &PublicKey) -> Result<ChangeLog> {
     let is_there = path.try_exists().with_context(|| format!("cannot look for {}", path.display()))?;
-    if is_there {
+    // Damage hides no change in a file that has just the length of an empty log.
+    let is_empty = path.metadata().is_ok_and(|it| it.is_file() && it.len() == empty.to_file().len() as u64);
+    if is_there && !is_empty {
         empty.read_file(input::MEMBERSHIP.open(path)?, root).with_context(|| refusal(path))
     } else {
         Ok(empty)
@@ -62,7 +64,10 @@ pub fn load(config: &Config, charter: &Verified<Charter>) -> Result<ChangeLog> {
     }
     match failure {
         Some(error) if newest.serial() == 0 && !config.node.is_relay() => {
-            return Err(error.context("cannot read any copy of the membership log, for which the offline CA's will do"));
+            return Err(error.context(
+                "cannot read any copy of the membership log: put the offline CA's in its place, or remove it if the \
+                 offline CA has never signed a change",
+            ));
         }
         Some(error) => tracing::warn!("{error:#}"),
         None => {}

@@ -6,11 +6,13 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use scree_base::{ChangeLog, Charter, Issue, Lineage, Verified, decode};
 use scree_group::Roster;
 
 use crate::charter_file::{self, CharterFile};
+use crate::key_record::KeyRecord;
+use crate::membership::FOUNDING_SERIAL;
 
 pub(crate) const RESTATE_ADVICE: &str = "If the offline CA has come from a backup, see `scree member restate --help`";
 
@@ -32,10 +34,12 @@ impl Standing {
         let mut standing = Standing { installed, log, charter, lineage: Lineage::default() };
         if !standing.charter.node.is_relay() {
             let mut both = [standing.installed.lineage(), standing.log.lineage()?];
+            let log_head = both[1].head();
             both.sort_by_key(Lineage::head);
             let [earlier, later] = both;
             ensure!(later.builds_on(&earlier) && standing.is_agreed(), standing.contradiction());
             standing.lineage = later;
+            standing.check_keys(log_head, None, &standing.log)?;
         }
         Ok(standing)
     }
@@ -45,13 +49,15 @@ impl Standing {
         charter_file::check_succession(&current.charter, &next.charter)?;
         let standing = Standing::resolve(next, log)?;
         standing.check_newly_installed(current)?;
+        let head = current.lineage().head().max(standing.log.lineage()?.head());
+        standing.check_keys(head, Some(&current.charter), &standing.log)?;
         standing.check_builds_on(&current.lineage()).map(|()| standing)
     }
 
     /// What a node would go on to with this log.
     pub fn with_log(&self, log: ChangeLog) -> Result<Standing> {
         let next = Standing::resolve(self.installed.clone(), log)?;
-        next.check_builds_on(&self.lineage).map(|()| next)
+        next.check_follows(self).map(|()| next)
     }
 
     /// Likewise with a charter that is installed by hand.
@@ -59,7 +65,7 @@ impl Standing {
         let next = Standing::resolve(installed, self.log.clone())?;
         next.check_newly_installed(&self.installed)?;
         charter_file::check_succession(&self.charter, &next.charter)?;
-        next.check_builds_on(&self.lineage).map(|()| next)
+        next.check_follows(self).map(|()| next)
     }
 
     /// The roster of this node's group, if it is a member of one.
@@ -91,6 +97,26 @@ impl Standing {
     /// A relay may have had a charter of another fork before the log came, but is given none afterwards.
     fn check_newly_installed(&self, before: &CharterFile) -> Result<()> {
         ensure!(self.installed.charter == before.charter || self.is_agreed(), self.contradiction());
+        Ok(())
+    }
+
+    fn check_follows(&self, earlier: &Standing) -> Result<()> {
+        self.check_builds_on(&earlier.lineage)?;
+        self.check_keys(earlier.lineage.head(), Some(&earlier.installed.charter), &earlier.log)
+    }
+
+    /// `installed` and `log` had come to `head`. Their keys decide, where neither a digest nor the chain of the present
+    /// log leads back to that.
+    fn check_keys(&self, head: Option<Issue>, installed: Option<&Charter>, log: &ChangeLog) -> Result<()> {
+        let Some(Issue { serial: had, digest: None }) = head else { return Ok(()) };
+        let serial = self.charter.edition.serial;
+        let chained_from = if self.log.serial() == serial { self.log.position().volume } else { serial };
+        if !self.charter.node.is_relay()
+            && (FOUNDING_SERIAL + 1..chained_from).contains(&had)
+            && let Some(node) = KeyRecord::new(installed, log).missed_by(&self.charter, &self.lineage)
+        {
+            bail!("serial {serial} goes back on the keys that {node} has in charter {had}. {RESTATE_ADVICE}");
+        }
         Ok(())
     }
 

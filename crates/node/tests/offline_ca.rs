@@ -3,14 +3,16 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::Arc;
 
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use scree_base::{BadLog, ChangeLog, Charter, NodeId, PublicKeys, SecretKey, Topology, Verified};
-use scree_node::layout::{MEMBERSHIP, ROOT_PUBLIC, ROOT_SECRET, charter_path};
+use scree_base::{BadLog, Change, ChangeLog, Charter, Lineage, NodeId, PublicKeys, SecretKey, Topology, Verified};
+use scree_node::charter_file::CharterFile;
+use scree_node::layout::{MEMBERSHIP, ROOT_PUBLIC, ROOT_SECRET, ROSTER, charter_path};
 use scree_node::membership::{Member, OfflineCa, Roster};
-use scree_node::{charter_file, key_file, published};
+use scree_node::{Standing, charter_file, key_file, published};
 use tempfile::TempDir;
 
 fn root() -> SecretKey {
@@ -137,4 +139,106 @@ fn a_log_that_has_grown_long_makes_way_for_a_new_volume() {
     let next = issue(dir, |offline_ca| offline_ca.roster.rekey(NodeId::relay(0), key(&mut rng)).unwrap());
     assert!(next.bytes() < 1000 && log.check_succession(&next).is_ok());
     check(dir, &next, &first);
+}
+
+/// Two copies of one offline CA.
+fn twins() -> ([TempDir; 2], ChaCha8Rng) {
+    ([(); 2].map(|()| found(2, &mut ChaCha8Rng::seed_from_u64(1)).0), ChaCha8Rng::seed_from_u64(2))
+}
+
+fn replace(offline_ca: &mut OfflineCa, node: NodeId, rng: &mut impl Rng) {
+    offline_ca.roster.rekey(node, key(rng)).unwrap();
+    assert!(node.is_relay() || offline_ca.roster.retire(node).is_ok());
+}
+
+fn take_over(dir: &Path, other: &Path) -> ChangeLog {
+    issue(dir, |offline_ca| offline_ca.restate([other.join(MEMBERSHIP).as_path()]).unwrap())
+}
+
+#[test]
+fn restate_leaves_an_endpoints_key_at_the_address_of_its_machine() {
+    // The other copy has put a spare in. This one has then either returned to the first machine, or only moved it.
+    for has_returned in [true, false] {
+        let (dirs, mut rng) = twins();
+        let [own, other] = dirs.each_ref().map(TempDir::path);
+        let sender = |dir| OfflineCa::open(dir).unwrap().roster.members[&NodeId::SENDER].clone();
+        issue(other, |offline_ca| replace(offline_ca, NodeId::SENDER, &mut rng));
+        issue(other, |offline_ca| offline_ca.roster.member(NodeId::SENDER).unwrap().address = address(&mut rng));
+        issue(own, |offline_ca| match has_returned {
+            true => replace(offline_ca, NodeId::SENDER, &mut rng),
+            false => offline_ca.roster.member(NodeId::SENDER).unwrap().address = address(&mut rng),
+        });
+        let expected = sender(if has_returned { own } else { other });
+        take_over(own, other);
+        assert!(sender(own) == expected);
+    }
+}
+
+/// Leaves the files as version 0.4.0 does, without any lineage.
+fn issue_undigested(dir: &Path, change: impl FnOnce(&mut OfflineCa)) -> ChangeLog {
+    let mut log = ChangeLog::default();
+    issue(dir, change).changes().for_each(|it| log.sign(&Change { lineage: Lineage::default(), ..it }, &root()));
+    fs::write(dir.join(MEMBERSHIP), log.to_file()).unwrap();
+    let roster = Roster { lineage: Lineage::default(), ..OfflineCa::open(dir).unwrap().roster };
+    for name in [ROSTER.into(), format!("history/{}.json", roster.serial)] {
+        fs::write(dir.join(name), serde_json::to_vec(&roster).unwrap()).unwrap();
+    }
+    let charter = scree_base::encode(&roster.authority(root()).unwrap().charter(NodeId::RECEIVER));
+    fs::write(charter_path(dir, NodeId::RECEIVER), [b"scree charter 1\n", &charter[..]].concat()).unwrap();
+    log
+}
+
+fn receivers_file(dir: &Path) -> Arc<CharterFile> {
+    CharterFile::read(&charter_path(dir, NodeId::RECEIVER), &root().public().signing, dir).unwrap().into()
+}
+
+#[test]
+fn a_fork_of_issues_without_digests_brings_no_key_back() {
+    for node in [NodeId::SENDER, NodeId::relay(0)] {
+        let (dirs, mut rng) = twins();
+        let [office, backup] = dirs.each_ref().map(TempDir::path);
+        issue_undigested(office, |_| {});
+        let installed = receivers_file(office);
+        let log = issue_undigested(office, |offline_ca| replace(offline_ca, node, &mut rng));
+        let published = Standing::resolve(installed, log.clone()).unwrap();
+        let by_hand = Standing::resolve(receivers_file(office), ChangeLog::default()).unwrap();
+
+        (0..2).for_each(|_| _ = issue_undigested(backup, |_| {}));
+        let restate = |offline_ca: &mut OfflineCa| offline_ca.restate(None).unwrap();
+        assert!(published.with_log(issue_undigested(backup, restate)).is_err());
+        assert!(published.with_installed(receivers_file(backup)).is_err());
+        // The log states only those relays that have changed.
+        assert!(node.is_relay() || Standing::resolve(receivers_file(backup), log.clone()).is_err());
+
+        let takers = |next: ChangeLog| {
+            let file = || receivers_file(backup);
+            let ways = |it: &Standing| {
+                let installed = Standing::install(&it.installed, file(), it.log.clone());
+                [it.with_log(next.clone()), it.with_installed(file()), installed]
+            };
+            let restarted = Standing::resolve(file(), log.clone());
+            [&published, &by_hand].into_iter().flat_map(ways).chain([restarted]).flatten().count()
+        };
+        assert_eq!(takers(issue(backup, restate)), 0);
+        assert_eq!(takers(take_over(backup, office)), 7);
+        assert!(OfflineCa::open(backup).unwrap().undo(Some(3), true).is_err());
+
+        let meant = issue(office, |offline_ca| offline_ca.undo(None, true).unwrap());
+        for standing in [published, by_hand] {
+            standing.with_log(meant.clone()).unwrap().with_log(issue(office, restate)).unwrap();
+        }
+    }
+}
+
+/// `journal/bugs/fork-without-digests-revives-a-key.md`
+#[test]
+#[should_panic(expected = "the removed relay is back")]
+fn a_fork_of_issues_without_digests_brings_no_relay_back() {
+    let dirs = twins().0;
+    let [office, backup] = dirs.each_ref().map(TempDir::path);
+    let log = issue_undigested(office, |offline_ca| offline_ca.roster.remove(NodeId::relay(0)).unwrap());
+    let standing = Standing::resolve(receivers_file(office), log).unwrap();
+    issue_undigested(backup, |_| {});
+    let next = issue(backup, |offline_ca| offline_ca.restate(None).unwrap());
+    assert!(standing.with_log(next).is_err(), "the removed relay is back");
 }

@@ -17,6 +17,8 @@ use tokio_rustls::rustls::{RootCertStore, ServerConfig};
 use x509_parser::oid_registry as oids;
 use x509_parser::prelude::{GeneralName, X509Certificate};
 
+use super::forms;
+
 pub struct Policy {
     /// Of the endpoint's own certificate and of the clients' authorities.
     pub expiries: Vec<Expiry>,
@@ -115,11 +117,9 @@ impl Policy {
 
     fn check_unrevoked(&self, certificate: &CertificateDer) -> Result<()> {
         let serial = plain_serial(&parse(certificate)?.raw_serial_as_string())?;
-        let fingerprint = plain_serial(&x509_parser::utils::format_serial(sha256(certificate).as_ref()))?;
-        ensure!(
-            ![&serial, &fingerprint].iter().any(|it| self.revoked.contains(it)),
-            "its certificate {serial} is revoked"
-        );
+        let mut fingerprints = forms::of(certificate).flat_map(|form| plain_serial(&fingerprint(&form)));
+        let is_listed = self.revoked.contains(&serial) || fingerprints.any(|it| self.revoked.contains(&it));
+        ensure!(!is_listed, "its certificate {serial} is revoked");
         Ok(())
     }
 }
@@ -139,9 +139,9 @@ fn is_usable(authority: &X509Certificate) -> bool {
         && !(is_root && authority.signature_algorithm.algorithm == oids::OID_SIG_ECDSA_WITH_SHA512)
 }
 
-fn sha256(bytes: &[u8]) -> impl AsRef<[u8]> {
+pub(super) fn fingerprint(certificate: &[u8]) -> String {
     let suite = ring::cipher_suite::TLS13_AES_128_GCM_SHA256.tls13().expect("it is one of TLS 1.3");
-    suite.common.hash_provider.hash(bytes)
+    x509_parser::utils::format_serial(suite.common.hash_provider.hash(certificate).as_ref())
 }
 
 fn verifier_for<'a>(

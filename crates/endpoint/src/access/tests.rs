@@ -1,12 +1,18 @@
 use std::task::{Wake, Waker};
 
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, SignatureAlgorithm};
 use tempfile::TempDir;
+use tokio_rustls::rustls::pki_types::CertificateDer;
 
 use super::*;
 
-/// A client with serial number 3, under an intermediate authority with 2, under a root with 1.
 fn chain() -> (TempDir, TlsConfig, Credential) {
+    let (dir, config, certificates) = chain_of(&rcgen::PKCS_ECDSA_P256_SHA256);
+    (dir, config, Credential::new(&certificates).unwrap())
+}
+
+/// A client with serial number 3, under an intermediate authority with 2, under a root with 1.
+fn chain_of(algorithm: &'static SignatureAlgorithm) -> (TempDir, TlsConfig, [CertificateDer<'static>; 2]) {
     let params = |serial: u8| {
         let mut params = CertificateParams::default();
         params.distinguished_name.push(DnType::CommonName, serial.to_string());
@@ -14,7 +20,7 @@ fn chain() -> (TempDir, TlsConfig, Credential) {
         params.is_ca = if serial < 3 { IsCa::Ca(BasicConstraints::Unconstrained) } else { IsCa::NoCa };
         params
     };
-    let (dir, key) = (tempfile::tempdir().unwrap(), || KeyPair::generate().unwrap());
+    let (dir, key) = (tempfile::tempdir().unwrap(), || KeyPair::generate_for(algorithm).unwrap());
     let root = CertifiedIssuer::self_signed(params(1), key()).unwrap();
     let branch = CertifiedIssuer::signed_by(params(2), key(), &root).unwrap();
     let client = params(3).signed_by(&key(), &branch).unwrap();
@@ -22,8 +28,7 @@ fn chain() -> (TempDir, TlsConfig, Credential) {
     let [certificate, key, client_ca] = ["ca.crt", "ca.key", "root.crt"].map(|name| dir.path().join(name));
     std::fs::write(&client_ca, root.pem()).unwrap();
     std::fs::write(dir.path().join("both.crt"), root.pem() + &branch.pem()).unwrap();
-    let credential = Credential::new(&[client.der().clone(), branch.der().clone()]).unwrap();
-    (dir, TlsConfig { certificate, key, client_ca, revoked: Vec::new() }, credential)
+    (dir, TlsConfig { certificate, key, client_ca, revoked: Vec::new() }, [client.der().clone(), branch.der().clone()])
 }
 
 #[test]
@@ -36,6 +41,26 @@ fn a_client_is_refused_once_any_certificate_of_its_chain_is_revoked() {
     assert!(["01", "02", "03", "04"].into_iter().filter(admits).eq(["04"]));
     std::fs::rename(dir.path().join("both.crt"), &config.client_ca).unwrap();
     assert!(["01", "02", "03", "04"].into_iter().filter(admits).eq(["04"]));
+}
+
+#[test]
+fn a_fingerprint_revokes_a_certificate_in_both_forms_of_its_signature() {
+    for algorithm in [&rcgen::PKCS_ECDSA_P256_SHA256, &rcgen::PKCS_ECDSA_P384_SHA384] {
+        let (_dir, config, chain) = chain_of(algorithm);
+        for (place, certificate) in chain.iter().enumerate() {
+            let admits = |form: &Vec<u8>, revoked| {
+                let mut shown = chain.clone();
+                shown[place] = form.clone().into();
+                let policy = Policy::load(&TlsConfig { revoked, ..config.clone() }).unwrap();
+                policy.check(&Credential::new(&shown).unwrap()).is_ok()
+            };
+            let valid = Vec::from_iter(forms::of(certificate).filter(|form| admits(form, Vec::new())));
+            assert!(valid.len() == 2 && valid[0] != valid[1]);
+            for listed in &valid {
+                assert!(!valid.iter().any(|shown| admits(shown, vec![policy::fingerprint(listed)])));
+            }
+        }
+    }
 }
 
 #[test]

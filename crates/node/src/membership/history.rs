@@ -78,6 +78,11 @@ impl History {
         Ok(earlier.into_iter().try_for_each(|earlier| fs::remove_file(roster_path(&self.dir, earlier.serial)))?)
     }
 
+    pub fn forget(&self, serials: &[u64]) -> Result<()> {
+        let mut kept = self.serials()?.into_iter().filter(|serial| serials.contains(serial));
+        Ok(kept.try_for_each(|serial| fs::remove_file(roster_path(&self.dir, serial)))?)
+    }
+
     /// Those whose rosters are kept, in order.
     pub fn serials(&self) -> Result<Vec<u64>> {
         let names = folder::list(&self.dir.join(FOLDER))?;

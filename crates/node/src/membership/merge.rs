@@ -23,7 +23,7 @@ impl Roster {
             );
             let merged = match earlier {
                 _ if is_clash => theirs.clone(),
-                earlier => own.merge(earlier.unwrap_or(theirs), theirs, &withdrawn).with_context(|| {
+                earlier => own.merge(node, earlier.unwrap_or(theirs), theirs, &withdrawn).with_context(|| {
                     format!("each key of {node} has been withdrawn, here or in the mesh: give it a new one first")
                 })?,
             };
@@ -56,18 +56,20 @@ impl Roster {
 
 impl Member {
     /// None if no key is left.
-    fn merge(&self, base: &Member, other: &Member, withdrawn: &BTreeSet<Fingerprint>) -> Option<Member> {
+    fn merge(&self, node: NodeId, base: &Member, other: &Member, withdrawn: &BTreeSet<Fingerprint>) -> Option<Member> {
         let counts = |key: &NodeKey| !withdrawn.contains(&key.fingerprint());
         let sides = if self.key == base.key && other.key != base.key { [other, self] } else { [self, other] };
         let key = sides.iter().map(|side| side.key).find(counts)?;
         // A next key was made on the machine that holds the present one, and goes with it.
         let next_key = sides.iter().filter(|side| side.key == key).filter_map(|side| side.next_key).find(counts);
-        let address = pick(self.address, base.address, other.address);
+        // So do the addresses, where the other side has given an endpoint's seat to another machine.
+        let [holder, rest] = if self.key == key { [self, other] } else { [other, self] };
+        let rest = if node.is_relay() || [key, base.key].contains(&rest.key) { rest } else { holder };
         Some(Member {
             key,
             next_key,
-            address,
-            peer_address: pick(self.peer_address, base.peer_address, other.peer_address),
+            address: pick(holder.address, base.address, rest.address),
+            peer_address: pick(holder.peer_address, base.peer_address, rest.peer_address),
         })
     }
 }

@@ -28,6 +28,8 @@ pub struct OfflineCa {
     undo_target: Option<u64>,
     /// The roster with what this command has taken over, which no `undo` of this command may take back.
     caught_up: Option<Roster>,
+    /// The serials of kept rosters that are not the mesh's, and have no digest to show it.
+    forked: Vec<u64>,
     /// Or two commands could give out one serial.
     _lock: File,
 }
@@ -50,7 +52,16 @@ impl OfflineCa {
         lock.lock()?;
         let roster = Roster::read(&dir.join(ROSTER))?;
         let history = History::open(dir, &root.public().signing)?;
-        Ok(OfflineCa { roster, dir: dir.into(), root, history, undo_target: None, caught_up: None, _lock: lock })
+        Ok(OfflineCa {
+            roster,
+            dir: dir.into(),
+            root,
+            history,
+            undo_target: None,
+            caught_up: None,
+            forked: Vec::new(),
+            _lock: lock,
+        })
     }
 
     pub fn found(dir: &Path, roster: &Roster) -> Result<()> {
@@ -69,12 +80,19 @@ impl OfflineCa {
     /// is done again, and not itself undone.
     pub fn undo(&mut self, serial: Option<u64>, restores_keys: bool) -> Result<()> {
         let earlier: Vec<_> = self.history.serials()?.into_iter().filter(|&it| it < self.roster.serial).collect();
-        let (first, last) = earlier.first().zip(earlier.last()).context("the offline CA has kept no earlier roster")?;
+        let last = earlier.last().context("the offline CA has kept no earlier roster")?;
         let target = serial.or(self.unreported().get(1).copied()).unwrap_or(*last);
         self.undo_target = Some(target);
         let roster = self.history.roster(target)?;
-        self.roster
-            .revert(roster.with_context(|| format!("it can go back to serials {first} to {last}"))?, restores_keys)
+        let roster = roster.with_context(|| format!("it can go back to serials {}", earlier.iter().join(", ")))?;
+        let own = &self.roster.lineage;
+        let mut until_then = own.issues.iter().filter(|issue| issue.serial <= target);
+        ensure!(
+            own.builds_on(&roster.lineage) && until_then.all(|&issue| roster.lineage.has(issue)),
+            "another copy of the offline CA had signed other changes by serial {target}: go back to a serial from \
+             before the two parted, or from the restate on"
+        );
+        self.roster.revert(roster, restores_keys)
     }
 
     /// Has the next issue state the whole mesh. First it takes over what the `published` logs and charters have and the
@@ -85,7 +103,7 @@ impl OfflineCa {
             let parsed = dossier::parse(input::MEMBERSHIP.read(path)?, &self.root.public().signing);
             papers.extend(parsed.with_context(|| format!("cannot use {} ({})", path.display(), input::BINARY))?);
         }
-        let merged = restate::take_over(&mut self.roster, &self.history, &papers)?;
+        let merged = restate::take_over(&mut self.roster, &self.history, &papers, &mut self.forked)?;
         merged.iter().try_for_each(|roster| self.history.keep_merged(roster))?;
         self.caught_up = (!papers.is_empty()).then(|| self.roster.clone());
         self.history.begin_volume();
@@ -112,6 +130,7 @@ impl OfflineCa {
             history::keep_roster(&self.dir, &roster?)?;
             self.history.begin_volume();
         }
+        self.history.forget(&self.forked)?;
         self.caught_up.iter().try_for_each(|roster| history::keep_roster(&self.dir, roster))?;
         let (labels, lineage) = (self.roster.labels.clone(), self.roster.lineage.clone());
         let statement = Change { groups: files.encoded_rosters(), labels, lineage, ..authority.statement() };

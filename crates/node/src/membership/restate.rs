@@ -8,8 +8,13 @@ use super::history::History;
 use super::{Member, Roster};
 use crate::dossier::Paper;
 
-/// Gives the rosters that the papers have come to.
-pub(super) fn take_over(own: &mut Roster, history: &History, papers: &[Paper]) -> Result<Vec<Roster>> {
+/// Gives the rosters that the papers have come to. Adds to `forked` the serials without a digest that one of them lacks.
+pub(super) fn take_over(
+    own: &mut Roster,
+    history: &History,
+    papers: &[Paper],
+    forked: &mut Vec<u64>,
+) -> Result<Vec<Roster>> {
     // Each paper's own roster may be the base of a later one.
     let (mut learned, mut missed, mut highest) = (Vec::new(), Vec::new(), 0);
     for paper in papers {
@@ -51,6 +56,9 @@ pub(super) fn take_over(own: &mut Roster, history: &History, papers: &[Paper]) -
             // An `undo` retires no key, so that a change can be signed again. Only the kept rosters tell of those.
             let since = history.serials()?.into_iter().filter(|&serial| serial >= base.serial);
             let since: Vec<_> = since.filter_map(|serial| history.roster(serial).transpose()).try_collect()?;
+            let is_undigested = |it: &&Roster| it.lineage.issues.iter().all(|issue| issue.digest.is_none());
+            let undigested = since.iter().filter(is_undigested).map(|it| it.serial);
+            forked.extend(undigested.filter(|&serial| serial.min(theirs.serial) > base.serial));
             let had = since.into_iter().filter(is_own).flat_map(|it| it.members.into_values()).collect_vec();
             own.retired_keys.extend(had.iter().flat_map(Member::keys));
             own.forget_retirement_of_keys_in_use();

@@ -188,6 +188,20 @@ fn an_undo_that_was_interrupted_is_not_undone_by_its_second_run() {
 }
 
 #[test]
+fn undo_refuses_a_serial_that_two_copies_of_the_offline_ca_have_given_out() {
+    let mut mesh = enrolled_mesh("tcp");
+    NODES.into_iter().for_each(|node| mesh.kill(node));
+    copy(&mesh, "office", "backup");
+    ["remove r2", "renew --days 800"].into_iter().for_each(|change| _ = member(&mesh, change));
+    fs::rename(mesh.path("office/membership"), mesh.path("published")).unwrap();
+    copy(&mesh, "backup", "office");
+    ["renew --days 900", "restate --published published"].into_iter().for_each(|change| _ = member(&mesh, change));
+    mesh.fail("member --dir office undo --to 2", "", "another copy of the offline CA");
+    assert!(!member(&mesh, "undo --to 3").contains("r2"));
+    assert!(member(&mesh, "undo --to 1").contains("r2"));
+}
+
+#[test]
 fn undo_takes_back_the_last_20_changes() {
     let mesh = Mesh::init();
     (0..20).for_each(|_| _ = mesh.succeed("member link r0 r3", ""));

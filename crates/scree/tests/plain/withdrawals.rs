@@ -54,6 +54,29 @@ fn an_endpoint_that_has_lost_all_record_starts_only_with_a_charter_installed() {
     assert_eq!(mesh.status("receiver")["charter_serial"], 3);
 }
 
+#[test]
+fn stray_files_do_not_hide_that_an_endpoint_has_been_deployed_again() {
+    let mesh = Mesh::init();
+    ["data", "published"].iter().for_each(|it| fs::remove_dir_all(mesh.path("receiver").join(it)).unwrap());
+    for (folder, file) in [("receiver/data", ".keep"), ("receiver/config.anchor", "README")] {
+        fs::create_dir_all(mesh.path(folder)).unwrap();
+        fs::write(mesh.path(folder).join(file), "").unwrap();
+    }
+    for command in ["check", "receiver"] {
+        Process::start(&mesh, &format!("{command} --config receiver/config.toml")).fail("has lost all record");
+    }
+}
+
+#[test]
+fn a_bad_byte_in_a_membership_log_that_holds_no_change_bars_no_start() {
+    let mut mesh = Mesh::init();
+    let copy = mesh.path(&file_in(&mesh, "sender/published", "membership-"));
+    fs::write(&copy, [b"X", &fs::read(&copy).unwrap()[1..]].concat()).unwrap();
+    mesh.succeed("check --config sender/config.toml", "");
+    mesh.start_all();
+    mesh.succeed("send", "first\n");
+}
+
 /// So a full disk leaves it, since a note needs no room.
 #[test]
 fn an_endpoint_that_has_only_noted_a_change_fetches_it_before_it_starts() {
