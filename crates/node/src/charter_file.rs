@@ -12,6 +12,8 @@ use scree_group::{Holder, Roster};
 
 use crate::{input, key_file};
 
+pub const FOUNDING_SERIAL: u64 = 1;
+
 const MAGIC: &[u8] = b"scree charter 1\n";
 const MAGIC_WITH_LINEAGE: &[u8] = b"scree charter 2\n";
 

@@ -10,9 +10,8 @@ use anyhow::{Context, Result, bail, ensure};
 use scree_base::{ChangeLog, Charter, Issue, Lineage, Verified, decode};
 use scree_group::Roster;
 
-use crate::charter_file::{self, CharterFile};
+use crate::charter_file::{self, CharterFile, FOUNDING_SERIAL};
 use crate::key_record::KeyRecord;
-use crate::membership::FOUNDING_SERIAL;
 
 pub(crate) const RESTATE_ADVICE: &str = "If the offline CA has come from a backup, see `scree member restate --help`";
 

@@ -19,4 +19,4 @@ pub use offline_ca::{Issued, OfflineCa, write_public_files};
 pub use paths::{Paths, strength};
 pub use roster::{Member, Roster};
 
-pub const FOUNDING_SERIAL: u64 = 1;
+pub use crate::charter_file::FOUNDING_SERIAL;

@@ -197,8 +197,8 @@ fn undo_refuses_a_serial_that_two_copies_of_the_offline_ca_have_given_out() {
     copy(&mesh, "backup", "office");
     ["renew --days 900", "restate --published published"].into_iter().for_each(|change| _ = member(&mesh, change));
     mesh.fail("member --dir office undo --to 2", "", "another copy of the offline CA");
-    assert!(!member(&mesh, "undo --to 3").contains("r2"));
-    assert!(member(&mesh, "undo --to 1").contains("r2"));
+    assert!(!mesh.succeed("member --dir office undo --to 3", "").contains("signed: r2"));
+    assert!(mesh.succeed("member --dir office undo --to 1", "").contains("signed: r2"));
 }
 
 #[test]
