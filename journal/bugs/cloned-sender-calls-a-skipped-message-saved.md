@@ -13,24 +13,21 @@ A sender gave counts for as long as it lived, and a clone passes for a restart, 
 
 ## Fix
 
-A call without a bookmark gets counts at once only if its own numbers meet them, since it then learns no number. Any others wait until
-the receiver has echoed a number that was drawn after the call began (`count_gate.rs`). That holds for groups too.
+Only a request that has the name's next message is answered at once, since its producer knew that number. Every other request of a call
+without a bookmark is a question. Its answer waits until the receiver has echoed a number that was drawn after it came (`count_gate.rs`).
+That holds for groups too.
+
+The first fix opened the gate once for the whole call, and also for a repeat that reached the last message. An independent test got an old
+count in both ways. It also dropped a withheld `OUT_OF_SEQUENCE` if the call sent again, so that the producer waited for a refused message.
 
 [No design](w11-displaced-senders-counts.md) can give that count during an outage and be safe. Telling a copy from a restart by the anchor's
 inode was considered: it misses a cloned disk, which is the usual clone.
 
 ## Test
 
-`a_sender_that_is_cut_off_tells_a_plain_call_no_number_that_it_does_not_know` in `plain/twins.rs`.
+`a_sender_that_is_cut_off_tells_a_plain_call_no_number_that_it_does_not_know` and the two tests after it in `plain/twins.rs`.
 
 ## Cost
 
-A call without a bookmark that begins with a question waits one round trip, and for the whole of an outage. After 2 s it is told why.
-Calls with a bookmark, calls that begin with their next message, and calls that are open are served as before.
-
-## Still open
-
-An independent test of the fix showed two ways round it. A call that was open before the cut is told its count at once when it asks again,
-and so is one that repeats a first message which happens to be the last. A producer that takes that for the name's count is misled as before.
-The fix left is to hold every answer to a request without a new message. That would also hold a producer that only polls during an outage, and
-has not been tried. `tests/open_bugs/limits/open-call-gets-old-counts-from-a-cloned-sender.py` is expected to fail.
+Without a bookmark, a question or a request of nothing but repeats waits one round trip, and for the whole of an outage. After 2 s it is told why.
+The call's next new message ends the wait. Calls with a bookmark are served as before.

@@ -1,6 +1,7 @@
 //! One producer's session with the sender.
 
 use std::io;
+use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -19,7 +20,7 @@ use tokio::time::{Sleep, sleep};
 use tokio_stream::Stream;
 
 use super::call_error::{CallError, Cause};
-use super::count_gate::CountGate;
+use super::count_gate::{CountGate, has_counts};
 use super::driver::Driver;
 use super::intake_switch::IntakeSwitch;
 use super::sending::Sending;
@@ -141,7 +142,7 @@ pub struct Call {
 /// A request that waits for a lookup. Its call gets no answer meanwhile.
 struct Held {
     resend: Resend,
-    last_seq: u64,
+    seqs: Range<u64>,
     _room: Option<Lease>,
 }
 
@@ -214,7 +215,7 @@ impl Call {
             locator_room: None,
             unplaced: None,
             has_had_counts: false,
-            count_gate: CountGate::default(),
+            count_gate: CountGate::closed(),
             lookup_gap: None,
             search_gap: None,
             needs_lookup_since: None,
@@ -268,11 +269,11 @@ impl Call {
         // The answer to a question does not tell that earlier payloads are to be sent again.
         self.correction_gap.take_if(|_| !payloads.is_empty() || !self.has_sent_payloads);
         self.has_sent_payloads |= !payloads.is_empty();
-        last_seq.into_iter().for_each(|last_seq| self.count_gate.note_sent(first_seq, last_seq));
-        if let Some(last_seq) = last_seq.filter(|_| self.verifier.is_none() && !self.has_had_counts) {
+        if !payloads.is_empty() && self.verifier.is_none() && !self.has_had_counts {
+            let seqs = seqs_of(first_seq, &payloads);
             let mut resend = Resend::new(self.producer.as_deref().expect("the call has begun"), first_seq, &payloads);
-            if self.resend(&mut resend, last_seq)?.is_pending() {
-                self.held = Some(Held { _room: self.allowance.hold(resend.bytes())?, resend, last_seq });
+            if self.resend(&mut resend, &seqs)?.is_pending() {
+                self.held = Some(Held { _room: self.allowance.hold(resend.bytes())?, resend, seqs });
             }
         } else if self.hash_and_submit(first_seq, &payloads)? {
             last_seq.into_iter().for_each(|last_seq| self.note_passed(last_seq));
@@ -320,16 +321,17 @@ impl Call {
                 Some(verifier) => sender.handle_verified_submit(verifier, first_seq, payloads),
                 None => sender.handle_submit(producer, first_seq, payloads),
             };
+            self.count_gate.handle_request(seqs_of(first_seq, payloads), answer.as_ref(), self.is_behind_refusal);
             Ok(sending.pass_on(now, answer, &self.mailbox, self.is_behind_refusal).is_none())
         })
     }
 
     /// A difference ends the call ahead of the counts that wait in its mailbox.
-    fn resend(&mut self, resend: &mut Resend, last_seq: u64) -> Result<Poll<()>, CallError> {
+    fn resend(&mut self, resend: &mut Resend, seqs: &Range<u64>) -> Result<Poll<()>, CallError> {
         let refusal = self.driver.drive(|sending, now| {
             let answer = sender_now(sending, &self.term, &self.intake)?.handle_resend(resend);
-            if answer == Poll::Ready(None) {
-                self.count_gate.open();
+            if let Poll::Ready(answer) = &answer {
+                self.count_gate.handle_request(seqs.clone(), answer.as_ref(), self.is_behind_refusal);
             }
             Ok::<_, CallError>(answer.map(|answer| sending.pass_on(now, answer, &self.mailbox, self.is_behind_refusal)))
         })?;
@@ -340,25 +342,29 @@ impl Call {
                 return Err(Cause::Unavailable.with(refusal.detail));
             }
             Poll::Ready(Some(_)) => {}
-            Poll::Ready(None) => self.note_passed(last_seq),
+            Poll::Ready(None) => self.note_passed(seqs.end - 1),
         }
         Ok(Poll::Ready(()))
     }
 
     /// An answer that ends the call has no counts to withhold.
     fn poll_answer(&mut self, context: &mut Context) -> Poll<Answer> {
-        while let Poll::Ready(answer) = self.mailbox.poll_take(context) {
-            if self.verifier.is_some() || answer.refusal.iter().try_for_each(check_passing).is_err() {
-                return Poll::Ready(answer);
-            } else if let Some(answer) = self.count_gate.admit(answer) {
+        loop {
+            let released = self.count_gate.poll_answer(context, |question| {
+                self.driver.drive(|sending, _| {
+                    sending.leadership.machine(self.term.number).is_ok_and(|sender| sender.is_confirmed(question))
+                })
+            });
+            if released.is_ready() {
+                return released;
+            }
+            let answer = ready!(self.mailbox.poll_take(context));
+            let ends_call = answer.refusal.iter().try_for_each(check_passing).is_err();
+            if self.verifier.is_some() || ends_call || !has_counts(&answer) {
                 return Poll::Ready(answer);
             }
+            self.count_gate.handle_answer(answer);
         }
-        self.count_gate.poll_release(context, |question| {
-            self.driver.drive(|sending, _| {
-                sending.leadership.machine(self.term.number).is_ok_and(|sender| sender.is_confirmed(question))
-            })
-        })
     }
 
     fn poll_lookup(&mut self, context: &mut Context) -> Poll<Result<(), CallError>> {
@@ -367,7 +373,7 @@ impl Call {
         let Ok(_turn) = LOOKUPS.try_acquire() else { return Poll::Ready(Ok(())) };
         if let Some(mut held) = self.held.take() {
             read_log(&self.driver, || held.resend.look_up(&self.store))?;
-            self.held = self.resend(&mut held.resend, held.last_seq)?.is_pending().then_some(held);
+            self.held = self.resend(&mut held.resend, &held.seqs)?.is_pending().then_some(held);
         } else if let Some(verifier) = &mut self.verifier {
             read_log(&self.driver, || verifier.look_up(&self.store))?;
             self.hash_and_submit(1, &[])?;
@@ -397,9 +403,9 @@ impl Call {
     }
 
     fn respond(&mut self, mut answer: Answer) -> Result<Response, CallError> {
-        let has_counts = answer.refusal.as_ref().is_none_or(|it| it.next_seq != Refusal::UNKNOWN_SEQ);
-        self.has_had_counts |= has_counts;
-        if self.verifier.is_none() && !has_counts && !self.count_gate.is_withholding() {
+        self.has_had_counts |= has_counts(&answer);
+        let needs_correction = self.has_sent_payloads || !self.count_gate.is_withholding();
+        if self.verifier.is_none() && !has_counts(&answer) && needs_correction {
             self.correction_gap = Some(Box::pin(sleep(CORRECTION_GAP)));
         }
         self.is_behind_refusal |= answer.refusal.as_ref().is_some_and(|it| it.reason != Reason::OutOfSequence);
@@ -451,6 +457,10 @@ impl Drop for Call {
             self.driver.drive(|sending, _| sending.switchboard.disconnect(ProducerId::of(producer), &self.mailbox));
         }
     }
+}
+
+fn seqs_of<T>(first_seq: u64, payloads: &[T]) -> Range<u64> {
+    first_seq..first_seq.saturating_add(payloads.len() as u64)
 }
 
 fn read_log(driver: &Driver<Sending>, read: impl FnOnce() -> io::Result<()>) -> Result<(), CallError> {

@@ -203,6 +203,51 @@ async fn a_sender_that_is_cut_off_tells_a_plain_call_no_number_that_it_does_not_
     }
 }
 
+/// A call without a bookmark that stays open.
+struct OpenCall(tokio::sync::mpsc::UnboundedSender<SubmitRequest>, tonic::Streaming<scree_api::v1::SubmitResponse>);
+
+impl OpenCall {
+    async fn new(mesh: &Mesh, requests: impl IntoIterator<Item = SubmitRequest>) -> OpenCall {
+        let (queue, queued) = tokio::sync::mpsc::unbounded_channel();
+        requests.into_iter().for_each(|request| queue.send(request).unwrap());
+        let requests = tokio_stream::wrappers::UnboundedReceiverStream::new(queued);
+        OpenCall(queue, SenderClient::new(channel(mesh, "sender").await).submit(requests).await.unwrap().into_inner())
+    }
+
+    /// How far it is accepted and saved, and a refusal's next seq.
+    async fn answer(&mut self) -> (u64, u64, Option<u64>) {
+        let answer = self.1.message().await.unwrap().unwrap();
+        (answer.accepted_through, answer.saved_through, answer.refusal.map(|it| it.next_seq))
+    }
+}
+
+#[tokio::test]
+async fn nor_does_it_tell_a_call_that_was_open_before_or_that_repeats_the_last_message() {
+    let mut mesh = ready_mesh();
+    let mut open = OpenCall::new(&mesh, [request("p", 1, 1, 1)]).await;
+    while open.answer().await != (1, 1, None) {}
+    mesh.kill("receiver");
+    open.0.send(request("p", 1, 0, 0)).unwrap();
+    let mut repeating = OpenCall::new(&mesh, [request("p", 1, 1, 1)]).await;
+    for call in [&mut open, &mut repeating] {
+        assert_eq!(call.answer().await, (0, 0, Some(Refusal::UNKNOWN_SEQ)));
+    }
+    // A producer that knows its next number goes on, even if it asks after each message.
+    for seq in 2..5 {
+        [request("p", seq, 1, 1), request("p", 1, 0, 0)].into_iter().for_each(|it| open.0.send(it).unwrap());
+        while open.answer().await.0 < seq {}
+    }
+}
+
+#[tokio::test]
+async fn a_refusal_that_was_withheld_still_comes_if_the_call_sends_again() {
+    let mut mesh = ready_mesh();
+    assert_eq!(run_plain(&mesh, 1, "a").await, Ok(1));
+    mesh.kill("receiver");
+    let mut call = OpenCall::new(&mesh, [request("p", 3, 1, 1), request("p", 2, 1, 1)]).await;
+    assert_eq!([call.answer().await, call.answer().await], [(1, 1, Some(2)), (2, 1, None)]);
+}
+
 #[tokio::test]
 async fn a_forgotten_name_is_refused_for_good_and_send_outlives_a_wrong_clock() {
     let mut mesh = Mesh::init();
