@@ -1,5 +1,6 @@
 """A mesh whose ends serve Kafka's clients, and a bare client for what no stock client would send."""
 
+import shutil
 import socket
 import struct
 from contextlib import closing
@@ -43,6 +44,21 @@ class Site:
     def kill(self, node):
         self.processes[node].kill()
         self.processes[node].wait()
+
+    def copy_data(self, source, target):
+        for node in ENDS:
+            self.kill(node)
+        for node in ENDS:
+            shutil.rmtree(self.folder / node / target, ignore_errors=True)
+            shutil.copytree(self.folder / node / source, self.folder / node / target)
+            self.start(node)
+
+    def roll_back(self, backup):
+        self.copy_data(backup, "data")
+        eventually(lambda: "has stopped" in run_scree("status", "--at", self.address("receiver", ADMIN)).stdout)
+        self.kill("receiver")
+        run_scree("reinstate", "--overrule", "--config", self.folder / "receiver/config.toml").check_returncode()
+        self.start("receiver")
 
     def address(self, node, service):
         end = node.split(".")[0]
@@ -119,6 +135,22 @@ class Bare:
     def offset_at(self, unix_ms):
         self.send(2, 1, struct.pack(">i", -1) + partition(struct.pack(">q", unix_ms)))
         return self.about_partition(0, ">h8xq")[:2]
+
+    def offer_join(self, group):
+        protocols = struct.pack(">i", 1) + text("range") + sized(b"")
+        self.send(11, 0, text(group) + struct.pack(">i", 300_000) + text("") + text("consumer") + protocols)
+
+    def sync(self, group):
+        """Follows `offer_join`, as the only member."""
+        error, generation = struct.unpack_from(">hi", joined := self.answer())
+        if not error:
+            self.member = joined[13:47]
+            self.send(14, 0, text(group) + struct.pack(">i", generation) + self.member + bytes(4))
+        return error or struct.unpack_from(">h", self.answer())[0]
+
+    def leave(self, group, member):
+        self.send(13, 0, text(group) + member)
+        return struct.unpack(">h", self.answer())[0]
 
     def offer_commit(self, group, offset):
         outsider = text(group) + struct.pack(">i", -1) + text("") + struct.pack(">q", -1)

@@ -54,6 +54,9 @@ pub struct Report {
     pub only_one_copy: bool,
     /// The last that was heard of the far end came from a machine that has its key, and not its anchor.
     pub has_refused_far_end: bool,
+    /// It was a group under a roster that has been replaced.
+    #[serde(skip)]
+    pub is_far_roster_old: bool,
     /// A sender demands bookmarks, or a receiver demands marks at positions that were rolled back.
     pub refuses_plain_clients: bool,
     pub refilled_bytes: u64,
@@ -62,8 +65,8 @@ pub struct Report {
 impl Report {
     /// Adds what is left, for the one stop that does not say so itself.
     pub(crate) fn with_loss(mut self, shown: Option<Shown>) -> Report {
-        if let (Some(Stop::Outdated), Some(detail), Some(shown)) = (self.stop, &mut self.detail, shown) {
-            *detail += &format!(", which keeps what the two folders hold up to position {}", shown.kept_through);
+        if let (Some(Stop::Outdated), Some(detail), Some(Shown::Loss(loss))) = (self.stop, &mut self.detail, shown) {
+            *detail += &format!(", which keeps what the two folders hold up to position {}", loss.kept_through);
         }
         self
     }

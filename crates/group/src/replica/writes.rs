@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use crate::entry::{Entry, Label, Point, Snapshot};
 use crate::job::{Batches, Done, Job, Step, Worker};
-use crate::limits::{DISK_RETRY_TICKS, STALL_TICKS, UNSYNCED_BYTES_MAX, WRITE_BYTES};
+use crate::limits::{DISK_RETRY_TICKS, STALL_TICKS, STAND_ASIDE_TICKS, UNSYNCED_BYTES_MAX, WRITE_BYTES};
 
 #[derive(Default)]
 pub struct Writes {
@@ -20,9 +20,13 @@ pub struct Writes {
     begun_commit_marker: Point,
     vouched: Point,
     label: Option<Label>,
+    /// Of the last entry that is no batch.
+    last_other_index: u64,
     snapshots: u64,
-    /// It may not overtake the writes before it.
-    compaction: Option<(Barrier, Step)>,
+    /// With the writes before it, and its position.
+    compaction: Option<(Barrier, u64, Step)>,
+    /// The last write that takes something out of the log.
+    last_cut: Barrier,
     workers: [Slot; 2],
 }
 
@@ -51,13 +55,18 @@ impl Writes {
     pub fn push(&mut self, step: Step) {
         // Elections may go on for ever around a member whose disk hangs.
         self.steps.pop_back_if(|last| matches!((last, &step), (Step::Term(_), Step::Term(_))));
+        let cuts = step.cuts();
         self.steps.push_back(step);
+        self.last_cut = if cuts { self.barrier() } else { self.last_cut };
     }
 
     pub fn append(&mut self, entry: &Entry) {
         self.queued_bytes += entry.bytes();
         match self.steps.back_mut() {
-            _ if entry.span().is_none() => self.push(Step::Entry(entry.clone())),
+            _ if entry.span().is_none() => {
+                self.last_other_index = entry.point.index;
+                self.push(Step::Entry(entry.clone()));
+            }
             Some(Step::Batches(batches)) if batches.bytes < WRITE_BYTES => batches.push(entry),
             _ => {
                 let mut batches = Batches::default();
@@ -68,7 +77,8 @@ impl Writes {
     }
 
     pub fn compact(&mut self, snapshot: Snapshot) {
-        self.compaction = Some((self.barrier(), Step::Compact { version: self.next_version(), snapshot }));
+        let (position, version) = (snapshot.point.position, self.next_version());
+        self.compaction = Some((self.barrier(), position, Step::Compact { version, snapshot }));
     }
 
     pub fn adopt(&mut self, snapshot: Snapshot) {
@@ -104,7 +114,13 @@ impl Writes {
                 self.running_bytes = std::mem::take(&mut self.queued_bytes);
                 std::mem::take(&mut self.steps)
             }
-            Worker::Background => [self.compaction.take_if(|(barrier, _)| *barrier <= self.done)?.1].into(),
+            // It needs only its own batches. On a full disk, the other writes may need the room that it makes.
+            Worker::Background => {
+                let has_batches = |position| self.last_cut <= self.done && position <= self.synced.position;
+                let is_due =
+                    |(barrier, position, _): &mut (Barrier, u64, Step)| *barrier <= self.done || has_batches(*position);
+                [self.compaction.take_if(is_due)?.2].into()
+            }
         };
         slot.age = Some(0);
         Some(Job {
@@ -113,6 +129,7 @@ impl Writes {
             commit_marker,
             label: commit_marker.and(self.label).map(Box::new),
             end,
+            reached: None,
             is_blocking: false,
         })
     }
@@ -122,6 +139,9 @@ impl Writes {
         let slot = &mut self.workers[job.worker as usize];
         let age = slot.age.expect("the job was this member's");
         if let Err(error) = result {
+            if let Some(point) = job.reached.filter(|_| !job.steps.iter().chain(&self.steps).any(Step::cuts)) {
+                (self.synced, self.last_cut) = (point, self.done);
+            }
             (slot.failure, slot.retry) = (Some(error.to_string()), Some((age + DISK_RETRY_TICKS, job)));
             return None;
         }
@@ -133,9 +153,10 @@ impl Writes {
         })
     }
 
-    /// Whether an entry that is no batch is in that job, or waits behind it.
+    /// Whether an entry that is no batch waits for that job, or its commit marker does.
     pub fn has_other_entries(&self, job: &Job) -> bool {
-        job.steps.iter().chain(&self.steps).any(|step| matches!(step, Step::Entry(_)))
+        self.vouched.index < self.last_other_index
+            || job.steps.iter().chain(&self.steps).any(|step| matches!(step, Step::Entry(_)))
     }
 
     pub fn tick(&mut self) {
@@ -160,6 +181,10 @@ impl Writes {
 
     pub fn is_stalled(&self) -> bool {
         self.workers[Worker::Commit as usize].age >= Some(STALL_TICKS)
+    }
+
+    pub fn is_long_stalled(&self) -> bool {
+        self.workers[Worker::Commit as usize].age >= Some(STAND_ASIDE_TICKS)
     }
 
     pub fn synced(&self) -> Point {

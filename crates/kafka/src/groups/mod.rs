@@ -4,9 +4,9 @@ mod calls;
 mod coordinator;
 mod membership;
 mod newcomers;
-mod replica;
-mod shelf;
+mod starts;
 mod table;
 
 pub use self::coordinator::{Coordinator, Order};
-pub(crate) use self::newcomers::{Client, End};
+pub(crate) use self::newcomers::Client;
+pub(crate) use self::starts::End;

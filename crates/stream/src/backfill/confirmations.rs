@@ -10,17 +10,23 @@ use bytes::Bytes;
 use scree_base::{decode, encode};
 
 use super::{Backfiller, Exchange};
+use crate::FencingToken;
 use crate::inbox::Broken;
 use crate::outbox::Outbox;
 use crate::wire::Kind;
 
+/// An exclusive name has a second entry, with position 0: the name, [`HELD_BY`] and its holder's first token.
 type Confirmations = BTreeMap<String, u64>;
+
+const HELD_BY: char = '\0';
 
 /// One session's, at the receiver.
 #[derive(Default)]
 pub struct Recall {
     /// What the sender began with, or was last sent.
     far: Option<Confirmations>,
+    /// What `far` was last made of, in the order of the names.
+    shared: Option<Vec<(u64, Option<FencingToken>)>>,
     is_done: bool,
     awaits_answer: bool,
 }
@@ -28,6 +34,11 @@ pub struct Recall {
 impl Recall {
     fn of(&self, name: &str) -> u64 {
         self.far.as_ref().and_then(|far| far.get(name)).map_or(0, |&position| position)
+    }
+
+    fn holder_of(&self, name: &str) -> Option<FencingToken> {
+        let prefix = format!("{name}{HELD_BY}");
+        FencingToken::parse(self.far.as_ref()?.range(prefix.clone()..).next()?.0.strip_prefix(&prefix)?)
     }
 }
 
@@ -84,20 +95,31 @@ impl Backfiller {
     }
 
     /// At the receiver.
-    pub fn senders_confirmation(&self, name: &str) -> u64 {
-        self.exchange.as_ref().map_or(0, |exchange| exchange.recall.of(name))
+    pub fn senders_confirmation_and_holder(&self, name: &str) -> (u64, Option<FencingToken>) {
+        self.exchange.as_ref().map_or((0, None), |it| (it.recall.of(name), it.recall.holder_of(name)))
     }
 
     /// At the receiver. It shares none beyond what is `synced`, so a higher copy shows that it was restored.
-    pub fn share_confirmations(&mut self, outbox: &mut Outbox, synced: impl Fn(&str) -> u64) {
+    pub fn share_confirmations(&mut self, outbox: &mut Outbox, synced: impl Fn(&str) -> (u64, Option<FencingToken>)) {
         let Some(Exchange { session, recall, .. }) = &mut self.exchange else { return };
-        let shared = self.retention.confirmations.iter();
-        let shared = shared.map(|(name, &position)| (name, position.min(synced(name).max(recall.of(name)))));
-        let shared = shared.filter(|&(_, position)| position > 0);
-        let far = recall.far.iter().flatten().map(|(name, &position)| (name, position));
-        if recall.is_done && !recall.awaits_answer && shared.clone().ne(far) {
-            let shared = shared.map(|(name, position)| (name.clone(), position)).collect();
-            let sent = recall.far.insert(shared);
+        if !recall.is_done || recall.awaits_answer {
+            return;
+        }
+        let shared = self.retention.confirmations.iter().map(|(name, &position)| {
+            let (confirmed, holder) = synced(name);
+            (position.min(confirmed.max(recall.of(name))), holder)
+        });
+        if recall.shared.as_ref().is_some_and(|last| shared.clone().eq(last.iter().copied())) {
+            return;
+        }
+        let (shared, mut copy) = (Vec::from_iter(shared), Confirmations::new());
+        for (name, &(position, holder)) in self.retention.confirmations.keys().zip(&shared) {
+            copy.extend((position > 0).then(|| (name.clone(), position)));
+            copy.extend(holder.max(recall.holder_of(name)).map(|token| (format!("{name}{HELD_BY}{token}"), 0)));
+        }
+        recall.shared = Some(shared);
+        if recall.far.as_ref() != Some(&copy) {
+            let sent = recall.far.insert(copy);
             outbox.send(*session, Kind::Confirmations, encode(sent).into(), 0);
             recall.awaits_answer = true;
         }

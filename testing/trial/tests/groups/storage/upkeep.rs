@@ -1,7 +1,7 @@
 //! Pruning, scrubbing and dead branches, at followers too.
 
 use scree_stream::State;
-use scree_trial::copy_file;
+use scree_trial::{Host, copy_file};
 
 use super::backfills::hold_up_backfills;
 use super::*;
@@ -158,4 +158,103 @@ fn a_full_follower_prunes_what_is_confirmed_although_the_sender_has_a_new_leader
     world.settings.readers = readers;
     world.run_until("room", |world| report::<Receiver>(world, full).state != State::StorageFailed).unwrap();
     recover(world);
+}
+
+/// Each confirmation is a note with all readers' records, and the notes since the snapshot are in one file.
+#[test]
+fn six_hundred_readers_confirm_within_the_reserve_of_full_disks() {
+    const RESERVE_BYTES: u64 = 1 << 20;
+    let world = &mut running([3, 3]);
+    let readers: Vec<String> = (0..600).map(|number| format!("gateway-{number:028}")).collect();
+    world.settings.readers.extend(readers.clone());
+    world.settings.segment_bytes = RESERVE_BYTES;
+    world.receivers.hosts.iter_mut().for_each(|host| host.kill());
+    recover(world);
+    world.receivers.hosts.iter().for_each(|host| host.disk.set_capacity(Some(host.disk.used_bytes())));
+    let position = world.checker.output();
+    for reader in &readers {
+        machine::<Receiver>(world).handle_confirm(reader, position).unwrap();
+        world.run_for(SECOND / 200).unwrap();
+        let bytes = |host: &Host<_>| host.disk.open("raft.0").unwrap().size().unwrap();
+        // It has two copies, and a third while one is replaced.
+        assert!(world.receivers.hosts.iter().all(|host| 3 * bytes(host) <= RESERVE_BYTES));
+    }
+    let is_confirmed = |world: &mut World| world.receivers.report().unwrap().confirmed_through == Some(position);
+    world.run_until("all to be confirmed", is_confirmed).unwrap();
+}
+
+/// Only what lies before a stored snapshot can be pruned.
+#[test]
+fn a_follower_whose_disk_fills_between_two_snapshots_prunes_and_catches_up() {
+    (0..4).for_each(|quarter| fill_a_follower_after(3 * SECOND + SECOND * quarter / 4));
+}
+
+fn fill_a_follower_after(rest: Duration) {
+    let world = &mut running([3, 3]);
+    world.settings.keep_bytes = Some(0);
+    world.receivers.hosts.iter_mut().for_each(|host| host.kill());
+    recover(world);
+    world.run_for(rest).unwrap();
+    let full = seats::<Receiver>(world)[1];
+    let disk = world.receivers.hosts[full].disk.clone();
+    disk.set_capacity(Some(disk.used_bytes() + (2 << 20)));
+    let fills = |_| {
+        write_megabyte(world);
+        report::<Receiver>(world, full).state == State::StorageFailed
+    };
+    assert!(Vec::from_iter((0..8).map(fills)).contains(&true));
+    recover(world);
+}
+
+#[test]
+fn a_member_may_restart_beside_one_whose_disk_stays_full() {
+    fn story<E: Side>(restarted: usize) {
+        let world = &mut running([3, 3]);
+        let seats = seats::<E>(world);
+        let [disk, full] = [restarted, 2].map(|place| E::of(world).hosts[seats[place]].disk.clone());
+        full.set_capacity(Some(full.used_bytes()));
+        (0..3).for_each(|_| write_megabyte(world));
+        restart_on::<E>(world, seats[restarted], disk);
+        work(world);
+        full.set_capacity(None);
+        recover(world);
+        assert_all_whole(world);
+    }
+    (0..2).for_each(story::<Sender>);
+    (0..2).for_each(story::<Receiver>);
+}
+
+#[test]
+fn nobody_is_elected_without_what_only_a_full_member_has() {
+    let world = &mut running([3, 3]);
+    let [first, laggard, full] = seats::<Sender>(world);
+    world.senders.isolate(&[laggard]);
+    accept_unsaved(world);
+    let disk = world.senders.hosts[full].disk.clone();
+    disk.set_capacity(Some(disk.used_bytes()));
+    machine::<Sender>(world).handle_submit(GUEST, 2, &[[7; 60_000].as_slice(); 17]);
+    world.run_for(MOMENT).unwrap();
+    restart_on::<Sender>(world, first, SimDisk::default());
+    world.senders.network.heal();
+    world.run_for(10 * SECOND).unwrap();
+    assert_eq!(world.senders.leader(), None);
+    disk.set_capacity(None);
+    recover(world);
+    assert!(guests_output(world) >= 1);
+}
+
+#[test]
+fn a_confirmation_is_answered_though_batches_that_find_no_room_follow_it() {
+    for delay in (0..40).step_by(2).map(Duration::from_millis) {
+        let world = &mut running([3, 3]);
+        world.settings.readers.push("slow".to_owned());
+        world.receivers.hosts.iter_mut().for_each(|host| host.kill());
+        recover(world);
+        world.receivers.hosts.iter().for_each(|host| host.disk.set_capacity(Some(host.disk.used_bytes() + 8000)));
+        machine::<Sender>(world).handle_submit(GUEST, 1, &[[7; 44_000]]);
+        world.run_for(delay).unwrap();
+        machine::<Receiver>(world).handle_confirm("slow", 1).unwrap();
+        let is_confirmed = |world: &mut World| machine::<Receiver>(world).synced_confirmation("slow") == 1;
+        world.run_until("the confirmation", is_confirmed).unwrap();
+    }
 }
