@@ -6,7 +6,9 @@ mod membership;
 mod newcomers;
 mod starts;
 mod table;
+mod ticket;
 
 pub use self::coordinator::{Coordinator, Order};
 pub(crate) use self::newcomers::Client;
 pub(crate) use self::starts::End;
+pub(crate) use self::ticket::Overdue;
