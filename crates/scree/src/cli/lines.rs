@@ -54,7 +54,7 @@ impl Lines {
         bytes.pop_if(|last| is_whole && *last == b'\r');
         ensure!(
             !is_wide && !self.is_utf16(&bytes),
-            "it is in UTF-16: save it as UTF-8, or pass it through `iconv -f UTF-16`"
+            "it is in UTF-16 or UTF-32: save it as UTF-8, or pass it through `iconv -f UTF-16` or `-f UTF-32`"
         );
         ensure!(
             !bytes.trim_ascii_end().contains(&b'\r'),
@@ -63,6 +63,11 @@ impl Lines {
         );
         ensure!(bytes.len() <= PAYLOAD_BYTES_MAX, "a line may have at most {PAYLOAD_BYTES_MAX} bytes");
         Ok(Some(Line { bytes, is_whole }))
+    }
+
+    /// Whether the next line has come already.
+    pub fn has_next(&self) -> bool {
+        self.input.buffer().contains(&b'\n')
     }
 
     /// For an error about the line that was asked for last.
@@ -80,12 +85,23 @@ impl Lines {
     }
 }
 
-/// Whether the start of the input is text in UTF-16 with LF alone, which no single line shows.
+/// Whether the start of the input is text in UTF-16 or UTF-32 that no single line shows to be so.
 fn has_wide_lines(start: &[u8]) -> bool {
-    [u16::from_le_bytes, u16::from_be_bytes].into_iter().any(|unit| {
-        let units: Vec<_> = start.as_chunks().0.iter().copied().map(unit).collect();
-        let lines = units.iter().rposition(|&unit| unit == u16::from(b'\n')).map(|last| &units[..last]);
-        let text = lines.and_then(|lines| String::from_utf16(lines).ok());
-        text.is_some_and(|text| text.chars().all(|it| matches!(it, '\t' | '\n') || !it.is_control()))
-    })
+    let is_utf16 = |unit: fn([u8; 2]) -> u16| {
+        is_text(char::decode_utf16(start.as_chunks().0.iter().copied().map(unit)).map(Result::ok))
+    };
+    let is_utf32 = |unit: fn([u8; 4]) -> u32| {
+        // It is so unlike anything else that a few characters need no end of the line.
+        let end = (start.len() >= 8).then_some(Some('\n'));
+        is_text(start.as_chunks().0.iter().copied().map(unit).map(char::from_u32).chain(end))
+    };
+    [u16::from_le_bytes, u16::from_be_bytes].into_iter().any(is_utf16)
+        || [u32::from_le_bytes, u32::from_be_bytes].into_iter().any(is_utf32)
+}
+
+/// Whether there are whole lines, and all of those are text.
+fn is_text(decoded: impl Iterator<Item = Option<char>>) -> bool {
+    let decoded = Vec::from_iter(decoded);
+    let is_plain = |it: &Option<char>| it.is_some_and(|it| matches!(it, '\t' | '\n' | '\r') || !it.is_control());
+    decoded.iter().rposition(|&it| it == Some('\n')).is_some_and(|last| decoded[..last].iter().all(is_plain))
 }
