@@ -33,8 +33,9 @@ impl Confirm {
         let confirm = async |Place { position, mark, token }, is_start: bool| {
             let request = ReadRequest {
                 reader: self.reader.clone(),
-                // A pipeline opens with what it had done before it began, even if it begins as a standby.
-                exclusive: is_start && token.is_none(),
+                // A pipeline opens with what it had done before it began, even if it begins as a standby. Only a
+                // mark shows that it has had the message.
+                exclusive: is_start && token.is_none() && mark.is_some(),
                 done_through: Some(position),
                 after: mark,
                 fencing_token: token.unwrap_or_default(),
@@ -46,10 +47,10 @@ impl Confirm {
         if let Some(place) = self.position.clone() {
             return confirm(place, false).await.map(drop).map_err(refused);
         }
-        let mut lines = Lines::of_stdin();
+        let mut places = Places { lines: Lines::of_stdin(), ahead: None };
         // The last client repeats its confirmation while the next line is awaited.
         let (mut _last, mut highest, mut confirmed) = (None, None, 0);
-        while let Some(place) = next_place(&mut lines).await.with_context(|| lines.place())? {
+        while let Some(place) = places.next(highest.is_some()).await? {
             let (position, is_start) = (place.position, highest.is_none());
             highest = highest.max(Some(position));
             match confirm(place, is_start).await {
@@ -66,14 +67,39 @@ impl Confirm {
     }
 }
 
-/// Passes over blank lines.
-async fn next_place(lines: &mut Lines) -> Result<Option<Place>> {
-    while let Some(line) = lines.next().await? {
-        if !line.bytes.trim_ascii().is_empty() {
-            return Ok(Some(String::from_utf8_lossy(&line.bytes).parse()?));
+/// The lines of the input that are not blank.
+struct Places {
+    lines: Lines,
+    ahead: Option<Result<Option<Place>>>,
+}
+
+impl Places {
+    /// Each confirmation takes a sync. So it `may_skip` a line that the next one covers, if that has come already.
+    async fn next(&mut self, may_skip: bool) -> Result<Option<Place>> {
+        let first = match self.ahead.take() {
+            Some(Ok(None)) | None => self.read(true).await,
+            Some(ahead) => ahead,
+        };
+        let Some(mut place) = first.with_context(|| self.lines.place())? else { return Ok(None) };
+        while may_skip && self.ahead.is_none() {
+            match self.read(false).await {
+                Ok(Some(next)) if next.token == place.token && next.position >= place.position => place = next,
+                other => self.ahead = Some(other),
+            }
         }
+        Ok(Some(place))
     }
-    Ok(None)
+
+    async fn read(&mut self, may_wait: bool) -> Result<Option<Place>> {
+        while (may_wait || self.lines.has_next())
+            && let Some(line) = self.lines.next().await?
+        {
+            if !line.bytes.trim_ascii().is_empty() {
+                return Ok(Some(String::from_utf8_lossy(&line.bytes).parse()?));
+            }
+        }
+        Ok(None)
+    }
 }
 
 #[derive(clap::Args)]

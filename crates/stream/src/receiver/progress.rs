@@ -94,6 +94,12 @@ impl Progress {
         self.synced.get(name)
     }
 
+    /// What the sender keeps a copy of. A fence is nobody's token.
+    pub fn shared(&self, name: &str) -> (u64, Option<FencingToken>) {
+        let Record { confirmed, holder, .. } = self.synced(name);
+        (confirmed, holder.filter(|token| token.count > 0))
+    }
+
     pub fn change(&mut self, name: &str, change: impl FnOnce(&mut Record)) {
         self.latest.names.get_mut(name).map(change);
     }
@@ -102,9 +108,12 @@ impl Progress {
         self.latest.are_lost
     }
 
-    /// Whether it has found less than `once_synced` for an exclusive name.
-    pub fn began_behind(&self, once_synced: impl Fn(&str) -> u64) -> bool {
-        let is_behind = |name: &str, it: &Record| it.holder.is_some() && it.confirmed < once_synced(name);
+    /// Whether it has found a lower confirmation or an earlier holder than was `once_synced` for an exclusive name.
+    pub fn began_behind(&self, once_synced: impl Fn(&str) -> (u64, Option<FencingToken>)) -> bool {
+        let is_behind = |name: &str, it: &Record| {
+            let (confirmed, holder) = once_synced(name);
+            it.holder.is_some() && (it.confirmed < confirmed || it.holder < holder)
+        };
         self.first.names.iter().any(|(name, record)| is_behind(name, record))
     }
 

@@ -12,8 +12,8 @@ use scree_base::NodeId;
 use scree_log::{Disk, is_full};
 
 use super::{OpenError, lock};
-use crate::Settings;
 use crate::limits::{BACKFILL_ROOM_BYTES_MAX, BACKFILL_ROOM_SEGMENTS, BATCH_ROOM_BYTES_MAX, RESERVE_BYTES_MAX};
+use crate::{Digest, Settings};
 
 const NAME: &str = "reserve";
 
@@ -25,6 +25,7 @@ pub struct Reserve {
     /// A member's, between those two.
     batch_bytes: u64,
     is_short: AtomicBool,
+    was_full: AtomicBool,
 }
 
 impl Reserve {
@@ -37,9 +38,17 @@ impl Reserve {
     }
 
     /// A start writes each register again, which takes room where no file is changed in place. If it finds the disk full,
-    /// it is made once more without the reserve, and then takes back what is left.
-    pub fn lend_to_start<T>(disk: &dyn Disk, mut start: impl FnMut() -> Result<T, OpenError>) -> Result<T, OpenError> {
-        start().or_else(|error| if error.is_full() && release(disk, |_| 0).is_ok() { start() } else { Err(error) })
+    /// it is made once more without the reserve, and then takes back what is left. The first may have stored a salt, so
+    /// the second gets another seed.
+    pub fn lend_to_start<T>(
+        disk: &dyn Disk,
+        seed: [u8; 32],
+        mut start: impl FnMut([u8; 32]) -> Result<T, OpenError>,
+    ) -> Result<T, OpenError> {
+        match start(seed) {
+            Err(error) if error.is_full() && release(disk, |_| 0).is_ok() => start(Digest::of(&seed).0),
+            started => started,
+        }
     }
 
     /// Takes what room there is, or gives up that for backfills. Nothing depends on the file, so no failure counts.
@@ -50,6 +59,15 @@ impl Reserve {
 
     pub fn lacks_room(&self) -> bool {
         self.room_bytes > 0 && self.is_short.load(Ordering::Relaxed)
+    }
+
+    pub fn note_failure(&self, error: &io::Error) {
+        self.was_full.fetch_or(is_full(error), Ordering::Relaxed);
+    }
+
+    /// Whether a write has found no room since the last call.
+    pub fn take_was_full(&self) -> bool {
+        self.was_full.swap(false, Ordering::Relaxed)
     }
 
     /// Tries again with the reserve if the disk is full. What is left is taken back at once, or the log would have it.
@@ -79,13 +97,21 @@ impl Reserve {
         if rewrite(&*disk, bytes + batch_bytes + room_bytes).is_err() {
             disk.remove(NAME).and_then(|()| disk.sync()).ok();
         }
-        let reserve = Reserve { disk: disk.into(), bytes, room_bytes, batch_bytes, is_short: AtomicBool::new(false) };
+        let reserve = Reserve {
+            disk: disk.into(),
+            bytes,
+            room_bytes,
+            batch_bytes,
+            is_short: false.into(),
+            was_full: false.into(),
+        };
         reserve.replenish(true);
         reserve
     }
 
     fn spend<T>(&self, kept: impl FnOnce(u64) -> u64, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
         write().or_else(|error| {
+            self.note_failure(&error);
             let disk = lock(&self.disk);
             let Some(Ok(size)) = is_full(&error).then(|| release(&**disk, kept)) else { return Err(error) };
             let outcome = write();
@@ -130,5 +156,25 @@ fn release(disk: &dyn Disk, kept: impl FnOnce(u64) -> u64) -> io::Result<u64> {
             Ok(size)
         }
         outcome => outcome.map(|()| size),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use scree_log::SimDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_start_that_borrows_the_reserve_has_a_seed_of_its_own() {
+        let (disk, mut seeds) = (SimDisk::default(), Vec::new());
+        Reserve::open(Arc::new(disk.clone()), NodeId::SENDER, &Settings::default());
+        disk.set_capacity(Some(disk.used_bytes()));
+        let start = |seed: [u8; 32]| {
+            seeds.push(seed);
+            Ok(disk.create("register")?.write_at(0, &seed)?)
+        };
+        Reserve::lend_to_start(&disk, [1; 32], start).unwrap();
+        assert!(matches!(seeds[..], [first, second] if first != second));
     }
 }
