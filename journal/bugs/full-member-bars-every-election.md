@@ -7,10 +7,12 @@ could prune only after a confirmation, and so only under a leader.
 
 **Cause.** The restarted member counts only after a unanimous election, and a vote waited for all of the voter's writes.
 
-**Fix.** After 3 s of a stalled write a member *stands aside*. It still refuses a candidate whose log is behind its own, and otherwise answers without a sync. Such a vote counts
-only towards unanimity, as an excuse does. So a majority has the term on its disks, and nothing that the full member holds is given up. A leader that has no majority
+**Fix.** After 3 s of a stalled write a member *stands aside*. It still refuses a candidate that lacks what it has synced or knows to be committed, and otherwise answers without a sync. Such a vote counts
+only towards unanimity, as an excuse does. So a majority has the term on its disks, and nothing that the full member has acknowledged is given up. A leader that has no majority
 without such a member calls that election.
 
-**Tests.** `a_member_may_restart_beside_one_whose_disk_stays_full` and the next, in `testing/trial/tests/groups/storage/upkeep.rs`.
+**Tests.** `a_member_may_restart_beside_one_whose_disk_stays_full` and `what_a_full_member_has_only_in_memory_bars_no_election`, in `testing/trial/tests/groups/storage/upkeep.rs`.
 
-**Cost.** The election is cold, so the group needs the far end before it takes batches. A full member that has the longest log in its memory must be restarted, or get room.
+**Cost.** The election is cold, so the group needs the far end before it takes batches. A full member that has synced the longest log must get room.
+
+**Attacked** by an independent test of the fix. At first the member compared its log in memory, so entries that nobody had synced barred every candidate.

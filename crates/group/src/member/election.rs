@@ -127,6 +127,14 @@ impl Member {
                 return self.send(seat, refusal, Vec::new());
             }
             Body::VoteRequest { last_index, .. } if self.offer_stranded(seat, last_index) => return,
+            Body::VoteRequest { campaign, rank, last_index, last_term }
+                if self.stands_aside_for((rank, last_term, last_index)) =>
+            {
+                // The library would compare the log in memory.
+                let rank = Rank { term: u64::MAX, index: u64::MAX };
+                let request = Body::VoteRequest { campaign, rank, last_index, last_term };
+                return self.replica.handle(Id::voter(seat), header.term, &request, Cargo::None);
+            }
             Body::VoteRequest { campaign: Campaign::PreVote, rank, last_index, last_term } => {
                 self.weigh_rival(seat, (rank, last_term, last_index));
             }
@@ -171,6 +179,12 @@ impl Member {
     pub(super) fn may_overwrite(&self, seat: Seat) -> bool {
         let is_known = self.peers[seat].status.is_some() || self.id_of(seat).is_voter;
         !self.end().is_provisional() || is_known && !self.is_outranked_by(seat)
+    }
+
+    /// A member that cannot write cannot lead. So it demands only what it may have acknowledged, or knows to be committed.
+    fn stands_aside_for(&self, rival: (Rank, u64, u64)) -> bool {
+        let owed = [self.replica.writes.synced(), self.replica.committed()];
+        self.replica.writes.is_long_stalled() && owed.iter().all(|own| (own.rank(), own.term, own.index) <= rival)
     }
 
     fn has_lease(&self) -> bool {

@@ -258,3 +258,21 @@ fn a_confirmation_is_answered_though_batches_that_find_no_room_follow_it() {
         world.run_until("the confirmation", is_confirmed).unwrap();
     }
 }
+
+#[test]
+fn what_a_full_member_has_only_in_memory_bars_no_election() {
+    let world = &mut running([3, 3]);
+    let [full, others @ ..] = seats::<Sender>(world);
+    let disk = world.senders.hosts[full].disk.clone();
+    disk.set_capacity(Some(disk.used_bytes()));
+    world.senders.isolate(&[full]);
+    machine::<Sender>(world).handle_submit(GUEST, 1, &[[7; 60_000].as_slice(); 17]);
+    world.run_for(MOMENT / 4).unwrap();
+    others.into_iter().for_each(|seat| world.senders.hosts[seat].kill());
+    world.senders.network.heal();
+    world.start_all();
+    work(world);
+    disk.set_capacity(None);
+    recover(world);
+    assert_all_whole(world);
+}
