@@ -13,3 +13,6 @@ gives the label's order again, unless one has been given since the folders went 
 **Tests.** `the_last_order_holds_though_all_data_folders_go_back...` and the next, in `testing/trial/tests/groups/drains.rs`.
 
 **Cost.** One more sync for each order. Between a cold election and the far end's answer an order is only in the log, and `scree drain` does not succeed before that answer.
+
+**Open.** So such an order still goes with all data folders, as an independent test of the fix has shown. A cold leader writes no label, since that would vouch for a log that may be old.
+`an_order_to_a_cold_group_outlasts_its_data_folders` is expected to fail.

@@ -25,3 +25,5 @@ Dropping the anchor unasked was rejected. It is the only record that saved messa
 ## Cost
 
 None. Groups that went back to backups from before an earlier cold election can still meet the stop, which an overrule ends.
+
+**Attacked** by an independent test of the fix. A member that was itself upgraded on an old backup refuses a newer backup of 0.4.0. The refusal now says to keep the anchor then, and to start on an empty folder.

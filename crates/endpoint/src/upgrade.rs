@@ -60,7 +60,9 @@ pub fn check_member_has_not_gone_back(data: Arc<dyn Disk>, anchor: &Path) -> Res
         return Ok(Some(format!("{UPGRADED}{epoch}")));
     }
     let upgraded: Option<u32> = files.iter().filter_map(|name| name.strip_prefix(UPGRADED)?.parse().ok()).max();
-    refuse_left_anchor_if(upgraded.is_some_and(|upgraded| upgraded < epoch), anchor).map(|()| None)
+    let doubt = "the data folder is later than this member's upgrade; if it is only a backup, keep the anchor and start on \
+                 an empty folder; otherwise";
+    refuse_left_anchor_if(upgraded.is_some_and(|upgraded| upgraded < epoch), anchor).context(doubt).map(|()| None)
 }
 
 fn refuse_left_anchor_if(is_left: bool, anchor: &Path) -> Result<()> {

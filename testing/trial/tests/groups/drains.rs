@@ -102,3 +102,19 @@ fn a_file_of_format_4_in_a_backup_drains_no_group_that_has_gone_on() {
         assert_eq!(drained_after(world, SimDisk::default()), [Some(false); 3]);
     }
 }
+
+/// Known issue (`journal/bugs/group-forgets-a-drain-with-its-folders.md`).
+#[test]
+#[should_panic(expected = "it is open again")]
+fn an_order_to_a_cold_group_outlasts_its_data_folders() {
+    let world = &mut running([3, 3]);
+    let old = backups::<Sender>(world);
+    world.senders.hosts.iter_mut().for_each(|host| host.kill());
+    world.forward.weather.is_blocked = true;
+    world.start_all();
+    world.run_for(2 * SECOND).unwrap();
+    order(world, true);
+    restore::<Sender>(world, &old);
+    world.forward.weather.is_blocked = false;
+    assert_eq!(drained_after(world, SimDisk::default()), [Some(true); 3], "it is open again");
+}
