@@ -2,13 +2,16 @@
 
 import shutil
 import signal
+import socket
+import subprocess
 import sys
 import threading
+from contextlib import suppress
 
 import grpc
 import pytest
 import scree
-from conftest import PATIENCE_S, eventually, run_scree
+from conftest import PATIENCE_S, PROGRAMS, eventually, run_scree, start
 from scree.scree_pb2 import ConfirmRequest, Mark, PollRequest, PollResponse, ReadRequest, ReadResponse
 
 
@@ -32,7 +35,9 @@ class PlainReader:
         """Gives the mark at `last`. It asks as the library of 0.4.0 does after a crash."""
         responses = self.read(from_position=after.position + 1 if after else 1, after=after)
         assert next(responses).from_position == (after.position + 1 if after else 1)
-        return next(Mark(position=last, digest=it.digest) for r in responses for it in r.messages if it.position == last)
+        return next(
+            Mark(position=last, digest=it.digest) for r in responses for it in r.messages if it.position == last
+        )
 
     def confirm(self, **fields):
         return self._confirm.future(ConfirmRequest(reader="scada", **fields), PATIENCE_S).code()
@@ -194,7 +199,9 @@ UNSEEN = pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="no
 
 
 @pytest.mark.parametrize(("position", "is_cut_off"), [(2, False), (0, False), pytest.param(0, True, marks=UNSEEN)])
-def test_a_receiver_that_is_restored_on_an_idle_stream_takes_nobody_for_the_holder(plant, stack, folder, position, is_cut_off):
+def test_a_receiver_that_is_restored_on_an_idle_stream_takes_nobody_for_the_holder(
+    plant, stack, folder, position, is_cut_off
+):
     send(plant, 9)
     plain, disk = PlainReader(stack, plant), plant.path("receiver", "")
     displaced = plain.lease(from_position=1).fencing_token
@@ -248,3 +255,69 @@ def test_a_displaced_gateway_that_gives_no_done_through_skips_nothing(plant, sta
     for mark in displaced:
         with pytest.raises(grpc.RpcError, match="done_through"):
             plain.read_on(mark, 9)
+
+
+def test_a_standby_needs_nothing_that_was_confirmed_and_then_lost(plant, stack):
+    ends = ["sender", "receiver"]
+    for node in ends:
+        kill(plant, node)
+        config = plant.path(node, "config.toml")
+        lines = [line for line in config.read_text().splitlines(True) if not line.startswith("segment_bytes")]
+        config.write_text("".join(lines).replace("\nreaders =", "\nsegment_bytes = 16384\nreaders ="))
+        plant.start(stack, node)
+    await_listener(plant.sender_api)
+    with scree.Producer(plant.sender_api, "desk") as producer:
+        for word in [b"DECAY"] * 4 + [b"sound"] * 8:
+            producer.submit(word * 2000).position()
+    with gateway(plant) as holder:
+        next(holder)
+        old_mark = holder.mark
+        holder.confirm("scada", [next(holder).position for _ in range(10)][-1])
+    for node in ends:
+        kill(plant, node)
+    for node in ends:
+        for file in plant.path(node, "data").rglob("*.log"):
+            file.write_bytes(file.read_bytes().replace(b"DECAY", b"decay"))
+        plant.start(stack, node)
+    await_listener(plant.receiver_api)
+    with scree.Reader(plant.receiver_api) as reader, pytest.raises(scree.Refused, match="DATA_LOSS"):
+        next(reader)
+    assert first_position(plant, after=old_mark) == 12
+
+
+def censor(stack, address, word):
+    """Gives the address of a proxy that ends each connection just before that word."""
+    host, port = address.split(":")
+    listener = stack.enter_context(socket.create_server((host, 0)))
+
+    def carry(source, sink):
+        with suppress(OSError), source:
+            while (chunk := source.recv(1 << 16)) and word not in chunk:
+                sink.sendall(chunk)
+            sink.sendall(chunk.partition(word)[0])
+            sink.shutdown(socket.SHUT_RDWR)
+
+    def accept():
+        with suppress(OSError):
+            while pair := [listener.accept()[0], socket.create_connection((host, port))]:
+                for ends in (pair, pair[::-1]):
+                    threading.Thread(target=carry, args=ends, daemon=True).start()
+
+    threading.Thread(target=accept, daemon=True).start()
+    stack.callback(listener.shutdown, socket.SHUT_RDWR)
+    return f"{host}:{listener.getsockname()[1]}"
+
+
+@pytest.mark.parametrize("is_command", [False, True])
+def test_a_holder_whose_reads_die_lets_the_standby_take_over(plant, stack, is_command):
+    address = censor(stack, plant.receiver_api, b"too large")
+    send(plant, 1)
+    if is_command:
+        read = [PROGRAMS / "scree", "read", "--at", address, "--as", "scada", "--exclusive", "--marks", "--follow"]
+        assert start(stack, read, stdout=subprocess.PIPE).stdout.readline()
+    else:
+        next(holder := stack.enter_context(scree.Reader(address, name="scada", exclusive=True)))
+        threading.Thread(target=list, args=[holder], daemon=True).start()
+    with scree.Producer(plant.sender_api, "desk") as producer:
+        producer.send(b"too large")
+    assert PlainReader(stack, plant).lease(from_position=1).from_position == 1
