@@ -92,8 +92,10 @@ fn has_wide_lines(start: &[u8]) -> bool {
     };
     let is_utf32 = |unit: fn([u8; 4]) -> u32| {
         // It is so unlike anything else that a few characters need no end of the line.
-        let end = (start.len() >= 8).then_some(Some('\n'));
-        is_text(start.as_chunks().0.iter().copied().map(unit).map(char::from_u32).chain(end))
+        let end = (start.len() >= 8 && start.len().is_multiple_of(4)).then_some(Some('\n'));
+        is_text(
+            start.as_chunks().0.iter().copied().map(unit).map(char::from_u32).filter(|&it| it != Some('\r')).chain(end),
+        )
     };
     [u16::from_le_bytes, u16::from_be_bytes].into_iter().any(is_utf16)
         || [u32::from_le_bytes, u32::from_be_bytes].into_iter().any(is_utf32)
@@ -102,6 +104,6 @@ fn has_wide_lines(start: &[u8]) -> bool {
 /// Whether there are whole lines, and all of those are text.
 fn is_text(decoded: impl Iterator<Item = Option<char>>) -> bool {
     let decoded = Vec::from_iter(decoded);
-    let is_plain = |it: &Option<char>| it.is_some_and(|it| matches!(it, '\t' | '\n' | '\r') || !it.is_control());
+    let is_plain = |it: &Option<char>| it.is_some_and(|it| matches!(it, '\t' | '\n') || !it.is_control());
     decoded.iter().rposition(|&it| it == Some('\n')).is_some_and(|last| decoded[..last].iter().all(is_plain))
 }
