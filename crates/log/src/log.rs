@@ -26,6 +26,7 @@ struct Shared {
     spares: Spares,
     has_unreadable_end: bool,
     unread_through: u64,
+    partly_read: Spans,
     /// Those that the start could read. If one is aside, then only for an unconfirmed tail.
     doubted: Vec<SegmentId>,
     /// Segments that their appenders have left, waiting to be sealed.
@@ -60,12 +61,13 @@ impl Log {
         is_unconfirmed: impl Fn(u64, Span) -> bool,
     ) -> io::Result<Log> {
         let (mut index, mut has_unreadable_end, mut doubted) = (Index::default(), false, Vec::new());
-        let mut unread_through = 0;
+        let (mut unread_through, mut partly_read) = (0, Spans::default());
         for (name, salt) in unsealed {
             let recovery = recover(&*disk, &name, salt, |unvouched| is_unconfirmed(salt, unvouched))?;
             has_unreadable_end |= recovery.has_unreadable_end;
             let last = recovery.segment.as_ref().filter(|_| recovery.has_read_errors).map_or(0, |it| it.last);
             unread_through = if recovery.may_go_further { u64::MAX } else { unread_through.max(last) };
+            recovery.segment.iter().filter(|_| recovery.has_read_errors).for_each(|it| partly_read.insert(it.span()));
             doubted.extend(recovery.segment.iter().filter(|_| !recovery.has_read_errors).map(|it| it.id));
             segments.extend(recovery.segment);
         }
@@ -83,6 +85,7 @@ impl Log {
             spares,
             has_unreadable_end,
             unread_through,
+            partly_read,
             doubted,
             finished: Mutex::default(),
             may_have_offcuts: true.into(),
@@ -102,6 +105,11 @@ impl Log {
     /// The last position that can be in a file in which this start has met read errors, or 0.
     pub fn unread_through(&self) -> u64 {
         self.0.unread_through
+    }
+
+    /// The positions that this start has found in those files. They may have others on either side.
+    pub fn partly_read(&self) -> &Spans {
+        &self.0.partly_read
     }
 
     /// The positions that are synced, and not known to be damaged.

@@ -3,11 +3,13 @@
 //! `cargo test --release -p scree-group --test model -- --include-ignored --nocapture` adds the long cases, and prints
 //! the counterexamples.
 
+mod restores;
 mod rosters;
 mod search;
 mod sessions;
 mod site;
 
+use restores::{FALSE_ALARM, NEEDLESS_LOSS, Restores, SILENT_LOSS};
 use rosters::Rosters;
 use search::{Outcome, search};
 use sessions::{STALE_END, STALE_SESSION, Sessions};
@@ -145,4 +147,34 @@ fn nor_do_two_in_a_row_unless_a_roster_is_only_in_data_folders() {
 fn if_a_config_goes_back_the_far_end_must_refuse_its_roster_and_its_members_must_join_anew() {
     assert_eq!(rosters(rosters::Rule::FarEndForgets, TWO_AT_ONCE), Err(LOSS));
     assert_eq!(rosters(rosters::Rule::StaysCurrent, TWO_AT_ONCE), Err(LOSS));
+}
+
+const RESTORES: Restores =
+    Restores { rule: restores::Rule::Whole, terms: 2, entries: 2, mends_beside_dead_tails: false };
+
+#[test]
+fn the_best_log_wins_with_all_that_is_intact_and_the_anchors_name_the_rest() {
+    search(&RESTORES).unwrap();
+    search(&Restores { terms: 1, entries: 3, ..RESTORES }).unwrap();
+}
+
+#[test]
+fn that_takes_each_rule_of_the_anchors_the_mending_and_the_ranks() {
+    use restores::Rule::*;
+    for (rule, broken) in [
+        (AcceptsBeforeTheLabels, SILENT_LOSS),
+        (OneLabelIsEnough, SILENT_LOSS),
+        (LabelsWhatIsSynced, FALSE_ALARM),
+        (KeepsStrandedEntries, NEEDLESS_LOSS),
+        (RanksByAnyTerm, NEEDLESS_LOSS),
+    ] {
+        assert_eq!(search(&Restores { rule, ..RESTORES }), Err(broken));
+    }
+}
+
+/// An expected failure (`journal/bugs/rot-is-not-mended-beside-a-dead-tail.md`).
+#[test]
+#[should_panic(expected = "were intact at some member")]
+fn rot_is_mended_beside_a_member_that_has_missed_an_election() {
+    search(&Restores { mends_beside_dead_tails: true, ..RESTORES }).unwrap();
 }

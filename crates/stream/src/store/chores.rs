@@ -221,7 +221,16 @@ impl Chores {
         let unwanted = receivers.max(self.memory.watermarks().receiver);
         let due = own.min(needless).min(if consent.is_receiver_short { unwanted } else { u64::MAX });
         // Whatever kept these from the receiver may pass. Their files stay, and hold up no others.
-        let owed = tend.denied.without(&Spans::from_iter([Span::new(0, unwanted)]));
+        // Only a file that is unwanted as a whole raises the receiver's low watermark.
+        let wanted = self.log.files_in(Span::new(unwanted, unwanted + 1)).into_iter().filter(|it| it.1.last > unwanted);
+        let excused = wanted.map(|(_, file)| file.first - 1).fold(unwanted, u64::min);
+        let mut owed = tend.denied.clone();
+        owed.remove(Span::new(0, excused.max(self.memory.watermarks().receiver)));
+        // A file that the start could not read whole may have any position that is lacked.
+        let lacked = self.log.held().gaps_in(Span::new(due.max(self.memory.watermarks().of(self.node)) + 1, needless));
+        if !owed.is_empty() || !lacked.is_empty() {
+            self.log.partly_read().iter().for_each(|file| owed.insert(file));
+        }
         while let Some(last) = self.log.oldest_but(&owed).filter(|&last| last <= due) {
             if last > consent.through {
                 self.prunable_through = due;

@@ -232,6 +232,7 @@ impl Round<'_> {
                     let taken = std::mem::replace(&mut host.disk, mixed);
                     world.shelf.push(taken);
                 }
+                world.tally.add(LOST_SITES, (E::END == NodeId::SENDER && all > 1).into());
                 ("backups copied over folders", ())
             }
             _ => return None,

@@ -241,3 +241,28 @@ fn a_group_that_adopts_the_receivers_checkpoint_keeps_the_last_copy_of_what_is_b
     recover(world);
     read_all(world);
 }
+
+#[test]
+fn a_file_whose_end_could_not_be_read_at_the_start_is_not_pruned_for_its_front() {
+    let mut world = running([1, 1]);
+    accept_unsaved(&mut world);
+    recover(&mut world);
+    world.run_for(20 * SECOND).unwrap();
+    restore::<Receiver>(&mut world, &[SimDisk::default()]);
+    for host in &mut world.senders.hosts {
+        (host.process, host.keeps_nothing) = (None, true);
+        for (name, first) in find(&host.disk, b"open breaker 7") {
+            let size = host.disk.open(&name).unwrap().size().unwrap();
+            (first..size).for_each(|offset| host.disk.spoil_sector(&name, offset));
+            host.disk.evict(&name);
+            assert!(name.ends_with(".open"));
+        }
+    }
+    world.start_all();
+    world.run_for(20 * SECOND).unwrap();
+    assert!(!world.receivers.report().unwrap().unreadable.is_empty());
+
+    world.senders.hosts.iter_mut().for_each(|host| (host.kill(), host.disk.heal_sectors()).1);
+    recover(&mut world);
+    read_all(&mut world);
+}
