@@ -9,7 +9,7 @@ import grpc
 import pytest
 import scree
 from conftest import PATIENCE_S, eventually, run_scree
-from scree.scree_pb2 import ConfirmRequest, PollRequest, PollResponse, ReadRequest, ReadResponse
+from scree.scree_pb2 import ConfirmRequest, Mark, PollRequest, PollResponse, ReadRequest, ReadResponse
 
 
 class PlainReader:
@@ -23,7 +23,16 @@ class PlainReader:
         self._confirm = channel.unary_unary("/scree.v1.Receiver/Confirm", ConfirmRequest.SerializeToString)
 
     def lease(self, **fields):
-        return next(self._read(ReadRequest(reader="scada", exclusive=True, **fields), PATIENCE_S, wait_for_ready=True))
+        return next(self.read(**fields))
+
+    def read(self, **fields):
+        return self._read(ReadRequest(reader="scada", exclusive=True, **fields), PATIENCE_S, wait_for_ready=True)
+
+    def read_on(self, after, last):
+        """Gives the mark at `last`. It asks as the library of 0.4.0 does after a crash."""
+        responses = self.read(from_position=after.position + 1 if after else 1, after=after)
+        assert next(responses).from_position == (after.position + 1 if after else 1)
+        return next(Mark(position=last, digest=it.digest) for r in responses for it in r.messages if it.position == last)
 
     def confirm(self, **fields):
         return self._confirm.future(ConfirmRequest(reader="scada", **fields), PATIENCE_S).code()
@@ -181,11 +190,11 @@ def test_an_exit_in_the_heartbeats_callback_ends_the_iteration(plant):
 
 
 # See journal/bugs/restored-receiver-has-two-holders.md.
-UNSEEN = pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="without a confirmation it is a restart")
+UNSEEN = pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="no disk knows of the takeover")
 
 
-@pytest.mark.parametrize("position", [2, pytest.param(0, marks=UNSEEN)])
-def test_a_receiver_that_is_restored_on_an_idle_stream_takes_nobody_for_the_holder(plant, stack, folder, position):
+@pytest.mark.parametrize(("position", "is_cut_off"), [(2, False), (0, False), pytest.param(0, True, marks=UNSEEN)])
+def test_a_receiver_that_is_restored_on_an_idle_stream_takes_nobody_for_the_holder(plant, stack, folder, position, is_cut_off):
     send(plant, 9)
     plain, disk = PlainReader(stack, plant), plant.path("receiver", "")
     displaced = plain.lease(from_position=1).fencing_token
@@ -193,14 +202,17 @@ def test_a_receiver_that_is_restored_on_an_idle_stream_takes_nobody_for_the_hold
     plant.processes["receiver"].send_signal(signal.SIGSTOP)
     shutil.copytree(disk, folder / "snapshot")
     plant.processes["receiver"].send_signal(signal.SIGCONT)
+    if is_cut_off:
+        kill(plant, "r0")
     successor = plain.lease(from_position=1).fencing_token
     assert plain.confirm(position=position, fencing_token=successor) == grpc.StatusCode.OK
     # Two round trips, which the confirmation's copy is ahead of.
-    assert [run_scree("status", "--at", plant.sender_admin).returncode for _ in range(2)] == [0, 0]
+    assert is_cut_off or [run_scree("status", "--at", plant.sender_admin).returncode for _ in range(2)] == [0, 0]
     kill(plant, "receiver")
     shutil.rmtree(disk)
     shutil.move(folder / "snapshot", disk)
-    plant.start(stack, "receiver")
+    for node in ["receiver", "r0"] if is_cut_off else ["receiver"]:
+        plant.start(stack, node)
     await_listener(plant.receiver_api)
     with pytest.raises(grpc.RpcError, match=f"{position + 1} to 9 may have been confirmed"):
         PlainReader(stack, plant).lease(from_position=9, fencing_token=displaced, done_through=0)
@@ -221,9 +233,18 @@ def test_poll_gives_no_confirmation_that_it_does_not_know(plant, stack):
     assert poll(PollRequest(reader="scada")).confirmed_through == 2
 
 
-@pytest.mark.xfail(raises=grpc.RpcError, strict=True, reason="journal/bugs/earlier-gateways-stop-at-the-new-leases.md")
-def test_a_lone_gateway_that_gives_no_done_through_goes_on_after_two_crashes(plant, stack):
-    """These are the requests of the library of 0.4.0, if each crash comes before the confirmation."""
+def test_a_lone_gateway_that_gives_no_done_through_goes_on_after_crashes(plant, stack):
+    send(plant, 9)
+    plain, mark = PlainReader(stack, plant), None
+    for last in (2, 5, 7):
+        mark = plain.read_on(mark, last)
+    assert plain.confirm(position=7, after=mark, done_earlier=True) == grpc.StatusCode.OK
+
+
+def test_a_displaced_gateway_that_gives_no_done_through_skips_nothing(plant, stack):
     send(plant, 9)
     plain = PlainReader(stack, plant)
-    assert [plain.lease(from_position=start).from_position for start in (1, 3, 6)] == [1, 3, 6]
+    *displaced, _ = (plain.read_on(None, last) for last in (5, 5, 2))
+    for mark in displaced:
+        with pytest.raises(grpc.RpcError, match="done_through"):
+            plain.read_on(mark, 9)

@@ -193,7 +193,7 @@ impl Receiver {
             self.judge_by_senders_copy(extent.head);
             self.recount_confirmed();
         }
-        self.backfiller.share_confirmations(&mut self.outbox, |name| self.progress.synced(name).confirmed);
+        self.backfiller.share_confirmations(&mut self.outbox, |name| self.progress.shared(name));
     }
 
     pub(super) fn send_revision(&mut self) {
