@@ -188,7 +188,8 @@ impl Applied {
             rank: self.point().rank(),
             epoch,
             seating,
-            tip,
+            // A log that is catching up is still short of what was output.
+            tip: if self.notes.anchor.output.position > tip.position { self.notes.anchor.output } else { tip },
             ancestry: std::array::from_fn(|_| tips.next().unwrap_or_default()),
             is_drained: self.notes.drain.is_some_and(|drain| drain.is_drained),
         })

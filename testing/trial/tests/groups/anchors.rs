@@ -226,3 +226,22 @@ fn labels_that_lag_the_receiver_do_not_pass_for_old_anchors() {
     world.receivers.hosts[0].kill();
     assert_eq!(stop(world), None);
 }
+
+/// A sender that has restarted hands over a checkpoint from before the last messages that were output.
+#[test]
+fn a_group_that_catches_up_keeps_in_its_anchors_how_far_it_had_gone() {
+    for delay in 0..8 {
+        let world = &mut running([3, 3]);
+        work(world);
+        world.senders.hosts.iter_mut().for_each(|host| host.kill());
+        restore::<Receiver>(world, &[(); 3].map(|()| SimDisk::default()));
+        world.start_all();
+        world
+            .run_until("a checkpoint", |world| world.receivers.report().is_some_and(|it| it.synced_through > 0))
+            .unwrap();
+        world.run_for(delay * MOMENT / 4).unwrap();
+        world.senders.hosts.iter_mut().for_each(|host| host.kill());
+        world.receivers.hosts.iter_mut().for_each(|host| host.kill());
+        assert_eq!(stop(world), None, "{delay}");
+    }
+}
