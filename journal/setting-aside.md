@@ -28,7 +28,7 @@ folder caught that, and whole ranks are now compared.
 ## Checks
 
 The simulated disk notes each intact record that a removal or a truncation takes. `testing/group-sim` fails if that was the last copy of
-an accepted batch, also after a disaster. The bug `cuts-delete` is planted against that. The judging of the files has only stories.
+an accepted batch, also after a disaster. The bug `cuts-delete` is planted against that. The trial makes the same check for each accepted message, at single ends and at groups.
 
 ## Limits
 

@@ -29,9 +29,9 @@ is_caught() {
     [ -z "$mode" ] || timeout 300 cargo test --package scree-trial --test groups -- --skip seeds:: >> outcome 2>&1
     # No seed reaches this one, so its stories must. See journal/changed-tests/fourth-review.md.
     [ "$1" != credit-is-forgotten ] || timeout 600 cargo test --package scree-trial --test recovery credit:: >> outcome 2>&1
-    # The seeds have neither passing read errors nor an operator who errs.
+    # The seeds' operator gives up no saved message, so no order has a loss to exceed.
     case $1 in
-        unreadable-is-absent | order-covers-all | "no bug")
+        order-covers-all | "no bug")
             timeout 600 cargo test --package scree-trial --test recovery mishaps:: >> outcome 2>&1 ;;
     esac
     echo "$1: $(grep -c '^seed [0-9]*: ' outcome) of $seeds seeds and $(grep -c '\.\.\. FAILED$' outcome) stories" \

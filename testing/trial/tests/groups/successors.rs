@@ -84,10 +84,8 @@ fn it_begins_though_the_receivers_anchor_was_lost_first() {
         world.start_all();
         let is_decided = |it: scree_stream::Report| it.stop.is_some() || it.state == State::Running;
         world.run_until("a verdict", |world| world.receivers.report().is_some_and(is_decided)).unwrap();
-        if let Some(stop) = world.receivers.report().unwrap().stop {
-            assert_eq!(stop, Stop::Unvouched);
-            world.receivers.hosts[0].overrule().unwrap();
-        }
+        assert_eq!(world.receivers.report().unwrap().stop, Some(Stop::Unvouched), "{replaced:?} of {seats}");
+        world.receivers.hosts[0].overrule().unwrap();
         assert!(demands_bookmarks(&mut world), "{replaced:?} of {seats}");
     }
 }

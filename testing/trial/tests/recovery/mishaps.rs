@@ -1,4 +1,4 @@
-//! Seeded runs of two faults that the trial lacks: read errors on the only copy, and an operator who errs.
+//! Seeded runs of long read errors on the only copy, and of an operator who errs in giving up messages.
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
