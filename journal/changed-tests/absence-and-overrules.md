@@ -25,3 +25,6 @@ waits for the fence before it sends. `an_overruled_sender_drops_its_unsaved_batc
 
 Another reader compared the latest rows, without running them. Two tests are **kinder,** and remain so. `it_begins_though_the_receivers_anchor_was_lost_first` passes with or without the stop.
 `an_overruled_sender_drops_its_unsaved_batches...` no longer demands `AcceptedMissing`, whatever its row says, since the order for `Unvouched` now gives those messages up. The others are as strict.
+
+A third reader ran both. `it_begins_though_the_receivers_anchor_was_lost_first` now demands the stop in all three cases, and
+`an_overruled_sender_drops_its_unsaved_batches...` demands `AcceptedMissing` again. Neither is kinder any more.

@@ -27,3 +27,5 @@ successor, since it passes as soon as any of 24 seeds misses, as it would have a
 
 **`a_fixed_set_passes_and_reaches_the_rare_branches`** broke no promise, but its 200 seeds put a machine back 9 times, where it asks for over 10. It now plays 400, which include
 those, and asks for the same counts. So it checks more runs, and is kinder about how often a branch is reached in each. Nobody has read this or the backfill's change a second time.
+
+A third reader confirms that account of the fixed set. Its counts measure the faults that are drawn, and no promise. The two tests of the mesh were not read again, and are unchanged.

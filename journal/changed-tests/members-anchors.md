@@ -16,3 +16,6 @@ case that is stated: a stop that takes an operator, and a demand for bookmarks. 
 
 Another reader compared the last three rows, without running them. All keep their assertions. The excused member's test is **kinder:** it deletes that member's `contradicted` files
 without looking at them. In the test of full disks each wait has a bound, but the outer loop has none.
+
+A third reader gave that loop a bound. The trial's excuse for `Unvouched` stays in the storm, which also takes members' anchors away. Each seed's mishaps
+now demand what it gave up: with the anchors in place, lost folders beside a far end that has restarted end in no stop. The excused member's test is still kinder.

@@ -116,6 +116,7 @@ fn full_group_is_cured_by_a_restart_with_a_limit<E: Side>() {
         |world: &World| world.reports().flatten().filter(|it| it.state == State::StorageFailed).count() >= 2;
     while !have_failed(world) {
         let next = guests_counts(world).accepted_through + 1;
+        assert!(next < 100, "the full disks never fail");
         assert_eq!(machine::<Sender>(world).handle_submit(GUEST, next, &[[7; 12_000]]), None);
         world
             .run_until("it to be saved or to fail", |it| have_failed(it) || guests_counts(it).saved.seq == next)
