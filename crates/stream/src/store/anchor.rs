@@ -14,6 +14,7 @@ use crate::job::Term;
 use crate::recovery::admission::Tip;
 use crate::recovery::anchored::AnchorState;
 use crate::recovery::lineage::{Generation, Lineage};
+use crate::recovery::overrule::Overrule;
 use crate::wire::Ballot;
 
 pub struct Anchor {
@@ -27,6 +28,9 @@ pub struct Anchor {
     kept_state: Kept<Padded>,
     /// Like `record`. It is `None` until an endpoint or an operator has written it.
     state: Option<AnchorState>,
+    /// The stops and orders of the data folder's stream, while the rest is another's.
+    guest: Kept<(Option<StreamId>, Overrule)>,
+    folders_stream: Option<StreamId>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -69,6 +73,8 @@ impl Anchor {
         let found = kept.get().copied().unwrap_or_default();
         let is_foreign = found.stream.zip(stream).is_some_and(|(anchored, own)| anchored != own);
         let record = if is_foreign { Record::default() } else { found };
+        let guest = Kept::open_or_discard(anchor.clone(), "guest").map_err(Anchor::refuse)?;
+        let as_guest = guest.get().copied().filter(|&(of, _)| of == stream).map(|(_, overrule)| overrule);
         let kept_state = Kept::<Padded>::open(anchor, "session").map_err(Anchor::refuse)?;
         if kept.get().is_none() && kept_state.get().is_some_and(|it| it.0.generation != Generation::default()) {
             return Err(OpenError::DamagedAnchor(io::Error::other(
@@ -78,12 +84,13 @@ impl Anchor {
         // Of another stream's state only an operator's orders count, and they cover none of its generations.
         let anew = |AnchorState { id, overrule, bookmarks, .. }| AnchorState {
             id,
-            overrule: overrule.without_loss(),
+            overrule: as_guest.filter(|&it| it != Overrule::None).unwrap_or(overrule.without_loss()),
             bookmarks,
             ..AnchorState::default()
         };
         let state = kept_state.get().map(|&Padded(it)| if is_foreign { anew(it) } else { it });
-        Ok(Anchor { kept, record, is_foreign, folder: Kept::open(data, "generation")?, kept_state, state })
+        let folder = Kept::open(data, "generation")?;
+        Ok(Anchor { kept, record, is_foreign, folder, kept_state, state, guest, folders_stream: stream })
     }
 
     /// Whether no later format has had a session with it yet.
@@ -151,6 +158,8 @@ impl Anchor {
 
     /// It covers what this machine has last stopped for in the data folder's stream.
     pub fn overrule(&mut self, has_lost_note: bool) -> io::Result<()> {
+        self.state.iter_mut().for_each(|state| state.overrule.give());
+        self.keep_guest()?;
         let state = self.kept_state.get().map(|it| it.0).unwrap_or_default();
         let mut overrule = if self.is_foreign { state.overrule.without_loss() } else { state.overrule };
         overrule.give();
@@ -220,11 +229,20 @@ impl Anchor {
     }
 
     fn keep(&mut self) -> io::Result<()> {
-        if self.is_foreign {
+        if !self.is_foreign {
+            let state = self.state.map_or(Ok(()), |state| self.kept_state.update(Padded(state)));
+            state.and_then(|()| self.kept.update(self.record)).map_err(of_anchor)?;
+        }
+        self.keep_guest()
+    }
+
+    fn keep_guest(&mut self) -> io::Result<()> {
+        let overrule = self.state.filter(|_| self.is_foreign).map(|state| state.overrule).unwrap_or_default();
+        let is_needless = overrule == Overrule::None && self.guest.get().is_none_or(|&(_, kept)| kept == overrule);
+        if is_needless || self.folders_stream.is_none() {
             return Ok(());
         }
-        let state = self.state.map_or(Ok(()), |state| self.kept_state.update(Padded(state)));
-        state.and_then(|()| self.kept.update(self.record)).map_err(of_anchor)
+        self.guest.update((self.folders_stream, overrule)).map_err(of_anchor)
     }
 }
 

@@ -128,6 +128,20 @@ fn an_earlier_order_joins_no_other_stream_and_two_stops_in_a_row_take_two_orders
     Ok(())
 }
 
+/// Both folders are moved to machines that have served another stream.
+#[test]
+fn an_order_works_although_both_anchors_are_of_another_stream() -> Outcome {
+    for end in [NodeId::SENDER, NodeId::RECEIVER] {
+        let (moved, other) = (folders(&world()?), &mut World::new(5, settings(), 0));
+        other.run_until("two copies", |world| world.is_healthy())?;
+        let world = &mut restored(other, moved);
+        assert_eq!(await_stop(world)?, Stop::Unvouched);
+        overrule_at(world, end);
+        world.run_until("two copies", |world| world.is_healthy())?;
+    }
+    Ok(())
+}
+
 /// The checkpoint still goes as far as it did.
 #[test]
 fn files_that_are_moved_out_after_the_stop_stop_the_stream_again() -> Outcome {
