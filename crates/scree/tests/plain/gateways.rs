@@ -80,6 +80,8 @@ fn heartbeats_tell_a_dead_sender_from_a_quiet_one() {
     for (is_alive, signal) in [(true, Signal::STOP), (false, Signal::CONT), (true, Signal::CONT)] {
         let line = gateway.await_last(|line| line["heartbeat"]["sender_alive"] == is_alive);
         assert_eq!(line["heartbeat"]["end_position"], 1);
+        let accepted = gateway.lines().iter().find_map(|line| line["accepted_unix_us"].as_u64());
+        assert!(line["heartbeat"]["sent_unix_us"].as_u64() > accepted);
         mesh.signal("sender", signal);
     }
 }
@@ -127,6 +129,34 @@ fn a_reader_that_gets_the_lease_back_prints_again_what_is_unconfirmed() {
     returning.signal(Signal::CONT);
     returning.await_mark(&mesh, 2);
     assert_eq!(returning.lines().iter().map(|line| line["position"].clone()).collect_vec(), [1, 1, 2]);
+}
+
+#[test]
+fn confirm_takes_no_bare_position_past_a_lease() {
+    let mut mesh = Mesh::init();
+    name_reader(&mesh, &["receiver"]);
+    mesh.start_all();
+    let holder = Gateway::start(&mesh, "--as scada --exclusive");
+    let mark = holder.await_mark(&mesh, 1);
+    mesh.fail("confirm --as scada", "1\n", "an exclusive reader holds this name");
+    mesh.succeed("confirm --as scada", &format!("{}\n", mark.rsplit_once(':').unwrap().0));
+}
+
+#[test]
+fn confirm_sends_only_the_last_of_the_lines_that_wait() {
+    let mut mesh = Mesh::init();
+    name_reader(&mesh, &["receiver"]);
+    mesh.start_all();
+    let holder = Gateway::start(&mesh, "--as scada --exclusive");
+    let [first, second] = [1, 2].map(|position| holder.await_mark(&mesh, position) + "\n");
+    // Each of these that is sent is named as refused.
+    let fenced = second.replace('\n', "x\n").repeat(10);
+    let said = mesh.fail("confirm --as scada", &format!("0\n{first}\n{fenced}bad\n"), "line 14");
+    assert_eq!(said.matches("position 2 is not confirmed").count(), 1, "{said}");
+    drop(holder);
+    let standby = Gateway::start(&mesh, "--as scada --exclusive");
+    standby.await_last(|line| line["position"] == 2);
+    assert_eq!(standby.lines().len(), 1);
 }
 
 #[test]

@@ -195,6 +195,18 @@ fn a_line_is_sent_without_its_ending_and_byte_order_mark_and_is_otherwise_unalte
 }
 
 #[test]
+fn no_part_of_utf32_is_sent() {
+    let mesh = Mesh::running();
+    for text in ["open\nclose\n", "\u{feff}open\r\nclose\r\n", "открыть\n", "open"] {
+        for order in [u32::to_le_bytes, u32::to_be_bytes] {
+            let output = mesh.run("send", Vec::from_iter(text.chars().map(u32::from).flat_map(order)));
+            assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("UTF-32"), "{text:?}");
+        }
+    }
+    assert_eq!(mesh.succeed("read --long", ""), "");
+}
+
+#[test]
 fn no_half_of_utf16_is_sent() {
     let mesh = Mesh::running();
     let texts = [("", "\u{feff}開 17\n"), ("", "open 17\n"), ("", "\r\n"), ("a\n", "\u{feff}b\r\n"), ("a\n", "b\r\n")];

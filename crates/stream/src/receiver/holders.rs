@@ -16,6 +16,8 @@ pub struct Applicant {
     pub from_position: u64,
     /// How far its program says that it has carried out the stream.
     pub done_through: Option<u64>,
+    /// The token under which the message before `from_position` was given, if its mark tells that.
+    pub given_under: Option<FencingToken>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +25,8 @@ pub struct Appointment {
     pub token: FencingToken,
     pub from_position: u64,
     pub confirmed: u64,
+    /// Earlier holders may have been given the messages up to here, too.
+    pub contested_through: u64,
 }
 
 impl Receiver {
@@ -49,12 +53,14 @@ impl Receiver {
         let done = applicant.done_through.map_or(received, |done| done.min(received));
         let may_be_fenced =
             record.fenced.is_some_and(|(first, last)| (first.max(confirmed + 1)..=last).contains(&done));
+        let is_vouched_for = applicant.done_through.is_some()
+            || applicant.given_under.is_some_and(|token| self.is_holder(reader, token) == Ok(true));
         match confirmed.max(done) {
             _ if record.is_rolled_back => Err(ConfirmError::RolledBack),
             start if start < record.forgotten_through => {
                 Err(ConfirmError::Forgotten { first: start + 1, last: record.forgotten_through })
             }
-            _ if may_be_fenced && applicant.done_through.is_none() => Err(ConfirmError::MayBeFenced { confirmed }),
+            _ if may_be_fenced && !is_vouched_for => Err(ConfirmError::MayBeFenced { confirmed }),
             start => Ok(start + 1),
         }
     }
@@ -74,11 +80,12 @@ impl Receiver {
         if !keeps_place {
             let given = self.bounds().end.unwrap_or_default();
             self.progress.change(reader, |record| {
-                let first = record.fenced.filter(|&(_, last)| last > confirmed).map_or(u64::MAX, |(first, _)| first);
-                record.fenced = record.holder.replace(token).map(|_| (first.min(from_position), given));
+                // All before a new holder's start is done, whoever was given it.
+                record.fenced = record.holder.replace(token).map(|_| (from_position, given));
             });
         }
-        Ok(Some(Appointment { token, from_position, confirmed }))
+        let contested_through = self.progress.latest(reader).fenced.map_or(0, |(_, last)| last);
+        Ok(Some(Appointment { token, from_position, confirmed, contested_through }))
     }
 
     pub fn is_holder_synced(&self, reader: &str) -> bool {

@@ -127,7 +127,7 @@ impl Receiver {
         if std::mem::replace(&mut self.readers.has_recalled, true) {
             return;
         }
-        if self.progress.began_behind(|name| self.backfiller.senders_confirmation(name)) {
+        if self.progress.began_behind(|name| self.backfiller.senders_confirmation_and_holder(name)) {
             self.progress.note_forgotten(head, FencingToken { count: 0, ..self.last_token() });
         }
         for (name, &confirmed) in &self.backfiller.retention.confirmations {
