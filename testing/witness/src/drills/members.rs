@@ -4,13 +4,14 @@ use std::fs;
 
 use anyhow::{Context, Result, ensure};
 use rand::seq::IndexedRandom;
+use serde_json::Value;
 
 use super::{Scene, backup_of, doubt_disk, finish, replace_disk};
 use crate::clients::Clients;
 use crate::offline_ca::OfflineCa;
 use crate::plain::{Mesh, RELAYS};
 use crate::record::Event;
-use crate::system::{ENDPOINTS, RECEIVER, SENDER, sleep_s};
+use crate::system::{ENDPOINTS, RECEIVER, SENDER, is_running, sleep_s};
 
 /// Many round trips and retries, in which a shut path would have carried something.
 const SHUT_OUT_S: f64 = 3.0;
@@ -95,10 +96,6 @@ pub fn site_lost(scene: &mut Scene) -> Result<()> {
             mesh.configure(LEFT, "endpoint.admin", &*admin)?;
             if goes_back {
                 mesh.copy(&backup_of(end), end)?;
-                if end == SENDER {
-                    // It had accepted messages that the stream has gone on without.
-                    mesh.reinstate(end, "--overrule")?;
-                }
             } else {
                 mesh.copy(end, &backup_of(end))?;
                 mesh.wipe(end)?;
@@ -106,6 +103,9 @@ pub fn site_lost(scene: &mut Scene) -> Result<()> {
             }
             take_over(&mut mesh, &offline_ca, end, address)?;
             mesh.start(LEFT)?;
+            if goes_back && end == SENDER {
+                give_up_accepted(&mut mesh)?;
+            }
             for relay in RELAYS {
                 mesh.restart(relay)?;
                 clients.await_progress(2000)?;
@@ -116,6 +116,18 @@ pub fn site_lost(scene: &mut Scene) -> Result<()> {
         }
     }
     finish(&clients, 1)
+}
+
+/// A sender that comes back stops if it had accepted messages that the stream has gone on without.
+fn give_up_accepted(mesh: &mut Mesh) -> Result<()> {
+    let names_them = |status: &Value| status["detail"].to_string().contains("has accepted messages within");
+    mesh.await_status(SENDER, "runs or names what it had accepted", |it| is_running(it) || names_them(it))?;
+    if names_them(&mesh.status(SENDER)) {
+        mesh.kill(SENDER)?;
+        mesh.reinstate(SENDER, "--overrule")?;
+        mesh.start(SENDER)?;
+    }
+    Ok(())
 }
 
 fn take_over(mesh: &mut Mesh, offline_ca: &OfflineCa, end: &str, address: &str) -> Result<()> {

@@ -102,10 +102,18 @@ fn swap_roles(mesh: &mut Mesh, clients: &Clients, anchor: Anchor) -> Result<()> 
     if anchor == Anchor::Copied {
         mesh.wipe(loser)?;
     }
-    // Its anchor has accepted messages that the stream has gone on without.
     mesh.reinstate(loser, "--overrule")?;
     mesh.reinstate(loser, "--allow-plain-clients")?;
     mesh.start(loser)?;
+    mesh.await_status(loser, "catches up or stops", |status| is_whole(status) || is_stopped(status))?;
+    // The fence named no loss. So it stops again if it has accepted messages that the stream has gone on without.
+    if is_stopped(&mesh.status(loser)) {
+        clients.await_progress(5000)?;
+        mesh.await_status(winner, "still holds the stream", is_whole)?;
+        mesh.kill(loser)?;
+        mesh.reinstate(loser, "--overrule")?;
+        mesh.start(loser)?;
+    }
     mesh.await_status(loser, "has caught up", is_whole)
 }
 
