@@ -240,7 +240,7 @@ def test_poll_gives_no_confirmation_that_it_does_not_know(plant, stack):
     assert poll(PollRequest(reader="scada")).confirmed_through == 2
 
 
-def test_a_lone_gateway_that_gives_no_done_through_goes_on_after_crashes(plant, stack):
+def test_a_lone_gateway_that_gives_only_its_mark_goes_on_after_crashes(plant, stack):
     send(plant, 9)
     plain, mark = PlainReader(stack, plant), None
     for last in (2, 5, 7):
@@ -248,7 +248,7 @@ def test_a_lone_gateway_that_gives_no_done_through_goes_on_after_crashes(plant, 
     assert plain.confirm(position=7, after=mark, done_earlier=True) == grpc.StatusCode.OK
 
 
-def test_a_displaced_gateway_that_gives_no_done_through_skips_nothing(plant, stack):
+def test_a_displaced_gateway_that_gives_only_its_mark_skips_nothing(plant, stack):
     send(plant, 9)
     plain = PlainReader(stack, plant)
     *displaced, _ = (plain.read_on(None, last) for last in (5, 5, 2))
@@ -321,3 +321,11 @@ def test_a_holder_whose_reads_die_lets_the_standby_take_over(plant, stack, is_co
     with scree.Producer(plant.sender_api, "desk") as producer:
         producer.send(b"too large")
     assert PlainReader(stack, plant).lease(from_position=1).from_position == 1
+
+
+@pytest.mark.xfail(raises=grpc.RpcError, strict=True, reason="journal/bugs/earlier-gateways-stop-at-the-new-leases.md")
+def test_a_lone_gateway_that_gives_no_done_through_goes_on_after_two_crashes(plant, stack):
+    """These are the requests of the library of 0.4.0 without a mark, if each crash comes before the confirmation."""
+    send(plant, 9)
+    plain = PlainReader(stack, plant)
+    assert [plain.lease(from_position=start).from_position for start in (1, 3, 6)] == [1, 3, 6]

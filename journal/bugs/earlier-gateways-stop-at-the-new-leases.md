@@ -25,12 +25,14 @@ Starting the reader after the confirmation was not chosen, since that is `DATA_L
 was seen, which fails when the holder is cut off before the rival starts.
 
 A reader that really was displaced, and whose successor has not confirmed as far as it had got, is still refused. It may have been fenced,
-it does not say what it has done, and the earlier library cannot be sent back.
+it does not say what it has done, and the earlier library cannot be sent back. A lone reader that stores a bare position is still refused too,
+since a displaced one without a mark sends the same.
 
 ## Test
 
 `test_a_displaced_readers_confirmation_waits_for_that_of_its_successor` in `tests/test_control_room.py`, and the two tests of a gateway
-`that_gives_no_done_through` in `tests/test_handovers.py`.
+`that_gives_only_its_mark` in `tests/test_handovers.py`. There, `test_a_lone_gateway_that_gives_no_done_through_goes_on_after_two_crashes`
+has no mark, and is expected to fail.
 
 ## Cost
 
