@@ -18,6 +18,7 @@ What broke has its own file in [bugs](bugs/README.md). "Read" means that no new 
 | An emptied `reach` needs an overrule | Read | It must, or a backup would pass for current |
 | An old backup loses its last commit | Played its script | It is kept |
 | Restoring only the groups' folders gives positions away | Played its script | They stop |
+| Four million names exceed the sizing's memory | 4,188,800 names on real processes, once before and once after a register's read lost one copy | The sender peaked at 1,792 and then 1,710 MiB, and a start at 1,125. That leaves little for a full window, which was not tried beside it. No test guards this |
 | A crash accepts the front of a request | `recovery/requests.rs` | It does not |
 
 ## Not mended

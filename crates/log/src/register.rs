@@ -187,7 +187,11 @@ fn read(opened: io::Result<Box<dyn File>>) -> io::Result<Found> {
     };
     let mut bytes = vec![0; file.size()? as usize];
     let bad = salvage::read(&*file, 0, &mut bytes)?.bad_until.map_or(Found::Damaged, |_| Found::Unreadable);
-    Ok(decode(&bytes).map_or(bad, |value| Found::Intact(value.to_vec())))
+    let Some(length) = decode(&bytes).map(<[u8]>::len) else { return Ok(bad) };
+    // In place, since a checkpoint with all the names that are allowed has over 200 MB.
+    bytes.drain(..size_of::<u64>());
+    bytes.truncate(length);
+    Ok(Found::Intact(bytes))
 }
 
 pub(crate) fn encode(value: &[u8]) -> Vec<u8> {
