@@ -12,7 +12,7 @@ from confluent_kafka import KafkaError
 from conftest import PATIENCE_S, eventually, run_scree
 from kafka_site import ADMIN, KAFKA, TOPIC, Site, batch, number
 from test_kafka_clients import await_leader
-from test_kafka_protocol import METADATA, PRUNING, fill
+from test_kafka_protocol import METADATA, PRUNING, empty_senders_site, fill
 
 TOO_LARGE = bytes(70_000)
 
@@ -145,3 +145,14 @@ def test_an_end_that_may_be_retired_for_its_spare_draws_no_clients(stack, folder
     assert metadata() == b""
     site.start("r0")
     eventually(metadata)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/kafka-producer-goes-on-after-a-failed-record.md")
+def test_a_failed_record_is_remembered_on_a_new_machine(stack, folder):
+    site = Site(stack, folder)
+    fill(site, 1)
+    sender = site.bare("sender")
+    own = sender.new_id()
+    sender.produce(batch(own, 0, [TOO_LARGE]))
+    empty_senders_site(site)
+    assert site.bare("sender").produce(batch(own, 0, [b"next"]))[0] == KafkaError.PRODUCER_FENCED

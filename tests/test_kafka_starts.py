@@ -4,10 +4,10 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from confluent_kafka import OFFSET_END, TopicPartition
+from confluent_kafka import OFFSET_END, KafkaError, TopicPartition
 from conftest import eventually
 from kafka_site import TOPIC, Site
-from test_kafka_protocol import EARLIEST, LATEST, REFUSED, fill, settled
+from test_kafka_protocol import LATEST, REFUSED, fill, settled
 
 
 @pytest.fixture
@@ -61,7 +61,7 @@ def test_nor_by_one_that_chooses_again_just_as_the_stream_grows(site):
     second, reader = join(site), site.bare("receiver")
     assert second.committed("scada") == (0, -1)
     fill(site, 1)
-    assert reader.offset_at(LATEST) == (0, 5)
+    assert [reader.offset_at(LATEST), reader.fetch(6, wait_ms=1)[0]] == [(0, 6), KafkaError.TOPIC_AUTHORIZATION_FAILED]
 
 
 def test_a_member_that_dies_before_it_asks_for_an_end_is_not_given_a_neighbours(site):
@@ -81,13 +81,50 @@ def test_nor_is_one_that_asks_for_no_end_beside_a_neighbour_that_comes_and_goes_
     assert next_start(site, member) == REFUSED
 
 
-def test_nor_is_one_that_asks_for_its_offset_again(site):
+def test_a_member_that_asks_again_is_told_where_it_began(site):
     member = join(site)
     assert member.committed("scada") == (0, -1)
     begin(site, LATEST)
-    assert member.committed("scada") == (0, -1)
-    begin(site, EARLIEST)
+    fill(site, 5)
+    assert member.committed("scada") == (0, 5)
+
+
+def test_one_that_asks_for_an_end_itself_and_then_seeks_goes_on_where_it_sought(site):
+    member = join(site)
+    assert [member.committed("scada"), member.offset_at(LATEST)] == [(0, -1), (0, 5)]
+    assert site.bare("receiver").fetch(2)[2]
+    eventually(lambda: "began at offset 2" in site.offsets())
+    assert next_start(site, member) == (0, 2)
+
+
+def test_so_does_one_whose_session_has_ended_before_it_was_told_of_no_offset(site):
+    member = join(site)
+    assert [member.leave("scada", member.member), member.committed("scada")] == [0, (0, -1)]
+    assert member.offset_at(LATEST) == (0, 5)
+    fill(site, 5)
+    assert join(site).committed("scada") == (0, 5)
+
+
+def test_a_seek_counts_though_the_sender_has_not_been_heard(site):
+    member = join(site)
+    for node in ["r0", "receiver"]:
+        site.kill(node)
+    site.start("receiver")
+    reader = site.bare("receiver")
+    reader.fetch(2, wait_ms=1)
+    site.start("r0")
+    assert reader.fetch(2)[2]
+    assert settled(reader.committed, "other") == (0, -1)
     assert next_start(site, member) == REFUSED
+
+
+def test_a_group_that_has_only_waited_for_the_sender_is_not_taken_for_another_reader(site):
+    site.kill("r0")
+    member = join(site)
+    assert member.committed("scada")[0] == KafkaError.COORDINATOR_LOAD_IN_PROGRESS
+    assert site.bare("receiver").fetch(2)[2]
+    site.start("r0")
+    assert next_start(site, member) == (0, -1)
 
 
 def test_librdkafka_keeps_the_partition_while_it_asks_for_an_end(site):

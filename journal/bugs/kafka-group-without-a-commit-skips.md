@@ -17,7 +17,7 @@ a seek, with a pause of five minutes, and with a broker whose name has an IPv4 a
 
 Safety no longer rests on learning. Both ends of the stream are stored, and kept by the sender's revision, before a member hears that there is no offset. A member that seeks asks
 nothing, so any new cursor stores them for each assigned group that has none. A later generation gets the end that was chosen, or else a refusal. Only while neither end has moved
-may it choose again, and it is then told the stored end even if a record has just come. [Which end was chosen](kafka-group-gets-a-neighbours-start.md) is still learnt from the calls.
+may it choose again, and its fetch is refused if a record has just come. [Which end was chosen](kafka-group-gets-a-neighbours-start.md) is still learnt from the calls.
 
 | tried on paper | why not |
 |---|---|
@@ -25,6 +25,18 @@ may it choose again, and it is then told the stored end even if a record has jus
 | refuse a second start without a commit | it stops each `earliest` consumer that restarts early |
 | give an old answer to the next ListOffsets | it falsifies every lag |
 | store the start as a commit | it would release records for pruning, and forbid seeking back |
+
+An independent test of that fix found seven more, all mended:
+
+| case | fix |
+|---|---|
+| A group that began while the receiver caught up was later given offset 0 | An end that is not known is stored as such, and the offset that was told counts |
+| A member that called `assign` again chose again | It is told where it began |
+| Strangers were told the stored end, which was meant for a group that chose again | Ends are always true, and the fetch is refused instead |
+| A group that only waited for the sender was taken for another reader, and refused | A group that has asked for its offset is no seeker |
+| kafkajs asks for an end even if it seeks | The offset of its first fetch counts, if that is lower |
+| A cursor that opened before the sender was heard, as at an upgrade, counted for nothing | It counts once groups are served |
+| A member whose session had run out in an outage read without leaving a trace | Its connection counts as a member's |
 
 ## Test
 

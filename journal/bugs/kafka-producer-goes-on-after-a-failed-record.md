@@ -17,9 +17,12 @@ The record's time counts too: a split keeps it, and kafkajs stamps each send ane
 
 These fences were at first in memory only, so a restart or a new leader let kafkajs go on. They are now a register, which the members share as the receiver's do their offsets.
 A producer hears of its failure only once a majority has synced it, and is otherwise told to try again. A new leader takes no batch until it has heard the others, or for 2 s,
-since a member that serves no Kafka never answers. The fences are not in the stream, so they do not move to another site, and the last 4,096 are kept.
+since a member that serves no Kafka never answers. The last 4,096 are kept.
 
-**Still open, and no broker can mend it.** kafka-python drops its id when a batch expires (`_send_producer_data`), and asks for another with a request that is the same as a new
+**Still open:** the fences are not in the stream, so an evacuation leaves them behind. An independent test of the fix showed that, and `test_a_failed_record_is_remembered_on_a_new_machine` is
+its expected failure. No fix was built: the receiver would have to keep them too, which changes the wire. Refusing every id from before the move would end all producers at each evacuation.
+
+**Also open, and no broker can mend it.** kafka-python drops its id when a batch expires (`_send_producer_data`), and asks for another with a request that is the same as a new
 producer's. A record that expires before it has a number leaves no trace at all. While the sender is down nothing reaches it, so what it later sees is, byte for byte, a program that
 never sent that record. Refusing InitProducerId on a connection with a failed batch was tried, but no listed client asks there.
 The manual first said to stop at the first error. That is not enough, since the client sends what it has queued by itself. It now gives a timeout of 24 days.

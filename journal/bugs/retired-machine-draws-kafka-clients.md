@@ -12,7 +12,7 @@ Every single end named itself as the leader. [The same mistake](retired-endpoint
 
 ## Fix
 
-A single end that lists a spare in `brokers` hangs up on questions for the leader until the other end has admitted it, as a member without a leader does.
+A single end that lists a spare in `brokers` hangs up on questions for the leader until it is admitted or serves readers, as a member without a leader does.
 One that lists only itself still answers, so that clients which start before the other end wait and do not fail.
 
 ## Test

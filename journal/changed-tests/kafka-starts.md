@@ -6,4 +6,7 @@
 - `test_a_failed_record_is_remembered_across_a_restart` now also loses the data folder, and runs at a group too.
 - The search after a clock step has moved to `tests/test_kafka_times.py`, as the first of its cases.
 
+Two tests of the first version of that fix asserted what an independent test then showed to be [bugs](../bugs/kafka-group-without-a-commit-skips.md): an old end for a group that chooses again, and no offset
+for a member that asks again. They now demand a true end with a refused fetch, and the member's start.
+
 `PASSING` in `tests/test_kafka_protocol.py` has OFFSET_NOT_AVAILABLE in place of LEADER_NOT_AVAILABLE, which is [no longer sent](../bugs/time-search-in-an-outage-skips-everything.md).

@@ -51,7 +51,7 @@ impl Connection {
             }
             former => {
                 let room = former.map(Cursor::into_room).or_else(|| self.caller.admit(CURSOR_BYTES));
-                self.note_first_fetch(client, offset).await;
+                self.note_first_fetch(client, offset).await.map_err(unreadable)?;
                 Cursor::open(self.api.clone(), offset, bytes_max, room.ok_or_else(|| unreadable(CROWDED))?)
             }
         };

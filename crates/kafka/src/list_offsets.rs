@@ -75,7 +75,8 @@ impl Connection {
                 if end == End::Earliest { kept.start } else { kept.end }
             }
         };
-        Ok((self.note_told(asked_at, client, end, offset).await as i64, NONE))
+        self.note_told(asked_at, client, end, offset).await;
+        Ok((offset as i64, NONE))
     }
 
     /// Also gives the record's time.

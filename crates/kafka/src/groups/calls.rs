@@ -22,7 +22,7 @@ use tonic::Code;
 use super::coordinator::{Coordinator, SENDER_WAIT_MAX, State};
 use super::membership::Claim;
 use super::newcomers::{Ask, Client};
-use super::starts::{Choice, End};
+use super::starts::End;
 use super::table::Commit;
 use super::ticket::Overdue;
 use crate::Refusal;
@@ -150,36 +150,30 @@ impl Connection {
         Some(question)
     }
 
-    /// Precedes the answer that `offset` is that end of the stream. A group that chooses a second time is given the end
-    /// of a moment ago instead, or it would skip what has just come.
-    pub async fn note_told(&self, asked_at: Instant, client: &Client, end: End, mut offset: u64) -> u64 {
-        let Some(coordinator) = self.front_end.coordinator() else { return offset };
+    /// Precedes the answer that `offset` is that end of the stream.
+    pub async fn note_told(&self, asked_at: Instant, client: &Client, end: End, offset: u64) {
+        let Some(coordinator) = self.front_end.coordinator() else { return };
         let learn = |state: &mut State| {
-            offset = state.newcomers.ceilings(asked_at, client).fold(offset, u64::min);
             let end = if offset == state.present().start { End::Earliest } else { end };
-            let ask = Ask::new(Arc::downgrade(&self.life), end, offset);
-            let news = match state.newcomers.take_member(&ask) {
-                Some(group) => vec![(group, Choice::Made(end))],
-                None => state.newcomers.handle_ask(asked_at, client, ask),
-            };
+            let news = state.newcomers.handle_ask(asked_at, client, Ask::new(Arc::downgrade(&self.life), end, offset));
             state.note_choices(news)
         };
         coordinator.learn(learn).await;
-        offset
     }
 
     /// Precedes the first records from `offset`.
-    pub async fn note_first_fetch(&self, client: &Client, offset: u64) {
-        let Some(coordinator) = self.front_end.coordinator() else { return };
+    pub async fn note_first_fetch(&self, client: &Client, offset: u64) -> Result<(), &'static str> {
+        let Some(coordinator) = self.front_end.coordinator() else { return Ok(()) };
+        if coordinator.watch(|state| state.newcomers.overshoots(client, offset)) == Some(true) {
+            return Err("a group without a commit has chosen its start again, and would skip what has just come");
+        }
+        coordinator.note_reader();
         let learn = |state: &mut State| {
-            // A member that seeks asks for no offset, so this may be any group's beginning.
-            let (present, table) = (state.present(), &mut state.table);
-            let seekers = Vec::from_iter(table.rosters.keys().filter(|it| table.needs_offer(it)).cloned());
-            seekers.iter().for_each(|group| table.starts.offer(group, present.clone()));
             let news = state.newcomers.handle_first_fetch(client, &Arc::downgrade(&self.life), offset);
-            state.note_choices(news) || !seekers.is_empty()
+            state.offer_to_seekers() | state.note_choices(news)
         };
         coordinator.learn(learn).await;
+        Ok(())
     }
 
     fn note_member(&self, name: &str) {
@@ -188,10 +182,13 @@ impl Connection {
 
     async fn look_up(&self, name: &str, client: &Client) -> Result<Option<Commit>, Refusal> {
         let (coordinator, is_member) = (self.coordinator(name)?, self.member_of.get().is_some_and(|it| it == name));
+        if is_member {
+            coordinator.note_asker(name);
+        }
         // A group that only waits for the sender has not begun, and must not be refused for that later.
-        let (mut commit, needs_offer) = self.look_up_once(name, is_member, false).await?;
+        let (mut commit, needs_offer) = self.look_up_once(name, false).await?;
         if needs_offer {
-            (commit, _) = self.look_up_once(name, is_member, true).await?;
+            (commit, _) = self.look_up_once(name, true).await?;
         }
         if commit.is_none() && is_member {
             let line = Arc::downgrade(&self.life);
@@ -203,22 +200,19 @@ impl Connection {
     }
 
     /// Also says whether the group lacked a start.
-    async fn look_up_once(
-        &self,
-        name: &str,
-        is_member: bool,
-        may_offer: bool,
-    ) -> Result<(Option<Commit>, bool), Refusal> {
+    async fn look_up_once(&self, name: &str, may_offer: bool) -> Result<(Option<Commit>, bool), Refusal> {
         let overdue = || self.overdue.lock().expect("nothing panics under this lock");
         let earlier = overdue().take().filter(|it| it.group == name && it.since.elapsed() < RETRY_WAIT_MAX);
         let look_up = |state: &mut State| {
             check_offset(state, name)?;
             let (present, table) = (state.present(), &mut state.table);
-            let commit = table.offset(name, &present, is_member);
+            let commit = table.offset(name, &present);
             let commit = commit.map_err(|why| Refusal::new(ResponseError::GroupAuthorizationFailed, why))?;
-            let needs_offer = table.needs_offer(name);
+            // A member whose session has run out meanwhile reads all the same.
+            let needs_offer = table.needs_offer(name) || is_member && commit.is_none() && table.starts.needs_offer(name);
             if needs_offer && may_offer {
-                table.starts.offer(name, present);
+                self.check_room(state, name, !state.table.knows(name))?;
+                state.table.starts.offer(name, present);
             }
             let ticket = earlier.filter(|it| it.commit == commit).map_or_else(|| state.ticket(), |it| it.ticket);
             Ok((commit, needs_offer, ticket))

@@ -3,7 +3,7 @@
 //! Nothing is served before the sender has said which [`Revision`] it keeps, and a table with a lower one is dropped. No
 //! offset is acknowledged or told before the sender keeps the revision of a table that has it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -19,10 +19,11 @@ use tokio::time::{sleep, timeout};
 
 use super::membership::Group;
 use super::newcomers::{Newcomers, News};
+use super::starts::UNKNOWN_END;
 use super::table::{Commit, Table};
 use super::ticket::Ticket;
 use crate::connection::retry_for;
-use crate::limits::NAME_BYTES_MAX;
+use crate::limits::{NAME_BYTES_MAX, NEWCOMERS_MAX};
 use crate::replica::{Replica, STORAGE_RETRY_GAP, TICK, Version, Versioned, encode};
 use crate::shelf::Shelf;
 use crate::{Extent, Host, Refusal};
@@ -60,6 +61,10 @@ pub enum Order {
 
 pub(super) struct State {
     replica: Replica,
+    /// Somebody has begun to read, who may be a member that seeks, and so asks for no offset.
+    has_new_reader: bool,
+    /// The groups whose members have asked for one.
+    askers: BTreeSet<String>,
     /// The term in which this member serves. What follows is of that term.
     term: Option<u64>,
     pub table: Table,
@@ -89,6 +94,8 @@ impl Coordinator {
         let (revisions, unsent, sent, drops, set_at, followed_at, is_cramped) = Default::default();
         let state = State {
             replica,
+            has_new_reader: false,
+            askers: BTreeSet::new(),
             term,
             table,
             groups,
@@ -172,6 +179,17 @@ impl Coordinator {
             _ => anyhow!("this member does not lead, waits for others or for the sender, or cannot write"),
         };
         self.revise(SENDER_WAIT_MAX, |state| Ok(state.obey(order, &*self.host))).await.map_err(unserved)?
+    }
+
+    pub(super) fn note_reader(&self) {
+        self.lock().has_new_reader = true;
+    }
+
+    pub(super) fn note_asker(&self, group: &str) {
+        let askers = &mut self.lock().askers;
+        if askers.len() < NEWCOMERS_MAX {
+            askers.insert(group.to_owned());
+        }
     }
 
     /// Does nothing unless this member serves.
@@ -298,12 +316,24 @@ impl State {
 
     /// The offsets that are kept.
     pub fn present(&self) -> Range<u64> {
-        self.extent.map_or(0..0, |extent| extent.start..extent.end.unwrap_or(extent.start))
+        self.extent.map_or(0..0, |extent| extent.start..extent.end.unwrap_or(UNKNOWN_END))
     }
 
     /// Says whether the table has changed.
     pub fn note_choices(&mut self, news: News) -> bool {
         news.into_iter().filter(|(group, choice)| self.table.starts.note_choice(group, *choice)).count() > 0
+    }
+
+    /// Stores the ends for each group that a new reader may belong to. Says whether there was any.
+    pub fn offer_to_seekers(&mut self) -> bool {
+        if self.term.is_none() || !std::mem::take(&mut self.has_new_reader) {
+            return false;
+        }
+        let (present, table) = (self.present(), &mut self.table);
+        let seekers = table.rosters.keys().filter(|&it| table.needs_offer(it) && !self.askers.contains(it));
+        let seekers = Vec::from_iter(seekers.cloned());
+        seekers.iter().for_each(|group| table.starts.offer(group, present.clone()));
+        !seekers.is_empty()
     }
 
     /// Says whether the table is now within that size.
@@ -394,7 +424,8 @@ impl State {
         let changed = self.groups.iter_mut().filter_map(|(name, it)| it.handle_timeout(now).then(|| name.clone()));
         Vec::from_iter(changed).iter().for_each(|name| self.with_group(name, |_, _| ()));
         let news = self.newcomers.handle_timeout(now);
-        if self.note_choices(news) {
+        self.askers.retain(|group| self.term.is_none() || self.groups.contains_key(group));
+        if self.offer_to_seekers() | self.note_choices(news) {
             self.raise_revision();
             self.replica.propose(encode(&self.table));
         }

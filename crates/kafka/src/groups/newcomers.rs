@@ -33,6 +33,7 @@ pub type News = Vec<(String, Choice)>;
 pub struct Newcomers {
     /// The latest is last.
     rounds: Vec<Round>,
+    loners: Vec<Loner>,
     /// Questions for an end. Each lives until it is answered.
     questions: Vec<(Client, Weak<()>)>,
 }
@@ -46,6 +47,16 @@ struct Round {
     ceiling: Option<u64>,
     choice: Choice,
     matched_at: Instant,
+}
+
+/// A member that has asked for an end on its own connection, as kafkajs does. It may still seek before it fetches.
+struct Loner {
+    client: Client,
+    group: String,
+    ask: Ask,
+    /// The lowest offset at which its client has begun meanwhile.
+    lowest: u64,
+    until: Instant,
 }
 
 /// A question for an end of the stream, with its answer.
@@ -83,18 +94,10 @@ impl Newcomers {
         }
     }
 
-    /// See [`Starts::ceiling`](super::starts::Starts::ceiling). One machine's connections may have several addresses.
-    pub fn ceilings(&self, asked_at: Instant, (_, id): &Client) -> impl Iterator<Item = u64> {
-        self.rounds
-            .iter()
-            .filter(move |it| it.client.1 == *id && asked_at < it.asks_until && it.choice == Choice::Open)
-            .filter_map(|it| it.ceiling)
-    }
-
-    /// The group whose member asks this on its own connection, as kafkajs does. That leaves nothing to find out.
-    pub fn take_member(&mut self, ask: &Ask) -> Option<String> {
-        let take = |round: &mut Round| round.members.extract_if(.., |_, line| line.ptr_eq(&ask.line)).next();
-        self.rounds.iter_mut().find_map(take).map(|(group, _)| group)
+    /// Whether that is an end that a group was told at its second choice, beyond the one of its first.
+    pub fn overshoots(&self, client: &Client, offset: u64) -> bool {
+        let rounds = self.rounds.iter().filter(|it| it.client == *client && it.ceiling.is_some_and(|end| end < offset));
+        rounds.flat_map(Round::waiting).any(|(_, ask)| ask.offsets.1 == offset)
     }
 
     pub fn handle_question(&mut self, client: &Client, question: Weak<()>) {
@@ -106,6 +109,12 @@ impl Newcomers {
     }
 
     pub fn handle_ask(&mut self, asked_at: Instant, client: &Client, ask: Ask) -> News {
+        let take = |round: &mut Round| round.members.extract_if(.., |_, line| line.ptr_eq(&ask.line)).next();
+        if let Some((group, _)) = self.rounds.iter_mut().filter(|it| it.ceiling.is_none()).find_map(take) {
+            let (news, lowest) = (vec![(group.clone(), Choice::Made(ask.end, ask.offsets.0))], ask.offsets.0);
+            self.loners.push(Loner { client: client.clone(), group, ask, lowest, until: asked_at + ASKING_MAX });
+            return news;
+        }
         let Some(round) = self.latest(asked_at, client) else { return News::new() };
         let is_full = round.asks.len() >= ASKS_MAX * round.members.len();
         match round.asks.iter_mut().find(|it| it.line.ptr_eq(&ask.line) && it.end == ask.end) {
@@ -117,6 +126,11 @@ impl Newcomers {
     }
 
     pub fn handle_first_fetch(&mut self, client: &Client, line: &Line, offset: u64) -> News {
+        if let Some(index) = self.loners.iter().position(|it| it.client == *client && it.ask.offsets.0 == offset) {
+            self.loners.remove(index);
+            return News::new();
+        }
+        self.loners.iter_mut().filter(|it| it.client == *client).for_each(|it| it.lowest = it.lowest.min(offset));
         let rounds = self.rounds.iter().enumerate().filter(|(_, round)| round.client == *client);
         let asks = rounds.flat_map(|(at, round)| round.waiting().map(move |(index, ask)| (at, index, ask)));
         let fitting = asks.filter(|(.., ask)| (ask.offsets.0..=ask.offsets.1).contains(&offset));
@@ -129,9 +143,10 @@ impl Newcomers {
     /// Takes back a start that passes over records, if its reader turns out to be another program.
     pub fn handle_timeout(&mut self, now: Instant) -> News {
         self.questions.retain(|(_, question)| is_open(question));
-        let mut news = News::new();
+        let seekers = self.loners.extract_if(.., |it| now >= it.until || !is_open(&it.ask.line));
+        let mut news = News::from_iter(seekers.map(|it| (it.group, Choice::Made(it.ask.end, it.lowest))));
         self.rounds.retain_mut(|round| {
-            let is_suspect = round.choice == Choice::Made(End::Latest) && !round.is_matched();
+            let is_suspect = matches!(round.choice, Choice::Made(End::Latest, _)) && !round.is_matched();
             if !is_suspect {
                 round.matched_at = now;
                 return now < round.asks_until + WATCH_MAX && round.members.values().any(is_open);
@@ -155,11 +170,14 @@ impl Round {
         let has_begun = |end| self.asks.iter().any(|it| it.has_begun && it.end == end);
         // A consumer that is paused asks for its end, but does not fetch.
         let may_want_all = has_begun(End::Earliest) || self.waiting().any(|(_, it)| it.end == End::Earliest);
+        let made = |end| {
+            Choice::Made(end, self.asks.iter().filter(|it| it.end == end).map(|it| it.offsets.0).min().unwrap_or(0))
+        };
         match (self.is_matched(), has_begun(End::Latest), may_want_all) {
             (_, true, true) => self.settle(Choice::Doubtful),
             (false, ..) => News::new(),
-            (_, true, false) => self.settle(Choice::Made(End::Latest)),
-            (_, false, _) => self.settle(Choice::Made(End::Earliest)),
+            (_, true, false) => self.settle(made(End::Latest)),
+            (_, false, _) => self.settle(made(End::Earliest)),
         }
     }
 
@@ -249,7 +267,7 @@ mod tests {
         assert_eq!(machine.after(PARTING_MAX, "a"), Choice::Open);
         let second = machine.reader(End::Latest);
         machine.ask(&second, End::Earliest);
-        assert_eq!(machine.after(PARTING_MAX, "a"), Choice::Made(End::Latest));
+        assert_eq!(machine.after(PARTING_MAX, "a"), Choice::Made(End::Latest, 9));
         machine.ask(&Arc::new(()), End::Earliest);
         assert_eq!(machine.after(PARTING_MAX, "b"), Choice::Doubtful);
     }
@@ -269,7 +287,7 @@ mod tests {
 
     #[test]
     fn so_is_one_that_does_not_go_with_the_member() {
-        for (gone, choice) in [(0..1, Choice::Open), (1..2, Choice::Open), (0..2, Choice::Made(End::Latest))] {
+        for (gone, choice) in [(0..1, Choice::Open), (1..2, Choice::Open), (0..2, Choice::Made(End::Latest, 9))] {
             let mut machine = Machine::new();
             let mut lines = vec![machine.member("a"), machine.reader(End::Latest)];
             lines.drain(gone);

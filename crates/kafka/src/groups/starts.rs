@@ -10,6 +10,9 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use crc_fast::crc32_iscsi;
 
+/// Of a receiver that is catching up.
+pub const UNKNOWN_END: u64 = u64::MAX;
+
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Starts {
     kept: BTreeMap<String, Start>,
@@ -19,7 +22,7 @@ pub struct Starts {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Start {
-    /// The stream's ends, before the group could choose.
+    /// The stream's ends, before the group could choose. The later one may be [`UNKNOWN_END`].
     offered: Range<u64>,
     choice: Choice,
     /// The generation that may choose still lasts.
@@ -30,7 +33,8 @@ struct Start {
 pub enum Choice {
     /// None has been seen.
     Open,
-    Made(End),
+    /// With the lowest offset at which it was seen to begin.
+    Made(End, u64),
     /// Consumers that cannot be told apart have chosen both ends.
     Doubtful,
 }
@@ -43,15 +47,13 @@ pub enum End {
 
 impl Starts {
     /// Where a group without a commit is to go on. `None` lets it choose between the `present` ends.
-    pub fn offset(&self, group: &str, present: &Range<u64>, is_member: bool) -> Result<Option<u64>, String> {
+    pub fn offset(&self, group: &str, present: &Range<u64>) -> Result<Option<u64>, String> {
         let refusal = |why| format!("the group {group:?} has committed nothing, and {why}; see `scree offsets --help`");
         let Some(start) = self.kept.get(group) else {
             let why = "it may be one of the old ones whose starts have made way for others";
             return if self.is_shed(group) { Err(refusal(why)) } else { Ok(None) };
         };
         match start.offset() {
-            // If it asks again it may not have chosen yet, whatever a neighbour has done.
-            _ if start.is_choosing && is_member => Ok(None),
             Some(offset) => Ok(Some(offset)),
             None if start.is_choosing || start.may_choose_again(present) => Ok(None),
             None => Err(refusal(&start.describe())),
@@ -77,7 +79,8 @@ impl Starts {
         let Some(start) = self.kept.get_mut(group) else { return false };
         let choice = match (start.choice, seen) {
             (Choice::Doubtful, _) => Choice::Doubtful,
-            (Choice::Made(before), Choice::Made(end)) if before != end => Choice::Doubtful,
+            (Choice::Made(before, _), Choice::Made(end, _)) if before != end => Choice::Doubtful,
+            (Choice::Made(_, before), Choice::Made(end, offset)) => Choice::Made(end, offset.min(before)),
             _ => seen,
         };
         std::mem::replace(&mut start.choice, choice) != choice
@@ -121,7 +124,7 @@ impl Starts {
     /// Lines for an operator.
     pub fn report(&self, present: &Range<u64>) -> impl Iterator<Item = String> {
         let kept = self.kept.iter().map(|(group, start)| {
-            let fault = self.offset(group, present, false).map_or(", REFUSED", |_| "");
+            let fault = self.offset(group, present).map_or(", REFUSED", |_| "");
             format!("{group:?}: has committed nothing{fault}, and {}", start.describe())
         });
         let shed = self.shed.len();
@@ -138,21 +141,37 @@ impl Starts {
 impl Start {
     fn offset(&self) -> Option<u64> {
         match self.choice {
-            Choice::Made(End::Earliest) => Some(self.offered.start),
-            Choice::Made(End::Latest) => Some(self.offered.end),
+            Choice::Made(_, offset) => Some(offset.min(self.offered.end)),
             Choice::Open | Choice::Doubtful => None,
         }
     }
 
     fn may_choose_again(&self, present: &Range<u64>) -> bool {
-        self.choice == Choice::Open && self.offered == *present
+        self.choice == Choice::Open && self.offered == *present && present.end != UNKNOWN_END
     }
 
     fn describe(&self) -> String {
         let Range { start, end } = self.offered;
         match self.offset() {
             Some(offset) => format!("began at offset {offset}"),
+            None if end == UNKNOWN_END => format!("it is not known where it began, from offset {start} on"),
             None => format!("it is not known where it began, when the stream went from offset {start} to {end}"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_group_that_begins_during_a_catch_up_gets_the_end_that_it_was_told_or_none() {
+        let (mut starts, present) = (Starts::default(), 0..UNKNOWN_END);
+        starts.offer("g", present.clone());
+        starts.end_generation("g");
+        assert!(starts.offset("g", &present).is_err());
+        starts.note_choice("g", Choice::Made(End::Latest, 70));
+        starts.note_choice("g", Choice::Made(End::Latest, 90));
+        assert_eq!(starts.offset("g", &present), Ok(Some(70)));
     }
 }

@@ -72,11 +72,11 @@ impl Table {
     }
 
     /// Where the group's next consumer is to go on, unless the group has never read.
-    pub fn offset(&self, group: &str, present: &Range<u64>, is_member: bool) -> Result<Option<Commit>, String> {
+    pub fn offset(&self, group: &str, present: &Range<u64>) -> Result<Option<Commit>, String> {
         if let Some(commit) = self.commits.get(group) {
             return Ok(Some(commit.clone()));
         }
-        Ok(self.starts.offset(group, present, is_member)?.map(|offset| Commit { offset, metadata: String::new() }))
+        Ok(self.starts.offset(group, present)?.map(|offset| Commit { offset, metadata: String::new() }))
     }
 
     /// Whether a member may have the partition, and could begin to read it without leaving a trace here.
