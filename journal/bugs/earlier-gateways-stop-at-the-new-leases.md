@@ -13,20 +13,25 @@ A refused confirmation now fails aloud. The earlier library gives neither its la
 
 ## Fix
 
-**In part.** A displaced reader's `confirm` waits up to 5 s, while another holds the lease, and succeeds once that one
+A displaced reader's `confirm` waits up to 5 s, while another holds the lease, and succeeds once that one
 has confirmed the position. Otherwise it must still fail, or a standby would repeat what a program takes for confirmed.
 
-**The refusal stays.** A lone reader that comes back sends the same request as a displaced one whose commands the plant
-has refused, and serving that [skips them](two-handovers-make-gateways-skip.md). Three ways round were considered.
-Starting it after the confirmation is `DATA_LOSS` to the earlier library. Trusting it if no rival was seen fails when
-the holder is cut off before the rival starts. Marking each digest with its lease would work, but readers could no
-longer compare marks. The remedy is the new library, or `scree confirm` with what is done.
+A lone reader that came back sent the same request as a displaced one whose commands the plant had refused, and serving that
+[skips them](two-handovers-make-gateways-skip.md). The only thing that such a reader brings back is its mark. So in an exclusive call without
+`done_through`, the digests of the positions that an earlier holder may have had end in the call's token. A mark with the last holder's token
+shows that nobody has fenced the work before it, and that reader is served. So is a standby that shares the holder's store.
+
+Starting the reader after the confirmation was not chosen, since that is `DATA_LOSS` to the earlier library. Nor was trusting it if no rival
+was seen, which fails when the holder is cut off before the rival starts.
+
+A reader that really was displaced, and whose successor has not confirmed as far as it had got, is still refused. It may have been fenced,
+it does not say what it has done, and the earlier library cannot be sent back.
 
 ## Test
 
-`test_a_displaced_readers_confirmation_waits_for_that_of_its_successor` in `tests/test_control_room.py`.
-`test_a_lone_gateway_that_gives_no_done_through_goes_on_after_two_crashes` in `tests/test_handovers.py` is expected to fail.
+`test_a_displaced_readers_confirmation_waits_for_that_of_its_successor` in `tests/test_control_room.py`, and the two tests of a gateway
+`that_gives_no_done_through` in `tests/test_handovers.py`.
 
 ## Cost
 
-`Displaced` can come 5 s later.
+`Displaced` can come 5 s later. Those digests are 59 bytes longer, and only their front equals another reader's.

@@ -15,7 +15,7 @@ import grpc
 from ._channel import Connection, raise_unless_transient
 from ._control import Control, is_fenced
 from ._errors import Displaced, Error, Refused
-from ._lease import Lease
+from ._lease import LEASE_S, Lease
 from ._silence import KEEPALIVES
 from ._tls import Tls
 from .scree_pb2 import ConfirmRequest, Heartbeat, Mark, Message, ReadRequest, ReadResponse
@@ -29,6 +29,8 @@ _RECONFIRM_GAP_S = 5
 _WARNING_GAP_S = 10
 # With heartbeats this often, a dead sender shows within 2 s.
 _HEARTBEAT_GAP_S = 0.25
+# A path may carry renewals and no messages. After so many leases without one, a reader leaves a standby its turn.
+_BARREN_LEASES_MAX, _STANDBYS_TURN_S = 2, LEASE_S + 0.25
 _log = logging.getLogger("scree")
 
 
@@ -176,6 +178,7 @@ class _Feed:
         self, connection: Connection, request: ReadRequest, on_heartbeat: Callable[[Heartbeat], object] | None
     ):
         self.lease: Lease | None = None
+        self._barren_leases = 0
         #: The last that it has had.
         self.token = ""
         #: The rest of a batch during which the lease ran out.
@@ -334,6 +337,10 @@ class _Feed:
                     return
             except grpc.RpcError as error:
                 self._handle_failure(error)
+            self._set_lease(None)
+            if self._barren_leases >= _BARREN_LEASES_MAX and not self.is_closed:
+                self._barren_leases = 0
+                time.sleep(_STANDBYS_TURN_S)
             self._connection.recover()
 
     def _call(self) -> Generator[Sequence[Message], None, int | None]:
@@ -348,6 +355,7 @@ class _Feed:
                 if self._request.exclusive and response.fencing_token:
                     self.token, self._request.from_position = response.fencing_token, response.from_position
                     self._set_lease(Lease(partial(self._control.renew, self._request.reader, self.token)))
+                    self._barren_leases += 1
                 if messages := list(response.messages):
                     for due, message in enumerate(messages, self._request.from_position):
                         if message.position != due:
@@ -369,6 +377,7 @@ class _Feed:
                 if not self.lease.is_held():
                     self._request.from_position = messages[0].position
                     return False
+            self._barren_leases = 0
             yield messages
             messages, self.handed_back = self.handed_back, ()
         return True

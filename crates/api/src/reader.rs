@@ -16,13 +16,16 @@ use crate::v1::receiver_client::ReceiverClient;
 use crate::v1::{
     ConfirmRequest, DescribeRequest, DescribeResponse, Heartbeat, Message, PollRequest, ReadRequest, ReadResponse,
 };
-use crate::{Channel, END_TRAILER};
+use crate::{Channel, END_TRAILER, LEASE};
 
 /// A receiver that loses its whole site can forget a confirmation. A full disk would wait for the next, and the next
 /// for a new message. So each name's highest is repeated after this long without another.
 const RECONFIRM_GAP: Duration = Duration::from_secs(5);
 /// A successor begins with what the displaced reader had in hand.
 const SUCCESSOR_WAIT_MAX: Duration = Duration::from_secs(5);
+/// A path may carry renewals and no messages. After so many leases without one, a reader leaves a standby its turn.
+const BARREN_LEASES_MAX: u32 = 2;
+const STANDBYS_TURN: Duration = LEASE.saturating_add(Duration::from_millis(250));
 /// The warning of an outage is repeated, since its cause can change.
 const WARNING_GAP: Duration = Duration::from_secs(10);
 
@@ -43,6 +46,7 @@ struct Feed {
     silence: Silence,
     warned: Option<Instant>,
     lease: Option<Lease>,
+    barren_leases: u32,
     /// The token of a lease that went to another, and the last position that was handed out before.
     displaced: Option<(String, u64)>,
     /// Messages that wait until the lease is known to be held.
@@ -82,6 +86,7 @@ impl Reader {
             silence: Silence::default(),
             warned: None,
             lease: None,
+            barren_leases: 0,
             displaced: None,
             withheld: None,
         };
@@ -168,7 +173,10 @@ impl Feed {
         loop {
             // A call that has failed would pass for one that has ended.
             match self.receive().await.inspect_err(|_| (self.call, self.withheld) = (Call::None, None)) {
-                Err(status) if is_transient(&status) => pause(&status, &mut self.warned).await,
+                Err(status) if is_transient(&status) => {
+                    self.lease = None;
+                    pause(&status, &mut self.warned).await;
+                }
                 outcome => {
                     self.warned = None;
                     // A reader that cannot go on must not keep its standby waiting.
@@ -195,6 +203,7 @@ impl Feed {
                 return Err(Status::aborted("this reader's lease has ended"));
             }
         }
+        self.barren_leases = 0;
         let messages = self.withheld.take().expect("it has just been set");
         self.advance(&messages).map(|()| Some(Event::Messages(messages)))
     }
@@ -207,7 +216,10 @@ impl Feed {
                     let wants_end_position = self.request.stop_at_end;
                     let request = ReadRequest { heartbeat_ms: 0, wants_end_position, ..self.request.clone() };
                     let mut client = self.client.clone();
-                    Call::Opening(async move { client.read(with_keepalives(request)).await }.boxed())
+                    let is_barren = self.barren_leases >= BARREN_LEASES_MAX;
+                    self.barren_leases %= BARREN_LEASES_MAX;
+                    let delay = OptionFuture::from(is_barren.then(|| tokio::time::sleep(STANDBYS_TURN)));
+                    Call::Opening(delay.then(async move |_| client.read(with_keepalives(request)).await).boxed())
                 }
                 Call::Opening(opening) => Call::Open(self.silence.open(opening).await?.into()),
                 Call::Open(call) => {
@@ -226,6 +238,7 @@ impl Feed {
 
     fn take_lease(&mut self, token: String, from_position: u64) {
         self.lease = Some(Lease::new(self.client.clone(), self.request.reader.clone(), token.clone()));
+        self.barren_leases += 1;
         let last_token = std::mem::replace(&mut self.request.fencing_token, token);
         let next = std::mem::replace(&mut self.request.from_position, from_position);
         if from_position < next {

@@ -43,6 +43,8 @@ pub struct Request {
     pub is_exclusive: bool,
     pub token: Option<String>,
     pub done_through: Option<u64>,
+    /// The token that was in the mark.
+    pub marked_token: Option<FencingToken>,
 }
 
 pub enum Event {
@@ -51,6 +53,8 @@ pub enum Event {
     Lease {
         token: String,
         from_position: u64,
+        /// The marks up to here are to carry the token. Nothing else would tell this reader from a displaced one.
+        marks_through: u64,
     },
     /// The last, if the read was to stop at the end.
     End(u64),
@@ -147,11 +151,14 @@ async fn take_turn(
     let reader_from = |position| call.service.store.reader(position, request.allow_behind).after(request.after);
     let mut reader = reader_from(request.from_position);
     if request.is_exclusive {
-        let (Appointment { token, from_position, confirmed }, grants) = await_lease(call, request).await?;
+        let (Appointment { token, from_position, confirmed, contested_through }, grants) =
+            await_lease(call, request).await?;
         // A start right after the confirmation rests on that, and not on where the reader has been.
         reader = reader_from(if from_position > confirmed + 1 { from_position } else { 1 });
         reader.skip_through(confirmed, &horizons.borrow());
-        responses.send(Ok(Event::Lease { token: token.to_string(), from_position })).await.map_err(|_| gone())?;
+        let marks_through = if request.done_through.is_none() { contested_through } else { 0 };
+        let lease = Event::Lease { token: token.to_string(), from_position, marks_through };
+        responses.send(Ok(lease)).await.map_err(|_| gone())?;
         displaced = Some(grants);
     }
     let displacement = async {
@@ -171,7 +178,9 @@ async fn take_turn(
 /// Also gives what changes at the next grant.
 async fn await_lease(call: &Call, request: &Request) -> Result<(Appointment, watch::Receiver<()>), CallError> {
     let (name, token) = (&request.reader, request.token.as_deref().and_then(FencingToken::parse));
-    let applicant = Applicant { token, from_position: request.from_position, done_through: request.done_through };
+    let Request { from_position, done_through, after, marked_token, .. } = *request;
+    let given_under = marked_token.filter(|_| after.is_some_and(|mark| mark.position >= from_position - 1));
+    let applicant = Applicant { token, from_position, done_through, given_under };
     let (appointment, is_new, grants) = loop {
         let granted = call.with_leases(|leases, receiver| {
             receiver.check_running()?;

@@ -15,6 +15,8 @@ pub const LEASE_TICKS: u64 = 12;
 pub const SILENCE_TICKS: u64 = 30;
 /// A write that takes longer has stalled.
 pub const STALL_TICKS: u64 = 25;
+/// After this the others elect without waiting for it. That is no sooner, since they then need the far end.
+pub const STAND_ASIDE_TICKS: u64 = 300;
 /// After this the leader gives a handover up, and takes proposals again.
 pub const HANDOVER_TICKS: u64 = 50;
 /// A leader that commits nothing for this long, among sound members, makes way. A transport has dialled anew by then.
@@ -52,7 +54,7 @@ pub const NOTES_BEYOND_BYTES_MAX: usize = 2 * scree_log::RECORD_BYTES_MAX;
 /// It goes to each peer with every heartbeat.
 pub const SOFT_STATE_BYTES_MAX: usize = 64 << 10;
 /// Room for a checkpoint with as many producers' names as a stream allows.
-pub const STATE_BYTES_MAX: usize = 256 << 20;
+pub const STATE_BYTES_MAX: usize = 320 << 20;
 /// An append ends with the entry that reaches this.
 pub const APPEND_BYTES: usize = 1 << 20;
 pub const FRAME_BYTES_MAX: usize = STATE_BYTES_MAX + 2 * APPEND_BYTES;

@@ -149,6 +149,8 @@ pub struct Reader {
     /// The position before its first, and the mark that it came with.
     resumed: (u64, Option<Seen>),
     unchecked: Option<Seen>,
+    /// It begins after what its name has confirmed, and so needs nothing at its own mark.
+    rests_on_confirmation: bool,
     /// The positions whose digest [`Reader::check`] found last, since a log is slow to go back in.
     checked: Option<(Span, ShortDigest)>,
     /// From when a catch-up has kept it waiting until it has got to the end.
@@ -180,6 +182,7 @@ impl Reader {
             allow_behind,
             resumed: (position - 1, None),
             unchecked: None,
+            rests_on_confirmation: false,
             checked: None,
             delay: None,
         }
@@ -190,11 +193,13 @@ impl Reader {
         Reader { resumed: (self.resumed.0, seen), unchecked: seen, ..self }
     }
 
-    /// Passes over what another has confirmed under the same name. Its own mark is still checked, unless that is pruned.
+    /// Passes over what another has confirmed under the same name. Its own mark is still checked, unless that is pruned
+    /// or lost.
     pub fn skip_through(&mut self, confirmed: u64, horizon: &Horizon) {
         if confirmed >= self.position() {
             self.cursor.seek(confirmed + 1);
             self.unchecked.take_if(|seen| seen.position < horizon.pruned_through);
+            self.rests_on_confirmation = true;
         }
     }
 
@@ -253,7 +258,9 @@ impl Reader {
         if let Some(seen) = self.unchecked {
             let checked = self.check(horizon, seen);
             self.cursor.seek(start);
-            if !checked? {
+            let is_gone = matches!(checked, Err(ReadError::Pruned { .. } | ReadError::Lost { .. }));
+            let is_waived = is_gone && self.rests_on_confirmation;
+            if !is_waived && !checked? {
                 return Ok(Vec::new());
             }
             self.unchecked = None;

@@ -10,7 +10,7 @@ use scree_api::v1::{
     self, ConfirmRequest, ConfirmResponse, DescribeRequest, DescribeResponse, PollRequest, PollResponse, ReadRequest,
     ReadResponse, ResetReaderRequest, ResetReaderResponse,
 };
-use scree_stream::{Message, Seen, ShortDigest, Store};
+use scree_stream::{FencingToken, Message, Seen, ShortDigest, Store};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::metadata::MetadataValue;
 use tonic::service::Routes;
@@ -37,14 +37,20 @@ impl receiver_server::Receiver for Api {
         let keepalive = wants_keepalives(&request).then(|| ReadResponse { is_keepalive: true, ..Default::default() });
         let wants_end_position = request.get_ref().wants_end_position;
         let events = read::open(&self.0, caller(&request), decode_read(request.into_inner())?).await?;
+        let mut lease = (String::new(), 0);
         let responses = ReceiverStream::new(events).flat_map(move |event| {
+            if let Ok(Event::Lease { token, marks_through, .. }) = &event {
+                lease = (token.clone(), *marks_through);
+            }
             let end = match event {
                 Ok(Event::End(end)) if wants_end_position => {
                     Some(ReadResponse { end_position: Some(end), ..Default::default() })
                 }
                 _ => None,
             };
-            stream::iter(end.map(Ok).into_iter().chain([event.map_err(Status::from).and_then(encode_event)]))
+            let response =
+                event.map_err(Status::from).and_then(encode_event).map(|it| add_token(it, &lease.0, lease.1));
+            stream::iter(end.map(Ok).into_iter().chain([response]))
         });
         let mut response = Response::new(keep_alive(responses, keepalive));
         response.metadata_mut().insert(END_TRAILER, MetadataValue::from_static("follows"));
@@ -54,7 +60,7 @@ impl receiver_server::Receiver for Api {
     async fn confirm(&self, request: Request<ConfirmRequest>) -> Result<Response<ConfirmResponse>, Status> {
         let rights = super::rights(&request);
         let ConfirmRequest { reader, position, after, fencing_token, done_earlier } = request.into_inner();
-        let (after, token) = (after.map(decode_mark).transpose()?, decode_token(fencing_token));
+        let (after, token) = (after.map(decode_mark).transpose()?.map(|it| it.0), decode_token(fencing_token));
         self.0.confirm(&rights, Confirmation { reader, position, after, token, is_done_earlier: done_earlier }).await?;
         Ok(Response::new(ConfirmResponse {}))
     }
@@ -85,12 +91,14 @@ impl receiver_server::Receiver for Api {
 }
 
 fn decode_read(request: ReadRequest) -> Result<read::Request, Status> {
+    let (after, marked_token) = request.after.map(decode_mark).transpose()?.unzip();
     Ok(read::Request {
         from_position: request.from_position,
         allow_behind: request.allow_behind,
         stop_at_end: request.stop_at_end,
         reader: request.reader,
-        after: request.after.map(decode_mark).transpose()?,
+        after,
+        marked_token: marked_token.flatten(),
         heartbeat_gap: (request.heartbeat_ms > 0).then(|| Duration::from_millis(request.heartbeat_ms.into())),
         is_exclusive: request.exclusive,
         token: decode_token(request.fencing_token),
@@ -98,9 +106,19 @@ fn decode_read(request: ReadRequest) -> Result<read::Request, Status> {
     })
 }
 
-fn decode_mark(v1::Mark { position, digest }: v1::Mark) -> Result<Seen, Status> {
-    let digest = digest[..].try_into().ok().filter(|_| position > 0).map(ShortDigest);
-    Ok(Seen { position, digest: digest.ok_or_else(|| Status::invalid_argument("the mark is not a message's"))? })
+/// Also gives what [`add_token`] has put into it.
+fn decode_mark(v1::Mark { position, digest }: v1::Mark) -> Result<(Seen, Option<FencingToken>), Status> {
+    let bad = || Status::invalid_argument("the mark is not a message's");
+    let (digest, rest) = digest.split_first_chunk().filter(|_| position > 0).ok_or_else(bad)?;
+    let token = (!rest.is_empty()).then(|| str::from_utf8(rest).ok().and_then(FencingToken::parse).ok_or_else(bad));
+    Ok((Seen { position, digest: ShortDigest(*digest) }, token.transpose()?))
+}
+
+fn add_token(mut response: ReadResponse, token: &str, through: u64) -> ReadResponse {
+    for message in response.messages.iter_mut().take_while(|it| it.position <= through) {
+        message.digest = [&message.digest, token.as_bytes()].concat().into();
+    }
+    response
 }
 
 fn decode_token(token: String) -> Option<String> {
@@ -112,7 +130,7 @@ fn encode_event(event: Event) -> Result<ReadResponse, Status> {
     match event {
         Event::Messages(messages) => response.messages = messages.into_iter().map(encode_message).collect(),
         Event::Heartbeat(heartbeat) => response.heartbeat = Some(encode_heartbeat(heartbeat, Instant::now())),
-        Event::Lease { token, from_position } => {
+        Event::Lease { token, from_position, .. } => {
             (response.fencing_token, response.from_position) = (token, from_position)
         }
         // Status OK, with a trailer by which a client can tell that it has had all.

@@ -29,7 +29,7 @@ use self::head::Head;
 use self::snapshots::Snapshots;
 use crate::entry::{Entry, Kind, Label, Point, Rank, Snapshot, recovery_epoch_of};
 use crate::job::{Batches, Done, Job, Step, Worker};
-use crate::limits::WRITE_BYTES;
+use crate::limits::{APPEND_BYTES, WRITE_BYTES};
 use crate::roster::Roster;
 use crate::stranded::{Stranded, batch_after};
 
@@ -134,15 +134,14 @@ pub fn found(disk: Arc<dyn Disk>, position: u64, state: Bytes) -> Result<(), Ope
 }
 
 /// The same for a folder that has a `log`, with the batches that follow `position`. They are written again, with tags.
-/// The first start cuts all others beyond that position. Of two such folders, the one with the higher `age` wins.
+/// The first start cuts all others beyond that position. Of two such folders, the one with the higher `rank` wins.
 pub fn found_with_batches(
     disk: Arc<dyn Disk>,
     log: &Log,
     (position, state): (u64, Bytes),
-    age: (u32, u64),
+    rank: Rank,
     records: impl IntoIterator<Item = Record>,
 ) -> Result<(), OpenError> {
-    let rank = Rank { term: age.0.into(), index: age.1 + 1 };
     found_after(disk, position, state, Some(rank), |mut end| {
         let (mut appender, mut records) = (Appender::background(log), records.into_iter().peekable());
         while records.peek().is_some() {
@@ -152,7 +151,7 @@ pub fn found_with_batches(
                 batches.push(&entry);
                 end = entry.point;
             }
-            appender.append_tagged(&batches.records, &batches.tags)?;
+            batches.append_to(&mut appender)?;
         }
         appender.finish();
         Ok(())
@@ -179,8 +178,18 @@ fn found_after(
 
 /// Precedes whatever else a start does. Both ends have the same stream, so only the roster tells their folders apart.
 pub fn check_end(disk: Arc<dyn Disk>, end: NodeId) -> Result<(), OpenError> {
-    let stored = Head::stored_roster(disk)?.map(|roster| roster.unverified().end);
+    let stored = Head::stored_promises(disk)?.1.map(|roster| roster.unverified().end);
     stored.filter(|&stored| stored != end).map_or(Ok(()), |other| Err(OpenError::OtherEnd(other)))
+}
+
+/// Whether a member has run on the folder.
+pub fn has_served(disk: Arc<dyn Disk>) -> io::Result<bool> {
+    Ok(Head::stored_promises(disk)?.1.is_some())
+}
+
+/// That of the last term which the folder has seen.
+pub fn stored_recovery_epoch(disk: Arc<dyn Disk>) -> io::Result<u32> {
+    Head::stored_promises(disk).map(|(term, _)| recovery_epoch_of(term))
 }
 
 /// Whether the folder has a snapshot.
@@ -206,7 +215,7 @@ impl Store {
             return Err(OpenError::NoSnapshot);
         }
         let (slate, vouched) = open_commit_marker(disk.clone())?;
-        let (head, snapshot) = (Head::open(disk, &log)?, snapshot.unwrap_or_default());
+        let (mut head, snapshot) = (Head::open(disk, &log)?, snapshot.unwrap_or_default());
         let recovery::Replay { entries, position, is_damaged, is_unreadable } =
             recovery::replay(&log, snapshot.point, head.entries(), bytes_max)?;
         if is_unreadable {
@@ -219,8 +228,9 @@ impl Store {
         // In a backup the snapshot can be later than the register.
         let end = entries.last().map_or(snapshot.point, |entry| entry.point);
         let term = term.max(end.term);
-        let bytes_left = bytes_max.saturating_sub(entries.iter().map(Entry::bytes).sum());
-        let stranded = recovery::stranded(&log, end, head.entries(), if is_damaged { bytes_left } else { 0 })?;
+        if is_damaged || log.offcuts()?.iter().any(|offcut| recovery::may_follow(offcut, position)) {
+            head.strand_after(index);
+        }
         let cut = match is_damaged {
             true if end.recovery_epoch() == recovery_epoch_of(term) => Cut::Stranded(end.recovery_epoch()),
             true => Cut::Doubtful,
@@ -234,6 +244,9 @@ impl Store {
         // What is left over would otherwise be counted into the log that grows over it.
         store.take(&Step::Cut { index, position: Some(position), cut }, &())?;
         lock(&store.0.head).sync(snapshot.point.index)?;
+        let bytes_left = bytes_max.saturating_sub(entries.iter().map(Entry::bytes).sum());
+        let batches = recovery::stranded(&store.0.log, position, bytes_left)?;
+        let stranded = Stranded { batches, registered: lock(&store.0.head).stranded().to_vec() };
         Ok((store, Recovered { term, roster, snapshot, entries, vouched, dropped, stranded }))
     }
 
@@ -307,12 +320,20 @@ impl Store {
     }
 
     fn take_all(&self, job: &mut Job, hooks: &dyn Hooks) -> io::Result<()> {
-        while let Some(step) = job.steps.front() {
+        while let Some(front) = job.steps.front_mut() {
+            // A disk may have room for only a few segments beyond what it keeps.
+            if let Step::Batches(batches) = front
+                && let Some(rest) = batches.split_after(APPEND_BYTES.max(self.0.log.segment_bytes() as usize))
+            {
+                job.steps.insert(1, Step::Batches(rest));
+            }
+            let step = &job.steps[0];
             match step {
-                Step::Batches(_) => {
+                Step::Batches(batches) => {
                     hooks.with_room(&|| self.sync_register())?;
                     let take = || self.take(step, hooks);
                     if job.is_blocking { hooks.with_room_for_batches(&take) } else { take() }?;
+                    job.reached = batches.points.last().copied();
                 }
                 _ => hooks.with_room(&|| self.take(step, hooks))?,
             }
@@ -328,11 +349,11 @@ impl Store {
             Step::Term(term) => head().set_term(*term),
             Step::Roster(roster) => head().set_roster(roster.clone()),
             Step::Entry(entry) => head().push(entry.clone()),
-            Step::Batches(Batches { records, tags, .. }) => head().appender.append_tagged(records, tags)?,
+            Step::Batches(batches) => batches.append_to(&mut head().appender)?,
             // It may fail, since later writes must not wait for it. The application then finds the damage again.
-            Step::Rewrite(Batches { records, tags, .. }) => {
+            Step::Rewrite(batches) => {
                 let mut appender = Appender::background(&self.0.log);
-                appender.append_tagged(records, tags).ok();
+                batches.append_to(&mut appender).ok();
                 appender.finish();
             }
             // The term that orders it goes first, and then the segments. Dead batches would pass for damage.

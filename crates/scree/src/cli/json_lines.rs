@@ -30,6 +30,7 @@ pub fn of_heartbeat(heartbeat: &Heartbeat) -> Value {
         "catching_up": heartbeat.catching_up,
         "sender_alive": heartbeat.is_sender_alive(),
         "sender_heard_ms_ago": heartbeat.sender_heard_ms_ago,
+        "sent_unix_us": heartbeat.sent_unix_us,
     }})
 }
 
