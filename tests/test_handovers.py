@@ -32,7 +32,9 @@ class PlainReader:
         """Gives the mark at `last`. It asks as the library of 0.4.0 does after a crash."""
         responses = self.read(from_position=after.position + 1 if after else 1, after=after)
         assert next(responses).from_position == (after.position + 1 if after else 1)
-        return next(Mark(position=last, digest=it.digest) for r in responses for it in r.messages if it.position == last)
+        return next(
+            Mark(position=last, digest=it.digest) for r in responses for it in r.messages if it.position == last
+        )
 
     def confirm(self, **fields):
         return self._confirm.future(ConfirmRequest(reader="scada", **fields), PATIENCE_S).code()
@@ -194,7 +196,9 @@ UNSEEN = pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="no
 
 
 @pytest.mark.parametrize(("position", "is_cut_off"), [(2, False), (0, False), pytest.param(0, True, marks=UNSEEN)])
-def test_a_receiver_that_is_restored_on_an_idle_stream_takes_nobody_for_the_holder(plant, stack, folder, position, is_cut_off):
+def test_a_receiver_that_is_restored_on_an_idle_stream_takes_nobody_for_the_holder(
+    plant, stack, folder, position, is_cut_off
+):
     send(plant, 9)
     plain, disk = PlainReader(stack, plant), plant.path("receiver", "")
     displaced = plain.lease(from_position=1).fencing_token

@@ -37,7 +37,14 @@ def next_start(site, member):
     return join(site).committed("scada")
 
 
-@pytest.mark.parametrize(("asks_itself", "start"), [(True, (0, 5)), (False, REFUSED)])
+@pytest.mark.parametrize(
+    ("asks_itself", "start"),
+    [
+        (True, (0, 5)),
+        (False, REFUSED),
+        pytest.param(False, (0, 5), marks=pytest.mark.xfail(strict=True, reason="a known issue")),
+    ],
+)
 def test_nothing_is_skipped_if_the_receiver_restarts_just_before_the_first_fetch(site, asks_itself, start):
     member = join(site)
     assert member.committed("scada") == (0, -1)

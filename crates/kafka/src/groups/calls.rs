@@ -176,12 +176,16 @@ impl Connection {
         Ok(())
     }
 
+    fn is_member(&self, name: &str) -> bool {
+        self.member_of.get().is_some_and(|it| it == name)
+    }
+
     fn note_member(&self, name: &str) {
         self.member_of.get_or_init(|| name[..name.floor_char_boundary(NAME_BYTES_MAX)].to_owned());
     }
 
     async fn look_up(&self, name: &str, client: &Client) -> Result<Option<Commit>, Refusal> {
-        let (coordinator, is_member) = (self.coordinator(name)?, self.member_of.get().is_some_and(|it| it == name));
+        let (coordinator, is_member) = (self.coordinator(name)?, self.is_member(name));
         if is_member {
             coordinator.note_asker(name);
         }
@@ -209,7 +213,8 @@ impl Connection {
             let commit = table.offset(name, &present);
             let commit = commit.map_err(|why| Refusal::new(ResponseError::GroupAuthorizationFailed, why))?;
             // A member whose session has run out meanwhile reads all the same.
-            let needs_offer = table.needs_offer(name) || is_member && commit.is_none() && table.starts.needs_offer(name);
+            let needs_offer =
+                table.needs_offer(name) || self.is_member(name) && commit.is_none() && table.starts.needs_offer(name);
             if needs_offer && may_offer {
                 self.check_room(state, name, !state.table.knows(name))?;
                 state.table.starts.offer(name, present);
