@@ -6,6 +6,7 @@
 use std::io;
 use std::num::NonZero;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rand::seq::IndexedRandom;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -26,11 +27,9 @@ pub(crate) struct Handles(pub Arc<[Handle]>);
 
 impl Threads {
     pub fn start(name: &str, count: usize, has_handshakes: bool) -> io::Result<Threads> {
-        let start =
-            |name, count| Builder::new_multi_thread().worker_threads(count).thread_name(name).enable_all().build();
         let spare_cores = std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(2);
-        let handshakes = has_handshakes.then(|| start("handshakes", spare_cores.min(HANDSHAKE_THREADS_MAX)));
-        let serving = (0..count).map(|_| start(name, 1)).collect::<io::Result<_>>()?;
+        let handshakes = has_handshakes.then(|| start_runtime("handshakes", spare_cores.min(HANDSHAKE_THREADS_MAX)));
+        let serving = (0..count).map(|_| start_runtime(name, 1)).collect::<io::Result<_>>()?;
         Ok(Threads { serving, handshakes: handshakes.transpose()? })
     }
 
@@ -45,6 +44,13 @@ impl Threads {
     pub fn handles(&self) -> Handles {
         Handles(self.serving.iter().map(|runtime| runtime.handle().clone()).collect())
     }
+}
+
+/// Only the workers, which start first, bear the name. Later threads wait for the disk and serve nobody.
+fn start_runtime(name: &str, count: usize) -> io::Result<Runtime> {
+    let (name, started) = (name.to_owned(), AtomicUsize::new(0));
+    let next_name = move || if started.fetch_add(1, Ordering::Relaxed) < count { &name } else { "blocking" }.to_owned();
+    Builder::new_multi_thread().worker_threads(count).thread_name_fn(next_name).enable_all().build()
 }
 
 impl Handles {
