@@ -22,6 +22,21 @@ The p99 is higher in each pair of runs, and the cause was not traced. The same w
 
 All these runs held the full rate, with no violation.
 
+With the later fixes, among them the sync that a group now takes before it accepts, the same way against 1216e22c:
+
+    bench/play --seed 9102 'corvane --seconds 20' 'field --seconds 20' 'failover --seconds 25'
+
+| | median wait, ms | p99, ms | longest wait, ms | cores |
+|---|---|---|---|---|
+| `corvane`, cdcd9d7f | 44-46 | 52-54 | 60-88 | 10.5-11.1 |
+| `corvane`, 1216e22c | 44-47 | 54-62 | 80-114 | 11.2-12.0 |
+| `field`, cdcd9d7f | 63 | 75-101 | 83-151 | 12.2-12.8 |
+| `field`, 1216e22c | 62-64 | 74-87 | 86-167 | 12.3-13.0 |
+| `failover`, cdcd9d7f | 52-55 | 326-387 | 475-557 | 13.8-15.2 |
+| `failover`, 1216e22c | 54-57 | 397-568 | 529-763 | 14.4-14.9 |
+
+These held the full rate too, with no violation. In each pair, `corvane` takes about 0.8 cores more, and its p99 and that of `failover` are higher. Neither was traced.
+
 **The status is good later after a start,** since each file must open first. With a week's 369,000 files that took 39 s in two runs, against 3 s in one of cdcd9d7f. With 44 files it took 3.4 s, against 0.4.
 Those runs of `long-log-slows-stream` shared their cores with the whole test suite. Its own demand, on the mean wait, failed in the first. In the second it held, while cdcd9d7f failed it. So it has no verdict.
 

@@ -5,52 +5,56 @@ who did not write the fix tried to break it. [Checking the promises](../checking
 
 ## Open
 
-Worst first: 3 losses, 11 wrong answers and 1 security hole, and then the stops and the paths. Each test that is named runs, and is expected to fail. Names that end in `.py` are in `tests/open_bugs`.
+Worst first: 4 losses, 6 wrong answers and 2 security holes, and then the stops and the paths. Each test that is named runs, and is expected to fail. Names that end in `.py` are in `tests/open_bugs`.
 
 | kind | bug | test | next |
 |---|---|---|---|
 | loss | [a replaced majority accepts what is never saved](replaced-majority-accepts-what-is-never-saved.md) | `replaced-majority-accepts-what-is-never-saved.py` | no fix is possible |
-| loss | [rot that the scan has yet to reach counts as a copy](status-ok-for-a-copy-that-is-gone.md) | `a_file_that_rots_after_the_scan_has_passed_is_no_copy` | a start scans 256 MiB; the argument is in the entry |
-| loss | [a restored receiver keeps a displaced holder](restored-receiver-has-two-holders.md) | `test_a_receiver_that_is_restored_on_an_idle_stream...` | mended if any confirmation shows the restore |
-| wrong | [an open call gets old counts from a cloned sender](cloned-sender-calls-a-skipped-message-saved.md) | `open-call-gets-old-counts-from-a-cloned-sender.py` | close the gate again for each question |
-| wrong | [any overrule lifts the stop for a log that is too old](any-overrule-lifts-the-stop-for-a-log-too-old.md) | the script of that name | not tried; it needs the anchor and the status |
-| wrong | [another stream's old file is served in a gap](another-streams-file-is-served-in-an-old-gap.md); **new with a fix** | `another-streams-old-file-is-served-in-a-gap.py` | partly mended; compare producers' names |
-| wrong | [old files of an abandoned history are served](upgrade-hides-intact-messages-before-a-gap.md), as by the old program; **new with that fix** | **none** | nothing in them can tell |
-| wrong | [a rollback of groups names too much](rollback-of-groups-names-the-whole-stream.md) | the script of that name | not tried |
+| loss | [rot is not mended beside a member that has missed an election](rot-is-not-mended-beside-a-dead-tail.md); only a model shows it | `rot_is_mended_beside_a_member_that_has_missed_an_election` | a fix is left to try |
+| loss | [rot that the scan has yet to reach counts as a copy](status-ok-for-a-copy-that-is-gone.md) | `a_file_that_rots_after_the_scan_has_passed_is_no_copy` | rot can follow any scan |
+| loss | [a restored receiver keeps a displaced holder](restored-receiver-has-two-holders.md), if the sender was away at the takeover | `UNSEEN` in `tests/test_handovers.py` | no disk knows of the takeover |
+| wrong | [old files of an abandoned history are served](abandoned-old-files-are-served.md), as by the old program | `old_files_of_an_abandoned_history_are_not_served...` | nothing in them can tell |
 | wrong | [kafkajs reorders](kafkajs-retry-reorders-records.md) | the script of that name | no broker can see it |
 | wrong | [kafka-python goes on behind a failed record](kafka-producer-goes-on-after-a-failed-record.md) | `producer-goes-on-after-a-failed-record.py` | no broker can see it |
-| wrong | so does kafkajs, across a restart | `test_a_failed_record_is_remembered_across_a_restart` | store the refusals |
-| wrong | [a new Kafka group skips](kafka-group-without-a-commit-skips.md) if the receiver fails before its first fetch | `test_a_start_is_learnt_though_the_receiver_restarts...` | partly mended |
-| wrong | [a search by time skips after a clock step](time-search-after-a-clock-step.md) | `test_a_search_by_time_skips_nothing...` | not tried |
+| wrong | so does kafkajs, if the sender moves to a new machine | `test_a_failed_record_is_remembered_on_a_new_machine` | carry the fences along |
+| wrong | [a new Kafka group gets a neighbour's start](kafka-group-gets-a-neighbours-start.md) | `test_nor_is_one_that_asks_for_no_end...` | partly mended; the calls are those of one consumer |
 | wrong | [honest relays are named like droppers](honest-relays-are-named-like-droppers.md) | `siege-names-honest-relays-like-droppers.py` | not tried |
 | security | [an endpoint that is restored whole trusts retired keys](restored-endpoint-trusts-a-retired-key.md) | `an_endpoint_that_is_restored_whole_trusts_no_key...` | no fix is possible |
+| security | [a fork that 0.4.0 signed revives a relay, or a key without a record](fork-without-digests-revives-a-key.md) | `a_fork_of_issues_without_digests_brings_no_relay_back` | a sound CA could sign the same bytes |
+| crash | [forked children abort inside grpcio](forked-children-abort-beside-waiting-readers.md) | the script of that name | |
+| crash | [grpcio aborts behind nginx](python-clients-abort-behind-nginx.md) | the script of that name | rare; the trigger is unknown |
 | stop | [a resume fails after pruning](bookmark-resume-fails-after-pruning.md) | the script of that name | not tried |
-| stop | [gateways on the earlier library are refused](earlier-gateways-stop-at-the-new-leases.md); **new with a fix** | `test_a_lone_gateway_that_gives_no_done_through...` | serving them could skip commands |
-| stop | [throwaway Kafka groups fill the table](throwaway-groups-shut-out-all-new-groups.md); **new with a fix** | the script of that name | dropping their starts would bring the skip back |
+| stop | [gateways on the earlier library are refused](earlier-gateways-stop-at-the-new-leases.md) if displaced, or without a mark; **new with a fix** | `test_a_lone_gateway_that_gives_no_done_through...` | serving them could skip commands |
+| stop | [a new Kafka group whose start was missed is refused](kafka-group-without-a-commit-skips.md); **new with a fix** | in `tests/test_kafka_starts.py` | it skipped before |
 | stop | [kafka-python stays at an evacuated sender](kafka-python-stays-at-evacuated-sender.md) | the script of that name | it follows to a listed spare |
-| stop | [grpcio aborts behind nginx](python-clients-abort-behind-nginx.md) | the script of that name | rare; the trigger is unknown |
-| stop | [a second upgrade of groups stops](second-upgrade-of-a-group-stops-beside-left-anchors.md) | the script of that name | `scree check` sees it only while the old program runs |
-| stop | [a leader behind a narrow link stays](leader-behind-a-narrow-link-stays.md) | `test_one_members_narrow_link...` | not tried |
-| stop | [a full receiver that lacks messages holds its readers](restored-full-receiver-holds-its-reader.md) | **none** that fails | |
+| stop | [labels that lag pass for old anchors](labels-that-lag-pass-for-old-anchors.md) | `labels_that_lag_the_receiver_do_not_pass...` | an overrule ends it |
+| stop | [a newer backup of 0.4.0 passes for a second upgrade](second-upgrade-of-a-group-stops-beside-left-anchors.md); **new with a fix** | see the entry | |
+| stop | [a full receiver on an old folder holds its readers](restored-full-receiver-holds-its-reader.md), if the sender has restarted too | **none** that fails | partly mended |
+| stop | [a backup over a long log with damaged milestones is refused](s4-restore-over-a-long-log.md) | **none** that fails | it was read into memory before |
+| small | [a cold group's drain is lost with all its folders](group-forgets-a-drain-with-its-folders.md) | `an_order_to_a_cold_group_outlasts_its_data_folders` | |
+| small | [a stray sender pauses the stream for two handshakes](stray-sender-holds-up-the-stream.md) | **none** that fails | partly mended |
 | small | [distant standbys take over late](two-distant-standbys-take-over-late.md) | the script of that name | not tried |
 | path | [TCP keeps a link after the policer is gone](tcp-keeps-a-link-after-the-policer-is-gone.md); **likelier since a fix** | the script of that name | judge the answers anew |
 | path | [slow handshakes](slow-handshakes-never-finish.md), [far reordering](late-and-doubled-datagrams-count-as-lost.md) | named in each | partly mended |
 | path | [jitter](jitter-passes-for-a-queue.md), [the narrowest lines](narrowest-lines-are-overrun.md), [20 kbit/s](link-of-20-kbit.md), [copies](scheduled-mode-sends-a-storm-of-copies.md), [the search](search-starves-the-mesh.md) | scripts in `paths`, `mesh` and `trickle` | not tried |
 | path | [one of two narrowed paths goes unused](../changed-tests/draws-of-format-5.md) | `both_narrow_and_long_paths_are_used_on_every_seed` | not traced |
 
-**Suspected from reading, and without a test:**
+**Suspected or seen once, and without a test:**
 
-- Rot on every member is only reported if they restart again before they meet. A sender group that loses all its data folders forgets a drain, and does not name its last 50 ms.
-- A Kafka consumer that dies between two of its first calls can be given a neighbour's start. `scree send` saves the front of UTF-32 input before it refuses.
-- `echo N | scree confirm` may get past a running lease, and `scree confirm` waits for a commit for each line.
-- A fork that 0.4.0 has signed may pass for an ancestor, and lose its withdrawals. After `restate`, `undo --to N` means the restored CA's N. A stray file defeats the check for a redeployed end.
-- A start that borrows the reserve tries again with the same seed. A withheld `OUT_OF_SEQUENCE` is dropped if the call sends again first.
+- An endpoint's budgets for clients add up to over the promised 2 GB, and four million names take 1,710 MiB with an empty window.
+- An overrule that comes between the sync of a stop and its showing covers that stop. A broken handshake with a blank receiver group stopped one seed as `Unvouched`.
+- A receiver on an empty folder takes the sender's ages, so its downtime counts towards `keep_seconds`.
+- A call without a bookmark has pruned repeats skipped by their numbers alone. A killed `scree read` can leave half a line in a file.
+- A late, slow stream makes each member of a group try the lead. That was not played under attack, and endless handovers are not ruled out.
 - A quiet link that loses 40% can be held on TCP, as at cdcd9d7f. A black hole of 200 bytes carries next to nothing for over a minute.
-- With 200 named readers a group's `raft` file outgrows its reserve. A load of 900,000 messages at a group stalled once on busy cores, unexplained.
+- A load of 900,000 messages at a group stalled once on busy cores, and not in four more plays.
 
-**Still to do:** a model check of the members' anchors and of the mending of rot; the invariant of the last copy and the new faults in the main trial; a replay of all planted bugs; most suspected siblings;
-the rows of the older lists below; the kinder tests in [changed tests](../changed-tests); and the whole [check](../checking-the-promises.md), whose storms need porting to the new leases. Nobody else has attacked the last fixes of
-Kafka's starts, of old files and of the reserve. [What the fixes cost](../cost-of-format-5.md) has its own entry.
+What was tried and held is listed for [single ends](../siblings-stream.md), [groups](../siblings-groups.md), [clients](../siblings-clients.md), [Kafka](../siblings-kafka.md) and [the simulator](../siblings-rigs.md).
+Many of those verdicts come from reading alone.
+
+**Still to do:** the paths; elections and trickles on starved cores; a model check of votes without a sync; the rows of the older lists below; the kinder tests in [changed tests](../changed-tests);
+and the whole [check](../checking-the-promises.md). Nobody else has attacked the second fixes of Kafka's starts, of elections beside a full disk and of 0.4.0's forks, the simulator's finds,
+`Unreadable`, or the pruning beside old backups and mended damage. [What the fixes cost](../cost-of-format-5.md) has its own entry.
 
 Older ones:
 
@@ -69,12 +73,9 @@ Older ones:
 | [G9](g9-jitter.md) | 200 ms of jitter can hold a path under a third for minutes | `a_path_with_much_jitter_is_soon_used` | not tried |
 | [G3](../narrow-sender-line.md#three-tests) | among scapegoats, some seeds are slow to resume after a long pause of the receiver | `so_it_does_after_a_long_pause` | partly mended; the rest is a cold search |
 | [G7](../false-pleas.md) | a dropper that picks idle links is sometimes named late; in `corvane` with real processes, busy honest relays are shown as avoided too | `a_dropper_that_picks_packets...`; none for the second | tried, and partly mended |
-| [N17](n17-old-sender-fences-the-only-copy.md) | a stray sender with a copy of the current anchor, or another stream's folder, shows its stop at the receiver for 5 s | `nor_does_that_of_one_with_a_copy_of_the_anchor` | mended for every other stray |
 | [N40](n40-receiver-off-the-ladder.md) | without the fast router a second receiver is not heard | `a_second_receiver_off_the_senders_path_is_heard` | not tried |
 | [S2](s2-gang-slows-a-refill.md) | a gang that delays packets holds a refill to 4 MB/s | `a_backfill_is_quick_beside_a_gang_that_delays_it` | not tried |
 | [S2](s2-refill-holds-up-stream.md) | live messages wait beside a refill on a link that narrows: [over QUIC](../changed-tests/second-review.md#what-the-quick-model-hid) 14 s under the guarantee | `..._narrows_under_the_guarantee` | mended from 24 s in the simulator, but not over the kernel's TCP |
-| [S4](s4-backup-with-a-gap.md) | a standby, or a sender that has lost its anchor, on a backup with a gap stops as damaged | `a_standby_goes_on_from_a_backup_with_a_gap...` | it is just like a damaged disk that was moved |
-| [S4](s4-restore-over-a-long-log.md) | with no sound milestone, a restore over a long log has it read into memory | `..._both_copies_of_the_milestone_are_damaged` | four ways were weighed, and none was sound |
 | [S3](s3-takeovers.md) | a twin with the same key at another address gets no items | `a_twin_at_another_address...` | relays cannot tell it from a thief |
 | [addresses](../addresses.md#the-black-hole) | a connection keeps its small segments after their cause has gone | `test_segments_grow_again_once_large_packets_cross` | not tried |
 | [G9](g9-extreme-links.md) | ten slow links that pass only floods, which the promise does not cover | `the_answer_to_a_flood_counts...` | |
@@ -280,6 +281,59 @@ A bug is fixed unless it is [listed above](#open).
 - [`send --valid-for` began to count after an outage](valid-for-starts-only-after-the-outage.md)
 - [A bad TLS file held up a withdrawal](withdrawal-waits-for-tls-files.md)
 - [A wrong clock barred all new producers for good](wrong-clock-bars-all-new-producers-for-good.md)
+- [Old files of an abandoned history are served (partly open)](abandoned-old-files-are-served.md)
+- [A backfill made downtime count as age](backfill-makes-downtime-count-as-age.md)
+- [A backfill never ended beside an old backup](backfill-never-ends-beside-a-backup.md)
+- [A certificate that was revoked by its fingerprint still admitted its client](certificate-revoked-by-fingerprint-still-admits.md)
+- [`echo N | scree confirm` got past a running lease](confirm-passes-a-running-lease.md)
+- [A damaged empty membership log barred the start](damaged-empty-membership-log-bars-the-start.md)
+- [Expired messages were called lost](expired-messages-are-called-lost.md)
+- [A file was pruned for its readable front, with the only copy of its end](file-is-pruned-for-its-readable-front.md)
+- [A fork that 0.4.0 had signed brought a withdrawn key back](fork-without-digests-revives-a-key.md)
+- [Children that are forked beside waiting Python clients abort (open)](forked-children-abort-beside-waiting-readers.md)
+- [A follower on a small disk stayed full for good](full-follower-cannot-store-a-snapshot.md)
+- [One full disk and one restart left a group without a leader for good](full-member-bars-every-election.md)
+- [A full receiver group stopped taking confirmations](full-receiver-group-takes-no-confirmation.md)
+- [A group did not name the last messages that it lost](group-does-not-name-its-last-messages.md)
+- [A group forgot a drain with its data folders](group-forgets-a-drain-with-its-folders.md)
+- [Growth blinded the anchors until the group had met](growth-blinds-the-anchors.md)
+- [A holder that could get no messages kept its lease](holder-that-gets-no-messages-keeps-its-lease.md)
+- [Kafka's clients were sent to a replaced member's old address](kafka-clients-are-sent-to-a-replaced-members-old-address.md)
+- [A Kafka commit was acknowledged without its confirmation](kafka-commit-is-acknowledged-without-its-confirmation.md)
+- [A new Kafka group was given a neighbour's start (partly open)](kafka-group-gets-a-neighbours-start.md)
+- [A Kafka group was never told its offset over a slow path](kafka-offset-is-never-told-over-a-slow-path.md)
+- [Open: labels that lag pass for old anchors](labels-that-lag-pass-for-old-anchors.md)
+- [librdkafka restarted a partition after a late answer about an end](librdkafka-restarts-a-partition-after-a-late-end.md)
+- [The members' anchors forgot what was output while the group caught up](members-anchors-forget-while-catching-up.md)
+- [Members dialled from the host's default address](members-dial-from-the-default-address.md)
+- [A member's folder cost a single sender its ring](members-folder-costs-a-single-senders-ring.md)
+- [Mended damage filled the disk for good](mended-damage-fills-the-disk.md)
+- [The allowed names could outgrow a group's snapshot](names-outgrow-a-snapshot.md)
+- [No order worked beside another stream's anchors](no-order-works-beside-another-streams-anchors.md)
+- [A backup of 0.4.0 drained an upgraded group](old-backup-drains-an-upgraded-group.md)
+- [The status blamed an anchor for an old roster](old-roster-is-called-another-anchor.md)
+- [The order for a restart gave up saved messages](order-for-a-restart-drops-messages.md)
+- [A read error made the receiver's anchor forget saved messages](read-error-makes-the-anchor-forget.md)
+- [Read errors at a start were called a loss](read-errors-at-a-start-are-called-a-loss.md)
+- [The heartbeats of `scree read --json` had no time](read-json-heartbeats-lie-behind-a-backlog.md)
+- [Many readers' confirmations outgrew a member's reserve](readers-notes-outgrow-the-reserve.md)
+- [A relay's restart made a quiet leader yield](relay-restart-makes-a-quiet-leader-yield.md)
+- [`restate` sent a returned endpoint to the spare's address](restate-sends-a-returned-endpoint-to-the-spares-address.md)
+- [A restored member made a group with retired machines](restored-member-joins-retired-machines.md)
+- [A retired machine drew Kafka's clients](retired-machine-draws-kafka-clients.md)
+- [Rot dropped accepted messages beside a laggard, or after a second restart](rot-beside-a-laggard-drops-accepted-messages.md)
+- [Rot is not mended beside a member that has missed an election](rot-is-not-mended-beside-a-dead-tail.md)
+- [With restarts, the scan never reached the end of a long log](scan-never-reaches-the-end.md)
+- [A sealed file kept the size of a spare](sealed-file-keeps-the-size-of-a-spare.md)
+- [A start that borrowed the reserve repeated its seed](second-start-repeats-its-seed.md)
+- [`scree send` saved the front of UTF-32](send-saves-the-front-of-utf-32.md)
+- [A standby died on the loss of messages that were long confirmed](standby-dies-on-a-long-confirmed-loss.md)
+- [The status was good after the log's files had gone](status-is-ok-after-a-live-disk-swap.md)
+- [A stray file hid that an endpoint had been deployed again](stray-file-hides-a-redeployment.md)
+- [A stray sender held up the stream and sent readers away](stray-sender-holds-up-the-stream.md)
+- [A search by time in an outage skipped every record](time-search-in-an-outage-skips-everything.md)
+- [`drain --undo` left the followers of 0.4.0 closed](undo-of-a-drain-leaves-old-followers-closed.md)
+- [`undo --to` went back to a roster that the mesh never had](undo-to-a-serial-of-the-other-fork.md)
 
 ### W: lost data and wrong answers
 

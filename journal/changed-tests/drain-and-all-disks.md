@@ -9,3 +9,5 @@ both paths, since the message could be saved over the second, which ended the dr
 
 `the_files_of_format_4_count_until_the_log_has_an_order` put those files beside anchors of format 5. That is
 [a backup, which must not count](../bugs/old-backup-drains-an-upgraded-group.md). The test now empties the anchors, as they are at an upgrade.
+
+A second reader found both as strict as before, though the first one's earlier case is now only simulated.

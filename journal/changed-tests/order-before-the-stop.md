@@ -7,3 +7,5 @@ receiver shows the same stop. Its cases and what it demands are unchanged.
 Three more tests had the order for a restart give up messages that no stop had named, which was [a bug](../bugs/order-for-a-restart-drops-messages.md) too.
 Each now demands the second stop as well, overrules it, and keeps all its other demands: `such_a_history_is_taken_only_on_purpose...`,
 `a_rollback_names_what_a_dead_backlog_replaces...` and `an_overruled_sender_drops_its_unsaved_batches...`.
+
+A second reader found the first as strict as before, and the other three stricter.

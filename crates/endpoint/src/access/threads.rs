@@ -46,7 +46,7 @@ impl Threads {
     }
 }
 
-/// Only the workers, which start first, bear the name. Later threads wait for the disk and serve nobody.
+/// Only the workers, which start first, bear the name. Later threads are for work that blocks.
 fn start_runtime(name: &str, count: usize) -> io::Result<Runtime> {
     let (name, started) = (name.to_owned(), AtomicUsize::new(0));
     let next_name = move || if started.fetch_add(1, Ordering::Relaxed) < count { &name } else { "blocking" }.to_owned();
