@@ -119,8 +119,8 @@ A bug is fixed unless it is [listed above](#open).
 ### Found since cdcd9d7f
 
 - [A forked child hung although its parent had closed its clients](child-hangs-after-its-parents-clients-are-closed.md)
-- [Another stream's file was served in an old gap (partly open)](another-streams-file-is-served-in-an-old-gap.md)
-- [Any overrule lifts the stop for a log that is too old (open)](any-overrule-lifts-the-stop-for-a-log-too-old.md)
+- [Another stream's file was served in an old gap](another-streams-file-is-served-in-an-old-gap.md)
+- [Any overrule lifted the stop for a log that is too old](any-overrule-lifts-the-stop-for-a-log-too-old.md)
 - [The API chose HTTP/1.1](api-picks-http1-and-cannot-speak-it.md)
 - [A producer that waits for each message cannot resume after pruning (open)](bookmark-resume-fails-after-pruning.md)
 - [Both clients hung on an endpoint that was silent behind a gRPC proxy](calls-hang-on-an-endpoint-that-is-silent-behind-a-proxy.md)
@@ -175,7 +175,7 @@ A bug is fixed unless it is [listed above](#open).
 - [kafkajs reorders sends that overlap (open)](kafkajs-retry-reorders-records.md)
 - [Datagrams that came late or twice counted as lost](late-and-doubled-datagrams-count-as-lost.md)
 - [A late commit set a Kafka group back](late-commit-undoes-synchronous-commits.md)
-- [Open: a leader whose own link is narrow keeps the lead](leader-behind-a-narrow-link-stays.md)
+- [A leader whose own link was narrow kept the lead](leader-behind-a-narrow-link-stays.md)
 - [A leader that could not write or read kept the lead](leader-with-a-bad-disk-keeps-the-lead.md)
 - [A leader whose only neighbour led nowhere kept the lead](leader-without-a-path-never-hands-over.md)
 - [A frozen standby got a whole lease](lease-goes-to-a-frozen-standby.md)
@@ -244,7 +244,7 @@ A bug is fixed unless it is [listed above](#open).
 - [A revoked intermediate authority still admitted clients](revoked-intermediate-still-admits.md)
 - [A revoked Kafka connection stayed open](revoked-kafka-connection-stays-open.md)
 - [A named Kafka group was set back into records that were then pruned](rewound-named-group-is-pruned.md)
-- [A rollback of groups can name the whole stream](rollback-of-groups-names-the-whole-stream.md)
+- [A rollback of groups named the whole stream](rollback-of-groups-names-the-whole-stream.md)
 - [The guide's rolling restart stopped a group](rolling-restart-by-the-guide-stops-a-group.md)
 - [Scattered rot dropped accepted messages silently](scattered-rot-drops-accepted-messages-silently.md)
 - [The scheduled mode sends a storm of copies (open)](scheduled-mode-sends-a-storm-of-copies.md)
@@ -269,8 +269,8 @@ A bug is fixed unless it is [listed above](#open).
 - [A follower with a dead disk, or far behind, counted as a spare](status-ok-beside-a-follower-with-a-dead-disk.md)
 - [A file that came back short counted as a copy](status-ok-for-a-copy-that-is-gone.md)
 - [TCP keeps a lossy link after the policer is gone (open)](tcp-keeps-a-link-after-the-policer-is-gone.md)
-- [Throwaway Kafka groups shut out all new groups (open)](throwaway-groups-shut-out-all-new-groups.md)
-- [A search by time skips records after the sender's clock has stepped back (open)](time-search-after-a-clock-step.md)
+- [Throwaway Kafka groups shut out all new groups](throwaway-groups-shut-out-all-new-groups.md)
+- [A search by time skipped records after the sender's clock had stepped back](time-search-after-a-clock-step.md)
 - [A search by time never ended in a large segment](time-search-never-ends.md)
 - [With two distant standbys, every other takeover takes 2.5 s](two-distant-standbys-take-over-late.md)
 - [A gateway that got the lease back skipped commands](two-handovers-make-gateways-skip.md)
