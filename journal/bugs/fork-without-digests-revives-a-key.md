@@ -21,10 +21,25 @@ One that does so has known of that key, and is believed. So `restate --published
 
 `a_fork_of_issues_without_digests_brings_no_key_back` in `crates/node/tests/offline_ca.rs`.
 
+## A regression of that fix
+
+**Found by** an independent test of the operator's tools. A re-key of 0.4.0 was undone with `--restore-keys` after the upgrade, and
+the endpoints got the charters by hand. Neither started. An `undo` retires no key, so that a change can be signed again. So its
+lineage did not list the displaced key, and looked like a fork's.
+
+The roster now keeps such keys in `undone_keys`. Every signed lineage lists them as withdrawn, but the offline CA may enrol them again.
+A key that was only ever a next key is left out: a fork could undo that one without knowing that its forerunner had been retired.
+The tests are `an_undo_of_a_new_key_without_a_digest_is_no_fork_and_can_be_signed_again` and
+`a_fork_that_undoes_a_next_key_does_not_bring_back_the_one_before`.
+
+If 0.4.0 had signed the `undo` too, the upgrade alone stopped the endpoints. Such a charter has the same bytes as a fork's. An endpoint
+now keeps a charter without a digest if its notes show that it has run under that serial. So a fork that 0.4.0 had already taken also
+outlasts the upgrade. The test is `an_endpoint_goes_on_under_an_undo_without_a_digest_only_if_it_has_run_under_it`.
+
 ## Cost
 
-While an endpoint's charter or log ends with an issue of 0.4.0, a key that was restored on purpose or edited into the roster must be
-published in the same volume, or follow a `restate --published`. An endpoint that has had such a charter by hand, beside an older
+While an endpoint's charter or log ends with an issue of 0.4.0, a key that 0.4.0 has restored or that was edited into the roster must be
+published in the same volume, or follow a `restate --published`. An endpoint that is newly given such a charter by hand, beside an older
 log, does not start until it is given the offline CA's log or a restated charter.
 
 ## What stays open
@@ -33,3 +48,6 @@ Such a fork can still bring back a link or a removed relay. If 0.4.0 signs all o
 charter and log never had. A sound offline CA could have signed the same bytes, so no endpoint can tell. Nor is there anything to
 compare once a stopped endpoint's charter has been overwritten, if its log lacks the key.
 `a_fork_of_issues_without_digests_brings_no_relay_back` is expected to fail.
+
+After an `undo --restore-keys` that 0.4.0 has signed and nobody has published, a further charter by hand is taken for a fork's, until
+the log is published. `a_charter_can_follow_an_unpublished_undo_without_a_digest` is expected to fail.

@@ -15,7 +15,7 @@ use crate::{Malformed, PublicKey};
 pub struct Lineage {
     /// The issue itself, and all that it has taken account of.
     pub issues: BTreeSet<Issue>,
-    /// The keys that those have withdrawn.
+    /// The keys that those have withdrawn, be it by an `undo`. One that the issue itself certifies still counts.
     pub withdrawn: BTreeSet<Fingerprint>,
 }
 

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use scree_base::{Charter, NodeId, SecretKey, Verified};
+use scree_base::{ChangeLog, Charter, NodeId, SecretKey, Verified};
 use scree_net::Identity;
 
 use crate::charter_file::{self, CharterFile};
@@ -20,7 +20,12 @@ impl Config {
 
     pub fn standing(&self) -> Result<Standing> {
         let installed = self.installed_charter()?;
-        Standing::resolve(installed.clone(), published::load(self, &installed.charter)?)
+        self.standing_with(installed.clone(), published::load(self, &installed.charter)?)
+    }
+
+    pub(crate) fn standing_with(&self, installed: Arc<CharterFile>, log: ChangeLog) -> Result<Standing> {
+        let has_run = issue_notes::has_run_under(self, &installed.charter);
+        Standing::resume(installed, log, has_run)
     }
 
     pub fn installed_charter(&self) -> Result<Arc<CharterFile>> {

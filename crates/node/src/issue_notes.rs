@@ -6,7 +6,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use scree_base::Issue;
+use scree_base::{Charter, Issue, Verified};
 
 use crate::membership::{FOUNDING_SERIAL, serials};
 use crate::{Config, Standing, folder, output, published};
@@ -19,7 +19,7 @@ pub fn check(config: &Config, standing: &Standing) -> Result<()> {
     if config.node.is_relay() {
         return serials::check_relay(config, &standing.charter);
     }
-    let (names, serial) = (names(config, standing), standing.charter.edition.serial);
+    let (names, serial) = (names(config, &standing.charter), standing.charter.edition.serial);
     serials::check(&names, &standing.charter)?;
     // An earlier version takes no notice of these notes, so what it has run under since may lack their issues.
     let is_of_earlier_version = |&serial: &u64| standing.lineage.issues.contains(&Issue { serial, digest: None });
@@ -35,7 +35,7 @@ pub fn check(config: &Config, standing: &Standing) -> Result<()> {
 /// Whether anything tells how far an endpoint had come. If not, its charter may be from before any withdrawal.
 fn has_record(config: &Config, standing: &Standing) -> bool {
     let is_note = |name: &String| parse(name, standing).is_some() || serials::parse(name, &standing.charter).is_some();
-    published::has_copy(config, &standing.charter) || names(config, standing).iter().any(is_note)
+    published::has_copy(config, &standing.charter) || names(config, &standing.charter).iter().any(is_note)
 }
 
 /// A lone end is founded with data. So one with the founding charter and nothing else has been deployed again, and
@@ -61,7 +61,12 @@ pub fn check_record(config: &Config, standing: &Standing) -> Result<()> {
 
 pub(crate) fn has_had_change(config: &Config, standing: &Standing) -> bool {
     let serial = |name: &String| parse(name, standing).map(|it| it.serial).or(serials::parse(name, &standing.charter));
-    standing.log.serial() > 0 || names(config, standing).iter().any(|name| serial(name) > Some(FOUNDING_SERIAL))
+    standing.log.serial() > 0
+        || names(config, &standing.charter).iter().any(|name| serial(name) > Some(FOUNDING_SERIAL))
+}
+
+pub(crate) fn has_run_under(config: &Config, charter: &Verified<Charter>) -> bool {
+    names(config, charter).contains(&serials::note(charter))
 }
 
 /// Wherever it can.
@@ -82,9 +87,9 @@ pub(crate) fn write(config: &Config, standing: &Standing) {
 }
 
 /// A folder that cannot be listed is for the start to refuse, which can tell what it is needed for.
-fn names(config: &Config, standing: &Standing) -> Vec<String> {
+fn names(config: &Config, charter: &Verified<Charter>) -> Vec<String> {
     let data = config.endpoint.iter().map(|endpoint| endpoint.data.clone());
-    let folders = published::folders(config, &standing.charter).into_iter().chain(data);
+    let folders = published::folders(config, charter).into_iter().chain(data);
     folders.flat_map(|folder| folder::list(&folder).unwrap_or_default()).collect()
 }
 

@@ -87,7 +87,7 @@ pub fn find_above(path: &Path, charter: &Verified<Charter>) -> Result<ChangeLog>
 pub(crate) fn read_group(config: &Config, installed: Arc<CharterFile>) -> Result<Verified<scree_group::Roster>> {
     let (folder, charter) = (own_folder(config), &installed.charter);
     let log = folder.is_dir().then(|| read_if_there(&folder.join(name(charter)), charter.signer())).transpose()?;
-    let roster = Standing::resolve(installed, log.unwrap_or_default())?.group()?;
+    let roster = config.standing_with(installed, log.unwrap_or_default())?.group()?;
     roster.with_context(|| format!("install this member's charter, since {} lacks the change", folder.display()))
 }
 
@@ -122,7 +122,7 @@ pub fn mend(config: &Config) -> Result<()> {
 }
 
 /// Writes the copies that differ, and gives the outcome for each.
-pub(crate) fn store(config: &Config, charter: &Verified<Charter>, log: &ChangeLog) -> Vec<Result<()>> {
+pub fn store(config: &Config, charter: &Verified<Charter>, log: &ChangeLog) -> Vec<Result<()>> {
     let store = |path: &PathBuf| {
         let (mut own, mut stored) = (blake3::Hasher::new(), blake3::Hasher::new());
         log.write_file(&mut own)?;

@@ -23,14 +23,23 @@ pub struct Standing {
     pub charter: Verified<Charter>,
     /// A relay's is empty.
     pub lineage: Lineage,
+    /// The installed charter has no digest, and the node had run under it before this start.
+    is_inherited: bool,
 }
 
 impl Standing {
     /// `log` must have been checked against the charter's root key.
     pub fn resolve(installed: Arc<CharterFile>, log: ChangeLog) -> Result<Standing> {
+        Standing::resume(installed, log, false)
+    }
+
+    /// If the node `has_run` under a charter without a digest, an earlier version may have taken it. It may be an
+    /// `undo` that looks like a fork, and its keys have counted already, so they bar no start.
+    pub fn resume(installed: Arc<CharterFile>, log: ChangeLog, has_run: bool) -> Result<Standing> {
+        let is_inherited = has_run && installed.lineage().head().is_some_and(|head| head.digest.is_none());
         let charter = log.amend(installed.charter.clone());
         ensure!(charter.edition.serial >= log.serial(), "cannot read the membership log back from the disk");
-        let mut standing = Standing { installed, log, charter, lineage: Lineage::default() };
+        let mut standing = Standing { installed, log, charter, lineage: Lineage::default(), is_inherited };
         if !standing.charter.node.is_relay() {
             let mut both = [standing.installed.lineage(), standing.log.lineage()?];
             let log_head = both[1].head();
@@ -38,7 +47,7 @@ impl Standing {
             let [earlier, later] = both;
             ensure!(later.builds_on(&earlier) && standing.is_agreed(), standing.contradiction());
             standing.lineage = later;
-            standing.check_keys(log_head, None, &standing.log)?;
+            standing.check_keys(log_head.filter(|_| !is_inherited), None, &standing.log)?;
         }
         Ok(standing)
     }
@@ -46,7 +55,8 @@ impl Standing {
     /// What a node would start under, once the file `next` has taken the place of `current`.
     pub fn install(current: &CharterFile, next: Arc<CharterFile>, log: ChangeLog) -> Result<Standing> {
         charter_file::check_succession(&current.charter, &next.charter)?;
-        let standing = Standing::resolve(next, log)?;
+        let is_same = next.charter == current.charter;
+        let standing = Standing::resume(next, log, is_same)?;
         standing.check_newly_installed(current)?;
         let head = current.lineage().head().max(standing.log.lineage()?.head());
         standing.check_keys(head, Some(&current.charter), &standing.log)?;
@@ -55,13 +65,14 @@ impl Standing {
 
     /// What a node would go on to with this log.
     pub fn with_log(&self, log: ChangeLog) -> Result<Standing> {
-        let next = Standing::resolve(self.installed.clone(), log)?;
+        let next = Standing::resume(self.installed.clone(), log, self.is_inherited)?;
         next.check_follows(self).map(|()| next)
     }
 
     /// Likewise with a charter that is installed by hand.
     pub fn with_installed(&self, installed: Arc<CharterFile>) -> Result<Standing> {
-        let next = Standing::resolve(installed, self.log.clone())?;
+        let has_run = self.is_inherited && installed.charter == self.installed.charter;
+        let next = Standing::resume(installed, self.log.clone(), has_run)?;
         next.check_newly_installed(&self.installed)?;
         charter_file::check_succession(&self.charter, &next.charter)?;
         next.check_follows(self).map(|()| next)

@@ -10,9 +10,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use scree_base::{BadLog, Change, ChangeLog, Charter, Lineage, NodeId, PublicKeys, SecretKey, Topology, Verified};
 use scree_node::charter_file::CharterFile;
-use scree_node::layout::{MEMBERSHIP, ROOT_PUBLIC, ROOT_SECRET, ROSTER, charter_path};
-use scree_node::membership::{Member, OfflineCa, Roster};
-use scree_node::{Standing, charter_file, key_file, published};
+use scree_node::layout::{MEMBERSHIP, ROOT_PUBLIC, ROOT_SECRET, ROSTER, charter_path, config_path};
+use scree_node::membership::{Member, OfflineCa, Roster, serials};
+use scree_node::{Config, Standing, charter_file, key_file, published};
 use tempfile::TempDir;
 
 fn root() -> SecretKey {
@@ -38,6 +38,7 @@ fn found(relays: u32, rng: &mut impl Rng) -> (TempDir, Vec<Verified<Charter>>) {
         members,
         labels: Default::default(),
         retired_keys: Vec::new(),
+        undone_keys: Default::default(),
         topology,
         lineage: Default::default(),
     };
@@ -179,7 +180,8 @@ fn issue_undigested(dir: &Path, change: impl FnOnce(&mut OfflineCa)) -> ChangeLo
     let mut log = ChangeLog::default();
     issue(dir, change).changes().for_each(|it| log.sign(&Change { lineage: Lineage::default(), ..it }, &root()));
     fs::write(dir.join(MEMBERSHIP), log.to_file()).unwrap();
-    let roster = Roster { lineage: Lineage::default(), ..OfflineCa::open(dir).unwrap().roster };
+    let roster =
+        Roster { lineage: Lineage::default(), undone_keys: Default::default(), ..OfflineCa::open(dir).unwrap().roster };
     for name in [ROSTER.into(), format!("history/{}.json", roster.serial)] {
         fs::write(dir.join(name), serde_json::to_vec(&roster).unwrap()).unwrap();
     }
@@ -228,6 +230,94 @@ fn a_fork_of_issues_without_digests_brings_no_key_back() {
             standing.with_log(meant.clone()).unwrap().with_log(issue(office, restate)).unwrap();
         }
     }
+}
+
+#[test]
+fn an_undo_of_a_new_key_without_a_digest_is_no_fork_and_can_be_signed_again() {
+    // Serial 2 has the sender's new key as its next one.
+    for (node, target) in [(NodeId::relay(0), 1), (NodeId::SENDER, 1), (NodeId::SENDER, 2)] {
+        for is_replaced_again in [false, true] {
+            let (dirs, mut rng) = twins();
+            let (office, new_key) = (dirs[0].path(), key(&mut rng));
+            let mut log = issue_undigested(office, |offline_ca| offline_ca.roster.rekey(node, new_key).unwrap());
+            if !node.is_relay() {
+                log = issue_undigested(office, |offline_ca| offline_ca.roster.retire(node).unwrap());
+            }
+            let standing = Standing::resolve(receivers_file(office), log.clone()).unwrap();
+            let check_taken = |next: ChangeLog| {
+                Standing::resolve(receivers_file(office), log.clone()).unwrap();
+                Standing::install(&standing.installed, receivers_file(office), log.clone()).unwrap();
+                standing.with_installed(receivers_file(office)).unwrap();
+                standing.with_log(next).unwrap();
+            };
+            if is_replaced_again {
+                issue(office, |offline_ca| replace(offline_ca, node, &mut rng));
+            }
+            check_taken(issue(office, |offline_ca| offline_ca.undo(Some(target), true).unwrap()));
+            check_taken(issue(office, |offline_ca| offline_ca.restate(None).unwrap()));
+            check_taken(take_over(office, office));
+            if is_replaced_again && target == 1 {
+                // That has retired the key for good.
+                continue;
+            }
+            check_taken(issue(office, |offline_ca| match target {
+                1 => offline_ca.roster.rekey(node, new_key).unwrap(),
+                _ => offline_ca.roster.retire(node).unwrap(),
+            }));
+        }
+    }
+}
+
+#[test]
+fn a_fork_that_undoes_a_next_key_does_not_bring_back_the_one_before() {
+    let (dirs, mut rng) = twins();
+    let ([office, backup], next) = (dirs.each_ref().map(TempDir::path), key(&mut rng));
+    for dir in [office, backup] {
+        issue_undigested(dir, |offline_ca| offline_ca.roster.rekey(NodeId::SENDER, next).unwrap());
+    }
+    let log = issue_undigested(office, |offline_ca| offline_ca.roster.retire(NodeId::SENDER).unwrap());
+    let standing = Standing::resolve(receivers_file(office), log.clone()).unwrap();
+    issue(backup, |offline_ca| offline_ca.undo(None, true).unwrap());
+    assert!(standing.with_log(issue(backup, |offline_ca| offline_ca.restate(None).unwrap())).is_err());
+    assert!(Standing::resolve(receivers_file(backup), log).is_err());
+}
+
+/// Also gives the log from before the `undo`.
+fn unpublished_undo_without_a_digest() -> (TempDir, ChangeLog) {
+    let ([dir, _], mut rng) = twins();
+    let office = dir.path();
+    let [_, log] = [(); 2].map(|()| issue_undigested(office, |it| replace(it, NodeId::relay(0), &mut rng)));
+    issue_undigested(office, |offline_ca| offline_ca.undo(None, true).unwrap());
+    (dir, log)
+}
+
+#[test]
+fn an_endpoint_goes_on_under_an_undo_without_a_digest_only_if_it_has_run_under_it() {
+    let (dir, log) = unpublished_undo_without_a_digest();
+    let (office, file) = (dir.path(), receivers_file(dir.path()));
+    let path = config_path(office, NodeId::RECEIVER);
+    let address = SocketAddr::from(([127, 0, 0, 1], 7400));
+    let config = toml::to_string(&Config::new(NodeId::RECEIVER, address, None)).unwrap();
+    fs::write(&path, config + "[endpoint]\napi = '127.0.0.1:7401'\nadmin = '127.0.0.1:7402'\ndata = 'data'\n").unwrap();
+    key_file::write_public(&path.with_file_name(ROOT_PUBLIC), &root().public().signing).unwrap();
+    let config = Config::load(&path).unwrap();
+    assert!(published::store(&config, &file.charter, &log).iter().any(Result::is_ok));
+    assert!(config.standing().is_err_and(|error| error.to_string().contains("goes back on the keys")));
+
+    let data = path.with_file_name("data");
+    fs::create_dir_all(&data).and_then(|()| fs::write(data.join(serials::note(&file.charter)), [])).unwrap();
+    let reloaded = config.standing().unwrap().with_installed(file).unwrap();
+    reloaded.with_log(issue(office, |_| {})).unwrap().with_installed(receivers_file(office)).unwrap();
+}
+
+/// `journal/bugs/fork-without-digests-revives-a-key.md`
+#[test]
+#[should_panic(expected = "goes back on the keys")]
+fn a_charter_can_follow_an_unpublished_undo_without_a_digest() {
+    let (dir, log) = unpublished_undo_without_a_digest();
+    let standing = Standing::resume(receivers_file(dir.path()), log, true).unwrap();
+    issue(dir.path(), |offline_ca| offline_ca.roster.expires_unix_s += 1);
+    standing.with_installed(receivers_file(dir.path())).unwrap();
 }
 
 /// `journal/bugs/fork-without-digests-revives-a-key.md`

@@ -51,6 +51,7 @@ pub fn enrol(dir: &Path, plan: &Plan, keys: Vec<PublicKeys>) -> Result<Roster> {
         members: plan.nodes().zip(keys).map(member).collect(),
         labels: plan.labels.clone(),
         retired_keys: Vec::new(),
+        undone_keys: Default::default(),
         topology: plan.topology.clone(),
         lineage: Default::default(),
     };

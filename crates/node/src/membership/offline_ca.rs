@@ -120,7 +120,7 @@ impl OfflineCa {
         // one.
         let on_file = Some(self.dir.as_path()).filter(|_| !self.history.has_begun_volume());
         let files = CharterFiles::new(on_file, &self.root, &authority, self.roster.members.keys().copied())
-            .with_lineage(self.roster.lineage.clone());
+            .with_lineage(self.roster.lineage_to_sign());
         let unreported_serial = self.begin().context("cannot write in the offline CA's folder")?;
         // An offline CA from before the log has kept no roster to go back to, and this one may have been edited since.
         let unkept = self.history.serials()?.is_empty().then(|| Roster::read(&self.dir.join(ROSTER)));
@@ -132,7 +132,7 @@ impl OfflineCa {
         }
         self.history.forget(&self.forked)?;
         self.caught_up.iter().try_for_each(|roster| history::keep_roster(&self.dir, roster))?;
-        let (labels, lineage) = (self.roster.labels.clone(), self.roster.lineage.clone());
+        let (labels, lineage) = (self.roster.labels.clone(), self.roster.lineage_to_sign());
         let statement = Change { groups: files.encoded_rosters(), labels, lineage, ..authority.statement() };
         self.history.record(&self.roster, statement, &self.root)?;
         if unreported_serial < self.roster.serial && self.caught_up.is_none() {

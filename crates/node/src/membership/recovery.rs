@@ -25,6 +25,8 @@ impl Roster {
             restores_keys || revived.is_empty(),
             "that would bring back the withdrawn keys of {revived}. If nobody else has them, add --restore-keys"
         );
+        // No next key is among them: a fork may have known one, and yet have missed that it took over.
+        self.undone_keys.extend(self.present_and_withdrawn_keys());
         self.members.extend(earlier.members);
         self.labels.0.extend(earlier.labels.0);
         (self.topology.links, self.expires_unix_s) = (earlier.topology.links, earlier.expires_unix_s);

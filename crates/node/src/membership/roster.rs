@@ -27,6 +27,9 @@ pub struct Roster {
     pub labels: Labels,
     /// They are never enrolled again.
     pub retired_keys: Vec<NodeKey>,
+    /// Each was a node's present key, and an `undo` has gone back to before that. They may be enrolled again.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub undone_keys: BTreeSet<Fingerprint>,
     #[serde(deserialize_with = "topology_file::Strict::deserialize")]
     pub topology: Topology,
     #[serde(default, skip_serializing_if = "Lineage::is_empty")]
@@ -56,6 +59,7 @@ impl Roster {
     pub(super) fn advance(&mut self) -> Result<()> {
         self.serial = self.serial.checked_add(1).context("the roster's serial is too large")?;
         self.lineage.withdrawn = self.withdrawn_keys();
+        self.undone_keys = &self.undone_keys - &self.present_and_withdrawn_keys();
         let digest = Some(Fingerprint::of_bytes(&serde_json::to_vec(self)?));
         self.lineage.issues.insert(Issue { serial: self.serial, digest });
         Ok(())
@@ -63,6 +67,15 @@ impl Roster {
 
     pub(super) fn withdrawn_keys(&self) -> BTreeSet<Fingerprint> {
         self.retired_keys.iter().map(NodeKey::fingerprint).chain(self.lineage.withdrawn.iter().copied()).collect()
+    }
+
+    pub(super) fn present_and_withdrawn_keys(&self) -> BTreeSet<Fingerprint> {
+        self.members.values().map(|member| member.key.fingerprint()).chain(self.withdrawn_keys()).collect()
+    }
+
+    /// It also lists the undone keys, so that an endpoint can tell an `undo` from a fork that never had them.
+    pub(super) fn lineage_to_sign(&self) -> Lineage {
+        Lineage { issues: self.lineage.issues.clone(), withdrawn: &self.lineage.withdrawn | &self.undone_keys }
     }
 
     pub(super) fn linked_nodes(&self) -> BTreeSet<NodeId> {
@@ -268,6 +281,7 @@ mod tests {
             members: members.collect(),
             labels: Labels::default(),
             retired_keys: Vec::new(),
+            undone_keys: Default::default(),
             topology,
             lineage: Lineage::default(),
         }
