@@ -37,6 +37,30 @@ fn an_order_that_no_stop_has_asked_for_gives_up_nothing() -> Outcome {
     Ok(())
 }
 
+/// Known issue (`journal/bugs/overrule-covers-a-stop-that-was-never-shown.md`). The sender dies at each step in turn,
+/// for as long as neither end has reported the stop. In the last of them its anchor has it already.
+#[test]
+#[should_panic(expected = "saved messages are given up unseen")]
+fn an_order_does_not_cover_a_stop_that_was_synced_but_never_shown() {
+    let earlier = &mut world().unwrap();
+    let backups = folders(earlier);
+    offer(earlier, 50).and_then(|()| drain(earlier)).unwrap();
+    for steps in 0..1000 {
+        let world = &mut restored(earlier, backups.each_ref().map(SimDisk::snapshot));
+        (0..steps).try_for_each(|_| world.step()).unwrap();
+        if world.reports().into_iter().flatten().any(|report| report.stop.is_some()) {
+            return;
+        }
+        world.sites[0].host.kill();
+        overrule_sender(world, 0);
+        world.run_for(A_WHILE).unwrap();
+        let Report { stop, rolled_back, .. } = sender_report(world);
+        assert!(rolled_back.is_empty(), "saved messages are given up unseen, after {steps} steps: {rolled_back:?}");
+        assert_eq!(stop, Some(Stop::Outdated));
+    }
+    panic!("no stop is reported");
+}
+
 #[test]
 fn a_greater_loss_than_was_shown_stops_the_stream_again_and_is_named() -> Outcome {
     for end in [NodeId::SENDER, NodeId::RECEIVER] {
