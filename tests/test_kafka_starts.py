@@ -7,7 +7,7 @@ import pytest
 from confluent_kafka import OFFSET_END, KafkaError, TopicPartition
 from conftest import eventually
 from kafka_site import TOPIC, Site
-from test_kafka_protocol import LATEST, REFUSED, fill, settled
+from test_kafka_protocol import EARLIEST, LATEST, REFUSED, fill, settled
 
 
 @pytest.fixture
@@ -37,12 +37,15 @@ def next_start(site, member):
     return join(site).committed("scada")
 
 
+MISSED = pytest.mark.xfail(strict=True, reason="journal/bugs/kafka-group-without-a-commit-skips.md")
+
+
 @pytest.mark.parametrize(
     ("asks_itself", "start"),
     [
         (True, (0, 5)),
         (False, REFUSED),
-        pytest.param(False, (0, 5), marks=pytest.mark.xfail(strict=True, reason="a known issue")),
+        pytest.param(False, (0, 5), marks=MISSED),
     ],
 )
 def test_nothing_is_skipped_if_the_receiver_restarts_just_before_the_first_fetch(site, asks_itself, start):
@@ -53,7 +56,7 @@ def test_nothing_is_skipped_if_the_receiver_restarts_just_before_the_first_fetch
     site.start("receiver")
     assert site.bare("receiver").fetch(5, wait_ms=100)[0] == 0
     assert next_start(site, member) == start
-    assert ("began at offset 5" if asks_itself else "from offset 0 to 5") in site.offsets()
+    assert ("began at offset 5" if start == (0, 5) else "from offset 0 to 5") in site.offsets()
 
 
 def test_nor_by_a_group_that_began_with_a_seek(site):
@@ -85,6 +88,14 @@ def test_nor_is_one_that_asks_for_no_end_beside_a_neighbour_that_comes_and_goes_
     member = join(site)
     member.committed("scada")
     begin(site, LATEST)
+    assert next_start(site, member) == REFUSED
+
+
+def test_a_group_is_refused_if_readers_like_its_own_began_at_both_ends(site):
+    member = join(site)
+    assert member.committed("scada") == (0, -1)
+    begin(site, LATEST)
+    begin(site, EARLIEST)
     assert next_start(site, member) == REFUSED
 
 

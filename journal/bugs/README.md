@@ -5,19 +5,20 @@ who did not write the fix tried to break it. [Checking the promises](../checking
 
 ## Open
 
-Worst first: 4 losses, 6 wrong answers and 2 security holes, and then the stops and the paths. Each test that is named runs, and is expected to fail. Names that end in `.py` are in `tests/open_bugs`.
+Worst first: 5 losses, 6 wrong answers and 2 security holes, and then the stops and the paths. Each test that is named runs, and is expected to fail. Names that end in `.py` are in `tests/open_bugs`.
 
 | kind | bug | test | next |
 |---|---|---|---|
 | loss | [a replaced majority accepts what is never saved](replaced-majority-accepts-what-is-never-saved.md) | `replaced-majority-accepts-what-is-never-saved.py` | no fix is possible |
-| loss | [rot is not mended beside a member that has missed an election](rot-is-not-mended-beside-a-dead-tail.md); only a model shows it | `rot_is_mended_beside_a_member_that_has_missed_an_election` | a fix is left to try |
+| loss | [an overrule covers a stop that was never shown](overrule-covers-a-stop-that-was-never-shown.md) | `an_order_does_not_cover_a_stop_that_was_synced_but_never_shown` | not tried; have the order name its positions |
+| loss | [rot is not mended beside a member that has missed an election](rot-is-not-mended-beside-a-dead-tail.md); only a model shows it | `rot_is_mended_beside_a_member_that_has_missed_an_election` | not tried; damaged members must mend each other before they vote |
 | loss | [rot that the scan has yet to reach counts as a copy](status-ok-for-a-copy-that-is-gone.md) | `a_file_that_rots_after_the_scan_has_passed_is_no_copy` | rot can follow any scan |
 | loss | [a restored receiver keeps a displaced holder](restored-receiver-has-two-holders.md), if the sender was away at the takeover | `UNSEEN` in `tests/test_handovers.py` | no disk knows of the takeover |
 | wrong | [old files of an abandoned history are served](abandoned-old-files-are-served.md), as by the old program | `old_files_of_an_abandoned_history_are_not_served...` | nothing in them can tell |
 | wrong | [kafkajs reorders](kafkajs-retry-reorders-records.md) | the script of that name | no broker can see it |
 | wrong | [kafka-python goes on behind a failed record](kafka-producer-goes-on-after-a-failed-record.md) | `producer-goes-on-after-a-failed-record.py` | no broker can see it |
 | wrong | so does kafkajs, if the sender moves to a new machine | `test_a_failed_record_is_remembered_on_a_new_machine` | carry the fences along |
-| wrong | [a new Kafka group gets a neighbour's start](kafka-group-gets-a-neighbours-start.md) | `test_nor_is_one_that_asks_for_no_end...` | partly mended; the calls are those of one consumer |
+| wrong | [a new Kafka group gets a neighbour's start](kafka-group-gets-a-neighbours-start.md) | `test_nor_is_one_that_asks_for_no_end...` | partly mended, and wider since a fix; the calls are those of one consumer |
 | wrong | [honest relays are named like droppers](honest-relays-are-named-like-droppers.md) | `siege-names-honest-relays-like-droppers.py` | not tried |
 | security | [an endpoint that is restored whole trusts retired keys](restored-endpoint-trusts-a-retired-key.md) | `an_endpoint_that_is_restored_whole_trusts_no_key...` | no fix is possible |
 | security | [a fork that 0.4.0 signed revives a relay, or a key without a record](fork-without-digests-revives-a-key.md) | `a_fork_of_issues_without_digests_brings_no_relay_back` | a sound CA could sign the same bytes |
@@ -28,7 +29,8 @@ Worst first: 4 losses, 6 wrong answers and 2 security holes, and then the stops 
 | stop | [a new Kafka group whose start was missed is refused](kafka-group-without-a-commit-skips.md); **new with a fix** | in `tests/test_kafka_starts.py` | it skipped before |
 | stop | [kafka-python stays at an evacuated sender](kafka-python-stays-at-evacuated-sender.md) | the script of that name | it follows to a listed spare |
 | stop | [labels that lag pass for old anchors](labels-that-lag-pass-for-old-anchors.md) | `labels_that_lag_the_receiver_do_not_pass...` | an overrule ends it |
-| stop | [a newer backup of 0.4.0 passes for a second upgrade](second-upgrade-of-a-group-stops-beside-left-anchors.md); **new with a fix** | see the entry | |
+| stop | [a newer backup of 0.4.0 passes for a second upgrade](newer-backup-passes-for-a-second-upgrade.md); **new with a fix** | the script of that name | not tried |
+| stop | [an unpublished `undo` of 0.4.0 bars later charters by hand](fork-without-digests-revives-a-key.md); **new with a fix** | `a_charter_can_follow_an_unpublished_undo_without_a_digest` | it has the bytes of a fork |
 | stop | [a full receiver on an old folder holds its readers](restored-full-receiver-holds-its-reader.md), if the sender has restarted too | **none** that fails | partly mended |
 | stop | [a backup over a long log with damaged milestones is refused](s4-restore-over-a-long-log.md) | **none** that fails | it was read into memory before |
 | small | [a cold group's drain is lost with all its folders](group-forgets-a-drain-with-its-folders.md) | `an_order_to_a_cold_group_outlasts_its_data_folders` | |
@@ -334,6 +336,8 @@ A bug is fixed unless it is [listed above](#open).
 - [A search by time in an outage skipped every record](time-search-in-an-outage-skips-everything.md)
 - [`drain --undo` left the followers of 0.4.0 closed](undo-of-a-drain-leaves-old-followers-closed.md)
 - [`undo --to` went back to a roster that the mesh never had](undo-to-a-serial-of-the-other-fork.md)
+- [A newer backup passes for a second upgrade (open)](newer-backup-passes-for-a-second-upgrade.md)
+- [Open: an overrule covers a stop that was never shown](overrule-covers-a-stop-that-was-never-shown.md)
 
 ### W: lost data and wrong answers
 

@@ -6,6 +6,8 @@
 The stream goes on without a stop, and names the saved messages only once they are rolled back. An order that comes before the stop should give up nothing.
 The span is milliseconds, unless the process dies in it. Then it lasts until the next start.
 
+A fenced sender whose rival runs on has a like gap on real processes: it [names its accepted messages for under a second](../changed-tests/twins-drills.md), and the next order gives them up.
+
 **Cause.** An order names no loss. It [covers what the anchor has of the last stop](spent-overrule-lets-saved-messages-go.md), and the sender reports a stop only once that is synced.
 So the anchor cannot tell whether anybody was shown it.
 

@@ -11,3 +11,6 @@ Two tests of the first version of that fix asserted what an independent test the
 for a member that asks again. They now demand a true end with a refused fetch, and the member's start.
 
 `PASSING` in `tests/test_kafka_protocol.py` has OFFSET_NOT_AVAILABLE in place of LEADER_NOT_AVAILABLE, which is [no longer sent](../bugs/time-search-in-an-outage-skips-everything.md).
+
+A second reader found the test of a group that chooses again as strict against skips, though it now demands a stop. That of a member that asks again is less strict: within its generation, it
+can now be told a neighbour's start. Its other lost demand, a refusal after readers at both ends, has its own test again.

@@ -11,3 +11,5 @@ They also demand that the winner goes on and is whole between the two orders.
 
 **Seen on the way, and not mended.** If the winner is left running, against the fence's advice to stop both, the loser names the accepted messages for under a second.
 Then it says only that it is fenced, and its log may never have the first stop. The next order gives those messages up all the same.
+
+A second reader found all three as strict as before: each gives one order only after the stop that it answers, and the judge is the same.
