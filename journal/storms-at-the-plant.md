@@ -9,13 +9,17 @@ the confirmation. Every grant must wait out the other's lease, also one that gav
 
 | storm | members | pruning | messages | faults | result |
 |---|---|---|---|---|---|
-| seed 7101, TLS | 1 | 8 s | 9,798 | 121 | held |
-| seed 7102 | 5 | 1 s | 4,651 | 69 | held |
-| seed 7103 | 3 | 300 kB | 4,841 | 75 | held |
-| seed 7104, TLS | 1 | 4 s, also unconfirmed, so skips are not judged | 5,688 | 136 | held |
-| seed 7105, TLS | 1 | 4 s | 2,345 | 50 | held |
+| seed 7101, TLS | 1 | 8 s | 10,836 | 115 | held |
+| seed 7102 | 5 | 1 s | 4,922 | 69 | held |
+| seed 7103 | 3 | 300 kB | 5,272 | 75 | held |
+| seed 7104, TLS | 1 | 4 s, also unconfirmed, so skips are not judged | 4,831 | 166 | held |
+| seed 7105, TLS | 1 | 4 s | 2,481 | 50 | held |
 | behind nginx | 3 | 64 KiB | 9,930 | 17 | held |
 | behind HAProxy | 1 | 64 KiB | 9,570 | 17 | held |
 
 The last two are the storm of an independent test of the clients, which has such a plant too, and handovers and paused gateways.
-Each storm ran once, for one to two minutes, on busy cores. Kafka clients, hostile relays and power cuts were left out.
+Each storm ran for one to two minutes, on busy cores. Kafka clients, hostile relays and power cuts were left out.
+
+The first port was too kind: a plain holder that let go came straight back with its token, so a record could lack any handover between those.
+A fault that could not be planted showed that. The holder now stays away for a lease, and the table has the five seeds played again. The
+checker catches all 28 faults that were planted in the record of seed 7105.
