@@ -47,6 +47,7 @@ Worst first: 5 losses, 6 wrong answers and 2 security holes, and then the stops 
 - An overrule that comes between the sync of a stop and its showing covers that stop. A broken handshake with a blank receiver group stopped one seed as `Unvouched`.
 - A receiver on an empty folder takes the sender's ages, so its downtime counts towards `keep_seconds`.
 - A call without a bookmark has pruned repeats skipped by their numbers alone. A killed `scree read` can leave half a line in a file.
+- A pipeline whose applying process is frozen keeps its lease. A shared read outlives a lease that is renewed. Heartbeats of `read --json` still wait in the pipe, and only their time tells.
 - A late, slow stream makes each member of a group try the lead. That was not played under attack, and endless handovers are not ruled out.
 - A quiet link that loses 40% can be held on TCP, as at cdcd9d7f. A black hole of 200 bytes carries next to nothing for over a minute.
 - A load of 900,000 messages at a group stalled once on busy cores, and not in four more plays.
@@ -54,7 +55,11 @@ Worst first: 5 losses, 6 wrong answers and 2 security holes, and then the stops 
 What was tried and held is listed for [single ends](../siblings-stream.md), [groups](../siblings-groups.md), [clients](../siblings-clients.md), [Kafka](../siblings-kafka.md) and [the simulator](../siblings-rigs.md).
 Many of those verdicts come from reading alone.
 
-**Still to do:** the paths; elections and trickles on starved cores; a model check of votes without a sync; the rows of the older lists below; the kinder tests in [changed tests](../changed-tests);
+**Checked at 16741101.** Of the 129 scripts for bugs other than the paths', 125 pass, and the other four are listed above. All 55 for earlier bugs pass. The four full-size cases held on seed 9102, and so did
+the six upgrades from cdcd9d7f. Two needed porting. `plain-reader-skips-after-a-rollback` must bear the warning `plain_client_refused` at its restart. The upgrade `restore-3` must run `scree reset-reader`
+when an exclusive reader is refused after a whole group's restore.
+
+**Still to do:** the paths; most leads about the clients; elections and trickles on starved cores; a model check of votes without a sync; the rows of the older lists below; the kinder tests in [changed tests](../changed-tests);
 and the whole [check](../checking-the-promises.md). Nobody else has attacked the second fixes of Kafka's starts, of elections beside a full disk and of 0.4.0's forks, the simulator's finds,
 `Unreadable`, or the pruning beside old backups and mended damage. [What the fixes cost](../cost-of-format-5.md) has its own entry.
 
