@@ -13,3 +13,6 @@ has 24 incarnations, as a single end's anchor has, and among them those whose me
 **Test.** `a_rollback_names_no_more_than_it_gives_up_however_the_lead_has_changed` in `testing/trial/tests/groups/anchors.rs`.
 
 **Cost.** 256 more bytes in each of a leader's statuses.
+
+**A sibling,** found by an independent test of the core. A single sender that had restarted since the backups named the whole stream too, beside a receiver group. Its ancestry lacks its last incarnation,
+so it did not take the receiver's label for its own history. It now does. `a_rollback_beside_a_receiver_group_names_no_more...` failed without that.

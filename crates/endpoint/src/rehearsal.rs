@@ -24,7 +24,9 @@ pub fn rehearse_start(config: &Config, identity: &Identity) -> Result<()> {
 pub fn starts_as_member(config: &Config, identity: &Identity) -> bool {
     let is_growing = || anchor_path(config).and_then(|it| folder::list(&it)).is_ok_and(|files| is_lone_anchor(&files));
     identity.charter.is_group(config.node)
-        && !(is_growing() && open_end(config, identity).is_err_and(|it| is_too_early(&it)))
+        && !(config.node == config.node.end()
+            && is_growing()
+            && open_end(config, identity).is_err_and(|it| is_too_early(&it)))
 }
 
 fn is_too_early(error: &anyhow::Error) -> bool {

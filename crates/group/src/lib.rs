@@ -31,6 +31,7 @@ mod replica;
 mod roster;
 mod store;
 mod stranded;
+mod terms;
 pub mod wire;
 mod witness;
 

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use scree_log::{Record, Tag};
 
 use crate::entry::{Entry, Kind, Point};
+use crate::terms::Terms;
 
 #[derive(Default)]
 pub struct Stranded {
@@ -19,14 +20,23 @@ impl Stranded {
         self.batches.is_empty()
     }
 
-    /// The entry that this log had after that point, if it had the point.
-    pub(crate) fn entry_after(&self, point: Point) -> Option<Entry> {
+    pub(crate) fn add(&mut self, entry: Entry) {
+        match entry.span() {
+            Some(span) => {
+                drop(self.batches.insert((span.first, entry.point.digest), Record { span, body: entry.body }))
+            }
+            None => self.registered.push(entry),
+        }
+    }
+
+    /// The entry that this log had after that point, if it had the point and `terms` have not replaced the entry.
+    pub(crate) fn entry_after(&self, point: Point, terms: &Terms) -> Option<Entry> {
         let follows = |it: &&Entry| point.next(it.kind, it.body.clone()).as_ref() == Some(it);
-        let registered = self.registered.iter().filter(|it| it.point.index == point.index + 1).find(follows);
-        let mut batches = self.batches.range((point.position + 1, Tag::MIN)..=(point.position + 1, Tag::MAX));
-        registered.cloned().or_else(|| {
-            batches.find_map(|(&(_, tag), it)| batch_after(point, it.clone()).filter(|next| next.point.digest == tag))
-        })
+        let registered = self.registered.iter().filter(|it| it.point.index == point.index + 1).filter(follows);
+        let batches = self.batches.range((point.position + 1, Tag::MIN)..=(point.position + 1, Tag::MAX));
+        let batches = batches
+            .filter_map(|(&(_, tag), it)| batch_after(point, it.clone()).filter(|next| next.point.digest == tag));
+        registered.cloned().chain(batches).find(|entry| !terms.replace(entry.point))
     }
 }
 

@@ -10,6 +10,7 @@ use crate::entry::{Kind, Label, Point, Rank};
 use crate::limits::{APPEND_ENTRIES_MAX, DIRECT_BYTES_MAX, NUMBER_MAX, SOFT_STATE_BYTES_MAX, STATE_BYTES_MAX};
 use crate::roster::Roster;
 pub use crate::roster::RosterId;
+pub use crate::terms::Terms;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Message {
@@ -91,6 +92,8 @@ pub enum Body {
         after: Point,
         entries: Vec<Kind>,
     },
+    /// In place of a vote: the author's damaged log has replaced the candidate's end. It is answered like a filling.
+    Replaced(Terms),
 }
 
 /// How far frames have got on the bulk lane.

@@ -39,6 +39,7 @@ fn found(relays: u32, rng: &mut impl Rng) -> (TempDir, Vec<Verified<Charter>>) {
         labels: Default::default(),
         retired_keys: Vec::new(),
         undone_keys: Default::default(),
+        placed_keys: Default::default(),
         topology,
         lineage: Default::default(),
     };
@@ -166,13 +167,30 @@ fn restate_leaves_an_endpoints_key_at_the_address_of_its_machine() {
         issue(other, |offline_ca| replace(offline_ca, NodeId::SENDER, &mut rng));
         issue(other, |offline_ca| offline_ca.roster.member(NodeId::SENDER).unwrap().address = address(&mut rng));
         issue(own, |offline_ca| match has_returned {
-            true => replace(offline_ca, NodeId::SENDER, &mut rng),
+            true => {
+                replace(offline_ca, NodeId::SENDER, &mut rng);
+                let roster = &mut offline_ca.roster;
+                roster.placed_keys.insert(roster.members[&NodeId::SENDER].key.fingerprint());
+            }
             false => offline_ca.roster.member(NodeId::SENDER).unwrap().address = address(&mut rng),
         });
         let expected = sender(if has_returned { own } else { other });
         take_over(own, other);
         assert!(sender(own) == expected);
     }
+}
+
+#[test]
+fn a_new_key_without_an_address_takes_back_no_move_that_the_offline_ca_has_missed() {
+    let (dirs, mut rng) = twins();
+    let [own, other] = dirs.each_ref().map(TempDir::path);
+    let sender = |dir| OfflineCa::open(dir).unwrap().roster.members[&NodeId::SENDER].clone();
+    issue(other, |offline_ca| replace(offline_ca, NodeId::SENDER, &mut rng));
+    issue(other, |offline_ca| offline_ca.roster.member(NodeId::SENDER).unwrap().address = address(&mut rng));
+    issue(own, |offline_ca| replace(offline_ca, NodeId::SENDER, &mut rng));
+    let expected = Member { key: sender(own).key, ..sender(other) };
+    take_over(own, other);
+    assert!(sender(own) == expected);
 }
 
 /// Leaves the files as version 0.4.0 does, without any lineage.

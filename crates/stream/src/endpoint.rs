@@ -1,6 +1,7 @@
 //! What the two ends have in common, for whoever runs them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
@@ -34,6 +35,9 @@ pub trait Endpoint {
     /// `charter` must be of the same node and root, and accept `key`. Nothing on disk depends on either.
     fn reload(&mut self, charter: &Verified<Charter>, key: SecretKey);
     fn report(&self) -> Report;
+
+    /// For how long the mesh has not heard the far end. It holds until the next call.
+    fn set_far_silence(&mut self, _silence: Duration) {}
 }
 
 /// What a [`Seated`](crate::Seated) needs of a sender or a receiver. None of it is of use outside this crate.

@@ -51,6 +51,7 @@ pub use reader::{Horizon, NeedsMark, Question, ReadError, Reader, Seen};
 pub use receipt::{BadReceipt, Receipt, verify_receipt};
 pub use receiver::{Applicant, Appointment, ConfirmError, FencingToken, Receiver};
 pub use recovery::admission::Meeting;
+pub use recovery::overrule::{StopId, Uncovered};
 pub use report::{Report, State, Stop};
 pub use retention::Overreach;
 pub use revision::{Revision, Revisions};

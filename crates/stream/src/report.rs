@@ -7,13 +7,15 @@ use scree_log::Spans;
 use serde::{Deserialize, Serialize};
 
 use crate::Overreach;
-use crate::recovery::overrule::Shown;
+use crate::recovery::overrule::{Shown, StopId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Report {
     pub state: State,
     #[serde(skip)]
     pub stop: Option<Stop>,
+    /// Of a stop that an overrule must name, since it gives up messages or vouches for a folder.
+    pub stop_id: Option<StopId>,
     /// Why it is not running, or else the latest failure of background work.
     pub detail: Option<String>,
     pub stream: Option<String>,
@@ -63,12 +65,21 @@ pub struct Report {
 }
 
 impl Report {
-    /// Adds what is left, for the one stop that does not say so itself.
+    /// Adds the stop's id, and the loss where the stop does not name that itself.
     pub(crate) fn with_loss(mut self, shown: Option<Shown>) -> Report {
-        if let (Some(Stop::Outdated), Some(detail), Some(Shown::Loss(loss))) = (self.stop, &mut self.detail, shown) {
+        let stop = self.stop.filter(|stop| stop.needs_id());
+        let (Some(stop), Some(detail), Some(shown)) = (stop, &mut self.detail, shown) else { return self };
+        let id = shown.id();
+        *detail = match detail.split_once("--overrule") {
+            Some((before, after)) => format!("{before}--overrule --stop {id}{after}"),
+            None => format!("{detail} (stop {id})"),
+        };
+        if let (Stop::Outdated, Shown::Loss(loss)) = (stop, shown) {
             *detail += &format!(", which keeps what the two folders hold up to position {}", loss.kept_through);
+        } else if stop.is_dismissal() {
+            *detail += &format!("; it had stopped before that too, and by that order you would {shown}");
         }
-        self
+        Report { stop_id: Some(id), ..self }
     }
 
     /// Sets the state, from the gravest thing that is true.
@@ -182,6 +193,11 @@ impl Stop {
     /// Whether it says that no disk has some saved messages. Only logs that were read to their ends can prove that.
     pub(crate) fn denies_saved(self) -> bool {
         matches!(self, Stop::Outdated | Stop::Lost { .. })
+    }
+
+    /// Beside any other, what the anchor has is of an earlier stop, and is not being shown.
+    fn needs_id(self) -> bool {
+        !matches!(self, Stop::BothEmpty | Stop::Forked { .. } | Stop::Unreadable { .. })
     }
 
     /// Another machine has this end. Relays cannot tell two holders of one key apart, so this one is to leave the mesh.

@@ -34,6 +34,8 @@ pub struct Checker {
     /// The body of each entry that was ever committed, with its last position. No disaster forgives destroying one.
     accepted: BTreeSet<(u64, Bytes)>,
     leaders: BTreeMap<u64, usize>,
+    /// By the term and the candidate, the machines that have voted for it and have promised that they synced.
+    votes: BTreeMap<(u64, usize), BTreeSet<usize>>,
     /// The lowest term that the promises cover.
     first_term: u64,
     is_recovering: bool,
@@ -49,6 +51,7 @@ impl Default for Checker {
             history: vec![State::default()],
             accepted: BTreeSet::new(),
             leaders: BTreeMap::new(),
+            votes: BTreeMap::new(),
             first_term: 1 << 32,
             is_recovering: true,
             disasters: 0,
@@ -97,6 +100,16 @@ impl Checker {
     pub fn note_disaster(&mut self, next_recovery_epoch: u32) {
         (self.first_term, self.is_recovering) = (u64::from(next_recovery_epoch) << 32, true);
         self.disasters += 1;
+    }
+
+    pub fn note_synced_vote(&mut self, term: u64, candidate: usize, voter: usize) {
+        self.votes.entry((term, candidate)).or_default().insert(voter);
+    }
+
+    /// A machine acts as the leader. Votes without a sync may be forgotten, so they make no majority.
+    pub fn check_elected(&self, term: u64, machine: usize, majority: usize) {
+        let votes = self.votes.get(&(term, machine)).map_or(0, BTreeSet::len);
+        assert!(1 + votes >= majority, "a leader lacks a majority of synced votes");
     }
 
     /// A machine may take batches.

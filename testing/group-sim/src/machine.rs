@@ -74,12 +74,16 @@ impl Machine {
         };
     }
 
-    pub fn note_sent(&mut self, Message { header, body, .. }: &Message) {
+    /// One that stands aside says that it has synced nothing.
+    pub fn is_synced_vote(&self, body: &Body) -> bool {
         let own_bit = self.config.roster.seat_of(&self.config.key).map_or(0, |seat| 1 << seat);
+        matches!(body, Body::Vote { is_pre_vote: false, excused, .. } if excused & own_bit == 0)
+    }
+
+    pub fn note_sent(&mut self, Message { header, body, .. }: &Message) {
         let index = match body {
             Body::Ack(point) => point.index,
-            // One that stands aside says that it has synced nothing.
-            Body::Vote { is_pre_vote: false, excused, .. } if excused & own_bit == 0 => 0,
+            _ if self.is_synced_vote(body) => 0,
             _ => return,
         };
         if (header.term, index) > (self.promise.term, self.promise.index) {

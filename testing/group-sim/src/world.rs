@@ -215,6 +215,14 @@ impl World {
     fn observe(&mut self, from: usize, to: usize, message: &Message) {
         self.machines[from].note_sent(message);
         let (what, covered) = match message.body {
+            Body::Vote { is_granted: true, .. } if self.machines[from].is_synced_vote(&message.body) => {
+                return self.checker.note_synced_vote(message.header.term, to, from);
+            }
+            Body::Vote { is_pre_vote: false, is_granted: true, .. } => ("votes without a sync", 0),
+            Body::Heartbeat { .. } => {
+                let majority = self.machines[from].process.as_ref().map_or(1, |it| it.member.roster().majority());
+                return self.checker.check_elected(message.header.term, from, majority);
+            }
             Body::Snapshot(point) => ("snapshots sent", point.index),
             Body::Reset(_) => ("resets sent", u64::MAX),
             _ => return,

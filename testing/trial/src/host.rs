@@ -8,8 +8,8 @@ use rand::Rng;
 use scree_base::{Instant, NodeId};
 use scree_log::{Disk, SimDisk};
 use scree_stream::{
-    Done, Endpoint, Job, Machine, MeshCall, OpenError, Receiver, Report, Seated, Sender, Settings, Stop, Store, Worker,
-    allow_plain_clients, overrule,
+    Done, Endpoint, Job, Machine, MeshCall, OpenError, Receiver, Report, Seated, Sender, Settings, Stop, StopId, Store,
+    Worker, allow_plain_clients, overrule,
 };
 
 use crate::clients::Asker;
@@ -72,6 +72,8 @@ pub struct Host<E> {
     pub disk_speed: f64,
     /// It prunes all that it may, whatever the other end keeps.
     pub keeps_nothing: bool,
+    /// What its last process reported as it was ended.
+    pub last_stop_id: Option<StopId>,
 }
 
 pub struct Process<E> {
@@ -89,6 +91,8 @@ pub struct Process<E> {
     repeat_at: Instant,
     /// The far end's last status. A mesh endpoint passes on only changes.
     heard: Option<Bytes>,
+    /// When anything last came from the far end, or else its own first step.
+    heard_at: Option<Instant>,
     workers: [(Worker, Stage); 2],
 }
 
@@ -111,6 +115,7 @@ impl<E: Role> Host<E> {
             paused_until: Instant::START,
             disk_speed: 0.8,
             keeps_nothing: false,
+            last_stop_id: None,
         }
     }
 
@@ -138,6 +143,7 @@ impl<E: Role> Host<E> {
             asker,
             repeat_at,
             heard: None,
+            heard_at: None,
             workers,
         });
         Ok(())
@@ -151,8 +157,19 @@ impl<E: Role> Host<E> {
 
     /// What an operator does who knows that no other machine serves clients. It is not started again.
     pub fn overrule(&mut self) -> Result<(), OpenError> {
-        self.allow_plain_clients()?;
-        overrule(Arc::new(self.disk.clone()), Arc::new(self.anchor.clone()))
+        self.allow_plain_clients().and_then(|()| self.overrule_only())
+    }
+
+    /// The same, but it leaves plain clients as they are.
+    pub fn overrule_only(&mut self) -> Result<(), OpenError> {
+        self.kill();
+        self.overrule_stop(self.last_stop_id)
+    }
+
+    pub fn overrule_stop(&mut self, named: Option<StopId>) -> Result<(), OpenError> {
+        self.kill();
+        let order = |named| overrule(Arc::new(self.disk.clone()), Arc::new(self.anchor.clone()), named);
+        if order(named)?.is_err() && named.is_some() { order(None).map(drop) } else { Ok(()) }
     }
 
     pub fn allow_plain_clients(&mut self) -> Result<(), OpenError> {
@@ -170,6 +187,7 @@ impl<E: Role> Host<E> {
 
     /// Like SIGKILL: the page cache survives.
     pub fn kill(&mut self) {
+        self.last_stop_id = self.report().map_or(self.last_stop_id, |report| report.stop_id);
         self.process = None;
         self.disk.crash_after(None);
         self.anchor.crash_after(None);
@@ -208,6 +226,8 @@ impl<E: Role> Host<E> {
 
 impl<E: Endpoint> Process<E> {
     fn take_inputs(&mut self, now: Instant) {
+        self.heard_at.take_if(|_| !self.inbox.is_empty());
+        self.endpoint.set_far_silence(now - *self.heard_at.get_or_insert(now));
         for parcel in std::mem::take(&mut self.inbox) {
             match parcel {
                 Parcel::Item(item) => self.endpoint.handle_item(now, item),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use anyhow::{Context, anyhow};
 use axum::Router;
 use axum::extract::{Path, Request, State};
 use axum::http::StatusCode;
@@ -9,19 +10,24 @@ use axum::http::header::ORIGIN;
 use axum::middleware::map_request;
 use axum::routing::post;
 use scree_base::NodeId;
-use scree_stream::Seated;
+use scree_stream::{Seated, StopId};
 
 use super::Failure;
 use crate::driver::{Driver, Role};
 use crate::member;
+use crate::watch::Watch;
 
-pub fn routes<R: Role, S>(driver: Arc<Driver<R>>) -> Router<S> {
+const NO_LEADER: &str = "this endpoint leads no group";
+
+pub fn routes<R: Role, S>(driver: Arc<Driver<R>>, watch: Arc<Watch<R>>) -> Router<S> {
+    let overrule_shown = async move |driver: State<Arc<Driver<R>>>| overrule(&driver, watch.shown_stop.last());
     Router::new()
         .route("/group/handover", post(hand_over))
         .route("/group/handover/{name}", post(hand_over))
         .route("/group/excuse/{name}", post(excuse))
-        .route("/group/overrule", post(|driver| reinstate::<R>(driver, Seated::overrule)))
-        .route("/group/allow-plain-clients", post(|driver| reinstate::<R>(driver, Seated::allow_plain_clients)))
+        .route("/group/overrule", post(overrule_shown))
+        .route("/group/overrule/{stop}", post(overrule_stop))
+        .route("/group/allow-plain-clients", post(allow_plain_clients))
         .route_layer(map_request(refuse_browsers))
         .with_state(driver)
 }
@@ -36,19 +42,28 @@ async fn excuse<R: Role>(driver: State<Arc<Driver<R>>>, Path(name): Path<NodeId>
     Ok(format!("{name} is excused\n"))
 }
 
-async fn reinstate<R: Role>(
-    driver: State<Arc<Driver<R>>>,
-    order: fn(&mut Seated<R::End>) -> bool,
+fn overrule<R: Role>(driver: &Driver<R>, named: Option<StopId>) -> Result<String, Failure> {
+    reinstate(driver, |seated| Ok(seated.overrule(named)?))
+}
+
+async fn overrule_stop<R: Role>(driver: State<Arc<Driver<R>>>, Path(id): Path<String>) -> Result<String, Failure> {
+    overrule(&driver, Some(id.parse().map_err(|why| (StatusCode::BAD_REQUEST, format!("{why}\n")))?))
+}
+
+async fn allow_plain_clients<R: Role>(driver: State<Arc<Driver<R>>>) -> Result<String, Failure> {
+    reinstate(&driver, |seated| seated.allow_plain_clients().then_some(()).context(NO_LEADER))
+}
+
+fn reinstate<R: Role>(
+    driver: &Driver<R>,
+    order: impl FnOnce(&mut Seated<R::End>) -> anyhow::Result<()>,
 ) -> Result<String, Failure> {
-    if !driver.drive(|role, _| order(&mut role.leadership().seated)) {
-        let leads = driver.inspect(|role, _| role.leadership().seated.term().is_some_and(|term| term > 0));
-        let why = if leads {
-            "the stream has not stopped, so there is nothing to overrule"
-        } else {
-            "this endpoint leads no group"
-        };
-        return Err(conflict(anyhow::anyhow!(why)));
-    }
+    let outcome = driver.drive(|role, _| {
+        let seated = &mut role.leadership().seated;
+        let leads = seated.term().is_some_and(|term| term > 0);
+        order(seated).map_err(|why| if leads { why } else { anyhow!(NO_LEADER) })
+    });
+    outcome.map_err(conflict)?;
     Ok("The leader has the order, which takes effect with the next election. See `scree status`.\n".to_owned())
 }
 

@@ -53,8 +53,8 @@ const INDEX: &str = "\
 
 POST /group/handover[/NAME]  passes the lead to another member
 POST /group/excuse/NAME      lets a group that waits for that member go on without it
-POST /group/overrule, /group/allow-plain-clients   what `scree reinstate --at` sends
-POST /intake/close, /intake/open                   what `scree drain` sends to the sender
+POST /group/overrule[/STOP], /group/allow-plain-clients   what `scree reinstate --at` sends
+POST /intake/close, /intake/open                          what `scree drain` sends to the sender
 ";
 
 pub struct Admin<R> {
@@ -108,7 +108,7 @@ impl<R: Role> Admin<R> {
             .route("/labels", get(Self::labels))
             .route("/exclusions", get(Self::exclusions))
             .route("/evidence/{id}", get(Self::evidence))
-            .merge(group::routes(self.driver.clone()))
+            .merge(group::routes(self.driver.clone(), self.watch.clone()))
             .fallback((StatusCode::NOT_FOUND, INDEX))
             .with_state(Arc::new(self));
         pace::limit(routes.merge(membership::routes(reloader)).merge(offsets::routes(coordinator)))
@@ -116,8 +116,17 @@ impl<R: Role> Admin<R> {
     }
 
     async fn status(State(admin): State<Arc<Self>>, RawQuery(query): RawQuery) -> Json<Status> {
-        let is_fresh = query.unwrap_or_default().split('&').any(|pair| pair.split('=').next() == Some("fresh"));
-        Json(if is_fresh { admin.watch.fresh_status().await } else { admin.watch.status() })
+        let query = query.unwrap_or_default();
+        let has = |key| query.split('&').any(|pair| pair.split('=').next() == Some(key));
+        if has("fresh") {
+            return Json(admin.watch.fresh_status().await);
+        }
+        let status = admin.watch.status();
+        // A command that only looks for the leader shows its answer to nobody.
+        if !has("unshown") {
+            admin.watch.shown_stop.note(&status.report).await;
+        }
+        Json(status)
     }
 
     async fn history(State(admin): State<Arc<Self>>) -> Json<Vec<Second>> {

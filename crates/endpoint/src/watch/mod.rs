@@ -35,7 +35,7 @@ use scree_net::Handle;
 use scree_node::census::{Census, Turnout};
 use scree_node::expiry::unix_s;
 use scree_node::{Config, reload};
-use scree_stream::{Report, State};
+use scree_stream::{Endpoint, Report, State};
 use serde::Serialize;
 use tokio::sync::{broadcast, oneshot, watch};
 use tokio::time::{MissedTickBehavior, timeout};
@@ -63,6 +63,7 @@ use super::lag::Arrivals;
 use super::leadership::Lead;
 use super::papers::Papers;
 use super::peers::{Answer, Peers};
+use super::shown_stop::ShownStop;
 
 /// One point of the history.
 const SAMPLE_GAP: Duration = Duration::from_secs(1);
@@ -74,6 +75,7 @@ const SAMPLE_AGE_MAX: Duration = Duration::from_secs(10);
 const ANSWERS_MAX: usize = 64;
 
 pub struct Watch<R> {
+    pub shown_stop: ShownStop,
     node: NodeId,
     papers: Papers,
     reloader: reload::Handle,
@@ -150,6 +152,7 @@ impl<R: Role> Watch<R> {
         });
         let noted = papers.clone();
         Ok(Arc::new(Watch {
+            shown_stop: ShownStop::open(config)?,
             readers: endpoint.stream.readers.iter().cloned().collect(),
             kafka: endpoint.kafka.clone(),
             reader_lag_s_max: endpoint.stream.reader_lag_seconds,
@@ -186,6 +189,8 @@ impl<R: Role> Watch<R> {
     pub async fn run(self: Arc<Self>, mesh_endpoint: Handle<MeshEndpoint>, clients: Handles) {
         tokio::spawn(self.clone().take_census());
         tokio::spawn(self.clone().answer_far_end());
+        let watch = self.clone();
+        tokio::spawn(async move { watch.shown_stop.keep_file().await });
         if self.node.end() == NodeId::SENDER {
             tokio::spawn(self.clone().count_paths(mesh_endpoint.clone()));
         }
@@ -313,6 +318,8 @@ impl<R: Role> Watch<R> {
         let mut waits = Waits::default();
         self.driver.inspect(|role, _| role.gauge().map(|gauge| gauge.swap_waits(&mut waits)));
         self.note_committed();
+        let silence = survey.as_ref().and_then(|survey| Duration::try_from_secs_f32(survey.silence_s).ok());
+        self.driver.drive(|role, _| role.machine().set_far_silence(silence.unwrap_or(Duration::MAX)));
         let (report, window) = self.read_stream();
         let mut samples = self.samples();
         let is_delivered = survey.as_ref().is_some_and(findings::is_all_delivered);

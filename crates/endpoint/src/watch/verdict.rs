@@ -47,7 +47,10 @@ impl<R: Role> Watch<R> {
             Some(evidence) => evidence,
             None => self.gather_evidence(asked_at + VERDICT_WAIT_MAX).await,
         };
-        self.judge(&last.insert(evidence).heard)
+        let status = self.judge(&last.insert(evidence).heard);
+        drop(last);
+        self.shown_stop.note(&status.report).await;
+        status
     }
 
     pub(super) async fn answer_far_end(self: Arc<Self>) {

@@ -94,7 +94,7 @@ impl Member {
         config.roster.check()?;
         let seat = config.roster.seat_of(&config.key).ok_or(BadRoster::NotSeated(config.roster.serial))?;
         let (seats, is_stored) = (config.roster.seats.len(), recovered.roster.as_ref() == Some(config.roster.signed()));
-        let mending = Mending::new(std::mem::take(&mut recovered.stranded));
+        let stranded = std::mem::take(&mut recovered.stranded);
         let mut replica = Replica::new(seat, seats, recovered, ChaCha20Rng::from_seed(seed));
         if !is_stored {
             replica.writes.push(Step::Roster(config.roster.signed().clone()));
@@ -107,7 +107,7 @@ impl Member {
             seat,
             stream: None,
             election: Election::new(replica.term()),
-            mending,
+            mending: Mending::new(stranded, replica.tail().end()),
             replica,
             peers: vec![Peer::default(); seats],
             reign: None,

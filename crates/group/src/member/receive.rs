@@ -61,6 +61,7 @@ impl Member {
             Body::Ack(_) | Body::Reject { .. } | Body::Diverged | Body::HeartbeatReply { .. } => {
                 self.handle_answer(seat, header, &body);
             }
+            Body::Replaced(terms) => self.handle_replaced(seat, terms),
             Body::Crossing(crossing) => self.handle_crossing(seat, crossing),
             _ => self.handle_order(seat, header.term, &body, blobs)?,
         }

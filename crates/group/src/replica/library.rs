@@ -116,7 +116,7 @@ impl View {
             Body::Status(_) | Body::Roster(_) | Body::Diverged | Body::Reset(_) | Body::Direct | Body::Crossing(_) => {
                 return None;
             }
-            Body::Gap(_) | Body::Filling { .. } => return None,
+            Body::Gap(_) | Body::Filling { .. } | Body::Replaced(_) => return None,
         })
     }
 

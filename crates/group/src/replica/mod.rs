@@ -267,6 +267,16 @@ impl Replica {
         (self.raft.raft_log.committed, self.raft.raft_log.persisted) = (committed, persisted);
     }
 
+    /// Sets aside what follows `index`, none of which is committed. Raft has not ordered that, so a new incarnation begins.
+    pub fn withdraw_after(&mut self, index: u64) {
+        let (committed, persisted) = (self.raft.raft_log.committed, self.raft.raft_log.persisted.min(index));
+        self.cut_after(index, Point::default(), Cut::Doubtful);
+        let tail = std::mem::replace(&mut self.raft.mut_store().tail, Tail::new(Snapshot::default()));
+        self.start_anew(self.term(), tail);
+        (self.raft.raft_log.committed, self.raft.raft_log.persisted) = (committed, persisted);
+        self.begin_incarnation();
+    }
+
     fn start_anew(&mut self, term: u64, tail: Tail) {
         let own = Id::from_number(self.raft.id).expect("it has a seat");
         self.raft = library::start(own.seat, self.raft.store().members.voters.len(), term, tail);

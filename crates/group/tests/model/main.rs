@@ -8,6 +8,7 @@ mod rosters;
 mod search;
 mod sessions;
 mod site;
+mod stalls;
 
 use restores::{FALSE_ALARM, NEEDLESS_LOSS, Restores, SILENT_LOSS};
 use rosters::Rosters;
@@ -15,6 +16,7 @@ use search::{Outcome, search};
 use sessions::{STALE_END, STALE_SESSION, Sessions};
 use site::Fault::{self, Any, Excuse, FarSiteLost, OldDisk, OldSite};
 use site::{LOSS, MISMATCH, Rule, Site, WRONG_WINNER};
+use stalls::Stalls;
 
 /// The faults of the counterexamples below.
 const STORIES: [&[Fault]; 5] = [
@@ -149,8 +151,7 @@ fn if_a_config_goes_back_the_far_end_must_refuse_its_roster_and_its_members_must
     assert_eq!(rosters(rosters::Rule::StaysCurrent, TWO_AT_ONCE), Err(LOSS));
 }
 
-const RESTORES: Restores =
-    Restores { rule: restores::Rule::Whole, terms: 2, entries: 2, mends_beside_dead_tails: false };
+const RESTORES: Restores = Restores { rule: restores::Rule::Whole, terms: 2, entries: 2 };
 
 #[test]
 fn the_best_log_wins_with_all_that_is_intact_and_the_anchors_name_the_rest() {
@@ -166,15 +167,41 @@ fn that_takes_each_rule_of_the_anchors_the_mending_and_the_ranks() {
         (OneLabelIsEnough, SILENT_LOSS),
         (LabelsWhatIsSynced, FALSE_ALARM),
         (KeepsStrandedEntries, NEEDLESS_LOSS),
+        (KeepsDeadTails, NEEDLESS_LOSS),
         (RanksByAnyTerm, NEEDLESS_LOSS),
     ] {
         assert_eq!(search(&Restores { rule, ..RESTORES }), Err(broken));
     }
 }
 
-/// An expected failure (`journal/bugs/rot-is-not-mended-beside-a-dead-tail.md`).
 #[test]
-#[should_panic(expected = "were intact at some member")]
 fn rot_is_mended_beside_a_member_that_has_missed_an_election() {
-    search(&Restores { mends_beside_dead_tails: true, ..RESTORES }).unwrap();
+    search(&Restores { terms: 3, ..RESTORES }).unwrap();
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes"]
+fn so_it_is_in_longer_logs() {
+    search(&Restores { terms: 3, entries: 3, ..RESTORES }).unwrap();
+}
+
+fn stalls(rule: stalls::Rule) -> Outcome<usize> {
+    search(&Stalls { rule, terms: 3, restarts: 1 })
+}
+
+#[test]
+fn votes_without_a_sync_lose_nothing() {
+    stalls(stalls::Rule::Whole).unwrap();
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes"]
+fn nor_do_they_with_two_restarts() {
+    search(&Stalls { rule: stalls::Rule::Whole, terms: 3, restarts: 2 }).unwrap();
+}
+
+#[test]
+fn such_a_vote_must_compare_the_logs_and_make_no_majority() {
+    assert_eq!(stalls(stalls::Rule::ComparesNothing), Err(stalls::LOSS));
+    assert_eq!(stalls(stalls::Rule::CountsLikeAnyOther), Err(stalls::LOSS));
 }

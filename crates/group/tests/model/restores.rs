@@ -17,6 +17,7 @@ pub enum Rule {
     OneLabelIsEnough,
     LabelsWhatIsSynced,
     KeepsStrandedEntries,
+    KeepsDeadTails,
     RanksByAnyTerm,
 }
 
@@ -25,8 +26,6 @@ pub struct Restores {
     pub rule: Rule,
     pub terms: u8,
     pub entries: usize,
-    /// Whether it demands the mending of rot also beside a log with entries that were replaced.
-    pub mends_beside_dead_tails: bool,
 }
 
 type Log = Vec<u8>;
@@ -149,23 +148,35 @@ impl Restores {
 
     /// It needs every vote, and gets each only once it has taken that voter's stranded entries.
     fn judge_cold_election(&self, state: &State, seat: usize) -> Outcome<()> {
-        let mut log = state.members[seat].readable().to_vec();
+        let damaged = state.members.iter().filter(|it| rank(&it.log).0 > rank(it.readable()).0);
+        let best = damaged.filter(|_| self.rule != Rule::KeepsDeadTails).max_by_key(|it| rank(&it.log).0);
+        let is_replaced = |index, term| best.is_some_and(|best| best.replaces(index, term));
+        // Any member may have been a candidate, and have dropped those.
+        let front = |it: &Member| -> Log {
+            let entries = it.readable().iter().copied().enumerate();
+            let is_dead = entries.clone().next_back().is_some_and(|(index, term)| is_replaced(index, term));
+            entries.take_while(|&(index, term)| !(is_dead && is_replaced(index, term))).map(|(_, term)| term).collect()
+        };
+        let mut log = front(&state.members[seat]);
         let givers = || state.members.iter().filter(|_| self.rule != Rule::KeepsStrandedEntries);
-        while let Some(entry) = givers().find_map(|it| it.entry_after(&log).filter(|_| it.readable().len() < log.len()))
-        {
+        while let Some(entry) = givers().find_map(|it| {
+            it.entry_after(&log).filter(|&term| it.readable().len() < log.len() && !is_replaced(log.len(), term))
+        }) {
             log.push(entry);
         }
         let weight = |it: &Member, log: &[u8]| (it.has_idle_term, rank(log));
-        if state.members.iter().any(|voter| weight(voter, voter.readable()) > weight(&state.members[seat], &log)) {
+        if state.members.iter().any(|voter| weight(voter, &front(voter)) > weight(&state.members[seat], &log)) {
             return Ok(());
         }
         let (kept, label) = (shared(&log, &state.committed), state.members.iter().map(|it| it.label).max());
         let named_through = label.filter(|&label| label > rank(&log)).map(|label| label.1);
         let is_intact = |it: &Member| it.entry_after(&log[..kept]) == Some(state.committed[kept]);
-        let has_dead_tail = log.len() > kept && !self.mends_beside_dead_tails;
+        // If all folders with the committing term have gone back, a dead tail can win without any rot.
+        let unrotted = state.members.iter().map(|it| &it.log).max_by_key(|log| rank(log)).expect("there are three");
+        let is_due = self.terms <= 2 || shared(unrotted, &state.committed) > kept;
         if kept < state.accepted && named_through < Some(state.accepted) {
             Err(SILENT_LOSS)
-        } else if kept < state.accepted && state.members.iter().any(is_intact) && !has_dead_tail {
+        } else if kept < state.accepted && state.members.iter().any(is_intact) && is_due {
             Err(NEEDLESS_LOSS)
         } else if kept == state.committed.len() && named_through.is_some() {
             Err(FALSE_ALARM)
@@ -184,6 +195,13 @@ impl State {
 impl Member {
     fn readable(&self) -> &[u8] {
         &self.log[..self.damaged.unwrap_or(self.log.len())]
+    }
+
+    /// It tells only where its terms began after the damage, and the term before that.
+    fn replaces(&self, index: usize, term: u8) -> bool {
+        let (first, last) = (rank(self.readable()).0, rank(&self.log).0);
+        let own = self.log.get(index).copied().unwrap_or(last);
+        term < last && if own > first { term != own } else { term > first }
     }
 
     /// If that is intact.

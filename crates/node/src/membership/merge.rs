@@ -23,9 +23,11 @@ impl Roster {
             );
             let merged = match earlier {
                 _ if is_clash => theirs.clone(),
-                earlier => own.merge(node, earlier.unwrap_or(theirs), theirs, &withdrawn).with_context(|| {
-                    format!("each key of {node} has been withdrawn, here or in the mesh: give it a new one first")
-                })?,
+                earlier => own
+                    .merge(node, earlier.unwrap_or(theirs), theirs, &withdrawn, &self.placed_keys)
+                    .with_context(|| {
+                        format!("each key of {node} has been withdrawn, here or in the mesh: give it a new one first")
+                    })?,
             };
             self.retired_keys.extend(own.keys().chain(theirs.keys()));
             self.members.insert(node, merged);
@@ -56,15 +58,24 @@ impl Roster {
 
 impl Member {
     /// None if no key is left.
-    fn merge(&self, node: NodeId, base: &Member, other: &Member, withdrawn: &BTreeSet<Fingerprint>) -> Option<Member> {
+    fn merge(
+        &self,
+        node: NodeId,
+        base: &Member,
+        other: &Member,
+        withdrawn: &BTreeSet<Fingerprint>,
+        placed: &BTreeSet<Fingerprint>,
+    ) -> Option<Member> {
         let counts = |key: &NodeKey| !withdrawn.contains(&key.fingerprint());
         let sides = if self.key == base.key && other.key != base.key { [other, self] } else { [self, other] };
         let key = sides.iter().map(|side| side.key).find(counts)?;
         // A next key was made on the machine that holds the present one, and goes with it.
         let next_key = sides.iter().filter(|side| side.key == key).filter_map(|side| side.next_key).find(counts);
-        // So do the addresses, where the other side has given an endpoint's seat to another machine.
+        // So do the addresses, where the other side has given an endpoint's seat to another machine. But a key
+        // that this side has enrolled without an address says nothing of where it is.
         let [holder, rest] = if self.key == key { [self, other] } else { [other, self] };
-        let rest = if node.is_relay() || [key, base.key].contains(&rest.key) { rest } else { holder };
+        let stays_in_place = node.is_relay() || self.key == key && !placed.contains(&key.fingerprint());
+        let rest = if stays_in_place || [key, base.key].contains(&rest.key) { rest } else { holder };
         Some(Member {
             key,
             next_key,

@@ -30,6 +30,9 @@ pub struct Roster {
     /// Each was a node's present key, and an `undo` has gone back to before that. They may be enrolled again.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub undone_keys: BTreeSet<Fingerprint>,
+    /// Endpoints' keys that were enrolled with an address. Any other was made wherever its node ran at the time.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub placed_keys: BTreeSet<Fingerprint>,
     #[serde(deserialize_with = "topology_file::Strict::deserialize")]
     pub topology: Topology,
     #[serde(default, skip_serializing_if = "Lineage::is_empty")]
@@ -282,6 +285,7 @@ mod tests {
             labels: Labels::default(),
             retired_keys: Vec::new(),
             undone_keys: Default::default(),
+            placed_keys: Default::default(),
             topology,
             lineage: Lineage::default(),
         }

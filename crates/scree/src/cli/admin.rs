@@ -130,7 +130,7 @@ impl Admins {
         let (sender, outcomes) = mpsc::channel();
         for (index, admin) in self.each()?.into_iter().enumerate() {
             let (sender, address) = (sender.clone(), admin.address.to_string());
-            let ask = move || drop(sender.send((index, address, admin.ask("/status", ANSWER_WAIT_MAX))));
+            let ask = move || drop(sender.send((index, address, admin.ask("/status?unshown", ANSWER_WAIT_MAX))));
             thread::Builder::new().spawn(ask)?;
         }
         drop(sender);

@@ -184,6 +184,8 @@ impl Change {
                 let member = roster.member(endpoint)?;
                 member.peer_address = peer_address.or(member.peer_address);
                 member.address = address.unwrap_or(member.address);
+                let placed = address.map(|_| member.key.fingerprint());
+                roster.placed_keys.extend(placed);
             }
             Change::Renew { days } => roster.expires_unix_s = expiry::in_days(days).as_secs(),
             Change::Undo { to, restore_keys } => offline_ca.undo(to, restore_keys)?,

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Gid, Uid, geteuid};
 use rustix::thread::{set_thread_gid, set_thread_uid};
 use scree_node::{Config, issue_notes};
+use scree_stream::{StopId, Uncovered};
 
 use super::admin::Admins;
 use super::group;
@@ -26,6 +27,10 @@ pub struct Reinstate {
     /// a part of the stream. What was in that part is given up, and its positions go to other messages
     #[arg(long, group = "order")]
     overrule: bool,
+    /// The stop to overrule, by the id that `scree status` gives it at either end. The order is refused if the endpoint
+    /// has since stopped for something else [default: the stop that this endpoint's status has last shown]
+    #[arg(long, value_name = "ID")]
+    stop: Option<StopId>,
     // It gains service for clients that keep only numbers. It is off because such a client can then be given a wrong
     // answer. Turn it on once nothing is left that could mislead one. See journal/admission.md.
     /// At a sender, take calls without a bookmark: the machine that it replaces can never run again. At a receiver,
@@ -36,14 +41,19 @@ pub struct Reinstate {
 
 impl Reinstate {
     pub fn run(self) -> Result<()> {
+        ensure!(self.overrule || self.stop.is_none(), "--stop goes only with --overrule");
         self.config.as_ref().map_or_else(|| self.tell_group(), |config| self.tell_lone_end(config))
     }
 
     /// Each order ends the leader's term, so two could not go to the same one.
     fn tell_group(&self) -> Result<()> {
         ensure!(self.overrule != self.allow_plain_clients, "give a group one order at a time");
-        let path = if self.overrule { "/group/overrule" } else { "/group/allow-plain-clients" };
-        group::order_next_leader(&self.admins, path, |status| self.overrule || !status.refuses_plain_clients)
+        let path = match self.stop {
+            Some(id) => format!("/group/overrule/{id}"),
+            None if self.overrule => "/group/overrule".to_owned(),
+            None => "/group/allow-plain-clients".to_owned(),
+        };
+        group::order_next_leader(&self.admins, &path, |status| self.overrule || !status.refuses_plain_clients)
     }
 
     fn tell_lone_end(&self, config: &Path) -> Result<()> {
@@ -65,8 +75,18 @@ impl Reinstate {
         let (disk, node) = (scree_endpoint::lock_data(data)?, config.node);
         let anchor = scree_endpoint::lock_used_anchor(&config, &disk)?;
         if self.overrule {
-            scree_stream::overrule(disk.clone(), anchor.clone())?;
+            let named = self.stop.or_else(|| scree_endpoint::last_shown_stop(&config));
+            let covered = match scree_stream::overrule(disk.clone(), anchor.clone(), named)? {
+                Err(other) if self.stop.is_some() => return Err(other.into()),
+                Err(Uncovered::OtherStop(_)) => scree_stream::overrule(disk.clone(), anchor.clone(), None)?,
+                covered => covered,
+            };
             outln!("At its next start this {node} takes the stream, and shuts out any other.")?;
+            match covered {
+                Ok(Some(shown)) => outln!("For stop {}, you {shown}.", shown.id())?,
+                Ok(None) => {}
+                Err(unnamed) => outln!("But {unnamed}.")?,
+            }
         }
         if self.allow_plain_clients {
             scree_stream::allow_plain_clients(node.end(), disk, anchor)?;

@@ -19,6 +19,8 @@ use crate::wire::Kind;
 type Confirmations = BTreeMap<String, u64>;
 
 const HELD_BY: char = '\0';
+/// The sender keeps the holders of so many names that the receiver no longer lists, which shows if one comes back.
+const UNLISTED_MAX: usize = 1024;
 
 /// One session's, at the receiver.
 #[derive(Default)]
@@ -112,7 +114,10 @@ impl Backfiller {
         if recall.shared.as_ref().is_some_and(|last| shared.clone().eq(last.iter().copied())) {
             return;
         }
-        let (shared, mut copy) = (Vec::from_iter(shared), Confirmations::new());
+        let is_listed = |name: &str| self.retention.confirmations.contains_key(name);
+        let is_unlisted = |entry: &&String| entry.rsplit_once(HELD_BY).is_some_and(|(name, _)| !is_listed(name));
+        let unlisted = recall.far.iter().flat_map(BTreeMap::keys).filter(is_unlisted).take(UNLISTED_MAX);
+        let (shared, mut copy) = (Vec::from_iter(shared), Confirmations::from_iter(unlisted.map(|it| (it.clone(), 0))));
         for (name, &(position, holder)) in self.retention.confirmations.keys().zip(&shared) {
             copy.extend((position > 0).then(|| (name.clone(), position)));
             copy.extend(holder.max(recall.holder_of(name)).map(|token| (format!("{name}{HELD_BY}{token}"), 0)));

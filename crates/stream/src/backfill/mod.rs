@@ -60,6 +60,8 @@ pub struct Backfiller {
     bypass: Bypass,
     /// For the next tending.
     far_ages: Option<Vec<Age>>,
+    /// At the sender.
+    pub is_receiver_silent: bool,
     inventory: Inventory,
     /// How far the inventory is to be searched for holes. It knows nothing of what was saved after its job began.
     surveyed_through: u64,
@@ -145,6 +147,7 @@ impl Backfiller {
             is_cramped: false,
             bypass: Bypass::default(),
             far_ages: None,
+            is_receiver_silent: false,
             surveyed_through: 0,
             holes,
             unreadable: Spans::default(),
@@ -612,6 +615,7 @@ impl Backfiller {
             consent,
             is_filling,
             far_ages,
+            is_receiver_silent: self.is_receiver_silent,
             lends_room,
             denied: denied.unwrap_or_default(),
         };

@@ -1,6 +1,7 @@
 //! What the receiver's anchor, or its group, remembers of each named reader (`journal/durable-confirmations.md`).
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -46,6 +47,19 @@ impl ReaderRecords {
         ReaderRecords::deserialize_reader(&mut reader.chain(&[0; 5][..]))
     }
 
+    /// The names that are kept beside `listed`, since one may be left out by mistake. Those that have confirmed the
+    /// least go once a group's note would not hold them all.
+    fn unlisted(&self, listed: &[String]) -> impl Iterator<Item = &String> {
+        let (mut bytes, listed) = (ReaderRecords::bytes_max(listed), BTreeSet::from_iter(listed));
+        let is_kept = |(name, record): &(&String, &Record)| !listed.contains(name) && **record != Record::default();
+        let mut others = Vec::from_iter(self.names.iter().filter(is_kept));
+        others.sort_by_key(|(_, record)| Reverse(record.confirmed));
+        others.into_iter().map(|(name, _)| name).take_while(move |name| {
+            bytes += ReaderRecords::bytes_max(std::slice::from_ref(name)) - ReaderRecords::bytes_max(&[]);
+            bytes < scree_group::NOTE_BYTES_MAX
+        })
+    }
+
     fn get(&self, name: &str) -> Record {
         self.names.get(name).copied().unwrap_or_default()
     }
@@ -72,7 +86,8 @@ pub struct Progress {
 
 impl Progress {
     pub fn new(stored: ReaderRecords, names: &[String]) -> Progress {
-        let names = names.iter().map(|name| (name.clone(), stored.get(name))).collect();
+        let unlisted = stored.unlisted(names);
+        let names = names.iter().chain(unlisted).map(|name| (name.clone(), stored.get(name))).collect();
         let synced = ReaderRecords { names, ..stored };
         Progress {
             latest: synced.clone(),

@@ -127,11 +127,19 @@ impl Receiver {
         if std::mem::replace(&mut self.readers.has_recalled, true) {
             return;
         }
+        let fence = FencingToken { count: 0, ..self.last_token() };
         if self.progress.began_behind(|name| self.backfiller.senders_confirmation_and_holder(name)) {
-            self.progress.note_forgotten(head, FencingToken { count: 0, ..self.last_token() });
+            self.progress.note_forgotten(head, fence);
         }
         for (name, &confirmed) in &self.backfiller.retention.confirmations {
-            self.progress.change(name, |record| record.confirmed = confirmed.max(record.confirmed));
+            let (_, holder) = self.backfiller.senders_confirmation_and_holder(name);
+            self.progress.change(name, |record| {
+                record.confirmed = confirmed.max(record.confirmed);
+                // Its record was lost while the name was not listed.
+                if holder.is_some() && record.holder.is_none() {
+                    (record.forgotten_through, record.holder) = (head, Some(fence));
+                }
+            });
         }
     }
 

@@ -102,6 +102,8 @@ pub struct ColdTail {
     pub end: Tip,
     /// How far the members' anchors show it to have been accepted.
     pub committed: Tip,
+    /// The last that they have seen. It tells one restore of a backup from the next.
+    pub epoch: u64,
 }
 
 /// The log that a session would go on from.
@@ -181,7 +183,8 @@ impl Meeting {
             Stop::TooOld { .. } | Stop::OtherStream => return Some(Shown::Pairing(self.pairing)),
             Stop::Fenced | Stop::Displaced | Stop::OtherAnchor | Stop::BothEmpty | Stop::Forked { .. } => return None,
         };
-        let generation = self.sender.lineage.anchor.max(self.receiver.lineage.anchor);
+        let labelled = Generation { epoch: self.cold_tail.map_or(0, |tail| tail.epoch), turn: 0 };
+        let generation = self.sender.lineage.anchor.max(self.receiver.lineage.anchor).max(labelled);
         Some(Shown::Loss(Loss { generation, kept_through, release }))
     }
 
@@ -223,8 +226,10 @@ impl Meeting {
         let sent = Some(self.accepted).filter(|_| self.has_receiver_forgotten() || may_hide);
         let outputs = [self.sender.output, self.receiver.output];
         let is_ancestor = |it: &Tip| it.writer_epoch.is_some() && it.writer_epoch == self.receiver.output.writer_epoch;
-        let is_one_history =
-            !self.has_sender_forgotten() && !self.has_receiver_forgotten() || self.ancestry.iter().any(is_ancestor);
+        // The ancestry lacks the last incarnation. A cold group's log may end in another history than its labels.
+        let is_one_history = !self.has_sender_forgotten() && !self.has_receiver_forgotten()
+            || self.ancestry.iter().any(is_ancestor)
+            || self.cold_tail.is_none() && is_ancestor(&self.accepted);
         let own =
             [self.sender.output].into_iter().chain(sent).filter_map(|tip| log.first_unproven(tip, &self.ancestry));
         // Each later history has what was once saved, unless an anchor remembers a rollback or is another stream's.

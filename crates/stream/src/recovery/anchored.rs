@@ -82,8 +82,8 @@ pub struct AnchorState {
     pub accepted: Tip,
     /// The data folder has had sessions of which this anchor knows nothing, or has taken a checkpoint from such.
     pub has_missed_sessions: bool,
-    /// Stored, and without meaning.
-    pub reserved: Generation,
+    /// Stands for the last label that has shown a group's log to be old. Stops and orders have come since.
+    pub reminded_by: [u8; 12],
     pub overrule: Overrule,
     /// The receiver's counts. The sender's stands in for it if that anchor is lost.
     pub reused: Option<Reused>,

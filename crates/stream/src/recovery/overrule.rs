@@ -1,7 +1,11 @@
-//! An operator's order covers only what a stop has shown, and lasts until the ends next agree.
+//! An operator's order covers only the stop that it names, and lasts until the ends next agree.
+
+use std::fmt;
+use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::encode;
+use serde::{Serialize, Serializer};
 
 use super::lineage::Generation;
 use crate::{Digest, Mark, StreamId};
@@ -28,6 +32,24 @@ pub enum Overrule {
 pub enum Shown {
     Loss(Loss),
     Pairing(Pairing),
+}
+
+/// By which an order names what it accepts. Both ends have the same for one stop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StopId(u32);
+
+/// An order has left the last stop as it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Uncovered {
+    #[error("the stream has not stopped, so there is nothing to overrule")]
+    NotStopped,
+    #[error("this end has no stop {0} to overrule; see its `scree status`")]
+    OtherStop(StopId),
+    #[error(
+        "no status here has shown the last stop, so the order does not cover that; add `--stop {id}` to {0}",
+        id = .0.id()
+    )]
+    Unnamed(Shown),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -64,6 +86,50 @@ pub struct Order {
     pub pairing: Pairing,
 }
 
+impl Shown {
+    pub fn id(self) -> StopId {
+        let [a, b, c, d, ..] = Digest::of(&encode(&self)).0;
+        StopId(u32::from_le_bytes([a, b, c, d]))
+    }
+}
+
+/// What an order for it does.
+impl fmt::Display for Shown {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Shown::Loss(Loss { kept_through, release, .. }) = self else {
+            return write!(formatter, "vouch that the two ends' folders belong together");
+        };
+        let what = match release {
+            Release::Nothing => "no message",
+            Release::Unseen => "whatever may have come",
+            Release::Accepted => "the accepted messages",
+            Release::Saved => "the saved messages",
+        };
+        write!(formatter, "give up {what} after position {kept_through} that neither end holds")
+    }
+}
+
+impl fmt::Display for StopId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:08x}", self.0)
+    }
+}
+
+impl FromStr for StopId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<StopId, Self::Err> {
+        let id = u32::from_str_radix(text, 16).ok().filter(|_| text.len() == 8);
+        id.map(StopId).ok_or("a stop's id is eight hexadecimal digits, as `scree status` shows it")
+    }
+}
+
+impl Serialize for StopId {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
 impl Pairing {
     /// By the stream that each end speaks for, and the mark that its folder has saved. Only the older one is in doubt.
     pub fn of(streams: [Option<StreamId>; 2], marks: [Option<Mark>; 2]) -> Pairing {
@@ -81,17 +147,28 @@ impl Overrule {
         }
     }
 
-    pub fn give(&mut self) {
+    /// The anchor has each stop before anybody is told of it, so only its id proves that an operator has seen it.
+    pub fn give(&mut self, named: Option<StopId>) {
         let (mut loss, mut pairing) = match *self {
             Overrule::Given { loss, pairing, .. } => (loss, pairing),
             _ => (None, Pairing::default()),
         };
-        match self.shown() {
+        match self.shown().filter(|shown| Some(shown.id()) == named) {
             Some(Shown::Loss(shown)) => loss = Some(shown),
             Some(Shown::Pairing(shown)) => pairing = shown,
             None => {}
         }
         *self = Overrule::Given { loss, pairing, shown: self.shown() };
+    }
+
+    /// What an order with that id would accept. One without an id still takes the end for its machine.
+    pub fn covered_by(self, named: Option<StopId>) -> Result<Option<Shown>, Uncovered> {
+        match (self.shown(), named) {
+            (shown, Some(id)) if shown.map(Shown::id) != named => Err(Uncovered::OtherStop(id)),
+            (Some(Shown::Loss(Loss { release: Release::Nothing, .. })), _) => Ok(None),
+            (Some(shown), None) => Err(Uncovered::Unnamed(shown)),
+            (shown, _) => Ok(shown),
+        }
     }
 
     pub fn is_given(self) -> bool {

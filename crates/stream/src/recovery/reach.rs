@@ -1,12 +1,13 @@
 //! What the members' anchors tell a group whose data folders may all have gone back (`journal/members-anchors.md`).
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use scree_base::Verified;
+use scree_base::{Verified, encode};
 use scree_group::{Introduction, Label, Rank, Roster};
 
-use super::admission::{Ancestry, Tip};
-use super::anchored::{Holder, KeyId};
-use crate::StreamId;
+use super::admission::{Ancestry, Reused, Tip};
+use super::anchored::{AnchorState, Bookmarks, Holder, KeyId};
+use super::overrule::Overrule;
+use crate::{Digest, StreamId};
 
 /// How far a group had got at a commit marker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,6 +23,9 @@ pub struct GroupReach {
     pub ancestry: Ancestry,
     pub is_drained: bool,
     pub seating: Seating,
+    /// What clients must show.
+    pub reused: Option<Reused>,
+    pub bookmarks: Bookmarks,
 }
 
 /// Stands for a roster.
@@ -60,6 +64,20 @@ impl GroupReach {
         label
     }
 
+    /// Gives the state in a log that has gone back what a lone end's anchor would have kept.
+    pub fn remind(self, state: &mut AnchorState) {
+        let id = *Digest::of(&encode(&self)).0.first_chunk().expect("a digest is longer");
+        state.has_missed_sessions = true;
+        if std::mem::replace(&mut state.reminded_by, id) == id {
+            return;
+        }
+        // Orders from before that label have had their effect.
+        (state.overrule, state.reused) = (Overrule::None, self.reused.or(state.reused));
+        if self.bookmarks != Bookmarks::Optional || state.bookmarks == Bookmarks::Waived {
+            state.bookmarks = self.bookmarks;
+        }
+    }
+
     pub fn of_label(label: &Label) -> Option<GroupReach> {
         GroupReach::deserialize(&mut &label[..]).ok()
     }
@@ -84,5 +102,17 @@ impl Recollection {
     /// The position at which the group's part of the stream has ended, unless the far end remembers a later epoch.
     pub fn end(self, far_epoch: u64) -> Option<u64> {
         (self.is_complete && self.furthest.epoch >= far_epoch).then_some(self.furthest.tip.position)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A byte of 1 makes each option `Some`.
+    #[test]
+    fn the_fullest_reach_fits_a_label() {
+        let reach = GroupReach::deserialize_reader(&mut std::io::repeat(1)).unwrap();
+        assert_eq!(GroupReach::of_label(&reach.label()), Some(reach));
     }
 }

@@ -192,6 +192,8 @@ impl Applied {
             tip: if self.notes.anchor.output.position > tip.position { self.notes.anchor.output } else { tip },
             ancestry: std::array::from_fn(|_| tips.next().unwrap_or_default()),
             is_drained: self.notes.drain.is_some_and(|drain| drain.is_drained),
+            reused: self.notes.anchor.reused,
+            bookmarks: self.notes.anchor.bookmarks,
         })
     }
 

@@ -12,6 +12,7 @@ mod reign;
 mod replica;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use scree_base::{Charter, Instant, SecretKey, Verified};
@@ -22,7 +23,7 @@ use self::replica::Replica;
 use crate::endpoint::Machine;
 use crate::identity::Identity;
 use crate::recovery::anchored::AnchorState;
-use crate::{Done, Endpoint, Job, MeshCall, OpenError, Report, Settings, Store, Worker};
+use crate::{Done, Endpoint, Job, MeshCall, OpenError, Report, Settings, StopId, Store, Uncovered, Worker};
 
 /// Drive it as an [`Endpoint`], and drain [`Seated::poll_transmit`] after all else. Clients talk to [`Seated::leader_mut`].
 pub struct Seated<E>(Place<E>);
@@ -96,10 +97,16 @@ impl<E: Machine> Seated<E> {
         replica.reign().is_some_and(|reign| reign.term == term && read.is_some() && read <= reign.confirmed)
     }
 
-    /// What [`overrule`](crate::overrule) is to a lone end. Says whether this member leads a group that has stopped,
-    /// and so has taken the order. It hands over once that is committed.
-    pub fn overrule(&mut self) -> bool {
-        self.leader().is_some_and(E::is_stopped) && self.order(|anchor| anchor.overrule.give())
+    /// What [`overrule`](crate::overrule) is to a lone end. Only the leader of a group that has stopped takes the
+    /// order, and only one that covers its stop. It hands over once that is committed.
+    pub fn overrule(&mut self, named: Option<StopId>) -> Result<(), Uncovered> {
+        let reign = self.replica_mut().and_then(Replica::reign_mut).filter(|it| it.may_answer());
+        let machine = reign.map(|it| &mut it.machine).filter(|it| it.is_stopped()).ok_or(Uncovered::NotStopped)?;
+        if named.or(machine.report().stop_id).is_some() {
+            machine.shared().anchoring.state.overrule.covered_by(named)?;
+        }
+        self.order(|anchor| anchor.overrule.give(named));
+        Ok(())
     }
 
     /// The same for [`allow_plain_clients`](crate::allow_plain_clients).
@@ -195,6 +202,10 @@ impl<E: Machine> Endpoint for Seated<E> {
 
     fn reload(&mut self, charter: &Verified<Charter>, key: SecretKey) {
         self.endpoint_mut().reload(charter, key);
+    }
+
+    fn set_far_silence(&mut self, silence: Duration) {
+        self.endpoint_mut().set_far_silence(silence);
     }
 
     fn report(&self) -> Report {

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -24,6 +25,7 @@ use crate::limits::{CHORE_PATIENCE, GROUP_SLACK_BYTES, group_log_bytes_max};
 use crate::outbox::Outbox;
 use crate::recovery::reach::{GroupReach, Recollection, Seating};
 use crate::recovery::tenure::Tenure;
+use crate::store::retire_if_left_over;
 use crate::wire::Ballot;
 use crate::{DRAINED, Done, Endpoint, Job, MeshCall, OpenError, Receipt, Report, Settings, State, Store, Worker};
 
@@ -64,6 +66,7 @@ struct SoftState {
     term: u64,
     saved_position: u64,
     lacks_headroom: bool,
+    is_receiver_silent: bool,
     farewell: Option<Farewell>,
     anchored: Option<GroupReach>,
 }
@@ -88,6 +91,9 @@ impl<E: Machine> Replica<E> {
     ) -> Result<(Replica<E>, Store), OpenError> {
         let mut rng = ChaCha20Rng::from_seed(seed);
         let was_drained = disk.list_unsealed()?.iter().any(|name| name == DRAINED);
+        if roster.seat_of(&identity.key.public().signing) > Some(0) {
+            anchor.iter().try_for_each(|anchor| retire_if_left_over(&*disk, &**anchor))?;
+        }
         let (store, recovered, backfiller) =
             Store::open_member(E::END, disk, anchor, &settings, rng.random(), |lone| {
                 encode(&Notes::of(lone, &roster))
@@ -288,6 +294,7 @@ impl<E: Machine> Replica<E> {
         let state = SoftState {
             term,
             saved_position,
+            is_receiver_silent: self.backfiller().is_receiver_silent,
             lacks_headroom: self.headroom.is_lacking,
             farewell: self.farewell.clone(),
             anchored: self.anchored,
@@ -313,7 +320,16 @@ impl<E: Machine> Replica<E> {
         self.member.set_fitness(of_upkeep.min(self.fitness));
     }
 
+    /// A follower's ages count once it leads.
+    fn follow_silence(&mut self) {
+        if let Some(Role::Follower(backfiller)) = &mut self.role {
+            let leaders = self.member.leader().and_then(|it| decode::<SoftState>(self.member.soft_state(it)).ok());
+            backfiller.is_receiver_silent = E::END == NodeId::SENDER && leaders.is_none_or(|it| it.is_receiver_silent);
+        }
+    }
+
     fn tick(&mut self, now: Instant) {
+        self.follow_silence();
         self.review_fitness();
         self.review_headroom(now);
         self.renew_soft_state();
@@ -454,6 +470,10 @@ impl<E: Machine> Endpoint for Replica<E> {
     fn reload(&mut self, charter: &Verified<Charter>, key: SecretKey) {
         self.reign_mut().into_iter().for_each(|reign| reign.machine.reload(charter, key.clone()));
         self.identity.reload(charter, key);
+    }
+
+    fn set_far_silence(&mut self, silence: Duration) {
+        self.reign_mut().into_iter().for_each(|reign| reign.machine.set_far_silence(silence));
     }
 
     fn report(&self) -> Report {

@@ -338,6 +338,7 @@ impl Sender {
         let cold_tail = self.tenure.as_ref().filter(|it| it.is_cold()).map(|tenure| ColdTail {
             end: self.backlog.tip(self.backlog.synced_position()),
             committed: tenure.recollection.filter(|it| !it.is_log_old).map(|it| it.furthest.tip).unwrap_or_default(),
+            epoch: tenure.lost_reach().map_or(0, |reach| reach.epoch),
         });
         let marks = [self.backlog.saved().map(|saved| saved.mark), far.mark()];
         let pairing = Pairing::of([self.speaker().stream, speaker.stream], marks);

@@ -59,6 +59,11 @@ impl Ages {
         self.timeline.stamps.iter_mut().for_each(|stamp| stamp.position = stamp.position.min(position));
     }
 
+    /// Leaves out the time since the last advance.
+    pub fn pause(&mut self) {
+        self.counted_until = None;
+    }
+
     /// `keep` is the age that is to be told most finely.
     pub fn advance(&mut self, now: Instant, saved: u64, keep: Duration) {
         let since = self.counted_until.replace(now).unwrap_or(now);

@@ -14,7 +14,7 @@ use crate::job::Term;
 use crate::recovery::admission::Tip;
 use crate::recovery::anchored::AnchorState;
 use crate::recovery::lineage::{Generation, Lineage};
-use crate::recovery::overrule::Overrule;
+use crate::recovery::overrule::{Overrule, Shown, StopId, Uncovered};
 use crate::wire::Ballot;
 
 pub struct Anchor {
@@ -156,13 +156,17 @@ impl Anchor {
         self.is_overruled() && (self.is_foreign || self.state.is_some_and(|state| state.has_missed_sessions))
     }
 
-    /// It covers what this machine has last stopped for in the data folder's stream.
-    pub fn overrule(&mut self, has_lost_note: bool) -> io::Result<()> {
-        self.state.iter_mut().for_each(|state| state.overrule.give());
+    /// Only what this machine has last stopped for in the data folder's stream can be named.
+    pub fn covered_by(&self, named: Option<StopId>) -> Result<Option<Shown>, Uncovered> {
+        self.state.unwrap_or_default().overrule.covered_by(named)
+    }
+
+    pub fn overrule(&mut self, named: Option<StopId>, has_lost_note: bool) -> io::Result<()> {
+        self.state.iter_mut().for_each(|state| state.overrule.give(named));
         self.keep_guest()?;
         let state = self.kept_state.get().map(|it| it.0).unwrap_or_default();
         let mut overrule = if self.is_foreign { state.overrule.without_loss() } else { state.overrule };
-        overrule.give();
+        overrule.give(named);
         let has_missed_sessions = state.has_missed_sessions || has_lost_note;
         self.kept_state.update(Padded(AnchorState { overrule, has_missed_sessions, ..state })).map_err(of_anchor)
     }
@@ -277,7 +281,7 @@ mod tests {
             kept_through: 1,
             release: Release::Saved,
         }));
-        state.overrule.give();
+        state.overrule.give(state.overrule.shown().map(Shown::id));
         assert_eq!(borsh::to_vec(&Padded(state)).unwrap().len(), Padded::BYTES);
     }
 }

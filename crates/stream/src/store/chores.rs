@@ -179,6 +179,9 @@ impl Chores {
         // The next start needs all that follows the checkpoint.
         let needless = store.checkpoint_position();
         let keep_age = self.limits.keep_age().unwrap_or_default();
+        if tend.is_receiver_silent {
+            self.ages.pause();
+        }
         self.ages.advance(tend.now, needless, keep_age);
         tend.far_ages.iter().for_each(|far| self.ages.merge(far, &self.log.held(), needless, keep_age));
         let Retention { watermarks, confirmations, .. } = &tend.retention;

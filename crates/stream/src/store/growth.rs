@@ -52,6 +52,16 @@ pub fn grow_if_lone(
     anchor.iter().try_for_each(|anchor| retire(&**anchor).map_err(|error| OpenError::Disk(of_anchor(error))))
 }
 
+/// For any seat but the first, which the lone end takes. Beside an empty folder, a lone end's anchor is then that of a
+/// machine which was replaced. Its ring stays, since it may have messages that the successor never saw.
+pub fn retire_if_left_over(disk: &dyn Disk, anchor: &dyn Disk) -> Result<(), OpenError> {
+    let (files, anchored) = (disk.list_unsealed()?, anchor.list().unwrap_or_default());
+    if is_lone_anchor(&anchored) && !has_register(&files, REPLACED[0]) && !has_register(&files, "snapshot") {
+        anchor.create(RETIRED).and_then(|_| anchor.sync()).map_err(of_anchor)?;
+    }
+    Ok(())
+}
+
 /// Whether these are the files of an anchor that has served a lone end, which has yet to become a member.
 pub fn is_lone_anchor(names: &[String]) -> bool {
     ["anchor", "session"].iter().any(|register| has_register(names, register))
@@ -126,6 +136,8 @@ fn reach(lone: &Recovered, mut end: Checkpoint, batches: &[Batch], rank: Rank) -
     let ancestry = Outline { writer_epochs: end.counts.writer_epochs.clone(), shared_through: head, head }.ancestry();
     let epoch = lone.term.ballot.map_or(0, |ballot| ballot.epoch);
     GroupReach {
+        reused: lone.anchor.reused,
+        bookmarks: lone.anchor.bookmarks,
         stream: end.stream,
         rank,
         epoch,

@@ -171,3 +171,21 @@ fn a_crash_while_a_dead_tail_is_replaced_does_not_give_it_the_new_term() {
         });
     }
 }
+
+/// Its grant is the quickest, and it is forgotten in a power cut.
+#[test]
+fn a_vote_without_a_sync_makes_no_majority() {
+    tell(|world, [leader, stalled, other]| {
+        world.machines[stalled].disk_hangs_until = u64::MAX;
+        let accepted = commit(world, &[leader, other]);
+        world.run(4000);
+        world.machines[leader].sync_time = 50;
+        world.member(leader).hand_over(None).unwrap();
+        assert!(elects(world, &[other]));
+        assert!(world.checker.tally["votes without a sync"] > 0);
+        world.cut_power(stalled);
+        (world.machines[stalled].disk_hangs_until, world.machines[leader].sync_time) = (0, 1);
+        world.start(stalled);
+        ends_with(world, accepted);
+    });
+}

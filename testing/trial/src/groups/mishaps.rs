@@ -10,7 +10,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use scree_base::NodeId;
 use scree_log::{Disk, SimDisk, Spans};
-use scree_stream::{Machine, Receiver, Sender, Settings, State, Stop};
+use scree_stream::{Machine, Receiver, Sender, Settings, Stop};
 
 use super::lasting::{self, Pick};
 use super::{End, World, read_again};
@@ -43,8 +43,6 @@ struct Round<'a> {
     has_read_errors: bool,
     /// Unsaved messages could otherwise end up only in a folder that the operator is going to take away.
     parts_ends_for_wrong_receiver: bool,
-    /// Since all was last well. An overrule would then not be needless. A stop is synced before it shows.
-    may_have_stopped: bool,
 }
 
 pub fn play(seed: u64, seats: [usize; 2]) -> Result<Tally, Violation> {
@@ -81,7 +79,6 @@ pub fn play(seed: u64, seats: [usize; 2]) -> Result<Tally, Violation> {
             has_wrong_folders,
             has_read_errors: has_wrong_folders == [false; 2] || dice.random_bool(0.3),
             parts_ends_for_wrong_receiver: has_unsaved && world.may_prune() && !is_reckless,
-            may_have_stopped: false,
         };
         // What a wrong folder accepted would go with it.
         (world.load, world.are_producers_away) = (0.05, has_wrong_folders != [false; 2] && !is_reckless);
@@ -177,12 +174,10 @@ impl Round<'_> {
             restart_one(world, RECEIVERS);
         }
         world.step()?;
-        self.may_have_stopped &= !world.is_healthy();
         for report in world.reports().flatten() {
-            self.may_have_stopped |= report.stop.is_some() || report.state == State::CatchingUp && report.sessions > 0;
             let is_quiet =
                 report.rolled_back.is_empty() && (report.unsaved_lost.is_empty() || world.tally.get(LOST_SITES) > 0);
-            require!(is_quiet, "given up", "though no overrule followed a stop: {report:?}");
+            require!(is_quiet, "given up", "though no overrule named a stop: {report:?}");
             require!(report.lost.is_empty() || may_miss_a_folder, "false alarm", "{report:?}");
         }
         let named =
@@ -204,7 +199,7 @@ impl Round<'_> {
             0..2 => return Some(upset(&mut end(world).hosts[seats[0]], now, dice)),
             2 => ("power cuts", seats.iter().for_each(|&seat| end(world).hosts[seat].cut_power(dice))),
             3..6 => ("far ends away or back", self.connect(world, dice.random_bool(0.7))),
-            6..8 if !self.may_have_stopped => ("needless overrules", overrule(world, end)?),
+            6..8 => ("needless overrules", overrule(world, end)?),
             8..11 if self.has_wrong_folders[E::END.index()] => return Some(self.mistake(world, end, &seats)),
             11 => ("true folders put back", seats.iter().filter_map(|&seat| self.put_back(world, end, seat)).last()?),
             12 if self.has_read_errors => {
@@ -306,13 +301,14 @@ fn leave_one_copy(world: &mut World) {
     world.tally.note("read errors on the only copy");
 }
 
+/// It names no stop, so it may come at any moment.
 fn overrule<E: Machine + Role>(world: &mut World, end: Pick<E>) -> Option<()> {
     let (now, end) = (world.now, end(world));
     if end.seats == 1 {
-        return end.hosts[0].overrule().ok();
+        return end.hosts[0].allow_plain_clients().and_then(|()| end.hosts[0].overrule_stop(None)).ok();
     }
     let leader = end.leader()?;
-    end.hosts[leader].running(now)?.endpoint.overrule().then_some(())
+    end.hosts[leader].running(now)?.endpoint.overrule(None).ok()
 }
 
 /// It may refuse to start while anything is amiss.

@@ -10,7 +10,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use scree_base::{Instant, NodeId};
 use scree_log::{Disk, SimDisk};
-use scree_stream::{Machine, OpenError, PAYLOAD_BYTES_MAX, Seated, Settings, Stop};
+use scree_stream::{Endpoint, Machine, OpenError, PAYLOAD_BYTES_MAX, Seated, Settings, Stop};
 
 use super::demand::NeedlessDemand;
 use super::{End, World};
@@ -151,7 +151,7 @@ impl Nemesis {
         }
         if let Some(end) = self.impaired.filter(|_| world.senders.report().is_some_and(|it| it.stop.is_some())) {
             self.has_overruled = true;
-            let is_taken = at!(self, world, end, order(Seated::overrule));
+            let is_taken = at!(self, world, end, order(|it| it.overrule(it.report().stop_id).is_ok()));
             world.tally.add("overrules", is_taken.into());
         }
         // A leader that was paused may still show a stop that its successor has been told to overrule.

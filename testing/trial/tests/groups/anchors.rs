@@ -15,7 +15,8 @@ fn stop(world: &mut World) -> Option<Stop> {
 
 fn overrule(world: &mut World) {
     let leader = leader::<Sender>(world);
-    assert!(world.senders.hosts[leader].process.as_mut().unwrap().endpoint.overrule());
+    let named = world.senders.report().unwrap().stop_id;
+    world.senders.hosts[leader].process.as_mut().unwrap().endpoint.overrule(named).unwrap();
     world.run_until("all to be well", |world| world.is_healthy()).unwrap();
 }
 
@@ -244,4 +245,79 @@ fn a_group_that_catches_up_keeps_in_its_anchors_how_far_it_had_gone() {
         world.receivers.hosts.iter_mut().for_each(|host| host.kill());
         assert_eq!(stop(world), None, "{delay}");
     }
+}
+
+fn all_folders(world: &mut World) -> [Vec<SimDisk>; 2] {
+    [backups::<Sender>(world), backups::<Receiver>(world)]
+}
+
+fn restore_all(world: &mut World, [senders, receivers]: &[Vec<SimDisk>; 2]) {
+    restore::<Sender>(world, senders);
+    restore::<Receiver>(world, receivers);
+    [&mut world.forward, &mut world.back].into_iter().for_each(|channel| channel.forget());
+}
+
+/// Both ends have lost one saved message, which no client knows of. Gives the folders that they are on.
+fn stopped_by_a_restore() -> (World, [Vec<SimDisk>; 2]) {
+    let mut world = running([3, 3]);
+    let old = all_folders(&mut world);
+    world.are_clients_away = true;
+    save_one(&mut world);
+    restore_all(&mut world, &old);
+    assert_eq!(stop(&mut world), Some(Stop::Outdated));
+    (world, old)
+}
+
+fn save_one(world: &mut World) {
+    let saved = |world: &World| world.senders.report().unwrap().saved_through;
+    let before = saved(world);
+    world.checker = running([3, 3]).checker;
+    machine::<Sender>(world).handle_submit(GUEST, 1, &[b"open breaker 7"]);
+    world.run_for(SECOND).unwrap();
+    assert_eq!(saved(world), before + 1);
+}
+
+#[test]
+fn an_order_that_was_spent_does_not_come_back_with_a_backup() {
+    fn story<E: Side>() {
+        let (world, _) = &mut stopped_by_a_restore();
+        (world.forward.weather.is_blocked, world.back.weather.is_blocked) = (true, true);
+        let (leader, named) = (leader::<E>(world), world.senders.report().unwrap().stop_id);
+        E::of(world).hosts[leader].process.as_mut().unwrap().endpoint.overrule(named).unwrap();
+        world.run_for(SECOND).unwrap();
+        let with_order = all_folders(world);
+        (world.forward.weather, world.back.weather) = Default::default();
+        world.run_until("all to be well", |world| world.is_healthy()).unwrap();
+        save_one(world);
+        restore_all(world, &with_order);
+        assert_eq!(stop(world), Some(Stop::Outdated));
+        assert_ne!(world.senders.report().unwrap().stop_id, named);
+        overrule(world);
+    }
+    story::<Sender>();
+    story::<Receiver>();
+}
+
+#[test]
+fn a_rollback_is_remembered_though_the_same_backup_is_put_back_again() {
+    let (world, old) = &mut stopped_by_a_restore();
+    overrule(world);
+    world.run_for(SECOND).unwrap();
+    restore_all(world, old);
+    assert_eq!(stop(world), None);
+    assert!(world.receivers.report().unwrap().refuses_plain_clients);
+}
+
+#[test]
+fn a_rollback_beside_a_receiver_group_names_no_more_than_a_lone_sender_has_given_up() {
+    let world = &mut running([1, 3]);
+    let (kept, old) = (world.checker.output(), all_folders(world));
+    world.senders.hosts[0].kill();
+    recover(world);
+    restore_all(world, &old);
+    world.are_clients_away = true;
+    assert_eq!(stop(world), Some(Stop::Outdated));
+    world.senders.hosts[0].overrule().unwrap();
+    assert_eq!(stop(world), None);
+    assert_eq!(world.senders.report().unwrap().rolled_back, spans(kept + 1, world.checker.output()));
 }

@@ -154,8 +154,10 @@ fn a_cold_leader_asks_again_if_the_roster_changes_while_its_recovery_epoch_is_on
 #[test]
 fn a_group_that_has_not_stopped_takes_no_overrule() {
     let mut world = running([3, 3]);
-    assert!(world.senders.hosts.iter_mut().all(|host| !host.process.as_mut().unwrap().endpoint.overrule()));
-    assert!(world.receivers.hosts.iter_mut().all(|host| !host.process.as_mut().unwrap().endpoint.overrule()));
+    assert!(world.senders.hosts.iter_mut().all(|host| host.process.as_mut().unwrap().endpoint.overrule(None).is_err()));
+    assert!(
+        world.receivers.hosts.iter_mut().all(|host| host.process.as_mut().unwrap().endpoint.overrule(None).is_err())
+    );
 }
 
 #[test]
@@ -168,7 +170,8 @@ fn a_lost_site_beside_a_lone_end_that_has_restarted_waits_for_an_overrule() {
     assert_eq!(world.senders.report().unwrap().stop, Some(Stop::Unvouched));
     let leader = leader::<Sender>(&mut world);
     for (seat, host) in world.senders.hosts.iter_mut().enumerate() {
-        assert_eq!(host.process.as_mut().unwrap().endpoint.overrule(), seat == leader);
+        let named = host.report().unwrap().stop_id;
+        assert_eq!(host.process.as_mut().unwrap().endpoint.overrule(named).is_ok(), seat == leader);
     }
     recover(&mut world);
 }

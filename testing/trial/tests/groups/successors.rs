@@ -106,5 +106,6 @@ pub fn overrule_when_unvouched(world: &mut World) {
     world.run_until("a stop", |world| world.senders.report().is_some_and(|it| it.state == State::Stopped)).unwrap();
     assert_eq!(world.senders.report().unwrap().stop, Some(Stop::Unvouched));
     let (now, leader) = (world.now, leader::<Sender>(world));
-    assert!(world.senders.hosts[leader].running(now).unwrap().endpoint.overrule());
+    let named = world.senders.report().unwrap().stop_id;
+    world.senders.hosts[leader].running(now).unwrap().endpoint.overrule(named).unwrap();
 }

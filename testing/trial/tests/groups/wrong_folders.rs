@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use scree_base::NodeId;
 use scree_log::{Disk, SimDisk, Span};
-use scree_stream::{OpenError, Stop};
+use scree_stream::{OpenError, Stop, Worker};
 
 use crate::disks::{backups, read_all, restore};
 use crate::*;
@@ -224,6 +224,29 @@ fn nor_beside_a_laggard_that_has_kept_running() {
     (0..3).filter(|&seat| seat != laggard).for_each(|seat| kill_and_damage(world, seat, 2));
     recover(world);
     assert_eq!(guests_output(world), 6);
+}
+
+#[test]
+fn nor_beside_a_leader_that_has_died_with_a_batch_that_the_others_replaced() {
+    for victims in [[1, 2], [2, 2], [3, 5]] {
+        let world = &mut running([3, 3]);
+        world.twins.guests.push("twin-unheard");
+        let first = leader::<Sender>(world);
+        // No snapshot passes the batches that are to rot.
+        world.senders.hosts.iter_mut().flat_map(|it| &mut it.process).for_each(|it| it.hung = Some(Worker::Background));
+        accept(world, 1..=3);
+        world.senders.isolate(&[first]);
+        machine::<Sender>(world).handle_submit("twin-unheard", 1, &[b"close breaker 9"]);
+        world.run_for(MOMENT).unwrap();
+        assert_eq!(fail_over::<Sender>(world), first);
+        world.forward.weather.is_blocked = false;
+        world.run_until("an intake", |world| !machine::<Sender>(world).is_catching_up()).unwrap();
+        accept(world, 4..=6);
+        assert!(!find(&world.senders.hosts[first].disk, b"close breaker 9").is_empty());
+        [1, 2].into_iter().zip(victims).for_each(|(next, seq)| kill_and_damage(world, (first + next) % 3, seq));
+        recover(world);
+        assert_eq!(guests_output(world), 6, "{victims:?}");
+    }
 }
 
 #[test]

@@ -385,7 +385,7 @@ fn an_overrule_keeps_what_the_ring_has_although_the_note_and_the_data_folder_are
     world.replace_sender_disk(0, SimDisk::default());
     let Host { disk, anchor, .. } = &world.sites[0].host;
     anchor.remove("reach").unwrap();
-    overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
+    overrule(Arc::new(disk.clone()), Arc::new(anchor.clone()), None).unwrap().unwrap();
     world.forward.flush();
     world.start_sender(0).unwrap();
     vouch(world)?;

@@ -252,7 +252,9 @@ fn a_message_that_is_numbered_from_an_old_count_never_passes_for_saved() -> Outc
         let Host { disk, anchor, .. } = &mut world.sites[0].host;
         match case {
             "new key" => world.replace_key(NodeId::SENDER),
-            "overruled" => overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap(),
+            "overruled" => {
+                assert_eq!(overrule(Arc::new(disk.clone()), Arc::new(anchor.clone()), None).unwrap(), Ok(None))
+            }
             _ => *anchor = image,
         }
         world.start_sender(0).unwrap();

@@ -13,7 +13,7 @@ fn an_overrule_gets_past_any_lost_file_and_the_anchor_counts_as_forgetful() -> O
         for name in names {
             if is_removed { anchor.remove(name) } else { anchor.open(name).unwrap().truncate(5) }.unwrap();
         }
-        overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
+        overrule(Arc::new(disk.clone()), Arc::new(anchor.clone()), None).unwrap().unwrap();
         if is_sender {
             world.start_sender(0).unwrap();
         } else {

@@ -461,8 +461,7 @@ fn world_of_a_later_generation(dead: u64, keep_bytes: Option<u64>) -> Result<Wor
 }
 
 fn overrule_the_receiver(world: &mut World) {
-    world.receiver.kill();
-    overrule(Arc::new(world.receiver.disk.clone()), Arc::new(world.receiver.anchor.clone())).unwrap();
+    world.receiver.overrule_only().unwrap();
     world.start_receiver().unwrap();
 }
 

@@ -56,11 +56,11 @@ fn a_dead_sector_holds_up_neither_the_backfill_nor_pruning_and_its_file_is_kept(
     Ok(())
 }
 
-/// The sender's clock has run on, and has raised the receiver's low watermark.
+/// The sender's clock is ahead, and has raised the receiver's low watermark.
 #[test]
 fn what_the_receiver_still_holds_after_its_downtime_is_not_called_pruned() -> Outcome {
     let world = &mut world_with(Settings { keep_seconds: Some(60), ..settings() })?;
-    world.receiver.kill();
+    lose_receivers_ages(world)?;
     world.run_for(25 * A_WHILE)?;
     for _ in 0..2 {
         world.start_receiver().unwrap();

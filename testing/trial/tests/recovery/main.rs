@@ -22,6 +22,7 @@ mod requests;
 mod revisions;
 mod scrubbing;
 mod standbys;
+mod unlisted;
 mod upgrades;
 mod waits;
 
@@ -100,6 +101,14 @@ fn restart_sender_on(world: &mut World, disk: SimDisk) {
 fn restart_receiver_on(world: &mut World, disk: SimDisk) {
     world.receiver.replace_disk(disk);
     world.start_receiver().unwrap();
+}
+
+/// The sender's clock is then 45 s ahead of the receiver's, which is down.
+fn lose_receivers_ages(world: &mut World) -> Outcome {
+    world.run_for(15 * A_WHILE)?;
+    world.receiver.kill();
+    ["ages.0", "ages.1"].iter().for_each(|name| world.receiver.disk.remove(name).unwrap());
+    Ok(())
 }
 
 /// It also gets leave to take plain calls, which is what the trial's producers make.

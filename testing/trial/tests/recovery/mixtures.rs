@@ -284,7 +284,7 @@ fn a_rollback_names_what_a_dead_backlog_replaces_and_all_beyond_it_in_any_sessio
         world.start_sender(0).and(world.start_receiver()).unwrap();
         for stop in (!has_anchor && backlog >= 6).then_some(Stop::Unvouched).into_iter().chain([Stop::Outdated]) {
             assert_eq!(await_stop(world)?, stop);
-            overrule(Arc::new(backup.clone()), Arc::new(anchor.clone())).unwrap();
+            world.sites[0].host.overrule_only().unwrap();
             world.start_sender(0).unwrap();
         }
         world.run_until("the backlog", |world| world.reports()[1].as_ref().unwrap().synced_through > 2)?;
@@ -441,7 +441,7 @@ fn an_operator_can_give_up_what_follows_a_gap_in_the_receivers_only_copy() -> Ou
     world.receiver.kill();
     let is_kept = |name: &str| is_small(name) || name.contains("-00000000000000000001-");
     disk.list().unwrap().iter().filter(|name| !is_kept(name)).for_each(|name| disk.remove(name).unwrap());
-    overrule(Arc::new(disk), Arc::new(world.receiver.anchor.clone())).unwrap();
+    world.receiver.overrule_only().unwrap();
     world.start_receiver().unwrap();
     world.run_until("two copies", |world| world.is_healthy())?;
     assert_eq!(Vec::from_iter(sender_report(world).rolled_back.iter()), [Span::new(2, 3)]);

@@ -37,10 +37,9 @@ fn an_order_that_no_stop_has_asked_for_gives_up_nothing() -> Outcome {
     Ok(())
 }
 
-/// Known issue (`journal/bugs/overrule-covers-a-stop-that-was-never-shown.md`). The sender dies at each step in turn,
-/// for as long as neither end has reported the stop. In the last of them its anchor has it already.
+/// The sender dies at each step in turn, for as long as neither end has reported the stop. In the last of them its
+/// anchor has it already.
 #[test]
-#[should_panic(expected = "saved messages are given up unseen")]
 fn an_order_does_not_cover_a_stop_that_was_synced_but_never_shown() {
     let earlier = &mut world().unwrap();
     let backups = folders(earlier);
@@ -270,7 +269,7 @@ fn a_reader_needs_a_mark_for_as_long_as_the_reused_positions_are_served() -> Out
         assert_eq!(sender(world).handle_submit("new", first_seq, &[[7; 30]; 100]), None);
         world.run_for(A_WHILE)?;
     }
-    world.receiver.kill();
+    lose_receivers_ages(world)?;
     world.run_for(25 * A_WHILE)?;
     world.start_receiver().unwrap();
     world.run_until("pruning", |world| sender_report(world).pruned_through > first).and(world.run_for(A_WHILE))?;

@@ -102,6 +102,21 @@ fn a_backfill_does_not_make_downtime_count_as_age() -> Outcome {
     Ok(())
 }
 
+/// The sender has the same limit, and the only copy.
+#[test]
+fn nor_does_the_downtime_of_a_receiver_that_comes_back_empty() -> Outcome {
+    let world = &mut world_with(by_age())?;
+    world.receiver.kill();
+    world.run_for(2 * KEEP)?;
+    restart_receiver_on(world, SimDisk::default());
+    world.run_until("two copies", |world| world.is_healthy())?;
+    world.run_for(A_WHILE)?;
+    assert_eq!(watermarks(world), [0, 0]);
+    world.run_for(KEEP)?;
+    assert!(watermarks(world).iter().all(|&position| position > 0));
+    Ok(())
+}
+
 /// Or the disk would have to hold the backup's messages beside all that is to be kept.
 #[test]
 fn the_time_that_the_stream_has_run_since_a_backup_does_count() -> Outcome {
@@ -855,7 +870,8 @@ fn an_operator_can_give_up_the_damaged_messages_and_keep_the_rest() -> Outcome {
         .iter()
         .filter(|name| is_of_log(name) && !is_earlier(name))
         .for_each(|name| disk.remove(name).unwrap());
-    overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
+    let named = world.sites[0].host.report().unwrap().stop_id;
+    overrule(Arc::new(disk.clone()), Arc::new(anchor.clone()), named).unwrap().unwrap();
     // That voids what was only accepted.
     world.sites[0].disk_id = u32::MAX;
     restart_sender_on(world, disk);

@@ -283,8 +283,7 @@ fn going_back_to_an_old_senders_folder_brings_back_all_that_it_had_saved() -> Ou
         let is_too_old = |world: &mut World| receiver(world).report().stop == Some(Stop::TooOld { position: 4 });
         world.run_until("a verdict", |world| is_too_old(world) || sender_report(world).saved_through == 13)?;
         if is_too_old(world) {
-            world.receiver.kill();
-            overrule(Arc::new(world.receiver.disk.clone()), Arc::new(world.receiver.anchor.clone())).unwrap();
+            world.receiver.overrule_only().unwrap();
             world.start_receiver().unwrap();
         }
         if is_restarted {

@@ -152,10 +152,9 @@ fn stolen_keys_of_single_ends_are_retired() {
     });
 }
 
-/// No producer runs across it, since its saved messages are given up.
-#[test]
-fn single_ends_that_were_both_restored_go_on_once_overruled() {
-    let (mut site, senders, receivers) = (Site::new(1), &["sender"], &["receiver"]);
+/// All data folders have gone back by one saved message.
+fn restored_site(members: usize) -> Site {
+    let mut site = Site::new(members);
     site.start();
     for (from, to) in [("data", "backup"), ("backup", "data")] {
         site.mesh.succeed("send", "one more\n");
@@ -168,6 +167,43 @@ fn single_ends_that_were_both_restored_go_on_once_overruled() {
             site.mesh.start(node);
         }
     }
+    site
+}
+
+#[test]
+fn an_overrule_covers_only_a_stop_that_it_names_or_that_a_status_has_shown() {
+    for members in [1, 3] {
+        let mut site = restored_site(members);
+        let (senders, receivers) = (site.senders.clone(), site.receivers.clone());
+        wait_until("it stops", || senders.iter().any(|node| site.mesh.log(node).contains("needs an operator")));
+        let end = if members == 1 { "--config sender/config.toml".to_owned() } else { site.mesh.at(&senders) };
+        let order = |named: &str| format!("reinstate --overrule {named} {end}");
+        let said = site.await_words(&receivers, "--overrule --stop");
+        let named = &said[said.find("--stop").unwrap()..][..15];
+        if members == 1 {
+            site.stop("sender");
+            assert!(site.mesh.succeed(&order(""), "").contains("the order does not cover that"));
+        } else {
+            site.mesh.fail(&order(""), "", "the order does not cover that");
+        }
+        site.mesh.fail(&order("--stop 0123abcd"), "", "has no stop 0123abcd");
+        if members == 1 {
+            site.mesh.start("sender");
+        }
+        site.mesh.fail("send", "refused\n", "both data folders have missed");
+        if members == 1 {
+            site.reinstate("sender", &format!("--overrule {named}"));
+        } else {
+            site.mesh.succeed(&order(named), "");
+        }
+        site.await_ok();
+    }
+}
+
+/// No producer runs across it, since its saved messages are given up.
+#[test]
+fn single_ends_that_were_both_restored_go_on_once_overruled() {
+    let (mut site, senders, receivers) = (restored_site(1), &["sender"], &["receiver"]);
     site.await_words(senders, "--overrule");
     site.reinstate("sender", "--overrule");
     let lost = OLD_MESSAGES + 2;

@@ -58,6 +58,23 @@ fn growth_outlasts_a_power_cut_at_any_step() {
 }
 
 #[test]
+fn a_machine_that_was_once_the_lone_end_joins_on_an_empty_folder() {
+    fn story<E: Side>() {
+        let world = &mut running([1, 1]);
+        let left = E::of(world).hosts[0].anchor.snapshot();
+        work(world);
+        grow::<E>(world, 3);
+        E::of(world).hosts[1].anchor = left;
+        recover(world);
+        E::of(world).hosts[1].kill();
+        recover(world);
+        assert_all_whole(world);
+    }
+    story::<Sender>();
+    story::<Receiver>();
+}
+
+#[test]
 fn three_grow_to_five_with_no_loss() {
     let world = &mut running([3, 3]);
     accept_unsaved(world);

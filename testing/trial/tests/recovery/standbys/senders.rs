@@ -169,7 +169,7 @@ fn an_old_sender_takes_over_from_one_that_has_died_in_a_backfill_once_it_is_told
     world.run_for(PATIENCE / 2)?;
     assert_eq!(sender_report(world).stop, Some(Stop::OtherAnchor));
     let Host { disk, anchor, .. } = &world.sites[0].host;
-    overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
+    overrule(Arc::new(disk.clone()), Arc::new(anchor.clone()), None).unwrap().unwrap();
     world.start_sender(0).unwrap();
     world.run_for(PATIENCE / 2)?;
     assert_eq!(sender_report(world).state, State::Running);
@@ -290,7 +290,7 @@ fn overruling_keeps_nothing_of_another_streams_anchor() -> Outcome {
     let world = &mut World::new(2, settings(), 0);
     let host = &mut world.sites[0].host;
     host.anchor = other.sites[0].host.anchor.clone();
-    overrule(Arc::new(host.disk.clone()), Arc::new(host.anchor.clone())).unwrap();
+    overrule(Arc::new(host.disk.clone()), Arc::new(host.anchor.clone()), None).unwrap().unwrap();
     world.start_sender(0).unwrap();
     world.run_until("two copies", |world| world.is_healthy())?;
     let Report { unsaved_lost, rolled_back, .. } = sender_report(world);
@@ -317,27 +317,29 @@ fn an_overrule_covers_only_the_stop_that_the_operator_has_seen() -> Outcome {
             }
             world.start_sender(0).and(world.start_receiver()).unwrap();
         };
-        let overrule_it = |world: &World| {
+        let overrule_it = |named, world: &World| {
             let (senders, receivers) = (&world.sites[0].host, &world.receiver);
             let (disk, anchor) =
                 if is_senders { (&senders.disk, &senders.anchor) } else { (&receivers.disk, &receivers.anchor) };
-            overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
+            overrule(Arc::new(disk.clone()), Arc::new(anchor.clone()), named).unwrap().unwrap();
         };
         change_over(world, true);
-        overrule_it(world);
+        overrule_it(None, world);
         world.start_sender(0).and(world.start_receiver()).unwrap();
         assert_eq!(await_stop(world)?, Stop::Outdated);
-        overrule_it(world);
+        overrule_it(sender_report(world).stop_id, world);
         change_over(world, false);
         world.run_until("the backfill", |world| world.is_healthy())?;
 
         change_over(world, true);
+        let mut named = None;
         for _ in 0..2 {
             world.run_for(A_WHILE)?;
             assert_eq!(sender_report(world).stop, Some(Stop::Outdated), "saved messages are given up unasked");
+            named = sender_report(world).stop_id;
             world.start_sender(0).and(world.start_receiver()).unwrap();
         }
-        overrule_it(world);
+        overrule_it(named, world);
         let overruled = &mut World::new(2, settings(), 0);
         overruled.followers.clear();
         std::mem::swap(&mut overruled.sites[0].host, &mut world.sites[0].host);
@@ -353,7 +355,7 @@ fn an_overrule_covers_only_the_stop_that_the_operator_has_seen() -> Outcome {
 fn an_overrule_without_a_stop_gives_up_no_later_generation() -> Outcome {
     let world = &mut world()?;
     let displaced = displace_sender(world)?;
-    overrule(Arc::new(displaced.host.disk.clone()), Arc::new(displaced.host.anchor.clone())).unwrap();
+    overrule(Arc::new(displaced.host.disk.clone()), Arc::new(displaced.host.anchor.clone()), None).unwrap().unwrap();
     world.followers.clear();
     world.sites[0] = displaced;
     restart_receiver_on(world, SimDisk::default());
@@ -391,7 +393,7 @@ fn an_overruled_sender_drops_its_unsaved_batches_for_a_receiver_that_was_catchin
     world.start_sender(0).and(world.start_receiver()).unwrap();
     await_stop(world)?;
     let Host { disk, anchor, .. } = &world.sites[0].host;
-    overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
+    overrule(Arc::new(disk.clone()), Arc::new(anchor.clone()), None).unwrap().unwrap();
     world.start_sender(0).and(world.start_receiver()).unwrap();
     vouch(world)?;
     give_up_accepted(world)?;

@@ -1,0 +1,13 @@
+# One start without a reader's name had its standby repeat all commands
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** The receiver ran once with a misspelt name in `readers`, or with none after a lost site. After the correction an exclusive standby was given the stream from position 1.
+
+**Cause.** The receiver dropped the record of each name that was not listed, and overwrote the sender's copy.
+
+**Fix.** Those records stay, and hold up no pruning. The sender keeps the last holder of such a name. If the name comes back without its record, its exclusive readers are refused until they are reset.
+
+**Test.** `testing/trial/tests/recovery/unlisted.rs` failed without the fix.
+
+**Cost.** A name that is listed again goes on where it was. Unlisted names are kept only while there are under some 600 in all, and 1,024 at the sender.

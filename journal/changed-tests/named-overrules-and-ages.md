@@ -1,0 +1,9 @@
+# Tests that named overrules and the sender's ages have changed
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| Every story and storm that overrules | The order has the id that a report has just shown | The same orders at the same moments |
+| The mishaps | Needless orders name no stop, and come at any moment | `may_have_stopped` held them back |
+| `what_the_receiver_still_holds_after_its_downtime...`, `a_reader_needs_a_mark_for_as_long...` | The receiver also loses its ages | They need a sender whose clock is ahead. The downtime alone did that, which [was a bug](../bugs/an-empty-receivers-downtime-counts-as-age.md). The demands are the same |
+| The model of restores | No exemption for dead tails with two terms. With three, which is new, it demands what the best log would have had without rot | It was exempt, or expected to fail |
+| `restate_leaves_an_endpoints_key_at_the_address_of_its_machine` | The way back notes its key as placed | So does `replace --address`, which it stands for |
