@@ -16,3 +16,9 @@ without such a member calls that election.
 **Cost.** The election is cold, so the group needs the far end before it takes batches. A full member that has synced the longest log must get room.
 
 **Attacked** by an independent test of the fix. At first the member compared its log in memory, so entries that nobody had synced barred every candidate.
+
+**Attacked again,** with five members. If one more was dead, the leader stayed, committed nothing, and refused the excuse. It now stands down even if the election has to wait, so the group names
+whom it waits for. `five_members_take_the_excuse_of_a_dead_one...` failed without that.
+
+**Model-checked.** `crates/group/tests/model/stalls.rs` has each vote as a step, with stalls, crashes that forget a vote, and emptied disks. It holds in 10 million states, with two campaigns and two restarts.
+It loses a commit if such a vote compares no logs, or if a stalled member's word counts. The group simulator demands a majority of synced votes of each leader, and catches the planted `counts-unsynced-votes`.

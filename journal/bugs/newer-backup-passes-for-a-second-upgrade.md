@@ -1,4 +1,4 @@
-# A newer backup passes for a second upgrade (open)
+# A newer backup passed for a second upgrade
 
 **Found by** an independent test of the core, which attacked [this fix](second-upgrade-of-a-group-stops-beside-left-anchors.md).
 
@@ -7,6 +7,8 @@ though a backup of any age should do. Nothing is lost.
 
 **Cause.** `check_member_has_not_gone_back` takes the recovery epoch of the folder that it upgrades for the group's. The newer backup has a later one.
 
-**Fix.** None yet, for lack of time. The refusal says to keep the anchor and start on an empty folder.
+**Fix.** The member also notes the recovery epoch of the first leader that it meets. That is the latest of all members' folders, also after a cold election.
 
-**Test.** `tests/open_bugs/limits/newer-backup-passes-for-a-second-upgrade.py` is expected to fail. Its control passes.
+**Test.** `a_member_that_was_upgraded_on_an_old_backup_takes_a_newer_one` in `plain/versions.rs` replaces the finder's script, which was an expected failure.
+
+**Cost.** None. A backup that is later than every folder which the upgrade has seen still looks like one that was taken back.

@@ -8,6 +8,6 @@
 
 **Fix.** Those records stay, and hold up no pruning. The sender keeps the last holder of such a name. If the name comes back without its record, its exclusive readers are refused until they are reset.
 
-**Test.** `testing/trial/tests/recovery/unlisted.rs` failed without the fix.
+**Test.** `a_standby_repeats_nothing_once_its_name_is_listed_again` in `testing/trial/tests/recovery/leases.rs` failed without the fix.
 
 **Cost.** A name that is listed again goes on where it was. Unlisted names are kept only while there are under some 600 in all, and 1,024 at the sender.

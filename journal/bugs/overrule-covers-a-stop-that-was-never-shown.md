@@ -20,4 +20,4 @@ The status prints the command with that id. A command without one takes the id t
 **Tests.** `an_order_does_not_cover_a_stop_that_was_synced_but_never_shown` in `testing/trial/tests/recovery/overrules.rs` was an expected failure. On real processes, for single ends and groups,
 `an_overrule_covers_only_a_stop_that_it_names_or_that_a_status_has_shown`. The mishaps now give needless orders at any moment, also during a stop.
 
-**Cost.** Who reads the stop at one end, or only in a log, and overrules the other must add `--stop`. The command says so.
+**Cost.** Who has read the stop only at the other end, in a log or in a client's error must add `--stop`. The command says so.

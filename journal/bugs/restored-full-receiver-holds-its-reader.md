@@ -24,3 +24,4 @@ sender, which now says how much can have been saved also to an old folder.
 
 None. One that may lack saved messages still holds its readers, as is promised of an old disk. That takes a sender that has restarted too, since a running
 one hands over its checkpoint. A reader with `allow_behind` can confirm, which makes room.
+`so_it_is_by_any_other_reader` is expected to fail. Serving that reader would have an old disk answer before it has caught up, so this stop stays.

@@ -27,7 +27,7 @@ A start still reads it all if the disk is too full to move on to the milestone.
 
 If both copies of the milestone are damaged, its name does not say of which history its position is. Trusting it could call a backup's unsent messages saved. Such a start
 used to read the whole log. It now refuses as below, and an operator who has the memory can raise `window_bytes`
-(`a_backup_over_a_long_log_takes_no_more_memory_although_both_copies...`).
+(`a_backup_over_a_long_log_takes_no_more_memory_although_both_copies...`, which also restores into an empty folder). `such_a_folder_starts_without_a_remedy` is expected to fail.
 
 If the backup is of another stream or history, and over `window_bytes` lie between its checkpoint and the milestone, the start now refuses and says to restore into an empty folder.
 Either history may be the true one, so it does not choose (`a_backup_of_another_stream_over_a_long_log_is_not_read_into_memory`, which failed before).

@@ -21,3 +21,4 @@ The receiver's status says that the session has stopped, and a sender that has s
 ## Cost
 
 The stream still pauses for two handshakes, during which the status shows the stop. If they take over 2 s, readers are still sent away.
+`nor_does_that_one_beside_a_sender_that_is_slow_to_claim` is expected to fail. Until the true sender is heard, the receiver has the same bytes as if that one had stopped, so any patience can be too short.

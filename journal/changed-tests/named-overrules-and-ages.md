@@ -3,6 +3,7 @@
 | Test | Change | Why it is as strict |
 |---|---|---|
 | Every story and storm that overrules | The order has the id that a report has just shown | The same orders at the same moments |
+| Four tests in `plain` that read the stop only in a refusal of `scree send` | They run the command that the refusal gives, with its id | The same demands |
 | The mishaps | Needless orders name no stop, and come at any moment | `may_have_stopped` held them back |
 | `what_the_receiver_still_holds_after_its_downtime...`, `a_reader_needs_a_mark_for_as_long...` | The receiver also loses its ages | They need a sender whose clock is ahead. The downtime alone did that, which [was a bug](../bugs/an-empty-receivers-downtime-counts-as-age.md). The demands are the same |
 | The model of restores | No exemption for dead tails with two terms. With three, which is new, it demands what the best log would have had without rot | It was exempt, or expected to fail |

@@ -171,6 +171,7 @@ fn serve<R: Role>(
                 .map(|(machine, store)| (Seated::lone(machine), store)),
         }
     };
+    let upgraded_anchor = Some(anchor.clone()).filter(|anchor| upgrade::is_members_first(&**anchor));
     let unreadable = || format!("cannot open the log in {}", endpoint.data.display());
     let (seated, store) = open_stream(&*disk, open).with_context(unreadable)?;
     let lasting_disk = if roster.is_none() { anchor } else { disk };
@@ -178,6 +179,10 @@ fn serve<R: Role>(
     flush::start(endpoint.data.clone(), store.log().clone())?;
     let role = R::new(Leadership::new(config.node, seated, peers.clone()), &endpoint.stream);
     let driver = Driver::start(role, &store, mesh.handle(), mesh.clock())?;
+    if let Some((anchor, driver)) = upgraded_anchor.zip(Some(driver.clone())) {
+        let epoch = move || driver.inspect(|role, _| role.leadership().seated.first_recovery_epoch());
+        upgrade::note_groups_epoch(anchor, epoch)?;
+    }
     let api = service(driver.clone(), store.clone(), papers.intake.clone());
     let kafka = Kafka::open(config, driver.clone(), peers, lasting_disk, store.log().clone())?;
     let front_end = kafka.as_ref().map(Kafka::front_end);

@@ -4,6 +4,8 @@ use std::fs::{File, TryLockError};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::io::Errno;
@@ -18,6 +20,7 @@ const RECORD: [&str; 2] = ["anchor.0", "anchor.1"];
 const LABELS: [&str; 2] = ["sent", "received"];
 /// An empty file in a member's anchor. The last recovery epoch before its upgrade follows.
 const UPGRADED: &str = "upgraded-after-";
+const LEADER_CHECK_GAP: Duration = Duration::from_millis(20);
 /// A lone end's other files in format 3.
 const OTHERS: [&str; 5] = ["reach", "lives.0", "lives.1", "stop.0", "stop.1"];
 
@@ -63,6 +66,22 @@ pub fn check_member_has_not_gone_back(data: Arc<dyn Disk>, anchor: &Path) -> Res
     let doubt = "the data folder is later than this member's upgrade; if it is only a backup, keep the anchor and start on \
                  an empty folder; otherwise";
     refuse_left_anchor_if(upgraded.is_some_and(|upgraded| upgraded < epoch), anchor).context(doubt).map(|()| None)
+}
+
+/// Whether this start upgrades a member for the first time.
+pub fn is_members_first(anchor: &dyn Disk) -> bool {
+    anchor.list().is_ok_and(|files| !has_members_anchor(&files) && files.iter().any(|it| it.starts_with(UPGRADED)))
+}
+
+/// The folder that was upgraded may be an old backup, so only the group can tell how late a true backup can be.
+pub fn note_groups_epoch(anchor: Arc<dyn Disk>, epoch: impl Fn() -> Option<u32> + Send + 'static) -> io::Result<()> {
+    let note = move || loop {
+        match epoch() {
+            Some(epoch) => break anchor.create(&format!("{UPGRADED}{epoch}")).and_then(|_| anchor.sync()),
+            None => thread::sleep(LEADER_CHECK_GAP),
+        }
+    };
+    thread::Builder::new().name("upgrade".into()).spawn(note).map(drop)
 }
 
 fn refuse_left_anchor_if(is_left: bool, anchor: &Path) -> Result<()> {

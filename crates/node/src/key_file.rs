@@ -19,7 +19,7 @@ const NODE: &str = "scree-node-key";
 pub struct NodeKey(pub PublicKeys);
 
 impl NodeKey {
-    pub(crate) fn fingerprint(&self) -> Fingerprint {
+    pub fn fingerprint(&self) -> Fingerprint {
         Fingerprint::of_key(&self.0.signing)
     }
 }

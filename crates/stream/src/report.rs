@@ -65,21 +65,10 @@ pub struct Report {
 }
 
 impl Report {
-    /// Adds the stop's id, and the loss where the stop does not name that itself.
-    pub(crate) fn with_loss(mut self, shown: Option<Shown>) -> Report {
-        let stop = self.stop.filter(|stop| stop.needs_id());
-        let (Some(stop), Some(detail), Some(shown)) = (stop, &mut self.detail, shown) else { return self };
-        let id = shown.id();
-        *detail = match detail.split_once("--overrule") {
-            Some((before, after)) => format!("{before}--overrule --stop {id}{after}"),
-            None => format!("{detail} (stop {id})"),
-        };
-        if let (Stop::Outdated, Shown::Loss(loss)) = (stop, shown) {
-            *detail += &format!(", which keeps what the two folders hold up to position {}", loss.kept_through);
-        } else if stop.is_dismissal() {
-            *detail += &format!("; it had stopped before that too, and by that order you would {shown}");
-        }
-        Report { stop_id: Some(id), ..self }
+    /// `shown` is what the anchor has of the last stop.
+    pub(crate) fn with_loss(self, shown: Option<Shown>) -> Report {
+        let Some(stop) = self.stop.filter(|stop| stop.needs_id()) else { return self };
+        Report { stop_id: shown.map(Shown::id), detail: Some(stop.words(shown)), ..self }
     }
 
     /// Sets the state, from the gravest thing that is true.
@@ -193,6 +182,24 @@ impl Stop {
     /// Whether it says that no disk has some saved messages. Only logs that were read to their ends can prove that.
     pub(crate) fn denies_saved(self) -> bool {
         matches!(self, Stop::Outdated | Stop::Lost { .. })
+    }
+
+    /// With the id for an overrule, and the loss where the stop does not name that itself.
+    pub(crate) fn words(self, shown: Option<Shown>) -> String {
+        let Some(shown) = shown.filter(|_| self.needs_id()) else { return self.to_string() };
+        let words = match self.to_string().split_once("--overrule") {
+            Some((before, after)) => format!("{before}--overrule --stop {}{after}", shown.id()),
+            None => format!("{self} (stop {})", shown.id()),
+        };
+        match (self, shown) {
+            (Stop::Outdated, Shown::Loss(loss)) => {
+                format!("{words}, which keeps what the two folders hold up to position {}", loss.kept_through)
+            }
+            _ if self.is_dismissal() => {
+                format!("{words}; it had stopped before too, and by that order you would {shown}")
+            }
+            _ => words,
+        }
     }
 
     /// Beside any other, what the anchor has is of an earlier stop, and is not being shown.

@@ -140,15 +140,28 @@ pub struct Extent {
     pub head: u64,
     /// The receiver's folder is seen to be old. It joins this generation only once it has all up to `head`.
     pub is_far_old: bool,
-    /// The receiver's anchor is seen to be new or old.
-    pub has_far_forgotten: bool,
+    pub far_anchor: FarAnchor,
     /// For the receiver's anchor to remember.
     pub output: Tip,
     pub reused: Option<Reused>,
     pub requires_bookmarks: bool,
 }
 
+/// What the sender finds of the receiver's anchor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum FarAnchor {
+    Current,
+    /// It is new or old.
+    HasForgotten,
+    /// It is new, and its predecessor had heard of every rollback.
+    FollowsRollbacks,
+}
+
 impl Extent {
+    pub fn has_far_forgotten(self) -> bool {
+        self.far_anchor != FarAnchor::Current
+    }
+
     /// Readers are held until the receiver has this, unless it takes them to make room. An old folder catches up in full.
     pub fn due(self) -> u64 {
         if self.is_far_old { self.head } else { self.saved_max }

@@ -99,7 +99,9 @@ impl Group {
 
 /// A majority must be left that keeps up, and in it one member that has the whole log and reaches the mesh.
 fn may_fail(members: &[Member]) -> usize {
-    let voters = || members.iter().filter(|member| member.keeps_up());
+    let are_all_current = members.iter().all(|member| member.state.is_current());
+    let is_parted = |member: &Member| are_all_current && member.findings.iter().any(|it| it.reason == "member_absent");
+    let voters = || members.iter().filter(|member| member.keeps_up() && !is_parted(member));
     // A mesh that is down for all takes nothing from any of them.
     let hears_mesh = voters().filter_map(|member| member.hears_mesh).max();
     let heirs = voters().filter(|member| member.missing_messages == Some(0) && member.hears_mesh == hears_mesh);

@@ -7,10 +7,11 @@ use super::findings::{Finding, critical, warning};
 use super::group::{Group, Member, MemberState};
 use super::verdict::unconfirmed;
 
-/// Whether it is of the member that has it, and not of the group as that one sees it.
+/// Whether it is of the member that has it, and not of the group as that one sees it. Only it knows whom it hears.
 pub fn is_own(finding: &Finding) -> bool {
     let of_group = ["no_leader", "group_waits", "readers_differ", "unconfirmed"];
-    !finding.reason.starts_with("member_") && !of_group.contains(&finding.reason.as_str())
+    finding.reason == "member_absent"
+        || !finding.reason.starts_with("member_") && !of_group.contains(&finding.reason.as_str())
 }
 
 impl Group {
@@ -127,4 +128,36 @@ impl Group {
 
 fn names<'a>(members: impl Iterator<Item = &'a Member>) -> Option<String> {
     Some(members.map(|member| member.name).join(" and ")).filter(|names| !names.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The first member leads, and all say that their copies are whole.
+    fn view(states: [MemberState; 3]) -> Group {
+        let member = |(name, state)| Member {
+            name,
+            state,
+            lag_messages: Some(0),
+            missing_messages: Some(0),
+            silent_s: None,
+            hears_mesh: Some(true),
+            has_other_readers: false,
+            is_behind: false,
+            findings: Vec::new(),
+        };
+        let (leader, members) = (Some(NodeId::SENDER), NodeId::SENDER.seats().zip(states).map(member).collect());
+        Group { leader, term: 1, roster_serial: 1, may_fail: 0, waits_for: Vec::new(), may_excuse: false, members }
+    }
+
+    #[test]
+    fn the_leader_warns_if_its_followers_do_not_hear_each_other() {
+        use MemberState::{Following, Leading, Silent};
+        let mut leaders = view([Leading, Following, Following]);
+        assert!(leaders.findings(NodeId::SENDER, &[]).is_empty());
+        let followers = view([Leading, Following, Silent]).findings(leaders.members[1].name, &[]);
+        leaders.members[1].findings = followers.into_iter().filter(is_own).collect();
+        assert!(leaders.findings(NodeId::SENDER, &[]).iter().any(|it| it.words.contains("sender.2 does not answer")));
+    }
 }

@@ -219,14 +219,15 @@ impl Member {
         self.may_elect_cold()
     }
 
-    /// This leader can commit nothing, not even a newcomer's entry. After a cold election that one would count.
+    /// This leader can commit nothing, not even a newcomer's entry. After a cold election that one would count. If that
+    /// has to wait for a member, only a group without a leader says so, and takes an excuse.
     pub(super) fn needs_cold_election(&self) -> bool {
         let stands_aside = |seat: Seat| self.peers[seat].stands_aside(self.tick);
         let counts = |seat: Seat| self.id_of(seat).is_voter && !stands_aside(seat);
         self.others().any(stands_aside)
             && !self.has_majority(counts)
             && !self.replica.writes.is_stalled()
-            && self.may_elect_cold()
+            && self.has_majority(|seat| self.peers[seat].is_working(self.tick))
     }
 
     fn may_elect_cold(&self) -> bool {

@@ -285,3 +285,9 @@ fn free_ports() -> u16 {
     let reserve = |port| TcpListener::bind(("127.0.0.1", port)).map(std::mem::forget).is_ok();
     candidates.find(|&first| reserve(first + PORTS) && (first..first + PORTS).all(is_free)).unwrap()
 }
+
+/// The command that a stop's words advise.
+#[track_caller]
+pub fn advised_order(words: &str) -> &str {
+    words[words.find("reinstate --overrule --stop").expect("it names the stop")..].split('`').next().unwrap()
+}

@@ -10,7 +10,7 @@ use scree_api::v1::{Mark, ReadRequest};
 use tonic::Code;
 
 use crate::clients::{channel, ready_mesh};
-use crate::mesh::{Mesh, PATIENCE, Process, lines, wait_until};
+use crate::mesh::{Mesh, PATIENCE, Process, advised_order, lines, wait_until};
 
 const ENDPOINTS: [&str; 2] = ["sender", "receiver"];
 
@@ -39,9 +39,9 @@ async fn a_reader_does_not_go_on_in_a_history_that_was_rolled_back() {
     while reader.next_batch().await.unwrap().unwrap().last().unwrap().position < 3 {}
 
     copy_disks(&mut mesh, "backup", "data");
-    mesh.fail("send", "refused\n", "both data folders have missed a part of the stream");
+    let refusal = mesh.fail("send", "refused\n", "both data folders have missed a part of the stream");
     ENDPOINTS.iter().for_each(|node| mesh.kill(node));
-    mesh.succeed("reinstate --overrule --config sender/config.toml", "");
+    mesh.succeed(&format!("{} --config sender/config.toml", advised_order(&refusal)), "");
     ENDPOINTS.iter().for_each(|node| mesh.start(node));
     mesh.succeed("send", "new 2\nnew 3\nnew 4\n");
     let warning = "positions 2 to 3 any more, and they will go to other messages";

@@ -11,7 +11,7 @@ use rustix::process::{Pid, Resource, Rlimit, Signal, geteuid, kill_process, prli
 use scree_base::NodeId;
 use scree_node::Config;
 
-use crate::mesh::{Mesh, Process, lines, wait_until};
+use crate::mesh::{Mesh, Process, advised_order, lines, wait_until};
 use crate::status::{checkpoint_position, segments};
 
 pub fn replace_disk(mesh: &mut Mesh, node: &'static str) {
@@ -260,11 +260,11 @@ fn an_empty_receiver_is_backfilled_from_an_outdated_sender_only_on_purpose() {
     ["sender", "receiver/data"].into_iter().for_each(|folder| fs::remove_dir_all(mesh.path(folder)).unwrap());
     fs::rename(mesh.path("displaced"), mesh.path("sender")).unwrap();
     ["sender", "receiver"].into_iter().for_each(|node| mesh.start(node));
-    mesh.fail("send", "close 4\n", "scree reinstate --overrule");
+    let refusal = mesh.fail("send", "close 4\n", "scree reinstate --overrule");
     mesh.fail("read", "", "both data folders have missed a part of the stream");
 
     mesh.kill("sender");
-    mesh.succeed("reinstate --overrule --config sender/config.toml", "");
+    mesh.succeed(&format!("{} --config sender/config.toml", advised_order(&refusal)), "");
     mesh.start("sender");
     mesh.succeed("send", "close 4\n");
     assert_eq!(mesh.succeed("read", ""), "first\nclose 4\n");

@@ -18,7 +18,7 @@ use scree_log::{Folder, Log, Origin};
 use scree_net::{Cookie, Preambles};
 
 use crate::groups::SENDERS;
-use crate::mesh::{Mesh, NODES, lines, wait_until};
+use crate::mesh::{Mesh, NODES, advised_order, lines, wait_until};
 use crate::status::checkpoint_position;
 use crate::storage::replace_disk;
 
@@ -157,9 +157,9 @@ fn going_back_to_a_senders_folder_of_format_2_cuts_nothing() {
     fs::remove_dir_all(mesh.path("sender/data")).unwrap();
     fs::rename(mesh.path("first"), mesh.path("sender/data")).unwrap();
     mesh.start("sender");
-    mesh.fail("send", "next\n", "too long ago to tell");
+    let refusal = mesh.fail("send", "next\n", "too long ago to tell");
     mesh.kill("receiver");
-    mesh.succeed("reinstate --overrule --config receiver/config.toml", "");
+    mesh.succeed(&format!("{} --config receiver/config.toml", advised_order(&refusal)), "");
     mesh.start("receiver");
     wait_until("the loss is mended", || mesh.run("read", "").stdout == lines(1..=21).as_bytes());
 }
@@ -175,9 +175,10 @@ fn a_second_upgrade_goes_on_from_the_folders_of_before_the_first_after_an_overru
         }
         mesh.start_all();
         if is_rollback {
-            mesh.fail("send --resume old", &lines(1..=30), "both data folders have missed a part of the stream");
+            let refusal =
+                mesh.fail("send --resume old", &lines(1..=30), "both data folders have missed a part of the stream");
             mesh.kill("sender");
-            mesh.succeed("reinstate --overrule --config sender/config.toml", "");
+            mesh.succeed(&format!("{} --config sender/config.toml", advised_order(&refusal)), "");
             mesh.start("sender");
         }
         mesh.succeed("send --resume old", &lines(1..=30));
@@ -247,6 +248,36 @@ fn so_do_check_and_the_start_once_the_earlier_program_has_stopped() {
     fs::remove_dir_all(&data).unwrap();
     fs::rename(backup, &data).unwrap();
     mesh.succeed("check --config sender/config.toml", "");
+}
+
+#[test]
+fn a_member_that_was_upgraded_on_an_old_backup_takes_a_newer_one() {
+    let mut mesh = Mesh::running_groups();
+    let [data, older, newer, anchor] =
+        ["data", "older", "newer", "config.anchor"].map(|it| mesh.path("sender").join(it));
+    let run_and_stop = |mesh: &mut Mesh| {
+        mesh.succeed("send", "line\n");
+        mesh.await_whole(SENDERS);
+        SENDERS.into_iter().for_each(|member| mesh.kill(member));
+    };
+    let put_back = |backup| {
+        fs::remove_dir_all(&data).and_then(|()| fs::rename(backup, &data)).unwrap();
+        fs::rename(data.join("format-5"), data.join("format-4")).unwrap();
+    };
+    for backup in [&older, &newer] {
+        run_and_stop(&mut mesh);
+        mesh.copy_folder(&data, backup);
+        if backup == &newer {
+            fs::remove_dir_all(&anchor).unwrap();
+            put_back(&older);
+        }
+        SENDERS.into_iter().for_each(|member| mesh.start(member));
+    }
+    run_and_stop(&mut mesh);
+    put_back(&newer);
+    mesh.succeed("check --config sender/config.toml", "");
+    SENDERS.into_iter().for_each(|member| mesh.start(member));
+    run_and_stop(&mut mesh);
 }
 
 /// Its eight messages are one commit, so nothing in it says whose it is. The stream may have gone on without them.

@@ -10,7 +10,7 @@ use super::token::FencingToken;
 use crate::backfill::Backfiller;
 use crate::job::{Commit, Task};
 use crate::retention::Overreach;
-use crate::wire::{Extent, Generation, Reused};
+use crate::wire::{Extent, FarAnchor, Generation, Reused};
 use crate::{Job, Question};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -113,10 +113,11 @@ impl Receiver {
             let positions = it.first..=it.last;
             state.reused != Some(*it) && !positions.is_empty() || positions.contains(&output.position) && !is_continued
         };
-        if let Some(reused) = extent.reused.filter(|it| is_new && is_rollback(it)) {
+        let may_be_news = is_new && extent.far_anchor != FarAnchor::FollowsRollbacks;
+        if let Some(reused) = extent.reused.filter(|it| may_be_news && is_rollback(it)) {
             self.progress.note_rollback(reused.first, fence);
         }
-        if is_new && extent.has_far_forgotten || self.progress.are_lost() {
+        if is_new && extent.has_far_forgotten() || self.progress.are_lost() {
             self.progress.note_forgotten(extent.head, fence);
         }
         self.progress.is_judged = true;

@@ -96,7 +96,7 @@ impl Receiver {
                 if extent.is_far_old {
                     // The folder may catch up before this session is anchored, and the next will not find it old.
                     self.target = self.target.and(Some(Target::of(extent)));
-                    if extent.has_far_forgotten || !self.has_anchored_refusals {
+                    if extent.has_far_forgotten() || !self.has_anchored_refusals {
                         self.backfiller.yield_refusals(standing.holdings.refusals_version);
                     }
                 }

@@ -9,6 +9,7 @@ use super::overrule::{Loss, Order, Pairing, Release, Shown};
 use super::writer_epochs::{Saved, WriterEpoch, WriterEpochs};
 use crate::Stop;
 use crate::limits::ANCHORED_INCARNATIONS_MAX;
+use crate::wire::FarAnchor;
 
 /// The end of a history. An incarnation writes one chain, so any log in which the same incarnation wrote that position
 /// has all of it.
@@ -143,6 +144,16 @@ impl Meeting {
         receiver.has_missed_sessions
             || receiver.lineage.anchor < confirmed
             || confirmed == sender.lineage.anchor && is_short
+    }
+
+    pub fn far_anchor(&self, terms: &Terms) -> FarAnchor {
+        let is_told = self.confirmed == self.sender.lineage.anchor && terms.reused == self.sender.reused;
+        let is_past = terms.reused.is_some() && is_told && terms.rolled_back.is_none() && self.is_end_known();
+        match self.has_receiver_forgotten() {
+            false => FarAnchor::Current,
+            true if is_past && self.receiver.lineage.anchor == Generation::default() => FarAnchor::FollowsRollbacks,
+            true => FarAnchor::HasForgotten,
+        }
     }
 
     pub fn is_overruled(&self) -> bool {

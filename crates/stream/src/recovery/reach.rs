@@ -26,6 +26,7 @@ pub struct GroupReach {
     /// What clients must show.
     pub reused: Option<Reused>,
     pub bookmarks: Bookmarks,
+    pub partner: Option<Holder>,
 }
 
 /// Stands for a roster.
@@ -73,6 +74,7 @@ impl GroupReach {
         }
         // Orders from before that label have had their effect.
         (state.overrule, state.reused) = (Overrule::None, self.reused.or(state.reused));
+        state.partner = self.partner.or(state.partner);
         if self.bookmarks != Bookmarks::Optional || state.bookmarks == Bookmarks::Waived {
             state.bookmarks = self.bookmarks;
         }

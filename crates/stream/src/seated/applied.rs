@@ -194,6 +194,7 @@ impl Applied {
             is_drained: self.notes.drain.is_some_and(|drain| drain.is_drained),
             reused: self.notes.anchor.reused,
             bookmarks: self.notes.anchor.bookmarks,
+            partner: self.notes.anchor.partner,
         })
     }
 

@@ -119,6 +119,11 @@ impl<E: Machine> Seated<E> {
         self.replica().map(|replica| &replica.member)
     }
 
+    /// What the group was in when this member first met a leader. A cold election begins the next only afterwards.
+    pub fn first_recovery_epoch(&self) -> Option<u32> {
+        self.replica()?.first_recovery_epoch
+    }
+
     /// For frames from the other members, and for an operator's orders.
     pub fn with_member<T>(&mut self, now: Instant, feed: impl FnOnce(&mut Member) -> T) -> Option<T> {
         let replica = self.replica_mut()?;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use scree_base::{Charter, Incarnation, Instant, NodeId, SecretKey, Signed, Verified, decode, encode};
-use scree_group::{Config, Event, Fitness, Member, Refusal, Roster, TICK};
+use scree_group::{Config, Event, Fitness, Member, Rank, Refusal, Roster, TICK};
 use scree_log::Disk;
 
 use super::applied::{Applied, Notes};
@@ -36,6 +36,8 @@ pub struct Replica<E> {
     applied: Applied,
     /// The index of the member's snapshot.
     compacted: u64,
+    /// How far a leader has said that the log is saved, while this member was applying that one's entries.
+    told_saved: u64,
     /// Of the last term in which this member led.
     farewell: Option<Farewell>,
     headroom: Headroom,
@@ -48,6 +50,8 @@ pub struct Replica<E> {
     /// Whether the commit worker has a job, and for how many ticks the other has had its own.
     is_writing: bool,
     tending_ticks: Option<u32>,
+    /// That of the first leader that this process has known.
+    pub first_recovery_epoch: Option<u32>,
     /// What the process has found of the disk, outside those jobs.
     pub fitness: Fitness,
     /// They go ahead of the machine's.
@@ -105,6 +109,7 @@ impl<E: Machine> Replica<E> {
             role: Some(Role::Follower(backfiller.into())),
             applied: Applied::default(),
             compacted: 0,
+            told_saved: 0,
             farewell: None,
             headroom: Headroom::new(E::END, &settings),
             anchored: store.anchored_reach(),
@@ -112,6 +117,7 @@ impl<E: Machine> Replica<E> {
             was_drained,
             is_writing: false,
             tending_ticks: None,
+            first_recovery_epoch: None,
             fitness: Fitness::Fit,
             calls: VecDeque::new(),
             now,
@@ -168,6 +174,9 @@ impl<E: Machine> Replica<E> {
     /// Ends every input.
     pub fn settle(&mut self, now: Instant) {
         self.now = now;
+        if self.first_recovery_epoch.is_none() && self.member.leader().is_some() {
+            self.first_recovery_epoch = Some(Rank { term: self.member.report().term, index: 0 }.recovery_epoch());
+        }
         while let Some(event) = self.member.poll_event() {
             self.handle_event(event);
         }
@@ -175,6 +184,7 @@ impl<E: Machine> Replica<E> {
             reign.settle(now, &mut self.member, &self.applied);
         }
         self.inherit_receipt();
+        self.hear_saved();
         self.applied.save_through(self.saved_position());
         backfiller_of(&mut self.role).exchange_with_peers(now, &mut self.member);
     }
@@ -183,6 +193,7 @@ impl<E: Machine> Replica<E> {
         match event {
             Event::Restore(snapshot) => {
                 (self.applied, self.compacted) = (Applied::restore(&snapshot), snapshot.point.index);
+                self.told_saved = 0;
                 self.member.set_stream(self.applied.saved().map(|saved| saved.stream.0));
                 backfiller_of(&mut self.role).note_adopted(snapshot.point.position, None);
                 self.take_notes();
@@ -266,14 +277,19 @@ impl<E: Machine> Replica<E> {
         backfiller_of(&mut self.role).note_refusals_committed(self.applied.notes.refusals.clone());
     }
 
-    /// A follower has it from the leader whose log it applies. It goes no further than its own disk, so that it can
-    /// store a snapshot while that is full.
-    fn saved_position(&self) -> u64 {
+    /// It lasts beyond that leader's term, since a full disk may need a snapshot before it takes the next one's entries.
+    fn hear_saved(&mut self) {
         let told = || {
             let SoftState { term, saved_position, .. } = decode(self.member.soft_state(self.member.leader()?)).ok()?;
-            (term == self.applied.point().term).then_some(saved_position.min(self.member.stored()?.position))
+            (term == self.applied.point().term).then_some(saved_position.min(self.applied.point().position))
         };
-        self.reign().map(|reign| reign.machine.saved_position()).or_else(told).unwrap_or(0)
+        self.told_saved = told().unwrap_or(0).max(self.told_saved);
+    }
+
+    /// A follower's goes no further than its own disk, so that it can store a snapshot while that is full.
+    fn saved_position(&self) -> u64 {
+        let stored = || self.member.stored().map_or(0, |point| point.position);
+        self.reign().map_or_else(|| self.told_saved.min(stored()), |reign| reign.machine.saved_position())
     }
 
     /// A term has one leader. So if the terms follow on, nobody has had a higher receipt in between.

@@ -18,8 +18,8 @@ use crate::recovery::reconcile::{Far, Plan, outline, plan};
 use crate::recovery::tenure::{Handoff, Leg, Tenure};
 use crate::transfer::Assembly;
 use crate::wire::{
-    Ballot, Echo, Extent, Generation, Grant, Holder, Holes, Item, Kind, Pairing, Partial, Piece, Predecessor,
-    RecoveryEpoch, Remark, Session, Shown, Speaker, Standing, Testimony, Tip, Verdict,
+    Ballot, Echo, Extent, FarAnchor, Generation, Grant, Holder, Holes, Item, Kind, Pairing, Partial, Piece,
+    Predecessor, RecoveryEpoch, Remark, Session, Shown, Speaker, Standing, Testimony, Tip, Verdict,
 };
 use crate::{Mark, Receipt, Revision, Stop};
 
@@ -265,8 +265,15 @@ impl Sender {
         let (AnchorState { output, reused, .. }, head) = (self.anchoring.state, self.backlog.synced_position());
         // The receiver has all that was saved, so its readers need not wait for the backlog.
         let (saved_max, requires_bookmarks) = (0, self.requires_bookmarks());
-        let extent =
-            Extent { saved_max, head, is_far_old: false, has_far_forgotten: false, output, reused, requires_bookmarks };
+        let extent = Extent {
+            saved_max,
+            head,
+            is_far_old: false,
+            far_anchor: FarAnchor::Current,
+            output,
+            reused,
+            requires_bookmarks,
+        };
         self.session_state = Some(SessionState {
             is_anchored: true,
             is_confirmed: true,
@@ -608,11 +615,11 @@ impl Sender {
         terms.unsaved_lost.into_iter().for_each(|span| self.given_up.unsaved_lost.insert(span));
         self.assembly = Assembly::default();
         self.backfiller.open_exchange();
-        let (Terms { output, reused, .. }, has_far_forgotten) = (terms, meeting.has_receiver_forgotten());
+        let (Terms { output, reused, .. }, far_anchor) = (terms, meeting.far_anchor(&terms));
         let (state, group) = (&self.anchoring.state, self.tenure.as_ref().map(|tenure| tenure.introduction));
         let requires_bookmarks = self.requires_bookmarks()
             || state.bookmarks != Bookmarks::Waived && state.may_have_twin(group, meeting, session_state.predecessor);
-        let extent = Extent { saved_max, head, is_far_old, has_far_forgotten, output, reused, requires_bookmarks };
+        let extent = Extent { saved_max, head, is_far_old, far_anchor, output, reused, requires_bookmarks };
         Ok(Phase::Open(extent, terms.into()))
     }
 

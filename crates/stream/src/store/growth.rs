@@ -136,8 +136,6 @@ fn reach(lone: &Recovered, mut end: Checkpoint, batches: &[Batch], rank: Rank) -
     let ancestry = Outline { writer_epochs: end.counts.writer_epochs.clone(), shared_through: head, head }.ancestry();
     let epoch = lone.term.ballot.map_or(0, |ballot| ballot.epoch);
     GroupReach {
-        reused: lone.anchor.reused,
-        bookmarks: lone.anchor.bookmarks,
         stream: end.stream,
         rank,
         epoch,
@@ -145,6 +143,9 @@ fn reach(lone: &Recovered, mut end: Checkpoint, batches: &[Batch], rank: Rank) -
         ancestry,
         is_drained: lone.is_drained,
         seating: Seating::default(),
+        reused: lone.anchor.reused,
+        bookmarks: lone.anchor.bookmarks,
+        partner: lone.anchor.partner,
     }
 }
 

@@ -60,7 +60,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
             saved_max: 9,
             head: 10,
             is_far_old: true,
-            has_far_forgotten: false,
+            far_anchor: scree_stream::wire::FarAnchor::Current,
             output,
             reused,
             requires_bookmarks: true,

@@ -321,3 +321,18 @@ fn a_rollback_beside_a_receiver_group_names_no_more_than_a_lone_sender_has_given
     assert_eq!(stop(world), None);
     assert_eq!(world.senders.report().unwrap().rolled_back, spans(kept + 1, world.checker.output()));
 }
+
+#[test]
+fn a_restored_group_knows_the_anchor_that_a_lone_end_has_got_since() {
+    fn story<Lone: Side, Group: Side>(seats: [usize; 2]) {
+        let world = &mut running(seats);
+        let (old, host) = (backups::<Group>(world), &mut Lone::of(world).hosts[0]);
+        (host.process, host.anchor) = (None, SimDisk::default());
+        host.overrule().unwrap();
+        recover(world);
+        restore::<Group>(world, &old);
+        recover(world);
+    }
+    story::<Sender, Receiver>([1, 3]);
+    story::<Receiver, Sender>([3, 1]);
+}

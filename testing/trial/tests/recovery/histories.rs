@@ -104,6 +104,19 @@ fn nor_does_that_of_one_with_a_copy_of_the_anchor() -> Outcome {
     Ok(())
 }
 
+/// Known issue (`journal/bugs/stray-sender-holds-up-the-stream.md`).
+#[test]
+#[should_panic(expected = "readers are sent away")]
+fn nor_does_that_one_beside_a_sender_that_is_slow_to_claim() {
+    let (world, [backup, _]) = &mut world_after_a_rollback(20, 100, None).unwrap();
+    world.add_site(backup.snapshot());
+    world.sites[1].host.anchor = world.sites[0].host.anchor.snapshot();
+    world.start_sender(1).unwrap();
+    world.sites[0].host.paused_until = world.now + 2 * A_WHILE;
+    world.run_for(A_WHILE).unwrap();
+    assert!(read(world, 1, false).is_ok(), "readers are sent away");
+}
+
 #[test]
 fn the_stop_of_the_machine_that_served_last_does_end_reads() -> Outcome {
     let (world, [backup, _]) = &mut world_after_a_rollback(20, 100, None)?;

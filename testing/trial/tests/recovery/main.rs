@@ -10,6 +10,7 @@ mod damage;
 mod damaged_anchors;
 mod histories;
 mod inputs;
+mod leases;
 mod lingering;
 mod losses;
 mod marks;
@@ -22,7 +23,6 @@ mod requests;
 mod revisions;
 mod scrubbing;
 mod standbys;
-mod unlisted;
 mod upgrades;
 mod waits;
 

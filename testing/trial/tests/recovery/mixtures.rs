@@ -779,12 +779,7 @@ fn a_senders_dead_branch_is_shown_to_no_reader_although_the_first_entry_of_its_s
 #[test]
 fn a_backup_over_a_long_log_takes_no_more_memory_although_both_copies_of_the_milestone_are_damaged() -> Outcome {
     let world = &mut world()?;
-    let (disk, backup) = (world.sites[0].host.disk.clone(), world.sites[0].host.disk.snapshot());
-    offer(world, 2 * settings().window_messages).and_then(|()| drain(world)).unwrap();
-    world.sites[0].host.kill();
-    for name in disk.list().unwrap().iter().filter(|name| name.contains(".milestone")) {
-        (0..content(&disk, name).len() as u64).for_each(|byte| disk.flip_bit(name, 8 * byte));
-    }
+    let (disk, backup) = long_log_without_milestones(world);
     let anchor = std::mem::take(&mut world.sites[0].host.anchor);
     copy(&backup, &disk, is_small);
     world.settings.window_bytes = 4 * settings().segment_bytes;
@@ -795,6 +790,29 @@ fn a_backup_over_a_long_log_takes_no_more_memory_although_both_copies_of_the_mil
         offer(world, 20).and_then(|()| drain(world))?;
     }
     Ok(())
+}
+
+/// Known issue (`journal/bugs/s4-restore-over-a-long-log.md`).
+#[test]
+#[should_panic(expected = "TwoHistories")]
+fn such_a_folder_starts_without_a_remedy() {
+    let world = &mut world().unwrap();
+    let (disk, backup) = long_log_without_milestones(world);
+    copy(&backup, &disk, is_small);
+    world.settings.window_bytes = 4 * settings().segment_bytes;
+    world.start_sender(0).unwrap();
+    offer(world, 20).and_then(|()| drain(world)).unwrap();
+}
+
+/// Gives the folder of the sender, which is down, and a backup from before that log.
+fn long_log_without_milestones(world: &mut World) -> (SimDisk, SimDisk) {
+    let (disk, backup) = (world.sites[0].host.disk.clone(), world.sites[0].host.disk.snapshot());
+    offer(world, 2 * settings().window_messages).and_then(|()| drain(world)).unwrap();
+    world.sites[0].host.kill();
+    for name in disk.list().unwrap().iter().filter(|name| name.contains(".milestone")) {
+        (0..content(&disk, name).len() as u64).for_each(|byte| disk.flip_bit(name, 8 * byte));
+    }
+    (disk, backup)
 }
 
 /// Once both ends say that there are two copies, the receiver's may go.

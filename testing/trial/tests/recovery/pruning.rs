@@ -964,6 +964,24 @@ fn read_and_confirm_all(world: &mut World, allow_behind: bool) -> Outcome {
 /// A sender that has restarted cannot tell how much of its backlog was saved, so that remedy has to work.
 #[test]
 fn a_full_receiver_that_may_lack_saved_messages_is_cured_by_a_reader_that_allows_that() -> Outcome {
+    beside_a_full_receiver_that_may_lack_saved_messages(|world| {
+        assert_eq!(read(world, 1, false).unwrap(), 0);
+        read_and_confirm_all(world, true)
+    })
+}
+
+/// Known issue (`journal/bugs/restored-full-receiver-holds-its-reader.md`).
+#[test]
+#[should_panic(expected = "the reader is held")]
+fn so_it_is_by_any_other_reader() {
+    let story = |world: &mut World| {
+        assert!(read(world, 1, false).unwrap() > 0, "the reader is held");
+        read_and_confirm_all(world, false)
+    };
+    beside_a_full_receiver_that_may_lack_saved_messages(story).unwrap();
+}
+
+fn beside_a_full_receiver_that_may_lack_saved_messages(story: impl FnOnce(&mut World) -> Outcome) -> Outcome {
     let world = &mut World::new(1, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() }, 3);
     (world.followers, world.twins.guests) = (Vec::new(), vec!["filler"]);
     offer(world, 3000).and_then(|()| world.run_for(A_WHILE))?;
@@ -975,8 +993,8 @@ fn a_full_receiver_that_may_lack_saved_messages_is_cured_by_a_reader_that_allows
     backup.set_capacity(Some(backup.used_bytes()));
     restart_receiver_on(world, backup);
     world.run_for(A_WHILE)?;
-    assert_eq!((receiver(world).report().state, read(world, 1, false).unwrap()), (State::StorageFailed, 0));
-    read_and_confirm_all(world, true)
+    assert_eq!(receiver(world).report().state, State::StorageFailed);
+    story(world)
 }
 
 #[test]

@@ -226,6 +226,41 @@ fn a_member_may_restart_beside_one_whose_disk_stays_full() {
 }
 
 #[test]
+fn five_members_take_the_excuse_of_a_dead_one_if_another_restarts_beside_a_failing_disk() {
+    let world = &mut running([5, 1]);
+    let first = leader::<Sender>(world);
+    let [dead, failing, restarted] = [1, 2, 3].map(|place| (first + place) % 5);
+    world.senders.hosts[dead].kill();
+    world.senders.hosts[failing].disk.fail_syncs(u32::MAX);
+    work(world);
+    restart_on::<Sender>(world, restarted, world.senders.hosts[restarted].disk.clone());
+    world.run_for(5 * SECOND).unwrap();
+    for seat in 0..5 {
+        world.senders.with_member(world.now, seat, |member| member.excuse(dead).unwrap());
+    }
+    work(world);
+}
+
+/// It has queued all that it may, so it takes no entry of the new term before it has made room.
+#[test]
+fn a_follower_whose_disk_has_failed_for_long_catches_up_under_another_leader() {
+    let world = &mut running([1, 3]);
+    (world.settings.keep_bytes, world.settings.segment_bytes) = (Some(0), 1 << 20);
+    world.receivers.hosts.iter_mut().for_each(|host| host.kill());
+    recover(world);
+    let [_, heir, failing] = seats::<Receiver>(world);
+    let disk = world.receivers.hosts[failing].disk.clone();
+    disk.set_capacity(Some(disk.used_bytes() + (30 << 20)));
+    disk.fail_syncs(u32::MAX);
+    (0..80).for_each(|_| write_megabyte(world));
+    make_leader::<Receiver>(world, heir);
+    work(world);
+    disk.fail_syncs(0);
+    world.run_for(20 * SECOND).unwrap();
+    assert!(world.is_healthy(), "{:?}", report::<Receiver>(world, failing).detail);
+}
+
+#[test]
 fn nobody_is_elected_without_what_only_a_full_member_has() {
     let world = &mut running([3, 3]);
     let [first, laggard, full] = seats::<Sender>(world);

@@ -1,7 +1,8 @@
-//! The receiver runs for a while without a reader's name in its settings.
+//! Where an exclusive reader begins, once the receiver has had other settings or another machine.
 
 use scree_stream::Applicant;
 
+use super::overrules::{folders, restored};
 use super::*;
 
 fn list(world: &mut World, names: [&str; 2]) -> Outcome {
@@ -36,5 +37,23 @@ fn a_standby_repeats_nothing_once_its_name_is_listed_again() -> Outcome {
             start => assert_eq!(start, Ok(101)),
         }
     }
+    Ok(())
+}
+
+#[test]
+fn a_rollback_is_announced_once_although_the_receiver_later_moves() -> Outcome {
+    let world = &mut world()?;
+    list(world, ["archive", "scada"])?;
+    let backups = folders(world);
+    offer(world, 5).and_then(|()| drain(world))?;
+    let world = &mut restored(world, backups);
+    overrule_stop(world, Stop::Outdated).and_then(|()| world.run_for(A_WHILE))?;
+    assert_eq!(standbys_start(world, "scada"), Err(ConfirmError::RolledBack));
+    receiver(world).reset_reader("scada").unwrap();
+    world.receiver = Host::new(SimDisk::default());
+    world.replace_key(NodeId::RECEIVER);
+    world.start_receiver().unwrap();
+    world.run_for(A_WHILE)?;
+    assert!(matches!(standbys_start(world, "scada"), Err(ConfirmError::Forgotten { .. })));
     Ok(())
 }
