@@ -49,6 +49,11 @@ impl Job {
         self.steps.iter().map(|step| if let Step::Batches(batches) = step { batches.bytes } else { 0 }).sum()
     }
 
+    /// Whether it may take something out of the log.
+    pub fn cuts(&self) -> bool {
+        self.steps.iter().any(Step::cuts)
+    }
+
     /// Whether it puts a snapshot in place that the stored log may not lead to.
     pub fn replaces_state(&self) -> bool {
         self.steps.iter().any(|step| matches!(step, Step::Adopt { .. } | Step::Install { .. }))

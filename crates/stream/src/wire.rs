@@ -6,7 +6,7 @@ use scree_base::{Incarnation, Lane, Malformed, PerLane, Rope, Signable, Signed};
 pub use scree_group::{Introduction, RecoveryEpoch};
 use scree_log::Spans;
 
-pub use crate::recovery::admission::{Assurance, Reused, Testimony, Tip};
+pub use crate::recovery::admission::{Assurance, FarAnchor, Reused, Testimony, Tip};
 pub use crate::recovery::anchored::{Holder, Predecessor};
 pub use crate::recovery::lineage::{Generation, Lineage};
 pub use crate::recovery::overrule::{Order, Pairing, Release, Shown};
@@ -145,16 +145,6 @@ pub struct Extent {
     pub output: Tip,
     pub reused: Option<Reused>,
     pub requires_bookmarks: bool,
-}
-
-/// What the sender finds of the receiver's anchor.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum FarAnchor {
-    Current,
-    /// It is new or old.
-    HasForgotten,
-    /// It is new, and its predecessor had heard of every rollback.
-    FollowsRollbacks,
 }
 
 impl Extent {

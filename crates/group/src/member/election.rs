@@ -6,7 +6,9 @@ use scree_base::PublicKey;
 use super::peer::{Grant, is_within};
 use super::{Member, Refusal};
 use crate::entry::{Point, Rank};
-use crate::limits::{ABSTAIN_TICKS, ELECTION_DOUBLINGS_MAX, ELECTION_TICKS, HEARTBEAT_TICKS, LEASE_TICKS, NUMBER_MAX};
+use crate::limits::{
+    ABSTAIN_TICKS, ELECTION_DOUBLINGS_MAX, ELECTION_TICKS, HEARTBEAT_TICKS, LEASE_TICKS, NUMBER_MAX, STAND_ASIDE_TICKS,
+};
 use crate::replica::{Barrier, Cargo, Id, Round};
 use crate::roster::Seat;
 use crate::wire::{Body, Campaign, Header};
@@ -223,7 +225,8 @@ impl Member {
     /// has to wait for a member, only a group without a leader says so, and takes an excuse.
     pub(super) fn needs_cold_election(&self) -> bool {
         let stands_aside = |seat: Seat| self.peers[seat].stands_aside(self.tick);
-        let counts = |seat: Seat| self.id_of(seat).is_voter && !stands_aside(seat);
+        let runs = |seat: Seat| is_within(self.peers[seat].heard_at, STAND_ASIDE_TICKS, self.tick);
+        let counts = |seat: Seat| self.id_of(seat).is_voter && runs(seat) && !stands_aside(seat);
         self.others().any(stands_aside)
             && !self.has_majority(counts)
             && !self.replica.writes.is_stalled()

@@ -39,6 +39,15 @@ pub struct InGroup {
     /// Since when peers that run have left it open whether they can fill a hole, and whether that has been too long.
     undecided_since: Option<Instant>,
     is_overdue: bool,
+    unlisted: Option<Unlisted>,
+}
+
+/// The way from a cut of the log to the tending that reports what it has set aside.
+#[derive(Clone, Copy, PartialEq)]
+enum Unlisted {
+    Cutting,
+    Cut,
+    Tending,
 }
 
 impl Backfiller {
@@ -56,6 +65,7 @@ impl Backfiller {
             far_awaited: 0,
             undecided_since: None,
             is_overdue: false,
+            unlisted: None,
         };
         let mut backfiller =
             Backfiller { group: Some(group.into()), ..Backfiller::new(node, retention, held, Spans::default()) };
@@ -83,6 +93,26 @@ impl Backfiller {
     /// Whether the group's log is to be compacted to `saved` now.
     pub fn take_checkpoint(&mut self, now: Instant, saved: &Checkpoint) -> bool {
         self.schedule.take_checkpoint(now, saved.counts.bytes())
+    }
+
+    pub fn note_cutting(&mut self) {
+        self.group_mut().unlisted = Some(Unlisted::Cutting);
+    }
+
+    pub fn note_write_done(&mut self) {
+        self.advance_cut(Unlisted::Cutting, Some(Unlisted::Cut));
+    }
+
+    pub(super) fn note_tending(&mut self) {
+        self.advance_cut(Unlisted::Cut, Some(Unlisted::Tending));
+    }
+
+    pub(super) fn note_chore_done(&mut self) {
+        self.advance_cut(Unlisted::Tending, None);
+    }
+
+    fn advance_cut(&mut self, from: Unlisted, to: Option<Unlisted>) {
+        self.group.iter_mut().filter(|group| group.unlisted == Some(from)).for_each(|group| group.unlisted = to);
     }
 
     pub fn count_note(&mut self, bytes: usize) {
@@ -129,9 +159,12 @@ impl Backfiller {
     }
 
     /// How many positions this member has yet to get. `None` until its snapshot is stored, and the log before that has
-    /// been synced and searched.
+    /// been synced and searched, and all that it has set aside is reported.
     pub fn missing_here(&self) -> Option<u64> {
-        let group = self.group.as_ref().filter(|_| self.has_looked_for_holes && !self.is_unproven())?;
+        let group = self
+            .group
+            .as_ref()
+            .filter(|it| it.unlisted.is_none() && self.has_looked_for_holes && !self.is_unproven())?;
         (self.inventory.checkpoint_position >= group.restored)
             .then(|| self.holes.positions() + group.damaged.positions())
     }

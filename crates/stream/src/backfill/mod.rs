@@ -284,6 +284,7 @@ impl Backfiller {
         self.surveyed_through = self.surveyed_through.max(self.job.take().expect("a chore was out"));
         let peers_job = self.survey(&mut inventory);
         self.schedule.note_done(now);
+        self.note_chore_done();
         self.retention.watermarks.raise(inventory.watermarks);
         if inventory.awaited > 0 {
             self.awaited = inventory.awaited;
@@ -587,6 +588,7 @@ impl Backfiller {
 
     fn tend(&mut self, now: Instant, saved: Option<&Checkpoint>) -> Option<Chore> {
         self.schedule.take_tending(now).then_some(())?;
+        self.note_tending();
         self.comparison.iter_mut().for_each(|comparison| comparison.is_asked = false);
         if let Some(exchange) = &mut self.exchange {
             exchange.supply.allow_retry();

@@ -9,7 +9,6 @@ use super::overrule::{Loss, Order, Pairing, Release, Shown};
 use super::writer_epochs::{Saved, WriterEpoch, WriterEpochs};
 use crate::Stop;
 use crate::limits::ANCHORED_INCARNATIONS_MAX;
-use crate::wire::FarAnchor;
 
 /// The end of a history. An incarnation writes one chain, so any log in which the same incarnation wrote that position
 /// has all of it.
@@ -126,6 +125,16 @@ pub struct Terms {
     pub rolled_back: Option<Span>,
     /// These were only accepted.
     pub unsaved_lost: Option<Span>,
+}
+
+/// What the sender finds of the receiver's anchor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum FarAnchor {
+    Current,
+    /// It is new or old.
+    HasForgotten,
+    /// It is new, and its predecessor had heard of every rollback.
+    FollowsRollbacks,
 }
 
 impl Meeting {

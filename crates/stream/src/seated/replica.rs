@@ -422,6 +422,7 @@ impl<E: Machine> Endpoint for Replica<E> {
         let is_write = matches!(&done.0, Outcome::Group(done) if done.worker() == scree_group::Worker::Commit);
         if is_write {
             self.is_writing = false;
+            backfiller_of(&mut self.role).note_write_done();
         } else {
             self.tending_ticks = None;
         }
@@ -451,14 +452,21 @@ impl<E: Machine> Endpoint for Replica<E> {
     }
 
     fn poll_job(&mut self, now: Instant, worker: Worker) -> Option<Job> {
-        let of_group = |member: &mut Member, worker| member.poll_job(worker).map(|job| Job(Task::Group(job)));
         match worker {
             Worker::Commit if !self.is_writing => {
                 self.propose();
-                of_group(&mut self.member, scree_group::Worker::Commit).inspect(|_| self.is_writing = true)
+                let job = self.member.poll_job(scree_group::Worker::Commit)?;
+                if job.cuts() {
+                    backfiller_of(&mut self.role).note_cutting();
+                }
+                self.is_writing = true;
+                Some(Job(Task::Group(job)))
             }
             Worker::Background if self.tending_ticks.is_none() => {
-                let job = of_group(&mut self.member, scree_group::Worker::Background)
+                let job = self
+                    .member
+                    .poll_job(scree_group::Worker::Background)
+                    .map(|job| Job(Task::Group(job)))
                     .or_else(|| Some(Job(Task::Encode(self.poll_state(now)?.into()))))
                     .or_else(|| self.poll_chore(now));
                 job.inspect(|_| self.tending_ticks = Some(0))

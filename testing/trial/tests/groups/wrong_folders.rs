@@ -289,3 +289,24 @@ fn a_file_whose_end_could_not_be_read_at_the_start_is_not_pruned_for_its_front()
     recover(&mut world);
     read_all(&mut world);
 }
+
+#[test]
+fn an_excused_member_names_what_it_has_set_aside_before_it_calls_its_copy_whole() {
+    for delay in 0..5 {
+        let world = &mut running([3, 1]);
+        let first = leader::<Sender>(world);
+        world.senders.isolate(&[first]);
+        machine::<Sender>(world).handle_submit(GUEST, 1, &[b"open breaker 7"]);
+        world.run_for(MOMENT).unwrap();
+        restart::<Sender>(world);
+        for seat in [1, 2].map(|place| (first + place) % 3) {
+            world.senders.with_member(world.now, seat, |member| member.excuse(first).unwrap());
+        }
+        work(world);
+        world.run_for(delay * MOMENT).unwrap();
+        world.senders.network.heal();
+        let missing = |world: &World| world.senders.hosts[first].process.as_ref().unwrap().endpoint.missing_here();
+        world.run_until("all to be well", |world| world.is_healthy() && missing(world) == Some(0)).unwrap();
+        assert_eq!(set_aside::<Sender>(world, first), 1, "{delay}");
+    }
+}
