@@ -13,4 +13,4 @@ that the log had before it met that label (`GroupReach::remind`). The stop's id 
 
 **Tests.** `an_order_that_was_spent_does_not_come_back_with_a_backup`, the next, and `a_restored_group_knows_the_anchor...`, in `testing/trial/tests/groups/anchors.rs`. All failed without the fix.
 
-**Cost.** A label grows by 32 bytes.
+**Cost.** A label grows by 29 bytes.

@@ -68,7 +68,7 @@ pub struct Snapshot {
 }
 
 /// What the application says of the log at a commit marker. Each member may keep that outside its folder.
-pub type Label = [u8; 416];
+pub type Label = [u8; 432];
 
 pub fn recovery_epoch_of(term: u64) -> u32 {
     (term >> 32) as u32

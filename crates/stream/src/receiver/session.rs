@@ -330,7 +330,10 @@ impl Receiver {
         let output = self.anchoring.state.output.max(self.written);
         let has_caught_up = self.tenure.as_ref().is_some_and(|it| it.has_caught_up)
             || self.target.is_some_and(|target| self.ledger.position() >= target.head);
-        let anchored_end = self.tenure.as_ref().and_then(|it| it.anchored_end(session_state.claim.anchor));
+        let anchored_end = self
+            .tenure
+            .as_ref()
+            .and_then(|it| it.anchored_end(session_state.claim.anchor, session_state.claim.confirmed));
         Some(Grant {
             session: session_state.leg.session(),
             receipt: self.ledger.receipt().cloned(),

@@ -138,6 +138,15 @@ pub enum FarAnchor {
 }
 
 impl Meeting {
+    /// A group's labels do not say how much was saved. So all that they have seen may have been, unless the receiver
+    /// can be believed.
+    pub fn having_lost(mut self, labelled: Option<Tip>) -> Meeting {
+        if let Some(tip) = labelled.filter(|_| !self.is_end_known()) {
+            self.sender.output = self.sender.output.max(tip);
+        }
+        self
+    }
+
     /// An anchor has gone back only if it lacks what it has confirmed. The sender's notes each generation first, and
     /// each batch before that is sent.
     pub fn has_sender_forgotten(&self) -> bool {

@@ -6,6 +6,7 @@ use scree_group::{Introduction, Label, Rank, Roster};
 
 use super::admission::{Ancestry, Reused, Tip};
 use super::anchored::{AnchorState, Bookmarks, Holder, KeyId};
+use super::lineage::Generation;
 use super::overrule::Overrule;
 use crate::{Digest, StreamId};
 
@@ -26,7 +27,9 @@ pub struct GroupReach {
     /// What clients must show.
     pub reused: Option<Reused>,
     pub bookmarks: Bookmarks,
+    /// Of its last session.
     pub partner: Option<Holder>,
+    pub generation: Generation,
 }
 
 /// Stands for a roster.
@@ -101,9 +104,11 @@ impl Recollection {
         Some(Recollection { furthest, is_complete: anchors.len() >= majority, is_log_old })
     }
 
-    /// The position at which the group's part of the stream has ended, unless the far end remembers a later epoch.
-    pub fn end(self, far_epoch: u64) -> Option<u64> {
-        (self.is_complete && self.furthest.epoch >= far_epoch).then_some(self.furthest.tip.position)
+    /// The position at which the group's part of the stream has ended, unless the far end remembers a later epoch, or has
+    /// `confirmed` a later session.
+    pub fn end(self, far_epoch: u64, confirmed: Generation) -> Option<u64> {
+        let GroupReach { epoch, generation, tip, .. } = self.furthest;
+        (self.is_complete && epoch >= far_epoch && generation >= confirmed).then_some(tip.position)
     }
 }
 

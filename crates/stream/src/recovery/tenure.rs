@@ -83,8 +83,8 @@ impl Tenure {
     }
 
     /// How far the group has gone by its anchors, unless they are new, or older than the far end's `anchor`.
-    pub fn anchored_end(&self, anchor: Generation) -> Option<u64> {
-        self.recollection?.end(anchor.epoch)
+    pub fn anchored_end(&self, anchor: Generation, confirmed: Generation) -> Option<u64> {
+        self.recollection?.end(anchor.epoch, confirmed)
     }
 
     /// The last leader's session, in a leg of this one's.

@@ -195,6 +195,7 @@ impl Applied {
             reused: self.notes.anchor.reused,
             bookmarks: self.notes.anchor.bookmarks,
             partner: self.notes.anchor.partner,
+            generation: self.notes.anchor.generation.max(self.notes.anchor.confirmed),
         })
     }
 

@@ -330,7 +330,8 @@ impl Sender {
             (self.anchoring.testimony(anchors), self.anchoring.state.accepted.max(self.sent_in_earlier_incarnations));
         let has_caught_up = self.intake.is_some() || self.tenure.as_ref().is_some_and(|it| it.has_caught_up);
         // The anchors have what was accepted. Whatever of that is gone may have been saved.
-        let anchored_end = self.tenure.as_ref().and_then(|it| it.anchored_end(receiver.lineage.anchor));
+        let anchored_end =
+            self.tenure.as_ref().and_then(|it| it.anchored_end(receiver.lineage.anchor, Generation::default()));
         let is_anchored = anchored_end.is_some_and(|end| (receiver.output.position..=logs_end).contains(&end));
         sender.assurance = Assurance::of(has_caught_up, is_anchored);
         if self.has_anchored {
@@ -349,7 +350,9 @@ impl Sender {
         });
         let marks = [self.backlog.saved().map(|saved| saved.mark), far.mark()];
         let pairing = Pairing::of([self.speaker().stream, speaker.stream], marks);
+        let lost = self.tenure.as_ref().and_then(Tenure::lost_reach).map(|reach| reach.tip);
         Meeting { sender, receiver, accepted, ancestry, confirmed, cold_tail, has_credit, logs_end, pairing }
+            .having_lost(lost.filter(|tip| tip.position > self.backlog.history().end()))
     }
 
     pub(super) fn handle_grant(&mut self, grant: Grant, holder: Holder) {

@@ -146,6 +146,7 @@ fn reach(lone: &Recovered, mut end: Checkpoint, batches: &[Batch], rank: Rank) -
         reused: lone.anchor.reused,
         bookmarks: lone.anchor.bookmarks,
         partner: lone.anchor.partner,
+        generation: lone.anchor.generation,
     }
 }
 

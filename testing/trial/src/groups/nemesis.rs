@@ -9,7 +9,7 @@ use std::fmt;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use scree_base::{Instant, NodeId};
-use scree_log::{Disk, SimDisk};
+use scree_log::{Disk, SimDisk, Spans};
 use scree_stream::{Endpoint, Machine, OpenError, PAYLOAD_BYTES_MAX, Seated, Settings, Stop};
 
 use super::demand::NeedlessDemand;
@@ -32,6 +32,9 @@ pub struct Nemesis {
     /// Of each group, when all was last well.
     recovery_epochs: [Option<u32>; 2],
     has_overruled: bool,
+    /// How far a receiver had signed, while an overrule is under way that may name a rollback.
+    signed_at_order: u64,
+    rolled_back: Spans,
     needless_demand: NeedlessDemand,
     bulk_producers: Vec<&'static str>,
 }
@@ -81,6 +84,8 @@ impl Nemesis {
             may_need_word: false,
             recovery_epochs: [None; 2],
             has_overruled: false,
+            signed_at_order: u64::MAX,
+            rolled_back: Spans::default(),
             needless_demand: NeedlessDemand::default(),
             bulk_producers,
         }
@@ -133,16 +138,24 @@ impl Nemesis {
         }
         self.may_need_word |= may_be_cold && world.senders.report().is_some_and(|it| it.stop.is_some());
         let may_have_twin = world.senders.hosts.len() > world.senders.seats || self.needless_demand.is_excused();
+        // A receiver that has restarted cannot prove that what a sender's site has lost was never saved.
+        let lacks_accepted = world.senders.seats > 1 && world.lost_sites > 0 && self.impaired == Some(NodeId::SENDER);
         for (index, report) in world.reports().enumerate() {
             let Some(report) = report else { continue };
             require!(
-                report.stop.is_none_or(|stop| stop == Stop::Unvouched && self.may_need_word),
+                report
+                    .stop
+                    .is_none_or(|stop| self.may_need_word
+                        && (stop == Stop::Unvouched || stop == Stop::Outdated && lacks_accepted)),
                 "stopped",
                 "{report:?}"
             );
             let may_refuse = self.has_overruled || may_have_twin && index < world.senders.seats;
             require!(!report.refuses_plain_clients || may_refuse, "false alarm", "{report:?}");
-            let is_quiet = report.lost.is_empty() && report.refused_readers == 0 && report.rolled_back.is_empty();
+            let news = report.rolled_back.without(&self.rolled_back);
+            let is_unsaved = news.iter().all(|span| span.first > self.signed_at_order);
+            news.iter().for_each(|span| self.rolled_back.insert(span));
+            let is_quiet = report.lost.is_empty() && report.refused_readers == 0 && is_unsaved;
             let is_excused = report.unsaved_lost.is_empty() || world.lost_sites > 0;
             require!(is_quiet && is_excused, "false alarm", "{report:?}");
         }
@@ -151,6 +164,9 @@ impl Nemesis {
         }
         if let Some(end) = self.impaired.filter(|_| world.senders.report().is_some_and(|it| it.stop.is_some())) {
             self.has_overruled = true;
+            if world.senders.report().is_some_and(|it| it.stop == Some(Stop::Outdated)) {
+                self.signed_at_order = world.checker.signed();
+            }
             let is_taken = at!(self, world, end, order(|it| it.overrule(it.report().stop_id).is_ok()));
             world.tally.add("overrules", is_taken.into());
         }
@@ -159,7 +175,7 @@ impl Nemesis {
         if world.is_healthy() && world.receivers.report().is_some_and(|report| report.refuses_plain_clients) {
             at!(self, world, NodeId::RECEIVER, allow_plain_clients());
         } else if self.impaired.take_if(|end| self.ends[end.index()].old.is_empty() && has_recovered()).is_some() {
-            self.may_need_word = false;
+            (self.may_need_word, self.signed_at_order) = (false, u64::MAX);
             world.tally.note("recoveries completed");
         }
         Ok(())

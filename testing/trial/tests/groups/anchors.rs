@@ -169,7 +169,7 @@ fn an_emptied_receiver_group_stops_beside_a_restored_sender_group() {
         if !keeps_anchors {
             lose_site::<Receiver>(world);
         }
-        assert_eq!(stop(world), Some(if keeps_anchors { Stop::Outdated } else { Stop::Unvouched }));
+        assert_eq!(stop(world), Some(Stop::Outdated));
     }
 }
 
@@ -335,4 +335,52 @@ fn a_restored_group_knows_the_anchor_that_a_lone_end_has_got_since() {
     }
     story::<Sender, Receiver>([1, 3]);
     story::<Receiver, Sender>([3, 1]);
+}
+
+/// The data folders and the anchors.
+fn images<E: Side>(world: &mut World) -> Vec<[SimDisk; 2]> {
+    E::of(world).hosts.iter().map(|host| [host.disk.snapshot(), host.anchor.snapshot()]).collect()
+}
+
+fn restore_whole<E: Side>(world: &mut World, images: Vec<[SimDisk; 2]>) {
+    for (host, image) in E::of(world).hosts.iter_mut().zip(images) {
+        host.kill();
+        [host.disk, host.anchor] = image;
+    }
+    [&mut world.forward, &mut world.back].into_iter().for_each(|channel| channel.forget());
+}
+
+#[test]
+fn what_only_a_senders_labels_have_seen_counts_as_saved_if_the_receiver_cannot_deny_that() {
+    for is_site_lost in [false, true] {
+        let world = &mut running([3, 1]);
+        let (kept, old, image) = (world.checker.output(), backups::<Sender>(world), images::<Receiver>(world));
+        work(world);
+        restore::<Sender>(world, &old);
+        restore_whole::<Receiver>(world, image);
+        if is_site_lost {
+            lose_site::<Receiver>(world);
+            world.receivers.hosts[0].overrule().unwrap();
+        }
+        world.are_clients_away = true;
+        assert_eq!(stop(world), Some(Stop::Outdated));
+        overrule(world);
+        assert_eq!(world.senders.report().unwrap().rolled_back, spans(kept + 1, world.checker.output()));
+    }
+}
+
+/// The move has begun a session, and no epoch.
+#[test]
+fn labels_that_have_missed_a_session_vouch_for_nothing() {
+    let world = &mut running([1, 3]);
+    let first_site = images::<Receiver>(world);
+    lose_site::<Receiver>(world);
+    world.start_all();
+    settle(world);
+    let image = images::<Sender>(world);
+    work(world);
+    restore_whole::<Sender>(world, image);
+    restore_whole::<Receiver>(world, first_site);
+    world.are_clients_away = true;
+    assert_eq!(stop(world), Some(Stop::Unvouched));
 }
