@@ -12,7 +12,7 @@ from confluent_kafka import KafkaError
 from conftest import PATIENCE_S, eventually, run_scree
 from kafka_site import ADMIN, KAFKA, TOPIC, Site, batch, number
 from test_kafka_clients import await_leader
-from test_kafka_protocol import METADATA, PRUNING, empty_senders_site, fill
+from test_kafka_protocol import METADATA, PRUNING, empty_senders_site, fill, go_on_unvouched
 
 TOO_LARGE = bytes(70_000)
 
@@ -147,12 +147,43 @@ def test_an_end_that_may_be_retired_for_its_spare_draws_no_clients(stack, folder
     eventually(metadata)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/kafka-producer-goes-on-after-a-failed-record.md")
 def test_a_failed_record_is_remembered_on_a_new_machine(stack, folder):
     site = Site(stack, folder)
     fill(site, 1)
     sender = site.bare("sender")
-    own = sender.new_id()
-    sender.produce(batch(own, 0, [TOO_LARGE]))
+    own, other = sender.new_id(), sender.new_id()
+    assert sender.produce(batch(own, 0, [TOO_LARGE]))[0] == KafkaError.MSG_SIZE_TOO_LARGE
+    site.kill("receiver")
     empty_senders_site(site)
-    assert site.bare("sender").produce(batch(own, 0, [b"next"]))[0] == KafkaError.PRODUCER_FENCED
+    site.start("receiver")
+    go_on_unvouched(site)
+    sender = site.bare("sender")
+    sender.offer(batch(own, 0, [b"next"]))
+    assert sender.receipt()[0] == KafkaError.PRODUCER_FENCED
+    assert sender.produce(batch(other, 0, [b"other"])) == (0, 1)
+
+
+def test_so_it_is_by_a_group_that_loses_all_its_data_folders(stack, folder):
+    site = Site(stack, folder, members=3)
+    sender, receiver = site.bare(await_leader(site, "sender")), await_leader(site, "receiver")
+    own = sender.new_id()
+    assert sender.produce(batch(own, 0, [b"first"])) == (0, 0)
+    assert sender.produce(batch(own, 1, [TOO_LARGE]))[0] == KafkaError.MSG_SIZE_TOO_LARGE
+    for node in site.members["sender"]:
+        site.kill(node)
+        shutil.rmtree(folder / node / "data")
+    site.kill(receiver)
+    for node in [receiver, *site.members["sender"]]:
+        site.start(node)
+    assert site.bare(await_leader(site, "sender")).produce(batch(own, 1, [b"next"]))[0] == KafkaError.PRODUCER_FENCED
+
+
+def test_no_record_fails_for_good_before_the_receiver_knows(stack, folder):
+    site = Site(stack, folder)
+    fill(site, 1)
+    sender = site.bare("sender")
+    failing = batch(sender.new_id(), 0, [TOO_LARGE])
+    site.kill("r0")
+    assert sender.produce(failing)[0] == KafkaError.NOT_ENOUGH_REPLICAS
+    site.start("r0")
+    eventually(lambda: sender.produce(failing)[0] == KafkaError.MSG_SIZE_TOO_LARGE)

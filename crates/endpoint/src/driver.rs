@@ -57,6 +57,10 @@ pub trait Role: Driven {
         None
     }
 
+    fn sender_mut(&mut self) -> Option<&mut scree_stream::Sender> {
+        None
+    }
+
     fn gauge(&mut self) -> Option<&mut Gauge> {
         None
     }

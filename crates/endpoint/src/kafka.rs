@@ -158,6 +158,10 @@ impl<R: Role> Host for Endpoint<R> {
         self.driver.drive(|role, _| role.receiver().map(|receiver| receiver.handle_revision(revision)));
     }
 
+    fn revise_deposit(&self, revise: &mut dyn FnMut(&Bytes) -> Option<Bytes>) {
+        self.driver.drive(|role, _| role.sender_mut().map(|sender| sender.revise_deposit(revise)));
+    }
+
     fn gossip(&self, message: Bytes) {
         if let Some(peers) = &self.peers {
             peers.gossip_to_all(&Gossip::Kafka(message));

@@ -61,6 +61,10 @@ impl Role for Sending {
         self.leadership.seated.leader()
     }
 
+    fn sender_mut(&mut self) -> Option<&mut Sender> {
+        self.leadership.seated.leader_mut()
+    }
+
     fn gauge(&mut self) -> Option<&mut Gauge> {
         Some(&mut self.gauge)
     }

@@ -2,9 +2,10 @@
 //!
 //! The stream takes no number before the one below it, so it is enough to guard the failed one. kafkajs gives that to
 //! its next record, and librdkafka comes round to it again. Java and kafka-python rightly use it for the first half of a
-//! batch that was too large. A producer hears of its failure only once a majority of the members has synced the fence.
+//! batch that was too large. A producer hears of its failure only once a majority of the members has synced the fence,
+//! and so has the receiver. A leader takes no batch before it has the receiver's, so they follow the sender anywhere.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -21,14 +22,14 @@ use tokio::time::{sleep, timeout};
 use crate::connection::retry_for;
 use crate::limits::FENCES_MAX;
 use crate::records::{Origin, first_record};
-use crate::replica::{Replica, STORAGE_RETRY_GAP, TICK, encode};
+use crate::replica::{Replica, STORAGE_RETRY_GAP, TICK, Version, encode};
 use crate::shelf::Shelf;
 use crate::{Host, Refusal};
 
 const FILE: &str = "kafka-fences";
 /// For a new leader to hear of the others' fences. Those who elected it answer far sooner, if they serve Kafka at all.
 const HEARING_MAX: Duration = Duration::from_secs(2);
-/// For that, or for a fence to be synced. Then the producer is told to try again.
+/// For a fence to be synced. Then the producer is told to try again.
 const WAIT_MAX: Duration = Duration::from_secs(3);
 
 pub struct Fences {
@@ -44,6 +45,10 @@ struct State {
     led: Option<(u64, Instant)>,
     /// While it serves. The latest is last.
     fences: Option<VecDeque<Fence>>,
+    /// What the receiver was last given or found to keep, once it has been heard in this term.
+    deposit: Option<(Version, Bytes)>,
+    /// The last that it is known to have synced.
+    deposited: Option<Version>,
 }
 
 /// This is a format: see `crates/stream/FORMATS.md`.
@@ -58,7 +63,8 @@ struct Fence {
 impl Fences {
     pub fn open(host: Arc<dyn Host>, disk: Arc<dyn Disk>) -> io::Result<Fences> {
         let (shelf, stored) = Shelf::open(disk, FILE)?;
-        let state = State { replica: Replica::new(host.seat(), rand::random(), stored), led: None, fences: None };
+        let replica = Replica::new(host.seat(), rand::random(), stored);
+        let state = State { replica, led: None, fences: None, deposit: None, deposited: None };
         Ok(Fences { host, shelf: shelf.into(), state: state.into(), has_work: Notify::new() })
     }
 
@@ -69,7 +75,7 @@ impl Fences {
                 tracing::error!("cannot store which Kafka producers have failed: {error}");
                 sleep(STORAGE_RETRY_GAP).await;
             }
-            let status = self.lock().replica.status(Instant::now());
+            let status = self.exchange().replica.status(Instant::now());
             self.host.gossip(encode(&status));
             timeout(TICK, self.has_work.notified()).await.ok();
         }
@@ -81,9 +87,10 @@ impl Fences {
         }
     }
 
-    /// Gives a new leader time to hear of the others' fences.
-    pub async fn await_known(&self) {
-        retry_for(WAIT_MAX, || Some(self.lock()).filter(|it| it.led.is_some() == it.fences.is_some()).map(drop)).await;
+    /// Gives a new leader time to hear of the others' fences, and of the receiver's.
+    pub async fn await_known(&self, patience: Duration) {
+        let is_settled = |state: MutexGuard<State>| state.led.is_some() == state.deposit.is_some();
+        retry_for(patience, || (is_settled(self.lock()) || is_settled(self.exchange())).then_some(())).await;
     }
 
     /// That batch is to be refused for good. The error takes that refusal's place.
@@ -96,8 +103,10 @@ impl Fences {
             (state.replica.serving_term(), state.replica.version())
         };
         self.has_work.notify_one();
-        let counts = |replica: &Replica| replica.serving_term() == term && replica.is_committed(version);
-        let stored = retry_for(WAIT_MAX, || counts(&self.lock().replica).then_some(())).await;
+        let counts = |State { replica, deposited, .. }: &State| {
+            replica.serving_term() == term && replica.is_committed(version) && *deposited >= Some(version)
+        };
+        let stored = retry_for(WAIT_MAX, || counts(&self.exchange()).then_some(())).await;
         stored.ok_or_else(|| Refusal::new(ResponseError::NotEnoughReplicas, "this batch's refusal cannot be stored"))
     }
 
@@ -106,8 +115,11 @@ impl Fences {
         if origin.epoch != 0 {
             return Err(fenced());
         }
-        let State { replica, fences, .. } = &mut *self.lock();
+        let State { replica, fences, deposit, .. } = &mut *self.lock();
         let fences = fences.as_mut().ok_or(ResponseError::NotLeaderOrFollower)?;
+        if deposit.is_none() {
+            return Err(Refusal::new(ResponseError::RequestTimedOut, "this sender has yet to hear from the receiver"));
+        }
         let Some(index) = find(fences, ProducerId::of(producer), origin.sequence) else { return Ok(()) };
         fences[index].record.filter(|&record| Some(record) == first_record(batch)).ok_or_else(fenced)?;
         fences.remove(index);
@@ -122,10 +134,18 @@ impl Fences {
         state.replica.handle_seat(seat);
         if state.led.map(|(term, _)| term) != seat.leads().then_some(seat.term) {
             (state.led, state.fences) = (seat.leads().then_some((seat.term, now)), None);
+            (state.deposit, state.deposited) = (None, None);
         }
         if state.fences.is_none() {
             state.try_serving(now);
         }
+        state
+    }
+
+    /// The same, and takes the next step towards having the same fences as the receiver.
+    fn exchange(&self) -> MutexGuard<'_, State> {
+        let mut state = self.lock();
+        self.host.revise_deposit(&mut |kept| state.revise_deposit(kept));
         state
     }
 
@@ -152,6 +172,21 @@ impl State {
         }
     }
 
+    fn revise_deposit(&mut self, kept: &Bytes) -> Option<Bytes> {
+        let fences = self.fences.as_mut()?;
+        match &self.deposit {
+            Some((version, given)) if given == kept => self.deposited = Some(*version),
+            _ if kept.is_empty() => {}
+            _ => {
+                merge(fences, borsh::from_slice(kept).unwrap_or_default());
+                self.replica.propose(encode(fences));
+            }
+        }
+        let own = if kept.is_empty() && fences.is_empty() { kept } else { self.replica.value() };
+        self.deposit = Some((self.replica.version(), own.clone()));
+        (own != kept).then(|| own.clone())
+    }
+
     fn raise(&mut self, mut fence: Fence, is_for_all: bool) -> Result<(), Refusal> {
         let fences = self.fences.as_mut().ok_or(ResponseError::NotLeaderOrFollower)?;
         let earlier = find(fences, fence.producer, fence.sequence).and_then(|index| fences.remove(index));
@@ -165,6 +200,18 @@ impl State {
         }
         Ok(())
     }
+}
+
+/// Those that only the receiver has were raised on another machine, and count as the latest.
+fn merge(fences: &mut VecDeque<Fence>, kept: Vec<Fence>) {
+    let indices = BTreeMap::from_iter(fences.iter().enumerate().map(|(index, it)| ((it.producer, it.sequence), index)));
+    for fence in kept {
+        match indices.get(&(fence.producer, fence.sequence)) {
+            Some(&index) => drop(fences[index].record.take_if(|own| Some(*own) != fence.record)),
+            None => fences.push_back(fence),
+        }
+    }
+    fences.drain(..fences.len().saturating_sub(FENCES_MAX));
 }
 
 fn fenced() -> Refusal {

@@ -32,6 +32,9 @@ pub trait Host: Send + Sync {
     /// Has the sender keep it.
     fn send_revision(&self, revision: Revision);
 
+    /// See [`Sender::revise_deposit`](scree_stream::Sender::revise_deposit). `revise` holds up the stream.
+    fn revise_deposit(&self, revise: &mut dyn FnMut(&Bytes) -> Option<Bytes>);
+
     /// For [`FrontEnd::handle_gossip`](crate::FrontEnd::handle_gossip) at the other members. It may be lost.
     fn gossip(&self, message: Bytes);
 }

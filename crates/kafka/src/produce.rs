@@ -9,6 +9,7 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse, ProduceResponse, ProducerId, TopicName};
 use kafka_protocol::protocol::StrBytes;
+use tokio::time::Instant;
 
 use crate::connection::{Connection, deadline};
 use crate::host::Host;
@@ -62,7 +63,7 @@ impl Connection {
         let label = &client_id[..client_id.floor_char_boundary(CLIENT_ID_BYTES_KEPT)];
         let (deadline, mut is_first) = (deadline(request.timeout_ms), true);
         if let Ok(fences) = self.front_end.fences() {
-            fences.await_known().await;
+            fences.await_known(deadline - Instant::now()).await;
         }
         let mut submit = |topic: &str, index, records, claim: Option<&Claim>| {
             self.front_end.check_partition(topic, index)?;

@@ -88,6 +88,10 @@ impl Host for Mock {
 
     fn send_revision(&self, _: scree_stream::Revision) {}
 
+    fn revise_deposit(&self, revise: &mut dyn FnMut(&Bytes) -> Option<Bytes>) {
+        revise(&Bytes::new());
+    }
+
     fn gossip(&self, _: Bytes) {}
 }
 

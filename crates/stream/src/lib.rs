@@ -9,6 +9,7 @@ mod absence;
 mod backfill;
 mod batch;
 mod checkpoint;
+mod deposit;
 mod endpoint;
 mod forgotten;
 mod given_up;

@@ -331,6 +331,8 @@ pub enum Kind {
     Confirmations,
     /// Has no body. The sender is to keep this.
     Revision(Revision),
+    /// The body is what the receiver is to keep for the sender, or what it keeps.
+    Deposit,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -504,6 +504,8 @@ mod tests {
 
         fn send_revision(&self, _: Revision) {}
 
+        fn revise_deposit(&self, _: &mut dyn FnMut(&Bytes) -> Option<Bytes>) {}
+
         fn gossip(&self, _: Bytes) {}
     }
 

@@ -203,6 +203,10 @@ impl Receiver {
         }
     }
 
+    pub(super) fn answer_depositor(&mut self) {
+        self.session_state.iter().for_each(|it| self.depository.answer_if_due(it.leg.session(), &mut self.outbox));
+    }
+
     pub(super) fn take_item(&mut self, item: Item) -> Result<(), Broken> {
         self.follow_leg(item.session);
         let Some(session_state) =
@@ -236,6 +240,7 @@ impl Receiver {
             Kind::Found(finds) => self.backfiller.handle_found(finds),
             Kind::Ages => self.backfiller.handle_ages(&item.body)?,
             Kind::Confirmations => self.backfiller.handle_senders_confirmations(&item.body)?,
+            Kind::Deposit => self.depository.handle_request(item.session, item.body),
             Kind::Refusals => {
                 self.backfiller.handle_refusals(&item.body)?;
                 self.judge_earlier_claims();

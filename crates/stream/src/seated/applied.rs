@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use scree_base::{Verified, decode, encode};
 use scree_group::{Entry, Introduction, Kind, Point, Roster, Snapshot};
 
@@ -62,6 +63,8 @@ pub struct Notes {
     /// A session has been established since the last cold election.
     #[borsh(deserialize_with = "read_or_zeros")]
     pub has_caught_up: bool,
+    #[borsh(deserialize_with = "read_or_zeros")]
+    deposit: Bytes,
 }
 
 /// Replaces one of the [`Notes`].
@@ -79,6 +82,7 @@ pub enum Note {
     Drain(Drain),
     /// Adds to it.
     GivenUp(GivenUp),
+    Deposit(Bytes),
     /// Stands for a cold election, and is never stored. All disks may have gone back, so the ends must compare their logs.
     StartedCold,
 }
@@ -227,6 +231,7 @@ impl Applied {
             anchor: self.notes.anchor,
             revision: self.notes.revision,
             readers: self.notes.readers.clone(),
+            deposit: self.notes.deposit.clone(),
             has_anchored_refusals: true,
             checkpoint: self.saved.clone(),
             batches,
@@ -255,6 +260,7 @@ impl Notes {
             drain: lone.is_drained.then(|| Drain::new(true, None)),
             given_up: GivenUp::default(),
             has_caught_up: false,
+            deposit: lone.deposit.clone(),
         }
     }
 
@@ -273,6 +279,7 @@ impl Notes {
             Note::Readers(readers) => self.readers = readers,
             Note::Drain(drain) => self.drain = Some(drain),
             Note::GivenUp(given_up) => self.given_up.add(&given_up),
+            Note::Deposit(value) => self.deposit = value,
             Note::Reserved(_) => {}
         }
     }

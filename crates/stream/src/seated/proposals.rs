@@ -114,6 +114,7 @@ impl Proposals {
             Commit::Anchor(state) => note(member, Note::Anchor(state.clone())),
             Commit::Revision(revision) => note(member, Note::Revision(*revision)),
             Commit::Readers(records) => note(member, Note::Readers(records.clone())),
+            Commit::Deposit(value) => note(member, Note::Deposit(value.clone())),
             Commit::Handoff(handoff) => note(member, Note::Handoff(*handoff)),
             Commit::Adopt { checkpoint, .. } => self.adopt(member, applied, checkpoint),
             Commit::Append(batches, _) => {

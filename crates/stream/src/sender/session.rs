@@ -427,6 +427,14 @@ impl Sender {
         self.check_receipt();
     }
 
+    /// Shows `revise` what the receiver keeps for this end, if that is known by now. Any value that it gives takes the
+    /// place of that, and must not be empty.
+    pub fn revise_deposit(&mut self, revise: impl FnOnce(&Bytes) -> Option<Bytes>) {
+        if let Some(session_state) = self.session_state.as_ref().filter(|it| it.is_streaming()) {
+            self.depositor.revise(session_state.session(), &mut self.outbox, revise);
+        }
+    }
+
     pub(super) fn take_item(&mut self, item: Item) -> Result<(), Broken> {
         self.follow_leg(item.session);
         let Some(session_state) =
@@ -442,6 +450,7 @@ impl Sender {
             Kind::Ages => self.backfiller.handle_ages(&item.body)?,
             Kind::Confirmations => self.backfiller.handle_receivers_confirmations(&item.body)?,
             Kind::Revision(revision) => self.unsynced_revision = Some(revision),
+            Kind::Deposit => self.depositor.handle_answer(item.body),
             Kind::Refusals => self.backfiller.handle_refusals(&item.body)?,
             Kind::Batch(_) | Kind::Probe(_) | Kind::Bridge | Kind::Bridged(_) | Kind::Withdrawn => {}
         }

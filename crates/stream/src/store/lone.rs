@@ -49,6 +49,8 @@ pub struct Lone {
     revision: Mutex<Kept<Revision>>,
     /// The receiver's.
     readers: Mutex<Kept<ReaderRecords>>,
+    /// The receiver's. If it is lost, the sender gives it again.
+    deposit: Mutex<Kept<bytes::Bytes>>,
     checkpoint: Mutex<Kept<Checkpoint>>,
     milestones: Mutex<Milestones>,
     milestone_bytes: u64,
@@ -115,6 +117,7 @@ impl Store {
         let readers = open_readers(&anchor_disk, node == NodeId::RECEIVER && !settings.readers.is_empty())
             .map_err(Anchor::refuse)?;
         let pruned = Pruned::open(anchor_disk.clone())?;
+        let deposit = Kept::open_or_discard(anchor_disk.clone(), "deposit").map_err(Anchor::refuse)?;
         if let Some(checkpoint) = checkpoint.get() {
             memory.raise_watermarks(pruned.watermarks_in(checkpoint).at_most(gone.min(checkpoint_position)))?;
         }
@@ -174,6 +177,7 @@ impl Store {
             anchored_agreement: anchor.agreed(),
             has_anchored_refusals,
             revision: revision.get().copied(),
+            deposit: deposit.get().cloned().unwrap_or_default(),
             readers: readers
                 .get()
                 .map(|it| if anchor.is_foreign() { ReaderRecords::lost() } else { it.clone() })
@@ -207,6 +211,7 @@ impl Store {
             pruned: pruned.into(),
             revision: revision.into(),
             readers: readers.into(),
+            deposit: deposit.into(),
             mirror,
             checkpoint: checkpoint.into(),
         };
@@ -242,6 +247,7 @@ impl Lone {
             Commit::Anchor(state) => lock(&self.anchor).keep_state(**state),
             Commit::Revision(revision) => lock(&self.revision).set(*revision).map_err(of_anchor),
             Commit::Readers(records) => lock(&self.readers).set(records.clone()).map_err(of_anchor),
+            Commit::Deposit(value) => lock(&self.deposit).set(value.clone()).map_err(of_anchor),
             Commit::ConfirmTail => self.log.confirm_tail().and_then(|()| lock(&self.unconfirmed_tail).end()),
             Commit::Append(batches, saved) => self.append(&Vec::from_iter(batches.iter().map(Batch::record)), *saved),
             Commit::Handoff(_) => unreachable!("a lone end has no successor"),
@@ -294,6 +300,7 @@ impl Lone {
         lock(&self.anchor).put_back_if_removed()?;
         lock(&self.revision).put_back_if_removed().map_err(of_anchor)?;
         lock(&self.readers).put_back_if_removed().map_err(of_anchor)?;
+        lock(&self.deposit).put_back_if_removed().map_err(of_anchor)?;
         self.mirror.iter().try_for_each(|mirror| lock(mirror).tend())
     }
 
@@ -320,6 +327,7 @@ impl Lone {
         lock(&self.anchor).mend()?;
         lock(&self.revision).mend().map_err(of_anchor)?;
         lock(&self.readers).mend().map_err(of_anchor)?;
+        lock(&self.deposit).mend().map_err(of_anchor)?;
         self.reach.mend()
     }
 

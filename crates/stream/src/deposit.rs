@@ -1,0 +1,66 @@
+//! One small value that the receiver keeps for the sender, so that a sender on another machine finds it.
+//!
+//! The sender has one [`Kind::Deposit`] under way at a time. An empty one only asks. The receiver answers each with the
+//! value that it has synced.
+
+use bytes::Bytes;
+
+use crate::outbox::Outbox;
+use crate::wire::{Kind, Session};
+
+/// The sender's side. What it has heard holds only for that session, since the next may be with another machine.
+#[derive(Default)]
+pub struct Depositor {
+    session: Option<Session>,
+    /// `None` while an answer is awaited.
+    kept: Option<Bytes>,
+}
+
+/// The receiver's side.
+pub struct Depository {
+    latest: Bytes,
+    synced: Bytes,
+    owes_answer_in: Option<Session>,
+}
+
+impl Depositor {
+    /// Once it is known what the receiver keeps, `revise` says what it is to keep in place of that.
+    pub fn revise(&mut self, session: Session, outbox: &mut Outbox, revise: impl FnOnce(&Bytes) -> Option<Bytes>) {
+        let is_new = self.session.replace(session) != Some(session);
+        if let Some(body) = if is_new { Some(Bytes::new()) } else { self.kept.as_ref().and_then(revise) } {
+            self.kept = None;
+            outbox.send(session, Kind::Deposit, body, 0);
+        }
+    }
+
+    pub fn handle_answer(&mut self, body: Bytes) {
+        self.kept = Some(body);
+    }
+}
+
+impl Depository {
+    pub fn new(stored: Bytes) -> Depository {
+        Depository { latest: stored.clone(), synced: stored, owes_answer_in: None }
+    }
+
+    pub fn handle_request(&mut self, session: Session, body: Bytes) {
+        self.owes_answer_in = Some(session);
+        if !body.is_empty() {
+            self.latest = body;
+        }
+    }
+
+    pub fn unsynced(&self) -> Option<Bytes> {
+        (self.owes_answer_in.is_some() && self.latest != self.synced).then(|| self.latest.clone())
+    }
+
+    pub fn note_synced(&mut self, value: Bytes) {
+        self.synced = value;
+    }
+
+    pub fn answer_if_due(&mut self, session: Session, outbox: &mut Outbox) {
+        if self.unsynced().is_none() && self.owes_answer_in.take() == Some(session) {
+            outbox.send(session, Kind::Deposit, self.synced.clone(), 0);
+        }
+    }
+}
