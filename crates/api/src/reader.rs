@@ -157,6 +157,12 @@ impl Reader {
         }
     }
 
+    /// Lets the lease run out, for a program that cannot go on for now. It keeps its place if no standby has taken over
+    /// by the time that it asks for the next event.
+    pub fn stand_down(&mut self) {
+        (self.feed.lease, self.feed.call, self.feed.withheld) = (None, Call::None, None);
+    }
+
     fn repeat(&mut self, ConfirmRequest { reader, position, after, .. }: ConfirmRequest) {
         // Only a mark shows that the positions are still of the history that was read.
         if after.is_some_and(|mark| mark.position >= position) {

@@ -22,6 +22,8 @@ struct Name {
     lease: Option<(Stage, Instant)>,
     /// Changes with each grant, which ends the calls that were reading.
     grants: watch::Sender<()>,
+    /// Changes with each renewal too. That ends the reads that are not exclusive, and began while the lease had lapsed.
+    claims: watch::Sender<()>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,9 +43,10 @@ impl Leases {
     /// Ends the calls that were reading, and keeps others out while the grant is being stored. The result changes at
     /// the next grant.
     pub fn displace(&mut self, now: Instant, name: &str) -> watch::Receiver<()> {
-        let Name { lease, grants } = self.name(name);
+        let Name { lease, grants, claims } = self.name(name);
         *lease = Some((lease.map_or(Stage::Presumed, |(stage, _)| stage), now + LEASE));
         grants.send_replace(());
+        claims.send_replace(());
         grants.subscribe()
     }
 
@@ -55,7 +58,9 @@ impl Leases {
     }
 
     pub fn renew(&mut self, now: Instant, name: &str) {
-        self.name(name).lease = Some((Stage::Renewed, now + LEASE));
+        let Name { lease, claims, .. } = self.name(name);
+        *lease = Some((Stage::Renewed, now + LEASE));
+        claims.send_replace(());
     }
 
     /// A caller without a token passes only while no lease runs.
@@ -68,7 +73,7 @@ impl Leases {
 
     /// For a read that is not exclusive. It is to end when the result changes.
     pub fn share(&mut self, now: Instant, name: &str) -> Result<watch::Receiver<()>, CallError> {
-        self.check_untaken(now, name).map(|()| self.name(name).grants.subscribe())
+        self.check_untaken(now, name).map(|()| self.name(name).claims.subscribe())
     }
 
     fn name(&mut self, name: &str) -> &mut Name {

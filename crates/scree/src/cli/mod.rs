@@ -21,6 +21,7 @@ mod lines;
 mod member;
 mod node;
 mod offsets;
+mod pace;
 mod place;
 mod plan;
 mod port_holder;
@@ -155,7 +156,11 @@ fn say(words: &str) {
 
 fn run_client(client: impl Future<Output = Result<()>>) -> Result<()> {
     scree_node::process::log_to_stderr();
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(1)
+        .on_thread_start(whole_lines::leave_signals_to_printer)
+        .enable_all()
+        .build()?;
     let outcome = runtime.block_on(client);
     // A read of standard input cannot be cancelled, and must not hold up the exit.
     runtime.shutdown_background();

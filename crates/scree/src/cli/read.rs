@@ -8,6 +8,7 @@ use scree_api::v1::{Heartbeat, Message, ReadRequest};
 use scree_api::{Event, HEARTBEAT_MS, Reader};
 use tonic::Status;
 
+use super::pace::{self, Pace};
 use super::place::Place;
 use super::tls::TlsOptions;
 use super::{json_lines, say, values, whole_lines};
@@ -15,7 +16,10 @@ use super::{json_lines, say, values, whole_lines};
 /// A silence this long, before the end, is worth an explanation.
 const HINT_AFTER: Duration = Duration::from_secs(3);
 const HEARTBEAT_WAIT_MAX: Duration = Duration::from_secs(2);
+/// Where the output is no pipe, and so does not show what has been taken.
 const JUDGED_AHEAD_BYTES_MAX: usize = 4 << 10;
+/// Without `--follow`, a program that has read nothing by then may be waiting for the exit.
+const FIRST_READ_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// All that the usual ways of splitting text into lines take for the end of one.
 const LINE_BREAKS: [char; 10] = ['\n', '\r', '\x0b', '\x0c', '\x1c', '\x1d', '\x1e', '\u{85}', '\u{2028}', '\u{2029}'];
@@ -91,12 +95,30 @@ impl Read {
             exclusive: self.exclusive,
             ..ReadRequest::default()
         };
-        let mut reader = Reader::new(self.tls.connect(&self.at).await?, request);
-        let mut is_sender_alive = true;
+        whole_lines::check_start()?;
+        let reader = Reader::new(self.tls.connect(&self.at).await?, request);
+        tokio::select! {
+            outcome = self.print_events(reader) => outcome,
+            () = pace::await_close() => Ok(()),
+        }
+    }
+
+    async fn print_events(&self, mut reader: Reader) -> Result<()> {
+        let (mut pace, mut is_sender_alive) = (Pace::of_output(), true);
+        let mut is_perishable = self.exclusive || self.max_age.is_some() || self.heartbeats && self.json;
         while let Some(event) = self.next_event(&mut reader).await.map_err(refused)? {
             let printed = match event {
                 Event::Messages(mut messages) => {
-                    self.print(&messages, &reader).map(|printed| reader.hand_back(messages.split_off(printed)))
+                    let (mut lasting, mut bytes_max) = (messages.len(), usize::MAX);
+                    if is_perishable {
+                        bytes_max = pace.as_ref().map_or(JUDGED_AHEAD_BYTES_MAX, Pace::portion_bytes);
+                    } else if let Some(index) = messages.iter().position(has_deadline) {
+                        (lasting, is_perishable) = (index, true);
+                    }
+                    self.print(&messages[..lasting], reader.fencing_token(), bytes_max).map(|(count, bytes)| {
+                        reader.hand_back(messages.split_off(count));
+                        bytes
+                    })
                 }
                 Event::Heartbeat(heartbeat) => self.tell(&heartbeat, &mut is_sender_alive),
                 Event::Lease { from_position, .. } => {
@@ -104,11 +126,22 @@ impl Read {
                     continue;
                 }
             };
-            match printed {
+            let bytes = match printed {
                 // As in `scree read | head`.
                 Err(error) if error.kind() == ErrorKind::BrokenPipe => break,
                 printed => printed?,
+            };
+            let Some(paced) = pace.as_mut().filter(|_| is_perishable) else { continue };
+            paced.note_printed(bytes);
+            if !self.follow && !paced.has_been_read() && !paced.await_taken(FIRST_READ_WAIT_MAX) {
+                pace = None;
+                continue;
             }
+            if self.exclusive && !paced.await_taken_unless_frozen() {
+                say("the program behind this one seems to be frozen, so a standby may take over");
+                reader.stand_down();
+            }
+            paced.await_taken(Duration::MAX);
         }
         Ok(())
     }
@@ -129,26 +162,21 @@ impl Read {
         reader.next_event().await
     }
 
-    fn tell(&self, heartbeat: &Heartbeat, was_alive: &mut bool) -> io::Result<()> {
+    fn tell(&self, heartbeat: &Heartbeat, was_alive: &mut bool) -> io::Result<usize> {
         let is_alive = heartbeat.is_sender_alive();
         if std::mem::replace(was_alive, is_alive) != is_alive {
             say(if is_alive { "the sender is heard again" } else { "the sender is dead or cut off" });
         }
-        let line = self.json.then(|| format!("{}\n", json_lines::of_heartbeat(heartbeat)));
-        whole_lines::print(line.unwrap_or_default().as_bytes())
+        let line = if self.json { format!("{}\n", json_lines::of_heartbeat(heartbeat)) } else { String::new() };
+        whole_lines::print(line.as_bytes()).map(|()| line.len())
     }
 
-    /// Gives how many it has dealt with, which is fewer than all once the lease is in doubt.
-    fn print(&self, messages: &[Message], reader: &Reader) -> io::Result<usize> {
-        let (mut output, token) = (Vec::new(), reader.fencing_token());
+    /// Ends with the line that passes `bytes_max`. Gives how many messages it has dealt with, and in how many bytes.
+    fn print(&self, messages: &[Message], token: Option<&str>, bytes_max: usize) -> io::Result<(usize, usize)> {
+        let mut output = Vec::new();
         for (index, message @ Message { position, producer, seq, payload, .. }) in messages.iter().enumerate() {
-            // A slow consumer holds this up, and the rest are judged only afterwards.
-            let needs_judging = self.exclusive || self.max_age.is_some() || message.attributes.is_some();
-            if output.len() >= JUDGED_AHEAD_BYTES_MAX && needs_judging {
-                whole_lines::print(&std::mem::take(&mut output))?;
-                if self.exclusive && !reader.has_lease() {
-                    return Ok(index);
-                }
+            if output.len() > bytes_max {
+                return whole_lines::print(&output).map(|()| (index, output.len()));
             }
             let is_stale = message.is_stale(self.max_age);
             let place = |mark: Option<_>| Place { position: *position, mark, token: token.map(str::to_owned) };
@@ -170,8 +198,12 @@ impl Read {
             }
             output.write_all(b"\n")?;
         }
-        whole_lines::print(&output).map(|()| messages.len())
+        whole_lines::print(&output).map(|()| (messages.len(), output.len()))
     }
+}
+
+fn has_deadline(message: &Message) -> bool {
+    message.attributes.as_ref().is_some_and(|it| it.deadline_unix_us.is_some())
 }
 
 /// A last carriage return makes one break with the newline that follows it.

@@ -1,9 +1,10 @@
 //! `scree confirm` and `scree reset-reader`
 
 use anyhow::{Context, Result, ensure};
-use scree_api::Reader;
 use scree_api::v1::receiver_client::ReceiverClient;
-use scree_api::v1::{ReadRequest, ResetReaderRequest};
+use scree_api::v1::{PollRequest, ReadRequest, ResetReaderRequest};
+use scree_api::{LEASE, Reader};
+use tokio::time::timeout;
 use tonic::Code;
 
 use super::lines::Lines;
@@ -30,7 +31,17 @@ pub struct Confirm {
 impl Confirm {
     pub async fn run(self) -> Result<()> {
         let channel = self.tls.connect(&self.at).await?;
-        let confirm = async |Place { position, mark, token }, is_start: bool| {
+        let is_confirmed = async |position| {
+            let mut client = ReceiverClient::new(channel.clone());
+            let answer =
+                timeout(LEASE, client.poll(PollRequest { reader: self.reader.clone(), heartbeat: false })).await;
+            answer.is_ok_and(|answer| answer.is_ok_and(|it| it.get_ref().confirmed_through >= position))
+        };
+        let confirm = async |Place { position, mark, mut token }, is_start: bool| {
+            // The last run's token would renew its lease, so a pipeline that fails at each start would keep that.
+            if is_start && token.is_some() && is_confirmed(position).await {
+                token = None;
+            }
             let request = ReadRequest {
                 reader: self.reader.clone(),
                 // A pipeline opens with what it had done before it began, even if it begins as a standby. Only a
@@ -42,7 +53,10 @@ impl Confirm {
                 ..Default::default()
             };
             let mut client = Reader::new(channel.clone(), request);
-            client.confirm(&self.reader, position).await.map(|()| client)
+            match client.confirm(&self.reader, position).await {
+                Err(status) if status.code() == Code::Aborted && is_confirmed(position).await => Ok(client),
+                outcome => outcome.map(|()| client),
+            }
         };
         if let Some(place) = self.position.clone() {
             return confirm(place, false).await.map(drop).map_err(refused);

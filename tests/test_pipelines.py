@@ -1,0 +1,151 @@
+"""`scree read` and `scree confirm` around a program that is slow, frozen or dead."""
+
+import json
+import os
+import signal
+import socket
+import subprocess
+import time
+
+import grpc
+import pytest
+import scree
+from conftest import PATIENCE_S, PROGRAMS, eventually, run_scree, start
+from scree.scree_pb2 import PollRequest, PollResponse
+from test_handovers import PlainReader, first_position, kill, send
+
+EXCLUSIVE = ["--as", "scada", "--exclusive", "--marks"]
+
+
+def command(plant, *options):
+    return [PROGRAMS / "scree", "read", "--at", plant.receiver_api, *options]
+
+
+def follow(stack, plant, *options):
+    return start(stack, command(plant, "--follow", *options), stdout=subprocess.PIPE)
+
+
+def is_leased(plant):
+    with grpc.insecure_channel(plant.receiver_api) as channel:
+        poll = channel.unary_unary("/scree.v1.Receiver/Poll", PollRequest.SerializeToString, PollResponse.FromString)
+        return poll(PollRequest(reader="scada"), PATIENCE_S).is_leased
+
+
+def send_long_lines(plant, count):
+    with scree.Producer(plant.sender_api, "desk") as producer:
+        for _ in range(count):
+            producer.send(b"x" * 60_000)
+
+
+def test_no_more_than_one_heartbeat_waits_in_a_pipe(plant, stack):
+    lines = follow(stack, plant, "--json", "--heartbeats").stdout
+    eventually(lambda: json.loads(lines.readline())["heartbeat"]["sender_alive"])
+    kill(plant, "sender")
+    time.sleep(2)
+    assert not [json.loads(lines.readline())["heartbeat"]["sender_alive"] for _ in range(2)][1]
+
+
+def test_no_more_than_one_command_goes_stale_in_a_pipe(plant, stack):
+    with scree.Producer(plant.sender_api, "desk") as producer:
+        for _ in range(20):
+            producer.send(b"open", attributes=scree.attributes(valid_for=2))
+    lines = follow(stack, plant, "--json").stdout
+    time.sleep(2)
+    assert all([json.loads(lines.readline())["stale"] for _ in range(20)][1:])
+
+
+def test_a_program_may_still_read_only_after_the_exit(plant, stack):
+    send(plant, 20)
+    read = start(stack, command(plant, "--max-age", "1000"), stdout=subprocess.PIPE)
+    assert (read.wait(PATIENCE_S), read.stdout.read()) == (0, b"open\n" * 20)
+
+
+def test_a_standby_takes_over_from_a_pipeline_whose_program_is_frozen(plant, stack):
+    send(plant, 1)
+    program = start(stack, ["cat"], stdin=follow(stack, plant, *EXCLUSIVE).stdout, stdout=subprocess.PIPE)
+    stack.callback(program.kill)
+    assert program.stdout.readline().startswith(b"1:")
+    program.send_signal(signal.SIGSTOP)
+    os.waitpid(program.pid, os.WUNTRACED)
+    send(plant, 1)
+    eventually(lambda: not is_leased(plant))
+    assert first_position(plant) == 1
+    program.send_signal(signal.SIGCONT)
+    assert [program.stdout.readline()[:2] for _ in range(3)] == [b"2:", b"1:", b"2:"]
+
+
+def test_a_read_ends_with_its_program_even_on_an_idle_stream(plant, stack):
+    send(plant, 1)
+    read = follow(stack, plant, *EXCLUSIVE)
+    read.stdout.readline()
+    read.stdout.close()
+    assert read.wait(PATIENCE_S) == 0
+
+
+def test_a_mark_that_is_confirmed_again_neither_renews_its_lease_nor_fails(plant):
+    def confirm(mark):
+        words = [PROGRAMS / "scree", "confirm", "--at", plant.receiver_api, "--as", "scada"]
+        subprocess.run(words, input=f"{mark}\n", text=True, check=True, timeout=PATIENCE_S)
+
+    send(plant, 2)
+    mark = run_scree(*command(plant, *EXCLUSIVE)[1:]).stdout.split()[0]
+    confirm(mark)
+    eventually(lambda: confirm(mark) or not is_leased(plant))
+    assert first_position(plant) == 2
+    confirm(mark)
+    assert run_scree("confirm", "--at", plant.receiver_api, "--as", "scada", mark).returncode == 0
+
+
+def test_a_shared_read_ends_when_a_lapsed_lease_is_renewed(plant, stack):
+    send(plant, 1)
+    plain = PlainReader(stack, plant)
+    token = plain.lease(from_position=1).fencing_token
+    eventually(lambda: not is_leased(plant))
+    shared = follow(stack, plant, "--as", "scada")
+    assert shared.stdout.readline() == b"open\n"
+    assert plain.confirm(fencing_token=token) == grpc.StatusCode.OK
+    assert shared.wait(PATIENCE_S) == 1
+
+
+@pytest.mark.parametrize("family", ["unix", "tcp"])
+def test_a_read_that_is_killed_at_a_full_socket_leaves_only_whole_lines(plant, stack, family):
+    send_long_lines(plant, 300)
+    if family == "unix":
+        near, far = socket.socketpair()
+    else:
+        with socket.create_server(("127.0.0.1", 0)) as server:
+            near, (far, _) = socket.create_connection(server.getsockname()), server.accept()
+    with near:
+        read = start(stack, command(plant), stdout=near)
+    with far, far.makefile("rb") as lines:
+        lines.readline()
+        time.sleep(0.5)
+        read.kill()
+        read.wait()
+        assert {len(line) for line in lines} == {60_001}
+
+
+def test_a_read_that_is_terminated_leaves_only_whole_lines_in_a_file(plant, stack, folder):
+    send_long_lines(plant, 300)
+    path = folder / "commands"
+    for _ in range(30):
+        with path.open("wb") as file:
+            read = start(stack, command(plant, "--follow"), stdout=file)
+        while path.stat().st_size == 0 and read.poll() is None:
+            pass
+        read.terminate()
+        assert (read.wait(PATIENCE_S), path.stat().st_size % 60_001) == (-signal.SIGTERM, 0)
+
+
+def test_half_a_line_is_neither_left_in_a_full_file_nor_completed_by_the_next_read(plant, folder):
+    def read(*prefix):
+        with path.open("ab") as file:
+            options = {"stdout": file, "stderr": subprocess.DEVNULL, "restore_signals": False, "timeout": PATIENCE_S}
+            return subprocess.call([*prefix, *command(plant)], **options)
+
+    send(plant, 2)
+    path = folder / "commands"
+    assert (read("prlimit", "--fsize=7"), path.read_text()) == (1, "open\n")
+    assert (read(), path.read_text()) == (0, "open\n" * 3)
+    path.write_text("op")
+    assert (read(), path.read_text()) == (1, "op")
