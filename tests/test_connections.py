@@ -45,8 +45,8 @@ def trickle(source, sink, kbit_s):
             sink.sendall(chunk)
 
 
-def delay(source, sink):
-    """Half a second, at any rate."""
+def delay(source, sink, seconds=0.5):
+    """At any rate."""
     chunks = queue.SimpleQueue()
 
     def deliver():
@@ -58,7 +58,7 @@ def delay(source, sink):
     threading.Thread(target=deliver, daemon=True).start()
     with suppress(OSError):
         while chunk := source.recv(1 << 20):
-            chunks.put((time.monotonic() + 0.5, chunk))
+            chunks.put((time.monotonic() + seconds, chunk))
     chunks.put(None)
 
 

@@ -6,6 +6,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 from contextlib import suppress
 
 import grpc
@@ -13,6 +14,7 @@ import pytest
 import scree
 from conftest import PATIENCE_S, PROGRAMS, eventually, run_scree, start
 from scree.scree_pb2 import ConfirmRequest, Mark, PollRequest, PollResponse, ReadRequest, ReadResponse
+from test_connections import delay, line
 
 
 class PlainReader:
@@ -85,6 +87,46 @@ def test_a_displaced_holder_begins_after_what_is_done_or_is_refused(plant, stack
         plain.lease(from_position=10, fencing_token=first)
     assert plain.lease(from_position=10, fencing_token=first, done_through=0).from_position == 3
     assert plain.lease(from_position=10, fencing_token=first, done_through=5).from_position == 6
+
+
+@pytest.mark.parametrize("is_rust", [False, True])
+def test_a_standby_opens_the_connection_for_its_renewals_while_it_waits(plant, stack, is_rust):
+    def carry(source, sink):
+        directions.append(source)
+        delay(source, sink, seconds=0)
+
+    send(plant, 1)
+    next(stack.enter_context(gateway(plant)))
+    directions, address = [], line(stack, plant.receiver_api, carry)
+    if is_rust:
+        start(stack, [PROGRAMS / "scree", "read", "--at", address, "--as", "scada", "--exclusive", "--marks"])
+    else:
+        standby = stack.enter_context(scree.Reader(address, name="scada", exclusive=True))
+        threading.Thread(target=list, args=[standby], daemon=True).start()
+    eventually(lambda: len(directions) == 4)
+
+
+@pytest.mark.parametrize("is_rust", [False, True])
+def test_an_idle_holder_keeps_its_lease_however_often_its_calls_end(plant, stack, is_rust):
+    def carry(source, sink):
+        sockets.append(source)
+        delay(source, sink, seconds=0)
+
+    send(plant, 1)
+    sockets, address, turns = [], line(stack, plant.receiver_api, carry), []
+    if is_rust:
+        command = [PROGRAMS / "scree", "read", "--at", address, "--as", "scada", "--exclusive", "--marks", "--follow"]
+        start(stack, command, stdout=subprocess.PIPE).stdout.readline()
+    else:
+        next(holder := stack.enter_context(scree.Reader(address, name="scada", exclusive=True)))
+        threading.Thread(target=list, args=[holder], daemon=True).start()
+    threading.Thread(target=turns.extend, args=[stack.enter_context(gateway(plant))], daemon=True).start()
+    for _ in range(4):
+        for each in sockets.copy():
+            with suppress(OSError):
+                each.shutdown(socket.SHUT_RDWR)
+        time.sleep(1.1)
+    assert turns == []
 
 
 def test_only_the_last_holder_keeps_its_place_through_a_restart(plant, stack):

@@ -1,6 +1,7 @@
 """A group that has committed nothing goes on where it began, or is refused. It never chooses again, and skips."""
 
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -59,6 +60,31 @@ def test_nothing_is_skipped_if_the_receiver_restarts_just_before_the_first_fetch
     assert ("began at offset 5" if start == (0, 5) else "from offset 0 to 5") in site.offsets()
 
 
+def test_a_start_that_was_missed_on_an_empty_stream_is_known_all_the_same(stack, folder):
+    site = Site(stack, folder)
+    assert settled(site.bare("receiver").committed, "scada") == (0, -1)
+    member = join(site)
+    assert member.committed("scada") == (0, -1)
+    assert member.fetch(0, wait_ms=1)[0] == 0
+    assert next_start(site, member) == (0, 0)
+
+
+def test_a_group_that_leaves_before_it_has_asked_or_fetched_is_still_a_new_one(site):
+    member = join(site)
+    assert member.committed("scada") == (0, -1)
+    assert next_start(site, member) == (0, -1)
+
+
+def test_a_start_is_kept_though_a_cut_ends_the_consumers_connections_one_by_one(site):
+    member, reader = join(site), site.bare("receiver")
+    assert member.committed("scada") == (0, -1)
+    assert reader.fetch(reader.offset_at(LATEST)[1], wait_ms=1)[0] == 0
+    time.sleep(7)
+    reader.connection.shutdown(socket.SHUT_WR)
+    time.sleep(1)
+    assert next_start(site, member) == (0, 5)
+
+
 def test_nor_by_a_group_that_began_with_a_seek(site):
     member = join(site)
     assert site.bare("receiver").fetch(2)[2]
@@ -67,7 +93,7 @@ def test_nor_by_a_group_that_began_with_a_seek(site):
 
 def test_nor_by_one_that_chooses_again_just_as_the_stream_grows(site):
     first = join(site)
-    assert [first.committed("scada"), first.leave("scada", first.member)] == [(0, -1), 0]
+    assert [first.committed("scada"), first.fetch(2)[0], first.leave("scada", first.member)] == [(0, -1), 0, 0]
     second, reader = join(site), site.bare("receiver")
     assert second.committed("scada") == (0, -1)
     fill(site, 1)

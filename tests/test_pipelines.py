@@ -82,7 +82,7 @@ def test_a_read_ends_with_its_program_even_on_an_idle_stream(plant, stack):
     assert read.wait(PATIENCE_S) == 0
 
 
-def test_a_mark_that_is_confirmed_again_neither_renews_its_lease_nor_fails(plant):
+def test_an_opening_mark_that_is_confirmed_already_neither_renews_its_lease_nor_fails(plant):
     def confirm(mark):
         words = [PROGRAMS / "scree", "confirm", "--at", plant.receiver_api, "--as", "scada"]
         subprocess.run(words, input=f"{mark}\n", text=True, check=True, timeout=PATIENCE_S)
@@ -93,7 +93,6 @@ def test_a_mark_that_is_confirmed_again_neither_renews_its_lease_nor_fails(plant
     eventually(lambda: confirm(mark) or not is_leased(plant))
     assert first_position(plant) == 2
     confirm(mark)
-    assert run_scree("confirm", "--at", plant.receiver_api, "--as", "scada", mark).returncode == 0
 
 
 def test_a_shared_read_ends_when_a_lapsed_lease_is_renewed(plant, stack):

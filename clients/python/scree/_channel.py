@@ -6,7 +6,7 @@ import re
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from ipaddress import IPv4Address
 from queue import SimpleQueue
@@ -16,8 +16,8 @@ from urllib.parse import urlsplit
 import grpc
 
 from ._errors import Error, Refused, Unreachable
-from ._exit import spare_at_exit
-from ._leader import AnyCall, Leadership, await_connection, health_check
+from ._forks import AnyCall, calls
+from ._leader import Leadership, await_connection, check_health
 from ._silence import Silence
 from ._tls import Tls, load_credentials
 
@@ -127,7 +127,12 @@ class Connection:
 
     def call(self, start: Callable[[grpc.Channel], AnyCall], *, is_short: bool = False) -> AnyCall:
         """Starts a call at the leader. It is cancelled once another member leads."""
-        return spare_at_exit(self._leadership.call(lambda member: start(self._channel_to(member, is_short))))
+        return self._leadership.call(lambda member: calls.start(lambda: start(self._channel_to(member, is_short))))
+
+    def prepare_short_calls(self) -> None:
+        """Opens their connection, or keeps it open. A new lease passes on unless it is renewed soon."""
+        with suppress(ValueError):  # The channel has been closed.
+            check_health(self._channel_to(self._leadership.leader, is_short=True), _FIRST_CALL_WAIT_MAX_S)
 
     def explain(self, error: grpc.RpcError) -> str:
         words = "it has fallen silent" if self._silence.has_fallen else error.details()
@@ -143,6 +148,8 @@ class Connection:
             self._leadership.set_serving(call.is_active())
             yield self._silence.responses(call)
         except grpc.RpcError as error:
+            if calls.was_cut(error):
+                raise
             is_young = time.monotonic() - answered < _YOUNG_WAITS_MAX * self._wait_s
             may_be_narrow = is_young and _SILENCE.search(error.details() or "")
             self._wait_s = min(2 * self._wait_s, _ANSWER_WAITS_S[-1]) if may_be_narrow else _ANSWER_WAITS_S[0]
@@ -176,25 +183,23 @@ if hasattr(os, "register_at_fork"):
 def _find_outage(channels: list[grpc.Channel], tries: int = 3) -> grpc.Call | None:
     """`None` as soon as any of them answers."""
     done: SimpleQueue[Any] = SimpleQueue()
-    calls = [spare_at_exit(health_check(channel).future(b"", _FIRST_CALL_WAIT_MAX_S)) for channel in channels]
-    for call in calls:
-        call.add_done_callback(done.put)
+    checks = [check_health(channel, _FIRST_CALL_WAIT_MAX_S) for channel in channels]
+    for check in checks:
+        if not check.add_callback(partial(done.put, check)):
+            done.put(check)
     # A proxy may refuse this call and pass the others.
-    if any(done.get().code() in {grpc.StatusCode.OK, *_REFUSALS} for _ in calls):
+    if any(done.get().code() in {grpc.StatusCode.OK, *_REFUSALS} for _ in checks):
         return None
-    # Now and then grpcio loses the HTTP status of an error page.
-    is_unclear = any(call.code() == grpc.StatusCode.UNKNOWN for call in calls)
-    return _find_outage(channels, tries - 1) if is_unclear and tries > 1 else calls[-1]
+    # Now and then grpcio loses the HTTP status of an error page. A fork cancels the call.
+    is_unclear = any(check.code() in (grpc.StatusCode.UNKNOWN, grpc.StatusCode.CANCELLED) for check in checks)
+    return _find_outage(channels, tries - 1) if is_unclear and tries > 1 else checks[-1]
 
 
 def _is_answered(channel: grpc.Channel) -> bool:
     try:
-        health_check(channel)(b"", _ANSWER_WAITS_S[0])
-    except grpc.RpcError as error:
-        return error.code() != grpc.StatusCode.DEADLINE_EXCEEDED
+        return check_health(channel, _ANSWER_WAITS_S[0]).code() != grpc.StatusCode.DEADLINE_EXCEEDED
     except ValueError:  # The channel has been closed.
         return False
-    return True
 
 
 def _grpc_survives_forks() -> bool:

@@ -15,6 +15,7 @@ import grpc
 from ._channel import RETRY_GAP_S, Connection, raise_unless_transient
 from ._errors import Error, Refused
 from ._flight import Flight
+from ._forks import calls
 from ._message import ATTRIBUTES_BYTES_MAX, stored_bytes
 from ._silence import KEEPALIVES
 from ._tls import Tls
@@ -176,8 +177,9 @@ class Producer:
     def _run(self) -> None:
         try:
             while not self._failure:
-                self.obstacle = self._call()
-                self._connection.recover()
+                if obstacle := self._call():
+                    self.obstacle = obstacle
+                    self._connection.recover()
         except Exception as failure:  # noqa: BLE001 - it is raised again in the threads that wait.
             self._fail(failure)
 
@@ -185,8 +187,8 @@ class Producer:
         with self._lock:
             self._changed.wait_for(lambda: self._failure, RETRY_GAP_S)
 
-    def _call(self) -> str:
-        """Returns why it ended."""
+    def _call(self) -> str | None:
+        """Returns why it ended, unless that was a fork."""
         start = self._start.seq
         call = _Call(sent_through=start)
         submit = self._connection.call(lambda it: it.stream_stream(*_SUBMIT)(self._requests(call), metadata=KEEPALIVES))
@@ -205,6 +207,8 @@ class Producer:
                         self._changed.notify_all()
             return "the sender ended the call"
         except grpc.RpcError as error:
+            if calls.was_cut(error):
+                return None
             raise_unless_transient(error)
             self._flight.note_cut(call.sent_through - start, self._start.seq - start)
             return f"the sender does not answer: {self._connection.explain(error)}"

@@ -15,6 +15,7 @@ import grpc
 from ._channel import Connection, raise_unless_transient
 from ._control import Control, is_fenced
 from ._errors import Displaced, Error, Refused
+from ._forks import calls
 from ._lease import LEASE_S, Lease
 from ._silence import KEEPALIVES
 from ._tls import Tls
@@ -29,7 +30,7 @@ _RECONFIRM_GAP_S = 5
 _WARNING_GAP_S = 10
 # With heartbeats this often, a dead sender shows within 2 s.
 _HEARTBEAT_GAP_S = 0.25
-# A path may carry renewals and no messages. After so many leases without one, a reader leaves a standby its turn.
+# A path may carry renewals and no messages. After so many leases without those that are due, a standby gets its turn.
 _BARREN_LEASES_MAX, _STANDBYS_TURN_S = 2, LEASE_S + 0.25
 _log = logging.getLogger("scree")
 
@@ -243,6 +244,8 @@ class _Feed:
             if time.monotonic() - reminded_at >= _RECONFIRM_GAP_S:
                 highest = {name: request for name, request in highest.items() if self._remind(request)}
                 reminded_at = time.monotonic()
+                if self._request.exclusive and not self.lease:
+                    self._connection.prepare_short_calls()
             try:
                 asked = self._confirmations.get(timeout=max(0, reminded_at + _RECONFIRM_GAP_S - time.monotonic()))
             except Empty:
@@ -336,6 +339,8 @@ class _Feed:
                 if self._request.stop_at_end and end is not None and end < self._request.from_position:
                     return
             except grpc.RpcError as error:
+                if calls.was_cut(error):
+                    continue
                 self._handle_failure(error)
             self._set_lease(None)
             if self._barren_leases >= _BARREN_LEASES_MAX and not self.is_closed:
@@ -347,15 +352,18 @@ class _Feed:
         """Returns the position that the receiver names as the end."""
         if self._request.exclusive:
             self._request.fencing_token, self._request.done_through = self.token, self._done_through
+            self._connection.prepare_short_calls()
         read = self._connection.call(lambda channel: channel.unary_stream(*_READ)(self._request, metadata=KEEPALIVES))
         with self._connection.watch(read) as responses:
             for response in responses:
                 if response.HasField("end_position"):
                     return int(response.end_position)
                 if self._request.exclusive and response.fencing_token:
+                    is_kept = self.lease and self.lease.is_running() and self.token == response.fencing_token
                     self.token, self._request.from_position = response.fencing_token, response.from_position
-                    self._set_lease(Lease(partial(self._control.renew, self._request.reader, self.token)))
-                    self._barren_leases += 1
+                    if not is_kept:
+                        self._set_lease(Lease(partial(self._control.renew, self._request.reader, self.token)))
+                        self._barren_leases += not response.is_at_end
                 if messages := list(response.messages):
                     for due, message in enumerate(messages, self._request.from_position):
                         if message.position != due:

@@ -143,20 +143,22 @@ class Mark(_message.Message):
     def __init__(self, position: _Optional[int] = ..., digest: _Optional[bytes] = ...) -> None: ...
 
 class ReadResponse(_message.Message):
-    __slots__ = ("messages", "heartbeat", "fencing_token", "from_position", "end_position", "is_keepalive")
+    __slots__ = ("messages", "heartbeat", "fencing_token", "from_position", "end_position", "is_keepalive", "is_at_end")
     MESSAGES_FIELD_NUMBER: _ClassVar[int]
     HEARTBEAT_FIELD_NUMBER: _ClassVar[int]
     FENCING_TOKEN_FIELD_NUMBER: _ClassVar[int]
     FROM_POSITION_FIELD_NUMBER: _ClassVar[int]
     END_POSITION_FIELD_NUMBER: _ClassVar[int]
     IS_KEEPALIVE_FIELD_NUMBER: _ClassVar[int]
+    IS_AT_END_FIELD_NUMBER: _ClassVar[int]
     messages: _containers.RepeatedCompositeFieldContainer[Message]
     heartbeat: Heartbeat
     fencing_token: str
     from_position: int
     end_position: int
     is_keepalive: bool
-    def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., heartbeat: _Optional[_Union[Heartbeat, _Mapping]] = ..., fencing_token: _Optional[str] = ..., from_position: _Optional[int] = ..., end_position: _Optional[int] = ..., is_keepalive: bool = ...) -> None: ...
+    is_at_end: bool
+    def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., heartbeat: _Optional[_Union[Heartbeat, _Mapping]] = ..., fencing_token: _Optional[str] = ..., from_position: _Optional[int] = ..., end_position: _Optional[int] = ..., is_keepalive: bool = ..., is_at_end: bool = ...) -> None: ...
 
 class Heartbeat(_message.Message):
     __slots__ = ("end_position", "sender_heard_ms_ago", "catching_up", "sent_unix_us")

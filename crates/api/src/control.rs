@@ -1,16 +1,17 @@
 //! A reader's short calls. Each has a deadline, and none waits behind messages: see [`Channel`].
 
+use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{sleep_until, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 use tonic::{Code, Response, Status};
 
 use crate::reply::{Screened, is_transient};
 use crate::v1::receiver_client::ReceiverClient;
 use crate::v1::{Heartbeat, PollRequest};
-use crate::{Channel, HEARTBEAT_MS};
+use crate::{Channel, HEARTBEAT_MS, LEASE};
 
 /// The receiver itself gives up waiting for its disk sooner.
 pub const ANSWER_WAIT_MAX: Duration = Duration::from_secs(10);
@@ -21,6 +22,14 @@ const HEARTBEAT_MS_MIN: u32 = 50;
 /// A proxy answers pings, even if the endpoint behind it is silent.
 pub async fn within<T>(wait: Duration, call: impl Future<Output = Result<Response<T>, Status>>) -> Result<T, Status> {
     timeout(wait, call).await.map_err(|_| Status::unavailable("it does not answer"))?.map(Response::into_inner)
+}
+
+/// For a standby. A new lease passes on unless it is renewed soon, which leaves no time to connect.
+pub async fn keep_connected(mut client: ReceiverClient<Screened<Channel>>) -> Infallible {
+    loop {
+        within(ANSWER_WAIT_MAX, client.poll(PollRequest::default())).await.ok();
+        sleep(LEASE).await;
+    }
 }
 
 /// Asks for heartbeats, and keeps only the newest.

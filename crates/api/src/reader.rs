@@ -8,7 +8,7 @@ use tokio::task::JoinSet;
 use tonic::{Code, Response, Status, Streaming};
 
 use crate::channel::RETRY_GAP;
-use crate::control::{ANSWER_WAIT_MAX, Pulse, within};
+use crate::control::{ANSWER_WAIT_MAX, Pulse, keep_connected, within};
 use crate::lease::{Lease, is_fenced};
 use crate::reply::{Screened, is_transient, root_cause, screened};
 use crate::silence::{self, Silence, with_keepalives};
@@ -23,7 +23,7 @@ use crate::{Channel, END_TRAILER, LEASE};
 const RECONFIRM_GAP: Duration = Duration::from_secs(5);
 /// A successor begins with what the displaced reader had in hand.
 const SUCCESSOR_WAIT_MAX: Duration = Duration::from_secs(5);
-/// A path may carry renewals and no messages. After so many leases without one, a reader leaves a standby its turn.
+/// A path may carry renewals and no messages. After so many leases without those that are due, a standby gets its turn.
 const BARREN_LEASES_MAX: u32 = 2;
 const STANDBYS_TURN: Duration = LEASE.saturating_add(Duration::from_millis(250));
 /// The warning of an outage is repeated, since its cause can change.
@@ -109,7 +109,10 @@ impl Reader {
         if let gap_ms @ 1.. = feed.request.heartbeat_ms {
             pulse.get_or_insert_with(|| Pulse::new(feed.client.clone(), gap_ms));
         }
+        let is_standby = feed.request.exclusive && feed.lease.is_none();
+        let connection = OptionFuture::from(is_standby.then(|| keep_connected(feed.client.clone())));
         tokio::select! {
+            Some(never) = connection => match never {},
             Some(heartbeat) = OptionFuture::from(pulse.as_mut().map(Pulse::next)) => Ok(Some(Event::Heartbeat(heartbeat?))),
             event = feed.next() => event,
         }
@@ -194,11 +197,14 @@ impl Feed {
 
     async fn receive(&mut self) -> Result<Option<Event>, Status> {
         if self.withheld.is_none() {
-            let Some(ReadResponse { messages, fencing_token, from_position, .. }) = self.next_response().await? else {
+            let Some(ReadResponse { messages, fencing_token, from_position, is_at_end, .. }) =
+                self.next_response().await?
+            else {
                 return Ok(None);
             };
             if self.request.exclusive && !fencing_token.is_empty() {
                 self.take_lease(fencing_token.clone(), from_position);
+                self.barren_leases += u32::from(!is_at_end);
                 return Ok(Some(Event::Lease { fencing_token, from_position }));
             }
             self.withheld = Some(messages);
@@ -244,7 +250,6 @@ impl Feed {
 
     fn take_lease(&mut self, token: String, from_position: u64) {
         self.lease = Some(Lease::new(self.client.clone(), self.request.reader.clone(), token.clone()));
-        self.barren_leases += 1;
         let last_token = std::mem::replace(&mut self.request.fencing_token, token);
         let next = std::mem::replace(&mut self.request.from_position, from_position);
         if from_position < next {

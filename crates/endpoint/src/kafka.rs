@@ -19,7 +19,7 @@ use tokio::sync::mpsc;
 use super::access::{Access, Client, GuardedListener, Guests, Holder, Quota, Right, Rights, Threads};
 use super::driver::{Driver, Role};
 use super::peers::{Gossip, Peers};
-use super::service;
+use super::service::{self, Budget};
 
 /// So that one client's large batch, while it is decompressed, does not hold up all the others.
 const THREADS: usize = 2;
@@ -42,7 +42,9 @@ struct Visitor {
     from: SocketAddr,
     rights: Rights,
     holder: Holder,
+    /// The front end's share of the `budget`. What it holds is paid for out of both.
     memory: Quota,
+    budget: Arc<Budget>,
     crowding: Crowding,
     api: mpsc::Sender<Client>,
 }
@@ -89,12 +91,22 @@ impl Kafka {
         self.crowding.clone()
     }
 
-    pub fn start(self, listener: (Option<Arc<Access>>, Guests), api: mpsc::Sender<Client>) -> Result<Threads> {
-        service::start(self.listen, ("Kafka clients", THREADS), listener, |listener| serve(listener, self, api))
+    pub fn start(
+        self,
+        listener: (Option<Arc<Access>>, Guests),
+        api: mpsc::Sender<Client>,
+        budget: Arc<Budget>,
+    ) -> Result<Threads> {
+        service::start(self.listen, ("Kafka clients", THREADS), listener, |listener| serve(listener, self, api, budget))
     }
 }
 
-async fn serve(mut listener: GuardedListener, Kafka { front_end, crowding, .. }: Kafka, api: mpsc::Sender<Client>) {
+async fn serve(
+    mut listener: GuardedListener,
+    Kafka { front_end, crowding, .. }: Kafka,
+    api: mpsc::Sender<Client>,
+    budget: Arc<Budget>,
+) {
     tokio::spawn(front_end.clone().run());
     let memory = Quota::new(MEMORY_BYTES_MAX);
     loop {
@@ -105,6 +117,7 @@ async fn serve(mut listener: GuardedListener, Kafka { front_end, crowding, .. }:
             rights,
             holder,
             memory: memory.clone(),
+            budget: budget.clone(),
             crowding: crowding.clone(),
             api: api.clone(),
         });
@@ -198,17 +211,18 @@ impl Caller for Visitor {
     }
 
     fn reserve(&self, bytes: usize) -> Option<Room> {
-        Some(Box::new(self.memory.take(&self.holder, bytes)?))
+        Some(Box::new((self.memory.take(&self.holder, bytes)?, self.budget.for_kafka(&self.holder, bytes, 0)?)))
     }
 
     fn admit(&self, bytes: usize) -> Option<Room> {
         // A stranger's whole share is less than that.
         let spare_bytes = if matches!(self.holder, Holder::Stranger(_)) { 0 } else { SPARE_BYTES };
         let mut lease = self.memory.empty_lease(&self.holder);
-        if lease.resize_leaving(bytes, spare_bytes).is_none() {
+        let pay = |()| self.budget.for_kafka(&self.holder, bytes, spare_bytes);
+        let Some(seat) = lease.resize_leaving(bytes, spare_bytes).and_then(pay) else {
             self.note_refusal();
             return None;
-        }
-        Some(Box::new(lease))
+        };
+        Some(Box::new((lease, seat)))
     }
 }

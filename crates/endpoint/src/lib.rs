@@ -199,12 +199,12 @@ fn serve<R: Role>(
     let admin = Admin::new(watch.clone(), driver.clone(), exclusions.clone(), papers.clone());
     let (for_clients, for_operators) =
         ((access.clone(), Guests::of_api(node.end())), (access.clone(), Guests::of_admin()));
-    let (mut entrance, for_kafka) = (None, for_clients.clone());
+    let (mut entrance, for_kafka, budget) = (None, for_clients.clone(), Arc::<service::Budget>::default());
     let clients = service::start(config.api, ("clients", R::CLIENT_THREADS), for_clients, |listener| {
         entrance = Some(listener.admitted.clone());
-        service::grpc(listener, api)
+        service::grpc(listener, api, budget.clone())
     })?;
-    let kafka_clients = kafka.zip(entrance).map(|(kafka, api)| kafka.start(for_kafka, api)).transpose()?;
+    let kafka_clients = kafka.zip(entrance).map(|(kafka, api)| kafka.start(for_kafka, api, budget)).transpose()?;
     let first_contact = || member::await_first_contact(driver.clone());
     let operators = service::start(config.admin, ("operators", 1), for_operators, |listener| {
         let routes = admin.routes(reloader, front_end.as_ref().and_then(|it| it.coordinator().cloned()));

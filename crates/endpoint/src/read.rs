@@ -55,6 +55,7 @@ pub enum Event {
         from_position: u64,
         /// The marks up to here are to carry the token. Nothing else would tell this reader from a displaced one.
         marks_through: u64,
+        is_at_end: bool,
     },
     /// The last, if the read was to stop at the end.
     End(u64),
@@ -157,7 +158,8 @@ async fn take_turn(
         reader = reader_from(if from_position > confirmed + 1 { from_position } else { 1 });
         reader.skip_through(confirmed, &horizons.borrow());
         let marks_through = if request.done_through.is_none() { contested_through } else { 0 };
-        let lease = Event::Lease { token: token.to_string(), from_position, marks_through };
+        let is_at_end = from_position > horizons.borrow().through;
+        let lease = Event::Lease { token: token.to_string(), from_position, marks_through, is_at_end };
         responses.send(Ok(lease)).await.map_err(|_| gone())?;
         displaced = Some(grants);
     }

@@ -17,8 +17,8 @@ pub struct Connection {
     pub caller: Arc<dyn Caller>,
     pub api: Channel,
     pub opened_at: std::time::Instant,
-    /// Goes with the connection, which shows others that it has ended.
-    pub life: Arc<()>,
+    /// Goes with the connection, which shows others that it has ended. It has the time of the last request.
+    pub life: Arc<Mutex<std::time::Instant>>,
     /// The consumer group for which it has spoken as a member.
     pub member_of: OnceLock<String>,
     pub overdue: Mutex<Option<Overdue>>,

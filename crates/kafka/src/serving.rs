@@ -41,9 +41,9 @@ enum Unanswered<'a> {
 impl FrontEnd {
     /// Ends when the client leaves, or sends what cannot be answered.
     pub async fn serve(self: Arc<Self>, socket: impl AsyncRead + AsyncWrite, caller: Arc<dyn Caller>) {
-        let (api, (life, member_of, overdue)) = (dial(caller.clone()), Default::default());
-        let connection =
-            Connection { front_end: self, api, caller, opened_at: Instant::now(), life, member_of, overdue };
+        let (api, opened_at, (member_of, overdue)) = (dial(caller.clone()), Instant::now(), Default::default());
+        let life = Arc::new(opened_at.into());
+        let connection = Connection { front_end: self, api, caller, opened_at, life, member_of, overdue };
         if let Err(error) = connection.run(socket).await
             && !error.is::<io::Error>()
         {
@@ -71,6 +71,7 @@ impl Connection {
         loop {
             let place = queue.reserve().await?;
             let (frame, room) = self.read_frame(&mut socket).await?;
+            *self.life.lock().expect("nothing panics under this lock") = Instant::now();
             let Request { reply, client_id, call } = Request::decode(frame)?;
             let unanswered = match call {
                 Call::Produce(it) => Unanswered::Produced(self.produce(it, &client_id, &room, &mut pipeline).await),
@@ -145,7 +146,7 @@ impl Connection {
             Call::InitProducerId(request) => reply.frame(&produce::init_producer_id(&request, &*self.front_end.host)),
             Call::Fetch(request) => reply.frame(&self.fetch(request, client, cursor).await),
             Call::ListOffsets(request) => reply.frame(&self.list_offsets(request, client, search).await),
-            Call::JoinGroup(request) => reply.frame(&self.join_group(request).await),
+            Call::JoinGroup(request) => reply.frame(&self.join_group(request, client).await),
             Call::SyncGroup(request) => reply.frame(&self.sync_group(request).await),
             Call::Heartbeat(request) => reply.frame(&self.heartbeat(request, client).await),
             Call::LeaveGroup(request) => reply.frame(&self.leave_group(request).await),

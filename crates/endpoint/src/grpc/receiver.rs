@@ -130,8 +130,8 @@ fn encode_event(event: Event) -> Result<ReadResponse, Status> {
     match event {
         Event::Messages(messages) => response.messages = messages.into_iter().map(encode_message).collect(),
         Event::Heartbeat(heartbeat) => response.heartbeat = Some(encode_heartbeat(heartbeat, Instant::now())),
-        Event::Lease { token, from_position, .. } => {
-            (response.fencing_token, response.from_position) = (token, from_position)
+        Event::Lease { token, from_position, is_at_end, .. } => {
+            (response.fencing_token, response.from_position, response.is_at_end) = (token, from_position, is_at_end)
         }
         // Status OK, with a trailer by which a client can tell that it has had all.
         Event::End(position) => {

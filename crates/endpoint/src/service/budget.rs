@@ -1,4 +1,4 @@
-//! What clients can make an endpoint hold. It comes to about two thirds of the 2 GB that an endpoint is given.
+//! What clients can make an endpoint hold. It comes to three quarters of the 2 GB that an endpoint is given.
 
 use std::sync::Arc;
 
@@ -7,7 +7,7 @@ use tokio::sync::watch;
 use crate::access::{Holder, Lease, Quota};
 use crate::call_error::{CallError, Cause};
 
-/// For connections and calls. Each pays for its least, and for more only while it holds more.
+/// For connections and calls, Kafka's too. Each pays for its least, and for more only while it holds more.
 const SEATS_BYTES: usize = 1312 << 20;
 /// A new connection must leave this much to those that are there, and the second to those of its own certificate.
 const SPARE_BYTES: usize = 128 << 20;
@@ -74,6 +74,14 @@ impl Default for Budget {
             [SEATS_BYTES, WINDOWS_BYTES, BULK_BYTES, PARKED_BYTES, SUBMITS_MAX, READS_MAX, REFLECTIONS_MAX]
                 .map(Quota::new);
         Budget { seats, windows, bulk, parked, submits, reads, reflections }
+    }
+}
+
+impl Budget {
+    /// It leaves `spare_bytes`, and what commands need.
+    pub fn for_kafka(&self, holder: &Holder, bytes: usize, spare_bytes: usize) -> Option<Lease> {
+        let mut seat = self.seats.empty_lease(holder);
+        seat.resize_leaving(bytes, spare_bytes + COMMANDS_BYTES).map(|()| seat)
     }
 }
 

@@ -16,8 +16,7 @@ use scree_node::config::bind;
 use tokio::net::TcpListener;
 use tonic::service::Routes;
 
-pub use self::budget::Allowance;
-use self::budget::Budget;
+pub use self::budget::{Allowance, Budget};
 use self::pace::Paces;
 pub use self::requests::Bypass;
 use crate::access::{Access, GuardedListener, Guests, Threads};
@@ -46,8 +45,8 @@ pub fn start<F: Future<Output: Send> + Send + 'static>(
     Ok(threads)
 }
 
-pub async fn grpc(mut clients: GuardedListener, api: Routes) {
-    let (api, budget, mut paces) = (api.prepare(), Arc::<Budget>::default(), Paces::default());
+pub async fn grpc(mut clients: GuardedListener, api: Routes, budget: Arc<Budget>) {
+    let (api, mut paces) = (api.prepare(), Paces::default());
     loop {
         let client = clients.next().await;
         let allowance =

@@ -39,9 +39,9 @@ const COMMIT_WAIT_MAX: Duration = Duration::from_secs(600);
 const VERSION_WITH_GROUPS_ERROR: i16 = 2;
 
 impl Connection {
-    pub async fn join_group(&self, request: JoinGroupRequest) -> JoinGroupResponse {
+    pub async fn join_group(&self, request: JoinGroupRequest, client: &Client) -> JoinGroupResponse {
         let refused = JoinGroupResponse::default().with_member_id(request.member_id.clone());
-        self.join(request).await.unwrap_or_else(|refusal| refused.with_error_code(refusal.logged().code()))
+        self.join(request, client).await.unwrap_or_else(|refusal| refused.with_error_code(refusal.logged().code()))
     }
 
     pub async fn sync_group(&self, request: SyncGroupRequest) -> SyncGroupResponse {
@@ -72,7 +72,13 @@ impl Connection {
 
     pub async fn leave_group(&self, request: LeaveGroupRequest) -> LeaveGroupResponse {
         let (name, id) = (request.group_id.as_str(), &request.member_id);
-        let leave = |state: &mut State| Ok(state.with_group(name, |it, now| it.handle_leave(now, id))?);
+        let leave = |state: &mut State| {
+            state.with_group(name, |it, now| it.handle_leave(now, id))?;
+            if state.unread.contains(name) && !state.table.rosters.contains_key(name) {
+                state.table.starts.forget(name);
+            }
+            Ok(())
+        };
         let outcome = async { self.coordinator(name)?.change(leave).await }.await;
         LeaveGroupResponse::default().with_error_code(error_code(&outcome))
     }
@@ -154,6 +160,7 @@ impl Connection {
     pub async fn note_told(&self, asked_at: Instant, client: &Client, end: End, offset: u64) {
         let Some(coordinator) = self.front_end.coordinator() else { return };
         let learn = |state: &mut State| {
+            state.unread.handle_reader(&client.1);
             let end = if offset == state.present().start { End::Earliest } else { end };
             let news = state.newcomers.handle_ask(asked_at, client, Ask::new(Arc::downgrade(&self.life), end, offset));
             state.note_choices(news)
@@ -169,6 +176,7 @@ impl Connection {
         }
         coordinator.note_reader();
         let learn = |state: &mut State| {
+            state.unread.handle_reader(&client.1);
             let news = state.newcomers.handle_first_fetch(client, &Arc::downgrade(&self.life), offset);
             state.offer_to_seekers() | state.note_choices(news)
         };
@@ -232,7 +240,7 @@ impl Connection {
         outcome.map(|()| (commit, needs_offer))
     }
 
-    async fn join(&self, request: JoinGroupRequest) -> Result<JoinGroupResponse, Refusal> {
+    async fn join(&self, request: JoinGroupRequest, (_, client_id): &Client) -> Result<JoinGroupResponse, Refusal> {
         let name = request.group_id.clone();
         let coordinator = self.coordinator(&name)?;
         // A member holds on to its request, and to the one that brought its assignment.
@@ -246,6 +254,7 @@ impl Connection {
         let join = |state: &mut State| {
             check_offset(state, &name)?;
             self.check_room(state, &name, request.member_id.is_empty())?;
+            state.unread.handle_join(&name, client_id, !state.table.knows(&name));
             let has_offset = state.table.commits.contains_key(name.as_str());
             Ok(state.with_group(&name, |group, now| {
                 if !has_offset {

@@ -22,6 +22,7 @@ use super::newcomers::{Newcomers, News};
 use super::starts::UNKNOWN_END;
 use super::table::{Commit, Table};
 use super::ticket::Ticket;
+use super::unread::Unread;
 use crate::connection::retry_for;
 use crate::limits::{NAME_BYTES_MAX, NEWCOMERS_MAX};
 use crate::replica::{Replica, STORAGE_RETRY_GAP, TICK, Version, Versioned, encode};
@@ -70,6 +71,7 @@ pub(super) struct State {
     pub table: Table,
     groups: BTreeMap<String, Group>,
     pub newcomers: Newcomers,
+    pub unread: Unread,
     pub extent: Option<Extent>,
     revisions: Option<Revisions>,
     /// It goes to the sender once that version counts.
@@ -100,6 +102,7 @@ impl Coordinator {
             table,
             groups,
             newcomers: Newcomers::default(),
+            unread: Unread::default(),
             extent,
             revisions,
             unsent,
@@ -372,7 +375,7 @@ impl State {
             (self.term, self.table) = (term.filter(|_| table.is_some()), table.unwrap_or_default());
             let rosters = self.table.rosters.clone().into_iter();
             self.groups = rosters.map(|(name, roster)| (name, Group::restore(Instant::now(), roster))).collect();
-            (self.unsent, self.newcomers) = Default::default();
+            (self.unsent, self.newcomers, self.unread) = Default::default();
         }
     }
 
@@ -425,6 +428,7 @@ impl State {
         Vec::from_iter(changed).iter().for_each(|name| self.with_group(name, |_, _| ()));
         let news = self.newcomers.handle_timeout(now);
         self.askers.retain(|group| self.term.is_none() || self.groups.contains_key(group));
+        self.unread.retain(|group| self.groups.contains_key(group));
         if self.offer_to_seekers() | self.note_choices(news) {
             self.raise_revision();
             self.replica.propose(encode(&self.table));

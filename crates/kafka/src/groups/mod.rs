@@ -7,6 +7,7 @@ mod newcomers;
 mod starts;
 mod table;
 mod ticket;
+mod unread;
 
 pub use self::coordinator::{Coordinator, Order};
 pub(crate) use self::newcomers::Client;

@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
-use std::sync::Weak;
+use std::sync::{Mutex, Weak};
 use std::time::{Duration, Instant};
 
 use super::starts::{Choice, End};
@@ -20,12 +20,14 @@ const ASKING_MAX: Duration = Duration::from_secs(3);
 const WATCH_MAX: Duration = Duration::from_secs(300);
 /// Between the ends of one consumer's connections. No new group gets an assignment so soon.
 const PARTING_MAX: Duration = Duration::from_millis(500);
+/// A member and a reader that are both silent for so long are cut off together. Their connections then end at any time.
+const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// For each member. More than that many askers leave the choice in doubt.
 const ASKS_MAX: usize = 16;
 
 pub type Client = (IpAddr, String);
-/// Stands for a connection, and lives while that is open.
-pub type Line = Weak<()>;
+/// Stands for a connection, and lives while that is open. It has the time of the last request.
+pub type Line = Weak<Mutex<Instant>>;
 /// Groups, and what is now known of each.
 pub type News = Vec<(String, Choice)>;
 
@@ -47,6 +49,8 @@ struct Round {
     ceiling: Option<u64>,
     choice: Choice,
     matched_at: Instant,
+    /// When none of its connections had ended.
+    whole_at: Instant,
 }
 
 /// A member that has asked for an end on its own connection, as kafkajs does. It may still seek before it fetches.
@@ -90,6 +94,7 @@ impl Newcomers {
                 ceiling,
                 choice: Choice::Open,
                 matched_at: now,
+                whole_at: now,
             }),
         }
     }
@@ -146,10 +151,25 @@ impl Newcomers {
         let seekers = self.loners.extract_if(.., |it| now >= it.until || !is_open(&it.ask.line));
         let mut news = News::from_iter(seekers.map(|it| (it.group, Choice::Made(it.ask.end, it.lowest))));
         self.rounds.retain_mut(|round| {
-            let is_suspect = matches!(round.choice, Choice::Made(End::Latest, _)) && !round.is_matched();
-            if !is_suspect {
+            if round.choice == Choice::Open && !round.asks.is_empty() && !round.asks.iter().any(|it| it.has_begun) {
+                let is_together = now < round.whole_at + PARTING_MAX;
+                // It has been told its end, and has closed before its first fetch.
+                if is_together && !round.lines().any(is_open) {
+                    round.asks.iter_mut().for_each(|ask| ask.has_begun = true);
+                    news.extend(round.judge());
+                    return false;
+                } else if is_together && !round.lines().all(is_open) {
+                    return true;
+                }
+            }
+            if round.lines().all(is_open) {
+                round.whole_at = now;
+            }
+            let passes_over = matches!(round.choice, Choice::Made(End::Latest, _));
+            if !passes_over || round.is_matched() {
                 round.matched_at = now;
-                return now < round.asks_until + WATCH_MAX && round.members.values().any(is_open);
+                let is_cut_off = passes_over && round.is_silent(now);
+                return now < round.asks_until + WATCH_MAX && round.members.values().any(is_open) && !is_cut_off;
             }
             let has_parted = now >= round.matched_at + PARTING_MAX;
             if has_parted {
@@ -194,6 +214,16 @@ impl Round {
         })
     }
 
+    fn lines(&self) -> impl Iterator<Item = &Line> {
+        self.members.values().chain(self.asks.iter().map(|it| &it.line))
+    }
+
+    fn is_silent(&self, now: Instant) -> bool {
+        let readers = self.asks.iter().filter(|it| it.has_begun).map(|it| &it.line);
+        let mut lines = self.members.values().chain(readers).filter_map(Weak::upgrade);
+        lines.all(|heard_at| now >= *heard_at.lock().expect("nothing panics under this lock") + SILENCE_MAX)
+    }
+
     /// Leaves out a consumer that has begun, which may ask for either end to learn its lag.
     fn waiting(&self) -> impl Iterator<Item = (usize, &Ask)> {
         let begun = BTreeSet::from_iter(self.asks.iter().filter(|it| it.has_begun).map(|it| it.line.as_ptr()));
@@ -207,7 +237,7 @@ impl Ask {
     }
 }
 
-fn is_open(line: &Line) -> bool {
+fn is_open<T>(line: &Weak<T>) -> bool {
     line.strong_count() > 0
 }
 
@@ -231,19 +261,19 @@ mod tests {
             Machine { newcomers: Newcomers::default(), client, now: Instant::now(), choices: BTreeMap::new() }
         }
 
-        fn member(&mut self, group: &str) -> Arc<()> {
-            let line = Arc::new(());
+        fn member(&mut self, group: &str) -> Arc<Mutex<Instant>> {
+            let line = Arc::new(self.now.into());
             self.newcomers.handle_no_offset(self.now, &self.client, group, Arc::downgrade(&line), None);
             line
         }
 
-        fn ask(&mut self, line: &Arc<()>, end: End) {
+        fn ask(&mut self, line: &Arc<Mutex<Instant>>, end: End) {
             let ask = Ask::new(Arc::downgrade(line), end, 9 * end as u64);
             self.choices.extend(self.newcomers.handle_ask(self.now, &self.client, ask));
         }
 
-        fn reader(&mut self, end: End) -> Arc<()> {
-            let line = Arc::new(());
+        fn reader(&mut self, end: End) -> Arc<Mutex<Instant>> {
+            let line = Arc::new(self.now.into());
             self.ask(&line, end);
             self.choices.extend(self.newcomers.handle_first_fetch(
                 &self.client,
@@ -268,7 +298,7 @@ mod tests {
         let second = machine.reader(End::Latest);
         machine.ask(&second, End::Earliest);
         assert_eq!(machine.after(PARTING_MAX, "a"), Choice::Made(End::Latest, 9));
-        machine.ask(&Arc::new(()), End::Earliest);
+        machine.ask(&Arc::new(machine.now.into()), End::Earliest);
         assert_eq!(machine.after(PARTING_MAX, "b"), Choice::Doubtful);
     }
 
@@ -286,7 +316,20 @@ mod tests {
     }
 
     #[test]
-    fn so_is_one_that_does_not_go_with_the_member() {
+    fn a_consumer_that_closes_before_its_first_fetch_has_chosen_but_a_neighbours_question_is_no_choice() {
+        for (gone, choice) in [(0..1, Choice::Open), (1..2, Choice::Open), (0..2, Choice::Made(End::Latest, 9))] {
+            let mut machine = Machine::new();
+            let mut lines = vec![machine.member("a"), Arc::new(machine.now.into())];
+            machine.ask(&lines[1], End::Latest);
+            lines.drain(gone);
+            machine.after(PARTING_MAX / 2, "a");
+            lines.clear();
+            assert_eq!(machine.after(PARTING_MAX, "a"), choice);
+        }
+    }
+
+    #[test]
+    fn a_reader_is_a_neighbour_if_it_does_not_go_with_the_member() {
         for (gone, choice) in [(0..1, Choice::Open), (1..2, Choice::Open), (0..2, Choice::Made(End::Latest, 9))] {
             let mut machine = Machine::new();
             let mut lines = vec![machine.member("a"), machine.reader(End::Latest)];

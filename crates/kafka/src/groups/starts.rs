@@ -56,6 +56,8 @@ impl Starts {
         match start.offset() {
             Some(offset) => Ok(Some(offset)),
             None if start.is_choosing || start.may_choose_again(present) => Ok(None),
+            // Both ends were the same, so it makes no difference which it chose.
+            None if start.offered.is_empty() => Ok(Some(start.offered.start)),
             None => Err(refusal(&start.describe())),
         }
     }
@@ -152,7 +154,7 @@ impl Start {
 
     fn describe(&self) -> String {
         let Range { start, end } = self.offered;
-        match self.offset() {
+        match self.offset().or((start == end).then_some(start)) {
             Some(offset) => format!("began at offset {offset}"),
             None if end == UNKNOWN_END => format!("it is not known where it began, from offset {start} on"),
             None => format!("it is not known where it began, when the stream went from offset {start} to {end}"),

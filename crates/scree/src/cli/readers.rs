@@ -54,7 +54,7 @@ impl Confirm {
             };
             let mut client = Reader::new(channel.clone(), request);
             match client.confirm(&self.reader, position).await {
-                Err(status) if status.code() == Code::Aborted && is_confirmed(position).await => Ok(client),
+                Err(status) if status.code() == Code::Aborted && is_start && is_confirmed(position).await => Ok(client),
                 outcome => outcome.map(|()| client),
             }
         };

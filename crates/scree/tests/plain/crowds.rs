@@ -1,9 +1,12 @@
 //! As many honest producers as an endpoint has room for, and one more.
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use futures_util::{StreamExt, stream};
+use h2::client::SendRequest;
 use h2::{RecvStream, SendStream};
+use prost::Message;
 use rustix::process::{Resource, getrlimit};
+use scree_api::v1::{SubmitRequest, SubmitResponse};
 use tonic::{Code, Status};
 
 use crate::access::client;
@@ -50,6 +53,37 @@ async fn so_do_ten_thousand_that_share_a_certificate() {
     let (mesh, _) = running_mesh();
     let other = client(&mesh, "other", "--submit * --read");
     serve_a_crowd(mesh, Some("plant"), &other).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "its calls take five minutes"]
+async fn four_million_names_and_a_full_window_fit_the_memory() {
+    async fn submit(connection: &SendRequest<Bytes>, request: SubmitRequest) -> SubmitResponse {
+        let (response, mut requests) = open(connection, SUBMIT).await.unwrap();
+        requests.send_data(framed(request), true).unwrap();
+        let mut answers = response.await.unwrap().into_body();
+        let mut frame = answers.data().await.unwrap().unwrap();
+        let (_is_compressed, bytes) = (frame.get_u8(), frame.get_u32());
+        SubmitResponse::decode(&frame[..bytes as usize]).unwrap()
+    }
+    let mut mesh = ready_mesh();
+    let name_all = async |lane| {
+        let connection = connect_with_window(&mesh, "sender", None, 1 << 20).await;
+        let calls =
+            stream::iter(0..(1 << 18) - 1).map(|it| submit(&connection, request(&format!("{lane}-{it}"), 1, 1, 10)));
+        calls.buffer_unordered(64).for_each(async |answer| assert_eq!(answer.refusal, None)).await;
+    };
+    futures_util::future::join_all((0..16).map(name_all)).await;
+    mesh.succeed("send", &format!("{}\n", "x".repeat(60_000)).repeat(10_000));
+    let receivers = peak_mib(&mut mesh, "receiver");
+    mesh.kill("receiver");
+    let (connection, mut seq) = (connect_with_window(&mesh, "sender", None, 1 << 20).await, 1);
+    while submit(&connection, request("filler", seq, 16, 60_000)).await.refusal.is_none() {
+        seq += 16;
+    }
+    let senders = peak_mib(&mut mesh, "sender");
+    println!("the sender's memory peaked at {senders} MiB, and the receiver's at {receivers}");
+    assert!(seq > 4000 && senders.max(receivers) < 1900);
 }
 
 /// `other` has the options of one more client.
