@@ -195,7 +195,8 @@ def test_throwaway_groups_make_way_and_are_refused_if_they_return(site):
         member = site.bare("receiver")
         for name in names:
             member.offer_join(name)
-            assert [member.sync(name), member.committed(name), member.leave(name, member.member)] == [0, (0, -1), 0]
+            assert [member.sync(name), member.committed(name), member.offset_at(EARLIEST)] == [0, (0, -1), (0, 0)]
+            assert member.leave(name, member.member) == 0
 
     names = [f"{index:0255}" for index in range(2400)]
     with ThreadPoolExecutor(400) as pool:

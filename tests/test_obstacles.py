@@ -68,6 +68,20 @@ def test_a_resume_with_tickets_gets_through_pruned_repeats(pruning):
     assert produce(31) == end + 1
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/pruned-repeats-are-skipped-by-number.md"
+)
+def test_other_content_under_a_pruned_number_is_refused_without_a_bookmark(pruning, stack):
+    channel = stack.enter_context(grpc.insecure_channel(pruning.sender_api))
+    submit = channel.stream_stream("/scree.v1.Sender/Submit", SubmitRequest.SerializeToString)
+    with scree.Producer(pruning.sender_api, "desk") as producer:
+        producer.send(b"open 1")
+        producer.send(b"open 2")
+    prune(pruning)
+    with pytest.raises(grpc.RpcError):
+        list(submit(iter([SubmitRequest(producer="desk", first_seq=2, payloads=[b"close 2"])]), PATIENCE_S))
+
+
 def test_a_name_that_is_taken_later_is_noticed(plant, stack):
     late = scree.Producer(plant.sender_api, "desk")
     stack.callback(late.close)

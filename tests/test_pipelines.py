@@ -124,7 +124,11 @@ def test_a_read_that_is_killed_at_a_full_socket_leaves_only_whole_lines(plant, s
         assert {len(line) for line in lines} == {60_001}
 
 
-def test_a_read_that_is_terminated_leaves_only_whole_lines_in_a_file(plant, stack, folder):
+CUTS = pytest.mark.xfail(strict=False, reason="journal/bugs/killed-read-cuts-a-line-in-a-file.md")
+
+
+@pytest.mark.parametrize("how", [signal.SIGTERM, pytest.param(signal.SIGKILL, marks=CUTS)])
+def test_a_read_that_is_terminated_leaves_only_whole_lines_in_a_file(plant, stack, folder, how):
     send_long_lines(plant, 300)
     path = folder / "commands"
     for _ in range(30):
@@ -132,8 +136,8 @@ def test_a_read_that_is_terminated_leaves_only_whole_lines_in_a_file(plant, stac
             read = start(stack, command(plant, "--follow"), stdout=file)
         while path.stat().st_size == 0 and read.poll() is None:
             pass
-        read.terminate()
-        assert (read.wait(PATIENCE_S), path.stat().st_size % 60_001) == (-signal.SIGTERM, 0)
+        read.send_signal(how)
+        assert (read.wait(PATIENCE_S), path.stat().st_size % 60_001) == (-how, 0)
 
 
 def test_half_a_line_is_neither_left_in_a_full_file_nor_completed_by_the_next_read(plant, folder):

@@ -19,10 +19,11 @@ These fences were at first in memory only, so a restart or a new leader let kafk
 A producer hears of its failure only once a majority has synced it, and is otherwise told to try again. A new leader takes no batch until it has heard the others, or for 2 s,
 since a member that serves no Kafka never answers. The last 4,096 are kept.
 
-**Still open:** the fences are not in the stream, so an evacuation leaves them behind. An independent test of the fix showed that, and `test_a_failed_record_is_remembered_on_a_new_machine` is
-its expected failure. No fix was built: the receiver would have to keep them too, which changes the wire. Refusing every id from before the move would end all producers at each evacuation.
+An independent test of that fix showed that an evacuation left the fences behind. The receiver now keeps them too, as an opaque *deposit* (`stream/src/deposit.rs`). A final refusal
+waits until it has synced them, and a leader takes no batch before it has merged the receiver's list into its own. Each new session compares the two, so either end may move.
+Refusing every id from before the move needed no new item on the wire, but would have ended all producers at each evacuation.
 
-**Also open, and no broker can mend it.** kafka-python drops its id when a batch expires (`_send_producer_data`), and asks for another with a request that is the same as a new
+**Still open, and no broker can mend it.** kafka-python drops its id when a batch expires (`_send_producer_data`), and asks for another with a request that is the same as a new
 producer's. A record that expires before it has a number leaves no trace at all. While the sender is down nothing reaches it, so what it later sees is, byte for byte, a program that
 never sent that record. Refusing InitProducerId on a connection with a failed batch was tried, but no listed client asks there.
 The manual first said to stop at the first error. That is not enough, since the client sends what it has queued by itself. It now gives a timeout of 24 days.
@@ -30,8 +31,9 @@ The manual first said to stop at the first error. That is not enough, since the 
 ## Test
 
 `test_the_number_of_a_failed_record_goes_to_no_other`, `test_a_failed_record_is_remembered_across_a_restart_or_a_change_of_leader`,
+`test_a_failed_record_is_remembered_on_a_new_machine` and the two after it,
 `test_a_later_record_does_not_pass_for_the_failed_one_that_it_resembles` and the two tests of splits in `tests/test_kafka_producers.py`. kafka-python's case is among the open bugs' scripts.
 
 ## Cost
 
-A final refusal waits for a sync. After a change of leader, Kafka's producers wait for one round of gossip, or for 2 s if most members have restarted and one is still away.
+A final refusal waits for a sync at each end, so in an outage the client retries it. After a start or a change of leader, Kafka's producers wait for a round trip to the receiver and a round of gossip, or for 2 s if most members have restarted and one is still away.

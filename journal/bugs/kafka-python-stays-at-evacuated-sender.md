@@ -18,3 +18,5 @@ Only the old sender can name the new one, and it stops before the move is publis
 ## Test
 
 The first case was played again with that step, and the record was saved. No code has changed. The script among the open bugs leaves the step out.
+
+A second reading of kafka-python 3.0.13 agrees. It has no rebootstrap, and only integer ids from a metadata answer are ever dialled, so no answer can point it back at its own list.

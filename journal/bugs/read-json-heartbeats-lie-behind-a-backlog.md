@@ -6,3 +6,5 @@
 - **Fix.** It has `sent_unix_us`, as a plain gRPC reader's does, and the consumer has to judge by that. The line itself can still wait: no writer knows when a program takes it from its own buffer.
 - **Test.** `heartbeats_tell_a_dead_sender_from_a_quiet_one` in `plain/gateways.rs`.
 - **Cost.** One field.
+
+[A later fix](lines-go-stale-in-a-pipe.md) keeps them from piling up in the pipe.

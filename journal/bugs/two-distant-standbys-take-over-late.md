@@ -13,8 +13,12 @@ ms](lease-goes-to-a-frozen-standby.md) passes on.
 
 ## Fix
 
-**Open, and not attempted.** A standby should open that connection while it waits.
+In both libraries a standby opens that connection while it waits, and keeps it in use. Seven takeovers then took 1.72 to 1.86 s.
 
 ## Test
 
-`tests/open_bugs/clients/two-distant-standbys-take-over-late.py`.
+`test_a_standby_opens_the_connection_for_its_renewals_while_it_waits` in `tests/test_handovers.py`.
+
+## Cost
+
+One more connection for each standby, with a call every few seconds.

@@ -147,3 +147,17 @@ impl Drop for Parked {
 fn busy() -> CallError {
     Cause::Unavailable.with("other calls hold all the memory that this client may use")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn kafkas_clients_and_the_others_share_one_budget() {
+        let allowance = Allowance { budget: Arc::default(), holder: Holder::Anybody, parked_bytes: Default::default() };
+        let kafkas = allowance.budget.for_kafka(&Holder::Anybody, scree_kafka::MEMORY_BYTES_MAX, 0).unwrap();
+        let calls = Vec::from_iter(std::iter::from_fn(|| allowance.call()));
+        let window_bytes = scree_stream::Settings::default().window_bytes as usize;
+        assert!(kafkas.amount() + calls.len() * CALL_BYTES + BULK_BYTES + PARKED_BYTES + window_bytes < 2_000_000_000);
+    }
+}

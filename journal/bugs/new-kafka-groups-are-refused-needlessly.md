@@ -1,0 +1,15 @@
+# New Kafka groups were refused where nothing could be skipped
+
+- **Found by** an independent test of the clients. [The rule for groups without a commit](kafka-group-without-a-commit-skips.md) brought it.
+- **How it showed.** A cut of 55 s took a known start back. A first consumer that closed within 0.1 s of its assignment barred its group for good.
+- **Cause.** Connections that end apart passed for those of two programs. And a start that was never made looked like one that was missed.
+- **Fix.** Four cases are now known:
+  - A member and a reader that fall silent together for 5 s are one consumer.
+  - So are a member and an asker that close together before any fetch.
+  - A group has not begun if its last member leaves before anybody with a member's `client.id` was told an end or fetched (`groups/unread.rs`). It is new again.
+  - On an empty stream both ends are the same.
+
+  A start that a failover hides, or a seek, is still refused. Letting such a group choose again under a ceiling rests on recognising its calls, which is just what has failed.
+  Taking a first fetch without a question for a seek would give a group with `auto.offset.reset=error` the offset of any neighbour that resumes.
+- **Test.** Three in `tests/test_kafka_starts.py`, from `test_a_start_that_was_missed_on_an_empty_stream...` on, and `a_consumer_that_closes_before_its_first_fetch...` in `newcomers.rs`.
+- **Cost.** A [neighbour](kafka-group-gets-a-neighbours-start.md) that is cut off with the member, or only asks and closes with it, now passes for its reader.
