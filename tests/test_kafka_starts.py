@@ -141,6 +141,14 @@ def test_one_that_asks_for_an_end_itself_and_then_seeks_goes_on_where_it_sought(
     assert next_start(site, member) == (0, 2)
 
 
+@pytest.mark.parametrize("asks_itself", [True, False])
+def test_so_does_one_that_seeks_back_after_its_first_fetch(site, asks_itself):
+    member, reader = join(site), site.bare("receiver")
+    assert [member.committed("scada"), (member if asks_itself else reader).offset_at(LATEST)] == [(0, -1), (0, 5)]
+    assert [reader.fetch(offset, wait_ms=1)[0] for offset in [5, 2, 4]] == [0] * 3
+    assert next_start(site, member) == (0, 2)
+
+
 def test_so_does_one_whose_session_has_ended_before_it_was_told_of_no_offset(site):
     member = join(site)
     assert [member.leave("scada", member.member), member.committed("scada")] == [0, (0, -1)]

@@ -78,6 +78,7 @@ def test_other_content_under_a_pruned_number_is_refused_without_a_bookmark(pruni
         producer.send(b"open 1")
         producer.send(b"open 2")
     prune(pruning)
+    eventually(lambda: not any(pruning.path("sender", "data").glob(f"{1:020}-*")))
     with pytest.raises(grpc.RpcError):
         list(submit(iter([SubmitRequest(producer="desk", first_seq=2, payloads=[b"close 2"])]), PATIENCE_S))
 

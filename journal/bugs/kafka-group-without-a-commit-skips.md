@@ -38,6 +38,9 @@ An independent test of that fix found seven more, all mended:
 | A cursor that opened before the sender was heard, as at an upgrade, counted for nothing | It counts once groups are served |
 | A member whose session had run out in an outage read without leaving a trace | Its connection counts as a member's |
 
+A later one found that a consumer which fetched at the end, sought back and ended before a commit went on at the end. A lower fetch on that connection now moves the start there.
+If the connection may be that of several new groups, they are refused.
+
 ## Test
 
 `tests/test_kafka_starts.py`, and `test_a_group_that_has_committed_nothing_goes_on_where_it_began` in `tests/test_kafka_offsets.py`.

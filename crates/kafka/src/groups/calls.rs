@@ -177,8 +177,10 @@ impl Connection {
         coordinator.note_reader();
         let learn = |state: &mut State| {
             state.unread.handle_reader(&client.1);
-            let news = state.newcomers.handle_first_fetch(client, &Arc::downgrade(&self.life), offset);
-            state.offer_to_seekers() | state.note_choices(news)
+            let line = Arc::downgrade(&self.life);
+            let has_gone_back = state.table.starts.note_seek(state.newcomers.groups_of(&line), offset);
+            let news = state.newcomers.handle_first_fetch(client, &line, offset);
+            state.offer_to_seekers() | state.note_choices(news) | has_gone_back
         };
         coordinator.learn(learn).await;
         Ok(())

@@ -36,6 +36,8 @@ pub struct Newcomers {
     /// The latest is last.
     rounds: Vec<Round>,
     loners: Vec<Loner>,
+    /// The connections on which new groups have begun, each with the groups that it may read for.
+    readers: Vec<(Line, Vec<String>)>,
     /// Questions for an end. Each lives until it is answered.
     questions: Vec<(Client, Weak<()>)>,
 }
@@ -132,7 +134,8 @@ impl Newcomers {
 
     pub fn handle_first_fetch(&mut self, client: &Client, line: &Line, offset: u64) -> News {
         if let Some(index) = self.loners.iter().position(|it| it.client == *client && it.ask.offsets.0 == offset) {
-            self.loners.remove(index);
+            let group = self.loners.remove(index).group;
+            self.note_reader(line, vec![group]);
             return News::new();
         }
         self.loners.iter_mut().filter(|it| it.client == *client).for_each(|it| it.lowest = it.lowest.min(offset));
@@ -142,12 +145,18 @@ impl Newcomers {
         // Some clients ask on one connection and fetch on another.
         let Some((at, index, _)) = fitting.max_by_key(|(.., ask)| ask.line.ptr_eq(line)) else { return News::new() };
         self.rounds[at].asks[index].has_begun = true;
+        self.note_reader(line, self.rounds[at].members.keys().cloned().collect());
         self.rounds[at].judge()
+    }
+
+    pub fn groups_of(&self, reader: &Line) -> &[String] {
+        self.readers.iter().find(|(line, _)| line.ptr_eq(reader)).map_or(&[], |(_, groups)| groups)
     }
 
     /// Takes back a start that passes over records, if its reader turns out to be another program.
     pub fn handle_timeout(&mut self, now: Instant) -> News {
         self.questions.retain(|(_, question)| is_open(question));
+        self.readers.retain(|(line, _)| is_open(line));
         let seekers = self.loners.extract_if(.., |it| now >= it.until || !is_open(&it.ask.line));
         let mut news = News::from_iter(seekers.map(|it| (it.group, Choice::Made(it.ask.end, it.lowest))));
         self.rounds.retain_mut(|round| {
@@ -178,6 +187,11 @@ impl Newcomers {
             !has_parted
         });
         news
+    }
+
+    fn note_reader(&mut self, reader: &Line, groups: Vec<String>) {
+        self.readers.retain(|(line, _)| !line.ptr_eq(reader));
+        self.readers.push((reader.clone(), groups));
     }
 
     fn latest(&mut self, now: Instant, client: &Client) -> Option<&mut Round> {

@@ -88,6 +88,20 @@ impl Starts {
         std::mem::replace(&mut start.choice, choice) != choice
     }
 
+    /// The reader of one of these groups has moved to `offset`. Says whether that is before where any of them began.
+    pub fn note_seek(&mut self, groups: &[String], offset: u64) -> bool {
+        let mut is_news = false;
+        for group in groups {
+            if let Some(Choice::Made(end, began)) = self.kept.get(group).map(|start| start.choice)
+                && offset < began
+            {
+                let choice = if groups.len() == 1 { Choice::Made(end, offset) } else { Choice::Doubtful };
+                is_news |= self.note_choice(group, choice);
+            }
+        }
+        is_news
+    }
+
     pub fn end_generation(&mut self, group: &str) {
         if let Some(start) = self.kept.get_mut(group) {
             start.is_choosing = false;
