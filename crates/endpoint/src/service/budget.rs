@@ -1,4 +1,4 @@
-//! What clients can make an endpoint hold. It comes to about two thirds of the 2 GB that an endpoint is given.
+//! What clients can make an endpoint hold. It comes to three quarters of the 2 GB that an endpoint is given.
 
 use std::sync::Arc;
 
@@ -7,7 +7,7 @@ use tokio::sync::watch;
 use crate::access::{Holder, Lease, Quota};
 use crate::call_error::{CallError, Cause};
 
-/// For connections and calls. Each pays for its least, and for more only while it holds more.
+/// For connections and calls, Kafka's too. Each pays for its least, and for more only while it holds more.
 const SEATS_BYTES: usize = 1312 << 20;
 /// A new connection must leave this much to those that are there, and the second to those of its own certificate.
 const SPARE_BYTES: usize = 128 << 20;
@@ -77,6 +77,14 @@ impl Default for Budget {
     }
 }
 
+impl Budget {
+    /// It leaves `spare_bytes`, and what commands need.
+    pub fn for_kafka(&self, holder: &Holder, bytes: usize, spare_bytes: usize) -> Option<Lease> {
+        let mut seat = self.seats.empty_lease(holder);
+        seat.resize_leaving(bytes, spare_bytes + COMMANDS_BYTES).map(|()| seat)
+    }
+}
+
 impl Allowance {
     pub fn connection(&self, tls_bytes: usize) -> Option<Lease> {
         let mut seat = Some(self.rent().0).filter(|_| self.budget.seats.free() > SPARE_BYTES)?;
@@ -138,4 +146,18 @@ impl Drop for Parked {
 
 fn busy() -> CallError {
     Cause::Unavailable.with("other calls hold all the memory that this client may use")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn kafkas_clients_and_the_others_share_one_budget() {
+        let allowance = Allowance { budget: Arc::default(), holder: Holder::Anybody, parked_bytes: Default::default() };
+        let kafkas = allowance.budget.for_kafka(&Holder::Anybody, scree_kafka::MEMORY_BYTES_MAX, 0).unwrap();
+        let calls = Vec::from_iter(std::iter::from_fn(|| allowance.call()));
+        let window_bytes = scree_stream::Settings::default().window_bytes as usize;
+        assert!(kafkas.amount() + calls.len() * CALL_BYTES + BULK_BYTES + PARKED_BYTES + window_bytes < 2_000_000_000);
+    }
 }
