@@ -118,6 +118,9 @@ def test_a_relay_works_behind_address_translation(hosts, links):
         ("tcp", 1280, "fd00:1::2,fd00:2::2,fd00:3::2"),
         ("quic", 1280, "fd00:1::2,fd00:2::2,fd00:3::2"),
         ("auto", 576, "10.0.1.2,10.0.2.2,10.0.3.2"),
+        ("tcp", 576, "10.0.1.2,10.0.2.2,10.0.3.2"),
+        ("quic", 576, "10.0.1.2,10.0.2.2,10.0.3.2"),
+        ("auto", 200, "10.0.1.2,10.0.2.2,10.0.3.2"),
     ],
 )
 def test_a_link_that_silently_drops_large_packets_is_crossed(hosts, links, mtu, addresses):
@@ -163,18 +166,31 @@ def test_a_local_firewall_is_reported(hosts):
     eventually(lambda: re.search("cannot send to 10.0.3.2:.*not permitted", hosts.log("sender")))
 
 
-def test_a_node_calls_from_another_address_where_its_own_gets_no_answer(hosts):
+@pytest.mark.parametrize("links", ["auto", "quic"])
+def test_a_node_calls_from_another_address_where_its_own_gets_no_answer(hosts, links):
     add_second_addresses(hosts)
     hosts.run("receiver", "ip route add unreachable 10.0.3.9")
-    hosts.start_mesh("auto", "10.0.1.2,10.0.2.2,10.0.3.9")
+    hosts.start_mesh(links, "10.0.1.2,10.0.2.2,10.0.3.9")
     hosts.assert_saves()
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="journal/addresses.md")
+@both_transports
+def test_a_wildcard_listener_calls_from_the_address_at_which_it_is_called(hosts, links):
+    add_second_addresses(hosts)
+    hosts.firewall("router", "forward", "ip saddr 10.0.3.2 drop")
+    hosts.start_mesh(links, "10.0.1.2,10.0.2.2,10.0.3.9", "0.0.0.0")
+    hosts.assert_saves()
+
+
 def test_segments_grow_again_once_large_packets_cross(hosts):
     hosts.firewall("router", "forward", "meta length > 1420 drop")
     hosts.start_mesh("tcp")
     hosts.assert_saves()
     hosts.run("router", "nft flush ruleset")
-    hosts.assert_saves()
-    hosts.run("r0", "sockets=$(ss -tin); ! echo $sockets | grep -qE ' mss:(5|12).. '")
+
+    def has_grown():
+        hosts.assert_saves()
+        sockets = subprocess.check_output([*hosts.enter("r0"), "ss", "-tin"], text=True)
+        return " mss:" in sockets and not re.search(r" mss:(5|12)\d\d ", sockets)
+
+    eventually(has_grown)

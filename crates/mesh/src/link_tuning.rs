@@ -16,6 +16,8 @@ pub const CLOSE_SILENCE: Duration = Duration::from_millis(250);
 pub const CROSSING_TIME_MAX: Duration = Duration::from_millis(32);
 /// Each close doubles both, this often at most, or a link that has become slower would never be heard again.
 pub const CLOSE_DOUBLINGS_MAX: u32 = 4;
+/// Likewise the wait for a link that has yet to show its round trip.
+pub const WAIT_DOUBLINGS_MAX: u32 = 3;
 /// Packets that have stood in a connection's queue for this long have been sent again, and only hold up the next.
 pub const QUEUE_TIME_MAX: Duration = Duration::from_millis(1500);
 /// On a slow path that takes this many RTTs.

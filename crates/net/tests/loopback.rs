@@ -206,6 +206,16 @@ fn what_waits_in_the_kernel_ends_with_its_connection() {
     }
 }
 
+/// Each gets less than its send buffer takes, so the node itself holds none of it.
+#[test]
+fn what_waits_in_the_kernel_has_a_bound_too() {
+    let (star, frame) = (Star::new(49), Bytes::from(vec![0; FRAME_BYTES_MAX]));
+    let hub = star.start(HUB);
+    let _stalled: Vec<_> = (1..49).map(|number| stall((&hub, HUB), star.start(NodeId::relay(number)))).collect();
+    (1..49).for_each(|number| (0..10).for_each(|_| hub.send(NodeId::relay(number), frame.clone())));
+    assert!(matches!(hub.next(), Input::Disconnected(_)));
+}
+
 #[test]
 fn neighbours_that_do_not_read_share_one_bound() {
     let star = Star::new(21);

@@ -8,7 +8,9 @@ use std::time::Duration;
 use scree_base::{Instant, NodeId};
 
 use super::store::Store;
-use super::tuning::{BACKOFF_MAX, BACKOFF_MIN, CLOGGED_BYTES, CLOGGED_TIME, IDLE_ASK_INTERVAL, REOPENING_ROUND_TRIPS};
+use super::tuning::{
+    BACKOFF_MAX, BACKOFF_MIN, CLOGGED_BYTES, CLOGGED_RTTS, CLOGGED_TIME, IDLE_ASK_INTERVAL, REOPENING_ROUND_TRIPS,
+};
 use crate::Transmit;
 use crate::scheduled::Window;
 use crate::wire::{Extent, Frame, Share};
@@ -49,7 +51,7 @@ impl Feed {
     pub fn restart(&mut self, now: Instant) {
         if self.is_stuck(now) {
             // It may only have waited for this node's other feeds, on a line that new connections fill again.
-            self.window = Window::default();
+            self.window.start_over();
             self.patience = (2 * self.patience).clamp(BACKOFF_MIN, BACKOFF_MAX);
         }
         self.window.handle_reconnect(now);
@@ -72,7 +74,8 @@ impl Feed {
     pub fn is_stuck(&self, now: Instant) -> bool {
         let (bytes, age) = self.window.backlog(now);
         let reopening = BACKOFF_MAX.min(REOPENING_ROUND_TRIPS * self.window.round_trip());
-        self.window.is_stuck(now) && age > self.patience.max(reopening) || bytes > CLOGGED_BYTES && age > CLOGGED_TIME
+        let is_clogged = bytes > CLOGGED_BYTES && age > CLOGGED_TIME.max(CLOGGED_RTTS * self.window.least_round_trip());
+        self.window.is_stuck(now) && age > self.patience.max(reopening) || is_clogged
     }
 
     /// Whether the neighbour is due to be asked again, and may lack the beacon that names the round.

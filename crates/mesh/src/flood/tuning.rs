@@ -42,6 +42,8 @@ pub const REDIAL_INTERVAL: Duration = Duration::from_millis(200);
 /// and the beacons that renew the round wait behind all of that.
 pub const CLOGGED_BYTES: usize = 64 << 10;
 pub const CLOGGED_TIME: Duration = Duration::from_secs(8);
+/// On a slow link it takes so many round trips.
+pub const CLOGGED_RTTS: u32 = 3;
 /// Once a connection has been replaced, the next has this long to answer a chunk or a cumulative ACK. It doubles up to
 /// the bound.
 pub const BACKOFF_MIN: Duration = Duration::from_secs(10);

@@ -220,6 +220,10 @@ pub const SLOW_ROUND_TRIP: Duration = s(1);
 pub const FLOODING_RTTS: u32 = 20;
 pub const PATIENCE_RTTS: u32 = 4;
 pub const SLOW_FLOODING_MAX: Duration = s(320);
+/// A shorter turn goes on for up to this long, while the latest of its so many spans has this many times its mean rate.
+pub const CLIMB_MAX: Duration = s(40);
+pub const CLIMB_SPANS: u32 = 3;
+pub const CLIMB_GAIN_MIN: f64 = 1.1;
 /// This part of the time behind goes on trials, which double up to that bound too.
 pub const TRIAL_ONE_IN: u32 = 8;
 /// After this long without trouble, all of that is forgotten.

@@ -15,6 +15,7 @@ use super::tuning::{
     WINDOW_FRAME_BYTES_MIN, WINDOW_QUEUE_BYTES, WINDOW_SHRINK,
 };
 use crate::limits::{CONNECTION_BYTES_MAX, LINK_ROUND_TRIP_MAX};
+use crate::link_tuning::WAIT_DOUBLINGS_MAX;
 
 #[derive(Debug)]
 pub struct Window<T> {
@@ -27,6 +28,8 @@ pub struct Window<T> {
     idle_rtt: Option<Duration>,
     /// A frame that is alone on its link may still wait for others on a shared line.
     least_rtt: Option<Duration>,
+    /// Connections in a row that were stuck before they had confirmed anything.
+    unanswered: u32,
     confirmed_at: Instant,
     /// Moving averages over time: how much of it was spent in stalls, and how long the stall was at each moment.
     stalled_share: f64,
@@ -56,6 +59,7 @@ impl<T> Default for Window<T> {
             bytes_max: WINDOW_BYTES_FIRST,
             idle_rtt: None,
             least_rtt: None,
+            unanswered: 0,
             confirmed_at: Instant::START,
             stalled_share: 0.0,
             mean_stall: Duration::ZERO,
@@ -136,10 +140,16 @@ impl<T> Window<T> {
     /// The next connection crosses the same link, so it keeps the window of one that was working.
     pub fn handle_reconnect(&mut self, now: Instant) {
         if self.is_stuck(now) {
-            *self = Window { limit_bytes: self.limit_bytes, ..Window::default() };
+            self.start_over();
         }
         (self.unconfirmed, self.bytes, self.late) = (VecDeque::new(), 0, None);
         self.bytes_max = self.bytes_max.min(WINDOW_BYTES_CARRIED);
+    }
+
+    /// For the successor of a connection that was stuck.
+    pub fn start_over(&mut self) {
+        let unanswered = if self.least_rtt.is_none() { WAIT_DOUBLINGS_MAX.min(self.unanswered + 1) } else { 0 };
+        *self = Window { limit_bytes: self.limit_bytes, unanswered, ..Window::default() };
     }
 
     /// The shortest round trip may have been feigned by a neighbour that was corrupt, and would keep the window shut.
@@ -150,6 +160,11 @@ impl<T> Window<T> {
     /// Without a queue. Zero while it is not known.
     pub fn round_trip(&self) -> Duration {
         self.idle_rtt.unwrap_or_default()
+    }
+
+    /// Over all of the link's connections since one was stuck.
+    pub fn least_round_trip(&self) -> Duration {
+        self.least_rtt.unwrap_or_default()
     }
 
     pub fn confirmed_at(&self) -> Option<Instant> {
@@ -164,7 +179,9 @@ impl<T> Window<T> {
         self.is_clogged()
             || self.unconfirmed.front().is_some_and(|oldest| {
                 let crossing = Duration::from_secs_f64(oldest.bytes as f64 / RATE_MIN);
-                let patience = self.idle_rtt.map_or(LINK_ROUND_TRIP_MAX, |idle| SILENCE_MAX.max(2 * idle));
+                let first_wait =
+                    (LINK_ROUND_TRIP_MAX * (1 << self.unanswered)).max(2 * self.least_rtt.unwrap_or_default());
+                let patience = self.idle_rtt.map_or(first_wait, |idle| SILENCE_MAX.max(2 * idle));
                 now > oldest.at.max(self.confirmed_at) + patience + crossing
             })
     }

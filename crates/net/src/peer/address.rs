@@ -2,6 +2,24 @@
 
 use std::net::SocketAddr;
 
+/// Where a dial leaves from. A run of dials that meet silence goes round these.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Listener,
+    /// A node that listens on all addresses learns the one in its neighbours' charters, which their firewalls know, by
+    /// being called at it.
+    Called,
+    /// On a host between two networks, the neighbour may have no route back to the listener's address.
+    Routed,
+}
+
+impl Origin {
+    /// For the last of so many.
+    pub fn of(dials: u64) -> Origin {
+        [Origin::Routed, Origin::Listener, Origin::Called][(dials % 3) as usize]
+    }
+}
+
 /// An IPv4 address has one form here, though a dual-stack socket or an operator may write it as IPv6.
 pub(crate) fn canonical(mut address: SocketAddr) -> SocketAddr {
     address.set_ip(address.ip().to_canonical());

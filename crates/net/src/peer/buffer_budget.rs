@@ -14,6 +14,9 @@ use crate::peer::peers::{CONNECTIONS_MAX, RELAY_CONNECTIONS_MAX};
 
 const RELAY_STRANGERS_BYTES_MAX: usize = 6 << 20;
 const ENDPOINT_STRANGERS_BYTES_MAX: usize = 64 << 20;
+/// In the send buffers of TCP, each of which Linux lets grow to 4 MiB.
+const RELAY_KERNEL_BYTES_MAX: usize = 32 << 20;
+const ENDPOINT_KERNEL_BYTES_MAX: usize = 256 << 20;
 /// Kept connections may hold this many times what the machine has unconfirmed on one. Most of it is the machine's own.
 const RELAY_SENDING_WINDOWS: usize = 2;
 const ENDPOINT_WINDOWS: usize = 8;
@@ -31,7 +34,11 @@ pub(crate) fn strangers_bytes_max(node: NodeId) -> usize {
     if node.is_relay() { RELAY_STRANGERS_BYTES_MAX } else { ENDPOINT_STRANGERS_BYTES_MAX }
 }
 
-/// On all the others, over both protocols.
+pub(crate) fn kernel_bytes_max(node: NodeId) -> usize {
+    if node.is_relay() { RELAY_KERNEL_BYTES_MAX } else { ENDPOINT_KERNEL_BYTES_MAX }
+}
+
+/// On all connections that have been kept, over both protocols.
 #[derive(Clone, Copy)]
 pub(crate) struct Bounds {
     sending_bytes: usize,

@@ -11,6 +11,8 @@ use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::{RttEstimator, Side};
 
 use super::acks;
+use super::reordering::{Overtakings, Reordering};
+use super::waits::Crossing;
 
 #[derive(Clone, Default)]
 pub(super) struct Recorder(Arc<Mutex<Record>>);
@@ -22,6 +24,9 @@ struct Record {
     oncoming: Oncoming,
     /// Beyond the highest of the far end's packets.
     next_number: u64,
+    overtakings: Overtakings,
+    /// When the latest packet that has been acknowledged was sent.
+    latest_sent: Option<Instant>,
     is_shut: bool,
     /// The far end's.
     ack_delay_max: Duration,
@@ -33,6 +38,8 @@ pub(super) struct Fates {
     pub delivered_bytes: usize,
     /// When the latest of those packets was sent, and the shortest of their round trips.
     pub delivery: Option<(Instant, Duration)>,
+    /// The quickest of the long ones.
+    pub crossing: Option<Crossing>,
     pub lost_bytes: usize,
     /// When the latest of those was sent.
     pub loss: Option<Instant>,
@@ -59,8 +66,19 @@ pub(crate) struct Oncoming {
 }
 
 impl Recorder {
-    pub fn new(side: Side) -> Recorder {
-        Recorder(Arc::new(Record { ack_delay_max: acks::delay_max(!side), ..Record::default() }.into()))
+    pub fn new(side: Side, reordering: Reordering) -> Recorder {
+        let (ack_delay_max, overtakings) = (acks::delay_max(!side), Overtakings::new(reordering));
+        Recorder(Arc::new(Record { ack_delay_max, overtakings, ..Record::default() }.into()))
+    }
+
+    /// What a session on this link should allow for.
+    pub fn reordering(&self) -> Reordering {
+        self.lock().overtakings.needed
+    }
+
+    /// Whether this one allows for less.
+    pub fn is_too_hasty(&self) -> bool {
+        self.lock().overtakings.is_too_hasty()
     }
 
     pub fn take(&self) -> Fates {
@@ -106,12 +124,18 @@ impl ControllerFactory for Recorder {
 
 impl Controller for Recorder {
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, estimate: &RttEstimator) {
-        let Record { fates, ack_delay_max, .. } = &mut *self.lock();
+        let Record { fates, ack_delay_max, overtakings, latest_sent, .. } = &mut *self.lock();
+        overtakings.note_delivery(latest_sent.unwrap_or(sent) - sent, estimate.get());
+        *latest_sent = Some(sent).max(*latest_sent);
         // The far end may have put off its acknowledgement. Only QUIC's estimate leaves that time out.
         let rtt = estimate.get().clamp((now - sent).saturating_sub(*ack_delay_max), now - sent);
         fates.delivery = Some(fates.delivery.map_or((sent, rtt), |(latest, least)| (latest.max(sent), least.min(rtt))));
         fates.delivered_bytes += bytes as usize;
         fates.smoothed_rtt = estimate.get();
+        let crossing = Crossing { bytes: bytes as usize, time: now - sent };
+        if crossing.bytes >= Crossing::BYTES_MIN {
+            fates.crossing = Some(crossing.or_quicker(fates.crossing, estimate.min()));
+        }
     }
 
     fn on_end_acks(&mut self, _: Instant, in_flight_bytes: u64, _: bool, number: Option<u64>) {
@@ -121,7 +145,8 @@ impl Controller for Recorder {
     }
 
     fn on_congestion_event(&mut self, _: Instant, sent: Instant, is_outage: bool, lost_bytes: u64) {
-        let fates = &mut self.lock().fates;
+        let Record { fates, overtakings, .. } = &mut *self.lock();
+        overtakings.note_loss();
         fates.lost_bytes += lost_bytes as usize;
         fates.is_outage |= is_outage;
         fates.loss = fates.loss.max(Some(sent));

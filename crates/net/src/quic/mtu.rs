@@ -2,12 +2,16 @@
 //!
 //! The first connection to a host starts on the lowest rung of a ladder of common sizes. As it carries data it sends a
 //! padded probe for each higher rung, ever more rarely, and climbs to the highest that the far end says it has seen.
+//!
+//! QUIC's handshake needs that rung. A narrower path is left to TCP, and where there is none, both ends start below it.
 
 /// IPv6's least, most tunnels, Ethernet, the smallest of the usual jumbo frames, and virtual networks.
 const MTUS: [usize; 5] = [1280, 1400, 1500, 8896, 60_000];
 /// Of IPv6 and UDP.
 const HEADERS_BYTES: usize = 48;
 pub(super) const DATAGRAM_BYTES_MIN: usize = MTUS[0] - HEADERS_BYTES;
+/// Below the ladder. It fits the 576 bytes that every IPv4 host takes, also inside a tunnel.
+const SMALL_DATAGRAM_BYTES: usize = 473;
 /// A link that carries only pings is not probed.
 const FIRST_PAUSE_BYTES: usize = 16 << 10;
 const PAUSE_GROWTH: usize = 8;
@@ -16,6 +20,8 @@ const PAUSE_BYTES_MAX: usize = 64 << 20;
 #[derive(Clone, Copy)]
 pub(super) struct Mtu {
     rung: usize,
+    /// In place of the lowest rung.
+    pub is_small: bool,
     /// The highest for which a probe has left. The far end is not believed beyond it.
     probed: usize,
     /// What has to be sent between probes, and what has been.
@@ -25,7 +31,7 @@ pub(super) struct Mtu {
 
 impl Default for Mtu {
     fn default() -> Mtu {
-        Mtu { rung: 0, probed: 0, pause_bytes: FIRST_PAUSE_BYTES, sent_bytes: 0 }
+        Mtu { rung: 0, is_small: false, probed: 0, pause_bytes: FIRST_PAUSE_BYTES, sent_bytes: 0 }
     }
 }
 
@@ -35,13 +41,17 @@ impl Mtu {
         MTUS[1..].iter().filter(|&&mtu| mtu <= datagram_bytes + HEADERS_BYTES).count() as u8
     }
 
+    pub fn lowest(is_small: bool) -> Mtu {
+        Mtu { is_small, ..Mtu::default() }
+    }
+
     /// For the next connection to the same host.
     pub fn successor(self) -> Mtu {
         Mtu { rung: self.rung, ..Mtu::default() }
     }
 
     pub fn datagram_bytes(&self) -> usize {
-        MTUS[self.rung] - HEADERS_BYTES
+        if self.is_small && self.rung == 0 { SMALL_DATAGRAM_BYTES } else { MTUS[self.rung] - HEADERS_BYTES }
     }
 
     pub fn note_probe(&mut self, bytes: usize) {

@@ -77,6 +77,7 @@ pub struct Mender {
 
 struct Group {
     from: SocketAddr,
+    is_strangers: bool,
     label: Label,
     /// One bit for each place that has come.
     places: u128,
@@ -89,7 +90,7 @@ struct Group {
 /// What the source of a batch may cost.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Source {
-    /// As the next, and nothing is kept from one batch to the next.
+    /// As the next, and from one batch to the next only a first packet is kept, while there is room to spare.
     Stranger,
     /// It gets no Reed-Solomon decoding, which is dear.
     Overdrawn,
@@ -120,6 +121,10 @@ impl Default for Cut {
 /// What one datagram has room for. Pieces have an even size.
 pub(super) fn piece_bytes_max(datagram_bytes_max: usize) -> usize {
     (datagram_bytes_max - HEADER_BYTES) & !1
+}
+
+pub(super) fn group_bytes_max(datagram_bytes_max: usize) -> usize {
+    GROUP_BYTES_MAX.min(PIECES_MAX * piece_bytes_max(datagram_bytes_max))
 }
 
 impl Protector {
@@ -168,7 +173,7 @@ impl Mender {
         let mut latecomers = (source != Source::Stranger).then(|| self.latecomers.entry(from).or_default());
         while let Some(&Member { label, body, .. }) = members.peek() {
             let open = self.open.iter().rposition(|group| group.label == label && group.from == from);
-            let mut group = open.map_or_else(|| Group::new(from, label), |index| self.open.remove(index));
+            let mut group = open.map_or_else(|| Group::new(from, label, source), |index| self.open.remove(index));
             while let Some(member) = members.next_if(|member| member.label == label) {
                 if let Some(latecomers) = latecomers.as_mut().filter(|_| member.place < label.pieces()) {
                     latecomers.note_piece(label.id(), member.place);
@@ -186,9 +191,10 @@ impl Mender {
                 let (mended, datagram_bytes) = (mended.unwrap_or(0), HEADER_BYTES + body.len());
                 deliver(Arrival { packet, feedback, mended, datagram_bytes });
             }
-            if group.awaits_more() && (open.is_some() || source != Source::Stranger) {
-                make_way(&mut self.open);
+            let may_be_first = usize::from(label.bytes) <= DATAGRAM_BYTES_MIN && group.data.is_some();
+            if group.awaits_more() && (!group.is_strangers || may_be_first) {
                 self.open.push(group);
+                make_way(&mut self.open);
             }
         }
     }
@@ -201,16 +207,24 @@ impl Mender {
 
 fn make_way(open: &mut Vec<Group>) {
     let share = |group: &Group| open.iter().filter(|other| other.from == group.from).count();
-    if open.len() == OPEN_GROUPS_MAX {
-        let weakest = (0..OPEN_GROUPS_MAX).rev().max_by_key(|&index| share(&open[index]));
+    if open.len() > OPEN_GROUPS_MAX {
+        let greediest = || (0..OPEN_GROUPS_MAX).rev().max_by_key(|&index| share(&open[index]));
+        let weakest = open.iter().position(|group| group.is_strangers).or_else(greediest);
         open.remove(weakest.expect("it is full"));
     }
 }
 
 impl Group {
-    fn new(from: SocketAddr, label: Label) -> Group {
+    fn new(from: SocketAddr, label: Label, source: Source) -> Group {
         let data = BytesMut::with_capacity(label.pieces() * label.width());
-        Group { from, label, places: 0, order: [0; PIECES_MAX], data: Some(data) }
+        Group {
+            from,
+            is_strangers: source == Source::Stranger,
+            label,
+            places: 0,
+            order: [0; PIECES_MAX],
+            data: Some(data),
+        }
     }
 
     fn add(&mut self, Member { label, place, body }: Member) {

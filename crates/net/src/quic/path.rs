@@ -35,7 +35,7 @@ pub(super) struct Path {
     feedback: Feedback,
     /// At the window's pace, all that was sent would have left by then.
     paced_until: Instant,
-    /// A short packet is followed by no other until then.
+    /// A short packet is followed by no other short one until then.
     gathers_until: Instant,
     /// The end of a group that was more than a burst, with its stride. QUIC resends in packets of any size.
     backlog: Option<(Remote, Vec<u8>, usize)>,
@@ -68,6 +68,7 @@ impl Path {
     pub fn handle_arrival(&mut self, arrival: &Arrival) {
         self.feedback.mended = self.feedback.mended.saturating_add(arrival.mended as u8);
         self.feedback.rung = self.feedback.rung.max(Mtu::rung_of(arrival.datagram_bytes));
+        self.window.note_arrival(arrival.packet.len());
         self.window.note_mended(arrival.feedback.mended.into());
         self.mtu.handle_feedback(arrival.feedback.rung);
     }
@@ -76,7 +77,8 @@ impl Path {
         let was_stuck = self.window.is_stuck();
         self.window.handle_fates(now, fates, lost_packets * (1 + self.checks), self.mtu.datagram_bytes());
         if self.window.is_stuck() && !was_stuck {
-            self.mtu = Mtu::default();
+            self.mtu = Mtu::lowest(self.mtu.is_small);
+            self.window.memory.waits.forget_width();
         }
     }
 
@@ -98,9 +100,10 @@ impl Path {
     }
 
     /// Nothing may be sent before then, if that is still to come.
-    pub fn paused_until(&self, now: Instant) -> Option<Instant> {
+    pub fn paused_until(&self, now: Instant, has_long_packet: bool) -> Option<Instant> {
         let ahead = (self.paced_until - now).saturating_sub(self.time_of(self.burst_bytes()));
-        Some(self.gathers_until.max(now + ahead)).filter(|&until| until > now)
+        let gathers = !(has_long_packet && self.window.is_open());
+        Some(now + ahead).max(gathers.then_some(self.gathers_until)).filter(|&until| until > now)
     }
 
     /// Returns the bytes of its pieces and checks. Call it only while nothing is paused, and after `send_backlog`.
@@ -114,7 +117,9 @@ impl Path {
     ) -> io::Result<usize> {
         let (bytes, datagram_bytes_max) = (packet.len(), self.datagram_bytes());
         let pieces = bytes.div_ceil(piece_bytes_max(datagram_bytes_max));
-        let checks = self.window.memory.loss.checks(pieces, bytes / pieces, self.window.stall_bytes() + bytes);
+        // The next acknowledgement makes up for a lost one, and a narrow link has no room for copies of each.
+        let stall_bytes = if is_in_flight || !self.window.is_narrow() { self.window.stall_bytes() + bytes } else { 0 };
+        let checks = self.window.memory.loss.checks(pieces, bytes / pieces, stall_bytes);
         (self.checks, self.data_share) = (checks, pieces as f64 / (pieces + checks) as f64);
         self.window.note_sent(now, if is_in_flight { bytes } else { 0 }, pieces);
         if bytes < SHORT_BYTES {

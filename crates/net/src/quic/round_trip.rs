@@ -21,7 +21,9 @@ pub(super) struct RoundTrip {
     least: [Duration; 2],
     interval_began: Instant,
     latest: Duration,
-    smoothed: Duration,
+    pub smoothed: Duration,
+    /// The shortest of this round.
+    pub trough: Duration,
     /// The longest of this round and of the one before.
     peaks: [Duration; 2],
     usual_peak: Duration,
@@ -32,13 +34,15 @@ pub(super) enum Queue {
     None,
     /// It is shorter than usual, and so cannot have overflowed.
     Low,
+    /// Jitter could make as long a wait.
+    OrJitter,
     High,
 }
 
 impl RoundTrip {
     pub fn new(now: Instant, sample: Duration) -> RoundTrip {
-        let ([base, latest, smoothed, usual_peak], [least, peaks]) = ([sample; 4], [[sample; 2]; 2]);
-        RoundTrip { base, least, interval_began: now, latest, smoothed, peaks, usual_peak }
+        let ([base, latest, smoothed, trough, usual_peak], [least, peaks]) = ([sample; 5], [[sample; 2]; 2]);
+        RoundTrip { base, least, interval_began: now, latest, smoothed, trough, peaks, usual_peak }
     }
 
     pub fn add(&mut self, now: Instant, sample: Duration, smoothed: Duration) {
@@ -46,6 +50,7 @@ impl RoundTrip {
             (self.least, self.interval_began) = ([sample, self.least[0]], now);
         }
         (self.base, self.least[0]) = (self.base.min(sample), self.least[0].min(sample));
+        self.trough = self.trough.min(sample);
         (self.latest, self.smoothed, self.peaks[0]) = (sample, smoothed, self.peaks[0].max(sample));
     }
 
@@ -59,7 +64,8 @@ impl RoundTrip {
     }
 
     /// A wait that comes while the window is in use need not have lasted, since it is likely of the window's making.
-    pub fn end_round(&mut self, is_window_in_use: bool, is_lossy: bool) -> Queue {
+    pub fn end_round(&mut self, is_window_in_use: bool, is_lossy: bool, jitter_max: Duration) -> Queue {
+        let may_be_jitter = std::mem::replace(&mut self.trough, Duration::MAX) < self.base + jitter_max;
         let peak = self.peaks[0].max(self.peaks[1]);
         let is_low = peak < self.usual_peak - (self.usual_peak - self.base) / LOW_ONE_IN;
         self.usual_peak = self.base.max((self.usual_peak * (PEAK_ROUNDS - 1) + peak) / PEAK_ROUNDS);
@@ -70,6 +76,7 @@ impl RoundTrip {
         );
         match self.present() > self.base + least.max(jitter) || is_window_in_use && self.latest > self.base + least {
             false => Queue::None,
+            true if may_be_jitter => Queue::OrJitter,
             true if is_low => Queue::Low,
             true => Queue::High,
         }
@@ -86,7 +93,7 @@ mod tests {
         let mut round_trip = RoundTrip::new(start, ms(10));
         let round = |_, time| {
             round_trip.add(start + ms(time), ms(10 + wait_ms(time)), ms(20));
-            round_trip.end_round(false, false)
+            round_trip.end_round(false, false, Duration::ZERO)
         };
         (0..1000).fold(Queue::None, round)
     }

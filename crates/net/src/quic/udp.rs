@@ -47,6 +47,7 @@ pub struct Batch<'a> {
 pub struct Remote {
     pub address: SocketAddr,
     /// Which of this host's addresses it called, if the node listens on all. It takes answers only from that one.
+    /// An unspecified one asks for the address that the routes choose, even if the node does not listen on it.
     pub local_ip: Option<IpAddr>,
 }
 
@@ -115,12 +116,16 @@ impl Udp {
 
     /// Returns its place.
     fn socket_for(&mut self, to: Remote) -> io::Result<usize> {
-        let fits = |socket: &Socket| to.local_ip.is_some() || can_call_from(socket.address, to.address);
+        let any: IpAddr =
+            if to.address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        let fits = |socket: &Socket| match to.local_ip {
+            Some(ip) if !ip.is_unspecified() => true,
+            Some(_) if !to.address.ip().is_loopback() => socket.address.ip() == any,
+            _ => can_call_from(socket.address, to.address),
+        };
         if let Some(place) = self.sockets.iter().position(fits) {
             return Ok(place);
         }
-        let any: IpAddr =
-            if to.address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
         self.sockets.push(Socket::bind((any, 0).into(), &self.watch)?);
         Ok(self.sockets.len() - 1)
     }
@@ -245,6 +250,7 @@ impl Datagrams for Option<Udp> {
 impl Datagrams for Udp {
     fn send(&mut self, to: Remote, batch: Batch) -> io::Result<()> {
         let place = self.socket_for(to)?;
+        let to = Remote { local_ip: to.local_ip.filter(|ip| !ip.is_unspecified()), ..to };
         match self.sockets[place].send(to, batch, &self.watch) {
             Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::PermissionDenied) => {
                 self.warnings.warn(format_args!("cannot send to {} over UDP: {error}", to.address));

@@ -62,6 +62,10 @@ impl Unsent {
         self.pieces.is_empty() && self.gathered.is_empty()
     }
 
+    pub fn exceeds(&self, bytes: usize) -> bool {
+        self.pieces.iter().map(Bytes::len).chain([self.gathered.len()]).try_fold(bytes, usize::checked_sub).is_none()
+    }
+
     /// With what QUIC has, and keeps until it is acknowledged.
     pub fn held_bytes(&self) -> usize {
         self.gathered.capacity() + self.unacknowledged.bytes()

@@ -41,12 +41,14 @@ impl<W: Wire, D: Datagrams> Network for Dual<W, D> {
 
     fn into_links(self, identity: Identity, connection_bytes: usize) -> DualLinks<W, D> {
         let system = self.wire.system();
+        let mut quic = Quic::on(system.clone(), self.datagrams, identity.clone());
+        quic.is_alone = self.only == Some(TransportKind::Quic);
         DualLinks {
             bounds: Bounds::new(identity.charter.node, connection_bytes),
             bodies: Bodies::default(),
-            peers: Peers::on(system.clone(), identity.charter.node),
-            tcp: Links::new(self.wire, identity.clone()),
-            quic: Quic::on(system, self.datagrams, identity),
+            peers: Peers::on(system, identity.charter.node),
+            tcp: Links::new(self.wire, identity),
+            quic,
             only: self.only,
             fallbacks: BTreeMap::new(),
         }
@@ -141,7 +143,7 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
             Some((TransportKind::Tcp, socket)) => {
                 let bytes = transmit.head.len() + transmit.body.len();
                 self.tcp.send(&mut self.peers, now, socket, transmit);
-                if fallback.is_some_and(|it| it.handle_tcp_send(now, bytes)) {
+                if fallback.is_some_and(|it| it.handle_tcp_send(now, bytes, || self.tcp.wire.progress(socket))) {
                     self.quic.dial(&mut self.peers, now, connection.peer);
                 }
             }

@@ -1,13 +1,16 @@
 //! When a link is dialled over TCP: where QUIC gets no answer, and where a firewall lets less UDP through than TCP.
 //!
 //! A throttle looks like any narrow line, so only a trial tells them apart. TCP stays for as long as it carries clearly
-//! more than QUIC did, and each trial that it loses puts off the next. The dialler decides alone, by what it sends and by
-//! what comes back. This does no IO.
+//! more than QUIC did, and each trial that it loses puts off the next. But what QUIC did may be long past, so a stay is
+//! short while TCP itself [has trouble](super::toil). The dialler decides alone, by what it sends and by what comes back.
+//! This does no IO.
 
 use std::time::{Duration, Instant};
 
 use crate::TransportKind;
 use crate::quic::Totals;
+use crate::select::toil::{Toil, Trouble};
+use crate::tcp::black_hole::Progress;
 
 /// QUIC may go unanswered for this long before TCP is dialled too. Where both get through, QUIC stays.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -39,6 +42,9 @@ const GAIN_MIN: f64 = 1.5;
 const TRICKLE_BYTES_PER_S: f64 = 16e3;
 /// QUIC is tried again after so many periods, however well TCP does.
 const STAY_PERIODS: u32 = 32;
+/// A stay ends after so many if TCP has had trouble since it began, and after the second number if its trouble has grown.
+const TROUBLED_PERIODS_MAX: u32 = 96;
+const WORSENED_PERIODS_MAX: u32 = 16;
 /// In its first so many periods after that stay, QUIC has to get this part of the answers that TCP did, or TCP is back at once.
 const PROBATION_PERIODS: u32 = 16;
 const PROBATION_ONE_IN: f64 = 3.0;
@@ -66,6 +72,7 @@ pub(crate) struct Fallback {
     /// While QUIC is on probation.
     tcp_answers_per_s: Option<f64>,
     trial: Option<Trial>,
+    toil: Toil,
     tried_at: Option<Instant>,
     /// Trials in a row that TCP has won, or has lost.
     wins: u32,
@@ -91,6 +98,8 @@ struct Trial {
     is_won: bool,
     quic_answers_per_s: f64,
     is_answered_better: bool,
+    /// When it was first judged.
+    trouble: Trouble,
 }
 
 /// Frames from the far end, which show that both directions work.
@@ -125,7 +134,10 @@ impl Fallback {
 
     pub fn handle_connected(&mut self, now: Instant, transport: TransportKind) {
         self.state = match transport {
-            TransportKind::Tcp => State::OnTcp(now, RETRY_PAUSE_MIN),
+            TransportKind::Tcp => {
+                self.toil.handle_connected();
+                State::OnTcp(now, RETRY_PAUSE_MIN)
+            }
             TransportKind::Quic => {
                 (self.trial, self.unproven_connections) = (None, self.unproven_connections.saturating_add(1));
                 self.is_answered = false;
@@ -142,7 +154,10 @@ impl Fallback {
     }
 
     /// For each frame that goes over TCP. Returns whether to dial over QUIC, which replaces the connection if it answers.
-    pub fn handle_tcp_send(&mut self, now: Instant, bytes: usize) -> bool {
+    pub fn handle_tcp_send(&mut self, now: Instant, bytes: usize, progress: impl FnOnce() -> Progress) -> bool {
+        if self.trial.is_some() {
+            self.toil.look(now, progress);
+        }
         self.judge_trial(now);
         match (&mut self.trial, &self.state) {
             (Some(trial), _) => trial.sent_bytes += bytes,
@@ -223,9 +238,17 @@ impl Fallback {
     fn begin_trial(&mut self, now: Instant) {
         let ends_at = now + (STAY_PERIODS << self.wins) * self.period;
         let quic_answers_per_s = std::mem::replace(&mut self.answers, Answers::starting(now)).per_s(now);
-        let (sent_bytes, is_won, is_answered_better) = Default::default();
-        self.trial =
-            Some(Trial { ends_at, judged_at: now, sent_bytes, is_won, quic_answers_per_s, is_answered_better });
+        let (sent_bytes, is_won, is_answered_better, trouble) = Default::default();
+        self.toil = Toil::default();
+        self.trial = Some(Trial {
+            ends_at,
+            judged_at: now,
+            sent_bytes,
+            is_won,
+            quic_answers_per_s,
+            is_answered_better,
+            trouble,
+        });
         // It counts as lost until it is won, since it may end unjudged.
         (self.strain, self.tried_at, self.losses) = (0, Some(now), DOUBLINGS_MAX.min(self.losses + 1));
         (self.is_stalled, self.tcp_answers_per_s) = (false, None);
@@ -242,8 +265,12 @@ impl Fallback {
         if !trial.is_won {
             (self.wins, self.losses) = if is_won { (DOUBLINGS_MAX.min(self.wins + 1), 0) } else { (0, self.losses) };
         }
-        if is_won && now < trial.ends_at {
-            self.trial = Some(Trial { judged_at: now, sent_bytes: 0, is_won, is_answered_better, ..trial });
+        let present = self.toil.take_trouble();
+        let trouble = if trial.is_won { trial.trouble } else { present };
+        let periods_max = if present > trouble { WORSENED_PERIODS_MAX } else { TROUBLED_PERIODS_MAX };
+        let is_stale = present > Trouble::None && self.tried_at.is_some_and(|at| now >= at + periods_max * self.period);
+        if is_won && now < trial.ends_at && !is_stale {
+            self.trial = Some(Trial { judged_at: now, sent_bytes: 0, is_won, is_answered_better, trouble, ..trial });
         } else if is_won {
             self.tcp_answers_per_s = Some(std::mem::take(&mut self.answers).per_s(now));
         }
@@ -264,7 +291,8 @@ impl Answers {
 fn is_policed(before: Totals, after: Totals) -> bool {
     let sent = after.oncoming.sent - before.oncoming.sent;
     let missed = sent.saturating_sub(after.oncoming.arrived - before.oncoming.arrived);
-    after.cuts_without_queue > before.cuts_without_queue || missed > MISSED_BY_CHANCE.max(sent / MISSED_ONE_IN)
+    after.cuts_without_queue > before.cuts_without_queue
+        || !after.is_tiny && missed > MISSED_BY_CHANCE.max(sent / MISSED_ONE_IN)
 }
 
 #[cfg(test)]
@@ -286,7 +314,7 @@ mod tests {
             totals.queued_rounds += queued_rounds;
             let next = match transport {
                 Quic if fallback.handle_quic_send(now, totals) => fallback.dial(now)[0],
-                Tcp if fallback.handle_tcp_send(now, tcp_bytes_per_s) => Quic,
+                Tcp if fallback.handle_tcp_send(now, tcp_bytes_per_s, Progress::default) => Quic,
                 _ => return transport,
             };
             fallback.handle_connected(now, next);
@@ -325,7 +353,7 @@ mod tests {
         assert_eq!([start, start + PATIENCE].map(|now| fallback.dial(now)), [&[Quic][..], &[Quic, Tcp]]);
         fallback.handle_connected(start + PATIENCE, Tcp);
         let minute = (1000..61_000).map(|ms| start + Duration::from_millis(ms));
-        assert_eq!(minute.filter(|&now| fallback.handle_tcp_send(now, 100)).count(), 8);
+        assert_eq!(minute.filter(|&now| fallback.handle_tcp_send(now, 100, Progress::default)).count(), 8);
         assert_eq!(fallback.dial(start + 61 * SECOND), [Quic, Tcp]);
     }
 
@@ -363,7 +391,7 @@ mod tests {
                 fallback.dial(now)[0]
             } else {
                 fallback.handle_answer();
-                if !fallback.handle_tcp_send(now, 200) {
+                if !fallback.handle_tcp_send(now, 200, Progress::default) {
                     return Tcp;
                 }
                 Quic
@@ -388,7 +416,7 @@ mod tests {
                 (0..if transport == Tcp { 100 } else { quic_answers }).for_each(|_| fallback.handle_answer());
                 let next = match transport {
                     Quic if fallback.handle_quic_send(now, totals) => fallback.dial(now)[0],
-                    Tcp if fallback.handle_tcp_send(now, 1000) => Quic,
+                    Tcp if fallback.handle_tcp_send(now, 1000, Progress::default) => Quic,
                     _ => return transport,
                 };
                 fallback.handle_connected(now, next);
@@ -398,6 +426,35 @@ mod tests {
             seconds_on_tcp(&Vec::from_iter((1..=180).map(play))[120..])
         };
         assert_eq!([2, 90].map(last_minute_on_tcp), [60, 0]);
+    }
+
+    /// UDP is policed until 600 s, by when a stay on TCP lasts for over 500.
+    #[test]
+    fn a_link_whose_policer_has_gone_soon_leaves_a_tcp_that_has_trouble() {
+        let back_after = |resent_bytes, unsent_bytes, trouble_from| {
+            let (start, mut fallback, mut transport) = (Instant::now(), Fallback::default(), Quic);
+            let (mut totals, mut progress) = (Totals::default(), Progress::default());
+            fallback.handle_connected(start, transport);
+            let is_back = |&second: &u32| {
+                let (now, has_trouble) = (start + second * SECOND, u64::from(second >= trouble_from));
+                totals.rounds += 1;
+                totals.cuts_without_queue += u32::from(second < 600);
+                progress.acknowledged_bytes += 30_000;
+                progress.resent_bytes += resent_bytes * has_trouble;
+                progress.unsent_bytes = unsent_bytes * has_trouble;
+                transport = match transport {
+                    Quic if fallback.handle_quic_send(now, totals) => fallback.dial(now)[0],
+                    Tcp if fallback.handle_tcp_send(now, 30_000, || progress) => Quic,
+                    _ => return second > 600 && transport == Quic,
+                };
+                fallback.handle_connected(now, transport);
+                (totals, progress) = Default::default();
+                false
+            };
+            (1..).find(is_back).unwrap() - 600
+        };
+        let seconds = [back_after(3000, 0, 600), back_after(0, 9000, 600), back_after(3000, 0, 0), back_after(0, 0, 0)];
+        assert!(matches!(seconds, [..10, ..10, ..100, 400..1100]), "{seconds:?}");
     }
 
     #[test]

@@ -2,3 +2,4 @@
 
 pub mod dual;
 pub mod fallback;
+mod toil;

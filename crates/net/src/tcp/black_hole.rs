@@ -3,34 +3,33 @@
 //! There a handshake succeeds, and the first full segment is repeated for ever. Linux can probe for this, but only if
 //! it is switched on for the whole host. So when a connection is given up in that state, the next asks for smaller
 //! segments, which binds both of its ends. An outage can look the same, and so the smaller size is forgotten as soon
-//! as one connection has carried data with it.
+//! as one connection has carried data with it. A link keeps it instead, until [larger ones have crossed](super::regrowth).
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
 
-/// What fits the 1,280 bytes that every IPv6 path carries, and nearly every other.
-const SMALL_SEGMENT_BYTES: u32 = 1220;
-/// What fits the 576 bytes that every IPv4 host takes. It costs a tenth of a link, so it waits for more evidence.
+/// From the least that Linux takes to what fits the 1,280 bytes that every IPv6 path carries, and nearly every other.
+const SEGMENT_BYTES: [u32; 5] = [88, 134, 268, TINY_SEGMENT_BYTES, 1220];
+/// What fits the 576 bytes that every IPv4 host takes. It costs a tenth of a link.
 const TINY_SEGMENT_BYTES: u32 = 536;
-const STALLS_BEFORE_TINY: u32 = 2;
-/// Smaller ones cost far more. Each of these halvings takes so many connections in a row that stall at their very start.
-const STILLBORN_PER_HALVING: u32 = 3;
+/// Smaller ones cost far more. Each of those steps takes so many connections in a row that stall at their very start.
+const STILLBORN_PER_STEP: u32 = 3;
 const START_BYTES: u64 = 4 << 10;
-/// The least that Linux takes.
-const SEGMENT_BYTES_MIN: u32 = 88;
 /// A direction that has carried this much has probably carried a full segment. If not, the next connection shows it.
 const PROOF_BYTES: u64 = 64 << 10;
 
 /// For each neighbour whose dialled connections have stalled as they would at a black hole, since one last carried data.
 pub struct BlackHoles<P>(BTreeMap<P, Stalls>);
 
-#[derive(Default)]
 struct Stalls {
-    count: u32,
-    /// In a row, with tiny segments or smaller ones of the present size.
+    segment: Segment,
+    /// In a row, with segments of that size.
     stillborn: u32,
-    halvings: u32,
 }
+
+/// One of the sizes that are tried.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Segment(usize);
 
 /// How far a connection got.
 #[derive(Clone, Copy, Default)]
@@ -38,6 +37,8 @@ pub struct Progress {
     pub acknowledged_bytes: u64,
     /// Sent, and not acknowledged.
     pub in_flight_bytes: u64,
+    pub unsent_bytes: u64,
+    pub resent_bytes: u64,
     pub received_bytes: u64,
     /// A segment has arrived ahead of a missing one.
     pub has_seen_gap: bool,
@@ -52,7 +53,17 @@ impl<P> Default for BlackHoles<P> {
 impl<P: Ord + Display> BlackHoles<P> {
     /// For the next dial. `None` leaves it to the kernel.
     pub fn segment_bytes_max(&self, peer: P) -> Option<u32> {
-        self.0.get(&peer).map(Stalls::segment_bytes)
+        self.segment(&peer).bytes_max()
+    }
+
+    pub(super) fn segment(&self, peer: &P) -> Segment {
+        self.0.get(peer).map_or(Segment::FULL, |stalls| stalls.segment)
+    }
+
+    pub(super) fn set(&mut self, peer: P, segment: Segment) {
+        if segment != self.segment(&peer) {
+            self.0.insert(peer, Stalls { segment, stillborn: 0 });
+        }
     }
 
     /// A dialled connection, or a spare attempt at one, has ended. Either end may have given it up, and often does so
@@ -62,7 +73,7 @@ impl<P: Ord + Display> BlackHoles<P> {
             self.0.remove(&peer);
         }
         // Anything shorter would go out just the same after the next step down.
-        let short_bytes = match self.0.get(&peer).map(Stalls::segment_bytes) {
+        let short_bytes = match self.segment(&peer).bytes_max() {
             Some(bytes @ ..=TINY_SEGMENT_BYTES) => bytes / 2,
             _ => TINY_SEGMENT_BYTES,
         };
@@ -70,7 +81,7 @@ impl<P: Ord + Display> BlackHoles<P> {
         let has_started = progress.acknowledged_bytes + progress.received_bytes >= START_BYTES;
         if is_stuck || progress.received_bytes < PROOF_BYTES && progress.has_seen_gap {
             tracing::debug!("large packets may not cross the link to {peer}, so smaller ones are tried");
-            self.0.entry(peer).or_default().add(has_started);
+            self.0.entry(peer).or_insert(Stalls { segment: Segment::FULL, stillborn: 0 }).add(has_started);
         } else if has_started {
             self.0.entry(peer).and_modify(|stalls| stalls.stillborn = 0);
         }
@@ -79,19 +90,28 @@ impl<P: Ord + Display> BlackHoles<P> {
 
 impl Stalls {
     fn add(&mut self, has_started: bool) {
-        self.stillborn = if has_started || self.count < STALLS_BEFORE_TINY { 0 } else { self.stillborn + 1 };
-        self.count = self.count.saturating_add(1);
-        if self.stillborn == STILLBORN_PER_HALVING {
-            self.halvings += u32::from(self.segment_bytes() > SEGMENT_BYTES_MIN);
-            self.stillborn = 0;
+        let is_tiny = self.segment.bytes_max().is_some_and(|bytes| bytes <= TINY_SEGMENT_BYTES);
+        self.stillborn = if has_started { 0 } else { self.stillborn + 1 };
+        if !is_tiny || self.stillborn == STILLBORN_PER_STEP {
+            *self = Stalls { segment: self.segment.smaller(1), stillborn: 0 };
         }
     }
+}
 
-    fn segment_bytes(&self) -> u32 {
-        match self.count {
-            ..STALLS_BEFORE_TINY => SMALL_SEGMENT_BYTES,
-            _ => SEGMENT_BYTES_MIN.max(TINY_SEGMENT_BYTES >> self.halvings),
-        }
+impl Segment {
+    /// The kernel's choice.
+    pub const FULL: Segment = Segment(SEGMENT_BYTES.len());
+
+    pub fn bytes_max(self) -> Option<u32> {
+        SEGMENT_BYTES.get(self.0).copied()
+    }
+
+    pub fn smaller(self, steps: usize) -> Segment {
+        Segment(self.0.saturating_sub(steps))
+    }
+
+    pub fn larger(self) -> Option<Segment> {
+        (self < Segment::FULL).then_some(Segment(self.0 + 1))
     }
 }
 

@@ -9,13 +9,11 @@ pub fn progress(socket: &impl AsRawFd) -> Progress {
     Progress {
         acknowledged_bytes: info.tcpi_bytes_acked,
         in_flight_bytes: info.tcpi_bytes_sent.saturating_sub(info.tcpi_bytes_retrans + info.tcpi_bytes_acked),
+        unsent_bytes: info.tcpi_notsent_bytes.into(),
+        resent_bytes: info.tcpi_bytes_retrans,
         received_bytes: info.tcpi_bytes_received,
         has_seen_gap: info.tcpi_rcv_ooopack > 0,
     }
-}
-
-pub(crate) fn unsent_bytes(socket: &impl AsRawFd) -> u32 {
-    info(socket).tcpi_notsent_bytes
 }
 
 #[expect(unsafe_code, reason = "no library offers TCP_INFO safely")]

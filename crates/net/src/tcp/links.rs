@@ -12,7 +12,7 @@ use scree_mesh::{Input, Transmit};
 
 use crate::TransportKind::Tcp;
 use crate::frame::{FrameError, OUTBOX_BYTES_MAX};
-use crate::peer::buffer_budget::{SHARES_ONE_IN, Staleness, Turnover, Way, strangers_bytes_max};
+use crate::peer::buffer_budget::{SHARES_ONE_IN, Staleness, Turnover, Way, kernel_bytes_max, strangers_bytes_max};
 use crate::peer::cookie::Voucher;
 use crate::peer::peers::RELAY_CONNECTIONS_MAX;
 use crate::peer::sockets::{Purpose, Socket};
@@ -29,6 +29,10 @@ const STRANGER_SHARE_BYTES: usize = STRANGERS_BYTES_MAX / SHARES_ONE_IN / RELAY_
 /// What connections hold is added up once it has grown by this much. That takes a look at each, which is too dear for
 /// every short answer that a neighbour can ask for.
 const UNCHECKED_BYTES_MAX: usize = 64 << 10;
+/// Likewise what the kernel holds for them, which takes a system call for each.
+const KERNEL_UNCHECKED_BYTES_MAX: usize = 4 << 20;
+/// Of a frame that has a TLS record to itself.
+const FRAME_OVERHEAD_BYTES: usize = 26;
 /// What one connection may deliver before the others have had their turn: two packets.
 const READ_BYTES_PER_TURN: usize = 192 << 10;
 
@@ -49,6 +53,7 @@ pub(crate) struct Links<W> {
     /// Those that held anything after their latest flush. Each read is followed by one.
     holding: BTreeSet<SocketId>,
     unchecked_bytes: usize,
+    kernel_unchecked_bytes: usize,
     ready: Vec<Ready>,
     warnings: Warnings,
 }
@@ -73,6 +78,7 @@ impl<W: Wire> Links<W> {
             unflushed: BTreeSet::new(),
             holding: BTreeSet::new(),
             unchecked_bytes: 0,
+            kernel_unchecked_bytes: 0,
             ready: Vec::new(),
             warnings: Warnings::new(),
         }
@@ -111,6 +117,7 @@ impl<W: Wire> Links<W> {
     pub fn send(&mut self, peers: &mut Peers, now: Instant, socket: SocketId, transmit: Transmit) {
         let (_, connection) = self.sockets.get_mut(&socket).expect("a peer's connection is open");
         connection.sent.add(now, transmit.head.len() + transmit.body.len());
+        self.kernel_unchecked_bytes += transmit.head.len() + transmit.body.len() + FRAME_OVERHEAD_BYTES;
         connection.taken.add(now, transmit.taken_bytes as usize);
         let held_bytes = connection.held_bytes();
         // The others have a bound in common with QUIC.
@@ -146,6 +153,10 @@ impl<W: Wire> Links<W> {
             }
         }
         self.holding.retain(|socket| self.sockets.get(socket).is_some_and(|(_, it)| it.held_bytes() > 0));
+        if self.kernel_unchecked_bytes >= KERNEL_UNCHECKED_BYTES_MAX {
+            self.kernel_unchecked_bytes = 0;
+            self.check_kernel(peers);
+        }
     }
 
     /// On connections that have been kept, as of the latest flush.
@@ -270,6 +281,23 @@ impl<W: Wire> Links<W> {
         }
         while let Some(stalest) = self.stalest_stranger(peers, now) {
             self.cut_off(peers, stalest);
+        }
+    }
+
+    fn check_kernel(&mut self, peers: &mut Peers) {
+        let (now, node) = (self.system.now(), self.identity.charter.node);
+        let mut holders = Vec::from_iter(self.sockets.iter().map(|(&socket, (_, connection))| {
+            let progress = self.wire.progress(socket);
+            let bytes = (progress.in_flight_bytes + progress.unsent_bytes) as usize;
+            (connection.sent.staleness(now, node, bytes), socket, bytes)
+        }));
+        holders.sort_unstable();
+        let mut all_bytes = 0;
+        for (_, socket, bytes) in holders {
+            all_bytes += bytes;
+            if all_bytes > kernel_bytes_max(node) {
+                self.cut_off(peers, socket);
+            }
         }
     }
 

@@ -5,5 +5,6 @@ pub mod connection;
 pub mod info;
 pub mod links;
 pub mod records;
+mod regrowth;
 pub mod socket;
 pub mod wire;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -18,12 +18,13 @@ use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketFlags, SocketType};
 use scree_base::NodeId;
 
-use crate::peer::address::{can_call_from, canonical};
+use crate::peer::address::{Origin, can_call_from, canonical};
 use crate::peer::preamble::{PREAMBLE_BYTES, Preambles};
 use crate::peer::warnings::Warnings;
 use crate::runtime::alarm::Alarm;
-use crate::tcp::black_hole::BlackHoles;
-use crate::tcp::info::{progress, unsent_bytes};
+use crate::tcp::black_hole::{BlackHoles, Progress, Segment};
+use crate::tcp::info::progress;
+use crate::tcp::regrowth::Regrowth;
 use crate::{Cookie, Identity, Ready, SocketId, Wire};
 
 /// Callers that have not said who they are. The oldest makes way; a neighbour says so in its first packet.
@@ -35,10 +36,10 @@ const BACKLOG: i32 = 1024;
 const EVENTS_PER_WAIT_MAX: usize = 512;
 /// A socket that is closed with more unsent is reset. The kernel would keep that for minutes, and a neighbour that does
 /// not read could leave megabytes there with each call.
-const LINGERING_BYTES_MAX: u32 = 1 << 10;
-/// Of a run of dials that meet silence, each so many leaves its source to the host's routes. On a host between two
-/// networks, the neighbour may have no route back to the listener's address.
-const DIALS_PER_ROUTED_SOURCE: u64 = 3;
+const LINGERING_BYTES_MAX: u64 = 1 << 10;
+/// An answer is overdue after this long, and so many times what the far end's kernel took to accept the call.
+const PATIENCE_MIN: Duration = Duration::from_secs(1);
+const PATIENCE_RTTS: u32 = 3;
 
 const LISTENER: Token = Token(0);
 const WAKER: Token = Token(1);
@@ -55,7 +56,10 @@ pub struct Tcp {
     listener: TcpListener,
     /// The listener's, in canonical form.
     address: SocketAddr,
+    /// Which of this host's addresses a neighbour has last called.
+    called_at: Option<IpAddr>,
     black_holes: BlackHoles<NodeId>,
+    regrowths: BTreeMap<NodeId, Regrowth>,
     /// For each neighbour, the dials since one was last accepted or refused.
     silent_dials: BTreeMap<NodeId, u64>,
     calls_waiting: bool,
@@ -86,13 +90,21 @@ struct Caller {
 
 struct Socket {
     stream: TcpStream,
-    /// If it was dialled.
-    callee: Option<NodeId>,
+    dial: Option<Dial>,
     /// Goes out with the first write.
     unsent_preamble: Vec<u8>,
     /// The last read came up short, so asking the kernel again before its next event would waste a system call.
     drained: bool,
     hung_up: bool,
+}
+
+struct Dial {
+    callee: NodeId,
+    segment: Segment,
+    at: Instant,
+    /// Known once the call has got through.
+    patience: Option<Duration>,
+    is_answered: bool,
 }
 
 impl Tcp {
@@ -110,7 +122,9 @@ impl Tcp {
             alarm: Alarm::new(poll.registry(), ALARM)?,
             poll,
             address: canonical(listener.local_addr()?),
+            called_at: None,
             black_holes: BlackHoles::default(),
+            regrowths: BTreeMap::new(),
             silent_dials: BTreeMap::new(),
             listener,
             calls_waiting: false,
@@ -142,17 +156,55 @@ impl Tcp {
         self.address
     }
 
-    fn connect(&mut self, peer: NodeId, address: SocketAddr) -> io::Result<TcpStream> {
+    fn connect(&mut self, peer: NodeId, address: SocketAddr, segment: Segment) -> io::Result<TcpStream> {
         let dials = self.silent_dials.entry(peer).or_default();
         *dials += 1;
-        call(self.address, address, *dials, self.black_holes.segment_bytes_max(peer)).map(TcpStream::from_std)
+        let own =
+            self.called_at.filter(|_| Origin::of(*dials) == Origin::Called).map_or(self.address, |ip| (ip, 0).into());
+        call(own, address, *dials, segment.bytes_max()).map(TcpStream::from_std)
+    }
+
+    /// A black hole can be too small even for the handshake. So dials ask for ever less while an earlier one is overdue.
+    fn segment_for(&self, now: Instant, peer: NodeId) -> Segment {
+        let dials = self.sockets.values().filter_map(|socket| socket.dial.as_ref());
+        let overdue = dials
+            .filter(|dial| dial.callee == peer && !dial.is_answered)
+            .filter_map(|dial| Some(dial.segment.smaller((now - dial.at).div_duration_f64(dial.patience?) as usize)));
+        overdue.fold(self.black_holes.segment(&peer), Ord::min)
+    }
+
+    /// Fails if the connection should make way for one with larger segments.
+    fn regrow(&mut self, id: SocketId) -> io::Result<()> {
+        let Some(Socket { stream, dial, .. }) = self.sockets.get_mut(&id) else { return Ok(()) };
+        let small = dial.as_ref().filter(|dial| dial.segment < Segment::FULL && dial.is_answered);
+        let Some(&Dial { callee, segment, patience: Some(patience), .. }) = small else { return Ok(()) };
+        let probe = |segment: Segment| {
+            let preamble = self.preambles.write(callee, Cookie::INQUIRY).map_err(io::Error::other)?;
+            Ok((call(stream.local_addr()?, stream.peer_addr()?, 1, segment.bytes_max())?, preamble))
+        };
+        let now = Instant::now();
+        let regrowth = self.regrowths.entry(callee).or_insert_with(|| Regrowth::new(now));
+        let Some(larger) = regrowth.poll(now, (segment, patience), probe) else { return Ok(()) };
+        self.black_holes.set(callee, larger);
+        *dial = None;
+        Err(io::Error::other("larger segments cross the link again"))
+    }
+
+    fn remove(&mut self, id: SocketId) -> Option<TcpStream> {
+        let Socket { stream, dial, .. } = self.sockets.remove(&id)?;
+        if let Some(Dial { callee, segment, is_answered: true, .. }) = dial {
+            self.black_holes.set(callee, segment.min(self.black_holes.segment(&callee)));
+            self.black_holes.handle_end(callee, progress(&stream));
+            self.black_holes.set(callee, segment.min(self.black_holes.segment(&callee)));
+        }
+        Some(stream)
     }
 
     fn register(&mut self, mut stream: TcpStream, unsent_preamble: Vec<u8>) -> io::Result<(SocketId, Socket)> {
         let id = self.next_socket;
         self.next_socket.0 += 1;
         self.poll.registry().register(&mut stream, Token(id.0), Interest::READABLE | Interest::WRITABLE)?;
-        Ok((id, Socket { stream, callee: None, unsent_preamble, drained: false, hung_up: false }))
+        Ok((id, Socket { stream, dial: None, unsent_preamble, drained: false, hung_up: false }))
     }
 
     fn socket(&mut self, id: SocketId) -> io::Result<&mut Socket> {
@@ -219,6 +271,7 @@ impl Tcp {
     fn admit(&mut self, id: SocketId, caller: Caller) -> Option<Ready> {
         match self.preambles.check(&caller.preamble) {
             Ok((peer, cookie)) => {
+                self.called_at = caller.socket.stream.local_addr().ok().map(|own| canonical(own).ip());
                 self.sockets.insert(id, caller.socket);
                 Some(Ready::Accepted(id, peer, cookie))
             }
@@ -233,9 +286,12 @@ impl Tcp {
 impl Wire for Tcp {
     fn dial(&mut self, peer: NodeId, address: SocketAddr, cookie: Cookie) -> io::Result<SocketId> {
         let preamble = self.preambles.write(peer, cookie).map_err(io::Error::other)?;
-        let stream = self.connect(peer, address)?;
+        let now = Instant::now();
+        let segment = self.segment_for(now, peer);
+        let stream = self.connect(peer, address, segment)?;
         let (id, socket) = self.register(stream, preamble)?;
-        self.sockets.insert(id, Socket { callee: Some(peer), ..socket });
+        let dial = Dial { callee: peer, segment, at: now, patience: None, is_answered: false };
+        self.sockets.insert(id, Socket { dial: Some(dial), ..socket });
         Ok(id)
     }
 
@@ -246,10 +302,12 @@ impl Wire for Tcp {
         }
         let count = socket.stream.read(buffer)?;
         socket.drained = count < buffer.len();
+        socket.dial.iter_mut().for_each(|dial| dial.is_answered |= count > 0);
         Ok(count)
     }
 
     fn write(&mut self, socket: SocketId, buffers: &[IoSlice]) -> io::Result<usize> {
+        self.regrow(socket)?;
         let Socket { stream, unsent_preamble, .. } = self.socket(socket)?;
         while !unsent_preamble.is_empty() {
             let count = stream.write_vectored(&[&[IoSlice::new(unsent_preamble)], buffers].concat())?;
@@ -262,21 +320,20 @@ impl Wire for Tcp {
     }
 
     fn close(&mut self, socket: SocketId) {
-        if self.sockets.get(&socket).is_some_and(|socket| unsent_bytes(&socket.stream) > LINGERING_BYTES_MAX) {
+        if self.progress(socket).unsent_bytes > LINGERING_BYTES_MAX {
             self.reset(socket);
         }
-        if let Some(Socket { stream, callee: Some(peer), .. }) = self.sockets.remove(&socket) {
-            self.black_holes.handle_end(peer, progress(&stream));
-        }
+        self.remove(socket);
     }
 
     fn reset(&mut self, socket: SocketId) {
-        if let Some(socket) = self.sockets.remove(&socket) {
-            if let Some(peer) = socket.callee {
-                self.black_holes.handle_end(peer, progress(&socket.stream));
-            }
-            rustix::net::sockopt::set_socket_linger(&socket.stream, Some(Duration::ZERO)).ok();
+        if let Some(stream) = self.remove(socket) {
+            rustix::net::sockopt::set_socket_linger(&stream, Some(Duration::ZERO)).ok();
         }
+    }
+
+    fn progress(&self, socket: SocketId) -> Progress {
+        self.sockets.get(&socket).map(|socket| progress(&socket.stream)).unwrap_or_default()
     }
 
     fn take_reset(&mut self, socket: SocketId) -> bool {
@@ -296,8 +353,9 @@ impl Wire for Tcp {
                 self.datagrams_waiting.store(true, Relaxed);
             }
             if let Some(socket) = self.sockets.get_mut(&id) {
-                if let Some(peer) = socket.callee.filter(|_| !socket.unsent_preamble.is_empty()) {
-                    self.silent_dials.remove(&peer);
+                if let Some(dial) = socket.dial.as_mut().filter(|dial| dial.patience.is_none()) {
+                    dial.patience = Some(PATIENCE_MIN + PATIENCE_RTTS * dial.at.elapsed());
+                    self.silent_dials.remove(&dial.callee);
                 }
                 socket.hung_up |= hung_up;
                 if event.is_readable() || hung_up {
@@ -354,7 +412,7 @@ pub fn call(
     if let Some(bytes) = segment_bytes_max {
         setsockopt(&socket, sockopt::TcpMaxSeg, &bytes)?;
     }
-    if can_call_from(source, address) && !dials.is_multiple_of(DIALS_PER_ROUTED_SOURCE) {
+    if can_call_from(source, address) && Origin::of(dials) != Origin::Routed {
         source.set_port(0);
         // Otherwise each connection would take a port for itself, and a busy host would run out of them.
         setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;

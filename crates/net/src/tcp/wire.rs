@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use scree_base::NodeId;
 
+use crate::tcp::black_hole::Progress;
 use crate::{Cookie, Identity, System};
 
 /// Names one socket. A wire never uses a number twice.
@@ -44,6 +45,11 @@ pub trait Wire: Send + 'static {
     /// may still be unread.
     fn take_reset(&mut self, _socket: SocketId) -> bool {
         false
+    }
+
+    /// What the kernel has seen of the socket, if this wire has one to ask.
+    fn progress(&self, _socket: SocketId) -> Progress {
+        Progress::default()
     }
 
     /// Appends to `ready`. Sleeps until there is news, a wake or the deadline, and may return sooner.

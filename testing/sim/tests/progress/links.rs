@@ -74,9 +74,7 @@ fn a_link_with_a_round_trip_of_four_seconds_is_used() {
     slow_link(2.0, 300.0, 2000.0).assert_holds();
 }
 
-/// Known issue. The handshake gets through, but a new connection's first reply is not waited for that long.
 #[test]
-#[should_panic(expected = "a long gap")]
 fn a_link_with_a_round_trip_of_eight_seconds_is_used_over_the_real_transports() {
     let mut case = slow_link(1.0, 200.0, 4000.0).gaps_from(90.0);
     case.options.links = scree_sim::Links::Auto;
@@ -237,10 +235,9 @@ fn a_link_that_narrows_while_the_stream_is_flooded_is_used() {
     }
 }
 
-/// Known issue. Each write on each link takes up to 200 ms longer. Flooding's first turn shows far less than its rate,
-/// so the fast router keeps the turn with a fifth. About a third of the seeds show it.
+/// Each write on each link takes up to 200 ms longer. If flooding's first turn ended before its windows had opened, the
+/// fast router would keep the turn with a fifth.
 #[test]
-#[should_panic(expected = "no long gap, and only a share of")]
 fn a_path_with_much_jitter_is_soon_used() {
     for seed in 1..=16 {
         let shape = Shape { delay_ms: 1.0, jitter_ms: 200.0, mbit_s: Some(8.0), ..Shape::default() };

@@ -15,6 +15,7 @@ pub(super) const WIDE: Line = Line {
     delay_ms: 5,
     jitter_ms: 0,
     spread_ms: 0,
+    keeps_order: false,
     copies: 1,
     loss: 0.0,
     loss_back: 0.0,
@@ -29,8 +30,9 @@ pub(super) struct Line {
     pub delay_ms: u32,
     /// What is sent together takes up to this much longer. Order is kept.
     jitter_ms: u32,
-    /// Each datagram takes up to this much longer, and is overtaken meanwhile.
+    /// Each datagram takes up to this much longer, and is overtaken meanwhile unless order is kept.
     spread_ms: u32,
+    keeps_order: bool,
     /// Of each datagram that has crossed.
     copies: usize,
     pub loss: f64,
@@ -108,6 +110,37 @@ fn jitter_leaves_a_line_well_used() {
 }
 
 #[test]
+fn jitter_with_loss_leaves_a_line_well_used() {
+    for (spread_ms, loss) in [(10, 0.01), (30, 0.01), (30, 0.05)] {
+        let mut rig = Rig::new(Line { mbit_s: 25.0, spread_ms, keeps_order: true, loss, ..WIDE });
+        let [_, share] = [20_000, 10_000].map(|ms| rig.run(ms, 40).frame_bytes as f64 * 8e-7 / 25.0);
+        assert!(share > 0.45, "{:?}: {share:.2}", rig.line);
+    }
+}
+
+#[test]
+fn a_line_with_jitter_is_shared_with_tcp() {
+    for (spread_ms, queue_ms) in [(5, 20), (10, 50), (30, 50)] {
+        let mut rig = Rig::new(Line { mbit_s: 25.0, spread_ms, queue_ms, keeps_order: true, ..WIDE });
+        rig.run(3000, 80);
+        rig.rival = Some(Cubic::new());
+        let ours = rig.run(30_000, 80).frame_bytes;
+        let share = ours as f64 / (ours + rig.rival.unwrap().delivered_bytes) as f64;
+        assert!((0.15..0.75).contains(&share), "{:?}: {share:.2}", rig.line);
+    }
+}
+
+#[test]
+fn a_link_waits_longer_for_late_packets_only_where_they_are_overtaken() {
+    let waits_longer = [(0, 0.05), (30, 0.0)].map(|(spread_ms, loss)| {
+        let mut rig = Rig::new(Line { mbit_s: 25.0, spread_ms, loss, queue_ms: 100, ..WIDE });
+        rig.run(10_000, 40);
+        rig.pair.near.sessions.values().any(|session| session.recorder.reordering() > Default::default())
+    });
+    assert_eq!(waits_longer, [false, true]);
+}
+
+#[test]
 fn datagrams_that_overtake_each_other_leave_a_line_well_used() {
     for (mbit_s, spread_ms, share_min) in [(25.0, 5, 0.8), (25.0, 10, 0.33), (100.0, 10, 0.33), (4.0, 10, 0.33)] {
         let mut rig = Rig::new(Line { mbit_s, spread_ms, queue_ms: 100, ..WIDE });
@@ -118,9 +151,7 @@ fn datagrams_that_overtake_each_other_leave_a_line_well_used() {
     }
 }
 
-/// Known issue. QUIC itself takes a packet for lost once three later ones are acknowledged.
 #[test]
-#[should_panic(expected = "only a share of")]
 fn datagrams_that_overtake_each_other_by_far_leave_a_third_of_a_line() {
     let mut rig = Rig::new(Line { mbit_s: 4.0, spread_ms: 50, queue_ms: 100, ..WIDE });
     rig.run(5000, 0);
@@ -297,7 +328,9 @@ impl Rig {
             let (mut at, mut place) = (*idle_at + line.delay_ms * MS + jitter, travelling.len());
             if line.spread_ms > 0 {
                 at += (line.spread_ms * MS).mul_f64(self.rng.random());
-                place = travelling.partition_point(|&(other, _)| other <= at);
+                if !line.keeps_order {
+                    place = travelling.partition_point(|&(other, _)| other <= at);
+                }
             }
             (0..line.copies).for_each(|_| travelling.insert(place, (at, datagram.clone())));
         }

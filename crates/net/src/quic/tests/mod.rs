@@ -35,14 +35,9 @@ fn no_damage_to_datagrams_changes_or_reorders_frames() {
     let (clock, mut rng, mut tape) = (lines::Clock::new(), StdRng::seed_from_u64(1), Vec::new());
     let mut pair = Pair::on(&System::simulated(clock.clone()));
     let frame = |number: u32| Bytes::from(number.to_le_bytes().repeat(1 + number as usize % 3000));
-    let (mut sent, mut expected, mut intact, mut heard_at) = (0, None, 0, clock.now());
+    let (mut sent, mut expected, mut intact) = (0, None, 0);
     while intact < 2000 {
         clock.set(clock.now() + Duration::from_micros(rng.random_range(1..100)));
-        // Connections have no timeout of their own, since the mesh replaces one that is silent.
-        if clock.now() - heard_at > Duration::from_secs(2) {
-            pair.peers[0].hang_up(scree_mesh::Connection::dialled(FAR));
-            heard_at = clock.now();
-        }
         pair.near.dial(&mut pair.peers[0], clock.now(), FAR);
         if pair.near.held.values().map(Held::bytes).sum::<usize>() < 100_000 {
             pair.send(frame(sent));
@@ -54,13 +49,36 @@ fn no_damage_to_datagrams_changes_or_reorders_frames() {
                 Input::Frame(_, bytes) => {
                     let number = expected.unwrap_or_else(|| u32::from_le_bytes(*bytes.first_chunk().unwrap()));
                     assert_eq!(bytes, frame(number));
-                    (intact, heard_at) = (intact + 1, clock.now());
+                    intact += 1;
                     Some(number + 1)
                 }
                 _ => None,
             };
         }
     }
+}
+
+/// The callee has dropped the handshake's keys, so the dialler repeats its last words in vain, and ever more rarely.
+#[test]
+fn a_connection_that_loses_the_end_of_its_handshake_and_its_first_data_gets_going() {
+    let clock = lines::Clock::new();
+    let mut pair = Pair::on(&System::simulated(clock.clone()));
+    let tick = || clock.set(clock.now() + Duration::from_micros(100));
+    pair.near.dial(&mut pair.peers[0], clock.now(), FAR);
+    while !pair.is_connected() {
+        tick();
+        pair.turn(|_| {});
+    }
+    pair.send(vec![0; 100].into());
+    for _ in 0..10_000 {
+        tick();
+        pair.turn(Vec::clear);
+    }
+    let is_heard = |_| {
+        tick();
+        pair.turn(|_| {}).iter().any(|input| matches!(input, Input::Frame(..)))
+    };
+    assert!((0..50_000).any(is_heard), "it was silent for 5 s");
 }
 
 fn mangle(datagrams: &mut Vec<Vec<u8>>, tape: &mut Vec<Vec<u8>>, rng: &mut StdRng) {
