@@ -145,6 +145,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Cheap outages, and acknowledgements that wait](cheap-outages.md). Sessions that outlive connections, and a third fewer turns.
 - [Parity in little memory](parity.md). A bound on its memory, and why new links have it.
 - [A brake before the queue overflows](brake.md). Narrow lines, fairness to TCP, queues of seconds, and jitter.
+- [Waits that are no queue](waits.md). Telling jitter and narrow lines from congestion.
 - [Addresses and small MTUs](addresses.md). Which address a packet leaves from, and how TCP gets past a black hole.
 - [What a loss weighs](weight-of-a-loss.md). That move fired where TCP was coping.
 

@@ -22,7 +22,7 @@ stall for each new connection over a real black hole. With the start of the mesh
 On flapping links that lose 0.1% and have no black hole, 7 of 269 connections that were given up passed for one. Under 1% of the sockets that were sampled had 1,220 bytes, and none 536.
 On busy cores, ten runs at 576 with `--links tcp` took 4 to 44 s, and half of them over 12. The cause was not traced. Any reset that does not look like a black hole starts the count again.
 
-**Open:** the size lasts as long as its connection. After 10 s of a policer of 20 KB/s, the connection that carried the stream had 536 bytes. After 10 s of 40% loss three of four had 1,220,
+**[Since mended](bugs/black-holes-and-small-segments.md):** the size lasted as long as its connection. After 10 s of a policer of 20 KB/s, the connection that carried the stream had 536 bytes. After 10 s of 40% loss three of four had 1,220,
 and after a full outage none was small (one run each). A mend would dial with full segments now and then, and give up the small connection only once that one has carried some.
 
 QUIC's datagrams are 1,235 bytes over IPv4, and their size is part of the parity's format. Below that they are now fragmented. If such a path also drops

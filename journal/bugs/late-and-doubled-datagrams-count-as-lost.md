@@ -27,12 +27,19 @@ Parity is not authenticated. So only a piece that has counted as lost is taken o
 
 It costs 1.5 KB for each neighbour.
 
-**Still open.** QUIC itself declares a packet lost once three later ones are acknowledged. One modelled link alone gets 40% of
-25 Mbit/s with a spread of 10 ms, 27% with 30 ms, and 8% of 4 Mbit/s with 50 ms. Those thresholds are the likely cause. Making
-them follow the spread was not tried.
+**Far reordering.** QUIC itself gave a packet up once three later ones were acknowledged, or after nine eighths of a round trip. The library fixes both when a session is made.
+So a session that sees packets only just arrive in time, and others given up, ends, and the link's next one waits for up to five round trips (`quic/reordering.rs`).
+That goes by authentic acknowledgements alone. It costs such a link one or two handshakes each way, and slower resends. Raising the wait one step at a time took 25 s, so it now goes by the lag that was seen.
+
+| | before | after |
+|---|---|---|
+| one modelled link of 25 Mbit/s, spread over 10 ms | 40% | 96% |
+| over 30 ms | 27% | 96% |
+| 4 Mbit/s, 50 ms | 8% | 75 to 94% |
+| 4 Mbit/s, 200 ms | | 30 to 49% |
+| real processes, five links of 4 Mbit/s and 50 ms, from 60 to 120 s | 14 and 17% | 41 and 43% |
 
 ## Test
 
-`datagrams_that_overtake_each_other_leave_a_line_well_used` and `datagrams_that_come_twice_are_not_taken_for_losses` in
+The three tests of datagrams that overtake each other or come twice, and `a_link_waits_longer_for_late_packets_only_where_they_are_overtaken`, in
 `crates/net/src/quic/tests/lines.rs`, and the unit tests of `parity.rs` and `latecomers.rs`.
-`datagrams_that_overtake_each_other_by_far_leave_a_third_of_a_line` is expected to fail.

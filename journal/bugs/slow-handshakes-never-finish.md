@@ -1,4 +1,4 @@
-# Nothing crossed a link with a round trip of over 5 s (partly fixed)
+# Nothing crossed a link with a round trip of over 5 s
 
 **Found by** an independent test of the paths, on real processes.
 
@@ -18,11 +18,19 @@ Both ends need the fix. A stalled handshake holds its place for longer, but ther
 
 Three runs at 6.5 s delivered 224, 272 and 783 messages.
 
-**Still open.** In the two runs that were looked at, the first message took 125 s. The layers above wait only
-`LINK_ROUND_TRIP_MAX`, 6 s, for a new connection's first reply, which is the likely cause. Longer round trips were not tried,
-and may still carry nothing. Next: let that wait double with each connection that is given up unanswered.
+The layers above had fixed waits too. They gave a new connection 6 s for its first reply, and flooding replaced any on which 64 KiB had waited for 8 s. The first now doubles with each connection
+that is given up unanswered, to 48 s, and the second is at least three round trips. A neighbour that never answers keeps its connection that much longer.
+
+| round trip | before | after |
+|---|---|---|
+| 8 s, simulated | 1% of the link, with gaps of 78 s | 80%, and no gap over 7 s |
+| 8 s, real processes | the first message after 142 s | after 102 s, and all that was offered from 130 s on |
+| 20 s, simulated | | the first after 535 s, and then 75% |
+
+**What is left** is the warm-up, since each layer's wait has to fail before it doubles. A path's round trip of a minute remains a limit of the design:
+a node must give up on silence at some point, and no link on Earth or to its satellites comes near that.
 
 ## Test
 
-`attempts_get_longer_until_a_slow_handshake_fits_and_short_again_after_a_quick_one` in `sockets.rs`.
-`a_link_with_a_round_trip_of_eight_seconds_is_used_over_the_real_transports` in `sim/tests/progress/links.rs` is expected to fail.
+`attempts_get_longer_until_a_slow_handshake_fits_and_short_again_after_a_quick_one` in `sockets.rs`, and
+`a_link_with_a_round_trip_of_eight_seconds_is_used_over_the_real_transports` in `sim/tests/progress/links.rs`.
