@@ -12,3 +12,6 @@ Leaving out the time since the last message would not do: it misses earlier outa
 **Test.** `nor_does_the_downtime_of_a_receiver_that_comes_back_empty` in `testing/trial/tests/recovery/pruning.rs` failed without the fix.
 
 **Cost.** A sender keeps messages longer, by as long as the ends were apart. It saves none meanwhile, so its disk needs no more room. The first 2.5 s of each outage still count.
+
+**Attacked** by an independent test of the fix. A receiver that ran on with a dead disk was still heard. It now holds the sender's pruning while its probe fails, and the sender's log does not age while
+that is held. `nor_does_the_time_that_it_has_run_on_a_dead_disk` failed without that.

@@ -6,8 +6,10 @@
 
 **Cause.** A new anchor took the sender's copy of the reused positions for news.
 
-**Fix.** The sender says if the last receiver had heard of them. Those readers are then treated as after any lost site, and still need a mark at such positions.
+**Fix.** The sender says if the last receiver had heard of them, and its copy of the confirmations has the names that were reset. Those readers are then treated as after any lost site, and still need a mark at such positions.
 
-**Test.** `a_rollback_is_announced_once_although_the_receiver_later_moves` in `testing/trial/tests/recovery/leases.rs` failed without the fix.
+**Test.** `a_rollback_is_announced_until_the_reset_although_the_receiver_moves` in `testing/trial/tests/recovery/leases.rs` failed without the fix.
 
 **Cost.** A third value for one byte of the sender's status.
+
+**Attacked** by an independent test of the fix. At first it let every name go on, so a gateway that had yet to be reset skipped commands. The test has both cases.

@@ -11,3 +11,6 @@
 **Test.** `a_standby_repeats_nothing_once_its_name_is_listed_again` in `testing/trial/tests/recovery/leases.rs` failed without the fix.
 
 **Cost.** A name that is listed again goes on where it was. Unlisted names are kept only while there are under some 600 in all, and 1,024 at the sender.
+
+**Attacked** by an independent test of the fix. Such a start also erased the name's refusal. That now stays, with its warning, until `scree reset-reader`, for up to 64 names.
+`a_refusal_outlasts_a_start_without_its_name...` failed without that.

@@ -38,6 +38,9 @@ pub trait Endpoint {
 
     /// For how long the mesh has not heard the far end. It holds until the next call.
     fn set_far_silence(&mut self, _silence: Duration) {}
+
+    /// The same for whether a probe of this end's disk fails or hangs. A full disk does neither.
+    fn set_disk_dead(&mut self, _is_dead: bool) {}
 }
 
 /// What a [`Seated`](crate::Seated) needs of a sender or a receiver. None of it is of use outside this crate.

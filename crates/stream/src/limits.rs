@@ -113,6 +113,8 @@ pub const REPLAY_BYTES_MAX: u64 = 512 << 20;
 pub const GRACE_MAX: Duration = Duration::from_secs(60);
 /// How many (position, time) pairs tell the log's age. They fit one page, and keep a message up to a tenth too long.
 pub const AGE_STAMPS: usize = 250;
+/// So many names stay refused although the settings no longer list them, which may be a mistake.
+pub const UNLISTED_REFUSALS_MAX: usize = 64;
 /// A sender's log does not age while the receiver has been silent for longer.
 pub const AGEING_SILENCE_MAX: Duration = Duration::from_millis(1500);
 /// The most that the log ages from one tending to the next, in case even the monotonic clock leaps.

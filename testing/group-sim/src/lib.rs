@@ -6,6 +6,7 @@
 mod application;
 mod checker;
 mod counted;
+mod lasting;
 mod machine;
 mod nemesis;
 mod network;

@@ -8,6 +8,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use scree_log::{Disk, SimDisk};
 
+use crate::lasting::outlast;
 use crate::machine::Process;
 use crate::{Millis, Tally, Weather, World};
 
@@ -72,6 +73,8 @@ pub fn play(seed: u64) -> Tally {
     nemesis.world.check_segments();
     nemesis.spare_a_majority();
     nemesis.calm();
+    // Only 100 MB fill the queue of a stalled disk, and they take time.
+    outlast(&mut nemesis.world, if seed.is_multiple_of(25) { 512 << 10 } else { 4 << 10 });
     nemesis.world.checker.tally
 }
 

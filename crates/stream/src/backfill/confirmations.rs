@@ -13,10 +13,15 @@ use super::{Backfiller, Exchange};
 use crate::FencingToken;
 use crate::inbox::Broken;
 use crate::outbox::Outbox;
+use crate::recovery::admission::Reused;
 use crate::wire::Kind;
 
-/// An exclusive name has a second entry, with position 0: the name, [`HELD_BY`] and its holder's first token.
+/// An exclusive name has a second entry, with position 0: the name, [`HELD_BY`] and its holder's first token. One that
+/// has been reset after a rollback has a [third](reset_entry).
 type Confirmations = BTreeMap<String, u64>;
+
+/// A name's confirmation, its holder, and the rollback after which it was reset.
+type Shared = (u64, Option<FencingToken>, Option<Reused>);
 
 const HELD_BY: char = '\0';
 /// The sender keeps the holders of so many names that the receiver no longer lists, which shows if one comes back.
@@ -28,7 +33,7 @@ pub struct Recall {
     /// What the sender began with, or was last sent.
     far: Option<Confirmations>,
     /// What `far` was last made of, in the order of the names.
-    shared: Option<Vec<(u64, Option<FencingToken>)>>,
+    shared: Option<Vec<Shared>>,
     is_done: bool,
     awaits_answer: bool,
 }
@@ -101,15 +106,21 @@ impl Backfiller {
         self.exchange.as_ref().map_or((0, None), |it| (it.recall.of(name), it.recall.holder_of(name)))
     }
 
+    /// At the receiver, by the sender's copy.
+    pub fn was_reset_after(&self, name: &str, reused: Reused) -> bool {
+        let far = self.exchange.as_ref().and_then(|it| it.recall.far.as_ref());
+        far.is_some_and(|far| far.contains_key(&reset_entry(name, reused)))
+    }
+
     /// At the receiver. It shares none beyond what is `synced`, so a higher copy shows that it was restored.
-    pub fn share_confirmations(&mut self, outbox: &mut Outbox, synced: impl Fn(&str) -> (u64, Option<FencingToken>)) {
+    pub fn share_confirmations(&mut self, outbox: &mut Outbox, synced: impl Fn(&str) -> Shared) {
         let Some(Exchange { session, recall, .. }) = &mut self.exchange else { return };
         if !recall.is_done || recall.awaits_answer {
             return;
         }
         let shared = self.retention.confirmations.iter().map(|(name, &position)| {
-            let (confirmed, holder) = synced(name);
-            (position.min(confirmed.max(recall.of(name))), holder)
+            let (confirmed, holder, reset) = synced(name);
+            (position.min(confirmed.max(recall.of(name))), holder, reset)
         });
         if recall.shared.as_ref().is_some_and(|last| shared.clone().eq(last.iter().copied())) {
             return;
@@ -118,7 +129,8 @@ impl Backfiller {
         let is_unlisted = |entry: &&String| entry.rsplit_once(HELD_BY).is_some_and(|(name, _)| !is_listed(name));
         let unlisted = recall.far.iter().flat_map(BTreeMap::keys).filter(is_unlisted).take(UNLISTED_MAX);
         let (shared, mut copy) = (Vec::from_iter(shared), Confirmations::from_iter(unlisted.map(|it| (it.clone(), 0))));
-        for (name, &(position, holder)) in self.retention.confirmations.keys().zip(&shared) {
+        for (name, &(position, holder, reset)) in self.retention.confirmations.keys().zip(&shared) {
+            copy.extend(reset.map(|reused| (reset_entry(name, reused), 0)));
             copy.extend((position > 0).then(|| (name.clone(), position)));
             copy.extend(holder.max(recall.holder_of(name)).map(|token| (format!("{name}{HELD_BY}{token}"), 0)));
         }
@@ -129,4 +141,8 @@ impl Backfiller {
             recall.awaits_answer = true;
         }
     }
+}
+
+fn reset_entry(name: &str, Reused { first, last }: Reused) -> String {
+    format!("{name}\u{1}{first}-{last}")
 }

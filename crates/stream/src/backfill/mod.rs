@@ -61,7 +61,7 @@ pub struct Backfiller {
     /// For the next tending.
     far_ages: Option<Vec<Age>>,
     /// At the sender.
-    pub is_receiver_silent: bool,
+    pub is_receiver_away: bool,
     inventory: Inventory,
     /// How far the inventory is to be searched for holes. It knows nothing of what was saved after its job began.
     surveyed_through: u64,
@@ -147,7 +147,7 @@ impl Backfiller {
             is_cramped: false,
             bypass: Bypass::default(),
             far_ages: None,
-            is_receiver_silent: false,
+            is_receiver_away: false,
             surveyed_through: 0,
             holes,
             unreadable: Spans::default(),
@@ -617,7 +617,7 @@ impl Backfiller {
             consent,
             is_filling,
             far_ages,
-            is_receiver_silent: self.is_receiver_silent,
+            is_receiver_away: self.is_receiver_away,
             lends_room,
             denied: denied.unwrap_or_default(),
         };

@@ -9,6 +9,7 @@ use super::Receiver;
 use super::token::FencingToken;
 use crate::backfill::Backfiller;
 use crate::job::{Commit, Task};
+use crate::limits::UNLISTED_REFUSALS_MAX;
 use crate::retention::Overreach;
 use crate::wire::{Extent, FarAnchor, Generation, Reused};
 use crate::{Job, Question};
@@ -113,8 +114,7 @@ impl Receiver {
             let positions = it.first..=it.last;
             state.reused != Some(*it) && !positions.is_empty() || positions.contains(&output.position) && !is_continued
         };
-        let may_be_news = is_new && extent.far_anchor != FarAnchor::FollowsRollbacks;
-        if let Some(reused) = extent.reused.filter(|it| may_be_news && is_rollback(it)) {
+        if let Some(reused) = extent.reused.filter(|it| is_new && is_rollback(it)) {
             self.progress.note_rollback(reused.first, fence);
         }
         if is_new && extent.has_far_forgotten() || self.progress.are_lost() {
@@ -124,7 +124,7 @@ impl Receiver {
     }
 
     /// A restore that has missed only confirmations and leases shows in nothing but the sender's copy.
-    pub(super) fn judge_by_senders_copy(&mut self, head: u64) {
+    pub(super) fn judge_by_senders_copy(&mut self, Extent { head, reused, far_anchor, .. }: Extent) {
         if std::mem::replace(&mut self.readers.has_recalled, true) {
             return;
         }
@@ -134,8 +134,10 @@ impl Receiver {
         }
         for (name, &confirmed) in &self.backfiller.retention.confirmations {
             let (_, holder) = self.backfiller.senders_confirmation_and_holder(name);
+            let was_reset = reused.is_some_and(|it| self.backfiller.was_reset_after(name, it));
             self.progress.change(name, |record| {
                 record.confirmed = confirmed.max(record.confirmed);
+                record.is_rolled_back &= !(was_reset && far_anchor == FarAnchor::FollowsRollbacks);
                 // Its record was lost while the name was not listed.
                 if holder.is_some() && record.holder.is_none() {
                     (record.forgotten_through, record.holder) = (head, Some(fence));
@@ -227,7 +229,16 @@ impl Readers {
     pub fn judge(&mut self, backfiller: &mut Backfiller, end: Option<u64>) {
         let Some(head) = end.filter(|_| !backfiller.awaits_refusals()) else { return };
         let is_unnamed = |name: &&String| !backfiller.retention.confirmations.contains_key(*name);
-        for name in backfiller.retention.refusals.readers.keys().filter(is_unnamed).cloned().collect::<Vec<_>>() {
+        for name in backfiller
+            .retention
+            .refusals
+            .readers
+            .keys()
+            .filter(is_unnamed)
+            .skip(UNLISTED_REFUSALS_MAX)
+            .cloned()
+            .collect::<Vec<_>>()
+        {
             backfiller.set_refusal(&name, None);
         }
         for (name, (position, question)) in std::mem::take(&mut self.unjudged) {
@@ -242,8 +253,14 @@ impl Readers {
 
     pub fn reset(&mut self, backfiller: &mut Backfiller, name: &str) -> Result<(), ConfirmError> {
         if !backfiller.awaits_refusals() {
+            let retention = &backfiller.retention;
+            let is_unlisted =
+                retention.refusals.readers.contains_key(name) && !retention.confirmations.contains_key(name);
             self.unjudged.remove(name);
             backfiller.set_refusal(name, None);
+            if is_unlisted {
+                return Ok(());
+            }
         }
         self.check(backfiller, name, 0, Bounds { synced: 0, end: None })?;
         // Or the refusal would come back with the loss of this disk.

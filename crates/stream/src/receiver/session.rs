@@ -190,10 +190,11 @@ impl Receiver {
         if let Some(SessionState { extent: Some(extent), .. }) = self.session_state
             && self.backfiller.recall_confirmations(self.ledger.position(), extent.head)
         {
-            self.judge_by_senders_copy(extent.head);
+            self.judge_by_senders_copy(extent);
             self.recount_confirmed();
         }
-        self.backfiller.share_confirmations(&mut self.outbox, |name| self.progress.shared(name));
+        let reused = self.session_state.as_ref().and_then(|it| it.extent?.reused);
+        self.backfiller.share_confirmations(&mut self.outbox, |name| self.progress.shared(name, reused));
     }
 
     pub(super) fn send_revision(&mut self) {
@@ -339,6 +340,9 @@ impl Receiver {
             .tenure
             .as_ref()
             .and_then(|it| it.anchored_end(session_state.claim.anchor, session_state.claim.confirmed));
+        // A restored group's labels have seen later sessions than its log.
+        let anchor = self.anchoring.synced_lineage.anchor;
+        let labelled = self.tenure.as_ref().map(Tenure::lost_generation).unwrap_or_default();
         Some(Grant {
             session: session_state.leg.session(),
             receipt: self.ledger.receipt().cloned(),
@@ -351,7 +355,7 @@ impl Receiver {
             is_hiding: self.ledger.is_hiding(),
             agreed_epoch: self.gate.agreed_epoch(),
             testimony: Testimony {
-                lineage: self.anchoring.synced_lineage,
+                lineage: Lineage { anchor: anchor.max(labelled), ..self.anchoring.synced_lineage },
                 output,
                 assurance: Assurance::of(has_caught_up, anchored_end == Some(output.position)),
                 ..self.anchoring.testimony([session_state.claim.anchor, self.anchoring.synced_lineage.anchor])
@@ -362,7 +366,7 @@ impl Receiver {
             echo: Echo { senders: session_state.asked, receivers: self.readers.asked },
             confirmed: self.backfiller.confirmed,
             limits: self.backfiller.receivers_limits,
-            holds_pruning: self.backfiller.cleared_through == 0 && are_readers_waiting,
+            holds_pruning: self.backfiller.cleared_through == 0 && are_readers_waiting || self.is_disk_dead,
             remark: self
                 .backfiller
                 .stop()

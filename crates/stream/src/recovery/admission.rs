@@ -103,7 +103,7 @@ pub struct ColdTail {
     /// How far the members' anchors show it to have been accepted.
     pub committed: Tip,
     /// The last that they have seen. It tells one restore of a backup from the next.
-    pub epoch: u64,
+    pub generation: Generation,
 }
 
 /// The log that a session would go on from.
@@ -212,7 +212,7 @@ impl Meeting {
             Stop::TooOld { .. } | Stop::OtherStream => return Some(Shown::Pairing(self.pairing)),
             Stop::Fenced | Stop::Displaced | Stop::OtherAnchor | Stop::BothEmpty | Stop::Forked { .. } => return None,
         };
-        let labelled = Generation { epoch: self.cold_tail.map_or(0, |tail| tail.epoch), turn: 0 };
+        let labelled = self.cold_tail.map(|tail| tail.generation).unwrap_or_default();
         let generation = self.sender.lineage.anchor.max(self.receiver.lineage.anchor).max(labelled);
         Some(Shown::Loss(Loss { generation, kept_through, release }))
     }

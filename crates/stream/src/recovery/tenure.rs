@@ -82,6 +82,10 @@ impl Tenure {
         self.recollection.filter(|it| it.is_log_old).map(|it| it.furthest)
     }
 
+    pub fn lost_generation(&self) -> Generation {
+        self.lost_reach().map(|reach| reach.generation).unwrap_or_default()
+    }
+
     /// How far the group has gone by its anchors, unless they are new, or older than the far end's `anchor`.
     pub fn anchored_end(&self, anchor: Generation, confirmed: Generation) -> Option<u64> {
         self.recollection?.end(anchor.epoch, confirmed)

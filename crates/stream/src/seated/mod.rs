@@ -213,6 +213,10 @@ impl<E: Machine> Endpoint for Seated<E> {
         self.endpoint_mut().set_far_silence(silence);
     }
 
+    fn set_disk_dead(&mut self, is_dead: bool) {
+        self.endpoint_mut().set_disk_dead(is_dead);
+    }
+
     fn report(&self) -> Report {
         self.endpoint().report()
     }

@@ -70,7 +70,7 @@ struct SoftState {
     term: u64,
     saved_position: u64,
     lacks_headroom: bool,
-    is_receiver_silent: bool,
+    is_receiver_away: bool,
     farewell: Option<Farewell>,
     anchored: Option<GroupReach>,
 }
@@ -310,7 +310,7 @@ impl<E: Machine> Replica<E> {
         let state = SoftState {
             term,
             saved_position,
-            is_receiver_silent: self.backfiller().is_receiver_silent,
+            is_receiver_away: self.backfiller().is_receiver_away,
             lacks_headroom: self.headroom.is_lacking,
             farewell: self.farewell.clone(),
             anchored: self.anchored,
@@ -340,7 +340,7 @@ impl<E: Machine> Replica<E> {
     fn follow_silence(&mut self) {
         if let Some(Role::Follower(backfiller)) = &mut self.role {
             let leaders = self.member.leader().and_then(|it| decode::<SoftState>(self.member.soft_state(it)).ok());
-            backfiller.is_receiver_silent = E::END == NodeId::SENDER && leaders.is_none_or(|it| it.is_receiver_silent);
+            backfiller.is_receiver_away = E::END == NodeId::SENDER && leaders.is_none_or(|it| it.is_receiver_away);
         }
     }
 
@@ -498,6 +498,10 @@ impl<E: Machine> Endpoint for Replica<E> {
 
     fn set_far_silence(&mut self, silence: Duration) {
         self.reign_mut().into_iter().for_each(|reign| reign.machine.set_far_silence(silence));
+    }
+
+    fn set_disk_dead(&mut self, is_dead: bool) {
+        self.reign_mut().into_iter().for_each(|reign| reign.machine.set_disk_dead(is_dead));
     }
 
     fn report(&self) -> Report {

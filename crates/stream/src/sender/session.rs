@@ -346,7 +346,7 @@ impl Sender {
         let cold_tail = self.tenure.as_ref().filter(|it| it.is_cold()).map(|tenure| ColdTail {
             end: self.backlog.tip(self.backlog.synced_position()),
             committed: tenure.recollection.filter(|it| !it.is_log_old).map(|it| it.furthest.tip).unwrap_or_default(),
-            epoch: tenure.lost_reach().map_or(0, |reach| reach.epoch),
+            generation: tenure.lost_generation(),
         });
         let marks = [self.backlog.saved().map(|saved| saved.mark), far.mark()];
         let pairing = Pairing::of([self.speaker().stream, speaker.stream], marks);
@@ -486,8 +486,12 @@ impl Sender {
         {
             session_state.clearance.ask_if_due(self.backfiller.prunable_through(), &mut self.asked);
         }
-        let waits = session_state.holds_pruning && self.commits.failure().is_none();
-        self.backfiller.cleared_through = if waits { 0 } else { session_state.clearance.through };
+        let through = session_state.clearance.through;
+        self.backfiller.cleared_through = if self.is_pruning_held() { 0 } else { through };
+    }
+
+    pub(super) fn is_pruning_held(&self) -> bool {
+        self.session_state.as_ref().is_some_and(|it| it.holds_pruning) && self.commits.failure().is_none()
     }
 
     pub(super) fn send_batches(&mut self, now: Instant) {

@@ -179,7 +179,7 @@ impl Chores {
         // The next start needs all that follows the checkpoint.
         let needless = store.checkpoint_position();
         let keep_age = self.limits.keep_age().unwrap_or_default();
-        if tend.is_receiver_silent {
+        if tend.is_receiver_away {
             self.ages.pause();
         }
         self.ages.advance(tend.now, needless, keep_age);

@@ -1,7 +1,7 @@
 //! How long things take on the virtual clock, where a frame takes 1 ms. `--nocapture` prints the figures.
 
 use scree_base::Lane;
-use scree_group::Fitness;
+use scree_group::{Fitness, Stranding};
 use scree_group_sim::{Fate, Millis, World};
 
 use crate::{cut_off, tell};
@@ -153,4 +153,19 @@ fn a_follower_that_cannot_compact_stops_taking_entries_until_it_can() {
         world.member(hung).set_fitness(Fitness::Fit);
         world.recover(5000);
     });
+}
+
+/// Corrupt relays can make every leader crawl, and every other member look better. Flooding takes 150 s to begin.
+#[test]
+fn a_stream_that_crawls_under_every_leader_still_gets_one_that_stays_through_a_warm_up() {
+    let mut world = World::running(0, 3);
+    let mut reign = (world.leader(), world.now);
+    let has_stayed = world.run_until(1_500_000, |world| {
+        if world.leader() != reign.0 {
+            reign = (world.leader(), world.now);
+        }
+        reign.0.inspect(|&it| world.member(it).set_stranding(Some((Stranding::Trickle, vec![0, 1, 2]))));
+        reign.0.is_some() && world.now - reign.1 > 150_000
+    });
+    println!("after {} s", has_stayed.expect("the lead goes round for ever") / 1000);
 }

@@ -384,3 +384,24 @@ fn labels_that_have_missed_a_session_vouch_for_nothing() {
     world.are_clients_away = true;
     assert_eq!(stop(world), Some(Stop::Unvouched));
 }
+
+#[test]
+fn an_order_in_an_image_gives_up_nothing_that_the_far_groups_labels_have_seen_since() {
+    fn story<Whole: Side, Other: Side>() {
+        let (world, old) = &mut stopped_by_a_restore();
+        (world.forward.weather.is_blocked, world.back.weather.is_blocked) = (true, true);
+        let (leader, named) = (leader::<Whole>(world), world.senders.report().unwrap().stop_id);
+        Whole::of(world).hosts[leader].process.as_mut().unwrap().endpoint.overrule(named).unwrap();
+        world.run_for(SECOND).unwrap();
+        let with_order = images::<Whole>(world);
+        (world.forward.weather, world.back.weather) = Default::default();
+        world.run_until("all to be well", |world| world.is_healthy()).unwrap();
+        save_one(world);
+        restore::<Other>(world, &old[Other::END.index()]);
+        restore_whole::<Whole>(world, with_order);
+        assert_eq!(stop(world), Some(Stop::Outdated));
+        overrule(world);
+    }
+    story::<Sender, Receiver>();
+    story::<Receiver, Sender>();
+}

@@ -41,19 +41,40 @@ fn a_standby_repeats_nothing_once_its_name_is_listed_again() -> Outcome {
 }
 
 #[test]
-fn a_rollback_is_announced_once_although_the_receiver_later_moves() -> Outcome {
+fn a_rollback_is_announced_until_the_reset_although_the_receiver_moves() -> Outcome {
+    for is_reset in [false, true] {
+        let world = &mut world()?;
+        list(world, ["archive", "scada"])?;
+        let backups = folders(world);
+        offer(world, 5).and_then(|()| drain(world))?;
+        let world = &mut restored(world, backups);
+        overrule_stop(world, Stop::Outdated).and_then(|()| world.run_for(A_WHILE))?;
+        assert_eq!(standbys_start(world, "scada"), Err(ConfirmError::RolledBack));
+        if is_reset {
+            receiver(world).reset_reader("scada").unwrap();
+        }
+        world.run_for(A_WHILE)?;
+        world.receiver = Host::new(SimDisk::default());
+        world.replace_key(NodeId::RECEIVER);
+        world.start_receiver().unwrap();
+        world.run_for(A_WHILE)?;
+        match standbys_start(world, "scada") {
+            Err(ConfirmError::Forgotten { .. }) if is_reset => {}
+            start => assert!(start == Err(ConfirmError::RolledBack) && !is_reset, "{start:?}"),
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_refusal_outlasts_a_start_without_its_name_and_can_be_reset_meanwhile() -> Outcome {
     let world = &mut world()?;
     list(world, ["archive", "scada"])?;
-    let backups = folders(world);
-    offer(world, 5).and_then(|()| drain(world))?;
-    let world = &mut restored(world, backups);
-    overrule_stop(world, Stop::Outdated).and_then(|()| world.run_for(A_WHILE))?;
-    assert_eq!(standbys_start(world, "scada"), Err(ConfirmError::RolledBack));
-    receiver(world).reset_reader("scada").unwrap();
-    world.receiver = Host::new(SimDisk::default());
-    world.replace_key(NodeId::RECEIVER);
-    world.start_receiver().unwrap();
+    receiver(world).refuse_reader("scada", 1).ok();
     world.run_for(A_WHILE)?;
-    assert!(matches!(standbys_start(world, "scada"), Err(ConfirmError::Forgotten { .. })));
-    Ok(())
+    list(world, ["archive", "scda"]).and_then(|()| list(world, ["archive", "scada"]))?;
+    assert!(matches!(receiver(world).handle_confirm("scada", 1), Err(ConfirmError::Refused(_))));
+    list(world, ["archive", "scda"])?;
+    receiver(world).reset_reader("scada").unwrap();
+    world.run_until("a good status", |world| receiver(world).report().refused_readers == 0)
 }

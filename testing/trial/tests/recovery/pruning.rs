@@ -117,6 +117,18 @@ fn nor_does_the_downtime_of_a_receiver_that_comes_back_empty() -> Outcome {
     Ok(())
 }
 
+#[test]
+fn nor_does_the_time_that_it_has_run_on_a_dead_disk() -> Outcome {
+    let world = &mut world_with(by_age())?;
+    world.receiver.disk.fail_syncs(u32::MAX);
+    receiver(world).set_disk_dead(true);
+    world.run_for(2 * KEEP)?;
+    restart_receiver_on(world, SimDisk::default());
+    world.run_until("two copies", |world| world.is_healthy())?;
+    assert_eq!(watermarks(world), [0, 0]);
+    Ok(())
+}
+
 /// Or the disk would have to hold the backup's messages beside all that is to be kept.
 #[test]
 fn the_time_that_the_stream_has_run_since_a_backup_does_count() -> Outcome {
