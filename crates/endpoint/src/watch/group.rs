@@ -84,7 +84,11 @@ impl Group {
                 findings: profile.map(|profile| profile.findings.clone()).unwrap_or_default(),
             }
         };
-        let members: Vec<Member> = report.members.iter().enumerate().map(member).collect();
+        let mut members: Vec<Member> = report.members.iter().enumerate().map(member).collect();
+        // It is no news that the others miss a member too.
+        if members.iter().any(|member| !member.state.is_current()) {
+            members.iter_mut().for_each(|member| member.findings.retain(|finding| !is_of_absence(finding)));
+        }
         Group {
             leader,
             term: report.term,
@@ -99,13 +103,17 @@ impl Group {
 
 /// A majority must be left that keeps up, and in it one member that has the whole log and reaches the mesh.
 fn may_fail(members: &[Member]) -> usize {
-    let are_all_current = members.iter().all(|member| member.state.is_current());
-    let is_parted = |member: &Member| are_all_current && member.findings.iter().any(|it| it.reason == "member_absent");
-    let voters = || members.iter().filter(|member| member.keeps_up() && !is_parted(member));
+    let voters = || members.iter().filter(|member| member.keeps_up());
+    // Of those that do not hear each other, only one counts.
+    let parted = voters().filter(|member| member.findings.iter().any(is_of_absence)).skip(1).count();
     // A mesh that is down for all takes nothing from any of them.
     let hears_mesh = voters().filter_map(|member| member.hears_mesh).max();
     let heirs = voters().filter(|member| member.missing_messages == Some(0) && member.hears_mesh == hears_mesh);
-    voters().count().saturating_sub(members.len() / 2 + 1).min(heirs.count().saturating_sub(1))
+    voters().count().saturating_sub(parted + members.len() / 2 + 1).min(heirs.count().saturating_sub(1))
+}
+
+fn is_of_absence(finding: &Finding) -> bool {
+    finding.reason == "member_absent"
 }
 
 impl Member {

@@ -106,6 +106,12 @@ impl Backfiller {
         self.exchange.as_ref().map_or((0, None), |it| (it.recall.of(name), it.recall.holder_of(name)))
     }
 
+    /// At the receiver: the names that have had a holder, by the sender's copy.
+    pub fn senders_exclusive_names(&self) -> impl Iterator<Item = &str> {
+        let entries = self.exchange.iter().flat_map(|it| &it.recall.far).flat_map(BTreeMap::keys);
+        entries.filter_map(|entry| Some(entry.rsplit_once(HELD_BY)?.0))
+    }
+
     /// At the receiver, by the sender's copy.
     pub fn was_reset_after(&self, name: &str, reused: Reused) -> bool {
         let far = self.exchange.as_ref().and_then(|it| it.recall.far.as_ref());

@@ -120,6 +120,15 @@ impl Progress {
         self.latest.names.get_mut(name).map(change);
     }
 
+    /// For a name that is not listed, and whose holder only the sender remembers. It must fit a group's note.
+    pub fn add_forgotten(&mut self, name: &str, head: u64, fence: FencingToken) {
+        let names = || Vec::from_iter(self.latest.names.keys().cloned().chain([name.to_owned()]));
+        if !self.latest.names.contains_key(name) && ReaderRecords::bytes_max(&names()) < scree_group::NOTE_BYTES_MAX {
+            let record = Record { forgotten_through: head, holder: Some(fence), ..Record::default() };
+            self.latest.names.insert(name.to_owned(), record);
+        }
+    }
+
     pub fn are_lost(&self) -> bool {
         self.latest.are_lost
     }

@@ -132,6 +132,7 @@ impl Receiver {
         if self.progress.began_behind(|name| self.backfiller.senders_confirmation_and_holder(name)) {
             self.progress.note_forgotten(head, fence);
         }
+        self.backfiller.senders_exclusive_names().for_each(|name| self.progress.add_forgotten(name, head, fence));
         for (name, &confirmed) in &self.backfiller.retention.confirmations {
             let (_, holder) = self.backfiller.senders_confirmation_and_holder(name);
             let was_reset = reused.is_some_and(|it| self.backfiller.was_reset_after(name, it));

@@ -78,3 +78,18 @@ fn a_refusal_outlasts_a_start_without_its_name_and_can_be_reset_meanwhile() -> O
     receiver(world).reset_reader("scada").unwrap();
     world.run_until("a good status", |world| receiver(world).report().refused_readers == 0)
 }
+
+#[test]
+fn nor_does_a_standby_repeat_if_the_senders_disk_goes_while_its_name_is_unlisted() -> Outcome {
+    let world = &mut world()?;
+    list(world, ["archive", "scada"])?;
+    assert_eq!(standbys_start(world, "scada"), Ok(1));
+    world.run_for(A_WHILE)?;
+    world.receiver = Host::new(SimDisk::default());
+    world.replace_key(NodeId::RECEIVER);
+    list(world, ["archive", "scda"])?;
+    restart_sender_on(world, SimDisk::default());
+    drain(world).and_then(|()| list(world, ["archive", "scada"]))?;
+    assert!(matches!(standbys_start(world, "scada"), Err(ConfirmError::Forgotten { .. })));
+    Ok(())
+}
