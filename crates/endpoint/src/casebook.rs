@@ -145,14 +145,14 @@ pub fn decode_case(value: &[u8]) -> io::Result<Case> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use scree_base::{Certificate, Incarnation, NodeId, SecretKey};
     use scree_log::Folder;
     use scree_mesh::account::{Ledger, Proof};
 
     use super::*;
 
-    fn case(since_unix_s: u64, term_s: u64) -> Case {
+    pub fn case(since_unix_s: u64, term_s: u64) -> Case {
         let (relay, key) = (NodeId::relay(0), SecretKey::from_seed([1; 32]));
         let record = Ledger::new(relay, Incarnation::draw(&mut rand::rng())).record(key.public().signing);
         let accused = key.sign(Certificate { node: relay, keys: key.public() });
@@ -161,7 +161,7 @@ mod tests {
         (exclusion, Evidence { accused, proof: Proof::Record(Box::new(key.sign(record))) })
     }
 
-    fn starts<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Vec<u64> {
+    pub fn starts<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Vec<u64> {
         entries.into_iter().map(|(exclusion, _)| exclusion.since_unix_s).collect()
     }
 

@@ -18,6 +18,7 @@ use tokio_stream::{Stream, StreamExt};
 use super::case_exchange::{CaseExchange, CaseId, Update};
 use super::casebook::{Case, Casebook, Entry, Index, VOLUME_CASES_MAX, decode_case};
 use super::peers::{Gossip, Peers};
+use super::spare_casebook::SpareCasebook;
 
 /// Beyond this many that wait for the clerk or for the disk, a conviction is dropped. A relay that goes on offending
 /// is convicted again.
@@ -33,6 +34,8 @@ const UPDATES_QUEUED_MAX: usize = 16;
 #[derive(Clone)]
 struct Stored {
     index: Arc<Index>,
+    /// For when the data folder has been emptied since the start.
+    spare: Option<Arc<Index>>,
     /// Those that were at hand at this start, and all since.
     count: usize,
     /// Not shown, since a majority of the group may lack them.
@@ -57,12 +60,13 @@ pub struct Exclusions {
 impl Exclusions {
     /// A member of a group shares them with its `peers`.
     pub fn start(
-        disk: Arc<dyn Disk>,
+        folders: [Arc<dyn Disk>; 2],
+        anchor_has_room: Box<dyn Fn() -> bool + Send>,
         mesh_endpoint: Handle<MeshEndpoint>,
         peers: Option<Arc<Peers>>,
         labels: watch::Receiver<Arc<Labels>>,
     ) -> Result<Exclusions> {
-        let clerk = Clerk::open(disk, mesh_endpoint.clone(), peers, labels)
+        let clerk = Clerk::open(folders, anchor_has_room, mesh_endpoint.clone(), peers, labels)
             .context("cannot load the exclusions; to do without, delete the files exclusions*")?;
         let ((inputs, queue), stored) = (mpsc::sync_channel(CONVICTIONS_QUEUED_MAX), clerk.publish.subscribe());
         thread::Builder::new().name("exclusions".into()).spawn(move || clerk.run(&queue))?;
@@ -107,7 +111,10 @@ impl Exclusions {
     }
 
     pub async fn evidence(&self, id: String) -> io::Result<Option<Evidence>> {
-        self.read(move |stored| stored.index.evidence(&id)).await
+        let find = move |Stored { index, spare, .. }: &Stored| {
+            index.evidence(&id).or_else(|error| spare.as_ref().ok_or(error)?.evidence(&id))
+        };
+        self.read(find).await
     }
 
     fn read<T, F>(&self, read: F) -> impl Future<Output = io::Result<T>> + use<T, F>
@@ -132,6 +139,7 @@ struct Clerk {
     docket: Docket,
     unstored: Vec<Case>,
     casebook: Casebook,
+    spare: SpareCasebook,
     publish: watch::Sender<Stored>,
     mesh_endpoint: Handle<MeshEndpoint>,
     group: Option<(Arc<Peers>, CaseExchange)>,
@@ -140,12 +148,14 @@ struct Clerk {
 
 impl Clerk {
     fn open(
-        disk: Arc<dyn Disk>,
+        [disk, anchor]: [Arc<dyn Disk>; 2],
+        anchor_has_room: Box<dyn Fn() -> bool + Send>,
         mesh_endpoint: Handle<MeshEndpoint>,
         peers: Option<Arc<Peers>>,
         labels: watch::Receiver<Arc<Labels>>,
     ) -> io::Result<Clerk> {
-        let casebook = Casebook::open(disk, VOLUME_CASES_MAX, unix_s())?;
+        let mut casebook = Casebook::open(disk, VOLUME_CASES_MAX, unix_s())?;
+        let spare = SpareCasebook::open(anchor, anchor_has_room, &mut casebook);
         let index = Arc::new(casebook.index().clone());
         let (mut group, mut unshared) = (peers.map(|peers| (peers, CaseExchange::new(rand::random()))), Arc::default());
         if let Some((_, exchange)) = &mut group {
@@ -153,8 +163,9 @@ impl Clerk {
             unshared = Arc::new(exchange.unshared().clone());
         }
         let (docket, count) = (at_hand(&index).collect(), at_hand(&index).count());
-        let publish = watch::Sender::new(Stored { index, count, unshared });
-        Ok(Clerk { docket, unstored: Vec::new(), casebook, publish, mesh_endpoint, group, labels })
+        let publish =
+            watch::Sender::new(Stored { index, spare: spare.index().cloned().map(Arc::new), count, unshared });
+        Ok(Clerk { docket, unstored: Vec::new(), casebook, spare, publish, mesh_endpoint, group, labels })
     }
 
     fn run(mut self, queue: &mpsc::Receiver<Input>) {
@@ -220,10 +231,12 @@ impl Clerk {
             note_stored(exchange, entries);
             exchange.unshared().clone()
         });
+        self.spare.add(&self.unstored, self.casebook.index());
+        let spare = self.spare.index().cloned().map(Arc::new);
         let count = self.publish.borrow().count + std::mem::take(&mut self.unstored).len();
         let index = Arc::new(self.casebook.index().clone());
         self.docket = at_hand(&index).collect();
-        self.publish.send_replace(Stored { index, count, unshared: unshared.unwrap_or_default().into() });
+        self.publish.send_replace(Stored { index, spare, count, unshared: unshared.unwrap_or_default().into() });
         Ok(())
     }
 }

@@ -33,6 +33,7 @@ mod receiving;
 mod rehearsal;
 mod sending;
 mod service;
+mod spare_casebook;
 mod stranding;
 mod submit;
 mod switchboard;
@@ -156,9 +157,10 @@ fn serve<R: Role>(
     let mesh = EventLoop::new(mesh_endpoint, Apart(network), identity.clone());
     start_sealer(sealings.into_iter(), mesh.handle())?;
     let peers = joining.as_ref().map(|joining| joining.peers.clone());
-    let exclusions = Exclusions::start(disk.clone(), mesh.handle(), peers.clone(), papers.labels.subscribe())?;
     let roster = if joining.is_some() { config.group(&charter)? } else { None };
     let anchor = anchor.map_or_else(|| data::lock_members_anchor(config, &disk), Ok)?;
+    let (folders, has_room) = ([disk.clone(), anchor.clone()], upgrade::has_spare_room(config, anchor_path(config)?));
+    let exclusions = Exclusions::start(folders, has_room, mesh.handle(), peers.clone(), papers.labels.subscribe())?;
     let open = || {
         let (disk, key, settings, seed) = (disk.clone(), key.clone(), endpoint.stream.clone(), rand::random());
         match (roster.clone(), anchor.clone()) {

@@ -2,7 +2,7 @@
 
 use std::fs::{File, TryLockError};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -20,6 +20,8 @@ const LABELS: [&str; 2] = ["sent", "received"];
 const UPGRADED: &str = "upgraded-after-";
 /// A lone end's other files in format 3.
 const OTHERS: [&str; 5] = ["reach", "lives.0", "lives.1", "stop.0", "stop.1"];
+/// More than both copies of a volume of exclusions take.
+const SPARE_BYTES: u64 = 64 << 20;
 
 /// A first upgrade is refused if the sender's ring could not hold a whole window. Any other start only warns, since
 /// sending the backlog may be what makes room.
@@ -27,9 +29,8 @@ pub fn check_room(config: &Config, path: &Path, is_earlier_format: bool) -> Resu
     if config.node.end() != NodeId::SENDER {
         return Ok(());
     }
-    let unmeasured = || format!("cannot tell how much room there is in {}", path.display());
-    let ring = or_if_gone(path.join(Ring::NAME).metadata().map(|it| Some(it.len())), None).with_context(unmeasured)?;
-    let room = free_bytes(&std::path::absolute(path)?).with_context(unmeasured)?.saturating_add(ring.unwrap_or(0));
+    let (ring, room) =
+        measure(path).with_context(|| format!("cannot tell how much room there is in {}", path.display()))?;
     let needed = ring_bytes_max(&config.endpoint()?.stream);
     if room < needed {
         let complaint = format!(
@@ -43,6 +44,19 @@ pub fn check_room(config: &Config, path: &Path, is_earlier_format: bool) -> Resu
         tracing::warn!("{complaint}");
     }
     Ok(())
+}
+
+/// Tells whether the anchor has room beyond all that the stream can need there.
+pub fn has_spare_room(config: &Config, path: PathBuf) -> Box<dyn Fn() -> bool + Send> {
+    let sender = config.endpoint.as_ref().filter(|_| config.node.end() == NodeId::SENDER);
+    let needed = SPARE_BYTES + sender.map_or(0, |it| ring_bytes_max(&it.stream));
+    Box::new(move || measure(&path).is_ok_and(|(_, room)| room >= needed))
+}
+
+/// The size of the ring, and how large it could grow.
+fn measure(anchor: &Path) -> io::Result<(Option<u64>, u64)> {
+    let ring = or_if_gone(anchor.join(Ring::NAME).metadata().map(|it| Some(it.len())), None)?;
+    Ok((ring, free_bytes(&std::path::absolute(anchor)?)?.saturating_add(ring.unwrap_or(0))))
 }
 
 /// For a data folder from before there were anchors. If a program is running on it, the stream has gone on without this

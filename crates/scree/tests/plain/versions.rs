@@ -274,6 +274,23 @@ fn the_files_of_an_earlier_version_show_their_origin_if_they_have_two_commits() 
 }
 
 #[test]
+fn exclusions_and_their_evidence_outlast_a_single_senders_disk() {
+    let mut mesh = mesh_on_old_folders("format-1");
+    mesh.start_all();
+    let list = mesh.get("sender", "/exclusions").1;
+    let path = serde_json::from_str::<serde_json::Value>(&list).unwrap()[0]["evidence"].as_str().unwrap().to_owned();
+    let check = |mesh: &Mesh| {
+        assert_eq!(mesh.get("sender", "/exclusions").1, list);
+        assert!(mesh.get_bytes("sender", &path) == (200, fs::read(mesh.path("old/evidence")).unwrap()));
+    };
+    mesh.await_ok(&["sender"]);
+    replace_disk(&mut mesh, "sender");
+    check(&mesh);
+    (0..2).for_each(|copy| fs::remove_file(mesh.path(&format!("sender/data/exclusions.{copy}"))).unwrap());
+    check(&mesh);
+}
+
+#[test]
 fn exclusions_are_listed_from_every_volume() {
     let mut mesh = mesh_beside_old_files();
     for volume in ["exclusions", "exclusions-2", "exclusions-3"] {

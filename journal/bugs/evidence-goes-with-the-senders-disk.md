@@ -1,0 +1,18 @@
+# Evidence went with a single sender's disk
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** Two relays were convicted, the status was good, and the sender's disk was replaced. `/exclusions` was then empty.
+
+**Cause.** Both copies of the list lay in the data folder, and the backfill brings only messages.
+
+**Fix.** Every endpoint keeps a second list in its anchor. A start gives each list what only the other has, and evidence that is deleted under a running endpoint is served from the anchor.
+The anchor's list grows only while 64 MiB are free beyond the ring's needs, since the adversary decides how fast it grows. Its failures are logged, hold up nothing, and are made up for at the next case or start.
+
+Moving one of the archive's two files to the anchor would have been shorter. But a full anchor would then bar all exclusions, and the files of two machines would pass for damage.
+
+**Test.** `exclusions_and_their_evidence_outlast_a_single_senders_disk` in `crates/scree/tests/plain/versions.rs` failed without the fix. `an_anchor_without_room_takes_nothing_and_catches_up_later` guards the bound.
+
+**Cost.** Two more syncs for each batch of convictions, 2.5 KB of the anchor's disk for each, and up to 10 MB of memory. A start reads twice as much of the list.
+
+**Limit.** Evidence still goes with a single sender's whole machine, and does not follow an evacuation. The far end has no copy, and sending one would need a new part of the protocol. Evidence verifies by itself, so it can be downloaded first.
