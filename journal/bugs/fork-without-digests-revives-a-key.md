@@ -36,11 +36,17 @@ If 0.4.0 had signed the `undo` too, the upgrade alone stopped the endpoints. Suc
 now keeps a charter without a digest if its notes show that it has run under that serial. So a fork that 0.4.0 had already taken also
 outlasts the upgrade. The test is `an_endpoint_goes_on_under_an_undo_without_a_digest_only_if_it_has_run_under_it`.
 
+Any further charter by hand was still taken for a fork's, until that `undo` was published. The offline CA now reads from its own log which
+enrolments 0.4.0 has taken back, and lists each as withdrawn, by its key and its serial. Listing the key alone would let a backup from after the `undo`
+pass for one that knew of a second enrolment of that key. `a_charter_can_follow_an_unpublished_undo_without_a_digest` was expected to fail, and now passes.
+`a_fork_from_after_an_undo_without_a_digest_does_not_undo_the_same_key_again` guards the other side.
+
 ## Cost
 
 While an endpoint's charter or log ends with an issue of 0.4.0, a key that 0.4.0 has restored or that was edited into the roster must be
 published in the same volume, or follow a `restate --published`. An endpoint that is newly given such a charter by hand, beside an older
-log, does not start until it is given the offline CA's log or a restated charter.
+log, does not start until it is given the offline CA's log or a restated charter. The same holds for later charters, if 0.4.0 has begun a
+new volume since its `undo`, because the log then no longer shows it.
 
 ## What stays open
 
@@ -48,6 +54,3 @@ Such a fork can still bring back a link or a removed relay. If 0.4.0 signs all o
 charter and log never had. A sound offline CA could have signed the same bytes, so no endpoint can tell. Nor is there anything to
 compare once a stopped endpoint's charter has been overwritten, if its log lacks the key.
 `a_fork_of_issues_without_digests_brings_no_relay_back` is expected to fail.
-
-After an `undo --restore-keys` that 0.4.0 has signed and nobody has published, a further charter by hand is taken for a fork's, until
-the log is published. `a_charter_can_follow_an_unpublished_undo_without_a_digest` is expected to fail.

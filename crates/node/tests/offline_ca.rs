@@ -310,14 +310,34 @@ fn an_endpoint_goes_on_under_an_undo_without_a_digest_only_if_it_has_run_under_i
     reloaded.with_log(issue(office, |_| {})).unwrap().with_installed(receivers_file(office)).unwrap();
 }
 
-/// `journal/bugs/fork-without-digests-revives-a-key.md`
 #[test]
-#[should_panic(expected = "goes back on the keys")]
 fn a_charter_can_follow_an_unpublished_undo_without_a_digest() {
     let (dir, log) = unpublished_undo_without_a_digest();
-    let standing = Standing::resume(receivers_file(dir.path()), log, true).unwrap();
-    issue(dir.path(), |offline_ca| offline_ca.roster.expires_unix_s += 1);
-    standing.with_installed(receivers_file(dir.path())).unwrap();
+    let (office, undo) = (dir.path(), receivers_file(dir.path()));
+    let standing = Standing::resume(undo.clone(), log.clone(), true).unwrap();
+    let check_taken = |next: ChangeLog| {
+        standing.with_installed(receivers_file(office)).unwrap().with_log(next).unwrap();
+        Standing::install(&undo, receivers_file(office), log.clone()).unwrap();
+        Standing::resolve(receivers_file(office), log.clone()).unwrap();
+    };
+    check_taken(issue(office, |offline_ca| offline_ca.roster.expires_unix_s += 1));
+    (0..2).for_each(|_| check_taken(issue(office, |offline_ca| offline_ca.restate(None).unwrap())));
+}
+
+#[test]
+fn a_fork_from_after_an_undo_without_a_digest_does_not_undo_the_same_key_again() {
+    let (dirs, mut rng) = twins();
+    let ([office, backup], keys) = (dirs.each_ref().map(TempDir::path), [(); 2].map(|()| key(&mut rng)));
+    let rekey = |dir, key| issue_undigested(dir, |it| it.roster.rekey(NodeId::relay(0), key).unwrap());
+    for dir in [office, backup] {
+        keys.into_iter().for_each(|key| _ = rekey(dir, key));
+        issue_undigested(dir, |offline_ca| offline_ca.undo(None, true).unwrap());
+    }
+    let log = rekey(office, keys[1]);
+    let standing = Standing::resolve(receivers_file(office), log.clone()).unwrap();
+    issue_undigested(backup, |_| {});
+    assert!(standing.with_log(issue(backup, |offline_ca| offline_ca.restate(None).unwrap())).is_err());
+    assert!(Standing::resolve(receivers_file(backup), log).is_err());
 }
 
 /// `journal/bugs/fork-without-digests-revives-a-key.md`

@@ -13,7 +13,7 @@ use super::history::{self, History};
 use super::{CharterFiles, Claim, Roster, restate};
 use crate::charter_file::Parts;
 use crate::layout::{CHARTER, ROOT_PUBLIC, ROOT_SECRET, ROSTER, charter_path, config_path};
-use crate::{Config, dossier, input, key_file, labels, output};
+use crate::{Config, dossier, input, key_file, key_record, labels, output};
 
 /// Holds the first serial whose charters the operator has not been told of. After an `undo` it also holds the
 /// serial that this goes back to. It outlasts a command that fails.
@@ -114,6 +114,7 @@ impl OfflineCa {
     pub fn issue(&mut self) -> Result<Issued> {
         let before = self.claims_on_file()?;
         self.history.check(&self.roster)?;
+        self.roster.undone_keys.extend(key_record::undone_enrolments(&self.history.log, &self.roster.withdrawn_keys()));
         self.roster.advance()?;
         let authority = self.roster.authority(self.root.clone())?;
         // A group may have had later rosters than a restated offline CA has on file, and its far end refuses an earlier
