@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
 use itertools::Itertools;
-use scree_base::{ChangeLog, Charter, NodeId};
+use scree_base::{Change, ChangeLog, Charter, NodeId};
 use scree_mesh::fleet::Report;
 use scree_mesh::fleet::tuning::ROLL_NAMES_MAX;
 use serde::{Deserialize, Serialize};
@@ -70,9 +70,14 @@ impl Publisher {
     pub fn publish(&mut self, file: &[u8], is_forced: bool) -> Result<Progress> {
         let (log, standing) = self.reloader.call(|node| (node.gossip.log().clone(), node.standing.clone()))?;
         let next_log = ChangeLog::from_file(file, standing.charter.signer())?;
+        let may_be_unknown = standing.installed.charter.edition.serial > log.serial().max(FOUNDING_SERIAL);
         let (next, charter) = (succeed(&standing, &log, &next_log)?.charter, standing.charter);
         let losers: Vec<_> = end_members(&charter).filter(|&member| next.revokes(&charter, member)).collect();
         if !is_forced {
+            let mut news = next_log.changes().filter(|change| change.edition.serial > log.serial());
+            if may_be_unknown && news.any(|change| may_shut_out(&change)) {
+                self.check_heeded(&charter, &next_log)?;
+            }
             let silent = self.check_unused(&losers, &charter, &next)?;
             if let Some(member) = silent.into_iter().find(|&member| is_rotation(member, &charter, &next_log, &next)) {
                 bail!(
@@ -140,6 +145,26 @@ impl Publisher {
         Ok(())
     }
 
+    /// A machine whose key is new to the mesh would hear no objection, since its roll calls are dropped.
+    fn check_heeded(&mut self, charter: &Charter, next_log: &ChangeLog) -> Result<()> {
+        let mut silent: Vec<_> = charter.neighbours.iter().copied().take(ROLL_NAMES_MAX / 2).collect();
+        self.begin()?;
+        self.call_roll(silent.iter().flat_map(|&node| names_of(charter, node)).collect())?;
+        let deadline = self.called_at.take().unwrap_or_else(Instant::now) + OBJECTION_TIME;
+        while !silent.is_empty() && Instant::now() < deadline {
+            std::thread::sleep(LOOK_GAP);
+            self.gather()?;
+            silent.retain(|&node| !names_of(charter, node).any(|name| self.present.contains(&name)));
+        }
+        let next_log = next_log.clone();
+        let lacking = self.reloader.call(move |node| node.gossip.neighbours_lacking(&next_log))?;
+        let Some(node) = lacking.iter().find(|node| silent.contains(node)) else { return Ok(()) };
+        bail!(
+            "it might shut out an endpoint that is running now. This machine cannot ask, since its charter was given by \
+             hand and {node} does not heed it. Publish at an endpoint that keeps its key and its address, or add --force"
+        )
+    }
+
     /// Asks the members that are to lose a key which ones they hold. Returns those that do not answer.
     fn check_unused(&mut self, losers: &[NodeId], charter: &Charter, next: &Charter) -> Result<Vec<NodeId>> {
         if losers.is_empty() {
@@ -189,6 +214,11 @@ impl Publisher {
         self.present.extend(present.iter().map(|&(node, key)| (node, key.0)));
         Ok(present.len() == called)
     }
+}
+
+/// The machine that asks may never have known the key that goes. Nor does a change of format 4 list it.
+fn may_shut_out(Change { members, lineage, .. }: &Change) -> bool {
+    members.keys().any(|node| !node.is_relay()) && (lineage.is_empty() || !lineage.withdrawn.is_empty())
 }
 
 /// Whether the member's machine is to go on with a second key. `member replace` says that it is gone.

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -45,7 +46,7 @@ pub fn start(
     let (standing, (calls, called)) = (config.standing()?, mpsc::channel());
     let gossip = Gossip::new(Instant::START, &standing.charter, Vec::new(), standing.log.clone());
     process::hangups().into_iter().try_for_each(|hangups| courier.wake_on(hangups))?;
-    let handle = Handle { calls, waker: courier.waker(), complaints: Arc::default() };
+    let handle = Handle { calls, waker: courier.waker(), complaints: Arc::default(), is_unreachable: Arc::default() };
     let mut reloader = Reloader {
         is_stored: false,
         has_copy: true,
@@ -60,6 +61,7 @@ pub fn start(
         config: config.clone(),
         apply: Box::new(apply),
         complaints: handle.complaints.clone(),
+        is_unreachable: handle.is_unreachable.clone(),
     };
     reloader.settle();
     thread::Builder::new().name("reload".into()).spawn(|| reloader.run(courier, called))?;
@@ -72,6 +74,7 @@ pub struct Handle {
     calls: mpsc::Sender<Request>,
     waker: Arc<mio::Waker>,
     complaints: Arc<Complaints>,
+    is_unreachable: Arc<AtomicBool>,
 }
 
 /// By subject, with the serial of the time.
@@ -92,6 +95,11 @@ impl Handle {
     pub fn obstacle(&self) -> Option<String> {
         let complaints = self.complaints.lock();
         [REFUSES_LOG, CANNOT_APPLY].into_iter().find_map(|what| Some(format!("{what}: {}", complaints.get(what)?.1)))
+    }
+
+    /// See [`Gossip::is_unreachable`]. It does not block.
+    pub fn is_unreachable(&self) -> bool {
+        self.is_unreachable.load(Relaxed)
     }
 
     /// Blocks until it is done.
@@ -121,6 +129,7 @@ pub(crate) struct Reloader {
     has_copy: bool,
     is_applied: bool,
     complaints: Arc<Complaints>,
+    is_unreachable: Arc<AtomicBool>,
 }
 
 impl Reloader {
@@ -133,6 +142,7 @@ impl Reloader {
                 self.tell_gossip();
             }
             courier.receive(now, &mut self.gossip, &self.addresses);
+            self.is_unreachable.store(self.gossip.is_unreachable(), Relaxed);
             self.follow_log();
             self.gossip.handle_timeout(now);
             called.try_iter().for_each(|call| call(&mut self));

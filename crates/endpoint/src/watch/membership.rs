@@ -1,4 +1,4 @@
-//! What the status says of an endpoint that has lost its key, or does not run under the newest membership.
+//! What the status says of an endpoint that has lost its key, or cannot keep up with the membership.
 
 use super::Watch;
 use super::findings::{Finding, critical, warning};
@@ -22,7 +22,14 @@ impl<R: Role> Watch<R> {
                 format!("{error}, or Kafka clients cannot follow the lead. Add them, and restart."),
             )
         });
-        behind.into_iter().chain(others).chain(unlisted).collect()
+        behind.into_iter().chain(others).chain(self.unreachable()).chain(unlisted).collect()
+    }
+
+    fn unreachable(&self) -> Option<Finding> {
+        let words = "This endpoint reaches its neighbours, but none of them reaches it, so it can neither be backfilled \
+                     nor hear of withdrawn keys. Replace no disk. Open its `listen` port for TCP and UDP, or publish its \
+                     address with `scree member move`.";
+        self.reloader.is_unreachable().then(|| warning("not_reachable", words.to_owned()))
     }
 
     fn wait_for_charter(&self) -> Option<String> {

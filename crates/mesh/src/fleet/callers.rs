@@ -23,6 +23,7 @@ pub(super) struct Caller {
     pub deadline: Instant,
     source: IpAddr,
     has_brought_news: bool,
+    has_promise: bool,
     /// These two are since its last news.
     has_asked: bool,
     wasted_bytes: usize,
@@ -33,7 +34,15 @@ impl Callers {
     pub fn admit(&mut self, now: Instant, source: IpAddr) -> (u64, Option<u64>) {
         let displaced = (self.open.len() >= CALLERS_MAX).then(|| self.weakest()).flatten();
         let (reader, deadline) = (Reader::default(), now + PATIENCE);
-        let caller = Caller { reader, deadline, source, has_brought_news: false, has_asked: false, wasted_bytes: 0 };
+        let caller = Caller {
+            reader,
+            deadline,
+            source,
+            has_brought_news: false,
+            has_promise: false,
+            has_asked: false,
+            wasted_bytes: 0,
+        };
         self.count += 1;
         self.open.insert(self.count, caller);
         (self.count, displaced)
@@ -57,6 +66,11 @@ impl Caller {
     pub fn note_waste(&mut self, bytes: usize) -> bool {
         self.wasted_bytes += bytes;
         self.wasted_bytes <= BATCH_BYTES + MESSAGE_BYTES_MAX
+    }
+
+    /// Returns whether it is the first.
+    pub fn note_promise(&mut self) -> bool {
+        !std::mem::replace(&mut self.has_promise, true)
     }
 
     /// Returns whether it may go on.

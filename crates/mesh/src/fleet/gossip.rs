@@ -5,6 +5,7 @@ use std::net::IpAddr;
 
 use scree_base::{BadSignature, ChangeLog, Charter, Instant, NodeId, PublicKey, SecretKey, Verified};
 
+use super::call_back::CallBack;
 use super::callers::Callers;
 use super::message::Reader;
 use super::neighbour::{Debt, Neighbour};
@@ -35,6 +36,7 @@ pub struct Gossip {
     neighbours: BTreeMap<NodeId, Neighbour>,
     dials: BTreeMap<NodeId, Dial>,
     callers: Callers,
+    call_back: CallBack,
     /// When all dials so far would have been made, one [`DIAL_GAP`] apart.
     paced_until: Instant,
     rota_at: Instant,
@@ -62,6 +64,7 @@ struct Dial {
     began_at: Instant,
     deadline: Instant,
     answer: Option<Summary>,
+    awaits_promise: bool,
 }
 
 impl Gossip {
@@ -81,6 +84,7 @@ impl Gossip {
             neighbours: BTreeMap::new(),
             dials: BTreeMap::new(),
             callers: Callers::default(),
+            call_back: CallBack::default(),
             paced_until: now,
             rota_at: now,
             rota_turns: 0,
@@ -111,6 +115,17 @@ impl Gossip {
 
     pub fn roll(&self) -> Option<&Roll> {
         self.roll.as_ref()
+    }
+
+    /// Those that lacked some of `log` when they last answered.
+    pub fn neighbours_lacking(&self, log: &ChangeLog) -> Vec<NodeId> {
+        let lacks = |has: &Summary| log.blocks_after(has.log).next().is_some();
+        self.neighbours.iter().filter(|(_, it)| it.has.as_ref().is_some_and(lacks)).map(|(&peer, _)| peer).collect()
+    }
+
+    /// Neighbours answer this endpoint's calls, but none of theirs gets here.
+    pub fn is_unreachable(&self) -> bool {
+        self.call_back.is_overdue()
     }
 
     /// For a log that has passed [`ChangeLog::check_succession`].
@@ -145,6 +160,7 @@ impl Gossip {
         let goes_on = |(message, bytes)| match (call, message) {
             (Call::Accepted(number), message) => self.hear_caller(now, number, message, bytes),
             (Call::Dialled(peer), Some(Message::Has { has, hears_more })) => self.give(now, peer, has, hears_more),
+            (Call::Dialled(peer), Some(Message::WillCall)) => self.take_promise(now, peer),
             (Call::Dialled(_), _) => false,
         };
         if !messages.is_ok_and(|messages| messages.into_iter().all(goes_on)) {
@@ -173,7 +189,8 @@ impl Gossip {
         overdue.into_iter().for_each(|(_, call)| self.close(now, call));
         if self.rota_due_at().is_some_and(|at| at <= now) {
             let turn = (self.node.index() + self.rota_turns) % self.neighbours.len();
-            self.neighbours.values_mut().nth(turn).into_iter().for_each(|it| it.tries = it.tries.max(1));
+            let (skipped, called) = if self.call_back.is_in_doubt() { (0, usize::MAX) } else { (turn, 1) };
+            self.neighbours.values_mut().skip(skipped).take(called).for_each(|it| it.tries = it.tries.max(1));
             // A node that has just started may be behind, and lets several neighbours know at once.
             let gap = if self.rota_turns + 1 < self.neighbours.len().min(GREETINGS) { DIAL_GAP } else { ROTA_GAP };
             (self.rota_at, self.rota_turns) = (now + gap, self.rota_turns + 1);
@@ -222,7 +239,19 @@ impl Gossip {
 impl Gossip {
     /// Returns whether the call goes on.
     fn hear_caller(&mut self, now: Instant, number: u64, message: Option<Message>, bytes: usize) -> bool {
+        if let Some(Message::CallBack(caller)) = &message
+            && let Some(neighbour) = self.neighbours.get_mut(caller)
+            && self.callers.open.get_mut(&number).is_some_and(|caller| caller.note_promise())
+        {
+            neighbour.tries = neighbour.tries.max(1);
+            self.actions.push_back(Action::Send(Call::Accepted(number), Message::WillCall.encode()));
+            return true;
+        }
         if let Some(Message::Ask { caller, has }) = &message {
+            // A call that was asked for takes the place of one of this node's own.
+            if self.neighbours.contains_key(caller) && self.call_back.handle_call(now) && self.rota_turns >= GREETINGS {
+                self.rota_at += ROTA_GAP;
+            }
             if let Some(neighbour) = self.neighbours.get_mut(caller).filter(|neighbour| neighbour.tries == 0) {
                 neighbour.tries = news(&self.log, &self.roll, has).next().is_some().into();
             }
@@ -239,6 +268,12 @@ impl Gossip {
             (Ok(false), Some(caller)) => caller.note_waste(bytes),
             _ => false,
         }
+    }
+
+    /// Returns whether it was asked for.
+    fn take_promise(&mut self, now: Instant, peer: NodeId) -> bool {
+        let is_awaited = self.dials.get_mut(&peer).is_some_and(|dial| std::mem::take(&mut dial.awaits_promise));
+        is_awaited.then(|| self.call_back.handle_promise(now)).is_some()
     }
 
     /// Returns whether it is news.
@@ -296,9 +331,9 @@ impl Gossip {
         self.neighbours.values_mut().for_each(|neighbour| neighbour.tries = TRIES);
     }
 
-    /// A node that has nothing to give goes round once, to let its neighbours know.
+    /// A relay that has nothing to give goes round once, to let its neighbours know.
     fn rota_due_at(&self) -> Option<Instant> {
-        let turns = if self.log.bytes() > 0 { 0 } else { self.rota_turns };
+        let turns = if self.log.bytes() > 0 || !self.node.is_relay() { 0 } else { self.rota_turns };
         (turns < self.neighbours.len()).then_some(self.rota_at)
     }
 
@@ -319,11 +354,14 @@ impl Gossip {
         (neighbour.tries, neighbour.vain_calls) = (neighbour.tries - 1, neighbour.vain_calls.saturating_add(1));
         neighbour.awaited_since.get_or_insert(now);
         self.paced_until = self.paced_until.max(now) + DIAL_GAP;
-        let dial = Dial { reader: Reader::default(), began_at: now, deadline: now + PATIENCE, answer: None };
+        let awaits_promise = !self.node.is_relay() && self.call_back.is_wanted(now);
+        let dial =
+            Dial { reader: Reader::default(), began_at: now, deadline: now + PATIENCE, answer: None, awaits_promise };
         self.dials.insert(peer, dial);
         self.actions.push_back(Action::Dial(peer));
-        let opening = guess.map(|has| self.batch(now, peer, &has, 1));
-        self.ask(peer, opening.unwrap_or_default());
+        let mut opening = guess.map(|has| self.batch(now, peer, &has, 1)).unwrap_or_default();
+        awaits_promise.then(|| opening.extend(Message::CallBack(self.node).encode()));
+        self.ask(peer, opening);
     }
 
     /// Returns whether the call goes on.

@@ -16,7 +16,7 @@ pub enum Message {
         caller: NodeId,
         has: Summary,
     },
-    /// All that a callee ever says.
+    /// All that a callee says, but for `WillCall`.
     Has {
         has: Summary,
         hears_more: bool,
@@ -24,6 +24,9 @@ pub enum Message {
     Block(Signed<Block>),
     RollCall(Signed<RollCall>),
     Reply(RollId, Reply),
+    /// Brings that neighbour a call, though it may lack nothing. Answered with `WillCall`.
+    CallBack(NodeId),
+    WillCall,
 }
 
 /// What a node holds.

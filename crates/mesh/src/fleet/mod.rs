@@ -4,6 +4,7 @@
 //! calls that anybody can make. A caller only gives, and only to the address in its charter. A callee only says how far
 //! it has got.
 
+mod call_back;
 mod callers;
 mod gossip;
 mod message;

@@ -43,3 +43,11 @@ pub const ALL_REPEAT_BYTES_PER_S: f64 = 16.0 * REPEAT_BYTES_PER_S;
 pub const ANSWER_TIME: Duration = Duration::from_millis(1500);
 /// A node that tries its links for a roll call replies after this at the latest.
 pub const LINK_TEST_TIME_MAX: Duration = Duration::from_secs(4);
+
+/// An endpoint that nobody has called for so long asks for a call.
+pub const CALL_BACK_GAP: Duration = Duration::from_secs(5);
+/// It counts as unreachable once so many promises have brought none for so long. A neighbour may first have to give up a
+/// dial that hangs, and wait out its longest gap.
+pub const PROMISES_MIN: u32 = 8;
+pub const CALL_BACK_TIME_MAX: Duration = Duration::from_secs(20);
+const _: () = assert!(CALL_BACK_TIME_MAX.as_millis() > PATIENCE.as_millis() + (CALL_GAP.as_millis() << DOUBLINGS_MAX));

@@ -95,6 +95,25 @@ fn an_idle_relay_makes_a_call_every_two_seconds_whatever_its_neighbours_say() {
 }
 
 #[test]
+fn an_endpoint_counts_as_unreachable_just_while_nobody_can_call_it() {
+    let mut topology = row(1, 41);
+    topology.links.extend(relays(41).skip(1).map(|liar| (NodeId::SENDER, liar)));
+    let mut world = besieged(topology, 1, &[Lie::Promise]);
+    let complainers =
+        |world: &World| world.honest().filter(|it| world.nodes[it.index()].is_unreachable()).collect_vec();
+    for end in [NodeId::SENDER, NodeId::RECEIVER] {
+        for _ in 0..300 {
+            world.run(1);
+            assert_eq!(complainers(&world), []);
+        }
+        world.unreachable = Some(end);
+        world.run_until(40, |world| complainers(world) == [end]);
+        world.unreachable = None;
+        world.run_until(25, |world| complainers(world).is_empty());
+    }
+}
+
+#[test]
 fn a_neighbour_that_keeps_claiming_to_have_nothing_gets_few_copies() {
     for lie in [Lie::HasNothing, Lie::Trickle] {
         let (mut topology, liar) = (row(1, 600), NodeId::relay(1));

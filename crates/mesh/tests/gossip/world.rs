@@ -19,6 +19,8 @@ pub enum Lie {
     HasNothing,
     /// It seems to take one block of each batch.
     Trickle,
+    /// It promises to call back.
+    Promise,
 }
 
 pub struct World {
@@ -28,6 +30,8 @@ pub struct World {
     pub corrupt: BTreeMap<NodeId, Lie>,
     /// Each link is down for 2 s of every 4 to 8.
     pub flaps: bool,
+    /// Calls to it get no answer.
+    pub unreachable: Option<NodeId>,
     pub log: ChangeLog,
     /// By caller and callee.
     pub sent_bytes: BTreeMap<(NodeId, NodeId), usize>,
@@ -76,6 +80,7 @@ impl World {
             applied: vec![0; topology.node_count()],
             statement: first.statement(),
             flaps: false,
+            unreachable: None,
             dials: 0,
             count: 0,
             topology,
@@ -208,6 +213,9 @@ impl World {
 
     fn dial(&mut self, node: NodeId, peer: NodeId) {
         (self.count, self.dials) = (self.count + 1, self.dials + 1);
+        if self.unreachable == Some(peer) {
+            return;
+        }
         let is_honest = !self.corrupt.contains_key(&peer);
         let call =
             if is_honest { self.nodes[peer.index()].handle_accepted(self.now, SOURCE) } else { Call::Accepted(0) };
@@ -223,6 +231,7 @@ impl World {
         let blocks = match self.corrupt.get(&to.0) {
             None => return self.post(from.0, to, number, Some(bytes)),
             Some(Lie::Silence) => return,
+            Some(Lie::Promise) => return self.post(to.0, from, number, Some(Message::WillCall.encode())),
             Some(Lie::HasNothing) => 0,
             Some(Lie::Trickle) => (*sent_bytes % 3) as u32,
         };

@@ -264,3 +264,16 @@ fn an_endpoint_of_another_version_is_named_as_that() {
     let output = mesh.run(&status, "");
     assert!(output.status.code() == Some(1) && String::from_utf8_lossy(&output.stdout).contains("another version"));
 }
+
+#[test]
+fn a_sender_that_no_relay_can_call_is_not_called_well() {
+    let mut mesh = Mesh::init();
+    mesh.configure("sender", |config| config.listen.set_port(config.listen.port() + 20));
+    mesh.start_all();
+    mesh.succeed("send", &lines(1..=10));
+    assert_eq!(mesh.await_findings("sender", &["not_reachable"]).0, 1);
+    assert_eq!(mesh.await_findings("receiver", &["far_end_unwell"]).0, 1);
+    mesh.succeed(&format!("member move sender {}", mesh.config("sender").listen), "");
+    mesh.succeed(&format!("publish membership {}", mesh.at(&["sender"])), "");
+    mesh.await_ok(&["sender"]);
+}

@@ -41,6 +41,19 @@ fn of_a_group_that_is_already_gone() {
     already_gone(3);
 }
 
+#[test]
+fn is_not_published_at_a_spare_that_could_not_hear_a_running_sender_object() {
+    let (mut site, _, halden) = prepare(1);
+    site.start();
+    sign_moves(&site, halden, "link");
+    site.mesh.start(halden[0]);
+    site.mesh.fail(&format!("publish office/membership {}", site.mesh.at(halden)), "", "might shut out");
+    site.mesh.succeed("send", "Tarrow still saves\n");
+    site.stop("sender");
+    take_over(&mut site, halden);
+    site.publish_at(halden);
+}
+
 fn there_and_back(members: usize, procedure: fn(&mut Site, Machines, Machines, &str)) {
     let (mut site, tarrow, halden) = prepare(members);
     site.under_load(|site| {

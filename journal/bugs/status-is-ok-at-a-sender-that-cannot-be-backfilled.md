@@ -1,0 +1,18 @@
+# The status was good at a sender that could not be backfilled
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** The sender's `listen` was changed without `scree member move`. The stream worked and the status exited with 0. Its disk was replaced, and it never caught up.
+
+**Cause.** Packets go only over connections that their holder has dialled. Nobody dials a sender until it needs a backfill, so nothing tried that direction.
+
+**Fix.** An endpoint that nobody has called for 5 s asks a neighbour to call back, and asks all once two have promised in vain. After 20 s and eight promises it warns of `not_reachable`, and the far end and its leader warn too.
+Only promises count, so an outage raises no such warning, and nor do relays of 0.4.0, which skip the request.
+
+The routine roll call shows the same without a new message, but comes only every six minutes among 600 relays.
+
+**Test.** `a_sender_that_no_relay_can_call_is_not_called_well` in `crates/scree/tests/plain/verdicts.rs` failed without the fix. `an_endpoint_counts_as_unreachable_just_while_nobody_can_call_it` has forty neighbours lie, on links that flap.
+
+**Cost.** An endpoint makes or takes one short call every 2 s, also before any change has been published.
+
+**Limit.** The status can be good for about the first 30 s. Calls prove no name, so anybody who reaches the port can hide the warning.
