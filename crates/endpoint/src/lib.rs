@@ -33,6 +33,7 @@ mod receiving;
 mod rehearsal;
 mod sending;
 mod service;
+mod shown_stop;
 mod spare_casebook;
 mod stranding;
 mod submit;
@@ -71,6 +72,7 @@ use self::member::{Joining, Parts};
 use self::papers::Papers;
 use self::peers::Peers;
 pub use self::rehearsal::{rehearse_start, starts_as_member};
+pub use self::shown_stop::last_shown_stop;
 use self::watch::Watch;
 pub use self::watch::{Finding, Group, Health, Summary, VERDICT_WAIT_MAX, warning};
 use crate::access::{Guests, Handles, for_admins};
@@ -171,6 +173,7 @@ fn serve<R: Role>(
                 .map(|(machine, store)| (Seated::lone(machine), store)),
         }
     };
+    let upgraded_anchor = Some(anchor.clone()).filter(|anchor| upgrade::is_members_first(&**anchor));
     let unreadable = || format!("cannot open the log in {}", endpoint.data.display());
     let (seated, store) = open_stream(&*disk, open).with_context(unreadable)?;
     let lasting_disk = if roster.is_none() { anchor } else { disk };
@@ -178,6 +181,10 @@ fn serve<R: Role>(
     flush::start(endpoint.data.clone(), store.log().clone())?;
     let role = R::new(Leadership::new(config.node, seated, peers.clone()), &endpoint.stream);
     let driver = Driver::start(role, &store, mesh.handle(), mesh.clock())?;
+    if let Some((anchor, driver)) = upgraded_anchor.zip(Some(driver.clone())) {
+        let epoch = move || driver.inspect(|role, _| role.leadership().seated.first_recovery_epoch());
+        upgrade::note_groups_epoch(anchor, epoch)?;
+    }
     let api = service(driver.clone(), store.clone(), papers.intake.clone());
     let kafka = Kafka::open(config, driver.clone(), peers, lasting_disk, store.log().clone())?;
     let front_end = kafka.as_ref().map(Kafka::front_end);
@@ -201,12 +208,12 @@ fn serve<R: Role>(
     let admin = Admin::new(watch.clone(), driver.clone(), exclusions.clone(), papers.clone());
     let (for_clients, for_operators) =
         ((access.clone(), Guests::of_api(node.end())), (access.clone(), Guests::of_admin()));
-    let (mut entrance, for_kafka) = (None, for_clients.clone());
+    let (mut entrance, for_kafka, budget) = (None, for_clients.clone(), Arc::<service::Budget>::default());
     let clients = service::start(config.api, ("clients", R::CLIENT_THREADS), for_clients, |listener| {
         entrance = Some(listener.admitted.clone());
-        service::grpc(listener, api)
+        service::grpc(listener, api, budget.clone())
     })?;
-    let kafka_clients = kafka.zip(entrance).map(|(kafka, api)| kafka.start(for_kafka, api)).transpose()?;
+    let kafka_clients = kafka.zip(entrance).map(|(kafka, api)| kafka.start(for_kafka, api, budget)).transpose()?;
     let first_contact = || member::await_first_contact(driver.clone());
     let operators = service::start(config.admin, ("operators", 1), for_operators, |listener| {
         let routes = admin.routes(reloader, front_end.as_ref().and_then(|it| it.coordinator().cloned()));

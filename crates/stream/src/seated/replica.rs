@@ -2,13 +2,14 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use scree_base::{Charter, Incarnation, Instant, NodeId, SecretKey, Signed, Verified, decode, encode};
-use scree_group::{Config, Event, Fitness, Member, Refusal, Roster, TICK};
+use scree_group::{Config, Event, Fitness, Member, Rank, Refusal, Roster, TICK};
 use scree_log::Disk;
 
 use super::applied::{Applied, Notes};
@@ -24,6 +25,7 @@ use crate::limits::{CHORE_PATIENCE, GROUP_SLACK_BYTES, group_log_bytes_max};
 use crate::outbox::Outbox;
 use crate::recovery::reach::{GroupReach, Recollection, Seating};
 use crate::recovery::tenure::Tenure;
+use crate::store::retire_if_left_over;
 use crate::wire::Ballot;
 use crate::{DRAINED, Done, Endpoint, Job, MeshCall, OpenError, Receipt, Report, Settings, State, Store, Worker};
 
@@ -34,6 +36,8 @@ pub struct Replica<E> {
     applied: Applied,
     /// The index of the member's snapshot.
     compacted: u64,
+    /// How far a leader has said that the log is saved, while this member was applying that one's entries.
+    told_saved: u64,
     /// Of the last term in which this member led.
     farewell: Option<Farewell>,
     headroom: Headroom,
@@ -46,6 +50,8 @@ pub struct Replica<E> {
     /// Whether the commit worker has a job, and for how many ticks the other has had its own.
     is_writing: bool,
     tending_ticks: Option<u32>,
+    /// That of the first leader that this process has known.
+    pub first_recovery_epoch: Option<u32>,
     /// What the process has found of the disk, outside those jobs.
     pub fitness: Fitness,
     /// They go ahead of the machine's.
@@ -64,6 +70,7 @@ struct SoftState {
     term: u64,
     saved_position: u64,
     lacks_headroom: bool,
+    is_receiver_silent: bool,
     farewell: Option<Farewell>,
     anchored: Option<GroupReach>,
 }
@@ -88,6 +95,9 @@ impl<E: Machine> Replica<E> {
     ) -> Result<(Replica<E>, Store), OpenError> {
         let mut rng = ChaCha20Rng::from_seed(seed);
         let was_drained = disk.list_unsealed()?.iter().any(|name| name == DRAINED);
+        if roster.seat_of(&identity.key.public().signing) > Some(0) {
+            anchor.iter().try_for_each(|anchor| retire_if_left_over(&*disk, &**anchor))?;
+        }
         let (store, recovered, backfiller) =
             Store::open_member(E::END, disk, anchor, &settings, rng.random(), |lone| {
                 encode(&Notes::of(lone, &roster))
@@ -99,6 +109,7 @@ impl<E: Machine> Replica<E> {
             role: Some(Role::Follower(backfiller.into())),
             applied: Applied::default(),
             compacted: 0,
+            told_saved: 0,
             farewell: None,
             headroom: Headroom::new(E::END, &settings),
             anchored: store.anchored_reach(),
@@ -106,6 +117,7 @@ impl<E: Machine> Replica<E> {
             was_drained,
             is_writing: false,
             tending_ticks: None,
+            first_recovery_epoch: None,
             fitness: Fitness::Fit,
             calls: VecDeque::new(),
             now,
@@ -162,6 +174,9 @@ impl<E: Machine> Replica<E> {
     /// Ends every input.
     pub fn settle(&mut self, now: Instant) {
         self.now = now;
+        if self.first_recovery_epoch.is_none() && self.member.leader().is_some() {
+            self.first_recovery_epoch = Some(Rank { term: self.member.report().term, index: 0 }.recovery_epoch());
+        }
         while let Some(event) = self.member.poll_event() {
             self.handle_event(event);
         }
@@ -169,6 +184,7 @@ impl<E: Machine> Replica<E> {
             reign.settle(now, &mut self.member, &self.applied);
         }
         self.inherit_receipt();
+        self.hear_saved();
         self.applied.save_through(self.saved_position());
         backfiller_of(&mut self.role).exchange_with_peers(now, &mut self.member);
     }
@@ -177,6 +193,7 @@ impl<E: Machine> Replica<E> {
         match event {
             Event::Restore(snapshot) => {
                 (self.applied, self.compacted) = (Applied::restore(&snapshot), snapshot.point.index);
+                self.told_saved = 0;
                 self.member.set_stream(self.applied.saved().map(|saved| saved.stream.0));
                 backfiller_of(&mut self.role).note_adopted(snapshot.point.position, None);
                 self.take_notes();
@@ -260,14 +277,19 @@ impl<E: Machine> Replica<E> {
         backfiller_of(&mut self.role).note_refusals_committed(self.applied.notes.refusals.clone());
     }
 
-    /// A follower has it from the leader whose log it applies. It goes no further than its own disk, so that it can
-    /// store a snapshot while that is full.
-    fn saved_position(&self) -> u64 {
+    /// It lasts beyond that leader's term, since a full disk may need a snapshot before it takes the next one's entries.
+    fn hear_saved(&mut self) {
         let told = || {
             let SoftState { term, saved_position, .. } = decode(self.member.soft_state(self.member.leader()?)).ok()?;
-            (term == self.applied.point().term).then_some(saved_position.min(self.member.stored()?.position))
+            (term == self.applied.point().term).then_some(saved_position.min(self.applied.point().position))
         };
-        self.reign().map(|reign| reign.machine.saved_position()).or_else(told).unwrap_or(0)
+        self.told_saved = told().unwrap_or(0).max(self.told_saved);
+    }
+
+    /// A follower's goes no further than its own disk, so that it can store a snapshot while that is full.
+    fn saved_position(&self) -> u64 {
+        let stored = || self.member.stored().map_or(0, |point| point.position);
+        self.reign().map_or_else(|| self.told_saved.min(stored()), |reign| reign.machine.saved_position())
     }
 
     /// A term has one leader. So if the terms follow on, nobody has had a higher receipt in between.
@@ -288,6 +310,7 @@ impl<E: Machine> Replica<E> {
         let state = SoftState {
             term,
             saved_position,
+            is_receiver_silent: self.backfiller().is_receiver_silent,
             lacks_headroom: self.headroom.is_lacking,
             farewell: self.farewell.clone(),
             anchored: self.anchored,
@@ -313,7 +336,16 @@ impl<E: Machine> Replica<E> {
         self.member.set_fitness(of_upkeep.min(self.fitness));
     }
 
+    /// A follower's ages count once it leads.
+    fn follow_silence(&mut self) {
+        if let Some(Role::Follower(backfiller)) = &mut self.role {
+            let leaders = self.member.leader().and_then(|it| decode::<SoftState>(self.member.soft_state(it)).ok());
+            backfiller.is_receiver_silent = E::END == NodeId::SENDER && leaders.is_none_or(|it| it.is_receiver_silent);
+        }
+    }
+
     fn tick(&mut self, now: Instant) {
+        self.follow_silence();
         self.review_fitness();
         self.review_headroom(now);
         self.renew_soft_state();
@@ -390,6 +422,7 @@ impl<E: Machine> Endpoint for Replica<E> {
         let is_write = matches!(&done.0, Outcome::Group(done) if done.worker() == scree_group::Worker::Commit);
         if is_write {
             self.is_writing = false;
+            backfiller_of(&mut self.role).note_write_done();
         } else {
             self.tending_ticks = None;
         }
@@ -419,14 +452,21 @@ impl<E: Machine> Endpoint for Replica<E> {
     }
 
     fn poll_job(&mut self, now: Instant, worker: Worker) -> Option<Job> {
-        let of_group = |member: &mut Member, worker| member.poll_job(worker).map(|job| Job(Task::Group(job)));
         match worker {
             Worker::Commit if !self.is_writing => {
                 self.propose();
-                of_group(&mut self.member, scree_group::Worker::Commit).inspect(|_| self.is_writing = true)
+                let job = self.member.poll_job(scree_group::Worker::Commit)?;
+                if job.cuts() {
+                    backfiller_of(&mut self.role).note_cutting();
+                }
+                self.is_writing = true;
+                Some(Job(Task::Group(job)))
             }
             Worker::Background if self.tending_ticks.is_none() => {
-                let job = of_group(&mut self.member, scree_group::Worker::Background)
+                let job = self
+                    .member
+                    .poll_job(scree_group::Worker::Background)
+                    .map(|job| Job(Task::Group(job)))
                     .or_else(|| Some(Job(Task::Encode(self.poll_state(now)?.into()))))
                     .or_else(|| self.poll_chore(now));
                 job.inspect(|_| self.tending_ticks = Some(0))
@@ -454,6 +494,10 @@ impl<E: Machine> Endpoint for Replica<E> {
     fn reload(&mut self, charter: &Verified<Charter>, key: SecretKey) {
         self.reign_mut().into_iter().for_each(|reign| reign.machine.reload(charter, key.clone()));
         self.identity.reload(charter, key);
+    }
+
+    fn set_far_silence(&mut self, silence: Duration) {
+        self.reign_mut().into_iter().for_each(|reign| reign.machine.set_far_silence(silence));
     }
 
     fn report(&self) -> Report {
