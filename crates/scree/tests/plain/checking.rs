@@ -19,6 +19,13 @@ fn every_address_must_be_free_and_differ_from_the_others() {
 }
 
 #[test]
+fn the_anchor_must_not_lie_in_the_data_folder() {
+    let mesh = Mesh::init();
+    mesh.configure("sender", |config| config.endpoint.as_mut().unwrap().anchor = Some("data/anchor".into()));
+    mesh.fail(CHECK, "", "must outlast");
+}
+
+#[test]
 fn a_relays_port_may_be_held_by_that_relay_alone() {
     let (mut mesh, other) = (Mesh::init(), TcpListener::bind("127.0.0.1:0").unwrap());
     mesh.start("r0");
