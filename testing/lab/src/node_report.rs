@@ -12,6 +12,8 @@ pub struct NodeReport {
     pub payload_bytes_out: u64,
     /// What the emulation added. With `bytes_out`, it is all that the kernel was given.
     pub stamp_bytes_out: u64,
+    /// Lost, held back or altered on purpose. The sender's suspicions are judged by this.
+    pub packets_harmed: u64,
 }
 
 impl NodeReport {
@@ -20,5 +22,6 @@ impl NodeReport {
         self.bytes_out += earlier.bytes_out;
         self.payload_bytes_out += earlier.payload_bytes_out;
         self.stamp_bytes_out += earlier.stamp_bytes_out;
+        self.packets_harmed += earlier.packets_harmed;
     }
 }

@@ -8,13 +8,15 @@ use scree_base::{Charter, Instant, SecretKey, Verified};
 use scree_mesh::{Input, Machine, Output};
 use scree_net::Identity;
 
-use crate::board::Board;
+use crate::board::{Board, Gauge};
 use crate::squat::Squat;
 
 pub struct Puppet {
     relay: Corruptible,
     board: Arc<Board>,
     orders_seen: u64,
+    /// Of the packets that it has harmed, those that are on the board.
+    harm_posted: u64,
     gang: Gang,
     /// Holds the other relays' folders, in which a squatter finds their charters.
     mesh_dir: PathBuf,
@@ -24,7 +26,7 @@ pub struct Puppet {
 impl Puppet {
     pub fn new(identity: &Identity, mesh_dir: PathBuf, board: Arc<Board>, gang: Gang) -> Puppet {
         let relay = Corruptible::new(identity.charter.clone(), identity.key.clone(), rand::random(), gang.clone());
-        Puppet { relay, board, orders_seen: 0, gang, mesh_dir, squat: None }
+        Puppet { relay, board, orders_seen: 0, harm_posted: 0, gang, mesh_dir, squat: None }
     }
 
     pub fn reload(&mut self, now: Instant, charter: Verified<Charter>, key: SecretKey) {
@@ -55,7 +57,11 @@ impl Machine for Puppet {
     }
 
     fn poll_output(&mut self, now: Instant) -> Option<Output> {
-        self.current(now).poll_output(now)
+        let (output, harmed) = (self.current(now).poll_output(now), self.relay.packets_harmed());
+        if harmed > self.harm_posted {
+            self.board.add(Gauge::PacketsHarmed, harmed - std::mem::replace(&mut self.harm_posted, harmed));
+        }
+        output
     }
 
     fn poll_timeout(&self) -> Option<Instant> {

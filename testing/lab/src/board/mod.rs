@@ -39,6 +39,8 @@ pub enum Gauge {
     Isolated,
     /// The least that a sync is to take.
     SyncMs,
+    /// Lost, held back or altered on purpose.
+    PacketsHarmed,
 }
 
 impl Board {

@@ -57,6 +57,7 @@ impl Boards {
             bytes_out: board.get(Gauge::BytesOut),
             payload_bytes_out: board.get(Gauge::PayloadBytesOut),
             stamp_bytes_out: board.get(Gauge::StampBytesOut),
+            packets_harmed: board.get(Gauge::PacketsHarmed),
         };
         self.0.iter().map(|(node, board)| (*node, report(board))).collect()
     }
