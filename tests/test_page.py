@@ -1,12 +1,13 @@
 """The live page, in a real browser."""
 
+import json
 import os
 import re
 import shutil
 
 import pytest
 import scree
-from conftest import PATIENCE_S, eventually, run_scree
+from conftest import PATIENCE_S, eventually, fetch, run_scree
 from playwright.sync_api import expect, sync_playwright
 
 expect.set_options(timeout=1000 * PATIENCE_S)
@@ -55,6 +56,24 @@ def test_each_end_shows_how_far_the_readers_are_behind(plant, page, end, name):
     page.goto(f"http://{getattr(plant, f'{end}_admin')}")
     expect(page.locator("#readers li")).to_contain_text(f"{name}1 message behind")
     expect(page.locator("#rate path.main")).to_have_attribute("d", re.compile("L"))
+
+
+def test_every_view_tells_a_suspected_dropper_from_its_honest_neighbour(make_mesh, page):
+    mesh = make_mesh([["sender", "r0", "r1", "receiver"]])
+    mesh.inject("corrupt", relays=["r0"], **{"as": {"kind": "alibi", "one_in": 50}})
+    mesh.keep_sending()
+    assert eventually(lambda: mesh.get("/status")["routing"]["suspected"]) == ["r0"]
+    dropper, neighbour = mesh.get("/relays")["relays"]
+    nodes = json.loads(fetch(f"{mesh.injector}/nodes"))
+    assert (dropper["standing"], dropper["suspected"], neighbour["suspected"]) == ("avoided", True, False)
+    assert dropper["drops"] > 1 and nodes["r0"]["packets_harmed"] > 1 and nodes["r1"]["packets_harmed"] == 0
+    assert re.search("suspects +r0, of dropping packets", run_scree("status", "--at", mesh.sender_admin).stdout)
+    assert "\nscree_suspected_relays 1\n" in fetch(f"{mesh.sender_admin}/metrics")
+    page.goto(mesh.sender_admin)
+    expect(page.locator("#map .mark.suspected")).to_have_count(1)
+    page.locator('#map a[href="#r0"]').click()
+    expect(page.locator("#relay h3")).to_contain_text("suspected")
+    expect(page.locator("#relay")).to_contain_text("It is suspected of dropping packets")
 
 
 def test_a_convicted_relay_shows_its_counts_its_offence_and_evidence_that_verifies(mesh, page, folder):

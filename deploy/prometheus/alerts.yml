@@ -109,6 +109,13 @@ groups:
         annotations:
           summary: "Relays have signed what no honest one would. The sender's page has the evidence."
 
+      - alert: ScreeRelaysSuspected
+        expr: scree_suspected_relays > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Relays are suspected of dropping packets. `scree status` names them."
+
       - alert: ScreeDiskFilling
         expr: predict_linear(scree_disk_free_bytes[30m], 6 * 3600) < 0
         for: 10m

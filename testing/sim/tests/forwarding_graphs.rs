@@ -282,9 +282,7 @@ fn a_dropper_that_loses_its_share_in_runs_is_named_in_a_siege() {
     assert!(named_s > 45, "named for {named_s} s of 180");
 }
 
-/// Known issue. It is named on most seeds, but on some too late.
 #[test]
-#[should_panic(expected = "it hides")]
 fn a_dropper_that_picks_packets_for_idle_links_is_named_in_a_siege() {
     (1..9).into_par_iter().for_each(|seed| assert_named_in_a_siege(Attack::Prowl { one_in: 2000 }, seed));
 }
@@ -328,12 +326,5 @@ fn assert_stands_out_in_the_whole_attack(seed: u64) {
 
 #[test]
 fn a_dropper_of_one_in_2000_is_named_inside_the_whole_attack() {
-    (1..3).into_par_iter().for_each(assert_stands_out_in_the_whole_attack);
-}
-
-/// Known issue: an honest relay that passes on false pleas is shown as avoided first.
-#[test]
-#[should_panic(expected = "it does not stand out on seed 3")]
-fn no_honest_relay_is_named_before_that_dropper() {
-    assert_stands_out_in_the_whole_attack(3);
+    (1..4).into_par_iter().for_each(assert_stands_out_in_the_whole_attack);
 }

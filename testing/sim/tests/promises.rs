@@ -80,9 +80,7 @@ fn a_lone_honest_path_is_found_in_every_layout() {
     });
 }
 
-/// Known issue.
 #[test]
-#[should_panic(expected = "the wait has grown")]
 fn a_sweep_through_all_relays_leaves_the_mesh_as_it_was() {
     let recipe = Recipe::new(1, Layout::Layered, 40, light_load(20.0));
     let attacks = [Attack::Drop { one_in: 2 }, Attack::Sinkhole, Attack::Ghost];

@@ -150,10 +150,10 @@ fn reason(survey: &RelaySurvey) -> &'static str {
         Standing::Trusted => "It delivered what it was last given, and no recent loss points to it.",
         Standing::Untried if survey.counts.delivered == 0 => "It has not delivered a packet since the sender started.",
         Standing::Untried => "It has delivered packets, but too long ago or too few to be trusted.",
-        Standing::Avoided if survey.counts.lost > 0 => {
-            "It was handed packets of which no more was heard. That proves nothing, and fades by itself."
+        Standing::Avoided if survey.suspected => {
+            "It is suspected of dropping packets: neither outages nor its neighbours explain them. That is no proof."
         }
-        Standing::Avoided => "Packets were lost or held up next to it. That proves nothing, and fades by itself.",
+        Standing::Avoided => "Packets were lost or held up at it or next to it. It is not suspected, and this fades.",
         Standing::Excluded => "Its key signed what no honest relay would. It is tried only if the stream needs it.",
         Standing::OnParole => "It is excluded, but the stream needs it and it delivers.",
     }

@@ -147,6 +147,8 @@ impl Families {
             "standing",
             relays.map(|(name, count)| (name, count as f64)),
         );
+        let suspected = routing.suspected.len() as f64;
+        self.one("suspected_relays", "Those that repeated drops point to. To be avoided takes far less.", suspected);
     }
 
     fn add_traffic(&mut self, traffic: Traffic) {

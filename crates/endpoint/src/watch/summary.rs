@@ -69,6 +69,9 @@ pub struct Routing {
     pub avoided: usize,
     pub excluded: usize,
     pub on_parole: usize,
+    /// Of dropping packets. Each is also among the avoided, the excluded or those on parole.
+    #[serde(default)]
+    pub suspected: Vec<NodeId>,
 }
 
 impl Summary {
@@ -93,6 +96,7 @@ impl From<&Survey> for Routing {
             avoided: count(Standing::Avoided),
             excluded: count(Standing::Excluded),
             on_parole: count(Standing::OnParole),
+            suspected: survey.relays.iter().filter(|it| it.suspected).map(|it| it.relay).collect(),
         }
     }
 }

@@ -143,6 +143,7 @@ impl MeshEndpoint {
                 self.handle_ack(now, (packet, serial, waited), ack)
             }
             Outcome::Timeout { rtt, custody } => {
+                let is_taken = !custody.is_empty();
                 let reporter = hops.iter().rev().nth(1).map_or(self.ends()[0], |hop| hop.downstream);
                 let link = hops
                     .last()
@@ -151,7 +152,7 @@ impl MeshEndpoint {
                     let conviction = auditor.handle_loss(now, &self.slide.charter, [link.from, link.to], custody);
                     self.announce(now, conviction);
                 }
-                Some(Verdict::Timeout { rtt: rtt.map_or(f64::INFINITY, ms) })
+                Some(Verdict::Timeout { rtt: rtt.map_or(f64::INFINITY, ms), is_taken })
             }
             Outcome::Stalled { is_stuck } => Some(Verdict::Stalled { is_stuck }),
             Outcome::Record(record) => {
@@ -179,7 +180,8 @@ impl MeshEndpoint {
         let delivered = Verdict::Delivered { held: ms(ack.held) };
         if self.is_twin(incarnation, sent_at) {
             self.handle_status(now, incarnation, ack.status);
-            return Some(if self.outbox.is_empty() { delivered } else { Verdict::Timeout { rtt: f64::INFINITY } });
+            let lost = Verdict::Timeout { rtt: f64::INFINITY, is_taken: false };
+            return Some(if self.outbox.is_empty() { delivered } else { lost });
         }
         self.presence.handle_answer(now, sent_at, ack.stamp);
         self.narrowing.handle_answer(now, sent_at);

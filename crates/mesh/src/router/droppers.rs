@@ -1,21 +1,15 @@
 //! Finds relays that lose a packet now and then, among links that flap and neighbours that lose far more.
 //!
 //! An outage loses a packet for good only if it lasts until the connection is given up. So what is lost on a link that
-//! kept delivering was *dropped* by one of its ends, whatever they plead. Which end shows in their other links.
-//! A plea that is shown to be false counts likewise, against the relays that can have caused it.
+//! kept working was *dropped* by one of its ends, whatever they plead. This keeps the counts, and `charges` weighs them.
 
-use std::array::from_fn;
 use std::collections::BTreeMap;
 
 use scree_base::NodeId;
 
+use super::charges::{Charge, Ground, weigh};
 use super::graph::{Edge, GOAL, Graph, Renumbering, Vertex};
 use super::tuning::*;
-
-/// For each of [`DROP_RATES`], the logarithm of how likely a relay is to have it, less a constant.
-type Belief = [f64; DROP_RATES.len()];
-/// The same as chances, which add up to 1.
-type Chances = [f64; DROP_RATES.len()];
 
 #[derive(Debug, Default)]
 pub struct Droppers {
@@ -23,21 +17,27 @@ pub struct Droppers {
     links: Vec<Link>,
     /// By vertex.
     relays: Vec<Relay>,
-    /// By the relays that answer for them.
-    pleas: BTreeMap<Vec<NodeId>, FalsePleas>,
+    /// By the accused and its witnesses.
+    charges: BTreeMap<(Vec<NodeId>, Ground), Tally>,
     judged_at: f64,
+}
+
+/// A packet that no outage accounts for.
+pub struct Dropped {
+    pub sent_at: f64,
+    pub lost_at: f64,
+    /// Honest relays may be losing several at a time.
+    pub is_burst_excused: bool,
 }
 
 #[derive(Clone, Debug, Default)]
 struct Link {
-    /// The first and the latest of the acknowledgements that have come over it without a long silence.
+    /// The first and the latest of the reports that have come over it without a long silence.
     steady_since: f64,
-    delivered_at: f64,
+    heard_at: f64,
     /// When a hint last said that it was down.
     stalled_at: f64,
-    /// Lately, and when the last was reported.
-    drops: f64,
-    dropped_at: f64,
+    tally: Tally,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -45,16 +45,20 @@ struct Relay {
     /// Packets of data: lately, and since the last judgement.
     delivered: f64,
     unjudged: f64,
-    /// That it drops any.
-    chance: f64,
-    is_suspect: bool,
+    /// Of the charges against it.
+    drops: f64,
+    /// By how much sooner than a rare dropper's its record fades.
+    haste: f64,
+    is_possible: bool,
+    is_shunned: bool,
+    is_suspected: bool,
 }
 
-/// Drops that one of several relays has covered with a false story.
-#[derive(Debug, Default)]
-struct FalsePleas {
-    /// Lately, and when the last was reported.
+/// Recent drops, and when the last was reported.
+#[derive(Clone, Debug, Default)]
+struct Tally {
     drops: f64,
+    occasions: f64,
     dropped_at: f64,
 }
 
@@ -72,34 +76,50 @@ impl Droppers {
         }
     }
 
-    pub fn is_suspect(&self, vertex: Vertex) -> bool {
-        self.relays[vertex].is_suspect
+    /// Whether the operator is told that it drops packets. Routes leave a relay on less.
+    pub fn is_suspected(&self, vertex: Vertex) -> bool {
+        self.relays[vertex].is_suspected
+    }
+
+    /// The recent ones of which it is accused.
+    pub fn drops(&self, vertex: Vertex) -> f64 {
+        self.relays[vertex].drops
+    }
+
+    pub fn is_relay_shunned(&self, vertex: Vertex) -> bool {
+        self.relays[vertex].is_shunned
     }
 
     /// Whether recent drops may well be its own, if only because nothing tells it from its neighbour.
     pub fn is_possible(&self, vertex: Vertex) -> bool {
-        self.relays[vertex].chance > SHOWN_CHANCE
+        self.relays[vertex].is_possible
     }
 
-    /// Whether it leads to a suspect, or has had so many drops that it does not matter whose they were.
+    /// Whether it leads to a likely dropper, or has had so many drops that it does not matter whose they were.
     pub fn is_shunned(&self, graph: &Graph, edge: Edge) -> bool {
-        self.is_suspect(graph.head[edge]) || self.links[edge].drops > SHUNNED_DROPS
+        self.is_relay_shunned(graph.head[edge]) || self.links[edge].tally.drops > SHUNNED_DROPS
     }
 
     pub fn start_afresh(&mut self, graph: &Graph, vertex: Vertex) {
         self.relays[vertex] = Relay::default();
-        self.pleas.retain(|relays, _| !relays.contains(&graph.names[vertex]));
-        graph.next_hops[vertex].iter().flat_map(|&edge| [edge, edge ^ 1]).for_each(|edge| self.links[edge].drops = 0.0);
+        self.charges.retain(|(relays, _), _| !relays.contains(&graph.names[vertex]));
+        for edge in graph.next_hops[vertex].iter().flat_map(|&edge| [edge, edge ^ 1]) {
+            self.links[edge].tally = Tally::default();
+        }
+    }
+
+    /// A report of any kind has come back over these links.
+    pub fn handle_heard(&mut self, now: f64, path: &[Edge]) {
+        for &edge in path {
+            let link = &mut self.links[edge];
+            link.steady_since = if now - link.heard_at < OUTAGE_MIN { link.steady_since } else { now };
+            link.heard_at = now;
+        }
     }
 
     /// Only data clears a relay, which could spare whatever is small.
-    pub fn handle_delivered(&mut self, now: f64, graph: &Graph, path: &[Edge], is_data: bool) {
-        for &edge in path {
-            let link = &mut self.links[edge];
-            link.steady_since = if now - link.delivered_at < OUTAGE_MIN { link.steady_since } else { now };
-            link.delivered_at = now;
-            self.relays[graph.head[edge]].unjudged += f64::from(is_data);
-        }
+    pub fn handle_delivered_data(&mut self, graph: &Graph, path: &[Edge]) {
+        path.iter().for_each(|&edge| self.relays[graph.head[edge]].unjudged += 1.0);
     }
 
     /// A hint says that the link is down.
@@ -111,32 +131,30 @@ impl Droppers {
         self.links[edge].stalled_at > at
     }
 
-    /// Whether acknowledgements came over it before `from` and after `until`, with no time for an outage between any two.
+    /// Whether reports came over it before `from` and after `until`, with no time for an outage between any two.
     pub fn has_worked(&self, edge: Edge, [from, until]: [f64; 2]) -> bool {
-        self.links[edge].steady_since < from && self.links[edge].delivered_at > until
+        self.links[edge].steady_since < from && self.links[edge].heard_at > until
     }
 
-    /// A dropper can save up its share, so a burst counts for as many as either end can have saved, unless it is excused.
-    pub fn handle_drop(&mut self, graph: &Graph, edge: Edge, [sent_at, lost_at]: [f64; 2], is_burst_excused: bool) {
+    /// Counts against the link, whichever end has dropped it.
+    pub fn handle_drop(&mut self, graph: &Graph, edge: Edge, dropped: &Dropped) {
         let saved = self.saved([graph.tail(edge), graph.head[edge]].into_iter().filter(|&end| end > GOAL));
-        let link = &mut self.links[edge];
-        let is_repeat = sent_at <= link.dropped_at && (is_burst_excused || link.drops + 1.0 > saved);
-        if !is_repeat {
-            (link.drops, link.dropped_at) = (link.drops + 1.0, lost_at);
-        }
+        self.links[edge].tally.add(dropped, saved);
     }
 
-    /// One of these nodes has dropped a packet, or has made it seem so. A burst counts as it does on a link.
-    pub fn handle_false_plea(&mut self, graph: &Graph, mut nodes: Vec<NodeId>, [sent_at, lost_at]: [f64; 2]) {
+    /// The first relay among these nodes has dropped it, unless another has made it seem so.
+    pub fn accuse(&mut self, graph: &Graph, mut nodes: Vec<NodeId>, ground: Ground, dropped: &Dropped) {
         nodes.retain(|node| node.is_relay());
-        let saved = self.saved(vertices(graph, &nodes));
-        let pleas = self.pleas.entry(nodes).or_default();
-        if sent_at > pleas.dropped_at || pleas.drops + 1.0 <= saved {
-            (pleas.drops, pleas.dropped_at) = (pleas.drops + 1.0, lost_at);
-        }
-        if self.pleas.len() > PLEAS_MAX {
-            let oldest = self.pleas.values().map(|it| it.dropped_at).fold(f64::MAX, f64::min);
-            self.pleas.retain(|_, it| it.dropped_at > oldest);
+        let Some(accused) = nodes.first().and_then(|&node| graph.vertex(node)) else { return };
+        let (saved, relay) = (self.saved(vertices(graph, &nodes)), &mut self.relays[accused]);
+        relay.drops += f64::from(self.charges.entry((nodes, ground)).or_default().add(dropped, saved));
+        // One that drops much is soon found out again, so it is given its next chance as much sooner.
+        let rate = (relay.drops - SHUNNED_DROPS - 1.0) / (relay.delivered + relay.unjudged + 1.0);
+        relay.haste = (rate / SAVED_SHARE / 2.0 - 1.0).clamp(0.0, DROP_MEMORY / SHORT_MEMORY);
+        if self.charges.len() > CHARGES_MAX {
+            let rank = |relays: &[NodeId], tally: &Tally| (relays.len().min(3), !tally.dropped_at.to_bits());
+            let weakest = self.charges.iter().max_by_key(|((relays, _), tally)| rank(relays, tally));
+            weakest.map(|(key, _)| key.clone()).and_then(|key| self.charges.remove(&key));
         }
     }
 
@@ -148,87 +166,61 @@ impl Droppers {
     /// What is known of a relay gives way to its newer packets. By time alone it fades slowly, or a relay would be
     /// cleared just for having been routed round.
     fn fade(&mut self, elapsed: f64, graph: &Graph) {
-        let kept = |relay: &Relay| (-elapsed / DROP_MEMORY - relay.unjudged / DROP_MEMORY_PACKETS).exp();
-        for (edge, link) in self.links.iter_mut().enumerate().filter(|(_, link)| link.drops > 0.0) {
-            let [upstream, downstream] = [graph.tail(edge), graph.head[edge]].map(|end| kept(&self.relays[end]));
-            let kept = if graph.tail(edge) <= GOAL { downstream } else { upstream.max(downstream) };
-            link.drops = if link.drops < DROPS_MIN { 0.0 } else { link.drops * kept };
+        let kept = |it: &Relay| (-elapsed * (1.0 + it.haste) / DROP_MEMORY - it.unjudged / DROP_MEMORY_PACKETS).exp();
+        let kept: Vec<f64> = self.relays.iter().map(kept).collect();
+        for (edge, link) in self.links.iter_mut().enumerate().filter(|(_, link)| link.tally.drops > 0.0) {
+            let ends = [graph.tail(edge), graph.head[edge]].into_iter().filter(|&end| end > GOAL);
+            let end = ends.max_by_key(|&end| (self.relays[end].haste.to_bits(), kept[end].to_bits()));
+            link.tally.fade(end.map_or(0.0, |end| kept[end]));
         }
-        self.pleas.retain(|relays, pleas| {
-            pleas.drops *= vertices(graph, relays).map(|vertex| kept(&self.relays[vertex])).fold(0.0, f64::max);
+        self.charges.retain(|(relays, _), tally| {
+            tally.fade(graph.vertex(relays[0]).map_or(0.0, |accused| kept[accused]));
             // Those that are left in the working set do not answer for one that has gone.
-            pleas.drops >= DROPS_MIN && vertices(graph, relays).count() == relays.len()
+            tally.drops > 0.0 && vertices(graph, relays).count() == relays.len()
         });
-        for relay in &mut self.relays {
-            (relay.delivered, relay.unjudged) = ((relay.delivered + relay.unjudged) * kept(relay), 0.0);
+        for (relay, kept) in self.relays.iter_mut().zip(kept) {
+            (relay.delivered, relay.unjudged) = ((relay.delivered + relay.unjudged) * kept, 0.0);
         }
     }
 
-    /// Belief propagation: each charge tells each relay that answers for it what the others leave unexplained. So a
-    /// relay is cleared of an old drop as soon as its neighbour is seen to drop elsewhere too.
     fn judge(&mut self, graph: &Graph) {
-        let links = self.links.iter().enumerate().filter(|(_, link)| link.drops > 0.0);
-        let links = links.map(|(edge, link)| (vec![graph.tail(edge), graph.head[edge]], link.drops, ACCIDENT_RATE));
-        let pleas = self
-            .pleas
-            .iter()
-            .map(|(relays, pleas)| (vertices(graph, relays).collect(), pleas.drops, PLEA_ACCIDENT_RATE));
-        let charges: Vec<(Vec<Vertex>, f64, f64)> = links.chain(pleas).collect();
-        let mut beliefs: Vec<Belief> = (0..self.relays.len()).map(|vertex| self.prior(vertex)).collect();
-        let mut told: Vec<_> = charges.iter().map(|(accused, ..)| vec![Belief::default(); accused.len()]).collect();
-        for _ in 0..JUDGE_ROUNDS {
-            for ((accused, drops, accident_rate), told) in charges.iter().zip(&mut told) {
-                for (&vertex, told) in accused.iter().zip(&*told) {
-                    beliefs[vertex] = from_fn(|rate| beliefs[vertex][rate] - told[rate]);
-                }
-                let others = highest_of_others(accused.iter().map(|&vertex| chances(beliefs[vertex])).collect());
-                for ((&vertex, told), others) in accused.iter().zip(told).zip(others) {
-                    *told = unexplained(*drops, *accident_rate, others);
-                    beliefs[vertex] = from_fn(|rate| beliefs[vertex][rate] + told[rate]);
-                }
-            }
-        }
-        for (relay, belief) in self.relays.iter_mut().zip(beliefs) {
-            relay.chance = 1.0 - chances(belief)[0];
-            relay.is_suspect = relay.chance > if relay.is_suspect { POSSIBLE_CHANCE } else { SUSPECT_CHANCE };
+        let mut sums = vec![0.0; self.relays.len()];
+        let charges = self.charges.iter().map(|((nodes, ground), &Tally { drops, occasions, .. })| {
+            let relays: Vec<_> = vertices(graph, nodes).collect();
+            sums[relays[0]] += drops;
+            Charge { relays, ground: *ground, drops, occasions }
+        });
+        let guilts = weigh(&Vec::from_iter(charges), &Vec::from_iter(self.relays.iter().map(|it| it.delivered)));
+        for ((relay, guilt), drops) in self.relays.iter_mut().zip(guilts).zip(sums).skip(GOAL + 1) {
+            let is_possible = guilt.chance > POSSIBLE_CHANCE;
+            let is_evident = guilt.chance > SUSPECTED_CHANCE && guilt.lenient_chance > LENIENT_CHANCE;
+            relay.is_suspected = is_evident || relay.is_suspected && guilt.chance > SHUNNED_CHANCE;
+            relay.is_shunned = guilt.chance > SHUNNED_CHANCE || relay.is_shunned && is_possible;
+            (relay.is_possible, relay.drops) = (is_possible, drops);
         }
     }
+}
 
-    /// From its deliveries alone.
-    fn prior(&self, vertex: Vertex) -> Belief {
-        let chance = if vertex > GOAL { DROPPER_PRIOR } else { 0.0 };
-        DROP_RATES.map(|rate| if rate > 0.0 { chance.ln() - rate * self.relays[vertex].delivered } else { 0.0 })
+impl Tally {
+    /// A dropper can save up its share, so a burst counts for as many as it can have `saved`. Returns whether this one did.
+    fn add(&mut self, dropped: &Dropped, saved: f64) -> bool {
+        let is_occasion = dropped.sent_at > self.dropped_at;
+        let counts = is_occasion || !dropped.is_burst_excused && self.drops + 1.0 <= saved;
+        if counts {
+            (self.drops, self.dropped_at) = (self.drops + 1.0, dropped.lost_at);
+            self.occasions += f64::from(is_occasion);
+        }
+        counts
+    }
+
+    fn fade(&mut self, kept: f64) {
+        let kept = if self.drops * kept < DROPS_MIN { 0.0 } else { kept };
+        (self.drops, self.occasions) = (self.drops * kept, self.occasions * kept);
     }
 }
 
 fn vertices(graph: &Graph, nodes: &[NodeId]) -> impl Iterator<Item = Vertex> {
     nodes.iter().filter_map(|&node| graph.vertex(node))
-}
-
-/// For each of these relays, the chances of the highest rate among the rest.
-fn highest_of_others(relays: Vec<Chances>) -> Vec<Chances> {
-    let none: Chances = from_fn(|rate| f64::from(rate == 0));
-    let so_far = |highest: &mut Chances, next: &Chances| Some(std::mem::replace(highest, higher(*highest, *next)));
-    let after: Vec<Chances> = relays.iter().rev().scan(none, so_far).collect();
-    relays.iter().scan(none, so_far).zip(after.into_iter().rev()).map(|(before, after)| higher(before, after)).collect()
-}
-
-fn higher(one: Chances, other: Chances) -> Chances {
-    from_fn(|rate| one[rate] * other[..=rate].iter().sum::<f64>() + other[rate] * one[..rate].iter().sum::<f64>())
-}
-
-/// What so many drops say of one relay, given what is believed of the others.
-fn unexplained(drops: f64, accident_rate: f64, others: Chances) -> Belief {
-    DROP_RATES.map(|own| {
-        let odds = |rate: f64| (1.0 + (own + rate) / accident_rate).powf(drops.min(DROPS_MAX));
-        DROP_RATES.into_iter().zip(others).map(|(rate, chance)| chance * odds(rate)).sum::<f64>().ln()
-    })
-}
-
-fn chances(belief: Belief) -> Chances {
-    let most = belief.into_iter().fold(f64::MIN, f64::max);
-    let weights = belief.map(|log| (log - most).exp());
-    weights.map(|weight| weight / weights.iter().sum::<f64>())
 }
 
 #[cfg(test)]
@@ -258,7 +250,8 @@ mod tests {
         fn deliver(&mut self, spoke: u32, packets: u32) {
             for _ in 0..packets {
                 self.now += 1.0;
-                self.droppers.handle_delivered(self.now, &self.graph, &self.path(spoke), true);
+                self.droppers.handle_heard(self.now, &self.path(spoke));
+                self.droppers.handle_delivered_data(&self.graph, &self.path(spoke));
                 self.droppers.advance(self.now, &self.graph);
             }
         }
@@ -271,13 +264,22 @@ mod tests {
             self.deliver(spoke, 100);
             let (edge, lost_at) = (self.path(spoke)[place], sent_at + 50.0);
             if self.droppers.has_worked(edge, [sent_at, lost_at]) {
-                self.droppers.handle_drop(&self.graph, edge, [sent_at, lost_at], false);
+                self.accuse(self.graph.ends(edge).into(), 1);
             }
             self.deliver(spoke, 900);
         }
 
-        fn suspects(&self) -> Vec<u32> {
-            (0..4).filter(|&it| self.droppers.is_suspect(self.graph.vertex(NodeId::relay(it)).unwrap())).collect()
+        fn accuse(&mut self, parties: Vec<NodeId>, burst: usize) {
+            let dropped = Dropped { sent_at: self.now, lost_at: self.now + 50.0, is_burst_excused: false };
+            (0..burst).for_each(|_| self.droppers.accuse(&self.graph, parties.clone(), Ground::Firm, &dropped));
+        }
+
+        fn shunned(&self) -> Vec<u32> {
+            self.those(Droppers::is_relay_shunned)
+        }
+
+        fn those(&self, is: fn(&Droppers, Vertex) -> bool) -> Vec<u32> {
+            (0..4).filter(|&it| is(&self.droppers, self.graph.vertex(NodeId::relay(it)).unwrap())).collect()
         }
     }
 
@@ -286,7 +288,7 @@ mod tests {
         for (silence, suspects) in [(0.0, vec![0]), (OUTAGE_MIN, vec![])] {
             let mut fan = Fan::new();
             (1..4).for_each(|spoke| fan.lose(spoke, 1, silence));
-            assert_eq!(fan.suspects(), suspects);
+            assert_eq!(fan.shunned(), suspects);
         }
     }
 
@@ -296,26 +298,52 @@ mod tests {
         for place in [1, 2, 2] {
             (1..4).for_each(|spoke| fan.lose(spoke, place, 0.0));
         }
-        assert_eq!(fan.suspects(), [1, 2, 3]);
+        assert_eq!(fan.shunned(), [1, 2, 3]);
+    }
+
+    #[test]
+    fn one_burst_names_nobody_and_a_second_does() {
+        let mut fan = Fan::new();
+        fan.deliver(1, 3200);
+        for suspects in [vec![], vec![0]] {
+            fan.accuse(vec![NodeId::relay(0)], 20);
+            fan.deliver(1, 500);
+            assert_eq!((fan.shunned(), fan.those(Droppers::is_suspected)), (vec![0], suspects));
+        }
+    }
+
+    #[test]
+    fn a_relay_that_has_dropped_much_gets_its_next_chance_sooner() {
+        let shunned_a_minute_on = [60, 2000].map(|one_in| {
+            let mut fan = Fan::new();
+            for _ in 0..30 {
+                fan.accuse(vec![NodeId::relay(1)], 1);
+                fan.deliver(if one_in > 60 { 1 } else { 2 }, one_in);
+            }
+            assert_eq!(fan.shunned(), [1]);
+            fan.droppers.advance(fan.now + 60_000.0, &fan.graph);
+            fan.shunned()
+        });
+        assert_eq!(shunned_a_minute_on, [vec![], vec![1]]);
     }
 
     #[test]
     fn a_relay_that_swallows_the_hints_of_others_is_itself_suspected() {
         let mut fan = Fan::new();
         for spoke in (1..4).cycle().take(60) {
-            fan.droppers.handle_false_plea(&fan.graph, [0, spoke].map(NodeId::relay).into(), [fan.now, fan.now + 50.0]);
+            fan.accuse([spoke, 0].map(NodeId::relay).into(), 1);
             fan.deliver(spoke, 1000);
-            assert!(fan.suspects().iter().all(|&suspect| suspect == 0));
+            assert!(fan.shunned().iter().all(|&suspect| suspect == 0));
         }
-        assert_eq!(fan.suspects(), [0]);
+        assert_eq!(fan.shunned(), [0]);
     }
 
     #[test]
     fn a_suspicion_fades_without_any_traffic() {
         let mut fan = Fan::new();
         (0..60).for_each(|_| fan.lose(1, 2, 0.0));
-        assert_eq!(fan.suspects(), [1]);
+        assert_eq!(fan.shunned(), [1]);
         fan.droppers.advance(fan.now + 5.0 * DROP_MEMORY, &fan.graph);
-        assert!(fan.suspects().is_empty());
+        assert!(fan.shunned().is_empty());
     }
 }

@@ -1,34 +1,50 @@
 //! Tells a packet that was dropped from one that an outage took, and finds who answers for it.
 //!
 //! An honest upstream node keeps a packet until it is confirmed, offers it again when the link returns, and sends a
-//! hint as soon as the link is down. It leaves its planned next hop when a link on that way has stalled. A dropper's
-//! story breaks one of these.
+//! hint as soon as the link is down. It leaves its planned next hop when a link on that way has stalled. An honest
+//! downstream node signs for the packet and reports on it, however late. A dropper's story breaks one of these.
 
 use std::iter::successors;
 
 use itertools::Itertools;
 use scree_base::NodeId;
 
-use super::Router;
-use super::droppers::Droppers;
+use super::charges::Ground;
+use super::droppers::{Dropped, Droppers};
 use super::flights::{Fate, Missing, Plea, Purpose};
 use super::graph::{Edge, Graph};
 use super::map::Map;
 use super::tuning::*;
-use crate::wire::ForwardingGraph;
+use super::{Feedback, Router, Verdict};
+use crate::wire::{ForwardingGraph, Outcome, ms};
 
 impl Router {
-    /// The packet is said to be lost on the last edge of `path`. If `is_stranded`, that link was down before it crossed.
-    pub(super) fn await_missing(&mut self, serial: u64, path: &[Edge], is_stranded: bool) {
+    /// Whatever a report says, and however late, the links that it came over have worked.
+    pub(super) fn note_way_back(&mut self, serial: u64, Feedback { verdict, hops }: &Feedback) {
+        let Map { now, graph, droppers, .. } = &mut self.map;
+        let path = graph.follow(hops.iter().map(|hop| hop.downstream));
+        let Some((&last, before)) = path.split_last().filter(|_| path.len() == hops.len()) else { return };
+        droppers.handle_heard(*now, if matches!(verdict, Verdict::Delivered { .. }) { &path } else { before });
+        if matches!(verdict, Verdict::Stalled { .. }) {
+            droppers.handle_stalled(*now, last);
+            self.flights.by_serial.entry(serial).and_modify(|flight| flight.stalled = Some(graph.ends(last)));
+        }
+    }
+
+    /// The packet is said to be lost on the last edge of `path`, as [`Verdict::Timeout`] has it.
+    pub(super) fn await_missing(&mut self, serial: u64, path: &[Edge], rtt: f64, is_taken: bool) {
         let (Some(flight), map) = (self.flights.by_serial.get_mut(&serial), &self.map) else { return };
         let Some((forwarding_graph, (&last, before))) = flight.forwarding_graph.as_ref().zip(path.split_last()) else {
             return;
         };
         let ([upstream, downstream], since) = (map.graph.ends(last), flight.sent_at - flight.rtt);
         let Some(planned) = planned_next_hop(forwarding_graph, upstream) else { return };
+        // Each packet that waits for a link gets a hint of its own.
+        let is_hinted = flight.stalled.is_some();
         let unsupported = |place: usize, authors: Vec<NodeId>, links: Vec<(NodeId, NodeId)>| {
             let mut edges = links.iter().filter_map(|&(from, to)| map.graph.edge(from, to));
-            let is_supported = edges.any(|edge| map.droppers.has_stalled_since(edge, since));
+            let is_supported =
+                (is_hinted || place < before.len()) && edges.any(|edge| map.droppers.has_stalled_since(edge, since));
             let messengers = path[..place].iter().map(|&edge| map.graph.ends(edge)[0]);
             (!is_supported).then(|| Plea { links, authors, messengers: messengers.collect() })
         };
@@ -40,10 +56,13 @@ impl Router {
             unsupported(place, vec![upstream, planned], way.tuple_windows().collect())
         };
         flight.missing = Some(Box::new(Missing {
-            link: [upstream, planned],
-            is_detour: planned != downstream,
+            link: [upstream, downstream],
+            place: before.len(),
+            left: Some(planned).filter(|&planned| planned != downstream && upstream.is_relay()),
+            is_taken: is_taken && rtt.is_finite(),
+            is_down: rtt >= ms(Outcome::DOWN_SINCE_TAKEN),
             false_outage: unsupported(before.len(), vec![upstream], vec![(upstream, downstream)])
-                .filter(|_| is_stranded),
+                .filter(|_| rtt.is_infinite()),
             needless_detour: (1..before.len()).next_back().and_then(needless_detour),
             lost_at: map.now,
         }));
@@ -55,30 +74,44 @@ impl Router {
         let flight = self.flights.by_serial.get_mut(&serial);
         let Some(flight) = flight.filter(|it| it.fate == Some(Fate::Lost)) else { return };
         let Some(missing) = flight.missing.take_if(|it| it.lost_at + OUTAGE_MIN <= *now) else { return };
-        let Missing { link: [upstream, downstream], is_detour, false_outage, needless_detour, lost_at } = *missing;
-        let Some(edge) = graph.edge(upstream, downstream) else { return };
-        let (times, is_data) = ([flight.sent_at, lost_at], flight.purpose == Purpose::Data);
-        // Data that waited for its planned next hop would have crossed as soon as any later packet did.
-        let needed_from = if is_data && !is_detour { lost_at } else { flight.sent_at };
-        // Hints are the first to go when we swamp the relays. Otherwise the plea is false, even if a repair has
-        // brought the packet there by another way.
-        if let Some(outage) = false_outage.filter(|_| is_data && *is_at_ease) {
+        let Missing { link: [upstream, downstream], left, is_taken, is_down, lost_at, .. } = *missing;
+        let (sent_at, is_data) = (flight.sent_at, flight.purpose == Purpose::Data);
+        // The plea is false even if a repair has brought the packet there by another way.
+        if let Some(outage) = missing.false_outage.filter(|_| is_data) {
+            // Hints are the first to go when we swamp the relays.
+            let dropped = Dropped { sent_at, lost_at, is_burst_excused: !*is_at_ease };
             // Honest relays also turn off for a backlog, so a detour tells only if it leads straight to a false plea.
-            for plea in [outage].into_iter().chain(needless_detour) {
-                droppers.handle_false_plea(graph, plea.accused(graph, droppers, lost_at), times);
+            for plea in [outage].into_iter().chain(missing.needless_detour) {
+                droppers.accuse(graph, plea.parties(graph, droppers, lost_at), Ground::Firm, &dropped);
             }
-        } else if flight.arrived_at.is_none() && droppers.has_worked(edge, [needed_from, lost_at]) {
-            // Honest relays lose bursts too: when we swamp them, and where links flap on the detours that they try.
-            droppers.handle_drop(graph, edge, times, !*is_at_ease || is_detour && !reputation.is_calm());
+            return;
         }
+        let Some(edge) = graph.edge(upstream, downstream).filter(|_| flight.arrived_at.is_none()) else { return };
+        let has_worked = |edge: Edge, from: f64| droppers.has_worked(edge, [from, lost_at]);
+        let parties = if is_taken { vec![downstream, upstream] } else { vec![upstream, downstream] };
+        let (edge, parties, ground) = match left.and_then(|planned| graph.edge(upstream, planned)) {
+            _ if has_worked(edge, sent_at) && !is_down && !droppers.has_stalled_since(edge, sent_at) => {
+                (edge, parties, if is_taken { Ground::Firm } else { Ground::Unsigned })
+            }
+            // It may have chosen a link of which nothing is known.
+            Some(left) if has_worked(left, sent_at) => (left, graph.ends(left).into(), Ground::Doubtful),
+            // Data that waited for its planned next hop would have crossed as soon as any later packet did.
+            None if has_worked(edge, if is_data { lost_at } else { sent_at }) => (edge, parties, Ground::Doubtful),
+            _ => return,
+        };
+        // Honest relays lose bursts too: when we swamp them, and where links flap.
+        let is_burst_excused = !*is_at_ease || ground == Ground::Doubtful && !reputation.is_calm();
+        let dropped = Dropped { sent_at, lost_at, is_burst_excused };
+        droppers.handle_drop(graph, edge, &dropped);
+        droppers.accuse(graph, parties, ground, &dropped);
     }
 }
 
 impl Plea {
     /// If the links worked there was no hint to swallow, which clears the messengers.
-    fn accused(self, graph: &Graph, droppers: &Droppers, lost_at: f64) -> Vec<NodeId> {
+    fn parties(self, graph: &Graph, droppers: &Droppers, lost_at: f64) -> Vec<NodeId> {
         let has_worked = |&(from, to): &_| graph.edge(from, to).is_some_and(|it| droppers.has_worked(it, [lost_at; 2]));
-        if self.links.iter().all(has_worked) { self.authors } else { [self.messengers, self.authors].concat() }
+        if self.links.iter().all(has_worked) { self.authors } else { [self.authors, self.messengers].concat() }
     }
 }
 

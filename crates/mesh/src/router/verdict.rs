@@ -19,6 +19,8 @@ pub enum Verdict {
     /// On the last hop, whose round trip is said to be this. It is infinite if the link is down.
     Timeout {
         rtt: f64,
+        /// The downstream node is said to have signed for the packet.
+        is_taken: bool,
     },
     Stalled {
         is_stuck: bool,
@@ -27,5 +29,5 @@ pub enum Verdict {
 
 impl Verdict {
     /// For a report that is cut short, altered or no path. It counts against the link where it breaks.
-    pub const BROKEN: Verdict = Verdict::Timeout { rtt: 0.0 };
+    pub const BROKEN: Verdict = Verdict::Timeout { rtt: 0.0, is_taken: true };
 }

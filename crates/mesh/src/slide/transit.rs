@@ -8,6 +8,7 @@ use crate::Connection;
 use crate::account::Custody;
 use crate::limits::{
     ACK_BYTES_MAX, ACKS_PER_PACKET_MAX, FLOOD_HOPS_MAX, KEPT_REPORT_BYTES_MAX, RECORD_LINKS_MAX, STALLS_PER_PACKET_MAX,
+    TIMEOUTS_PER_PACKET_MAX,
 };
 use crate::link_tuning::FLOOD_INTERVAL;
 use crate::wire::ms;
@@ -38,6 +39,8 @@ pub struct Transit {
     /// Of a flood, first.
     acked_at: Option<Instant>,
     stalls: u8,
+    /// With the hops that the latest came with.
+    timeouts: (u8, usize),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -97,6 +100,7 @@ impl Transit {
             acks: 0,
             acked_at: None,
             stalls: 0,
+            timeouts: (0, 0),
         }
     }
 
@@ -119,9 +123,10 @@ impl Transit {
 
     /// Whether a report from that downstream node is to go back. If so, it counts as gone.
     ///
-    /// A timeout can only come first. Acknowledgements can follow, since a late one still counts and a further one has a
-    /// newer status. Further ones must come in time, or a downstream node could save them up and clog the way back. Of
-    /// a flood the origin wants those of each neighbour, and a relay only those of the fastest.
+    /// A timeout can follow one from nearer by, and so can the hints that belong to it: they clear a relay that was
+    /// merely late. Acknowledgements can follow, since a late one still counts and a further one has a newer status.
+    /// Further ones must come in time, or a downstream node could save them up and clog the way back. Of a flood the
+    /// origin wants those of each neighbour, and a relay only those of the fastest.
     pub fn admit(&mut self, now: Instant, downstream: NodeId, report: &Report) -> Result<bool, Misbehavior> {
         let is_new = match &report.outcome {
             _ if report.hops.len() >= self.hops_max => false,
@@ -146,8 +151,14 @@ impl Transit {
                 let fits = record.unverified().links.len() <= RECORD_LINKS_MAX;
                 is_asked_for && fits && spend(&mut self.acks, 1)
             }
-            Outcome::Timeout { custody, .. } => !self.is_reported && self.is_with(downstream) && custody.len() <= 2,
-            Outcome::Stalled { .. } => !self.is_reported && spend(&mut self.stalls, STALLS_PER_PACKET_MAX),
+            Outcome::Timeout { custody, .. } => {
+                let (count, hops) = self.timeouts;
+                let is_further = self.acks == 0 && report.hops.len() > hops && count < TIMEOUTS_PER_PACKET_MAX;
+                let is_new = (!self.is_reported || is_further) && self.is_with(downstream) && custody.len() <= 2;
+                self.timeouts = if is_new { (count + 1, report.hops.len()) } else { self.timeouts };
+                is_new
+            }
+            Outcome::Stalled { .. } => self.acks == 0 && spend(&mut self.stalls, STALLS_PER_PACKET_MAX),
         };
         Ok(is_new)
     }

@@ -13,6 +13,8 @@ use super::admin::{self, Admins, Answer, OtherVersion, Poll};
 
 /// Follows the three values of [`Health`].
 const UNKNOWN: u8 = 3;
+/// `--json` has them all.
+const SUSPECTS_SHOWN_MAX: usize = 12;
 
 #[derive(clap::Args)]
 #[command(
@@ -176,7 +178,12 @@ impl admin::Status {
         let (answering, silent) = (self.summary.fleet.answering, self.summary.fleet.silent);
         let fleet =
             (answering + silent > 0).then(|| ("fleet", format!("{answering} nodes answer, {silent} are silent")));
-        let rows = [("layer", routing.layer.to_string()), ("relays", relays), ("paths", paths)];
-        rows.into_iter().chain(fleet).chain(lanes).chain(none).collect()
+        let suspects = (!routing.suspected.is_empty()).then(|| {
+            let (shown, rest) = routing.suspected.split_at(routing.suspected.len().min(SUSPECTS_SHOWN_MAX));
+            let more = if rest.is_empty() { String::new() } else { format!(" and {} more", rest.len()) };
+            ("suspects", format!("{}{more}, of dropping packets", shown.iter().join(" ")))
+        });
+        let rows = [("layer", routing.layer.to_string()), ("relays", relays)].into_iter().chain(suspects);
+        rows.chain([("paths", paths)]).chain(fleet).chain(lanes).chain(none).collect()
     }
 }

@@ -6,7 +6,7 @@ use scree_base::{Instant, NodeId, Signed};
 use scree_mesh::account::{Offence, Proof, Record, Statement};
 use scree_mesh::limits::{
     ACK_BYTES_MAX, ACKS_PER_PACKET_MAX, ANSWERS_PER_S_MAX, CONTROL_BYTES_PER_S_MAX, FRAME_BYTES_MAX,
-    REPORT_FRAME_BYTES_MIN, STALLS_PER_PACKET_MAX, TRANSITS_MAX, UNSIGNED_PACKETS_MAX,
+    REPORT_FRAME_BYTES_MIN, STALLS_PER_PACKET_MAX, TIMEOUTS_PER_PACKET_MAX, TRANSITS_MAX, UNSIGNED_PACKETS_MAX,
 };
 use scree_mesh::wire::{Frame, Outcome, PacketId, Report};
 use scree_mesh::{BadEvidence, Connection, Evidence, Side};
@@ -17,7 +17,7 @@ use crate::cast::PROOF;
 /// A cap may be spent this far ahead.
 const BURST_S: f64 = 0.25;
 /// With one timeout, and one that is given again to an upstream node that has called anew.
-const REPORTS_PER_PACKET_MAX: u8 = ACKS_PER_PACKET_MAX + STALLS_PER_PACKET_MAX + 2;
+const REPORTS_PER_PACKET_MAX: u8 = ACKS_PER_PACKET_MAX + STALLS_PER_PACKET_MAX + TIMEOUTS_PER_PACKET_MAX + 1;
 
 #[derive(Default)]
 pub struct Watch {

@@ -3,7 +3,7 @@
 // Links are left out, but for those in use: a mesh of 600 relays has ten thousand. A relay keeps its spot for as long
 // as the same relays are shown, so that the eye can follow it.
 
-import { CELL, STANDINGS, count, fill, html, nameOf, plural, span, svg, symbol, update } from "./show.js";
+import { CELL, STANDINGS, count, fill, html, nameOf, plural, span, standingOf, svg, symbol, update } from "./show.js";
 
 const PITCH_MAX = 40;
 const PITCH_MIN = 4;
@@ -26,7 +26,8 @@ export function drawMesh(survey, layout, chosen, paths) {
   if (key !== drawn.key) drawn = { key, labels: layout.labels, ...arrange(layout, width, height) };
 
   const carrying = new Set(survey.lanes.flat());
-  const shown = ({ relay, standing }) => (carrying.has(relay) && standing !== "on_parole" ? "carrying" : standing);
+  const isAccused = ({ standing, suspected }) => suspected || standing === "on_parole";
+  const shown = (it) => (carrying.has(it.relay) && !isAccused(it) ? "carrying" : standingOf(it));
   for (const relay of survey.relays) restyle(relay, shown(relay), relay.relay === chosen);
   drawLanes(survey.lanes, width, height);
   drawLegend(survey.relays.map(shown));

@@ -1,6 +1,6 @@
 // The side panel: one relay in full, or else the relays most worth a look.
 
-import { STANDINGS, count, date, html, nameOf, plural, span, symbol, update } from "./show.js";
+import { STANDINGS, count, date, html, nameOf, plural, span, standingOf, symbol, update } from "./show.js";
 
 const SUSPECTS_MAX = 12;
 const COUNTS = {
@@ -18,9 +18,11 @@ const hint = (text) => html("p", { class: "quiet" }, text);
 export function drawSuspects(survey, labels) {
   const isConvicted = ({ standing }) => standing === "excluded" || standing === "on_parole";
   const suspects = survey.relays.filter((relay) => isConvicted(relay) || relay.standing === "avoided");
-  suspects.sort((one, other) => isConvicted(other) - isConvicted(one) || other.strikes - one.strikes);
-  const rows = suspects.slice(0, SUSPECTS_MAX).map(({ relay, standing, lost, strikes }) => {
-    return row("td", html("a", { href: `#${relay}` }, nameOf(relay, labels)), badge(standing), count(lost), strikes.toFixed(1));
+  const rank = (it) => 2 * isConvicted(it) + it.suspected;
+  suspects.sort((one, other) => rank(other) - rank(one) || other.strikes - one.strikes);
+  const rows = suspects.slice(0, SUSPECTS_MAX).map((it) => {
+    const link = html("a", { href: `#${it.relay}` }, nameOf(it.relay, labels));
+    return row("td", link, badge(standingOf(it)), count(it.lost), it.strikes.toFixed(1));
   });
   const table = html("table", {}, row("th", "Relay", "Standing", "Lost", "Strikes"), ...rows);
   const rest = suspects.length > rows.length ? `And ${count(suspects.length - rows.length)} more. ` : "";
@@ -33,7 +35,7 @@ export function drawRelay(name, dossier, nowS) {
   const { label } = dossier;
   const earlier = dossier.exclusions - dossier.offences.length;
   update(panel, [
-    html("h3", {}, label?.name ?? name, dossier.standing ? badge(dossier.standing) : "", closer()),
+    html("h3", {}, label?.name ?? name, dossier.standing ? badge(standingOf(dossier)) : "", closer()),
     ...(label ? [hint([dossier.relay, label.region, label.provider].filter(Boolean).join(" · "))] : []),
     html("p", {}, dossier.reason),
     html("table", {}, ...(dossier.standing ? counts(dossier) : []), ...contact(dossier, nowS)),
@@ -44,7 +46,8 @@ export function drawRelay(name, dossier, nowS) {
 
 function counts(dossier) {
   const rows = Object.entries(COUNTS).map(([field, label]) => row("td", label, count(dossier[field])));
-  return [...rows, row("td", "Strikes, which fade", dossier.strikes.toFixed(1))];
+  const fading = { "Drops that point to it, which fade": dossier.drops, "Strikes, which fade": dossier.strikes };
+  return [...rows, ...Object.entries(fading).map(([label, value]) => row("td", label, value.toFixed(1)))];
 }
 
 function contact({ last_contact_unix_ms: heardMs, silent, own_word: word }, nowS) {

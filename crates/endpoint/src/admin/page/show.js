@@ -23,9 +23,13 @@ export const STANDINGS = {
   trusted: { name: "trusted", shape: circle(3) },
   untried: { name: "unproven", shape: circle(1.3) },
   avoided: { name: "avoided", shape: circle(2.8) },
+  suspected: { name: "suspected", shape: "M0 -4.2L4.2 3.2L-4.2 3.2Z" },
   excluded: { name: "excluded", shape: "M-2.7 -2.7L2.7 2.7M-2.7 2.7L2.7 -2.7" },
   on_parole: { name: "on parole", shape: "M0 -4.5L4.5 0L0 4.5L-4.5 0Z" },
 };
+
+// An exclusion says more than a suspicion.
+export const standingOf = ({ standing, suspected }) => (suspected && standing === "avoided" ? "suspected" : standing);
 
 export function symbol(standing) {
   const mark = svg("path", { class: `mark ${standing}`, d: STANDINGS[standing].shape });
