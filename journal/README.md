@@ -123,7 +123,8 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [What limits each figure](roofline.md). Cores by thread, the hardware's limits, and the speed of the commands and clients.
 - [One signature check for each hand-over](shared-signatures.md). Custody for several packets, checked late; a Merkle root for packets; the hop's roofline.
 - [A review of shards and shared signatures](reviewing-shards.md). Nine attempts by the holder of the relays' keys, and why each fails.
-- [Checking a dropper's story](false-pleas.md). An honest relay hints at every outage. Inside a real `corvane`, honest relays are still named too.
+- [Checking a dropper's story](false-pleas.md). An honest relay hints at every outage.
+- [The accused and the witnesses](accused-and-witnesses.md). A report says who signed last, which tells droppers from their honest neighbours.
 - [Records with no allowance](evidence.md). Held packets would be a place to hide losses. Its pause for a record is overtaken by [corridors](corridors.md).
 - [Where evidence is kept](exclusion-archive.md). Three designs for a list that the adversary makes grow.
 - [Changing keys and members under a running stream](changing-keys.md). Both keys count for a while, and no date stops a node.

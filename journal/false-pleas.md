@@ -1,5 +1,7 @@
 # Checking a dropper's story
 
+**Since then** each drop has [an accused and witnesses](accused-and-witnesses.md), which mended what is left open below.
+
 **In short.** Two droppers of 1 packet in 2,000 [hid where links flap](bugs/g7-choosing-dropper.md). In the small siege `sidestep` is now named on all eight seeds and `prowl` on most, from reports that came back anyway.
 **Inside `corvane` with real processes the name tells little,** before and after: an honest neighbour of the sender is shown as avoided nearly as much as a dropper.
 

@@ -10,7 +10,7 @@ A relay lost 1 packet in 2,000 on average, and chose which. Nothing was lost or 
 |---|---|---|---|
 | `spree` | four in a row of every 8,000 | on the fastest of three calm paths it kept 34 to 96% of the stream, in five runs with real processes | 5% and 2% |
 | the same in a small siege | | shown as avoided for 3% of the time (simulated, four seeds) | 52% (16 seeds), and 76% in a longer run with real processes |
-| `prowl` | the first packet for a link that was idle | hid in two runs of four | **open:** [hides on about three seeds of eight](../false-pleas.md) |
+| `prowl` | the first packet for a link that was idle | hid in two runs of four | [named](../accused-and-witnesses.md) on all eight, and on 19 of 20 others |
 | `sidestep` | those that it can say it gave to an accomplice on a detour | was mostly not shown | [named](../false-pleas.md) on all eight |
 
 ## Cause
@@ -37,7 +37,7 @@ Where links flap:
 ## Test
 
 `a_dropper_that_loses_its_share_in_runs_is_routed_round_in_a_calm_mesh` and `..._is_named_in_a_siege` in `testing/sim/tests/forwarding_graphs.rs`. Without the fix it keeps 99% of the stream, and is named for 8 s of 180.
-`a_dropper_that_pleads_a_detour_to_an_accomplice...` passes, and `a_dropper_that_picks_packets_for_idle_links...` is expected to fail.
+`a_dropper_that_pleads_a_detour_to_an_accomplice...` and `a_dropper_that_picks_packets_for_idle_links...` pass.
 
 ## Cost
 

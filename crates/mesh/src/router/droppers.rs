@@ -302,12 +302,14 @@ mod tests {
     }
 
     #[test]
-    fn one_burst_names_nobody_and_a_second_does() {
+    fn one_burst_names_nobody_but_several_do() {
         let mut fan = Fan::new();
         fan.deliver(1, 3200);
-        for suspects in [vec![], vec![0]] {
-            fan.accuse(vec![NodeId::relay(0)], 20);
-            fan.deliver(1, 500);
+        for (bursts, suspects) in [(1, vec![]), (2, vec![0])] {
+            for _ in 0..bursts {
+                fan.accuse(vec![NodeId::relay(0)], 20);
+                fan.deliver(1, 500);
+            }
             assert_eq!((fan.shunned(), fan.those(Droppers::is_suspected)), (vec![0], suspects));
         }
     }

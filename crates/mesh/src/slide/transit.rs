@@ -39,8 +39,9 @@ pub struct Transit {
     /// Of a flood, first.
     acked_at: Option<Instant>,
     stalls: u8,
-    /// With the hops that the latest came with.
-    timeouts: (u8, usize),
+    timeouts: u8,
+    /// The most that any of those came with.
+    timeout_hops: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -100,7 +101,8 @@ impl Transit {
             acks: 0,
             acked_at: None,
             stalls: 0,
-            timeouts: (0, 0),
+            timeouts: 0,
+            timeout_hops: 0,
         }
     }
 
@@ -151,12 +153,11 @@ impl Transit {
                 let fits = record.unverified().links.len() <= RECORD_LINKS_MAX;
                 is_asked_for && fits && spend(&mut self.acks, 1)
             }
-            Outcome::Timeout { custody, .. } => {
-                let (count, hops) = self.timeouts;
-                let is_further = self.acks == 0 && report.hops.len() > hops && count < TIMEOUTS_PER_PACKET_MAX;
-                let is_new = (!self.is_reported || is_further) && self.is_with(downstream) && custody.len() <= 2;
-                self.timeouts = if is_new { (count + 1, report.hops.len()) } else { self.timeouts };
-                is_new
+            Outcome::Timeout { custody, .. } if !self.is_with(downstream) || custody.len() > 2 => false,
+            Outcome::Timeout { .. } => {
+                let is_further = self.acks == 0 && report.hops.len() > self.timeout_hops;
+                self.timeout_hops = self.timeout_hops.max(report.hops.len());
+                spend(&mut self.timeouts, TIMEOUTS_PER_PACKET_MAX) && is_further || !self.is_reported
             }
             Outcome::Stalled { .. } => self.acks == 0 && spend(&mut self.stalls, STALLS_PER_PACKET_MAX),
         };
