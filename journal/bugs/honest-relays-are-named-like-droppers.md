@@ -20,7 +20,7 @@ Each loss was logged beside the relay that had truly caused it, in two real runs
 ## Fix
 
 - A drop has one accused, which is the relay that signed for the packet last, and witnesses. Each relay has a rate of drops and a rate of false witness (`router/charges.rs`).
-- Relays pass back up to four timeouts for a packet, each from further on than the last, and their hints. Old relays pass on only the first, as before.
+- Relays pass back up to four timeouts for a packet, each from further on than the last, and their hints. That ends 250 ms after the deadline: without that bound, a link of 32 kbit/s had a gap of 32 s. Old relays pass on only the first, as before.
 - Any report shows that the links of its way back work, and a plea of an outage needs a hint for that very packet. False pleas count also while the stream is behind.
 - A relay is **suspected** from a chance of 95%, if half is left when each burst counts once and its gravest occasion is left out. That is a field, a metric, an alert, a row of the status and a mark on the page. `standing` has its old values.
 - `GET /nodes` of the lab has `packets_harmed`.

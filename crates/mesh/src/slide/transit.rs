@@ -10,7 +10,7 @@ use crate::limits::{
     ACK_BYTES_MAX, ACKS_PER_PACKET_MAX, FLOOD_HOPS_MAX, KEPT_REPORT_BYTES_MAX, RECORD_LINKS_MAX, STALLS_PER_PACKET_MAX,
     TIMEOUTS_PER_PACKET_MAX,
 };
-use crate::link_tuning::FLOOD_INTERVAL;
+use crate::link_tuning::{CLOSE_SILENCE, FLOOD_INTERVAL};
 use crate::wire::ms;
 use crate::wire::{Hop, Misbehavior, Outcome, PacketId, Report, ReportKey, VerifiedPacket};
 
@@ -130,6 +130,7 @@ impl Transit {
     /// Further ones must come in time, or a downstream node could save them up and clog the way back. Of a flood the
     /// origin wants those of each neighbour, and a relay only those of the fastest.
     pub fn admit(&mut self, now: Instant, downstream: NodeId, report: &Report) -> Result<bool, Misbehavior> {
+        let may_follow = self.acks == 0 && now < self.due_at + CLOSE_SILENCE;
         let is_new = match &report.outcome {
             _ if report.hops.len() >= self.hops_max => false,
             Outcome::Delivered { proof, ack } if proof.hash() != self.proof_hash || ack.len() > ACK_BYTES_MAX => {
@@ -155,11 +156,13 @@ impl Transit {
             }
             Outcome::Timeout { custody, .. } if !self.is_with(downstream) || custody.len() > 2 => false,
             Outcome::Timeout { .. } => {
-                let is_further = self.acks == 0 && report.hops.len() > self.timeout_hops;
+                let is_further = may_follow && report.hops.len() > self.timeout_hops;
                 self.timeout_hops = self.timeout_hops.max(report.hops.len());
                 spend(&mut self.timeouts, TIMEOUTS_PER_PACKET_MAX) && is_further || !self.is_reported
             }
-            Outcome::Stalled { .. } => self.acks == 0 && spend(&mut self.stalls, STALLS_PER_PACKET_MAX),
+            Outcome::Stalled { .. } => {
+                (!self.is_reported || may_follow) && spend(&mut self.stalls, STALLS_PER_PACKET_MAX)
+            }
         };
         Ok(is_new)
     }
