@@ -18,8 +18,8 @@ use crate::recovery::reconcile::{Far, Plan, outline, plan};
 use crate::recovery::tenure::{Handoff, Leg, Tenure};
 use crate::transfer::Assembly;
 use crate::wire::{
-    Ballot, Echo, Extent, Generation, Grant, Holder, Holes, Item, Kind, Pairing, Partial, Piece, Predecessor,
-    RecoveryEpoch, Remark, Session, Shown, Speaker, Standing, Testimony, Tip, Verdict,
+    Ballot, Echo, Extent, FarAnchor, Generation, Grant, Holder, Holes, Item, Kind, Pairing, Partial, Piece,
+    Predecessor, RecoveryEpoch, Remark, Session, Shown, Speaker, Standing, Testimony, Tip, Verdict,
 };
 use crate::{Mark, Receipt, Revision, Stop};
 
@@ -265,8 +265,15 @@ impl Sender {
         let (AnchorState { output, reused, .. }, head) = (self.anchoring.state, self.backlog.synced_position());
         // The receiver has all that was saved, so its readers need not wait for the backlog.
         let (saved_max, requires_bookmarks) = (0, self.requires_bookmarks());
-        let extent =
-            Extent { saved_max, head, is_far_old: false, has_far_forgotten: false, output, reused, requires_bookmarks };
+        let extent = Extent {
+            saved_max,
+            head,
+            is_far_old: false,
+            far_anchor: FarAnchor::Current,
+            output,
+            reused,
+            requires_bookmarks,
+        };
         self.session_state = Some(SessionState {
             is_anchored: true,
             is_confirmed: true,
@@ -338,6 +345,7 @@ impl Sender {
         let cold_tail = self.tenure.as_ref().filter(|it| it.is_cold()).map(|tenure| ColdTail {
             end: self.backlog.tip(self.backlog.synced_position()),
             committed: tenure.recollection.filter(|it| !it.is_log_old).map(|it| it.furthest.tip).unwrap_or_default(),
+            epoch: tenure.lost_reach().map_or(0, |reach| reach.epoch),
         });
         let marks = [self.backlog.saved().map(|saved| saved.mark), far.mark()];
         let pairing = Pairing::of([self.speaker().stream, speaker.stream], marks);
@@ -427,6 +435,14 @@ impl Sender {
         self.check_receipt();
     }
 
+    /// Shows `revise` what the receiver keeps for this end, if that is known by now. Any value that it gives takes the
+    /// place of that, and must not be empty.
+    pub fn revise_deposit(&mut self, revise: impl FnOnce(&Bytes) -> Option<Bytes>) {
+        if let Some(session_state) = self.session_state.as_ref().filter(|it| it.is_streaming()) {
+            self.depositor.revise(session_state.session(), &mut self.outbox, revise);
+        }
+    }
+
     pub(super) fn take_item(&mut self, item: Item) -> Result<(), Broken> {
         self.follow_leg(item.session);
         let Some(session_state) =
@@ -442,6 +458,7 @@ impl Sender {
             Kind::Ages => self.backfiller.handle_ages(&item.body)?,
             Kind::Confirmations => self.backfiller.handle_receivers_confirmations(&item.body)?,
             Kind::Revision(revision) => self.unsynced_revision = Some(revision),
+            Kind::Deposit => self.depositor.handle_answer(item.body),
             Kind::Refusals => self.backfiller.handle_refusals(&item.body)?,
             Kind::Batch(_) | Kind::Probe(_) | Kind::Bridge | Kind::Bridged(_) | Kind::Withdrawn => {}
         }
@@ -607,11 +624,11 @@ impl Sender {
         terms.unsaved_lost.into_iter().for_each(|span| self.given_up.unsaved_lost.insert(span));
         self.assembly = Assembly::default();
         self.backfiller.open_exchange();
-        let (Terms { output, reused, .. }, has_far_forgotten) = (terms, meeting.has_receiver_forgotten());
+        let (Terms { output, reused, .. }, far_anchor) = (terms, meeting.far_anchor(&terms));
         let (state, group) = (&self.anchoring.state, self.tenure.as_ref().map(|tenure| tenure.introduction));
         let requires_bookmarks = self.requires_bookmarks()
             || state.bookmarks != Bookmarks::Waived && state.may_have_twin(group, meeting, session_state.predecessor);
-        let extent = Extent { saved_max, head, is_far_old, has_far_forgotten, output, reused, requires_bookmarks };
+        let extent = Extent { saved_max, head, is_far_old, far_anchor, output, reused, requires_bookmarks };
         Ok(Phase::Open(extent, terms.into()))
     }
 
