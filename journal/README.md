@@ -206,6 +206,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [The promises by number](promises-by-number.md). The 175 cases that the checks use.
 - [Checking the promises](checking-the-promises.md). What each independent check found, and trickles on crowded cores.
 - [Storms that are judged at the plant](storms-at-the-plant.md), and [the suspicions about the clients that held](siblings-clients.md).
+- [Later suspicions about storage and groups](siblings-core.md).
 - [The last check](last-check.md). Its results and failures, what was not played, and which promises no record covers.
 - [Earlier checks](earlier-checks.md). Runs of the first router, on one machine and on seven.
 - [What a control room needs](control-room.md). Positions on request, heartbeats that cannot be replayed, leases that store nothing, and moving the sender.
