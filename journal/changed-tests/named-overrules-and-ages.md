@@ -10,3 +10,5 @@
 | `restate_leaves_an_endpoints_key_at_the_address_of_its_machine` | The way back notes its key as placed | So does `replace --address`, which it stands for |
 | `an_emptied_receiver_group_stops_beside_a_restored_sender_group` | It expects `Outdated` in both cases | Saved messages are missing in both, and `Unvouched` [hid that](../bugs/overrule-of-a-restart-drops-a-groups-saved-messages.md) |
 | The storm of groups | Where it bore `Unvouched` after a lost sender site, it also bears `Outdated`, and then a rollback beyond the last receipt | It demanded that those be called never saved. A receiver that is restored whole has the same bytes, and there that is false |
+
+A second reader found two rows weaker. The storm counted lost sites over the whole run, and now counts only the present fault. The test of `restate` has been restored. The others are as strict, or stricter.

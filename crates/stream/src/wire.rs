@@ -149,7 +149,7 @@ pub struct Extent {
 
 impl Extent {
     pub fn has_far_forgotten(self) -> bool {
-        self.far_anchor != FarAnchor::Current
+        matches!(self.far_anchor, FarAnchor::HasForgotten | FarAnchor::FollowsRollbacks)
     }
 
     /// Readers are held until the receiver has this, unless it takes them to make room. An old folder catches up in full.

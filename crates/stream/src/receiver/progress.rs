@@ -7,7 +7,6 @@ use std::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::token::FencingToken;
-use crate::recovery::admission::Reused;
 use crate::wire::Generation;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -110,10 +109,10 @@ impl Progress {
         self.synced.get(name)
     }
 
-    /// What the sender keeps a copy of. A fence is nobody's token. It has `reused` once the name has been reset.
-    pub fn shared(&self, name: &str, reused: Option<Reused>) -> (u64, Option<FencingToken>, Option<Reused>) {
+    /// What the sender keeps a copy of. A fence is nobody's token.
+    pub fn shared(&self, name: &str) -> (u64, Option<FencingToken>) {
         let Record { confirmed, holder, .. } = self.synced(name);
-        (confirmed, holder.filter(|token| token.count > 0), reused.filter(|_| !self.latest(name).is_rolled_back))
+        (confirmed, holder.filter(|token| token.count > 0))
     }
 
     pub fn change(&mut self, name: &str, change: impl FnOnce(&mut Record)) {

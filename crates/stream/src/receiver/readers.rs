@@ -115,7 +115,8 @@ impl Receiver {
             state.reused != Some(*it) && !positions.is_empty() || positions.contains(&output.position) && !is_continued
         };
         if let Some(reused) = extent.reused.filter(|it| is_new && is_rollback(it)) {
-            self.progress.note_rollback(reused.first, fence);
+            let first = if let FarAnchor::SoundBefore(first) = extent.far_anchor { first } else { reused.first };
+            self.progress.note_rollback(first, fence);
         }
         if is_new && extent.has_far_forgotten() || self.progress.are_lost() {
             self.progress.note_forgotten(extent.head, fence);

@@ -194,7 +194,10 @@ impl Receiver {
             self.recount_confirmed();
         }
         let reused = self.session_state.as_ref().and_then(|it| it.extent?.reused);
-        self.backfiller.share_confirmations(&mut self.outbox, |name| self.progress.shared(name, reused));
+        self.backfiller.share_confirmations(&mut self.outbox, |name| {
+            let (confirmed, holder) = self.progress.shared(name);
+            (confirmed, holder, reused.filter(|_| !self.progress.latest(name).is_rolled_back))
+        });
     }
 
     pub(super) fn send_revision(&mut self) {

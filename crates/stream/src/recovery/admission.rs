@@ -135,6 +135,8 @@ pub enum FarAnchor {
     HasForgotten,
     /// It is new, and its predecessor had heard of every rollback.
     FollowsRollbacks,
+    /// It is current. This session rolls back only from here, though an earlier one has gone further.
+    SoundBefore(u64),
 }
 
 impl Meeting {
@@ -167,8 +169,11 @@ impl Meeting {
     pub fn far_anchor(&self, terms: &Terms) -> FarAnchor {
         let is_told = self.confirmed == self.sender.lineage.anchor && terms.reused == self.sender.reused;
         let is_past = terms.reused.is_some() && is_told && terms.rolled_back.is_none() && self.is_end_known();
+        let later = terms.rolled_back.filter(|span| terms.reused.is_some_and(|all| all.first < span.first));
         match self.has_receiver_forgotten() {
-            false => FarAnchor::Current,
+            false => {
+                later.filter(|_| self.is_end_known()).map_or(FarAnchor::Current, |it| FarAnchor::SoundBefore(it.first))
+            }
             true if is_past && self.receiver.lineage.anchor == Generation::default() => FarAnchor::FollowsRollbacks,
             true => FarAnchor::HasForgotten,
         }

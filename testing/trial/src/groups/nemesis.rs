@@ -35,6 +35,8 @@ pub struct Nemesis {
     /// How far a receiver had signed, while an overrule is under way that may name a rollback.
     signed_at_order: u64,
     rolled_back: Spans,
+    /// How many sites had been lost when all was last well.
+    recovered_sites: u32,
     needless_demand: NeedlessDemand,
     bulk_producers: Vec<&'static str>,
 }
@@ -86,6 +88,7 @@ impl Nemesis {
             has_overruled: false,
             signed_at_order: u64::MAX,
             rolled_back: Spans::default(),
+            recovered_sites: 0,
             needless_demand: NeedlessDemand::default(),
             bulk_producers,
         }
@@ -139,7 +142,8 @@ impl Nemesis {
         self.may_need_word |= may_be_cold && world.senders.report().is_some_and(|it| it.stop.is_some());
         let may_have_twin = world.senders.hosts.len() > world.senders.seats || self.needless_demand.is_excused();
         // A receiver that has restarted cannot prove that what a sender's site has lost was never saved.
-        let lacks_accepted = world.senders.seats > 1 && world.lost_sites > 0 && self.impaired == Some(NodeId::SENDER);
+        let lacks_accepted =
+            world.senders.seats > 1 && world.lost_sites > self.recovered_sites && self.impaired == Some(NodeId::SENDER);
         for (index, report) in world.reports().enumerate() {
             let Some(report) = report else { continue };
             require!(
@@ -176,6 +180,7 @@ impl Nemesis {
             at!(self, world, NodeId::RECEIVER, allow_plain_clients());
         } else if self.impaired.take_if(|end| self.ends[end.index()].old.is_empty() && has_recovered()).is_some() {
             (self.may_need_word, self.signed_at_order) = (false, u64::MAX);
+            self.recovered_sites = world.lost_sites;
             world.tally.note("recoveries completed");
         }
         Ok(())

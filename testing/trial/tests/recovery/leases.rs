@@ -93,3 +93,25 @@ fn nor_does_a_standby_repeat_if_the_senders_disk_goes_while_its_name_is_unlisted
     assert!(matches!(standbys_start(world, "scada"), Err(ConfirmError::Forgotten { .. })));
     Ok(())
 }
+
+#[test]
+fn a_second_rollback_takes_back_no_confirmation_of_what_it_keeps() -> Outcome {
+    let world = &mut world()?;
+    list(world, ["archive", "scada"])?;
+    let backups = folders(world);
+    offer(world, 5).and_then(|()| drain(world))?;
+    let world = &mut restored(world, backups);
+    overrule_stop(world, Stop::Outdated).and_then(|()| world.run_for(A_WHILE))?;
+    let save =
+        |world: &mut World, seq| (sender(world).handle_submit("new", seq, &[b"x"; 10]), world.run_for(A_WHILE)).1;
+    save(world, 1)?;
+    let (backups, kept) = (folders(world), sender_report(world).saved_through);
+    receiver(world).reset_reader("scada").and(receiver(world).handle_confirm("scada", kept)).unwrap();
+    save(world, 11)?;
+    let world = &mut restored(world, backups);
+    overrule_stop(world, Stop::Outdated).and_then(|()| world.run_for(A_WHILE))?;
+    assert_eq!(standbys_start(world, "scada"), Err(ConfirmError::RolledBack));
+    receiver(world).reset_reader("scada").unwrap();
+    assert_eq!(standbys_start(world, "scada"), Ok(kept + 1));
+    Ok(())
+}
