@@ -11,3 +11,12 @@
 **Test.** `a_machine_that_was_once_the_lone_end_joins_on_an_empty_folder` in `testing/trial/tests/groups/storage/growth.rs` failed without the fix.
 
 **Cost.** None.
+
+## The first seat
+
+The same machine, given the first seat of a running group, still ran alone, and the group stayed one member short. Real processes showed that at both ends.
+A single endpoint now notes its keys in its anchor, also those of a rotation. A member with another key and an empty data folder retires that anchor.
+`a_machine_that_was_once_the_lone_end_takes_the_first_seat_again` in `crates/scree/tests/plain/procedures/growth.rs` failed without that.
+
+An anchor that only 0.4.0 has used names no key, and has to be moved aside by hand, as the guide says.
+A sender that is replaced in place, has lost its data folder and grows, all before one start, likewise leaves its unsaved messages in the ring. Producers resend them, as after a lost machine.

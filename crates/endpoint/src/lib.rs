@@ -54,7 +54,7 @@ use scree_mesh::endpoint::Sealing;
 use scree_mesh::{Event, MeshEndpoint};
 use scree_net::{Apart, EventLoop, Handle, Identity, Network};
 use scree_node::courier::Courier;
-use scree_node::{Config, config, reload};
+use scree_node::{Config, config, key_notes, reload};
 use scree_stream::{OpenError, Receiver, Seated, Sender, Settings, Stop, Store};
 use tonic::service::Routes;
 
@@ -161,6 +161,7 @@ fn serve<R: Role>(
     let peers = joining.as_ref().map(|joining| joining.peers.clone());
     let roster = if joining.is_some() { config.group(&charter)? } else { None };
     let anchor = anchor.map_or_else(|| data::lock_members_anchor(config, &disk), Ok)?;
+    roster.iter().try_for_each(|_| rehearsal::retire_former_anchor(config, &identity, &*disk, &*anchor))?;
     let (folders, has_room) = ([disk.clone(), anchor.clone()], upgrade::has_spare_room(config, anchor_path(config)?));
     let exclusions = Exclusions::start(folders, has_room, mesh.handle(), peers.clone(), papers.labels.subscribe())?;
     let open = || {
@@ -176,6 +177,9 @@ fn serve<R: Role>(
     let upgraded_anchor = Some(anchor.clone()).filter(|anchor| upgrade::is_members_first(&**anchor));
     let unreadable = || format!("cannot open the log in {}", endpoint.data.display());
     let (seated, store) = open_stream(&*disk, open).with_context(unreadable)?;
+    if roster.is_none() {
+        key_notes::write(&anchor_path(config)?, &charter, &key);
+    }
     let lasting_disk = if roster.is_none() { anchor } else { disk };
     papers.note_again();
     flush::start(endpoint.data.clone(), store.log().clone())?;

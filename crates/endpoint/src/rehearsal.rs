@@ -7,8 +7,8 @@ use anyhow::{Context, Result};
 use scree_base::{Instant, NodeId};
 use scree_log::{Disk, Overlay};
 use scree_net::Identity;
-use scree_node::{Config, folder};
-use scree_stream::{Machine, OpenError, Receiver, Seated, Sender, is_lone_anchor};
+use scree_node::{Config, folder, key_file, key_notes};
+use scree_stream::{Machine, OpenError, Receiver, Seated, Sender, is_lone_anchor, retire_if_left_over};
 
 use super::OpenLone;
 use super::data::{anchor_path, is_earlier};
@@ -29,6 +29,16 @@ pub fn starts_as_member(config: &Config, identity: &Identity) -> bool {
             && open_end(config, identity).is_err_and(|it| is_too_early(&it)))
 }
 
+/// For a member. Even in the first seat, it is not the end that grows if it has replaced that with a new key.
+pub fn retire_former_anchor(config: &Config, identity: &Identity, data: &dyn Disk, anchor: &dyn Disk) -> Result<()> {
+    // During a rotation the key in use may be a next one, beside the installed one.
+    let (path, keys) = (anchor_path(config)?, [Some(identity.key.clone()), key_file::read_secret(&config.key).ok()]);
+    if keys.iter().flatten().all(|key| key_notes::lacks(&path, &identity.charter, key)) {
+        retire_if_left_over(data, anchor)?;
+    }
+    Ok(())
+}
+
 fn is_too_early(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(OpenError::CannotGrow(_)))
 }
@@ -40,7 +50,11 @@ fn open_end(config: &Config, identity: &Identity) -> Result<()> {
     }
 }
 
-fn open<E: Machine>(config: &Config, Identity { charter, key, .. }: &Identity, open_lone: OpenLone<E>) -> Result<()> {
+fn open<E: Machine>(
+    config: &Config,
+    identity @ Identity { charter, key, .. }: &Identity,
+    open_lone: OpenLone<E>,
+) -> Result<()> {
     let (endpoint, anchor) = (config.endpoint()?, anchor_path(config)?);
     let files = folder::list(&endpoint.data)?;
     // Its anchor has yet to be moved out of it.
@@ -52,6 +66,7 @@ fn open<E: Machine>(config: &Config, Identity { charter, key, .. }: &Identity, o
     let (key, settings, seed) = (key.clone(), endpoint.stream.clone(), rand::random());
     match config.group(charter)? {
         Some(roster) => {
+            retire_former_anchor(config, identity, &*disk, &*anchor_disk)?;
             let anchor = anchor.is_dir().then_some(anchor_disk);
             Seated::<E>::open(Instant::START, disk, anchor, charter, key, roster, settings, seed)?;
         }

@@ -17,6 +17,7 @@ pub mod input;
 pub mod issue_notes;
 mod kafka_config;
 pub mod key_file;
+pub mod key_notes;
 mod key_record;
 pub mod labels;
 pub mod layout;

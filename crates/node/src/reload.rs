@@ -16,7 +16,7 @@ use scree_net::{Clock, Identity};
 
 use crate::courier::Courier;
 use crate::expiry::{DAY_S, Expiry};
-use crate::{Config, Standing, charter_file, issue_notes, key_file, next_key, process, published};
+use crate::{Config, Standing, charter_file, issue_notes, key_file, key_notes, next_key, process, published};
 
 /// A charter that is due for renewal earns one line in the log a day.
 const EXPIRY_CHECK_GAP: Duration = Duration::from_secs(DAY_S);
@@ -233,6 +233,7 @@ impl Reloader {
         let is_taken = applied.as_ref().err().is_none_or(|error| error.is::<Aside>());
         self.is_applied = is_taken && held.is_some();
         if is_taken {
+            key_notes::pass_on(&self.started_with, charter, &key);
             self.key = key;
         }
         ensure!(held.is_some(), next_key::explain_lack(config, charter));

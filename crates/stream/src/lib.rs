@@ -61,5 +61,5 @@ pub use sender::{Answer, Bookmark, Fill, Locator, Placement, Reason, Refusal, Re
 pub use settings::Settings;
 pub use store::{
     ANCHORED_FORMATS, DRAINED, FORMAT, OpenError, Store, allow_plain_clients, found, found_keeping, is_lone_anchor,
-    overrule, ring_bytes_max,
+    overrule, retire_if_left_over, ring_bytes_max,
 };

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use scree_base::SecretKey;
 use scree_node::key_file::{self, NodeKey};
 use scree_node::output::{self, Draft};
-use scree_node::{Config, Standing, next_key, published};
+use scree_node::{Config, Standing, key_notes, next_key, published};
 
 /// Not `new`, which is what people call the files that they bring.
 const DRAFT_EXTENSION: &str = "installing";
@@ -81,6 +81,7 @@ impl Install {
         let (charter, key) = (charter.transpose()?, draft_key(&config.key, &next.key, &secret)?);
         charter.map(Draft::commit).transpose()?;
         if let Some(key) = key {
+            key_notes::pass_on(&config, &standing.charter, &secret);
             key.commit()?;
             if let Err(error) = remove_source(&next.key) {
                 super::say(&format!("warning: a copy of the new key stays at {}: {error}", next.key.display()));

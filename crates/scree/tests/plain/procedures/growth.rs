@@ -1,8 +1,11 @@
 //! From single ends to groups of three, and from three to five.
 
+use std::fs;
+
 use itertools::Itertools;
 
-use super::site::{Site, above};
+use super::site::{OLD_MESSAGES, Site, above};
+use crate::mesh::lines;
 
 const ENDS: [[&str; 5]; 2] = [
     ["sender", "sender.1", "sender.2", "sender.3", "sender.4"],
@@ -19,35 +22,68 @@ fn from_three_to_five() {
     grow(3);
 }
 
+#[test]
+fn a_machine_that_was_once_the_lone_end_takes_the_first_seat_again() {
+    let mut site = prepare(1);
+    site.start();
+    for end @ [first, ..] in ENDS {
+        let [anchor, former] = ["config.anchor", "former"].map(|name| site.mesh.path(first).join(name));
+        site.stop(first);
+        site.mesh.copy_folder(&anchor, &former);
+        site.mesh.start(first);
+        site.await_ok();
+        add_two(&mut site, end, 1);
+
+        site.stop(first);
+        site.empty(first);
+        fs::remove_dir_all(&anchor).and_then(|()| fs::rename(&former, &anchor)).unwrap();
+        site.sign(&format!("replace {first} --key {}", site.mesh.make_key(first)));
+        site.bring_charter(first, first);
+        site.mesh.run(&format!("publish office/membership --force --wait 0 {}", site.mesh.at(&end[1..3])), "");
+        site.mesh.spawn(first);
+        site.mesh.await_ok(&end[..3]);
+    }
+    assert!(
+        site.mesh.succeed(&format!("read --at {}", ENDS[1][..3].iter().map(|it| site.mesh.api(it)).join(",")), "")
+            == lines(1..=OLD_MESSAGES)
+    );
+}
+
 /// As soon as the status is good, all the machines that were there before lose their disks.
 fn grow(members: usize) {
-    let mut site = Site::new(members);
-    for (end, seat) in ENDS.into_iter().cartesian_product(members..members + 2) {
-        site.set_up_machine(end[seat], end[seat], end[0], 100 * seat as u16);
-    }
+    let mut site = prepare(members);
     site.under_load(|site| {
-        for end in ENDS {
-            let (old, new) = end[..members + 2].split_at(members);
-            let addresses =
-                |nodes: &[&str], ports| nodes.iter().map(|it| above(site.mesh.config(it).listen, ports)).join(",");
-            let (listens, peers) = (addresses(new, 0), addresses(if members == 1 { &end[..3] } else { new }, 50));
-            let keys = new.iter().map(|member| site.mesh.make_key(member)).join(",");
-            site.sign(&format!("grow {} --keys {keys} --addresses {listens} --peer-addresses {peers}", end[0]));
-            // The new members cannot confirm it yet.
-            site.mesh.run(&format!("publish office/membership --wait 0 {}", site.mesh.at(old)), "");
-            for member in new {
-                site.bring_charter(member, member);
-                site.mesh.spawn(member);
-            }
-            site.publish_at(old);
-            old.iter().for_each(|node| site.stop(node));
-            old.iter().for_each(|node| site.mesh.spawn(node));
-            site.await_ok();
-        }
+        ENDS.into_iter().for_each(|end| add_two(site, end, members));
         for node in site.endpoints() {
             site.mesh.kill(node);
             site.empty(node);
         }
         site.endpoints().into_iter().for_each(|node| site.mesh.spawn(node));
     });
+}
+
+fn prepare(members: usize) -> Site {
+    let site = Site::new(members);
+    for (end, seat) in ENDS.into_iter().cartesian_product(members..members + 2) {
+        site.set_up_machine(end[seat], end[seat], end[0], 100 * seat as u16);
+    }
+    site
+}
+
+fn add_two(site: &mut Site, end: [&'static str; 5], members: usize) {
+    let (old, new) = end[..members + 2].split_at(members);
+    let addresses = |nodes: &[&str], ports| nodes.iter().map(|it| above(site.mesh.config(it).listen, ports)).join(",");
+    let (listens, peers) = (addresses(new, 0), addresses(if members == 1 { &end[..3] } else { new }, 50));
+    let keys = new.iter().map(|member| site.mesh.make_key(member)).join(",");
+    site.sign(&format!("grow {} --keys {keys} --addresses {listens} --peer-addresses {peers}", end[0]));
+    // The new members cannot confirm it yet.
+    site.mesh.run(&format!("publish office/membership --wait 0 {}", site.mesh.at(old)), "");
+    for member in new {
+        site.bring_charter(member, member);
+        site.mesh.spawn(member);
+    }
+    site.publish_at(old);
+    old.iter().for_each(|node| site.stop(node));
+    old.iter().for_each(|node| site.mesh.spawn(node));
+    site.await_ok();
 }
