@@ -23,9 +23,10 @@ address, the side whose key holds decides. A relay's new key is made wherever it
 ## A regression of that fix
 
 **Found by** an independent test of the operator's tools. An offline CA that had missed a move changed that endpoint's key in place, and `restate` signed the old site's address.
-The roster now lists the keys that were enrolled with `--address`, and only those hold an unchanged address against the other side's move.
+The roster now lists the keys that were changed in place, by `rekey` or by a member's `replace` without an address. Those yield to the other side's move.
+A first version listed the others, and an independent test showed that it broke every way back that 0.4.0 had signed.
 The test is `a_new_key_without_an_address_takes_back_no_move_that_the_offline_ca_has_missed`.
 
 ## Cost
 
-The way back must be signed with `--address`, as the guide says, even where that offline CA still has the same.
+A member's way back must be signed with `--address`, as the guide says. After a rotation that 0.4.0 has signed, a missed move has to be signed again.

@@ -7,6 +7,6 @@
 | The mishaps | Needless orders name no stop, and come at any moment | `may_have_stopped` held them back |
 | `what_the_receiver_still_holds_after_its_downtime...`, `a_reader_needs_a_mark_for_as_long...` | The receiver also loses its ages | They need a sender whose clock is ahead. The downtime alone did that, which [was a bug](../bugs/an-empty-receivers-downtime-counts-as-age.md). The demands are the same |
 | The model of restores | No exemption for dead tails with two terms. With three, which is new, it demands what the best log would have had without rot | It was exempt, or expected to fail |
-| `restate_leaves_an_endpoints_key_at_the_address_of_its_machine` | The way back notes its key as placed | So does `replace --address`, which it stands for |
+| `a_new_key_without_an_address_takes_back_no_move...` | Its key is changed by `rotate` and `retire` | So do the commands that showed the bug. The demand is the same |
 | `an_emptied_receiver_group_stops_beside_a_restored_sender_group` | It expects `Outdated` in both cases | Saved messages are missing in both, and `Unvouched` [hid that](../bugs/overrule-of-a-restart-drops-a-groups-saved-messages.md) |
 | The storm of groups | Where it bore `Unvouched` after a lost sender site, it also bears `Outdated`, and then a rollback beyond the last receipt | It demanded that those be called never saved. A receiver that is restored whole has the same bytes, and there that is false |

@@ -39,7 +39,7 @@ fn found(relays: u32, rng: &mut impl Rng) -> (TempDir, Vec<Verified<Charter>>) {
         labels: Default::default(),
         retired_keys: Vec::new(),
         undone_keys: Default::default(),
-        placed_keys: Default::default(),
+        rotated_keys: Default::default(),
         topology,
         lineage: Default::default(),
     };
@@ -167,11 +167,7 @@ fn restate_leaves_an_endpoints_key_at_the_address_of_its_machine() {
         issue(other, |offline_ca| replace(offline_ca, NodeId::SENDER, &mut rng));
         issue(other, |offline_ca| offline_ca.roster.member(NodeId::SENDER).unwrap().address = address(&mut rng));
         issue(own, |offline_ca| match has_returned {
-            true => {
-                replace(offline_ca, NodeId::SENDER, &mut rng);
-                let roster = &mut offline_ca.roster;
-                roster.placed_keys.insert(roster.members[&NodeId::SENDER].key.fingerprint());
-            }
+            true => replace(offline_ca, NodeId::SENDER, &mut rng),
             false => offline_ca.roster.member(NodeId::SENDER).unwrap().address = address(&mut rng),
         });
         let expected = sender(if has_returned { own } else { other });
@@ -187,7 +183,8 @@ fn a_new_key_without_an_address_takes_back_no_move_that_the_offline_ca_has_misse
     let sender = |dir| OfflineCa::open(dir).unwrap().roster.members[&NodeId::SENDER].clone();
     issue(other, |offline_ca| replace(offline_ca, NodeId::SENDER, &mut rng));
     issue(other, |offline_ca| offline_ca.roster.member(NodeId::SENDER).unwrap().address = address(&mut rng));
-    issue(own, |offline_ca| replace(offline_ca, NodeId::SENDER, &mut rng));
+    issue(own, |offline_ca| offline_ca.roster.rotate(NodeId::SENDER, key(&mut rng)).unwrap());
+    issue(own, |offline_ca| offline_ca.roster.retire(NodeId::SENDER).unwrap());
     let expected = Member { key: sender(own).key, ..sender(other) };
     take_over(own, other);
     assert!(sender(own) == expected);

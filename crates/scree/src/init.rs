@@ -52,7 +52,7 @@ pub fn enrol(dir: &Path, plan: &Plan, keys: Vec<PublicKeys>) -> Result<Roster> {
         labels: plan.labels.clone(),
         retired_keys: Vec::new(),
         undone_keys: Default::default(),
-        placed_keys: Default::default(),
+        rotated_keys: Default::default(),
         topology: plan.topology.clone(),
         lineage: Default::default(),
     };

@@ -24,7 +24,7 @@ impl Roster {
             let merged = match earlier {
                 _ if is_clash => theirs.clone(),
                 earlier => own
-                    .merge(node, earlier.unwrap_or(theirs), theirs, &withdrawn, &self.placed_keys)
+                    .merge(node, earlier.unwrap_or(theirs), theirs, &withdrawn, &self.rotated_keys)
                     .with_context(|| {
                         format!("each key of {node} has been withdrawn, here or in the mesh: give it a new one first")
                     })?,
@@ -64,7 +64,7 @@ impl Member {
         base: &Member,
         other: &Member,
         withdrawn: &BTreeSet<Fingerprint>,
-        placed: &BTreeSet<Fingerprint>,
+        rotated: &BTreeSet<Fingerprint>,
     ) -> Option<Member> {
         let counts = |key: &NodeKey| !withdrawn.contains(&key.fingerprint());
         let sides = if self.key == base.key && other.key != base.key { [other, self] } else { [self, other] };
@@ -72,9 +72,9 @@ impl Member {
         // A next key was made on the machine that holds the present one, and goes with it.
         let next_key = sides.iter().filter(|side| side.key == key).filter_map(|side| side.next_key).find(counts);
         // So do the addresses, where the other side has given an endpoint's seat to another machine. But a key
-        // that this side has enrolled without an address says nothing of where it is.
+        // that this side has only rotated says nothing of where it is.
         let [holder, rest] = if self.key == key { [self, other] } else { [other, self] };
-        let stays_in_place = node.is_relay() || self.key == key && !placed.contains(&key.fingerprint());
+        let stays_in_place = node.is_relay() || self.key == key && rotated.contains(&key.fingerprint());
         let rest = if stays_in_place || [key, base.key].contains(&rest.key) { rest } else { holder };
         Some(Member {
             key,

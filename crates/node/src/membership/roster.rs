@@ -30,9 +30,9 @@ pub struct Roster {
     /// Each was a node's present key, and an `undo` has gone back to before that. They may be enrolled again.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub undone_keys: BTreeSet<Fingerprint>,
-    /// Endpoints' keys that were enrolled with an address. Any other was made wherever its node ran at the time.
+    /// Endpoints' keys that were made wherever their node ran at the time. Any other goes with its address.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub placed_keys: BTreeSet<Fingerprint>,
+    pub rotated_keys: BTreeSet<Fingerprint>,
     #[serde(deserialize_with = "topology_file::Strict::deserialize")]
     pub topology: Topology,
     #[serde(default, skip_serializing_if = "Lineage::is_empty")]
@@ -117,6 +117,12 @@ impl Roster {
         ensure!(member.next_key.is_none(), "the {node} is already changing keys: retire its old one first");
         member.next_key = Some(NodeKey(key));
         if node.is_relay() { self.retire(node) } else { Ok(()) }
+    }
+
+    /// The same for a node that stays on its machine.
+    pub fn rotate(&mut self, node: NodeId, key: PublicKeys) -> Result<()> {
+        self.rotated_keys.extend((!node.is_relay()).then(|| NodeKey(key).fingerprint()));
+        self.rekey(node, key)
     }
 
     pub fn retire(&mut self, node: NodeId) -> Result<()> {
@@ -285,7 +291,7 @@ mod tests {
             labels: Labels::default(),
             retired_keys: Vec::new(),
             undone_keys: Default::default(),
-            placed_keys: Default::default(),
+            rotated_keys: Default::default(),
             topology,
             lineage: Lineage::default(),
         }

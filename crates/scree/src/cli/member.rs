@@ -167,7 +167,7 @@ impl Change {
             Change::Rekey { node, key, keys } => {
                 let one = Vec::from_iter(node.map(|node| roster.find(&node)).transpose()?.zip(key));
                 for (node, key) in keys.map_or(Ok(one), |keys| list_keys(&keys, &roster.labels))? {
-                    roster.rekey(node, read_node_key(&key)?)?;
+                    roster.rotate(node, read_node_key(&key)?)?;
                 }
             }
             Change::Retire { endpoint } => roster.retire(roster.find(&endpoint)?)?,
@@ -184,8 +184,9 @@ impl Change {
                 let member = roster.member(endpoint)?;
                 member.peer_address = peer_address.or(member.peer_address);
                 member.address = address.unwrap_or(member.address);
-                let placed = address.map(|_| member.key.fingerprint());
-                roster.placed_keys.extend(placed);
+                // That is how a member of a group gets a new key where it is.
+                let rotated = (address.is_none() && member.peer_address.is_some()).then(|| member.key.fingerprint());
+                roster.rotated_keys.extend(rotated);
             }
             Change::Renew { days } => roster.expires_unix_s = expiry::in_days(days).as_secs(),
             Change::Undo { to, restore_keys } => offline_ca.undo(to, restore_keys)?,
