@@ -141,12 +141,23 @@ fn last_of_a_roster_is_emptied(
 
 #[test]
 fn a_retired_roster_elects_nobody_once_the_configs_have_the_new_one() {
+    check_that_a_retired_roster_elects_nobody(false);
+}
+
+fn check_that_a_retired_roster_elects_nobody(loses_config: bool) {
     tell(|world, all @ [_, second, third]| {
-        let accepted = last_of_a_roster_is_emptied(world, all, false);
+        let accepted = last_of_a_roster_is_emptied(world, all, loses_config);
         [second, third].into_iter().for_each(|machine| world.restart(machine));
         assert!(!elects(world, &all), "a retired roster elects");
         ends_with(world, accepted);
     });
+}
+
+/// `journal/bugs/replaced-majority-accepts-what-is-never-saved.md`
+#[test]
+#[should_panic = "a retired roster elects"]
+fn nor_should_it_if_a_config_goes_back_too() {
+    check_that_a_retired_roster_elects_nobody(true);
 }
 
 /// Nothing that these three hold can tell them, so they elect, and take the emptied one for current.

@@ -38,7 +38,10 @@ pub struct Nemesis {
     restored_gaps: Spans,
     /// The impaired end has had a second machine, or another anchor. Only that may need an operator's word.
     has_changed_machines: bool,
+    /// Since both ends were last whole, and took plain clients.
     has_overruled: bool,
+    /// What was named as lost while that held.
+    given_up: Spans,
     /// Both disks of each end's machine, at some earlier time.
     images: [Option<[SimDisk; 2]>; 2],
     absence: Option<Absence>,

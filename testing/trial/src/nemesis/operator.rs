@@ -36,9 +36,12 @@ impl Nemesis {
         }
         for report in world.reports().into_iter().flatten() {
             let is_quiet = report.lost.is_empty() && report.refused_readers == 0 && report.rolled_back.is_empty();
-            require!(is_quiet && (report.unsaved_lost.is_empty() || self.has_overruled), "false alarm", "{report:?}");
+            report.unsaved_lost.iter().filter(|_| self.has_overruled).for_each(|span| self.given_up.insert(span));
+            require!(is_quiet && report.unsaved_lost.without(&self.given_up).is_empty(), "false alarm", "{report:?}");
         }
         self.admit_plain_clients(world)?;
+        self.has_overruled = self.has_overruled
+            && (world.reports().into_iter().flatten().any(|it| it.refuses_plain_clients) || !is_whole(world));
         if self.impaired.is_some() && is_whole(world) {
             (self.impaired, self.is_leaving_ambush, self.restored_gaps) = (None, false, Spans::default());
             self.has_changed_machines = false;

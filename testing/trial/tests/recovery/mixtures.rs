@@ -158,6 +158,17 @@ fn late_verified_extents_of_the_true_history_vouch_for_a_last_copy_beyond_a_gap(
 /// A backup of a running earlier version, whose checkpoint was copied a moment after the rest.
 #[test]
 fn early_verified_extents_of_an_earlier_version_wait_for_the_hash_chain() -> Outcome {
+    restore_a_torn_backup(demand_that_5_waits_for_the_chain)
+}
+
+/// `journal/bugs/unproven-last-copy-is-called-lost.md`
+#[test]
+#[should_panic(expected = "the last copy is hidden")]
+fn the_last_copy_is_served_from_an_earlier_versions_torn_backup() {
+    restore_a_torn_backup(demand_the_last_copy_of_5).unwrap();
+}
+
+fn restore_a_torn_backup(demand: fn(&mut World, SimDisk) -> Outcome) -> Outcome {
     let world = &mut quiet_world(1, settings());
     save_each(world, "true", 1..=2)?;
     world.start_sender(0).unwrap();
@@ -167,12 +178,23 @@ fn early_verified_extents_of_an_earlier_version_wait_for_the_hash_chain() -> Out
     save_each(world, "true", 6..=6)?;
     copy(&world.receiver.disk, &backup, |name| name.starts_with("checkpoint"));
     save_each(world, "true", 7..=8)?;
-    demand_that_5_waits_for_the_chain(world, backup)
+    demand(world, backup)
 }
 
 /// An earlier version has run in between, and the file at the end of its incarnation is gone.
 #[test]
 fn so_do_those_that_an_earlier_version_has_written_beside_an_old_history() -> Outcome {
+    restore_a_folder_that_an_earlier_version_has_run_on(demand_that_5_waits_for_the_chain)
+}
+
+/// `journal/bugs/unproven-last-copy-is-called-lost.md`
+#[test]
+#[should_panic(expected = "the last copy is hidden")]
+fn so_it_is_from_a_folder_that_an_earlier_version_has_run_on() {
+    restore_a_folder_that_an_earlier_version_has_run_on(demand_the_last_copy_of_5).unwrap();
+}
+
+fn restore_a_folder_that_an_earlier_version_has_run_on(demand: fn(&mut World, SimDisk) -> Outcome) -> Outcome {
     let world = &mut quiet_world(1, settings());
     save_each(world, "true", 1..=2)?;
     let before = world.receiver.disk.snapshot();
@@ -184,12 +206,23 @@ fn so_do_those_that_an_earlier_version_has_written_beside_an_old_history() -> Ou
     copy(&before, &folder, |name| name.starts_with("ties.proven"));
     let is_gone = |name: &&String| name.starts_with("00000000000000000006-") || name.contains("milestone");
     folder.list().unwrap().iter().filter(is_gone).for_each(|name| folder.remove(name).unwrap());
-    demand_that_5_waits_for_the_chain(world, folder)
+    demand(world, folder)
 }
 
 /// The folder's history of the verified extents knows nothing of that backup's files.
 #[test]
 fn so_do_those_of_an_earlier_versions_backup_that_is_copied_over_a_folder() -> Outcome {
+    restore_an_earlier_versions_backup_over_a_folder(demand_that_5_waits_for_the_chain)
+}
+
+/// `journal/bugs/unproven-last-copy-is-called-lost.md`
+#[test]
+#[should_panic(expected = "the last copy is hidden")]
+fn so_it_is_from_an_earlier_versions_backup_over_a_folder() {
+    restore_an_earlier_versions_backup_over_a_folder(demand_the_last_copy_of_5).unwrap();
+}
+
+fn restore_an_earlier_versions_backup_over_a_folder(demand: fn(&mut World, SimDisk) -> Outcome) -> Outcome {
     let world = &mut quiet_world(1, settings());
     save_each(world, "true", 1..=5)?;
     let backup = world.receiver.disk.snapshot();
@@ -199,7 +232,7 @@ fn so_do_those_of_an_earlier_versions_backup_that_is_copied_over_a_folder() -> O
     let folder = SimDisk::default();
     copy(&world.receiver.disk, &folder, |name| is_small(name) || name.starts_with("0000000000000000001"));
     copy(&backup, &folder, |name| !name.starts_with("ties.proven") && !name.contains("milestone"));
-    demand_that_5_waits_for_the_chain(world, folder)
+    demand(world, folder)
 }
 
 /// Its last copy is neither read nor removed, and counts once the files after it are back.

@@ -23,17 +23,19 @@ const PROGRAM_KIB: usize = 10 << 10;
 
 #[test]
 fn thirty_hostile_neighbours_leave_a_relay_working_within_16_mib() {
-    assert_in_range(carry_through_mob(30, "tcp", tcp::riot), 16);
+    let (peak_kib, mapped_kib) = carry_through_mob(30, "tcp", tcp::riot);
+    // How much of the larger debug program is mapped depends on the kernel's cache of files, and not on the mob.
+    assert_in_range(if cfg!(debug_assertions) { peak_kib - mapped_kib + PROGRAM_KIB } else { peak_kib }, 16);
 }
 
 #[test]
 fn six_hundred_hostile_neighbours_leave_a_relay_working_within_32_mib() {
-    assert_in_range(carry_through_mob(597, "tcp", tcp::riot), 32);
+    assert_in_range(carry_through_mob(597, "tcp", tcp::riot).0, 32);
 }
 
 #[test]
 fn thirty_hostile_neighbours_on_quic_leave_a_relay_working_within_32_mib() {
-    assert_in_range(carry_through_mob(30, "quic", quic::riot), 32);
+    assert_in_range(carry_through_mob(30, "quic", quic::riot).0, 32);
 }
 
 fn assert_in_range(peak_kib: usize, mib_max: usize) {
@@ -41,8 +43,9 @@ fn assert_in_range(peak_kib: usize, mib_max: usize) {
     assert!(peak_kib <= mib_max << 10);
 }
 
-/// The honest neighbours come last, and have to get in past the mob. Returns the hub's peak memory in KiB.
-fn carry_through_mob(rioters: u32, links: &'static str, riot: fn(Identity, Arc<AtomicUsize>)) -> usize {
+/// The honest neighbours come last, and have to get in past the mob. Returns the hub's peak memory in KiB, and how
+/// much of that is mapped files.
+fn carry_through_mob(rioters: u32, links: &'static str, riot: fn(Identity, Arc<AtomicUsize>)) -> (usize, usize) {
     let mut mesh = star(rioters, links);
     mesh.start("r0");
     let calls = Arc::new(AtomicUsize::new(0));
@@ -60,11 +63,7 @@ fn carry_through_mob(rioters: u32, links: &'static str, riot: fn(Identity, Arc<A
     let kib = |name| -> usize {
         status.lines().find_map(|line| line.strip_prefix(name)?.strip_suffix("kB")).unwrap().trim().parse().unwrap()
     };
-    if !cfg!(debug_assertions) {
-        return kib("VmHWM:");
-    }
-    // How much of the larger debug program is mapped depends on the kernel's cache of files, and not on the mob.
-    kib("VmHWM:") - kib("RssFile:") - kib("RssShmem:") + PROGRAM_KIB
+    (kib("VmHWM:"), kib("RssFile:") + kib("RssShmem:"))
 }
 
 fn star(rioters: u32, links: &'static str) -> Mesh {
