@@ -10,7 +10,7 @@ import pytest
 import scree
 from conftest import PATIENCE_S
 from scripted import Scripted
-from test_connections import delay, line
+from test_connections import delay, line, trickle
 
 OWN_CLIENTS = "fork" if grpc.__version__ == "1.66.0" else "works"
 PROGRAM = """
@@ -78,7 +78,8 @@ def note_pollers():
 def fork():
     assert os.waitpid(os.fork() or os._exit(0), 0)[1] == 0
     time.sleep(0.02)
-pollers = []
+pollers, signals = [], []
+os.register_at_fork(before=lambda: signals and __import__("signal").raise_signal(signals.pop()))
 os.register_at_fork(before=note_pollers)
 import scree  # Its own handler then runs first.
 {work}
@@ -119,6 +120,43 @@ while thread.is_alive():
 assert got == [(b"%d" % number, got[0][1]) for number in range(5)]"""
     far = [line(stack, it, partial(delay, seconds=0.03)) for it in (plant.sender_api, plant.receiver_api)]
     run_busy_parent(work, *far, plant.receiver_api)
+
+
+def test_so_does_a_long_message_on_a_narrow_line(plant, stack):
+    work = """
+producer, reader = scree.Producer(sys.argv[1], "desk"), scree.Reader(sys.argv[2], name="scada", exclusive=True)
+producer.flush(producer.send(bytes(60_000)))
+(thread := threading.Thread(target=next, args=[reader], daemon=True)).start()
+while thread.is_alive():
+    fork()
+    time.sleep(0.5)"""
+    run_busy_parent(work, plant.sender_api, line(stack, plant.receiver_api, partial(trickle, kbit_s=400)))
+
+
+def test_a_reader_that_forks_for_each_message_reaches_its_end_though_the_stream_grows(plant):
+    work = """
+producer = scree.Producer(sys.argv[1], "desk")
+producer.flush(max(producer.send(bytes(60_000)) for _ in range(3)))
+for message in scree.Reader(sys.argv[2], stop_at_end=True):
+    fork()
+    producer.flush(max(producer.send(bytes(60_000)) for _ in range(2)))"""
+    run_busy_parent(work, plant.sender_api, plant.receiver_api)
+
+
+def test_what_a_signals_handler_raises_during_a_fork_is_not_lost(stack):
+    work = """
+import signal
+reader = scree.Reader(sys.argv[1:])
+signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+signals.append(signal.SIGTERM)
+try:
+    fork()
+    time.sleep(10)
+except SystemExit:
+    pass
+else:
+    assert False"""
+    run_busy_parent(work, *(Scripted(stack).address for _ in range(3)))
 
 
 def test_no_thread_of_a_closed_client_is_left_at_a_fork(stack):

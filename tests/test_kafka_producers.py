@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import cramjam
@@ -176,6 +177,19 @@ def test_so_it_is_by_a_group_that_loses_all_its_data_folders(stack, folder):
     for node in [receiver, *site.members["sender"]]:
         site.start(node)
     assert site.bare(await_leader(site, "sender")).produce(batch(own, 1, [b"next"]))[0] == KafkaError.PRODUCER_FENCED
+
+
+def test_any_number_of_failed_producers_fits_a_receiver_group(stack, folder):
+    def fail(sender):
+        return {sender.produce(batch(sender.new_id(), 0, [b"x", TOO_LARGE], **zstd))[0] for _ in range(10)}
+
+    site, zstd = Site(stack, folder, members=3), {"codec": 4, "compress": cramjam.zstd.compress}
+    leader = await_leader(site, "sender")
+    with ThreadPoolExecutor(200) as pool:
+        errors = set().union(*pool.map(fail, [site.bare(leader) for _ in range(200)]))
+    assert errors - {KafkaError.NOT_ENOUGH_REPLICAS} == {KafkaError.RECORD_LIST_TOO_LARGE}
+    sender = site.bare(await_leader(site, "sender"))
+    assert sender.produce(batch(sender.new_id(), 0, [b"x"])) == (0, 0)
 
 
 def test_no_record_fails_for_good_before_the_receiver_knows(stack, folder):

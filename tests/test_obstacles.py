@@ -13,9 +13,9 @@ import grpc
 import pytest
 import scree
 from conftest import PATIENCE_S, PlainMesh, eventually, run_scree, start
-from either import PYTHON, RUST, both_clients
+from either import PYTHON, RUST, assert_fails, both_clients
 from scree.scree_pb2 import ReadRequest, ReadResponse, Refusal, SubmitRequest, SubmitResponse
-from scripted import Scripted, head, saved, status, trailers
+from scripted import Scripted, head, message, saved, status, trailers
 
 
 @pytest.fixture
@@ -81,6 +81,45 @@ def test_other_content_under_a_pruned_number_is_refused_without_a_bookmark(pruni
     eventually(lambda: not any(pruning.path("sender", "data").glob(f"{1:020}-*")))
     with pytest.raises(grpc.RpcError):
         list(submit(iter([SubmitRequest(producer="desk", first_seq=2, payloads=[b"close 2"])]), PATIENCE_S))
+
+
+def test_a_producer_that_waits_for_each_message_resumes_after_pruning(pruning):
+    def produce(after, last, word=b"open"):
+        with scree.Producer(pruning.sender_api, "desk", after=after) as producer:
+            for number in range(after.seq + 1, last + 1):
+                producer.submit(b"%s %d" % (word, number)).position(PATIENCE_S)
+        return producer.bookmark
+
+    stored = produce(scree.Bookmark(), 3)
+    produce(stored, 20)
+    prune(pruning)
+    eventually(lambda: not any(pruning.path("sender", "data").glob(f"{1:020}-*")))
+    with pytest.raises(scree.Refused, match="ALREADY_EXISTS"):
+        produce(stored, 4, b"close")
+    assert produce(stored, 22).seq == 22
+
+
+def test_tickets_that_cannot_be_verified_fail_in_the_end(stack):
+    refusal = Refusal(reason=Refusal.UNVERIFIABLE, next_seq=2)
+    answer = SubmitResponse(accepted_through=5, saved_through=5, verified_through=0, refusal=refusal)
+    server = Scripted(stack, Submit=[[head(), saved(0)], [message(answer)]])
+    send = RUST.start(stack, "send", server.address, "--positions", "--patience", "1000")
+    send.stdin.write("open\n")
+    assert send.wait(PATIENCE_S) == 1
+
+
+def test_send_gives_up_on_positions_that_never_come(stack):
+    assert_fails(RUST.run("send", Scripted(stack).address, "--positions", "--patience", "1"), "gave up")
+
+
+def test_send_can_be_terminated_while_nobody_takes_its_positions(plant, stack):
+    send = RUST.start(stack, "send", plant.sender_api, "--positions")
+    stack.callback(send.kill)
+    send.stdin.write("open\n" * 30_000)
+    eventually(lambda: run_scree("read", "--at", plant.receiver_api, "--from", "30000").stdout)
+    time.sleep(0.5)
+    send.terminate()
+    assert send.wait(PATIENCE_S) == 1
 
 
 def test_a_name_that_is_taken_later_is_noticed(plant, stack):

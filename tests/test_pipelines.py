@@ -54,6 +54,14 @@ def test_no_more_than_one_command_goes_stale_in_a_pipe(plant, stack):
     assert all([json.loads(lines.readline())["stale"] for _ in range(20)][1:])
 
 
+@pytest.mark.xfail(strict=False, reason="journal/bugs/lines-go-stale-in-a-pipe.md")
+def test_nor_does_that_one(plant, stack):
+    send(plant, 1)
+    lines = follow(stack, plant, "--json", "--max-age", "3").stdout
+    time.sleep(3)
+    assert json.loads(lines.readline())["stale"]
+
+
 def test_a_program_may_still_read_only_after_the_exit(plant, stack):
     send(plant, 20)
     read = start(stack, command(plant, "--max-age", "1000"), stdout=subprocess.PIPE)

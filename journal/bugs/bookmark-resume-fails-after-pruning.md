@@ -1,4 +1,4 @@
-# A producer that waits for each message cannot resume after pruning (open)
+# A producer that waits for each message cannot resume after pruning (partly open)
 
 **Found by** an independent test of the producers.
 
@@ -13,13 +13,18 @@ The stream keeps a producer's checksum only at its last message. To verify an ea
 
 ## Fix
 
-None was built. Calling message 11 saved without a comparison could be false, and a checksum for each message is the log over again. The
-sender could fetch them from the receiver, which helps until that has pruned too. A producer that resends all it had sent before it waits goes on.
+Such a producer waits at the same numbers in each run. So the sender remembers its last 1,024 counts at which all was saved, for 512 names (`endpoint/src/pauses.rs`), and compares with those.
+
+They are in memory, so the stop remains if the sender has restarted or failed over too. In the checkpoint they would add megabytes to what crosses the narrowest path in a recovery,
+and a file of their own could be of a history that was rolled back. Calling message 11 saved without a comparison could be false.
+
+In Rust, a ticket waited for ever in that case. The producer now fails once nothing more has been given for 10 s.
 
 ## Test
 
+`test_a_producer_that_waits_for_each_message_resumes_after_pruning` in `tests/test_obstacles.py`, and the test after it. With a restart,
 `tests/open_bugs/producers/bookmark-resume-fails-after-pruning.py` is expected to fail.
 
 ## Cost
 
-None.
+Up to 24 MiB at the sender.

@@ -8,5 +8,8 @@
   That replaces the [earlier fix](forked-children-abort-beside-an-open-client.md). 750 of 750 children then worked, against 462 of 500.
   A first version let each call run for four round trips before a fork. With a fork every 20 ms, a distant standby never got its lease. Now 0.75 s of forks that cut
   unanswered calls are followed by a rest of 1 s.
+  An independent test of that found handlers of signals that hung or lost their exceptions inside the hook, and a read that took a new end at each fork.
+  Handlers now wait until the fork has returned (`_signals.py`), and such a read learns its end once.
+  It also starved a reader on a narrow line. After 3 s without progress, forks now wait up to 10 s for some. Beyond that they leave the call running, and a child can abort as before.
 - **Test.** `test_clients_keep_their_lease_and_get_on_between_forks_even_on_a_long_line` in `tests/test_forks.py`.
 - **Cost.** Those rests, and a producer's unsaved messages are sent again after each fork. `subprocess` is not affected, unless it has a `preexec_fn`.

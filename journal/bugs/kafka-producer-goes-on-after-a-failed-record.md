@@ -21,6 +21,7 @@ since a member that serves no Kafka never answers. The last 4,096 are kept.
 
 An independent test of that fix showed that an evacuation left the fences behind. The receiver now keeps them too, as an opaque *deposit* (`stream/src/deposit.rs`). A final refusal
 waits until it has synced them, and a leader takes no batch before it has merged the receiver's list into its own. Each new session compares the two, so either end may move.
+At first all 4,096 went there, which outgrew a note and stopped a receiver group for good, as an independent test showed. It keeps the last 1,637, and ignores a deposit that is too long.
 Refusing every id from before the move needed no new item on the wire, but would have ended all producers at each evacuation.
 
 **Still open, and no broker can mend it.** kafka-python drops its id when a batch expires (`_send_producer_data`), and asks for another with a request that is the same as a new
@@ -31,7 +32,7 @@ The manual first said to stop at the first error. That is not enough, since the 
 ## Test
 
 `test_the_number_of_a_failed_record_goes_to_no_other`, `test_a_failed_record_is_remembered_across_a_restart_or_a_change_of_leader`,
-`test_a_failed_record_is_remembered_on_a_new_machine` and the two after it,
+`test_a_failed_record_is_remembered_on_a_new_machine` and the three after it,
 `test_a_later_record_does_not_pass_for_the_failed_one_that_it_resembles` and the two tests of splits in `tests/test_kafka_producers.py`. kafka-python's case is among the open bugs' scripts.
 
 ## Cost

@@ -127,7 +127,7 @@ class Connection:
 
     def call(self, start: Callable[[grpc.Channel], AnyCall], *, is_short: bool = False) -> AnyCall:
         """Starts a call at the leader. It is cancelled once another member leads."""
-        return self._leadership.call(lambda member: calls.start(lambda: start(self._channel_to(member, is_short))))
+        return calls.start(lambda: self._leadership.call(lambda member: start(self._channel_to(member, is_short))))
 
     def prepare_short_calls(self) -> None:
         """Opens their connection, or keeps it open. A new lease passes on unless it is renewed soon."""

@@ -1,12 +1,13 @@
 //! Submits messages and sends them again, across refusals and restarts, until they are saved.
 
 use std::pin::pin;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures_util::future::OptionFuture;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep_until};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Code, Status};
 
@@ -23,6 +24,8 @@ use crate::{ATTRIBUTES_BYTES_MAX, Draft, PAYLOAD_BYTES_MAX};
 
 /// Between [`Producer::send`] and the task that submits.
 const QUEUED_MESSAGES_MAX: usize = 1024;
+/// For the rest of a resend that can be verified only as a whole. Then the program is taken to be waiting for a ticket.
+const RESEND_WAIT_MAX: Duration = Duration::from_secs(10);
 
 type Queued = (Draft, Option<oneshot::Sender<Saved>>);
 
@@ -50,6 +53,8 @@ pub struct Progress {
     pub saved_through: u64,
     /// The sender has needed no more of those up to here. It is ahead of `saved_through` while repeats are compared.
     pub passed_through: u64,
+    /// The number of the first ticket that has no answer yet.
+    pub first_unanswered: Option<u64>,
     /// For [`Producer::resume`]. It is at `saved_through` or before.
     pub bookmark: Bookmark,
     /// The receipt behind `saved_through`.
@@ -198,8 +203,8 @@ struct Call {
     allowance: Option<u64>,
     batch_largest: usize,
     has_asked_for_positions: bool,
-    /// The sender cannot verify the messages before `next_seq`, unless more follow.
-    unverifiable: Option<Refusal>,
+    /// The sender cannot verify the messages before `next_seq`, unless more follow. It has said so then.
+    unverifiable: Option<(Refusal, Instant)>,
 }
 
 impl Call {
@@ -272,6 +277,7 @@ impl Submitter {
                     call.batch_largest = call.batch_largest.max(count);
                 }
                 Some(()) = OptionFuture::from(stall) => self.flight = Flight::default(),
+                Some(()) = OptionFuture::from(self.stuck_at(call).map(sleep_until)) => {}
                 () = self.take_input(), if self.wants_input() => {}
             }
         }
@@ -306,14 +312,22 @@ impl Submitter {
     fn is_finished(&self, call: &Call) -> Result<bool, Interruption> {
         let (last_seq, is_all_given) = (self.backlog.last_seq(), self.input.is_none());
         let is_finished = self.is_all_saved();
-        let is_stuck = |refusal: &&Refusal| match self.bookmark.checksum.is_empty() {
+        let is_waiting = is_all_given || self.stuck_at(call).is_some_and(|at| at <= Instant::now());
+        let is_stuck = |(refusal, _): &&(Refusal, _)| match self.bookmark.checksum.is_empty() {
             true => last_seq > self.bookmark.seq,
-            false => is_all_given && !is_finished && refusal.next_seq > last_seq,
+            false => is_waiting && !is_finished && refusal.next_seq > last_seq,
         };
         match call.unverifiable.as_ref().filter(is_stuck) {
-            Some(refusal) => Err(Interruption::Final(ProducerError::Unverifiable(refusal.detail.clone()))),
+            Some((refusal, _)) => Err(Interruption::Final(ProducerError::Unverifiable(refusal.detail.clone()))),
             None => Ok(is_finished),
         }
+    }
+
+    /// When the tickets are to fail, unless more is given.
+    fn stuck_at(&self, call: &Call) -> Option<Instant> {
+        let (refusal, since) = call.unverifiable.as_ref()?;
+        (refusal.next_seq > self.backlog.last_seq() && self.tickets.first_seq().is_some())
+            .then(|| *since + RESEND_WAIT_MAX)
     }
 
     async fn take_input(&mut self) {
@@ -327,7 +341,9 @@ impl Submitter {
             self.backlog.push(draft);
             stub.into_iter().for_each(|stub| self.tickets.push(self.backlog.last_seq(), stub));
         }
-        self.report.send_modify(|progress| progress.given = self.backlog.last_seq());
+        self.report.send_modify(|progress| {
+            (progress.given, progress.first_unanswered) = (self.backlog.last_seq(), self.tickets.first_seq())
+        });
     }
 
     async fn handle_answer(&mut self, answer: Option<SubmitResponse>, call: &mut Call) -> Result<(), Interruption> {
@@ -352,7 +368,7 @@ impl Submitter {
             // That is how the requests behind a refused one fare.
             Reason::OutOfSequence => {}
             Reason::Unverifiable => {
-                call.unverifiable = Some(refusal);
+                call.unverifiable = Some((refusal, Instant::now()));
                 self.pause(why).await;
             }
             Reason::TooLarge if call.batch_largest < 2 => {
@@ -382,7 +398,7 @@ impl Submitter {
         }
         self.report.send_modify(|progress| {
             progress.skipped = progress.skipped.filter(|_| accepted <= self.sent_through).or(Some(accepted));
-            progress.passed_through = self.bookmark.seq;
+            (progress.passed_through, progress.first_unanswered) = (self.bookmark.seq, self.tickets.first_seq());
             // A number alone claims only that so many are saved. A checksum also says which.
             let proven = if progress.bookmark.checksum.is_empty() { answer.saved_through } else { verified };
             if verified > progress.saved_through {

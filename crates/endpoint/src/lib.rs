@@ -26,6 +26,7 @@ mod leases;
 mod liveness;
 mod member;
 mod papers;
+mod pauses;
 mod peers;
 mod read;
 mod readers;

@@ -7,12 +7,14 @@ use scree_stream::{Answer, Endpoint, Refusal, Sender, Settings};
 
 use super::driver::{Driven, Role};
 use super::leadership::Leadership;
+use super::pauses::Pauses;
 use super::switchboard::{Mailbox, Switchboard};
 use super::watch::Gauge;
 
 pub struct Sending {
     pub leadership: Leadership<Sender>,
     pub switchboard: Switchboard,
+    pub pauses: Pauses,
     /// As of the last request. Refusals then say nothing of the window.
     pub is_closed: bool,
     gauge: Gauge,
@@ -42,6 +44,7 @@ impl Role for Sending {
         Sending {
             leadership,
             switchboard: Switchboard::default(),
+            pauses: Pauses::default(),
             is_closed: false,
             gauge: Gauge::new(settings),
             has_logged_loss: false,
@@ -81,12 +84,13 @@ impl Driven for Sending {
 
     fn publish(&mut self, now: Instant) {
         if self.leadership.publish() {
-            (self.switchboard, self.has_logged_loss) = Default::default();
+            (self.switchboard, self.pauses, self.has_logged_loss) = Default::default();
             self.gauge.handle_fill(now, Default::default());
         }
         let Some(sender) = self.leadership.seated.leader_mut() else { return };
         while let Some((producer, answer)) = sender.poll_answer() {
             self.switchboard.announce(producer, &answer);
+            self.pauses.handle_answer(producer, &answer);
         }
         self.has_logged_loss = self.has_logged_loss || log_loss(sender);
         self.gauge.handle_fill(now, sender.fill());

@@ -316,6 +316,9 @@ impl Call {
     fn submit(&mut self, first_seq: u64, payloads: &[impl Content]) -> Result<bool, CallError> {
         let producer = self.producer.as_deref().expect("the call has begun");
         self.driver.drive(|sending, now| {
+            if let Some(verifier) = self.verifier.as_mut().filter(|verifier| verifier.needs_lookup()) {
+                verifier.take_known(|seq| sending.pauses.count_at(ProducerId::of(producer), seq));
+            }
             let sender = sender_now(sending, &self.term, &self.intake)?;
             let answer = match &mut self.verifier {
                 Some(verifier) => sender.handle_verified_submit(verifier, first_seq, payloads),

@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use scree_log::Disk;
-use scree_stream::{ProducerId, ShortDigest};
+use scree_stream::{DEPOSIT_BYTES_MAX, ProducerId, ShortDigest};
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -31,6 +31,8 @@ const FILE: &str = "kafka-fences";
 const HEARING_MAX: Duration = Duration::from_secs(2);
 /// For a fence to be synced. Then the producer is told to try again.
 const WAIT_MAX: Duration = Duration::from_secs(3);
+/// The receiver keeps only the latest.
+const DEPOSITED_MAX: usize = (DEPOSIT_BYTES_MAX - size_of::<u32>()) / size_of::<Fence>();
 
 pub struct Fences {
     host: Arc<dyn Host>,
@@ -182,9 +184,13 @@ impl State {
                 self.replica.propose(encode(fences));
             }
         }
-        let own = if kept.is_empty() && fences.is_empty() { kept } else { self.replica.value() };
+        let own = match self.deposit.take() {
+            Some((version, given)) if version == self.replica.version() => given,
+            _ if kept.is_empty() && fences.is_empty() => Bytes::new(),
+            _ => encode(&Vec::from_iter(fences.range(fences.len().saturating_sub(DEPOSITED_MAX)..))),
+        };
         self.deposit = Some((self.replica.version(), own.clone()));
-        (own != kept).then(|| own.clone())
+        (own != kept).then_some(own)
     }
 
     fn raise(&mut self, mut fence: Fence, is_for_all: bool) -> Result<(), Refusal> {

@@ -8,6 +8,9 @@ use bytes::Bytes;
 use crate::outbox::Outbox;
 use crate::wire::{Kind, Session};
 
+/// A group keeps it in one note. A longer one is never stored.
+pub const DEPOSIT_BYTES_MAX: usize = scree_group::NOTE_BYTES_MAX - 16;
+
 /// The sender's side. What it has heard holds only for that session, since the next may be with another machine.
 #[derive(Default)]
 pub struct Depositor {
@@ -45,7 +48,7 @@ impl Depository {
 
     pub fn handle_request(&mut self, session: Session, body: Bytes) {
         self.owes_answer_in = Some(session);
-        if !body.is_empty() {
+        if (1..=DEPOSIT_BYTES_MAX).contains(&body.len()) {
             self.latest = body;
         }
     }

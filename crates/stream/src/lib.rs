@@ -38,6 +38,7 @@ pub mod wire;
 pub use backfill::{PeerMessage, Query};
 pub use batch::{Batch, unpack};
 pub use checkpoint::Checkpoint;
+pub use deposit::DEPOSIT_BYTES_MAX;
 pub use endpoint::{Endpoint, Machine};
 pub use job::{Done, Job, Worker};
 pub use limits::{

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""An outbox producer that resumes from its bookmark can never go on, if it waits for each message and the sender has pruned.
+"""An outbox producer that resumes from its bookmark can never go on, if it waits for each message and the sender has pruned
+and restarted.
 
 It waits for each message to be saved, as the manual's producer does, and stores its bookmark after every tenth. It
 crashes after message 15. Each restart resends message 11, waits, and gets Refused(UNVERIFIABLE). No tickets are used.
@@ -27,6 +28,9 @@ def main():
     pruned = lambda: int(re.search(rb'"pruned_through": ?(\d+)', site.get("sender", "status"))[1])
     eventually(lambda: CONTROL or pruned() > 15, 60, "pruning")
     time.sleep(2)
+    site.kill("sender")
+    site.start("sender")
+    eventually(lambda: site.scree("status").returncode == 0, 60, "a good status")
     fates = []
     for _ in range(3):
         try:

@@ -8,10 +8,10 @@ use std::{fs, io};
 
 use super::whole_lines::{Looks, is_closed, pipe_bytes};
 
-/// A consumer that comes back this soon after a portion can manage one of twice the size.
-const PROMPT: Duration = Duration::from_millis(20);
-const PORTION_BYTES_MAX: usize = 48 << 10;
-/// A consumer that takes no line for so long may hang. This doubles each time, so that one that is only slow gets on.
+/// A portion is what the consumer manages in this time, by the last one, and at most twice that one.
+const PORTION_TIME: Duration = Duration::from_millis(250);
+pub const PORTION_BYTES_MAX: usize = 48 << 10;
+/// A consumer that needs so long for each line may hang. This doubles each time, so that one that is only slow gets on.
 const STALL_MAX: Duration = Duration::from_secs(30);
 const STOP_CHECK_GAP: Duration = Duration::from_millis(250);
 const CLOSE_CHECK_GAP: Duration = Duration::from_millis(100);
@@ -24,6 +24,8 @@ pub struct Pace {
     offered: Option<(usize, Instant)>,
     /// The size of the last that was, and when.
     taken: Option<(usize, Instant)>,
+    /// How many messages the last portion but one had, and the last.
+    messages: [u32; 2],
     stalls: u32,
 }
 
@@ -41,7 +43,10 @@ impl Pace {
         self.taken.is_some()
     }
 
-    pub fn note_printed(&mut self, bytes: usize) {
+    pub fn note_printed(&mut self, messages: usize, bytes: usize) {
+        if bytes > 0 {
+            self.messages = [self.messages[1], messages as u32];
+        }
         self.offered = Some((bytes, Instant::now()));
     }
 
@@ -54,8 +59,10 @@ impl Pace {
                 return false;
             }
         }
-        let done_bytes = self.taken.filter(|(_, at)| at.elapsed() < PROMPT).map_or(0, |(bytes, _)| bytes);
-        self.portion_bytes = PORTION_BYTES_MAX.min(2 * done_bytes);
+        if let Some((done_bytes, taken_at)) = self.taken.filter(|_| bytes > 0) {
+            let growth = PORTION_TIME.div_duration_f32(taken_at.elapsed()).min(2.0);
+            self.portion_bytes = PORTION_BYTES_MAX.min((done_bytes as f32 * growth) as usize);
+        }
         self.offered = None;
         self.taken = (bytes > 0).then(|| (bytes, Instant::now())).or(self.taken);
         true
@@ -63,9 +70,12 @@ impl Pace {
 
     /// The same, with patience until the consumer is stopped or seems to hang.
     pub fn await_taken_unless_frozen(&mut self) -> bool {
+        // All but the last may be in the consumer's own buffer.
+        let in_hand = self.messages[0] + self.messages[1].saturating_sub(1);
+        let stall_max = (STALL_MAX * in_hand.max(1)).saturating_mul(2u32.saturating_pow(self.stalls));
         let mut patience = STOP_CHECK_GAP;
         while !self.await_taken(patience) {
-            let has_stalled = patience >= STALL_MAX.saturating_mul(2u32.saturating_pow(self.stalls));
+            let has_stalled = patience >= stall_max;
             if has_stalled || is_consumer_stopped() {
                 self.stalls += u32::from(has_stalled);
                 return false;

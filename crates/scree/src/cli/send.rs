@@ -8,8 +8,10 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, anyhow, ensure};
 use scree_api::{Draft, PAYLOAD_BYTES_MAX, Producer, ProducerError, Progress, Ticket, dated_name};
 use tokio::io::AsyncReadExt;
+use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc, watch};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::arrivals::Arrivals;
@@ -91,9 +93,11 @@ impl Send {
         let (progress, mut terminations) = (producer.progress(), signal(SignalKind::terminate())?);
         // The producer bounds the tickets that have no answer.
         let (tickets, issued) = mpsc::unbounded_channel();
+        // An output that blocks must not keep the signals from being heard.
+        let printing = spawn_blocking(|| Handle::current().block_on(print_positions(issued)));
         let outcome = tokio::select! {
-            (outcome, printed) = async { tokio::join!(self.submit(producer, name, arrivals, tickets), print_positions(issued)) } => {
-                outcome.and(printed)
+            (outcome, printed) = async { tokio::join!(self.submit(producer, name, arrivals, tickets), printing) } => {
+                outcome.and(printed?)
             }
             stall = stall(progress.clone(), Duration::from_secs(self.patience.into())) => Err(stall),
             _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
@@ -229,8 +233,10 @@ async fn read_file(path: &Path) -> Result<Vec<u8>> {
 
 /// Resolves once the producer has been waiting for the sender for `patience`, with nothing saved or compared.
 async fn stall(mut progress: watch::Receiver<Progress>, patience: Duration) -> anyhow::Error {
-    let waiting = |progress: &Progress| progress.given > progress.saved_through || progress.skipped.is_none();
-    let counts = |progress: &Progress| (progress.saved_through, progress.passed_through);
+    let waiting = |progress: &Progress| {
+        progress.given > progress.saved_through || progress.skipped.is_none() || progress.first_unanswered.is_some()
+    };
+    let counts = |progress: &Progress| (progress.saved_through, progress.passed_through, progress.first_unanswered);
     while let Ok(before) = progress.wait_for(waiting).await.map(|progress| counts(&progress)) {
         let moved = progress.wait_for(|progress| counts(progress) != before || !waiting(progress));
         match timeout(patience, moved).await.map(|moved| moved.is_ok()) {

@@ -428,7 +428,7 @@ impl Sender {
     }
 
     /// Shows `revise` what the receiver keeps for this end, if that is known by now. Any value that it gives takes the
-    /// place of that, and must not be empty.
+    /// place of that, and must have 1 to [`DEPOSIT_BYTES_MAX`](crate::DEPOSIT_BYTES_MAX) bytes.
     pub fn revise_deposit(&mut self, revise: impl FnOnce(&Bytes) -> Option<Bytes>) {
         if let Some(session_state) = self.session_state.as_ref().filter(|it| it.is_streaming()) {
             self.depositor.revise(session_state.session(), &mut self.outbox, revise);

@@ -118,6 +118,11 @@ impl Verifier {
         Ok(())
     }
 
+    /// Takes the place of a lookup, if the caller has kept the name's saved count at that seq.
+    pub fn take_known(&mut self, count_at: impl FnOnce(u64) -> Option<Count>) {
+        self.found = count_at(self.sent.seq).or(self.found);
+    }
+
     pub(super) fn producer(&self) -> Arc<str> {
         self.producer.clone()
     }
