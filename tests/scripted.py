@@ -58,9 +58,7 @@ def saved(seq, **fields):
 def sound_reply(method, request):
     if method == "Submit":
         request = SubmitRequest.FromString(request)
-        if request.payloads:
-            return [saved(request.first_seq + len(request.payloads) - 1)]
-        return [head(), saved(request.after.seq)]
+        return [saved(request.first_seq + len(request.payloads) - 1)] if request.payloads else [head(), saved(0)]
     if method == "Read":
         rest = STREAM[ReadRequest.FromString(request).from_position - 1 :]
         return [head(), message(ReadResponse(messages=rest)), trailers(0, ("scree-end", str(len(STREAM))))]

@@ -3,14 +3,12 @@
 import pickle
 import subprocess
 import sys
-from functools import partial
 
 import grpc
 import pytest
 import scree
 from conftest import PATIENCE_S
 from scripted import Scripted
-from test_connections import delay, line, trickle
 
 OWN_CLIENTS = "fork" if grpc.__version__ == "1.66.0" else "works"
 PROGRAM = """
@@ -71,92 +69,36 @@ def test_a_refusal_can_be_handed_to_another_process():
     assert (refusal.code, str(refusal)) == ("NOT_FOUND", "NOT_FOUND: why")
 
 
-BUSY_PARENT = """
-import os, sys, threading, time
-def note_pollers():
-    pollers.extend(it for it in sys._current_frames().values() if it.f_code.co_name in ("channel_spin", "_blocking"))
-def fork():
-    assert os.waitpid(os.fork() or os._exit(0), 0)[1] == 0
-    time.sleep(0.02)
-pollers, signals = [], []
-os.register_at_fork(before=lambda: signals and __import__("signal").raise_signal(signals.pop()))
-os.register_at_fork(before=note_pollers)
-import scree  # Its own handler then runs first.
-{work}
-assert not pollers
-while not pollers:
-    note_pollers()
-"""
-
-
-def run_busy_parent(work, *arguments):
-    """Children abort in grpcio only now and then, and only if a thread waits in there. None may, until after the forks."""
-    subprocess.run([sys.executable, "-c", BUSY_PARENT.format(work=work), *arguments], check=True, timeout=PATIENCE_S)
-
-
 def test_no_thread_listens_to_a_group_during_a_fork_and_all_do_afterwards(stack):
-    work = """
+    """Children abort in grpcio only now and then, and only if those threads wait in there."""
+    program = """
+import os, sys, threading
+listeners = lambda: print(sum(thread.name == "scree leader" for thread in threading.enumerate()), flush=True)
+os.register_at_fork(before=listeners)
+import scree  # Its own handler then runs first.
 reader = scree.Reader(sys.argv[1:])
-fork()
-assert sum(thread.name == "scree leader" for thread in threading.enumerate()) == 3"""
-    run_busy_parent(work, *(Scripted(stack).address for _ in range(3)))
+os.fork() or os._exit(0)
+listeners()
+"""
+    command = [sys.executable, "-c", program, *(Scripted(stack).address for _ in range(3))]
+    assert subprocess.check_output(command, text=True, timeout=PATIENCE_S).split() == ["0", "3"]
 
 
-def test_clients_keep_their_lease_and_get_on_between_forks_even_on_a_long_line(plant, stack):
-    work = """
-reader = scree.Reader(sys.argv[2], name="scada", exclusive=True, on_heartbeat=lambda _: None)
-producer, got = scree.Producer(sys.argv[1], "desk"), []
-def exchange():
-    for number in range(5):
-        producer.flush(producer.send(b"%d" % number))
-        got.append((next(reader).payload, reader.fencing_token))
-        reader.confirm("scada", number + 1)
-        if number == 0:
-            standby = scree.Reader(sys.argv[3], name="scada", exclusive=True)
-            threading.Thread(target=next, args=[standby], daemon=True).start()
-(thread := threading.Thread(target=exchange, daemon=True)).start()
-while thread.is_alive():
-    fork()
-assert got == [(b"%d" % number, got[0][1]) for number in range(5)]"""
-    far = [line(stack, it, partial(delay, seconds=0.03)) for it in (plant.sender_api, plant.receiver_api)]
-    run_busy_parent(work, *far, plant.receiver_api)
-
-
-def test_so_does_a_long_message_on_a_narrow_line(plant, stack):
-    work = """
-producer, reader = scree.Producer(sys.argv[1], "desk"), scree.Reader(sys.argv[2], name="scada", exclusive=True)
-producer.flush(producer.send(bytes(60_000)))
-(thread := threading.Thread(target=next, args=[reader], daemon=True)).start()
-while thread.is_alive():
-    fork()
-    time.sleep(0.5)"""
-    run_busy_parent(work, plant.sender_api, line(stack, plant.receiver_api, partial(trickle, kbit_s=400)))
-
-
-def test_a_reader_that_forks_for_each_message_reaches_its_end_though_the_stream_grows(plant):
-    work = """
-producer = scree.Producer(sys.argv[1], "desk")
-producer.flush(max(producer.send(bytes(60_000)) for _ in range(3)))
-for message in scree.Reader(sys.argv[2], stop_at_end=True):
-    fork()
-    producer.flush(max(producer.send(bytes(60_000)) for _ in range(2)))"""
-    run_busy_parent(work, plant.sender_api, plant.receiver_api)
-
-
-def test_what_a_signals_handler_raises_during_a_fork_is_not_lost(stack):
-    work = """
-import signal
-reader = scree.Reader(sys.argv[1:])
-signal.signal(signal.SIGTERM, lambda *_: sys.exit())
-signals.append(signal.SIGTERM)
-try:
-    fork()
-    time.sleep(10)
-except SystemExit:
-    pass
-else:
-    assert False"""
-    run_busy_parent(work, *(Scripted(stack).address for _ in range(3)))
+def test_no_child_aborts_beside_waiting_readers(plant):
+    program = """
+import os, sys, threading, time, scree
+with scree.Producer(sys.argv[1], "desk") as producer:
+    producer.send(b"open")
+for reader in (readers := [scree.Reader(sys.argv[2]) for _ in range(3)]):
+    next(reader)
+    threading.Thread(target=next, args=[reader], daemon=True).start()
+for _ in range(30):
+    time.sleep(0.05)
+    assert os.waitpid(os.fork() or time.sleep(0.02) or os._exit(0), 0)[1] == 0
+"""
+    subprocess.run(
+        [sys.executable, "-c", program, plant.sender_api, plant.receiver_api], check=True, timeout=PATIENCE_S
+    )
 
 
 def test_no_thread_of_a_closed_client_is_left_at_a_fork(stack):

@@ -13,8 +13,8 @@ threads, which the child inherits.
 
 ## Fix
 
-Those threads are ended before each fork, and begin again in the parent. All 150 children then worked. [A later fix](forked-children-abort-beside-waiting-readers.md)
-ends all calls in place of that.
+Those threads are ended before each fork, and begin again in the parent. All 150 children then worked. A program with
+many clients still has several threads in there, one or two for each, and only grpcio can mend that.
 
 ## Test
 
@@ -22,4 +22,4 @@ ends all calls in place of that.
 
 ## Cost
 
-See the later fix.
+Each fork dials the members anew.

@@ -4,12 +4,10 @@
 - **How it showed.** With grpcio 1.86.1, 1 to 21% of the children died in an assertion (`ev_epoll1_linux.cc:1121`), even those that only exit.
 - **Cause.** grpcio skips the fork handler of its poller while any thread waits in there, and each channel with a call under way has such a thread. Its record lies on its stack.
   In the child, the ends of the inherited calls wake those records, whose memory new threads may have by then. That is from grpcio's source; no debugger has shown it.
-- **Fix.** A fork ends all calls, waits for those threads, and holds up new calls (`_forks.py`). The calls are then made again at once, on the same connections and under the same lease.
-  That replaces the [earlier fix](forked-children-abort-beside-an-open-client.md). 750 of 750 children then worked, against 462 of 500.
-  A first version let each call run for four round trips before a fork. With a fork every 20 ms, a distant standby never got its lease. Now 0.75 s of forks that cut
-  unanswered calls are followed by a rest of 1 s.
-  An independent test of that found handlers of signals that hung or lost their exceptions inside the hook, and a read that took a new end at each fork.
-  Handlers now wait until the fork has returned (`_signals.py`), and such a read learns its end once.
-  It also starved a reader on a narrow line. After 3 s without progress, forks now wait up to 10 s for some. Beyond that they leave the call running, and a child can abort as before.
-- **Test.** `test_clients_keep_their_lease_and_get_on_between_forks_even_on_a_long_line` in `tests/test_forks.py`.
-- **Cost.** Those rests, and a producer's unsaved messages are sent again after each fork. `subprocess` is not affected, unless it has a `preexec_fn`.
+- **Fix.** Those threads get stacks of 1 MiB, and a child's own get slightly larger ones (`_forks.py`). The C library then gives none of them to a new thread.
+  3,000 of 3,000 children worked, against 462 of 500. It needs no hook in the parent, so it also covers `subprocess` with `group=`. With a step of whole pages,
+  3 children of 1,500 still aborted, since a new record had the address of an old one.
+- **Tried and undone.** A fork ended all calls, and they were made again. No child aborted. But an independent test found that frequent forks starved heartbeats, narrow lines
+  and reads to the end, and that handlers of signals hung in the hook. Each cure was another guess.
+- **Test.** `test_no_child_aborts_beside_waiting_readers` in `tests/test_forks.py` failed six times of six without it.
+- **Cost.** A thread that the program starts just as a call begins gets such a stack too. Its own gRPC channels are not covered.

@@ -3,8 +3,8 @@
 - **Found by** reading the code. An independent test of the clients found the last case.
 - **How it showed.** The standby never took over. And a pipeline that ran three times on an idle stream said that its confirmed position was not confirmed.
 - **Cause.** `scree read` renewed whatever became of the program behind it. The opening mark of `scree confirm` has the last run's token, which renewed that lease or was refused.
-- **Fix.** The read ends as soon as its pipe is closed. It stands down if a line waits for a stopped process, or for 30 s for each line that the program may hold, which doubles each time.
-  A flat 30 s displaced a healthy program with a full buffer, as an independent test showed. A limit of 2 s for all
-  would displace a healthy gateway in each slow command, and have that repeated for ever. An opening mark that is confirmed already is sent without its token.
-- **Test.** `test_a_standby_takes_over_from_a_pipeline_whose_program_is_frozen` and the two after it, in `tests/test_pipelines.py`. The limit of 30 s has none, for its length.
-- **Cost.** A command that takes over 30 s can be repeated by the standby, as after any takeover.
+- **Fix.** The read ends as soon as its pipe is closed. It stands down if a line waits for a stopped process.
+  A program that hangs while it runs cannot be told from a slow one. A limit of 30 s was built and undone: it displaced a healthy program, and 39 commands were repeated.
+  An opening mark that is confirmed already is sent without its token.
+- **Test.** `test_a_standby_takes_over_from_a_pipeline_whose_program_is_frozen` and the two after it, in `tests/test_pipelines.py`.
+- **Cost.** A look through `/proc` every 250 ms while a line waits.

@@ -16,7 +16,7 @@ from urllib.parse import urlsplit
 import grpc
 
 from ._errors import Error, Refused, Unreachable
-from ._forks import AnyCall, calls
+from ._forks import AnyCall, start_call
 from ._leader import Leadership, await_connection, check_health
 from ._silence import Silence
 from ._tls import Tls, load_credentials
@@ -127,7 +127,7 @@ class Connection:
 
     def call(self, start: Callable[[grpc.Channel], AnyCall], *, is_short: bool = False) -> AnyCall:
         """Starts a call at the leader. It is cancelled once another member leads."""
-        return calls.start(lambda: self._leadership.call(lambda member: start(self._channel_to(member, is_short))))
+        return start_call(lambda: self._leadership.call(lambda member: start(self._channel_to(member, is_short))))
 
     def prepare_short_calls(self) -> None:
         """Opens their connection, or keeps it open. A new lease passes on unless it is renewed soon."""
@@ -148,8 +148,6 @@ class Connection:
             self._leadership.set_serving(call.is_active())
             yield self._silence.responses(call)
         except grpc.RpcError as error:
-            if calls.was_cut(error):
-                raise
             is_young = time.monotonic() - answered < _YOUNG_WAITS_MAX * self._wait_s
             may_be_narrow = is_young and _SILENCE.search(error.details() or "")
             self._wait_s = min(2 * self._wait_s, _ANSWER_WAITS_S[-1]) if may_be_narrow else _ANSWER_WAITS_S[0]
@@ -183,16 +181,16 @@ if hasattr(os, "register_at_fork"):
 def _find_outage(channels: list[grpc.Channel], tries: int = 3) -> grpc.Call | None:
     """`None` as soon as any of them answers."""
     done: SimpleQueue[Any] = SimpleQueue()
-    checks = [check_health(channel, _FIRST_CALL_WAIT_MAX_S) for channel in channels]
-    for check in checks:
-        if not check.add_callback(partial(done.put, check)):
-            done.put(check)
+    calls = [check_health(channel, _FIRST_CALL_WAIT_MAX_S) for channel in channels]
+    for call in calls:
+        if not call.add_callback(partial(done.put, call)):
+            done.put(call)
     # A proxy may refuse this call and pass the others.
-    if any(done.get().code() in {grpc.StatusCode.OK, *_REFUSALS} for _ in checks):
+    if any(done.get().code() in {grpc.StatusCode.OK, *_REFUSALS} for _ in calls):
         return None
-    # Now and then grpcio loses the HTTP status of an error page. A fork cancels the call.
-    is_unclear = any(check.code() in (grpc.StatusCode.UNKNOWN, grpc.StatusCode.CANCELLED) for check in checks)
-    return _find_outage(channels, tries - 1) if is_unclear and tries > 1 else checks[-1]
+    # Now and then grpcio loses the HTTP status of an error page.
+    is_unclear = any(call.code() == grpc.StatusCode.UNKNOWN for call in calls)
+    return _find_outage(channels, tries - 1) if is_unclear and tries > 1 else calls[-1]
 
 
 def _is_answered(channel: grpc.Channel) -> bool:

@@ -70,13 +70,6 @@ class Control:
             heartbeat.sender_heard_ms_ago += math.ceil(1000 * (time.monotonic() - asked_at))
         return heartbeat if is_sender_alive(heartbeat) == was_alive else None
 
-    def end_since(self, moment: float) -> int | None:
-        """A position that the stream had not passed at that moment, if the sender has been heard since."""
-        beat = self.heartbeat()
-        if beat is None or beat.catching_up or not beat.HasField("sender_heard_ms_ago"):
-            return None
-        return beat.end_position if time.monotonic() - beat.sender_heard_ms_ago / 1000 > moment else None
-
     def recover(self) -> None:
         self._connection.recover(is_short=True)
 

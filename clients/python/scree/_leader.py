@@ -4,6 +4,7 @@ Each is heard on a connection of its own, so that no claim waits behind data. Th
 has the client's calls and nobody else claims to lead, since it has room for only so many.
 """
 
+import os
 import threading
 import time
 from collections.abc import Callable
@@ -13,7 +14,7 @@ from weakref import WeakSet
 
 import grpc
 
-from ._forks import AnyCall, calls
+from ._forks import AnyCall, start_call
 
 # `grpc.health.v1` says SERVING for this name while a member leads, even if it cannot serve yet. These are the request
 # and that answer, which spares programs a package for two fields.
@@ -26,6 +27,7 @@ _LEADER_WAIT_MAX_S = 3
 _REDIAL_GAP_S = 0.1
 _RECONNECT_WAIT_MAX_S = 1
 _UNHEARD = "it does not answer"
+_FORK_WAIT_MAX_S = 2
 
 
 @dataclass
@@ -51,6 +53,10 @@ class Leadership:
         self._calls: WeakSet[grpc.Call] = WeakSet()
         self._changed, self._is_closed = threading.Condition(), False
         self._is_led = len(members) == 1
+        self._listeners: WeakSet[threading.Thread] = WeakSet()
+        self._forks = 0
+        if not self._is_led:
+            _following.add(self)
         for claim in () if self._is_led else self._claims:
             self._start_listening(claim)
 
@@ -87,8 +93,25 @@ class Leadership:
             if claim.channel:
                 claim.channel.close()
 
+    def begin_fork(self) -> list[threading.Thread]:
+        """Stops listening, and gives the threads that are to end."""
+        with self._changed:
+            self._forks += 1
+            for claim in self._claims:
+                if channel := claim.channel:
+                    claim.channel = None
+                    channel.close()
+            return list(self._listeners)
+
+    def end_fork(self) -> None:
+        with self._changed:
+            self._forks = max(0, self._forks - 1)
+            self._review()
+
     def _start_listening(self, claim: _Claim) -> None:
-        threading.Thread(target=self._listen, args=[claim, claim.channel], name="scree leader", daemon=True).start()
+        listener = threading.Thread(target=self._listen, args=[claim, claim.channel], name="scree leader", daemon=True)
+        listener.start()
+        self._listeners.add(listener)
 
     def _listen(self, claim: _Claim, channel: grpc.Channel) -> None:
         def note(leads_since: float | None, failure: str | None, is_last_resort: bool = False) -> None:
@@ -102,8 +125,7 @@ class Leadership:
             watch = channel.unary_stream("/grpc.health.v1.Health/Watch")
             while not self._is_closed and claim.channel is channel:
                 try:
-                    for answer in (call := calls.start(lambda: watch(_QUESTION))):
-                        calls.note_response(call)
+                    for answer in start_call(lambda: watch(_QUESTION)):
                         note(
                             (claim.leads_since or time.monotonic()) if answer == _LEADS else None,
                             None,
@@ -111,8 +133,6 @@ class Leadership:
                         )
                     note(claim.leads_since, "it ended the call")
                 except grpc.RpcError as error:
-                    if calls.was_cut(error):
-                        continue
                     note(claim.leads_since, error.details() or error.code().name)
                 if claim.channel is channel:
                     time.sleep(_REDIAL_GAP_S)
@@ -136,16 +156,34 @@ class Leadership:
             if is_spared and (channel := claim.channel):
                 claim.channel = None
                 channel.close()
-            elif not is_spared and not claim.channel:
+            elif not is_spared and not claim.channel and not self._forks:
                 claim.channel = self._reopen(claim.address)
                 self._start_listening(claim)
         self._changed.notify_all()
 
 
+_following: WeakSet[Leadership] = WeakSet()
+
+
+def _before_fork() -> None:
+    """A child aborts in grpcio if several of its parent's threads were waiting in there."""
+    for listener in [listener for leadership in list(_following) for listener in leadership.begin_fork()]:
+        listener.join(_FORK_WAIT_MAX_S)
+
+
+def _after_fork() -> None:
+    for leadership in list(_following):
+        leadership.end_fork()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(before=_before_fork, after_in_parent=_after_fork, after_in_child=_following.clear)
+
+
 def check_health(channel: grpc.Channel, wait_s: float, *, wait_for_ready: bool = False) -> grpc.Call:
     """Only begins the call."""
     check: grpc.UnaryUnaryMultiCallable[bytes, bytes] = channel.unary_unary("/grpc.health.v1.Health/Check")
-    return calls.start(lambda: check.future(b"", wait_s, wait_for_ready=wait_for_ready))
+    return start_call(lambda: check.future(b"", wait_s, wait_for_ready=wait_for_ready))
 
 
 def await_connection(channel: grpc.Channel) -> None:

@@ -15,7 +15,6 @@ import grpc
 from ._channel import RETRY_GAP_S, Connection, raise_unless_transient
 from ._errors import Error, Refused
 from ._flight import Flight
-from ._forks import Headway, calls
 from ._message import ATTRIBUTES_BYTES_MAX, stored_bytes
 from ._silence import KEEPALIVES
 from ._tls import Tls
@@ -87,7 +86,7 @@ class Producer:
         self._tickets_max = 2 * unsaved_max
         # The highest that any call has sent, and the highest that the sender had before it was sent.
         self._sent_through = self._repeats_through = 0
-        self._batch_max, self._flight, self._headway = _REQUEST_MESSAGES_MAX, Flight(), Headway()
+        self._batch_max, self._flight = _REQUEST_MESSAGES_MAX, Flight()
         self._failure: Exception | None = None
         # A signal's handler can raise between a Condition's taking of its lock and the block, but not a bare lock's.
         self._lock = threading.RLock()
@@ -177,9 +176,8 @@ class Producer:
     def _run(self) -> None:
         try:
             while not self._failure:
-                if obstacle := self._call():
-                    self.obstacle = obstacle
-                    self._connection.recover()
+                self.obstacle = self._call()
+                self._connection.recover()
         except Exception as failure:  # noqa: BLE001 - it is raised again in the threads that wait.
             self._fail(failure)
 
@@ -187,12 +185,11 @@ class Producer:
         with self._lock:
             self._changed.wait_for(lambda: self._failure, RETRY_GAP_S)
 
-    def _call(self) -> str | None:
-        """Returns why it ended, unless that was a fork."""
+    def _call(self) -> str:
+        """Returns why it ended."""
         start = self._start.seq
         call = _Call(sent_through=start)
         submit = self._connection.call(lambda it: it.stream_stream(*_SUBMIT)(self._requests(call), metadata=KEEPALIVES))
-        self._headway.note_call(submit)
         try:
             with self._connection.watch(submit) as answers:
                 for answer in answers:
@@ -208,10 +205,6 @@ class Producer:
                         self._changed.notify_all()
             return "the sender ended the call"
         except grpc.RpcError as error:
-            if calls.was_cut(error):
-                if self._backlog.last_seq > max(call.accepted_through, self._start.seq):
-                    self._headway.note_cut()
-                return None
             raise_unless_transient(error)
             self._flight.note_cut(call.sent_through - start, self._start.seq - start)
             return f"the sender does not answer: {self._connection.explain(error)}"
@@ -272,8 +265,6 @@ class Producer:
             raise Error(f"{saved} messages should be saved, but the sender knows of only {accepted}")
         if accepted > self._sent_through:
             self._repeats_through = accepted
-        if accepted >= self._backlog.last_seq or answer.bookmark.seq > self._start.seq:
-            self._headway.note_progress()
         call.note_accepted(accepted)
         call.may_send = True
         if answer.HasField("bookmark") and answer.bookmark.seq >= self._start.seq:
@@ -298,7 +289,6 @@ class Producer:
 
     def _handle_refusal(self, refusal: Refusal, call: "_Call") -> str | None:
         """Returns why the call must end, if it must."""
-        self._headway.note_progress()
         reason = Refusal.Reason.Name(refusal.reason if refusal.reason in Refusal.Reason.values() else 0)
         why = f"{reason}: {refusal.detail}"
         match refusal.reason:

@@ -15,7 +15,6 @@ import grpc
 from ._channel import Connection, raise_unless_transient
 from ._control import Control, is_fenced
 from ._errors import Displaced, Error, Refused
-from ._forks import Headway, calls
 from ._lease import LEASE_S, Lease
 from ._silence import KEEPALIVES
 from ._tls import Tls
@@ -32,7 +31,6 @@ _WARNING_GAP_S = 10
 _HEARTBEAT_GAP_S = 0.25
 # A path may carry renewals and no messages. After so many leases without those that are due, a standby gets its turn.
 _BARREN_LEASES_MAX, _STANDBYS_TURN_S = 2, LEASE_S + 0.25
-_HEARTBEAT_TRIES = 3
 _log = logging.getLogger("scree")
 
 
@@ -187,7 +185,7 @@ class _Feed:
         self.handed_back: Sequence[Message] = ()
         self.is_closed, self._warned_at = False, -math.inf
         self._connection, self._request, self._on_heartbeat = connection, request, on_heartbeat
-        self._control, self._headway = Control(connection), Headway()
+        self._control = Control(connection)
         # By the program's own word: where it began, and what it has confirmed since.
         self._done_through = max(0, request.from_position - 1)
         # What `on_heartbeat` has raised.
@@ -334,19 +332,12 @@ class _Feed:
     def _follow(self) -> Iterator[Sequence[Message]]:
         """Status OK may be a proxy's, and grpcio takes a message that is cut short before it for a clean end. So the
         end counts only if the receiver has named it, and it has been reached."""
-        began, known_end = time.monotonic(), None
         while not self.is_closed:
             try:
-                end = yield from self._call(known_end)
+                end = yield from self._call()
                 if self._request.stop_at_end and end is not None and end < self._request.from_position:
                     return
             except grpc.RpcError as error:
-                if calls.was_cut(error):
-                    self._note_cut()
-                    # Each new call would name a later end.
-                    if self._request.stop_at_end and known_end is None:
-                        known_end = self._control.end_since(began)
-                    continue
                 self._handle_failure(error)
             self._set_lease(None)
             if self._barren_leases >= _BARREN_LEASES_MAX and not self.is_closed:
@@ -354,37 +345,21 @@ class _Feed:
                 time.sleep(_STANDBYS_TURN_S)
             self._connection.recover()
 
-    def _note_cut(self) -> None:
-        """A standby, or a reader at the end of the stream, has missed nothing."""
-        self._headway.note_cut()
-        if self._headway.is_stalled():
-            is_standby = self._request.exclusive and not self.lease
-            # Forks cut those calls too, until they leave them a rest.
-            beats = (self._control.heartbeat() for _ in range(0 if is_standby else _HEARTBEAT_TRIES))
-            if next(filter(None, beats), Heartbeat()).end_position < self._request.from_position:
-                self._headway.note_progress()
-
-    def _call(self, known_end: int | None) -> Generator[Sequence[Message], None, int | None]:
+    def _call(self) -> Generator[Sequence[Message], None, int | None]:
         """Returns the position that the receiver names as the end."""
-        if known_end is not None and known_end < self._request.from_position:
-            return known_end
         if self._request.exclusive:
             self._request.fencing_token, self._request.done_through = self.token, self._done_through
             self._connection.prepare_short_calls()
         read = self._connection.call(lambda channel: channel.unary_stream(*_READ)(self._request, metadata=KEEPALIVES))
-        self._headway.note_call(read)
         with self._connection.watch(read) as responses:
             for response in responses:
                 if response.HasField("end_position"):
                     return int(response.end_position)
                 if self._request.exclusive and response.fencing_token:
-                    is_kept = self.lease and self.lease.is_running() and self.token == response.fencing_token
                     self.token, self._request.from_position = response.fencing_token, response.from_position
-                    if not is_kept:
-                        self._set_lease(Lease(partial(self._control.renew, self._request.reader, self.token)))
-                        self._barren_leases += not response.is_at_end
+                    self._set_lease(Lease(partial(self._control.renew, self._request.reader, self.token)))
+                    self._barren_leases += not response.is_at_end
                 if messages := list(response.messages):
-                    self._headway.note_progress()
                     for due, message in enumerate(messages, self._request.from_position):
                         if message.position != due:
                             raise Refused("DATA_LOSS", f"position {message.position} came in place of {due}")

@@ -6,8 +6,6 @@ import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from ._forks import calls
-
 # A call with this header is never silent for more than a few seconds.
 KEEPALIVES = (("scree-keepalive", "1"),)
 _WAIT_MIN_S, _WAIT_MAX_S = 15, 480
@@ -35,7 +33,6 @@ class Silence:
     def responses(self, call: Any) -> Iterator[Any]:
         """Passes over the keepalives. The time that the caller takes does not count."""
         for response in call:
-            calls.note_response(call)
             self._ends_at = math.inf
             if response.is_keepalive:
                 self._wait_s = _WAIT_MIN_S

@@ -11,8 +11,6 @@ use super::whole_lines::{Looks, is_closed, pipe_bytes};
 /// A portion is what the consumer manages in this time, by the last one, and at most twice that one.
 const PORTION_TIME: Duration = Duration::from_millis(250);
 pub const PORTION_BYTES_MAX: usize = 48 << 10;
-/// A consumer that needs so long for each line may hang. This doubles each time, so that one that is only slow gets on.
-const STALL_MAX: Duration = Duration::from_secs(30);
 const STOP_CHECK_GAP: Duration = Duration::from_millis(250);
 const CLOSE_CHECK_GAP: Duration = Duration::from_millis(100);
 
@@ -24,9 +22,6 @@ pub struct Pace {
     offered: Option<(usize, Instant)>,
     /// The size of the last that was, and when.
     taken: Option<(usize, Instant)>,
-    /// How many messages the last portion but one had, and the last.
-    messages: [u32; 2],
-    stalls: u32,
 }
 
 impl Pace {
@@ -43,10 +38,7 @@ impl Pace {
         self.taken.is_some()
     }
 
-    pub fn note_printed(&mut self, messages: usize, bytes: usize) {
-        if bytes > 0 {
-            self.messages = [self.messages[1], messages as u32];
-        }
+    pub fn note_printed(&mut self, bytes: usize) {
         self.offered = Some((bytes, Instant::now()));
     }
 
@@ -68,16 +60,11 @@ impl Pace {
         true
     }
 
-    /// The same, with patience until the consumer is stopped or seems to hang.
+    /// The same, with patience until the consumer is stopped. One that hangs cannot be told from a slow one.
     pub fn await_taken_unless_frozen(&mut self) -> bool {
-        // All but the last may be in the consumer's own buffer.
-        let in_hand = self.messages[0] + self.messages[1].saturating_sub(1);
-        let stall_max = (STALL_MAX * in_hand.max(1)).saturating_mul(2u32.saturating_pow(self.stalls));
         let mut patience = STOP_CHECK_GAP;
         while !self.await_taken(patience) {
-            let has_stalled = patience >= stall_max;
-            if has_stalled || is_consumer_stopped() {
-                self.stalls += u32::from(has_stalled);
+            if is_consumer_stopped() {
                 return false;
             }
             patience += STOP_CHECK_GAP;

@@ -118,28 +118,28 @@ impl Read {
                     }
                     self.print(&messages[..lasting], reader.fencing_token(), bytes_max).map(|(count, bytes)| {
                         reader.hand_back(messages.split_off(count));
-                        (count, bytes)
+                        bytes
                     })
                 }
-                Event::Heartbeat(heartbeat) => self.tell(&heartbeat, &mut is_sender_alive).map(|bytes| (0, bytes)),
+                Event::Heartbeat(heartbeat) => self.tell(&heartbeat, &mut is_sender_alive),
                 Event::Lease { from_position, .. } => {
                     say(&format!("this is the active reader, from position {from_position}"));
                     continue;
                 }
             };
-            let (count, bytes) = match printed {
+            let bytes = match printed {
                 // As in `scree read | head`.
                 Err(error) if error.kind() == ErrorKind::BrokenPipe => break,
                 printed => printed?,
             };
             let Some(paced) = pace.as_mut().filter(|_| is_perishable || self.exclusive) else { continue };
-            paced.note_printed(count, bytes);
+            paced.note_printed(bytes);
             if !self.follow && !paced.has_been_read() && !paced.await_taken(FIRST_READ_WAIT_MAX) {
                 pace = None;
                 continue;
             }
             if self.exclusive && !paced.await_taken_unless_frozen() {
-                say("the program behind this one seems to be frozen, so a standby may take over");
+                say("the program behind this one is stopped, so a standby may take over");
                 reader.stand_down();
             }
             paced.await_taken(Duration::MAX);
