@@ -7,13 +7,15 @@ use scree_log::Spans;
 use serde::{Deserialize, Serialize};
 
 use crate::Overreach;
-use crate::recovery::overrule::Shown;
+use crate::recovery::overrule::{Shown, StopId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Report {
     pub state: State,
     #[serde(skip)]
     pub stop: Option<Stop>,
+    /// Of a stop that an overrule must name, since it gives up messages or vouches for a folder.
+    pub stop_id: Option<StopId>,
     /// Why it is not running, or else the latest failure of background work.
     pub detail: Option<String>,
     pub stream: Option<String>,
@@ -63,12 +65,10 @@ pub struct Report {
 }
 
 impl Report {
-    /// Adds what is left, for the one stop that does not say so itself.
-    pub(crate) fn with_loss(mut self, shown: Option<Shown>) -> Report {
-        if let (Some(Stop::Outdated), Some(detail), Some(Shown::Loss(loss))) = (self.stop, &mut self.detail, shown) {
-            *detail += &format!(", which keeps what the two folders hold up to position {}", loss.kept_through);
-        }
-        self
+    /// `shown` is what the anchor has of the last stop.
+    pub(crate) fn with_loss(self, shown: Option<Shown>) -> Report {
+        let Some(stop) = self.stop.filter(|stop| stop.needs_id()) else { return self };
+        Report { stop_id: shown.map(Shown::id), detail: Some(stop.words(shown)), ..self }
     }
 
     /// Sets the state, from the gravest thing that is true.
@@ -182,6 +182,29 @@ impl Stop {
     /// Whether it says that no disk has some saved messages. Only logs that were read to their ends can prove that.
     pub(crate) fn denies_saved(self) -> bool {
         matches!(self, Stop::Outdated | Stop::Lost { .. })
+    }
+
+    /// With the id for an overrule, and the loss where the stop does not name that itself.
+    pub(crate) fn words(self, shown: Option<Shown>) -> String {
+        let Some(shown) = shown.filter(|_| self.needs_id()) else { return self.to_string() };
+        let words = match self.to_string().split_once("--overrule") {
+            Some((before, after)) => format!("{before}--overrule --stop {}{after}", shown.id()),
+            None => format!("{self} (stop {})", shown.id()),
+        };
+        match (self, shown) {
+            (Stop::Outdated, Shown::Loss(loss)) => {
+                format!("{words}, which keeps what the two folders hold up to position {}", loss.kept_through)
+            }
+            _ if self.is_dismissal() => {
+                format!("{words}; it had stopped before too, and by that order you would {shown}")
+            }
+            _ => words,
+        }
+    }
+
+    /// Beside any other, what the anchor has is of an earlier stop, and is not being shown.
+    fn needs_id(self) -> bool {
+        !matches!(self, Stop::BothEmpty | Stop::Forked { .. } | Stop::Unreadable { .. })
     }
 
     /// Another machine has this end. Relays cannot tell two holders of one key apart, so this one is to leave the mesh.

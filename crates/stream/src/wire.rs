@@ -6,7 +6,7 @@ use scree_base::{Incarnation, Lane, Malformed, PerLane, Rope, Signable, Signed};
 pub use scree_group::{Introduction, RecoveryEpoch};
 use scree_log::Spans;
 
-pub use crate::recovery::admission::{Assurance, Reused, Testimony, Tip};
+pub use crate::recovery::admission::{Assurance, FarAnchor, Reused, Testimony, Tip};
 pub use crate::recovery::anchored::{Holder, Predecessor};
 pub use crate::recovery::lineage::{Generation, Lineage};
 pub use crate::recovery::overrule::{Order, Pairing, Release, Shown};
@@ -140,8 +140,7 @@ pub struct Extent {
     pub head: u64,
     /// The receiver's folder is seen to be old. It joins this generation only once it has all up to `head`.
     pub is_far_old: bool,
-    /// The receiver's anchor is seen to be new or old.
-    pub has_far_forgotten: bool,
+    pub far_anchor: FarAnchor,
     /// For the receiver's anchor to remember.
     pub output: Tip,
     pub reused: Option<Reused>,
@@ -149,6 +148,10 @@ pub struct Extent {
 }
 
 impl Extent {
+    pub fn has_far_forgotten(self) -> bool {
+        self.far_anchor != FarAnchor::Current
+    }
+
     /// Readers are held until the receiver has this, unless it takes them to make room. An old folder catches up in full.
     pub fn due(self) -> u64 {
         if self.is_far_old { self.head } else { self.saved_max }

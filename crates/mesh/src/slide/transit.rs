@@ -8,8 +8,9 @@ use crate::Connection;
 use crate::account::Custody;
 use crate::limits::{
     ACK_BYTES_MAX, ACKS_PER_PACKET_MAX, FLOOD_HOPS_MAX, KEPT_REPORT_BYTES_MAX, RECORD_LINKS_MAX, STALLS_PER_PACKET_MAX,
+    TIMEOUTS_PER_PACKET_MAX,
 };
-use crate::link_tuning::FLOOD_INTERVAL;
+use crate::link_tuning::{CLOSE_SILENCE, FLOOD_INTERVAL};
 use crate::wire::ms;
 use crate::wire::{Hop, Misbehavior, Outcome, PacketId, Report, ReportKey, VerifiedPacket};
 
@@ -38,6 +39,9 @@ pub struct Transit {
     /// Of a flood, first.
     acked_at: Option<Instant>,
     stalls: u8,
+    timeouts: u8,
+    /// The most that any of those came with.
+    timeout_hops: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -97,6 +101,8 @@ impl Transit {
             acks: 0,
             acked_at: None,
             stalls: 0,
+            timeouts: 0,
+            timeout_hops: 0,
         }
     }
 
@@ -119,10 +125,12 @@ impl Transit {
 
     /// Whether a report from that downstream node is to go back. If so, it counts as gone.
     ///
-    /// A timeout can only come first. Acknowledgements can follow, since a late one still counts and a further one has a
-    /// newer status. Further ones must come in time, or a downstream node could save them up and clog the way back. Of
-    /// a flood the origin wants those of each neighbour, and a relay only those of the fastest.
+    /// A timeout can follow one from nearer by, and so can the hints that belong to it: they clear a relay that was
+    /// merely late. Acknowledgements can follow, since a late one still counts and a further one has a newer status.
+    /// Further ones must come in time, or a downstream node could save them up and clog the way back. Of a flood the
+    /// origin wants those of each neighbour, and a relay only those of the fastest.
     pub fn admit(&mut self, now: Instant, downstream: NodeId, report: &Report) -> Result<bool, Misbehavior> {
+        let may_follow = self.acks == 0 && now < self.due_at + CLOSE_SILENCE;
         let is_new = match &report.outcome {
             _ if report.hops.len() >= self.hops_max => false,
             Outcome::Delivered { proof, ack } if proof.hash() != self.proof_hash || ack.len() > ACK_BYTES_MAX => {
@@ -146,8 +154,15 @@ impl Transit {
                 let fits = record.unverified().links.len() <= RECORD_LINKS_MAX;
                 is_asked_for && fits && spend(&mut self.acks, 1)
             }
-            Outcome::Timeout { custody, .. } => !self.is_reported && self.is_with(downstream) && custody.len() <= 2,
-            Outcome::Stalled { .. } => !self.is_reported && spend(&mut self.stalls, STALLS_PER_PACKET_MAX),
+            Outcome::Timeout { custody, .. } if !self.is_with(downstream) || custody.len() > 2 => false,
+            Outcome::Timeout { .. } => {
+                let is_further = may_follow && report.hops.len() > self.timeout_hops;
+                self.timeout_hops = self.timeout_hops.max(report.hops.len());
+                spend(&mut self.timeouts, TIMEOUTS_PER_PACKET_MAX) && is_further || !self.is_reported
+            }
+            Outcome::Stalled { .. } => {
+                (!self.is_reported || may_follow) && spend(&mut self.stalls, STALLS_PER_PACKET_MAX)
+            }
         };
         Ok(is_new)
     }

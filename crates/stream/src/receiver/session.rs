@@ -96,7 +96,7 @@ impl Receiver {
                 if extent.is_far_old {
                     // The folder may catch up before this session is anchored, and the next will not find it old.
                     self.target = self.target.and(Some(Target::of(extent)));
-                    if extent.has_far_forgotten || !self.has_anchored_refusals {
+                    if extent.has_far_forgotten() || !self.has_anchored_refusals {
                         self.backfiller.yield_refusals(standing.holdings.refusals_version);
                     }
                 }
@@ -335,7 +335,10 @@ impl Receiver {
         let output = self.anchoring.state.output.max(self.written);
         let has_caught_up = self.tenure.as_ref().is_some_and(|it| it.has_caught_up)
             || self.target.is_some_and(|target| self.ledger.position() >= target.head);
-        let anchored_end = self.tenure.as_ref().and_then(|it| it.anchored_end(session_state.claim.anchor));
+        let anchored_end = self
+            .tenure
+            .as_ref()
+            .and_then(|it| it.anchored_end(session_state.claim.anchor, session_state.claim.confirmed));
         Some(Grant {
             session: session_state.leg.session(),
             receipt: self.ledger.receipt().cloned(),

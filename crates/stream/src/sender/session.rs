@@ -18,8 +18,8 @@ use crate::recovery::reconcile::{Far, Plan, outline, plan};
 use crate::recovery::tenure::{Handoff, Leg, Tenure};
 use crate::transfer::Assembly;
 use crate::wire::{
-    Ballot, Echo, Extent, Generation, Grant, Holder, Holes, Item, Kind, Pairing, Partial, Piece, Predecessor,
-    RecoveryEpoch, Remark, Session, Shown, Speaker, Standing, Testimony, Tip, Verdict,
+    Ballot, Echo, Extent, FarAnchor, Generation, Grant, Holder, Holes, Item, Kind, Pairing, Partial, Piece,
+    Predecessor, RecoveryEpoch, Remark, Session, Shown, Speaker, Standing, Testimony, Tip, Verdict,
 };
 use crate::{Mark, Receipt, Revision, Stop};
 
@@ -265,8 +265,15 @@ impl Sender {
         let (AnchorState { output, reused, .. }, head) = (self.anchoring.state, self.backlog.synced_position());
         // The receiver has all that was saved, so its readers need not wait for the backlog.
         let (saved_max, requires_bookmarks) = (0, self.requires_bookmarks());
-        let extent =
-            Extent { saved_max, head, is_far_old: false, has_far_forgotten: false, output, reused, requires_bookmarks };
+        let extent = Extent {
+            saved_max,
+            head,
+            is_far_old: false,
+            far_anchor: FarAnchor::Current,
+            output,
+            reused,
+            requires_bookmarks,
+        };
         self.session_state = Some(SessionState {
             is_anchored: true,
             is_confirmed: true,
@@ -323,7 +330,8 @@ impl Sender {
             (self.anchoring.testimony(anchors), self.anchoring.state.accepted.max(self.sent_in_earlier_incarnations));
         let has_caught_up = self.intake.is_some() || self.tenure.as_ref().is_some_and(|it| it.has_caught_up);
         // The anchors have what was accepted. Whatever of that is gone may have been saved.
-        let anchored_end = self.tenure.as_ref().and_then(|it| it.anchored_end(receiver.lineage.anchor));
+        let anchored_end =
+            self.tenure.as_ref().and_then(|it| it.anchored_end(receiver.lineage.anchor, Generation::default()));
         let is_anchored = anchored_end.is_some_and(|end| (receiver.output.position..=logs_end).contains(&end));
         sender.assurance = Assurance::of(has_caught_up, is_anchored);
         if self.has_anchored {
@@ -338,10 +346,13 @@ impl Sender {
         let cold_tail = self.tenure.as_ref().filter(|it| it.is_cold()).map(|tenure| ColdTail {
             end: self.backlog.tip(self.backlog.synced_position()),
             committed: tenure.recollection.filter(|it| !it.is_log_old).map(|it| it.furthest.tip).unwrap_or_default(),
+            epoch: tenure.lost_reach().map_or(0, |reach| reach.epoch),
         });
         let marks = [self.backlog.saved().map(|saved| saved.mark), far.mark()];
         let pairing = Pairing::of([self.speaker().stream, speaker.stream], marks);
+        let lost = self.tenure.as_ref().and_then(Tenure::lost_reach).map(|reach| reach.tip);
         Meeting { sender, receiver, accepted, ancestry, confirmed, cold_tail, has_credit, logs_end, pairing }
+            .having_lost(lost.filter(|tip| tip.position > self.backlog.history().end()))
     }
 
     pub(super) fn handle_grant(&mut self, grant: Grant, holder: Holder) {
@@ -616,11 +627,11 @@ impl Sender {
         terms.unsaved_lost.into_iter().for_each(|span| self.given_up.unsaved_lost.insert(span));
         self.assembly = Assembly::default();
         self.backfiller.open_exchange();
-        let (Terms { output, reused, .. }, has_far_forgotten) = (terms, meeting.has_receiver_forgotten());
+        let (Terms { output, reused, .. }, far_anchor) = (terms, meeting.far_anchor(&terms));
         let (state, group) = (&self.anchoring.state, self.tenure.as_ref().map(|tenure| tenure.introduction));
         let requires_bookmarks = self.requires_bookmarks()
             || state.bookmarks != Bookmarks::Waived && state.may_have_twin(group, meeting, session_state.predecessor);
-        let extent = Extent { saved_max, head, is_far_old, has_far_forgotten, output, reused, requires_bookmarks };
+        let extent = Extent { saved_max, head, is_far_old, far_anchor, output, reused, requires_bookmarks };
         Ok(Phase::Open(extent, terms.into()))
     }
 
