@@ -15,7 +15,6 @@ import grpc
 from ._channel import Connection, raise_unless_transient
 from ._control import Control, is_fenced
 from ._errors import Displaced, Error, Refused
-from ._forks import calls
 from ._lease import LEASE_S, Lease
 from ._silence import KEEPALIVES
 from ._tls import Tls
@@ -339,8 +338,6 @@ class _Feed:
                 if self._request.stop_at_end and end is not None and end < self._request.from_position:
                     return
             except grpc.RpcError as error:
-                if calls.was_cut(error):
-                    continue
                 self._handle_failure(error)
             self._set_lease(None)
             if self._barren_leases >= _BARREN_LEASES_MAX and not self.is_closed:
@@ -359,11 +356,9 @@ class _Feed:
                 if response.HasField("end_position"):
                     return int(response.end_position)
                 if self._request.exclusive and response.fencing_token:
-                    is_kept = self.lease and self.lease.is_running() and self.token == response.fencing_token
                     self.token, self._request.from_position = response.fencing_token, response.from_position
-                    if not is_kept:
-                        self._set_lease(Lease(partial(self._control.renew, self._request.reader, self.token)))
-                        self._barren_leases += not response.is_at_end
+                    self._set_lease(Lease(partial(self._control.renew, self._request.reader, self.token)))
+                    self._barren_leases += not response.is_at_end
                 if messages := list(response.messages):
                     for due, message in enumerate(messages, self._request.from_position):
                         if message.position != due:
