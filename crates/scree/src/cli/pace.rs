@@ -8,11 +8,9 @@ use std::{fs, io};
 
 use super::whole_lines::{Looks, is_closed, pipe_bytes};
 
-/// A consumer that comes back this soon after a portion can manage one of twice the size.
-const PROMPT: Duration = Duration::from_millis(20);
-const PORTION_BYTES_MAX: usize = 48 << 10;
-/// A consumer that takes no line for so long may hang. This doubles each time, so that one that is only slow gets on.
-const STALL_MAX: Duration = Duration::from_secs(30);
+/// A portion is what the consumer manages in this time, by the last one, and at most twice that one.
+const PORTION_TIME: Duration = Duration::from_millis(250);
+pub const PORTION_BYTES_MAX: usize = 48 << 10;
 const STOP_CHECK_GAP: Duration = Duration::from_millis(250);
 const CLOSE_CHECK_GAP: Duration = Duration::from_millis(100);
 
@@ -24,7 +22,6 @@ pub struct Pace {
     offered: Option<(usize, Instant)>,
     /// The size of the last that was, and when.
     taken: Option<(usize, Instant)>,
-    stalls: u32,
 }
 
 impl Pace {
@@ -54,20 +51,20 @@ impl Pace {
                 return false;
             }
         }
-        let done_bytes = self.taken.filter(|(_, at)| at.elapsed() < PROMPT).map_or(0, |(bytes, _)| bytes);
-        self.portion_bytes = PORTION_BYTES_MAX.min(2 * done_bytes);
+        if let Some((done_bytes, taken_at)) = self.taken.filter(|_| bytes > 0) {
+            let growth = PORTION_TIME.div_duration_f32(taken_at.elapsed()).min(2.0);
+            self.portion_bytes = PORTION_BYTES_MAX.min((done_bytes as f32 * growth) as usize);
+        }
         self.offered = None;
         self.taken = (bytes > 0).then(|| (bytes, Instant::now())).or(self.taken);
         true
     }
 
-    /// The same, with patience until the consumer is stopped or seems to hang.
+    /// The same, with patience until the consumer is stopped. One that hangs cannot be told from a slow one.
     pub fn await_taken_unless_frozen(&mut self) -> bool {
         let mut patience = STOP_CHECK_GAP;
         while !self.await_taken(patience) {
-            let has_stalled = patience >= STALL_MAX.saturating_mul(2u32.saturating_pow(self.stalls));
-            if has_stalled || is_consumer_stopped() {
-                self.stalls += u32::from(has_stalled);
+            if is_consumer_stopped() {
                 return false;
             }
             patience += STOP_CHECK_GAP;
