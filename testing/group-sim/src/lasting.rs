@@ -11,6 +11,8 @@ use crate::{Millis, World};
 const YIELD_MAX: Millis = 150_000;
 /// What a member queues for a disk that has stalled, by the manual's sizing.
 const UNSYNCED_BYTES_MAX: usize = 64 << 20;
+/// 200 of these are many times what a log may hold.
+const BATCH_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
@@ -20,8 +22,8 @@ enum Fault {
     CutOff,
 }
 
-/// The group must be whole. Each of 200 batches has `batch_bytes`.
-pub fn outlast(world: &mut World, batch_bytes: usize) {
+/// The group must be whole.
+pub fn outlast(world: &mut World) {
     let mut machines = world.seated();
     // A disk that is merely slower than the others may queue as much as one that has stalled.
     world.machines.iter_mut().for_each(|machine| machine.sync_time = 1);
@@ -31,13 +33,11 @@ pub fn outlast(world: &mut World, batch_bytes: usize) {
     let with_path = &sound[..world.rng.random_range(1..=sound.len())];
     let faults = Vec::from_iter(others.iter().map(|&machine| (machine, strike(world, machine))));
     let seats = Vec::from_iter(with_path.iter().map(|&machine| world.member(machine).seat()));
-    let (body, deadline) = (Bytes::from(vec![7; batch_bytes]), world.now + YIELD_MAX);
+    let (body, deadline) = (Bytes::from(vec![7; BATCH_BYTES]), world.now + YIELD_MAX);
     let goal = world.checker.committed().position + 200;
     while world.checker.committed().position < goal {
         assert!(world.now < deadline, "no member with a path commits beside {faults:?}");
         match world.leader() {
-            // A stalled member is sent one more append with each heartbeat.
-            Some(_) if batch_bytes > 64 << 10 && !world.now.is_multiple_of(25) => {}
             Some(leader) if with_path.contains(&leader) => drop(world.propose_body(leader, 1, body.clone())),
             Some(leader) => world.member(leader).set_stranding(Some((Stranding::Silence, seats.clone()))),
             None => {}
@@ -47,7 +47,7 @@ pub fn outlast(world: &mut World, batch_bytes: usize) {
             let fault = faults.iter().find(|it| it.0 == machine).map(|it| it.1);
             let queued =
                 if matches!(fault, Some(Fault::HungDisk | Fault::FailingSyncs)) { UNSYNCED_BYTES_MAX } else { 0 };
-            let bytes_max = queued + 4 * (world.machines[machine].config.log_bytes_max + batch_bytes);
+            let bytes_max = queued + 4 * (world.machines[machine].config.log_bytes_max + BATCH_BYTES);
             let bytes = world.member(machine).report().memory_bytes;
             assert!(bytes <= bytes_max, "a member with {fault:?} holds {bytes} bytes");
         }

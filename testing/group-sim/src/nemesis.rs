@@ -73,8 +73,7 @@ pub fn play(seed: u64) -> Tally {
     nemesis.world.check_segments();
     nemesis.spare_a_majority();
     nemesis.calm();
-    // Only 100 MB fill the queue of a stalled disk, and they take time.
-    outlast(&mut nemesis.world, if seed.is_multiple_of(25) { 512 << 10 } else { 4 << 10 });
+    outlast(&mut nemesis.world);
     nemesis.world.checker.tally
 }
 

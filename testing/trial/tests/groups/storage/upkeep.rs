@@ -253,6 +253,7 @@ fn a_follower_whose_disk_has_failed_for_long_catches_up_under_another_leader() {
     disk.set_capacity(Some(disk.used_bytes() + (30 << 20)));
     disk.fail_syncs(u32::MAX);
     (0..80).for_each(|_| write_megabyte(world));
+    assert!(world.receivers.member(failing).unwrap().report().memory_bytes < 68 << 20);
     make_leader::<Receiver>(world, heir);
     work(world);
     disk.fail_syncs(0);
