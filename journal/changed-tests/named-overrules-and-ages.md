@@ -12,3 +12,6 @@
 | The storm of groups | Where it bore `Unvouched` after a lost sender site, it also bears `Outdated`, and then a rollback beyond the last receipt | It demanded that those be called never saved. A receiver that is restored whole has the same bytes, and there that is false |
 
 A second reader found two rows weaker. The storm counted lost sites over the whole run, and now counts only the present fault. The test of `restate` has been restored. The others are as strict, or stricter.
+
+`saved_messages_lost::in_groups` failed once in some 30 plays. It now waits for each member's snapshot before it removes the oldest files, as it did for a single end's checkpoint.
+A hole beyond all snapshots rightly stops the stream, which is another procedure. With snapshots every 30 s it failed in just that way. Its demands are unchanged.

@@ -27,9 +27,10 @@ fn plain_status(mesh: &Mesh) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
-/// It follows the file's length field and the stream's id.
+/// It follows the file's length field and the stream's id, or a member's index and term.
 pub fn checkpoint_position(mesh: &Mesh, node: &str) -> Option<u64> {
-    let bytes = fs::read(mesh.path(node).join("data/checkpoint.1")).ok()?;
+    let read = |name| fs::read(mesh.path(node).join(name));
+    let bytes = read("data/snapshot.1").or_else(|_| read("data/checkpoint.1")).ok()?;
     Some(u64::from_le_bytes(*bytes.get(8 + 16..)?.first_chunk()?))
 }
 

@@ -71,8 +71,8 @@ fn lost_machines(site: &mut Site) {
 /// Every disk loses its oldest file, and the receiver's come back from a backup.
 fn saved_messages_lost(site: &mut Site) {
     wait_until("all have sealed files", || site.endpoints().iter().all(|node| segments(&site.mesh, node).len() > 2));
-    // A hole past a lone end's checkpoint would rightly stop the stream instead.
-    for node in site.endpoints().into_iter().filter(|_| site.senders.len() == 1) {
+    // A hole past a checkpoint or a snapshot would rightly stop the stream instead.
+    for node in site.endpoints() {
         let synced = site.mesh.status(node)["synced_through"].as_u64();
         wait_until("it has a checkpoint", || checkpoint_position(&site.mesh, node) >= synced);
     }
