@@ -26,6 +26,9 @@ const PIECES_MAX: usize = u64::BITS as usize;
 pub(super) const CHECKS_MAX: usize = 32;
 /// The datagrams of a group arrive close together, so few groups are ever open. Whoever has most makes way.
 const OPEN_GROUPS_MAX: usize = 27;
+/// First go those whose numbers are further than this from that of its latest true packet. They are stale, or forged by
+/// somebody who cannot see the link.
+const NEAR_GROUPS: u16 = 512;
 /// All that parity can make a node hold.
 pub(crate) const PARITY_BYTES_MAX: usize = 1_890_000;
 
@@ -73,6 +76,8 @@ pub struct Mender {
     open: Vec<Group>,
     /// Strangers have none.
     latecomers: BTreeMap<SocketAddr, Box<Latecomers>>,
+    /// The number of the latest group from there that has named a session.
+    true_numbers: BTreeMap<SocketAddr, u16>,
 }
 
 struct Group {
@@ -100,6 +105,8 @@ pub enum Source {
 /// A packet for QUIC.
 pub struct Arrival {
     pub packet: BytesMut,
+    /// Of its group.
+    pub number: u16,
     pub feedback: Feedback,
     /// Pieces that count as [lost](super::latecomers).
     pub mended: usize,
@@ -189,12 +196,12 @@ impl Mender {
                 // A repeat tells of no loss in either direction. Only QUIC can be sure that it is one.
                 let feedback = Feedback { mended: mended.map_or(0, |_| label.feedback.mended), ..label.feedback };
                 let (mended, datagram_bytes) = (mended.unwrap_or(0), HEADER_BYTES + body.len());
-                deliver(Arrival { packet, feedback, mended, datagram_bytes });
+                deliver(Arrival { packet, number: label.number, feedback, mended, datagram_bytes });
             }
             let may_be_first = usize::from(label.bytes) <= DATAGRAM_BYTES_MIN && group.data.is_some();
             if group.awaits_more() && (!group.is_strangers || may_be_first) {
                 self.open.push(group);
-                make_way(&mut self.open);
+                make_way(&mut self.open, &self.true_numbers);
             }
         }
     }
@@ -202,16 +209,26 @@ impl Mender {
     /// For an address that has become a stranger.
     pub(super) fn forget(&mut self, address: SocketAddr) {
         self.latecomers.remove(&address);
+        self.true_numbers.remove(&address);
+    }
+
+    pub(super) fn note_true(&mut self, from: SocketAddr, arrival: &Arrival) {
+        self.true_numbers.insert(from, arrival.number);
     }
 }
 
-fn make_way(open: &mut Vec<Group>) {
-    let share = |group: &Group| open.iter().filter(|other| other.from == group.from).count();
-    if open.len() > OPEN_GROUPS_MAX {
-        let greediest = || (0..OPEN_GROUPS_MAX).rev().max_by_key(|&index| share(&open[index]));
-        let weakest = open.iter().position(|group| group.is_strangers).or_else(greediest);
-        open.remove(weakest.expect("it is full"));
-    }
+/// For the newest group.
+fn make_way(open: &mut Vec<Group>, true_numbers: &BTreeMap<SocketAddr, u16>) {
+    let Some((_, others)) = open.split_last().filter(|(_, others)| others.len() == OPEN_GROUPS_MAX) else {
+        return;
+    };
+    let rank = |group: &Group| {
+        let share = others.iter().filter(|other| other.from == group.from).count();
+        let is_far = |&number| (group.label.number.wrapping_sub(number) as i16).unsigned_abs() > NEAR_GROUPS;
+        (group.is_strangers, share, true_numbers.get(&group.from).is_some_and(is_far))
+    };
+    let weakest = (0..OPEN_GROUPS_MAX).rev().max_by_key(|&index| rank(&others[index]));
+    open.remove(weakest.expect("it is full"));
 }
 
 impl Group {

@@ -65,11 +65,16 @@ fn a_connection_that_loses_the_end_of_its_handshake_and_its_first_data_gets_goin
     let mut pair = Pair::on(&System::simulated(clock.clone()));
     let tick = || clock.set(clock.now() + Duration::from_micros(100));
     pair.near.dial(&mut pair.peers[0], clock.now(), FAR);
-    while !pair.is_connected() {
+    while !pair.peers[0].is_connected(FAR) {
         tick();
         pair.turn(|_| {});
     }
     pair.send(vec![0; 100].into());
+    pair.turn(Vec::clear);
+    while !pair.is_connected() {
+        tick();
+        pair.turn(|_| {});
+    }
     for _ in 0..10_000 {
         tick();
         pair.turn(Vec::clear);
@@ -150,6 +155,21 @@ fn a_strangers_flood_of_first_packets_does_not_drop_the_answer_to_a_dial() {
     pair.near.outlet.datagrams.incoming = vec![call.remove(0); 1000];
     pair.turn(|_| {});
     assert!(pair.peers[0].is_connected(FAR));
+}
+
+/// The forger has the neighbour's address, and cannot see the link.
+#[test]
+fn forged_pieces_between_those_of_a_packet_do_not_push_it_out() {
+    let (mut rig, mut rng) = (lines::Rig::new(lines::WIDE), StdRng::seed_from_u64(1));
+    rig.run(100, 0);
+    let pair = &mut rig.pair;
+    pair.send(vec![0; 5000].into());
+    let mut with_forgeries = |piece: Vec<u8>| {
+        let forgeries = Vec::from_iter((0..50).map(|_| [&rng.random::<[u8; 2]>(), &piece[2..]].concat()));
+        [piece].into_iter().chain(forgeries)
+    };
+    let inputs = pair.turn(|datagrams| *datagrams = datagrams.drain(..).flat_map(&mut with_forgeries).collect());
+    assert!(matches!(inputs[..], [Input::Frame(..)]));
 }
 
 /// As when a key is worn out, which takes eight million packets. The number of a session that stayed would be dealt out
