@@ -96,7 +96,7 @@ impl Receiver {
                 if extent.is_far_old {
                     // The folder may catch up before this session is anchored, and the next will not find it old.
                     self.target = self.target.and(Some(Target::of(extent)));
-                    if extent.has_far_forgotten || !self.has_anchored_refusals {
+                    if extent.has_far_forgotten() || !self.has_anchored_refusals {
                         self.backfiller.yield_refusals(standing.holdings.refusals_version);
                     }
                 }
@@ -203,6 +203,10 @@ impl Receiver {
         }
     }
 
+    pub(super) fn answer_depositor(&mut self) {
+        self.session_state.iter().for_each(|it| self.depository.answer_if_due(it.leg.session(), &mut self.outbox));
+    }
+
     pub(super) fn take_item(&mut self, item: Item) -> Result<(), Broken> {
         self.follow_leg(item.session);
         let Some(session_state) =
@@ -236,6 +240,7 @@ impl Receiver {
             Kind::Found(finds) => self.backfiller.handle_found(finds),
             Kind::Ages => self.backfiller.handle_ages(&item.body)?,
             Kind::Confirmations => self.backfiller.handle_senders_confirmations(&item.body)?,
+            Kind::Deposit => self.depository.handle_request(item.session, item.body),
             Kind::Refusals => {
                 self.backfiller.handle_refusals(&item.body)?;
                 self.judge_earlier_claims();
@@ -330,7 +335,10 @@ impl Receiver {
         let output = self.anchoring.state.output.max(self.written);
         let has_caught_up = self.tenure.as_ref().is_some_and(|it| it.has_caught_up)
             || self.target.is_some_and(|target| self.ledger.position() >= target.head);
-        let anchored_end = self.tenure.as_ref().and_then(|it| it.anchored_end(session_state.claim.anchor));
+        let anchored_end = self
+            .tenure
+            .as_ref()
+            .and_then(|it| it.anchored_end(session_state.claim.anchor, session_state.claim.confirmed));
         Some(Grant {
             session: session_state.leg.session(),
             receipt: self.ledger.receipt().cloned(),
