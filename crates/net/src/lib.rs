@@ -24,7 +24,7 @@ pub use runtime::event_loop::{Clock, EventLoop, Handle};
 pub use runtime::network::{Network, Transport};
 pub use runtime::system::{Simulated, System};
 pub use select::dual::Dual;
-pub use tcp::black_hole::BlackHoles;
+pub use tcp::black_hole::{BlackHoles, Progress};
 pub use tcp::info::progress;
 pub use tcp::socket::{Tcp, call};
 pub use tcp::wire::{Ready, SocketId, Wire};

@@ -18,7 +18,7 @@ use crate::wire::{Extent, Frame, Share};
 #[derive(Debug, Default)]
 pub struct Feed {
     /// It outlasts the round, or a long link would spend each turn on opening it.
-    window: Window<Mark>,
+    window: Window<Mark, true>,
     /// Of the latest frame.
     serial: u64,
     sent_at: Option<Instant>,

@@ -170,6 +170,8 @@ pub const STALL_MEMORY: Duration = s(4);
 pub const STALL_ROUND_TRIPS: f64 = 3.0;
 /// They add no more than this many times their own length, since a busy neighbour also confirms in small bunches.
 pub const STALL_LENGTHS: u32 = 10;
+/// Under jitter the idle round trip is a lucky draw. Flooding has no deadlines, so its stalls may add this much however short that was.
+pub const JITTER_MAX: Duration = ms(500);
 /// A connection that has answered nothing for this long or two round trips, beyond what the narrowest path needs for its
 /// oldest frame, is replaced. TCP's back-off would keep it silent long after an outage.
 pub const SILENCE_MAX: Duration = s(3);
@@ -220,10 +222,6 @@ pub const SLOW_ROUND_TRIP: Duration = s(1);
 pub const FLOODING_RTTS: u32 = 20;
 pub const PATIENCE_RTTS: u32 = 4;
 pub const SLOW_FLOODING_MAX: Duration = s(320);
-/// A shorter turn goes on for up to this long, while the latest of its so many spans has this many times its mean rate.
-pub const CLIMB_MAX: Duration = s(40);
-pub const CLIMB_SPANS: u32 = 3;
-pub const CLIMB_GAIN_MIN: f64 = 1.1;
 /// This part of the time behind goes on trials, which double up to that bound too.
 pub const TRIAL_ONE_IN: u32 = 8;
 /// After this long without trouble, all of that is forgotten.

@@ -10,15 +10,15 @@ use std::time::Duration;
 use scree_base::Instant;
 
 use super::tuning::{
-    CLOG_BYTES_MIN, CLOG_RATIO, CLOG_RTTS, CLOG_TIME, RATE_MIN, SILENCE_MAX, STALL_LENGTHS, STALL_MAX, STALL_MEMORY,
-    STALL_ROUND_TRIPS, WINDOW_BYTES_CARRIED, WINDOW_BYTES_FIRST, WINDOW_DELAY, WINDOW_DELAY_MAX,
+    CLOG_BYTES_MIN, CLOG_RATIO, CLOG_RTTS, CLOG_TIME, JITTER_MAX, RATE_MIN, SILENCE_MAX, STALL_LENGTHS, STALL_MAX,
+    STALL_MEMORY, STALL_ROUND_TRIPS, WINDOW_BYTES_CARRIED, WINDOW_BYTES_FIRST, WINDOW_DELAY, WINDOW_DELAY_MAX,
     WINDOW_FRAME_BYTES_MIN, WINDOW_QUEUE_BYTES, WINDOW_SHRINK,
 };
 use crate::limits::{CONNECTION_BYTES_MAX, LINK_ROUND_TRIP_MAX};
 use crate::link_tuning::WAIT_DOUBLINGS_MAX;
 
 #[derive(Debug)]
-pub struct Window<T> {
+pub struct Window<T, const BEARS_JITTER: bool = false> {
     /// It grows no further, however long and wide the link is.
     pub limit_bytes: usize,
     /// Oldest first.
@@ -50,8 +50,8 @@ struct Sent<T> {
     bytes_max: usize,
 }
 
-impl<T> Default for Window<T> {
-    fn default() -> Window<T> {
+impl<T, const BEARS_JITTER: bool> Default for Window<T, BEARS_JITTER> {
+    fn default() -> Self {
         Window {
             limit_bytes: CONNECTION_BYTES_MAX,
             unconfirmed: VecDeque::new(),
@@ -69,7 +69,7 @@ impl<T> Default for Window<T> {
     }
 }
 
-impl<T> Window<T> {
+impl<T, const BEARS_JITTER: bool> Window<T, BEARS_JITTER> {
     /// While confirmations fail to come, it goes on at the same rate for a moment. One lost segment holds them all up.
     pub fn has_room(&self, now: Instant) -> bool {
         let Some(oldest) = self.unconfirmed.front() else { return true };
@@ -179,8 +179,7 @@ impl<T> Window<T> {
         self.is_clogged()
             || self.unconfirmed.front().is_some_and(|oldest| {
                 let crossing = Duration::from_secs_f64(oldest.bytes as f64 / RATE_MIN);
-                let first_wait =
-                    (LINK_ROUND_TRIP_MAX * (1 << self.unanswered)).max(2 * self.least_rtt.unwrap_or_default());
+                let first_wait = (LINK_ROUND_TRIP_MAX * (1 << self.unanswered)).max(2 * self.least_round_trip());
                 let patience = self.idle_rtt.map_or(first_wait, |idle| SILENCE_MAX.max(2 * idle));
                 now > oldest.at.max(self.confirmed_at) + patience + crossing
             })
@@ -209,7 +208,9 @@ impl<T> Window<T> {
     }
 
     fn target(&self, idle: Duration) -> Duration {
-        let stalls = (STALL_LENGTHS * self.mean_stall).min(idle.mul_f64(STALL_ROUND_TRIPS * self.stalled_share));
+        let (longest, round_trips) = (STALL_LENGTHS * self.mean_stall, STALL_ROUND_TRIPS * self.stalled_share);
+        let jitter = if BEARS_JITTER { JITTER_MAX.min(longest.mul_f64(round_trips)) } else { Duration::ZERO };
+        let stalls = longest.min(idle.mul_f64(round_trips).max(jitter));
         let bursts = if self.has_shrunk { Duration::ZERO } else { idle / 8 };
         idle + idle.min(WINDOW_DELAY_MAX).max(bursts) + WINDOW_DELAY + stalls
     }
@@ -225,7 +226,7 @@ mod tests {
     /// longest wait in its queue then.
     fn saturate(bytes_per_s: f64, round_trip: Duration) -> (f64, Duration) {
         let (frame_time, half) = (Duration::from_secs_f64(FRAME_BYTES as f64 / bytes_per_s), Duration::from_secs(30));
-        let (mut window, mut confirmations) = (Window::default(), VecDeque::new());
+        let (mut window, mut confirmations) = (Window::<()>::default(), VecDeque::new());
         let (mut now, mut free_at, mut busy, mut wait) =
             (Instant::START, Instant::START, Duration::ZERO, Duration::ZERO);
         while now.since_start() < 2 * half {
@@ -247,7 +248,7 @@ mod tests {
     fn its_patience_follows_the_links_round_trip() {
         let at = |s| Instant::START + Duration::from_secs(s);
         for (round_trip_s, patience_s) in [(0, 3), (4, 8)] {
-            let mut window = Window::default();
+            let mut window = Window::<()>::default();
             window.handle_sent(at(0), (), 1);
             assert!(!window.is_stuck(at(round_trip_s)));
             window.handle_confirmed(at(round_trip_s), |()| true).unwrap();

@@ -20,7 +20,7 @@ const SURE_JITTER_DATAGRAMS_MIN: f64 = 3.0;
 /// A link is narrow if a datagram may take this long, as at 0.6 Mbit/s, and rounds usually have the second wait.
 const NARROW_DATAGRAM_TIME: Duration = Duration::from_millis(16);
 const NARROW_WAIT: Duration = Duration::from_millis(20);
-/// Long and short packets are compared once there have been so many of each.
+/// Quick long packets vouch for jitter once there have been so many of them, and of short ones.
 const SAMPLES_MIN: u32 = 8;
 
 #[derive(Clone, Copy, Default)]
@@ -95,36 +95,33 @@ impl Waits {
         self.jitter_beyond(SURE_JITTER_DATAGRAMS_MIN)
     }
 
+    /// One quick long packet is enough to refute it, since a wide link that passed for narrow would be cut to nothing.
     pub fn is_narrow(&self) -> bool {
         self.usual_peak() > NARROW_WAIT
-            && self.datagram_time_max() > NARROW_DATAGRAM_TIME
+            && self.width.datagram_time(1) > NARROW_DATAGRAM_TIME
             && self.jitter_max().is_zero()
     }
 
     /// One datagram has been seen to take longer to send than the path does to answer.
     pub fn is_tiny(&self) -> bool {
-        self.is_narrow()
-            && self
-                .width
-                .long
-                .0
-                .zip(self.width.short.0)
-                .is_some_and(|(long, short)| long.datagram_time(short).min(self.datagram_time_max()) > short)
+        self.is_narrow() && self.width.quickest(1).is_some_and(|(_, short)| self.width.datagram_time(1) > short)
     }
 
     fn jitter_beyond(&self, datagrams: f64) -> Duration {
-        ZIGZAGS_MAX * self.zigzag * (self.zigzag > self.datagram_time_max().mul_f64(datagrams)).into()
-    }
-
-    fn datagram_time_max(&self) -> Duration {
-        let by_rate = Duration::from_secs_f64(DATAGRAM_BYTES_MIN as f64 / self.width.best_bytes_per_s.max(1.0));
-        self.width.quickest().map_or(by_rate, |(long, short)| long.datagram_time(short).min(by_rate))
+        let is_jitter = self.zigzag > self.width.datagram_time(SAMPLES_MIN).mul_f64(datagrams);
+        if is_jitter { ZIGZAGS_MAX * self.zigzag } else { Duration::ZERO }
     }
 }
 
 impl Width {
-    fn quickest(&self) -> Option<(Crossing, Duration)> {
-        self.long.0.zip(self.short.0).filter(|_| self.long.1.min(self.short.1) >= SAMPLES_MIN)
+    /// The most that one may take to send.
+    fn datagram_time(&self, samples_min: u32) -> Duration {
+        let by_rate = Duration::from_secs_f64(DATAGRAM_BYTES_MIN as f64 / self.best_bytes_per_s.max(1.0));
+        self.quickest(samples_min).map_or(by_rate, |(long, short)| long.datagram_time(short).min(by_rate))
+    }
+
+    fn quickest(&self, samples_min: u32) -> Option<(Crossing, Duration)> {
+        self.long.0.zip(self.short.0).filter(|_| self.long.1.min(self.short.1) >= samples_min)
     }
 }
 

@@ -255,7 +255,8 @@ impl Fallback {
     }
 
     fn judge_trial(&mut self, now: Instant) {
-        let is_due = |trial: &mut Trial| now >= trial.judged_at + TRIAL_PERIODS * self.period;
+        let periods = if self.toil.trouble() == Trouble::HeavyLoss { 1 } else { TRIAL_PERIODS };
+        let is_due = |trial: &mut Trial| now >= trial.judged_at + periods * self.period;
         let Some(trial) = self.trial.take_if(is_due) else { return };
         let is_answered_better = trial.is_answered_better
             || self.quic_bytes_per_s < TRICKLE_BYTES_PER_S
@@ -268,6 +269,9 @@ impl Fallback {
         let present = self.toil.take_trouble();
         let trouble = if trial.is_won { trial.trouble } else { present };
         let periods_max = if present > trouble { WORSENED_PERIODS_MAX } else { TROUBLED_PERIODS_MAX };
+        // QUIC does far better under heavy loss once it has learnt that, so TCP has to win again and again.
+        let periods_max =
+            if present == Trouble::HeavyLoss { periods_max.min(TRIAL_PERIODS << self.wins >> 1) } else { periods_max };
         let is_stale = present > Trouble::None && self.tried_at.is_some_and(|at| now >= at + periods_max * self.period);
         if is_won && now < trial.ends_at && !is_stale {
             self.trial = Some(Trial { judged_at: now, sent_bytes: 0, is_won, is_answered_better, trouble, ..trial });
@@ -453,8 +457,23 @@ mod tests {
             };
             (1..).find(is_back).unwrap() - 600
         };
-        let seconds = [back_after(3000, 0, 600), back_after(0, 9000, 600), back_after(3000, 0, 0), back_after(0, 0, 0)];
+        let seconds = [back_after(3000, 0, 600), back_after(0, 9000, 600), back_after(1500, 0, 0), back_after(0, 0, 0)];
         assert!(matches!(seconds, [..10, ..10, ..100, 400..1100]), "{seconds:?}");
+    }
+
+    /// QUIC has yet to learn the loss, so TCP does carry more.
+    #[test]
+    fn a_link_that_loses_much_over_tcp_too_is_soon_back_on_quic() {
+        let (start, mut fallback) = (Instant::now(), Fallback::default());
+        fallback.handle_connected(start, Quic);
+        let totals = |second| Totals { rounds: second, cuts_without_queue: second, ..Totals::default() };
+        let left = (1..).find(|&second| fallback.handle_quic_send(start + second * SECOND, totals(second))).unwrap();
+        fallback.handle_connected(start + left * SECOND, Tcp);
+        let progress = |bytes| Progress { acknowledged_bytes: 5 * bytes, resent_bytes: bytes, ..Progress::default() };
+        let is_back = |&second: &u32| {
+            fallback.handle_tcp_send(start + (left + second) * SECOND, 15_000, || progress(3000 * u64::from(second)))
+        };
+        assert_eq!((1..).find(is_back), Some(4));
     }
 
     #[test]

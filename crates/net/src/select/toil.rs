@@ -6,9 +6,10 @@ use crate::tcp::black_hole::Progress;
 
 /// Each look at the kernel's counts takes a system call.
 const LOOK_GAP: Duration = Duration::from_millis(100);
-/// A link is lossy if TCP resends this part of its bytes, and more than a few segments.
+/// A link is lossy if TCP resends this part of its bytes, and more than one segment.
 const RESENT_ONE_IN: u64 = 200;
-const RESENT_BYTES_MIN: u64 = 4 << 10;
+const RESENT_BYTES_MIN: u64 = 2 << 10;
+const HEAVILY_RESENT_ONE_IN: u64 = 12;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Trouble {
@@ -17,6 +18,8 @@ pub(super) enum Trouble {
     /// Data mostly waits to be sent.
     Backlog,
     Loss,
+    /// It may be all that QUIC had suffered from.
+    HeavyLoss,
 }
 
 #[derive(Default)]
@@ -54,8 +57,15 @@ impl Toil {
     }
 
     pub fn take_trouble(&mut self) -> Trouble {
-        let Span { looks, backlogs, acknowledged_bytes, resent_bytes } = std::mem::take(&mut self.span);
+        let trouble = self.trouble();
+        self.span = Span::default();
+        trouble
+    }
+
+    pub fn trouble(&self) -> Trouble {
+        let Span { looks, backlogs, acknowledged_bytes, resent_bytes } = self.span;
         match resent_bytes > RESENT_BYTES_MIN.max(acknowledged_bytes / RESENT_ONE_IN) {
+            true if resent_bytes > acknowledged_bytes / HEAVILY_RESENT_ONE_IN => Trouble::HeavyLoss,
             true => Trouble::Loss,
             false if 2 * backlogs > looks => Trouble::Backlog,
             false => Trouble::None,

@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use scree_base::NodeId;
 use scree_faults::SEND_BUFFER_BYTES_MAX;
-use scree_net::{Batch, Cookie, Datagrams, Identity, Ready, Remote, Simulated, SocketId, System, Wire};
+use scree_net::{Batch, Cookie, Datagrams, Identity, Progress, Ready, Remote, Simulated, SocketId, System, Wire};
 
 use super::udp::Volley;
 use crate::Traffic;
@@ -66,6 +66,8 @@ pub(super) struct Stream {
     pub unread: VecDeque<Bytes>,
     pub is_ended: bool,
     pub unacknowledged_bytes: usize,
+    /// Only what has been acknowledged, and the resends that this takes on average.
+    pub progress: Progress,
     pub is_blocked: bool,
     /// Until its first bytes have come, and the process is told of it.
     pub caller: Option<(NodeId, Cookie)>,
@@ -231,6 +233,10 @@ impl Wire for Kernel {
         let mut state = self.lock();
         state.streams.remove(&socket);
         state.call(Call::Reset(socket));
+    }
+
+    fn progress(&self, socket: SocketId) -> Progress {
+        self.lock().streams.get(&socket).map(|stream| stream.progress).unwrap_or_default()
     }
 
     /// Returns at once, and leaves the sleeping to the simulator.

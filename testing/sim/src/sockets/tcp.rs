@@ -121,6 +121,9 @@ impl Sockets {
         let mut state = self.kernels[node.index()].lock();
         let Some(stream) = state.streams.get_mut(&socket) else { return };
         stream.unacknowledged_bytes -= bytes;
+        let loss = self.flows.get(&(node, socket)).map_or(0.0, |flow| self.wires.link([node, flow.peer]).shape().loss);
+        stream.progress.acknowledged_bytes += bytes as u64;
+        stream.progress.resent_bytes += (bytes as f64 * loss) as u64;
         if std::mem::take(&mut stream.is_blocked) {
             state.ready.push(Ready::Writable(socket));
             self.woken.push(Woken::Node(node));

@@ -36,14 +36,23 @@ fn narrow_lines_with_short_queues_are_used_over_the_real_transports() {
     narrow_lines(10.0, 0.05).assert_holds();
 }
 
-/// Known issue. Their queues hold a datagram or two.
+/// Their queues hold a datagram or two. The share is about a third.
+#[test]
+fn the_narrowest_lines_keep_over_a_quarter_in_the_long_run() {
+    let (mut case, seconds) = (narrow_lines(0.25, 0.0), 450.0);
+    case.workload.load.seconds = seconds;
+    let figures = case.gaps_from(0.0).share_from(150.0).simulation::<scree_sim::MeshEndpoints>().run(0.0);
+    assert!(figures.saved_mbit_s > 0.25 / 4.0 && figures.longest_gap_s <= GAP_S_MAX, "{figures:?}");
+}
+
+/// Known issue. Their first quarter of a minute goes on handshakes, and on the router's first burst.
 #[test]
 #[should_panic(expected = "only a share of")]
 fn the_narrowest_lines_are_used_over_the_real_transports() {
     narrow_lines(0.25, 0.0).assert_holds();
 }
 
-/// Known issue. The jitter passes for a queue, and so the loss for congestion.
+/// Known issue. Under jitter the fast router gets only about a third, and flooding has yet to set it a bar.
 #[test]
 #[should_panic(expected = "no long gap, and only a share of")]
 fn links_with_jitter_and_loss_are_used_over_the_real_transports() {

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use super::climb::Climb;
 use super::trial::Trial;
 use super::{Handover, History, Layer, Policy, Progress, Review, Turn};
 use crate::scheduled::tuning::{
@@ -18,7 +17,6 @@ pub struct FloodingPolicy {
     /// For that cumulative ACK.
     patience: Duration,
     trial: Trial,
-    climb: Climb,
 }
 
 impl Default for FloodingPolicy {
@@ -28,7 +26,6 @@ impl Default for FloodingPolicy {
             rtts: FLOODING_RTTS,
             patience: PATIENCE_FIRST,
             trial: Trial::default(),
-            climb: Climb::default(),
         }
     }
 }
@@ -46,13 +43,11 @@ impl Policy for FloodingPolicy {
         let Progress { flooding_rtt: rtt, round_trip, .. } = *progress;
         if rtt.is_some() && turn.heard_after.is_none() {
             (turn.heard_after, turn.rate) = (Some(turn.length), Default::default());
-            self.climb = Climb::default();
         }
         let due = turn.heard_after.zip(rtt).map_or(self.patience, |(heard_after, rtt)| {
             // A crowded line makes its cumulative ACKs slow too, but not the quickest round trip.
             let slow_length = (self.rtts * rtt).min(SLOW_FLOODING_MAX.max(FLOODING_RTTS * round_trip));
-            let others_rate = turn.record_rate.max(history.lessons.scheduled_rate);
-            heard_after + self.climb.stretch(turn, self.length.max(slow_length), others_rate)
+            heard_after + self.length.max(slow_length)
         });
         (!turn.is_following && turn.length >= due.max(self.trial.length_due())).then(|| self.end(turn, history, rtt))
     }
@@ -72,7 +67,7 @@ impl FloodingPolicy {
         let rate = self.trial.handle_turn(turn.length, turn.flooded_bytes, [turn.rate.get(), others_rate]);
         let doubled = |length: Duration| FLOODING_MAX.min(2 * length);
         let is_fastest = rate > others_rate;
-        self.length = if is_fastest { doubled(self.length.max(self.climb.length())) } else { FLOODING_FIRST };
+        self.length = if is_fastest { doubled(self.length) } else { FLOODING_FIRST };
         self.rtts = if is_fastest || rtt.is_none() { FLOODING_RTTS } else { PATIENCE_RTTS };
         self.patience = match rtt {
             Some(rtt) => PATIENCE_FIRST.max(SLOW_FLOODING_MAX.min(PATIENCE_RTTS * rtt)),

@@ -1,6 +1,5 @@
 //! The rules of each layer's turns, behind one interface.
 
-mod climb;
 mod flooding;
 mod router;
 mod scheduled;
