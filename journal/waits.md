@@ -28,7 +28,22 @@ What went wrong on the way:
 
 ## Fairness
 
-The last row of the table above has the first figures.
+Our share of the line, and that of a modelled CUBIC flow, from 20 to 50 s.
+
+| Mbit/s | round trip, queue and jitter in ms | before | after |
+|---|---|---|---|
+| 1 | 10, 50, 0 | 10 : 86 | 17 : 79 |
+| 2 | 10, 50, 0 | 34 : 60 | 41 : 54 |
+| 10 | 40, 50, 0 | 43-49 : 47-52 | 29-31 : 64-67 |
+| 100 | 10, 20, 0 | 34 : 61 | 33 : 63 |
+| 100 | 40, 40, 0 | 30 : 66 | 27 : 69 |
+| 25 | 10, 20, 5 | 64-65 : 30-31 | 33-59 : 36-63 |
+| 25 | 10, 50, 10 | 34-42 : 54-62 | 27-34 : 62-69 |
+| 25 | 10, 50, 30 | 15-18 : 78-81 | 28-30 : 65-68 |
+| 25 | 10, 10, 30 | 21-28 : 58-74 | 41-45 : 28-44 |
+| 25 | 10, 50, 10 with reordering | 3 : 93-94 | 28-35 : 61-68 |
+
+TCP loses most where the jitter is longer than the queue, and is never starved.
 
 ## Narrow lines
 
@@ -44,3 +59,4 @@ At 0.25 Mbit/s the least window was not the main cause. Copies of acknowledgemen
 - Gathering four times as long cost four points. So did allowing a datagram's own time before a wait counts as a queue.
 - A pace by the mean round trip spiralled down, since a resend of 60 KB at that pace lengthens the mean. It is bounded, and such a resend now ends its connection.
 - Sharing a packet's checks by a larger or smaller stall made no difference that twelve seeds could show.
+- A long link that had carried little passed for narrow, and was cut to nothing. One quick long packet now refutes that.

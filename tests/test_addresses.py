@@ -1,6 +1,7 @@
 """A mesh of one relay on three hosts round a router, each in a network namespace. No test needs root."""
 
 import re
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -53,6 +54,14 @@ class Hosts:
         command = [PROGRAMS / "scree", "send", "--to", f"127.0.0.1:{FIRST_PORT}", "--patience", str(PATIENCE_S)]
         outcome = subprocess.run([*self.enter("sender"), *command], input=(b"x" * 1000 + b"\n") * messages, check=False)
         assert outcome.returncode == 0, "\n".join(map(self.log, NETS))
+
+    def assert_publishes(self, authority):
+        shutil.copytree(self._folder, authority, ignore=shutil.ignore_patterns("data", "anchor", "published"))
+        for change in ["link", "unlink"]:
+            run_scree("member", change, "sender", "receiver", "--dir", authority).check_returncode()
+        options = ["--at", f"127.0.0.1:{FIRST_PORT + 2}", "--wait", str(PATIENCE_S)]
+        command = [PROGRAMS / "scree", "publish", authority / "membership", *options]
+        subprocess.run([*self.enter("sender"), *command], check=True)
 
     def log(self, node):
         return (self._folder / node / "log").read_text()
@@ -175,11 +184,12 @@ def test_a_node_calls_from_another_address_where_its_own_gets_no_answer(hosts, l
 
 
 @both_transports
-def test_a_wildcard_listener_calls_from_the_address_at_which_it_is_called(hosts, links):
+def test_a_wildcard_listener_calls_from_the_address_at_which_it_is_called(hosts, links, tmp_path_factory):
     add_second_addresses(hosts)
     hosts.firewall("router", "forward", "ip saddr 10.0.3.2 drop")
     hosts.start_mesh(links, "10.0.1.2,10.0.2.2,10.0.3.9", "0.0.0.0")
     hosts.assert_saves()
+    hosts.assert_publishes(tmp_path_factory.mktemp("offline") / "authority")
 
 
 def test_segments_grow_again_once_large_packets_cross(hosts):

@@ -9,8 +9,8 @@
 | After a policer or heavy loss, a connection kept segments of 536 or 1,220 bytes. | The handshake fixes the size. | A further call tries the next size, at first after a second and at last every 128. The connection makes way only for a size that has crossed (`tcp/regrowth.rs`). The call is an inquiry, so earlier relays answer it too. |
 | `--links quic` carried nothing below 1,280 bytes. | QUIC's first packet has 1,200, and a stranger's pieces were not kept. | With `--links quic`, every second three dials that meet silence use datagrams of 473 bytes, and the callee follows. A stranger's first packet may wait in pieces while no neighbour needs the room. Both ends need it. |
 
-**Cost.** A connection that took an outage for a black hole is dialled once more. Where only the way back has the hole, larger segments are tried in vain every two minutes.
-Below 521 bytes `--links quic` still carries nothing, and below 576 the calls that carry the membership log stall.
+**Cost.** A connection that took an outage for a black hole is dialled once more. Where only the way back has the hole, larger segments are tried in vain once an hour. At first that was seven stalls in 45 s, as an independent test of the fix found.
+Below 521 bytes `--links quic` still carries nothing, and below 576 the calls that carry the membership log take minutes to find their size.
 
 ## Test
 

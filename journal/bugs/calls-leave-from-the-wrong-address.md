@@ -8,6 +8,7 @@
 
 **Fix.** On both transports, dials that meet silence go round three sources (`Origin` in `peer/address.rs`): the listener's, the one at which a neighbour has last called with its pass, and the routes' choice.
 QUIC tries the last only where there is no TCP, since it takes a further socket.
+An independent test of that fix found that the calls which carry the membership log had been left out, so that no change crossed such a relay. They now do the same.
 
 **What is left.** A wildcard listener that nobody has called cannot know its address. Putting it into the charter would change a signed format that earlier relays read. Such a node must name the address in `listen`.
 

@@ -44,3 +44,10 @@ and `a_lossy_link_stays_while_its_parity_rises_and_for_its_queue`.
 After a lossy spell, or a corrupt neighbour that feigned one, a link keeps some parity for up to three minutes, however often it reconnects. A firewall that drops most of UDP is given up only after eight rises of parity. A long link has parity at lighter loss. No format changes.
 
 **Attacked.** A 600 ms link that lost 2% carried 39 and 50% from 150 s on (40% before the fix), and a 300 ms link that lost 30% for a minute came back to 80%. On that one the first message took 32 s (one run).
+
+## The runs that still missed (K57)
+
+Those that were traced had lost their link to a trial of TCP while QUIC was still learning the loss. TCP won with 6 KB/s against 4, and kept the link for 150 s. A lost trial still cost 20 s.
+A trial is now judged after one period if TCP resends over a twelfth, and its first stay lasts four ([the fallback](tcp-keeps-a-link-after-the-policer-is-gone.md)).
+Over the real transports all of 18 simulated seeds then get 34 to 52% from 150 to 240 s, which is a thin margin. Real processes get 56 to 63%, and got 56 and 66% before.
+The test is `a_link_that_loses_much_over_tcp_too_is_soon_back_on_quic`.

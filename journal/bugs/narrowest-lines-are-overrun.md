@@ -1,4 +1,4 @@
-# Lines with queues of one datagram get under a third (open)
+# Lines with queues of one datagram get under a third (partly fixed)
 
 **Found by** an independent test of the paths, on real processes.
 
@@ -8,9 +8,22 @@ Lines of 0.25 Mbit/s with short queues carried 19 to 24% of the path.
 
 ## Cause
 
-By reading, the least window (`quic/window.rs`) is more than such a queue holds. No fix was tried. Next: at that floor, pace by the
-delivered rate, one datagram at a time.
+Copies of short packets filled the line, long packets could never cross its queue, and overflows were learnt as the link's usual loss.
+
+## Fix
+
+A link [finds out that it is narrow](../waits.md#narrow-lines). It then cuts to what it has carried, grows slowly, gathers short frames and learns no loss behind a queue.
+
+| real processes | before | after |
+|---|---|---|
+| from 60 to 160 s | 16 and 18% | 28 to 34% |
+| from 150 to 450 s | 15 and 16% | 32, 34 and 36% |
+
+**Still open.** That is no margin. In a turn of flooding the line is now seven eighths full, and the stream gets 40 to 45%: a chunk of 2,048 bytes takes 2,525, and each cumulative ACK 615.
+The fast router gets about 30%, as its probes and reports have some 600 bytes each, and each change of layer costs ten seconds. Next: larger chunks and rarer statuses on slow paths.
+Simulated lines of 0.5 to 1 Mbit/s that also lose 5% get 25 to 32%, much as before.
 
 ## Test
 
-`tests/open_bugs/paths/narrow-lines-with-short-queues-leave-under-a-third.py` is expected to fail.
+`the_narrowest_lines_keep_over_a_quarter_in_the_long_run` in `sim/tests/progress/lines.rs`. `the_narrowest_lines_are_used_over_the_real_transports` and
+`tests/open_bugs/paths/narrow-lines-with-short-queues-leave-under-a-third.py` are still expected to fail.

@@ -12,6 +12,7 @@ mod select;
 mod tcp;
 
 pub use frame::{Deframer, FrameError};
+pub use peer::address::own_address;
 pub use peer::cookie::Cookie;
 pub use peer::identity::Identity;
 pub use peer::peers::{Peers, RELAY_NEIGHBOURS_MAX};

@@ -13,7 +13,7 @@ use mio::{Events, Interest, Poll, Token, Waker};
 use scree_base::{Instant, NodeId};
 use scree_mesh::fleet::tuning::CALLERS_MAX;
 use scree_mesh::fleet::{Action, Call, Gossip, MAGIC};
-use scree_net::Tcp;
+use scree_net::{BlackHoles, Tcp, own_address, progress};
 
 use crate::call_limit::CallLimit;
 
@@ -23,7 +23,7 @@ const DOOR_GAP: Duration = Duration::from_millis(10);
 const EVENTS_PER_WAIT_MAX: usize = 64;
 /// What one socket may bring before the others have had their turn.
 const READ_BYTES: usize = 8 << 10;
-/// Any path carries so much. These calls are too short to find out about one that silently drops more.
+/// Nearly any path carries so much. These calls are too rare to find out soon about one that silently drops more.
 const SEGMENT_BYTES: u32 = 536;
 
 /// The way to the neighbours. A test rig puts its faults here.
@@ -50,6 +50,10 @@ pub struct Courier {
     waker: Arc<Waker>,
     route: Box<dyn Route>,
     listen: SocketAddr,
+    called_at: Option<SocketAddr>,
+    /// From which address each neighbour last answered a call, if the node listens on all.
+    sources: BTreeMap<NodeId, SocketAddr>,
+    black_holes: BlackHoles<NodeId>,
     arrivals: mpsc::Receiver<Arrival>,
     /// Of a courier that has the port to itself, with the calls that are yet to say what they are.
     door: Option<(TcpListener, VecDeque<std::net::TcpStream>)>,
@@ -98,6 +102,9 @@ impl Courier {
             waker,
             route,
             listen,
+            called_at: None,
+            sources: BTreeMap::new(),
+            black_holes: BlackHoles::default(),
             arrivals,
             door: None,
             limit: CallLimit::new(),
@@ -128,6 +135,7 @@ impl Courier {
         for (stream, bytes) in self.take_arrivals() {
             let is_taken = |at: &SocketAddr| self.route.takes_calls() && self.limit.allow(now, at.ip(), addresses);
             let Some(source) = stream.peer_addr().ok().filter(is_taken) else { continue };
+            self.called_at = stream.local_addr().ok();
             let call = gossip.handle_accepted(now, source.ip());
             let opened = self.open(call, stream);
             self.check(now, gossip, call, opened);
@@ -140,7 +148,12 @@ impl Courier {
             let outcome = socket.read(&mut buffer).and_then(|count| {
                 if count > 0 {
                     self.ready.insert(call);
-                    self.silent_dials.retain(|&peer, _| call != Call::Dialled(peer));
+                    if let Call::Dialled(peer) = call
+                        && self.silent_dials.remove(&peer).is_some()
+                        && self.listen.ip().is_unspecified()
+                    {
+                        self.sources.insert(peer, socket.stream.local_addr()?);
+                    }
                     gossip.handle_bytes(now, call, &buffer[..count]);
                 }
                 socket.flush()
@@ -188,9 +201,11 @@ impl Courier {
     }
 
     fn dial(&mut self, peer: NodeId, addresses: &BTreeMap<NodeId, SocketAddr>) -> io::Result<()> {
-        let (listen, address) = (self.listen, *addresses.get(&peer).ok_or(ErrorKind::NotFound)?);
+        let address = *addresses.get(&peer).ok_or(ErrorKind::NotFound)?;
         let dials = *self.silent_dials.entry(peer).and_modify(|dials| *dials += 1).or_insert(1);
-        let stream = self.route.call(peer, &|| scree_net::call(listen, address, dials, Some(SEGMENT_BYTES)))?;
+        let own = own_address(*self.sources.get(&peer).unwrap_or(&self.listen), self.called_at, dials);
+        let segment_bytes = SEGMENT_BYTES.min(self.black_holes.segment_bytes_max(peer).unwrap_or(SEGMENT_BYTES));
+        let stream = self.route.call(peer, &|| scree_net::call(own, address, dials, Some(segment_bytes)))?;
         self.open(Call::Dialled(peer), stream)
     }
 
@@ -215,7 +230,8 @@ impl Courier {
     fn close(&mut self, call: Call) {
         let Some(socket) = self.sockets.remove(&call) else { return };
         self.calls.remove(&socket.token);
-        if let Call::Dialled(_) = call {
+        if let Call::Dialled(peer) = call {
+            self.black_holes.handle_end(peer, progress(&socket.stream));
             rustix::net::sockopt::set_socket_linger(&socket.stream, Some(Duration::ZERO)).ok();
         }
     }

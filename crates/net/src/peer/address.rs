@@ -20,6 +20,11 @@ impl Origin {
     }
 }
 
+/// What to give [`crate::call`] as the node's own, for the last of so many dials.
+pub fn own_address(listen: SocketAddr, called_at: Option<SocketAddr>, dials: u64) -> SocketAddr {
+    called_at.filter(|_| Origin::of(dials) == Origin::Called).unwrap_or(listen)
+}
+
 /// An IPv4 address has one form here, though a dual-stack socket or an operator may write it as IPv6.
 pub(crate) fn canonical(mut address: SocketAddr) -> SocketAddr {
     address.set_ip(address.ip().to_canonical());

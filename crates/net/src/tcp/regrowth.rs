@@ -12,11 +12,13 @@ use nix::sys::socket::{getsockopt, sockopt};
 use crate::tcp::black_hole::Segment;
 use crate::tcp::info::progress;
 
-/// Between tries. It doubles with each, and so also where larger segments cross but the answers to them do not.
+/// Between tries. It doubles with each.
 const PAUSE_MIN: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(128);
 /// It starts anew for a link that has gone this long without needing a try.
 const PAUSE_MEMORY: Duration = Duration::from_secs(30);
+/// The pause after larger segments have crossed, but not come back. No call can try that way, so each try costs a stall.
+const RELAPSE_PAUSE: Duration = Duration::from_secs(3600);
 /// Between looks at a call that is under way.
 const LOOK_GAP: Duration = Duration::from_millis(10);
 
@@ -27,6 +29,8 @@ pub(super) struct Regrowth {
     probe: Option<Probe>,
     /// The largest that has crossed in this try.
     proven: Option<Segment>,
+    /// What the link was last dialled again with, and when.
+    grown: Option<(Segment, Instant)>,
 }
 
 struct Probe {
@@ -40,7 +44,14 @@ struct Probe {
 
 impl Regrowth {
     pub fn new(now: Instant) -> Regrowth {
-        Regrowth { due_at: now + PAUSE_MIN, pause: PAUSE_MIN, probe: None, proven: None }
+        Regrowth { due_at: now + PAUSE_MIN, pause: PAUSE_MIN, probe: None, proven: None, grown: None }
+    }
+
+    /// A connection with such segments has stalled on its way back.
+    pub fn handle_stalled_answers(&mut self, now: Instant, segment: Segment) {
+        if self.grown.is_some_and(|(grown, at)| grown == segment && now < at + PAUSE_MAX) {
+            *self = Regrowth { due_at: now + RELAPSE_PAUSE, ..Regrowth::new(now) };
+        }
     }
 
     /// For each write with `present` segments. Returns the size to dial again with. `call` gives a call and its preamble.
@@ -72,7 +83,7 @@ impl Regrowth {
         }
         self.pause = PAUSE_MAX.min(2 * self.pause);
         self.due_at = now + self.pause;
-        self.proven.take().filter(|&proven| proven > present)
+        self.proven.take().filter(|&proven| proven > present).inspect(|&larger| self.grown = Some((larger, now)))
     }
 }
 
@@ -85,5 +96,30 @@ impl Probe {
         }
         // The count includes one for the SYN.
         self.written_bytes > 0 && progress(&self.stream).acknowledged_bytes > self.written_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn segments_whose_answers_stall_are_not_tried_again_for_long() {
+        let (listener, mut now) = (TcpListener::bind("127.0.0.1:0").unwrap(), Instant::now());
+        let (mut regrowth, link) = (Regrowth::new(now), (Segment::FULL.smaller(1), RELAPSE_PAUSE));
+        let call = |_| Ok((TcpStream::connect(listener.local_addr()?)?, vec![0]));
+        while regrowth.poll(now, link, call) != Some(Segment::FULL) {
+            std::thread::sleep(LOOK_GAP);
+            now += PAUSE_MIN;
+        }
+        regrowth.handle_stalled_answers(now, Segment::FULL);
+        let mut tries = 0;
+        for _ in 0..RELAPSE_PAUSE.as_secs() {
+            now += Duration::from_secs(1);
+            regrowth.poll(now, link, |segment| call(segment).inspect(|_| tries += 1));
+        }
+        assert_eq!(tries, 1);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -18,7 +18,7 @@ use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketFlags, SocketType};
 use scree_base::NodeId;
 
-use crate::peer::address::{Origin, can_call_from, canonical};
+use crate::peer::address::{Origin, can_call_from, canonical, own_address};
 use crate::peer::preamble::{PREAMBLE_BYTES, Preambles};
 use crate::peer::warnings::Warnings;
 use crate::runtime::alarm::Alarm;
@@ -57,7 +57,7 @@ pub struct Tcp {
     /// The listener's, in canonical form.
     address: SocketAddr,
     /// Which of this host's addresses a neighbour has last called.
-    called_at: Option<IpAddr>,
+    called_at: Option<SocketAddr>,
     black_holes: BlackHoles<NodeId>,
     regrowths: BTreeMap<NodeId, Regrowth>,
     /// For each neighbour, the dials since one was last accepted or refused.
@@ -159,8 +159,7 @@ impl Tcp {
     fn connect(&mut self, peer: NodeId, address: SocketAddr, segment: Segment) -> io::Result<TcpStream> {
         let dials = self.silent_dials.entry(peer).or_default();
         *dials += 1;
-        let own =
-            self.called_at.filter(|_| Origin::of(*dials) == Origin::Called).map_or(self.address, |ip| (ip, 0).into());
+        let own = own_address(self.address, self.called_at, *dials);
         call(own, address, *dials, segment.bytes_max()).map(TcpStream::from_std)
     }
 
@@ -194,7 +193,11 @@ impl Tcp {
         let Socket { stream, dial, .. } = self.sockets.remove(&id)?;
         if let Some(Dial { callee, segment, is_answered: true, .. }) = dial {
             self.black_holes.set(callee, segment.min(self.black_holes.segment(&callee)));
-            self.black_holes.handle_end(callee, progress(&stream));
+            let progress = progress(&stream);
+            self.black_holes.handle_end(callee, progress);
+            if progress.has_seen_gap && self.black_holes.segment(&callee) < segment {
+                self.regrowths.entry(callee).and_modify(|it| it.handle_stalled_answers(Instant::now(), segment));
+            }
             self.black_holes.set(callee, segment.min(self.black_holes.segment(&callee)));
         }
         Some(stream)
@@ -271,7 +274,7 @@ impl Tcp {
     fn admit(&mut self, id: SocketId, caller: Caller) -> Option<Ready> {
         match self.preambles.check(&caller.preamble) {
             Ok((peer, cookie)) => {
-                self.called_at = caller.socket.stream.local_addr().ok().map(|own| canonical(own).ip());
+                self.called_at = caller.socket.stream.local_addr().ok();
                 self.sockets.insert(id, caller.socket);
                 Some(Ready::Accepted(id, peer, cookie))
             }
