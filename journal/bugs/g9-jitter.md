@@ -19,7 +19,7 @@ On the quick model 23 of 24 seeds now get 57% or more from 150 s on.
 
 A first attempt let a turn go on while its rate rose. It left 5 of 24 seeds under a quarter, since their rate did not rise at all, and was taken out.
 
-**Still open.** In the 24th seed the window had shrunk to two frames, which make no bunches. Over the real transports the simulator gives 32 to 39% from 150 to 270 s. Real processes get K58REAL from 80 to 160 s,
+**Still open.** In the 24th seed the window had shrunk to two frames, which make no bunches. Over the real transports the simulator gives 32 to 39% from 150 to 270 s. Real processes get 22 to 30% from 80 to 160 s,
 since the fast router has the first minute or two with a fifth. From 150 to 450 s they got about 46% even before.
 
 ## Test

@@ -12,7 +12,7 @@ The round trip was compared with the least ever, so jitter passed for a full que
 
 ## Fix
 
-A link [tells jitter from a queue](../waits.md) by its zigzag. That entry has the options, the fairness to TCP and the cost. On real processes the same path now carries 60 and 62% from 60 to 120 s.
+A link [tells jitter from a queue](../waits.md) by its zigzag. That entry has the options, the fairness to TCP and the cost. On real processes the same path now carries 52 to 65% from 60 to 120 s.
 
 **Still open.** In the simulator the fast router gets only 25 to 30% in its first minute, before flooding has set it a bar. It gets little more without the loss, or on the quick model, so the cause is not the link's.
 

@@ -37,7 +37,9 @@ That goes by authentic acknowledgements alone. It costs such a link one or two h
 | over 30 ms | 27% | 96% |
 | 4 Mbit/s, 50 ms | 8% | 75 to 94% |
 | 4 Mbit/s, 200 ms | | 30 to 49% |
-| real processes, five links of 4 Mbit/s and 50 ms, from 60 to 120 s | 14 and 17% | 41 and 43% |
+| real processes, five links of 4 Mbit/s and 50 ms, from 60 to 120 s | 14 and 17% | 28 to 34% |
+
+The last is held down by [the fast router under jitter](g9-jitter.md), which has the first minutes. A slightly earlier build got 54 to 59% from 150 to 450 s.
 
 ## Test
 
