@@ -473,7 +473,7 @@ mod tests {
         let is_back = |&second: &u32| {
             fallback.handle_tcp_send(start + (left + second) * SECOND, 15_000, || progress(3000 * u64::from(second)))
         };
-        assert_eq!((1..).find(is_back), Some(4));
+        assert_eq!((0..).find(is_back), Some(4));
     }
 
     #[test]
