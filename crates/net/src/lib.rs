@@ -12,6 +12,7 @@ mod select;
 mod tcp;
 
 pub use frame::{Deframer, FrameError};
+pub use peer::address::own_address;
 pub use peer::cookie::Cookie;
 pub use peer::identity::Identity;
 pub use peer::peers::{Peers, RELAY_NEIGHBOURS_MAX};
@@ -24,7 +25,7 @@ pub use runtime::event_loop::{Clock, EventLoop, Handle};
 pub use runtime::network::{Network, Transport};
 pub use runtime::system::{Simulated, System};
 pub use select::dual::Dual;
-pub use tcp::black_hole::BlackHoles;
+pub use tcp::black_hole::{BlackHoles, Progress};
 pub use tcp::info::progress;
 pub use tcp::socket::{Tcp, call};
 pub use tcp::wire::{Ready, SocketId, Wire};
