@@ -9,3 +9,4 @@
 - **Tried since.** With grpcio 1.86.1, about 200,000 bare calls of four kinds, and 44,000 tries of the library without its pause,
   drew nginx's error page and no abort. So no kind of call could be singled out and avoided, and the trigger is unknown. The client
   cannot learn that the endpoint is back without a call that may draw that page.
+  Later, twelve programs that called every 50 ms outlasted 90 s on three busy cores.

@@ -20,6 +20,7 @@ mod limits;
 mod mark;
 mod message;
 mod outbox;
+mod packed_map;
 mod producers;
 mod reader;
 mod receipt;

@@ -11,6 +11,7 @@ use ring::digest::{SHA256, SHA512, digest};
 
 use crate::forgotten::ForgottenDates;
 use crate::message::{Attributes, Content};
+use crate::packed_map::PackedMap;
 use crate::recovery::writer_epochs::{WriterEpoch, WriterEpochs};
 
 /// A name that is dated further ahead of the sender's clock is kept for good. Forgetting it would bar all names until
@@ -171,7 +172,7 @@ fn date_of(name: &str) -> Option<u32> {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Shard {
-    counts: BTreeMap<ProducerId, Count>,
+    counts: PackedMap<ProducerId, Count>,
     request_ends: BTreeMap<ProducerId, Arc<[RequestEnd]>>,
 }
 
@@ -214,7 +215,7 @@ impl Counts {
     }
 
     pub fn get(&self, producer: ProducerId) -> Option<Count> {
-        self.shard(producer).counts.get(&producer).copied()
+        self.shard(producer).counts.get(producer)
     }
 
     /// The last few, in order. Only a name of [`Lifetime::Retrying`] has any.
@@ -333,18 +334,20 @@ impl Counts {
     /// use stays however old it is.
     fn forget(&mut self, pool: usize) {
         let dated = |count: &Count| Some((count.lifetime.pool_and_date().filter(|it| it.0 == pool)?.1, count.position));
-        let mut names: Vec<_> = self.shards.iter().flat_map(|shard| shard.counts.values()).filter_map(dated).collect();
+        let mut names: Vec<_> =
+            self.shards.iter().flat_map(|shard| shard.counts.iter()).filter_map(|it| dated(&it.1)).collect();
         let median = (names.len() - 1) / 2;
         let (_, &mut (_, idle_through), _) = names.select_nth_unstable_by_key(median, |&(_, position)| position);
         let (_, &mut last, _) = names[..=median].select_nth_unstable(median / 2);
         let goes = |name: (u32, u64)| name.1 <= idle_through && name <= last;
         let (pool, mut dates) = (&mut self.pools[pool], Vec::new());
         for Shard { counts, request_ends } in self.shards.iter_mut().map(Arc::make_mut) {
-            for (producer, count) in counts.extract_if(.., |_, count| dated(count).is_some_and(goes)) {
+            for (producer, count) in counts.iter().filter(|(_, count)| dated(count).is_some_and(goes)) {
                 dates.extend(count.lifetime.date());
                 request_ends.remove(&producer);
                 (self.producers, pool.names) = (self.producers - 1, pool.names - 1);
             }
+            counts.retain(|(_, count)| !dated(count).is_some_and(goes));
         }
         pool.forgotten.extend(dates);
     }
@@ -360,7 +363,7 @@ impl BorshSerialize for Counts {
             forgotten => (FORMAT_5, self.dated_max, forgotten).serialize(writer),
         }?;
         ((self.producers + self.writer_epochs.iter().len()) as u32).serialize(writer)?;
-        for (&producer, count) in self.shards.iter().flat_map(|shard| &shard.counts) {
+        for (producer, count) in self.shards.iter().flat_map(|shard| shard.counts.iter()) {
             (producer, count).serialize(writer)?;
             if count.lifetime.keeps_request_ends() {
                 self.request_ends(producer).serialize(writer)?;
