@@ -35,6 +35,7 @@ mod rehearsal;
 mod sending;
 mod service;
 mod shown_stop;
+mod spare_casebook;
 mod stranding;
 mod submit;
 mod switchboard;
@@ -54,7 +55,7 @@ use scree_mesh::endpoint::Sealing;
 use scree_mesh::{Event, MeshEndpoint};
 use scree_net::{Apart, EventLoop, Handle, Identity, Network};
 use scree_node::courier::Courier;
-use scree_node::{Config, config, reload};
+use scree_node::{Config, config, key_notes, reload};
 use scree_stream::{OpenError, Receiver, Seated, Sender, Settings, Stop, Store};
 use tonic::service::Routes;
 
@@ -159,9 +160,11 @@ fn serve<R: Role>(
     let mesh = EventLoop::new(mesh_endpoint, Apart(network), identity.clone());
     start_sealer(sealings.into_iter(), mesh.handle())?;
     let peers = joining.as_ref().map(|joining| joining.peers.clone());
-    let exclusions = Exclusions::start(disk.clone(), mesh.handle(), peers.clone(), papers.labels.subscribe())?;
     let roster = if joining.is_some() { config.group(&charter)? } else { None };
     let anchor = anchor.map_or_else(|| data::lock_members_anchor(config, &disk), Ok)?;
+    roster.iter().try_for_each(|_| rehearsal::retire_former_anchor(config, &identity, &*disk, &*anchor))?;
+    let (folders, has_room) = ([disk.clone(), anchor.clone()], upgrade::has_spare_room(config, anchor_path(config)?));
+    let exclusions = Exclusions::start(folders, has_room, mesh.handle(), peers.clone(), papers.labels.subscribe())?;
     let open = || {
         let (disk, key, settings, seed) = (disk.clone(), key.clone(), endpoint.stream.clone(), rand::random());
         match (roster.clone(), anchor.clone()) {
@@ -175,6 +178,9 @@ fn serve<R: Role>(
     let upgraded_anchor = Some(anchor.clone()).filter(|anchor| upgrade::is_members_first(&**anchor));
     let unreadable = || format!("cannot open the log in {}", endpoint.data.display());
     let (seated, store) = open_stream(&*disk, open).with_context(unreadable)?;
+    if roster.is_none() {
+        key_notes::write(&anchor_path(config)?, &charter, &key);
+    }
     let lasting_disk = if roster.is_none() { anchor } else { disk };
     papers.note_again();
     flush::start(endpoint.data.clone(), store.log().clone())?;

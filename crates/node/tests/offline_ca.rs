@@ -39,7 +39,7 @@ fn found(relays: u32, rng: &mut impl Rng) -> (TempDir, Vec<Verified<Charter>>) {
         labels: Default::default(),
         retired_keys: Vec::new(),
         undone_keys: Default::default(),
-        placed_keys: Default::default(),
+        rotated_keys: Default::default(),
         topology,
         lineage: Default::default(),
     };
@@ -167,11 +167,7 @@ fn restate_leaves_an_endpoints_key_at_the_address_of_its_machine() {
         issue(other, |offline_ca| replace(offline_ca, NodeId::SENDER, &mut rng));
         issue(other, |offline_ca| offline_ca.roster.member(NodeId::SENDER).unwrap().address = address(&mut rng));
         issue(own, |offline_ca| match has_returned {
-            true => {
-                replace(offline_ca, NodeId::SENDER, &mut rng);
-                let roster = &mut offline_ca.roster;
-                roster.placed_keys.insert(roster.members[&NodeId::SENDER].key.fingerprint());
-            }
+            true => replace(offline_ca, NodeId::SENDER, &mut rng),
             false => offline_ca.roster.member(NodeId::SENDER).unwrap().address = address(&mut rng),
         });
         let expected = sender(if has_returned { own } else { other });
@@ -187,7 +183,8 @@ fn a_new_key_without_an_address_takes_back_no_move_that_the_offline_ca_has_misse
     let sender = |dir| OfflineCa::open(dir).unwrap().roster.members[&NodeId::SENDER].clone();
     issue(other, |offline_ca| replace(offline_ca, NodeId::SENDER, &mut rng));
     issue(other, |offline_ca| offline_ca.roster.member(NodeId::SENDER).unwrap().address = address(&mut rng));
-    issue(own, |offline_ca| replace(offline_ca, NodeId::SENDER, &mut rng));
+    issue(own, |offline_ca| offline_ca.roster.rotate(NodeId::SENDER, key(&mut rng)).unwrap());
+    issue(own, |offline_ca| offline_ca.roster.retire(NodeId::SENDER).unwrap());
     let expected = Member { key: sender(own).key, ..sender(other) };
     take_over(own, other);
     assert!(sender(own) == expected);
@@ -328,14 +325,34 @@ fn an_endpoint_goes_on_under_an_undo_without_a_digest_only_if_it_has_run_under_i
     reloaded.with_log(issue(office, |_| {})).unwrap().with_installed(receivers_file(office)).unwrap();
 }
 
-/// `journal/bugs/fork-without-digests-revives-a-key.md`
 #[test]
-#[should_panic(expected = "goes back on the keys")]
 fn a_charter_can_follow_an_unpublished_undo_without_a_digest() {
     let (dir, log) = unpublished_undo_without_a_digest();
-    let standing = Standing::resume(receivers_file(dir.path()), log, true).unwrap();
-    issue(dir.path(), |offline_ca| offline_ca.roster.expires_unix_s += 1);
-    standing.with_installed(receivers_file(dir.path())).unwrap();
+    let (office, undo) = (dir.path(), receivers_file(dir.path()));
+    let standing = Standing::resume(undo.clone(), log.clone(), true).unwrap();
+    let check_taken = |next: ChangeLog| {
+        standing.with_installed(receivers_file(office)).unwrap().with_log(next).unwrap();
+        Standing::install(&undo, receivers_file(office), log.clone()).unwrap();
+        Standing::resolve(receivers_file(office), log.clone()).unwrap();
+    };
+    check_taken(issue(office, |offline_ca| offline_ca.roster.expires_unix_s += 1));
+    (0..2).for_each(|_| check_taken(issue(office, |offline_ca| offline_ca.restate(None).unwrap())));
+}
+
+#[test]
+fn a_fork_from_after_an_undo_without_a_digest_does_not_undo_the_same_key_again() {
+    let (dirs, mut rng) = twins();
+    let ([office, backup], keys) = (dirs.each_ref().map(TempDir::path), [(); 2].map(|()| key(&mut rng)));
+    let rekey = |dir, key| issue_undigested(dir, |it| it.roster.rekey(NodeId::relay(0), key).unwrap());
+    for dir in [office, backup] {
+        keys.into_iter().for_each(|key| _ = rekey(dir, key));
+        issue_undigested(dir, |offline_ca| offline_ca.undo(None, true).unwrap());
+    }
+    let log = rekey(office, keys[1]);
+    let standing = Standing::resolve(receivers_file(office), log.clone()).unwrap();
+    issue_undigested(backup, |_| {});
+    assert!(standing.with_log(issue(backup, |offline_ca| offline_ca.restate(None).unwrap())).is_err());
+    assert!(Standing::resolve(receivers_file(backup), log).is_err());
 }
 
 /// `journal/bugs/fork-without-digests-revives-a-key.md`
