@@ -108,6 +108,19 @@ def test_tickets_that_cannot_be_verified_fail_in_the_end(stack):
     assert send.wait(PATIENCE_S) == 1
 
 
+def test_a_resumed_send_bears_a_pause_in_its_input_after_pruning(pruning, stack):
+    with scree.Producer(pruning.sender_api, "desk") as producer:
+        producer.send(b"open")
+        producer.send(b"close")
+    prune(pruning)
+    eventually(lambda: not any(pruning.path("sender", "data").glob(f"{1:020}-*")))
+    send = RUST.start(stack, "send", pruning.sender_api, "--resume", "desk", "--positions")
+    send.stdin.write("open\n")
+    time.sleep(12)
+    positions, _ = send.communicate("close\ntrip\n", PATIENCE_S)
+    assert (send.returncode, len(positions.split())) == (0, 3)
+
+
 def test_send_gives_up_on_positions_that_never_come(stack):
     assert_fails(RUST.run("send", Scripted(stack).address, "--positions", "--patience", "1"), "gave up")
 

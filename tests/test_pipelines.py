@@ -62,6 +62,14 @@ def test_nor_does_that_one(plant, stack):
     assert json.loads(lines.readline())["stale"]
 
 
+def test_a_slow_gateway_has_no_backlog_in_its_pipe_to_carry_out_beside_its_standby(plant, stack):
+    send(plant, 60)
+    pipe = follow(stack, plant, *EXCLUSIVE).stdout.fileno()
+    for _ in range(4):
+        time.sleep(0.5)
+        assert os.read(pipe, 1 << 16).count(b"\n") == 1
+
+
 def test_a_program_may_still_read_only_after_the_exit(plant, stack):
     send(plant, 20)
     read = start(stack, command(plant, "--max-age", "1000"), stdout=subprocess.PIPE)

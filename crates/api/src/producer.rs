@@ -100,6 +100,17 @@ impl Producer {
     /// For a program that has restarted. It gives the messages after the bookmark again in the same order, and the
     /// sender skips those that it has.
     pub fn resume(channel: impl Into<Channel>, name: String, bookmark: Bookmark) -> Producer {
+        Producer::resume_with_patience(channel, name, bookmark, RESEND_WAIT_MAX)
+    }
+
+    /// The same for a program that may pause for up to `patience` among those messages. After pruning they are verified
+    /// only as a whole, and a longer pause is taken to be a wait for a ticket, which must fail.
+    pub fn resume_with_patience(
+        channel: impl Into<Channel>,
+        name: String,
+        bookmark: Bookmark,
+        patience: Duration,
+    ) -> Producer {
         let (queue, input) = mpsc::channel(QUEUED_MESSAGES_MAX);
         let (given, saved_through) = (bookmark.seq, bookmark.seq);
         let (report, progress) =
@@ -113,6 +124,7 @@ impl Producer {
             bookmark,
             backlog,
             tickets,
+            patience,
             batch_max: usize::MAX,
             flight: Flight::default(),
             sent_through: 0,
@@ -166,6 +178,8 @@ struct Submitter {
     bookmark: Bookmark,
     backlog: Backlog,
     tickets: Tickets,
+    /// For the rest of a resend.
+    patience: Duration,
     /// Shrinks if the sender's window turns out to be smaller than a request.
     batch_max: usize,
     flight: Flight,
@@ -327,7 +341,7 @@ impl Submitter {
     fn stuck_at(&self, call: &Call) -> Option<Instant> {
         let (refusal, since) = call.unverifiable.as_ref()?;
         (refusal.next_seq > self.backlog.last_seq() && self.tickets.first_seq().is_some())
-            .then(|| *since + RESEND_WAIT_MAX)
+            .then(|| since.checked_add(self.patience))?
     }
 
     async fn take_input(&mut self) {

@@ -10,7 +10,7 @@ use super::whole_lines::{Looks, is_closed, pipe_bytes};
 
 /// A portion is what the consumer manages in this time, by the last one, and at most twice that one.
 const PORTION_TIME: Duration = Duration::from_millis(250);
-pub const PORTION_BYTES_MAX: usize = 48 << 10;
+const PORTION_BYTES_MAX: usize = 48 << 10;
 const STOP_CHECK_GAP: Duration = Duration::from_millis(250);
 const CLOSE_CHECK_GAP: Duration = Duration::from_millis(100);
 

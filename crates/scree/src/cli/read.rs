@@ -8,7 +8,7 @@ use scree_api::v1::{Heartbeat, Message, ReadRequest};
 use scree_api::{Event, HEARTBEAT_MS, Reader};
 use tonic::Status;
 
-use super::pace::{self, PORTION_BYTES_MAX, Pace};
+use super::pace::{self, Pace};
 use super::place::Place;
 use super::tls::TlsOptions;
 use super::{json_lines, say, values, whole_lines};
@@ -105,12 +105,11 @@ impl Read {
 
     async fn print_events(&self, mut reader: Reader) -> Result<()> {
         let (mut pace, mut is_sender_alive) = (Pace::of_output(), true);
-        let mut is_perishable = self.max_age.is_some() || self.heartbeats && self.json;
+        let mut is_perishable = self.exclusive || self.max_age.is_some() || self.heartbeats && self.json;
         while let Some(event) = self.next_event(&mut reader).await.map_err(refused)? {
             let printed = match event {
                 Event::Messages(mut messages) => {
-                    let (mut lasting, mut bytes_max) =
-                        (messages.len(), if self.exclusive { PORTION_BYTES_MAX } else { usize::MAX });
+                    let (mut lasting, mut bytes_max) = (messages.len(), usize::MAX);
                     if is_perishable {
                         bytes_max = pace.as_ref().map_or(JUDGED_AHEAD_BYTES_MAX, Pace::portion_bytes);
                     } else if let Some(index) = messages.iter().position(has_deadline) {
@@ -132,7 +131,7 @@ impl Read {
                 Err(error) if error.kind() == ErrorKind::BrokenPipe => break,
                 printed => printed?,
             };
-            let Some(paced) = pace.as_mut().filter(|_| is_perishable || self.exclusive) else { continue };
+            let Some(paced) = pace.as_mut().filter(|_| is_perishable) else { continue };
             paced.note_printed(bytes);
             if !self.follow && !paced.has_been_read() && !paced.await_taken(FIRST_READ_WAIT_MAX) {
                 pace = None;

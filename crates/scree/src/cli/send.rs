@@ -89,7 +89,12 @@ impl Send {
     }
 
     async fn run_as(&self, name: &str, arrivals: &mut Arrivals) -> Result<()> {
-        let producer = Producer::start(arrivals.during(self.tls.connect(&self.to)).await?, name.to_owned());
+        let channel = arrivals.during(self.tls.connect(&self.to)).await?;
+        let patience = Duration::from_secs(self.patience.into());
+        let producer = match self.resume {
+            Some(_) => Producer::resume_with_patience(channel, name.to_owned(), Default::default(), patience),
+            None => Producer::start(channel, name.to_owned()),
+        };
         let (progress, mut terminations) = (producer.progress(), signal(SignalKind::terminate())?);
         // The producer bounds the tickets that have no answer.
         let (tickets, issued) = mpsc::unbounded_channel();
@@ -99,7 +104,7 @@ impl Send {
             (outcome, printed) = async { tokio::join!(self.submit(producer, name, arrivals, tickets), printing) } => {
                 outcome.and(printed?)
             }
-            stall = stall(progress.clone(), Duration::from_secs(self.patience.into())) => Err(stall),
+            stall = stall(progress.clone(), patience) => Err(stall),
             _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
             _ = terminations.recv() => Err(anyhow!("terminated")),
         };

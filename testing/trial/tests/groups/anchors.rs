@@ -1,7 +1,7 @@
 //! What the members' anchors show, once the data folders have gone back.
 
 use scree_log::{SimDisk, Span, Spans};
-use scree_stream::Stop;
+use scree_stream::{Seen, ShortDigest, Stop};
 
 use crate::disks::{backups, read_all, restore};
 use crate::successors::{lose_site, overrule_when_unvouched};
@@ -404,4 +404,53 @@ fn an_order_in_an_image_gives_up_nothing_that_the_far_groups_labels_have_seen_si
     }
     story::<Sender, Receiver>();
     story::<Receiver, Sender>();
+}
+
+/// A rollback keeps two confirmed messages. Gives how many of them are unconfirmed after the name's reset.
+fn repeats_after_a_rollback(world: &mut World, is_confirmation_backed_up: bool) -> u64 {
+    let save = |world: &mut World, seq| {
+        machine::<Sender>(world).handle_submit(GUEST, seq, &[b"close breaker 7"]);
+        world.run_for(SECOND).unwrap();
+    };
+    let reset = |world: &mut World| {
+        world.run_until("a reset", |world| machine::<Receiver>(world).reset_reader(READER).is_ok()).unwrap();
+        world.run_for(SECOND).unwrap();
+    };
+    let confirmed = |world: &mut World| machine::<Receiver>(world).synced_confirmation(READER);
+    world.are_clients_away = true;
+    save_one(world);
+    save(world, 2);
+    reset(world);
+    let (kept, earlier) = (world.senders.report().unwrap().saved_through, all_folders(world));
+    let mark = Seen { position: kept, digest: ShortDigest([0; 16]) };
+    machine::<Receiver>(world).handle_confirm_after(READER, kept, Some(mark)).unwrap();
+    world.run_until("its answer", |world| confirmed(world) == kept).unwrap();
+    let backups = if is_confirmation_backed_up { all_folders(world) } else { earlier };
+    save(world, 3);
+    restore_all(world, &backups);
+    assert_eq!(stop(world), Some(Stop::Outdated));
+    overrule(world);
+    reset(world);
+    kept - confirmed(world)
+}
+
+#[test]
+fn a_rollback_keeps_the_confirmations_in_a_groups_backup() {
+    assert_eq!(repeats_after_a_rollback(&mut running([3, 3]), true), 0);
+}
+
+/// Known issue (`journal/bugs/rollback-at-a-receiver-group-takes-back-confirmations.md`).
+#[test]
+#[should_panic(expected = "commands are repeated")]
+fn so_does_a_second_rollback() {
+    let (world, _) = &mut stopped_by_a_restore();
+    overrule(world);
+    assert_eq!(repeats_after_a_rollback(world, true), 0, "commands are repeated");
+}
+
+/// The same known issue.
+#[test]
+#[should_panic(expected = "commands are repeated")]
+fn a_rollback_keeps_the_confirmations_since_a_groups_backup() {
+    assert_eq!(repeats_after_a_rollback(&mut running([3, 3]), false), 0, "commands are repeated");
 }
