@@ -7,7 +7,7 @@ import urllib.error
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import PROGRAMS, TWO_ROUTES, fetch, write_topology
+from conftest import PROGRAMS, TWO_ROUTES, Mesh, fetch, write_topology
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the kernel network needs root")
 needs_three_cores = pytest.mark.skipif(len(os.sched_getaffinity(0)) < 3, reason="three machines need three cores")
@@ -80,9 +80,9 @@ def test_a_mesh_on_machines_becomes_healthy(make_mesh, monkeypatch):
 
 
 @needs_three_cores
-def test_nodes_keep_to_their_machines_which_pay_for_each_packet(make_mesh, monkeypatch):
+def test_nodes_keep_to_their_machines_which_pay_for_each_packet(stack, folder, monkeypatch):
     monkeypatch.setenv("SCREE_LAB_NETWORK", "kernel --machines 1 --endpoint-cores 1 --packet-us 1000")
-    mesh = make_mesh()
+    mesh = Mesh(stack, folder, TWO_ROUTES, window=1000)
     cores = [os.sched_getaffinity(mesh.pid(node)) for node in ["sender", "receiver", "r0"]]
     assert cores == [{core} for core in sorted(os.sched_getaffinity(0))[:3]]
     # On a shared core, the nodes' own packets could leave the flow nothing.

@@ -165,7 +165,7 @@ impl Cursor {
         log: &Log,
         segment: &Segment,
         position: u64,
-        test: impl Fn(&Record) -> bool,
+        mut test: impl FnMut(&Record) -> bool,
     ) -> io::Result<Option<Record>> {
         let mut cursor = Cursor::new(log, position);
         // A file that was cut still has the records beyond its name.

@@ -25,7 +25,7 @@ impl Log {
     }
 
     /// Whether any intact record of the writer's within `span` passes the test, even if it is hidden.
-    pub fn has_record(&self, writer: Writer, span: Span, test: impl Fn(&Record) -> bool) -> io::Result<bool> {
+    pub fn has_record(&self, writer: Writer, span: Span, mut test: impl FnMut(&Record) -> bool) -> io::Result<bool> {
         let segments: Vec<Segment> = self.index().overlapping(span).cloned().collect();
         for segment in segments.iter().filter(|segment| segment.id.writer() == writer) {
             if Cursor::find_in(self, segment, span.first, |it| it.span.first <= span.last && test(it))?.is_some() {

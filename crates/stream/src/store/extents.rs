@@ -18,11 +18,14 @@ use scree_log::{Cursor, Log, Origin, Sought, Span, Spans, Writer, is_full};
 
 use super::invalid;
 use super::stamps::{Released, Stamp, Stamps, Through};
-use super::untied::{Agreement, agreement, has_trust_failed};
+use super::untied::{Agreement, Proven, agreement, has_trust_failed, last_proven};
 use crate::Mark;
 use crate::batch::{Batch, whole_requests};
 use crate::checkpoint::Checkpoint;
 use crate::recovery::base::Base;
+
+/// Of hidden files that one step of upkeep reads through. Checkpoints wait meanwhile.
+const CLIMB_BYTES: u64 = 16 << 20;
 
 pub struct VerifiedExtents {
     log: Log,
@@ -44,6 +47,8 @@ pub struct VerifiedExtents {
     is_chain_unread: bool,
     /// Old files that are not to be taken on trust.
     disputed: Spans,
+    /// Footholds from which the hash chain has led nowhere.
+    dead_ends: BTreeSet<(Writer, u64)>,
     /// This process has written this history as each writer from that one to its present one.
     first_writer: Writer,
 }
@@ -177,8 +182,14 @@ impl VerifiedExtents {
         self.loose.values().filter(|_| self.is_chain_unread).flat_map(|loose| loose.spans.iter()).collect()
     }
 
-    /// What is hidden in files from before there were writer epochs, and may yet be [taken on trust](super::untied).
+    /// What is hidden before a gap, and may yet be [taken on trust or proven from below](super::untied).
     pub fn untied(&self) -> Spans {
+        let hidden = self.hidden_with_epochs();
+        let provable = self.footholds(&hidden).into_iter().filter_map(|(_, file)| hidden.around(file.first));
+        self.trustable().iter().chain(provable).collect()
+    }
+
+    fn trustable(&self) -> Spans {
         self.loose_spans().within(&self.log.held().gaps_in(Span::new(1, self.old_through()))).without(&self.disputed)
     }
 
@@ -187,7 +198,7 @@ impl VerifiedExtents {
         let Some(history) = &self.history else { return Ok(()) };
         let checkpoint = history.digest.map(|digest| Mark { position: history.position, digest });
         let known = Vec::from_iter(checkpoint.into_iter().chain([Mark::origin(history.stream)]));
-        for stretch in self.untied().within(unobtainable).iter() {
+        for stretch in self.trustable().within(unobtainable).iter() {
             let first = unobtainable.around(stretch.first).map_or(stretch.first, |hole| hole.first);
             let has_replaced_others = self.has_lost_a_file_in(Span::new(first, stretch.last));
             match if has_replaced_others { Agreement::Broken } else { agreement(&self.log, stretch, &known, saved)? } {
@@ -201,7 +212,52 @@ impl VerifiedExtents {
                 Agreement::Unknown => {}
             }
         }
+        for _ in 0..CLIMB_BYTES.div_ceil(self.log.segment_bytes().max(1)) {
+            if !self.climb(unobtainable)? {
+                break;
+            }
+        }
         Ok(())
+    }
+
+    /// Returns whether it has verified a file.
+    fn climb(&mut self, unobtainable: &Spans) -> io::Result<bool> {
+        let Some(epochs) = self.history.as_ref().map(|it| it.writer_epochs.clone()) else { return Ok(false) };
+        for (writer, part) in self.footholds(&self.hidden_with_epochs().within(unobtainable)) {
+            match last_proven(&self.log, writer, part, &self.through, &epochs)? {
+                Proven::Through(last) => {
+                    let marks = self.verify(writer, last);
+                    self.note_true(marks);
+                    // That may tie the files of earlier starts.
+                    self.is_chain_unread = true;
+                    self.follow_chain()?;
+                    return self.keep().map(|()| true);
+                }
+                Proven::Nothing => _ = self.dead_ends.insert((writer, part.first)),
+                Proven::Unknown => {}
+            }
+        }
+        Ok(false)
+    }
+
+    fn hidden_with_epochs(&self) -> Spans {
+        let position = self.history.as_ref().map_or(0, |it| it.position);
+        after(&self.loose_spans().within(&self.log.held().gaps_in(Span::new(1, position))), self.old_through())
+    }
+
+    /// The rest of each hidden file, from where an incarnation of the stream began or from right after what is shown.
+    fn footholds(&self, hidden: &Spans) -> Vec<(Writer, Span)> {
+        let Some(history) = self.history.as_ref().filter(|_| !hidden.is_empty()) else { return Vec::new() };
+        let (held, mut footholds) = (self.log.held(), Vec::new());
+        let edges = hidden.iter().map(|span| span.first).filter(|first| held.around(first - 1).is_some());
+        for first in edges.chain(history.writer_epochs.iter().map(|(before, _)| before + 1)) {
+            let Some(stretch) = hidden.around(first) else { continue };
+            for (writer, file) in self.log.files_in(Span::new(first, first)) {
+                let is_open = self.through(writer) < first && !self.dead_ends.contains(&(writer, first));
+                footholds.extend(is_open.then(|| (writer, Span::new(first, file.last.min(stretch.last)))));
+            }
+        }
+        footholds
     }
 
     /// For each hole, the part of it in its last hidden file. A backfill of that may verify all the others.
@@ -265,6 +321,7 @@ impl VerifiedExtents {
             are_stored: false,
             is_chain_unread: false,
             disputed: Spans::default(),
+            dead_ends: BTreeSet::new(),
             first_writer: log.writer(),
         }
     }

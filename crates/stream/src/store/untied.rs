@@ -2,6 +2,8 @@
 //!
 //! The programs that wrote them served them on trust. So does this one, once no disk has anything else for their
 //! positions, and unless something that is known speaks against them.
+//!
+//! Later files are never taken on trust, but their writer epochs may prove them.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -13,12 +15,46 @@ use super::stamps::Through;
 use crate::Mark;
 use crate::batch::Batch;
 use crate::checkpoint::Checkpoint;
+use crate::recovery::writer_epochs::WriterEpochs;
 
 pub enum Agreement {
     Whole,
     Broken,
     /// Read errors hide both ends of a file.
     Unknown,
+}
+
+pub enum Proven {
+    Through(u64),
+    Nothing,
+    /// Read errors hide where the chain begins.
+    Unknown,
+}
+
+/// Follows the hash chain up through `part`, from a `verified` batch or from one that opens an incarnation. That writes
+/// one chain, so a batch is the stream's if the same one wrote its position by the stream's `epochs`.
+pub fn last_proven(
+    log: &Log,
+    writer: Writer,
+    part: Span,
+    verified: &Through,
+    epochs: &WriterEpochs,
+) -> io::Result<Proven> {
+    let (marks, has_read_errors) = marks_at(log, part.first - 1, |it| verified.get(&it).copied().unwrap_or(0))?;
+    let (mut tip, mut proven) = (marks.first().copied().zip(epochs.at(part.first - 1)), None);
+    log.has_record(writer, part, |record| {
+        let Ok(Batch { before, end, writer_epoch, .. }) = Batch::parse(record.body.clone()) else { return true };
+        let epoch = writer_epoch.or(tip.filter(|&(mark, _)| mark == before).map(|(_, epoch)| epoch));
+        tip = epoch.map(|epoch| (end, epoch));
+        let is_proven = epoch.is_some() && epoch == epochs.at(end.position) && part.contains(end.position);
+        proven = is_proven.then_some(end.position).or(proven);
+        !is_proven
+    })?;
+    Ok(match proven {
+        Some(last) => Proven::Through(last),
+        None if has_read_errors || matches!(log.record_of(writer, part.first)?, Sought::Unreadable) => Proven::Unknown,
+        None => Proven::Nothing,
+    })
 }
 
 /// Compares the marks at both ends of each file in `stretch` with those that any other file has there, and with `known`.

@@ -157,18 +157,7 @@ fn late_verified_extents_of_the_true_history_vouch_for_a_last_copy_beyond_a_gap(
 
 /// A backup of a running earlier version, whose checkpoint was copied a moment after the rest.
 #[test]
-fn early_verified_extents_of_an_earlier_version_wait_for_the_hash_chain() -> Outcome {
-    restore_a_torn_backup(demand_that_5_waits_for_the_chain)
-}
-
-/// `journal/bugs/unproven-last-copy-is-called-lost.md`
-#[test]
-#[should_panic(expected = "the last copy is hidden")]
-fn the_last_copy_is_served_from_an_earlier_versions_torn_backup() {
-    restore_a_torn_backup(demand_the_last_copy_of_5).unwrap();
-}
-
-fn restore_a_torn_backup(demand: fn(&mut World, SimDisk) -> Outcome) -> Outcome {
+fn so_do_the_writer_epochs_for_an_earlier_versions_files() -> Outcome {
     let world = &mut quiet_world(1, settings());
     save_each(world, "true", 1..=2)?;
     world.start_sender(0).unwrap();
@@ -178,23 +167,12 @@ fn restore_a_torn_backup(demand: fn(&mut World, SimDisk) -> Outcome) -> Outcome 
     save_each(world, "true", 6..=6)?;
     copy(&world.receiver.disk, &backup, |name| name.starts_with("checkpoint"));
     save_each(world, "true", 7..=8)?;
-    demand(world, backup)
+    demand_the_last_copy_of_5(world, backup)
 }
 
 /// An earlier version has run in between, and the file at the end of its incarnation is gone.
 #[test]
 fn so_do_those_that_an_earlier_version_has_written_beside_an_old_history() -> Outcome {
-    restore_a_folder_that_an_earlier_version_has_run_on(demand_that_5_waits_for_the_chain)
-}
-
-/// `journal/bugs/unproven-last-copy-is-called-lost.md`
-#[test]
-#[should_panic(expected = "the last copy is hidden")]
-fn so_it_is_from_a_folder_that_an_earlier_version_has_run_on() {
-    restore_a_folder_that_an_earlier_version_has_run_on(demand_the_last_copy_of_5).unwrap();
-}
-
-fn restore_a_folder_that_an_earlier_version_has_run_on(demand: fn(&mut World, SimDisk) -> Outcome) -> Outcome {
     let world = &mut quiet_world(1, settings());
     save_each(world, "true", 1..=2)?;
     let before = world.receiver.disk.snapshot();
@@ -206,23 +184,12 @@ fn restore_a_folder_that_an_earlier_version_has_run_on(demand: fn(&mut World, Si
     copy(&before, &folder, |name| name.starts_with("ties.proven"));
     let is_gone = |name: &&String| name.starts_with("00000000000000000006-") || name.contains("milestone");
     folder.list().unwrap().iter().filter(is_gone).for_each(|name| folder.remove(name).unwrap());
-    demand(world, folder)
+    demand_the_last_copy_of_5(world, folder)
 }
 
 /// The folder's history of the verified extents knows nothing of that backup's files.
 #[test]
 fn so_do_those_of_an_earlier_versions_backup_that_is_copied_over_a_folder() -> Outcome {
-    restore_an_earlier_versions_backup_over_a_folder(demand_that_5_waits_for_the_chain)
-}
-
-/// `journal/bugs/unproven-last-copy-is-called-lost.md`
-#[test]
-#[should_panic(expected = "the last copy is hidden")]
-fn so_it_is_from_an_earlier_versions_backup_over_a_folder() {
-    restore_an_earlier_versions_backup_over_a_folder(demand_the_last_copy_of_5).unwrap();
-}
-
-fn restore_an_earlier_versions_backup_over_a_folder(demand: fn(&mut World, SimDisk) -> Outcome) -> Outcome {
     let world = &mut quiet_world(1, settings());
     save_each(world, "true", 1..=5)?;
     let backup = world.receiver.disk.snapshot();
@@ -232,19 +199,64 @@ fn restore_an_earlier_versions_backup_over_a_folder(demand: fn(&mut World, SimDi
     let folder = SimDisk::default();
     copy(&world.receiver.disk, &folder, |name| is_small(name) || name.starts_with("0000000000000000001"));
     copy(&backup, &folder, |name| !name.starts_with("ties.proven") && !name.contains("milestone"));
-    demand(world, folder)
+    demand_the_last_copy_of_5(world, folder)
 }
 
-/// Its last copy is neither read nor removed, and counts once the files after it are back.
-fn demand_that_5_waits_for_the_chain(world: &mut World, backup: SimDisk) -> Outcome {
-    let whole = world.sites[0].host.disk.snapshot();
-    restore_the_last_copy(world, backup.clone())?;
+/// The abandoned history has gone on from position 2 in the same incarnation, or in another. Nobody has the true files.
+#[test]
+fn the_writer_epochs_prove_an_abandoned_historys_files_only_up_to_the_fork() -> Outcome {
+    for is_restarted in [false, true] {
+        let world = &mut quiet_world(1, settings());
+        save_each(world, "both", 1..=2)?;
+        let pair = snapshots(world);
+        is_restarted.then(|| world.start_sender(0).unwrap());
+        save_each(world, "dead", 3..=6)?;
+        let backup = world.receiver.disk.snapshot();
+        strip_history(&backup);
+
+        let world = &mut roll_back(pair, settings());
+        save_each(world, "true", 3..=8)?;
+        copy(&world.receiver.disk, &backup, |name| name.starts_with("checkpoint"));
+        restore_the_last_copy(world, backup)?;
+        assert!((3..=6).all(|position| matches!(read(world, position, true), Err(ReadError::Lost { .. }))));
+        assert!((1..=2).all(|position| begins_with(world, position, "both")), "the last copy is hidden");
+    }
+    Ok(())
+}
+
+/// Its last copy is not removed, and counts once the files after it are back.
+#[test]
+fn a_last_copy_between_two_gaps_waits_for_the_hash_chain() -> Outcome {
+    let world = &mut quiet_world(1, settings());
+    let whole = restore_5_between_two_gaps(world)?;
     assert!(matches!(read(world, 5, true), Err(ReadError::Lost { .. })));
     world.receiver.kill();
-    copy(&whole, &backup, |name| !is_small(name) && name > "00000000000000000006");
+    copy(&whole, &world.receiver.disk, |name| !is_small(name) && name > "00000000000000000006");
     world.start_receiver().unwrap();
     assert!(begins_with(world, 5, "true"), "the last copy is hidden");
     Ok(())
+}
+
+/// `journal/bugs/unproven-last-copy-is-called-lost.md`
+#[test]
+#[should_panic(expected = "the last copy is hidden")]
+fn a_last_copy_between_two_gaps_is_served() {
+    let world = &mut quiet_world(1, settings());
+    restore_5_between_two_gaps(world).unwrap();
+    assert!(begins_with(world, 5, "true"), "the last copy is hidden");
+}
+
+/// Gives a folder that has all files.
+fn restore_5_between_two_gaps(world: &mut World) -> Result<SimDisk, scree_trial::clients::Violation> {
+    save_each(world, "true", 1..=5)?;
+    let backup = SimDisk::default();
+    copy(&world.receiver.disk, &backup, |name| !name.starts_with("00000000000000000001-"));
+    strip_history(&backup);
+    save_each(world, "true", 6..=6)?;
+    copy(&world.receiver.disk, &backup, |name| name.starts_with("checkpoint"));
+    save_each(world, "true", 7..=8)?;
+    let whole = world.sites[0].host.disk.snapshot();
+    restore_the_last_copy(world, backup).map(|()| whole)
 }
 
 fn demand_the_last_copy_of_5(world: &mut World, backup: SimDisk) -> Outcome {

@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use super::{PRODUCERS, Scene, back_up_both, backup_of, finish, replace_disk};
+use super::{PRODUCERS, Scene, back_up_both, backup_of, finish, replace_disk, start_load};
 use crate::clients::Clients;
 use crate::plain::RELAYS;
 use crate::record::{Event, ReadEnd, Refusal};
@@ -33,6 +33,8 @@ pub fn crashes(scene: &mut Scene) -> Result<()> {
 /// Without a path the sender fills its window, refuses, and saves nothing.
 pub fn cut_off(scene: &mut Scene) -> Result<()> {
     const WINDOW: u64 = 8000;
+    /// About the rate at which the drill's own waits for progress run out.
+    const LIGHT_MESSAGES_PER_S: f64 = 200.0;
     let mut mesh = scene.mesh()?;
     mesh.configure_both("window_messages", WINDOW as i64)?;
     let clients = scene.load(&mut mesh)?;
@@ -50,12 +52,16 @@ pub fn cut_off(scene: &mut Scene) -> Result<()> {
     clients.note(Event::ReceiverAway(false));
     mesh.start("r2")?;
     clients.await_progress(2 * WINDOW)?;
+    // On a slow machine the full load keeps the window full, and the sender rightly says so.
+    clients.drain()?;
+    clients.produce(&[&mesh.api(SENDER)], PRODUCERS, LIGHT_MESSAGES_PER_S);
     // With r1 down, the sender rightly warns of few paths after half a minute.
     let is_well = |status: &Value| match status["findings"].as_array().map(Vec::as_slice) {
         Some([only]) => only["reason"] == "few_paths",
         _ => status["health"] == "ok",
     };
     mesh.await_status(SENDER, "is well again", is_well)?;
+    start_load(&clients, &mesh);
     finish(&clients, 1)
 }
 
