@@ -16,3 +16,6 @@ The routine roll call shows the same without a new message, but comes only every
 **Cost.** An endpoint makes or takes one short call every 2 s, also before any change has been published.
 
 **Limit.** The status can be good for about the first 30 s. Calls prove no name, so anybody who reaches the port can hide the warning.
+
+**Attacked.** An independent test got a false warning where only relays of 0.4.0 could call the sender. An endpoint in doubt now also claims to have nothing, so those call as soon as they hold a log or a roll call.
+Taking a neighbour that promises nothing for one that can call would let any corrupt relay hide the warning.

@@ -74,8 +74,11 @@ impl Publisher {
         let (next, charter) = (succeed(&standing, &log, &next_log)?.charter, standing.charter);
         let losers: Vec<_> = end_members(&charter).filter(|&member| next.revokes(&charter, member)).collect();
         if !is_forced {
-            let mut news = next_log.changes().filter(|change| change.edition.serial > log.serial());
-            if may_be_unknown && news.any(|change| may_shut_out(&change)) {
+            let news = || next_log.changes().filter(|change| change.edition.serial > log.serial());
+            if may_be_unknown
+                && news().any(|it| it.members.contains_key(&charter.node))
+                && news().any(|change| may_shut_out(&change))
+            {
                 self.check_heeded(&charter, &next_log)?;
             }
             let silent = self.check_unused(&losers, &charter, &next)?;

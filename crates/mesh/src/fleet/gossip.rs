@@ -117,10 +117,14 @@ impl Gossip {
         self.roll.as_ref()
     }
 
-    /// Those that lacked some of `log` when they last answered.
+    /// Those that answer calls, and lack some of `log`.
     pub fn neighbours_lacking(&self, log: &ChangeLog) -> Vec<NodeId> {
         let lacks = |has: &Summary| log.blocks_after(has.log).next().is_some();
-        self.neighbours.iter().filter(|(_, it)| it.has.as_ref().is_some_and(lacks)).map(|(&peer, _)| peer).collect()
+        self.neighbours
+            .iter()
+            .filter(|(_, it)| it.is_up(self.now) && it.has.as_ref().is_some_and(lacks))
+            .map(|(&peer, _)| peer)
+            .collect()
     }
 
     /// Neighbours answer this endpoint's calls, but none of theirs gets here.
@@ -407,7 +411,9 @@ impl Gossip {
     }
 
     fn ask(&mut self, peer: NodeId, mut batch: Vec<u8>) {
-        batch.extend(Message::Ask { caller: self.node, has: self.summary() }.encode());
+        // An earlier version calls back only if it has something to give.
+        let has = if self.call_back.is_in_doubt() { Summary::default() } else { self.summary() };
+        batch.extend(Message::Ask { caller: self.node, has }.encode());
         self.actions.push_back(Action::Send(Call::Dialled(peer), batch));
     }
 }

@@ -54,6 +54,19 @@ fn is_not_published_at_a_spare_that_could_not_hear_a_running_sender_object() {
     site.publish_at(halden);
 }
 
+#[test]
+fn is_published_beside_a_dead_relay_at_a_receiver_that_has_had_it_by_hand() {
+    let (mut site, _, halden) = prepare(1);
+    site.start();
+    site.mesh.kill("sender");
+    sign_moves(&site, halden, "link");
+    site.bring_charter("receiver", "receiver");
+    site.mesh.hang_up("receiver", "reloaded");
+    site.mesh.run(&format!("fleet {}", site.mesh.at(&site.receivers)), "");
+    site.mesh.kill("r3");
+    site.mesh.succeed(&format!("publish office/membership --wait 1 {}", site.mesh.at(&site.receivers)), "");
+}
+
 fn there_and_back(members: usize, procedure: fn(&mut Site, Machines, Machines, &str)) {
     let (mut site, tarrow, halden) = prepare(members);
     site.under_load(|site| {
