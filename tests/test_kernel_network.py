@@ -80,6 +80,13 @@ def test_a_mesh_on_machines_becomes_healthy(make_mesh, monkeypatch):
 
 
 @needs_three_cores
+@pytest.mark.skipif("SCREE_FREE_CORES" not in os.environ, reason="set SCREE_FREE_CORES if nothing else runs")
+def test_so_it_does_where_each_packet_takes_a_millisecond(make_mesh, monkeypatch):
+    monkeypatch.setenv("SCREE_LAB_NETWORK", "kernel --machines 1 --endpoint-cores 1 --packet-us 1000")
+    make_mesh().send(b"open 17")
+
+
+@needs_three_cores
 def test_nodes_keep_to_their_machines_which_pay_for_each_packet(stack, folder, monkeypatch):
     monkeypatch.setenv("SCREE_LAB_NETWORK", "kernel --machines 1 --endpoint-cores 1 --packet-us 1000")
     mesh = Mesh(stack, folder, TWO_ROUTES, window=1000)

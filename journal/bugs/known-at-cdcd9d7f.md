@@ -9,7 +9,7 @@ Each verdict is **by reading** the journal, the manual or the code, unless it sa
 | K2 | Old Kafka offsets | [mended](kafka-group-replays-after-the-senders-revision-is-lost.md) for lost or damaged anchors. A limit if both are restored: nothing remembers the commit |
 | K3 | A replaced majority accepts | [open](replaced-majority-accepts-what-is-never-saved.md), and no fix is possible. Its old counts are mended with K1 |
 | K4 | A replaced sender accepts | [mended](replaced-sender-knows-it-and-goes-on-accepting.md) once it hears. While it is cut off, as K3 |
-| K5 | An upgrade hides intact messages | [mended](upgrade-hides-intact-messages-before-a-gap.md), at [a price](abandoned-old-files-are-served.md). A like case of format 3 is [open](unproven-last-copy-is-called-lost.md) |
+| K5 | An upgrade hides intact messages | [mended](upgrade-hides-intact-messages-before-a-gap.md), at [a price](abandoned-old-files-are-served.md). A like case of format 3 is [partly mended](unproven-last-copy-is-called-lost.md) |
 | K6 | An old backup loses its last commit | [mended](old-backup-loses-its-last-commit.md) |
 | K7 | Rot in the only copy | A limit for what the sender has pruned: no copy is left. The scan [now ends](scan-never-reaches-the-end.md); rot behind it is [open](status-ok-for-a-copy-that-is-gone.md) |
 | K8 | A standby repeats confirmed commands | [mended](standby-repeats-acknowledged-confirmations.md) |
@@ -69,7 +69,7 @@ Each verdict is **by reading** the journal, the manual or the code, unless it sa
 | K88 | The quick model is kinder than the product | [open](../changed-tests/second-review.md) |
 | K89 | A failure became a pass on fewer seeds | [open](g9-a-fifth-lost.md) |
 | K90 | A test hid K24 | [mended](new-quic-connection-goes-deaf.md) |
-| K91 | Tests of K3 and K5 were withdrawn | [restored](../changed-tests/restored.md), as expected failures |
+| K91 | Tests of K3 and K5 were withdrawn | [restored](../changed-tests/restored.md). K3's is expected to fail |
 | K92 | Five kinder tests | [restored](../changed-tests/restored.md), but for one mob and the long pauses |
 | K93 | 47 seeds became 24 | [open](t3-lucky-router.md) |
 | K94 | Tests that hold only on their seeds | [open](README.md) |

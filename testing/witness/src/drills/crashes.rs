@@ -32,6 +32,15 @@ pub fn crashes(scene: &mut Scene) -> Result<()> {
 
 /// Without a path the sender fills its window, refuses, and saves nothing.
 pub fn cut_off(scene: &mut Scene) -> Result<()> {
+    cut_off_and_recover(scene, false)
+}
+
+/// It needs a machine that carries over 10,000 messages a second.
+pub fn cut_off_at_full_load(scene: &mut Scene) -> Result<()> {
+    cut_off_and_recover(scene, true)
+}
+
+fn cut_off_and_recover(scene: &mut Scene, keeps_load: bool) -> Result<()> {
     const WINDOW: u64 = 8000;
     /// About the rate at which the drill's own waits for progress run out.
     const LIGHT_MESSAGES_PER_S: f64 = 200.0;
@@ -53,15 +62,19 @@ pub fn cut_off(scene: &mut Scene) -> Result<()> {
     mesh.start("r2")?;
     clients.await_progress(2 * WINDOW)?;
     // On a slow machine the full load keeps the window full, and the sender rightly says so.
-    clients.drain()?;
-    clients.produce(&[&mesh.api(SENDER)], PRODUCERS, LIGHT_MESSAGES_PER_S);
+    if !keeps_load {
+        clients.drain()?;
+        clients.produce(&[&mesh.api(SENDER)], PRODUCERS, LIGHT_MESSAGES_PER_S);
+    }
     // With r1 down, the sender rightly warns of few paths after half a minute.
     let is_well = |status: &Value| match status["findings"].as_array().map(Vec::as_slice) {
         Some([only]) => only["reason"] == "few_paths",
         _ => status["health"] == "ok",
     };
     mesh.await_status(SENDER, "is well again", is_well)?;
-    start_load(&clients, &mesh);
+    if !keeps_load {
+        start_load(&clients, &mesh);
+    }
     finish(&clients, 1)
 }
 

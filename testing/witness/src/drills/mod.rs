@@ -75,6 +75,7 @@ const DRILLS: [(&str, Drill); 42] = [
     ("second-loss-in-refill", crashes::second_loss_in_backfill),
     ("missing-files", damage::missing_files),
     ("cut-off", crashes::cut_off),
+    ("cut-off-at-full-load", crashes::cut_off_at_full_load),
     ("two-empty-disks", crashes::two_empty_disks),
     ("two-old-disks", crashes::two_old_disks),
     ("rot-in-both-copies", damage::rot_in_both_copies),
