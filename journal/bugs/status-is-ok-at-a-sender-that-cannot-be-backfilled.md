@@ -19,3 +19,6 @@ The routine roll call shows the same without a new message, but comes only every
 
 **Attacked.** An independent test got a false warning where only relays of 0.4.0 could call the sender. An endpoint in doubt now also claims to have nothing, so those call as soon as they hold a log or a roll call.
 Taking a neighbour that promises nothing for one that can call would let any corrupt relay hide the warning.
+So that is done only until the endpoint has had a log or a roll call itself, before which old relays have nothing to call with.
+
+**Open.** The calls try only TCP. With `--links quic` and a port that is closed to UDP alone, the status is still good. No test shows that yet.

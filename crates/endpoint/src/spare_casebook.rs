@@ -24,7 +24,7 @@ impl SpareCasebook {
     /// Gives each of the two what only the other has.
     pub fn open(anchor: Arc<dyn Disk>, has_room: Box<dyn Fn() -> bool + Send>, main: &mut Casebook) -> SpareCasebook {
         let mut exchange = || {
-            let mut spare = Casebook::open(anchor.clone(), VOLUME_CASES_MAX, unix_s())?;
+            let mut spare = open_or_begin(&anchor)?;
             let at_hand = |it: &Casebook| HashSet::<CaseId>::from_iter(it.index().at_hand().map(id));
             if at_hand(&spare) != at_hand(main) {
                 copy_missing(spare.index(), main, &|| true)?;
@@ -40,7 +40,7 @@ impl SpareCasebook {
         let (was_whole, whole) = (self.whole.is_some(), self.whole.take());
         let add = |()| match whole {
             Some(mut spare) => spare.add(cases, unix_s()).map(drop).map(|()| spare),
-            None => Casebook::open(self.anchor.clone(), VOLUME_CASES_MAX, unix_s())
+            None => open_or_begin(&self.anchor)
                 .and_then(|mut spare| copy_missing(main, &mut spare, &self.has_room).map(|()| spare)),
         };
         let added = check_room(&self.has_room).and_then(add);
@@ -49,6 +49,19 @@ impl SpareCasebook {
 
     pub fn index(&self) -> Option<&Index> {
         self.whole.as_ref().map(Casebook::index)
+    }
+}
+
+/// Damaged files are set aside, since they may have cases that the data folder lacks.
+fn open_or_begin(anchor: &Arc<dyn Disk>) -> io::Result<Casebook> {
+    let open = || Casebook::open(anchor.clone(), VOLUME_CASES_MAX, unix_s());
+    match open() {
+        Err(error) if error.kind() == ErrorKind::InvalidData => {
+            tracing::warn!("the anchor's {error}, and are set aside");
+            let mut files = anchor.list()?.into_iter().filter(|name| name.starts_with("exclusions"));
+            files.try_for_each(|name| anchor.rename(&name, &format!("damaged-{name}"))).and_then(|()| open())
+        }
+        opened => opened,
     }
 }
 
@@ -87,6 +100,21 @@ mod tests {
 
     use super::*;
     use crate::casebook::tests::{case, starts};
+
+    #[test]
+    fn a_damaged_one_is_made_again() {
+        let empty = || Casebook::open(Arc::new(SimDisk::default()), 2, 0).unwrap();
+        let (anchor, mut main, mut refilled) = (Arc::new(SimDisk::default()), empty(), empty());
+        let open = |main: &mut Casebook| SpareCasebook::open(anchor.clone(), Box::new(|| true), main);
+        main.add(&[case(7, 1)], 7).unwrap();
+        open(&mut main);
+        for name in ["exclusions.0", "exclusions.1"] {
+            anchor.open(name).unwrap().write_at(50, &[7; 50]).unwrap();
+        }
+        open(&mut main);
+        open(&mut refilled);
+        assert_eq!(starts(refilled.index().at_hand()), [7]);
+    }
 
     #[test]
     fn an_anchor_without_room_takes_nothing_and_catches_up_later() {

@@ -74,12 +74,10 @@ impl Publisher {
         let (next, charter) = (succeed(&standing, &log, &next_log)?.charter, standing.charter);
         let losers: Vec<_> = end_members(&charter).filter(|&member| next.revokes(&charter, member)).collect();
         if !is_forced {
-            let news = || next_log.changes().filter(|change| change.edition.serial > log.serial());
-            if may_be_unknown
-                && news().any(|it| it.members.contains_key(&charter.node))
-                && news().any(|change| may_shut_out(&change))
-            {
-                self.check_heeded(&charter, &next_log)?;
+            let news = next_log.changes().filter(|change| change.edition.serial > log.serial()).collect_vec();
+            if may_be_unknown && news.iter().any(may_shut_out) {
+                let is_stated = |node| news.iter().any(|change| change.members.contains_key(node));
+                self.check_heeded(&charter, &next_log, charter.neighbours.iter().all(is_stated))?;
             }
             let silent = self.check_unused(&losers, &charter, &next)?;
             if let Some(member) = silent.into_iter().find(|&member| is_rotation(member, &charter, &next_log, &next)) {
@@ -149,8 +147,11 @@ impl Publisher {
     }
 
     /// A machine whose key is new to the mesh would hear no objection, since its roll calls are dropped.
-    fn check_heeded(&mut self, charter: &Charter, next_log: &ChangeLog) -> Result<()> {
-        let mut silent: Vec<_> = charter.neighbours.iter().copied().take(ROLL_NAMES_MAX / 2).collect();
+    fn check_heeded(&mut self, charter: &Charter, next_log: &ChangeLog, may_all_be_new: bool) -> Result<()> {
+        let far_end: Vec<_> =
+            end_members(charter).filter(|member| may_all_be_new && member.end() != charter.node.end()).collect();
+        let mut silent: Vec<_> =
+            far_end.iter().chain(&charter.neighbours).copied().unique().take(ROLL_NAMES_MAX / 2).collect();
         self.begin()?;
         self.call_roll(silent.iter().flat_map(|&node| names_of(charter, node)).collect())?;
         let deadline = self.called_at.take().unwrap_or_else(Instant::now) + OBJECTION_TIME;
@@ -161,7 +162,9 @@ impl Publisher {
         }
         let next_log = next_log.clone();
         let lacking = self.reloader.call(move |node| node.gossip.neighbours_lacking(&next_log))?;
-        let Some(node) = lacking.iter().find(|node| silent.contains(node)) else { return Ok(()) };
+        // The neighbours may be as new as this machine.
+        let beyond = far_end.first().filter(|_| !lacking.is_empty() && far_end.iter().all(|it| silent.contains(it)));
+        let Some(node) = lacking.iter().find(|node| silent.contains(node)).or(beyond) else { return Ok(()) };
         bail!(
             "it might shut out an endpoint that is running now. This machine cannot ask, since its charter was given by \
              hand and {node} does not heed it. Publish at an endpoint that keeps its key and its address, or add --force"
@@ -220,8 +223,8 @@ impl Publisher {
 }
 
 /// The machine that asks may never have known the key that goes. Nor does a change of format 4 list it.
-fn may_shut_out(Change { members, lineage, .. }: &Change) -> bool {
-    members.keys().any(|node| !node.is_relay()) && (lineage.is_empty() || !lineage.withdrawn.is_empty())
+fn may_shut_out(Change { lineage, .. }: &Change) -> bool {
+    lineage.is_empty() || !lineage.withdrawn.is_empty()
 }
 
 /// Whether the member's machine is to go on with a second key. `member replace` says that it is gone.

@@ -373,6 +373,10 @@ impl Gossip {
         let Some((dial, neighbour)) = self.dials.get_mut(&peer).zip(self.neighbours.get_mut(&peer)) else {
             return false;
         };
+        // In a new mesh an earlier version has nothing to call back with.
+        if dial.awaits_promise && has == Summary::default() && self.roll.is_none() && self.log.bytes() == 0 {
+            self.call_back = CallBack::default();
+        }
         has.replies = has.replies.iter().copied().take(ROLL_NAMES_MAX / 8).collect();
         (neighbour.has, neighbour.awaited_since, dial.deadline) = (Some(has.clone()), None, now + PATIENCE);
         if news(&self.log, &self.roll, &has).next().is_none() {

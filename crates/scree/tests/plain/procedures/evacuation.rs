@@ -2,6 +2,7 @@
 
 use super::site::{Site, above};
 use crate::groups::SENDERS;
+use crate::mesh::wait_until;
 
 type Machines = &'static [&'static str];
 
@@ -49,7 +50,7 @@ fn is_not_published_at_a_spare_that_could_not_hear_a_running_sender_object() {
     site.mesh.start(halden[0]);
     site.mesh.fail(&format!("publish office/membership {}", site.mesh.at(halden)), "", "might shut out");
     site.mesh.succeed("send", "Tarrow still saves\n");
-    site.stop("sender");
+    ["sender", halden[0]].into_iter().for_each(|machine| site.stop(machine));
     take_over(&mut site, halden);
     site.publish_at(halden);
 }
@@ -64,7 +65,25 @@ fn is_published_beside_a_dead_relay_at_a_receiver_that_has_had_it_by_hand() {
     site.mesh.hang_up("receiver", "reloaded");
     site.mesh.run(&format!("fleet {}", site.mesh.at(&site.receivers)), "");
     site.mesh.kill("r3");
-    site.mesh.succeed(&format!("publish office/membership --wait 1 {}", site.mesh.at(&site.receivers)), "");
+    site.mesh.run(&format!("publish office/membership --wait 0 {}", site.mesh.at(&site.receivers)), "");
+    wait_until("it is published", || site.mesh.log("r0").contains("took a published change"));
+}
+
+#[test]
+fn is_not_published_at_a_spare_whose_relay_is_as_new() {
+    let (mut site, _, halden) = prepare(1);
+    site.start();
+    let address = above(site.mesh.config("r0").listen, 200);
+    std::fs::create_dir(site.mesh.path("r4")).unwrap();
+    site.sign(&format!("add --key {} --address {address} --links sender,receiver", site.mesh.make_key("r4")));
+    let relays = site.mesh.config("sender").identity().unwrap().charter.neighbours.clone();
+    relays.iter().for_each(|relay| site.sign(&format!("unlink sender {relay}")));
+    sign_move(&site, "sender", halden[0]);
+    site.bring_charter("sender", halden[0]);
+    site.mesh.copy_folder(&site.mesh.path("office/r4"), &site.mesh.path(""));
+    ["r4", halden[0]].into_iter().for_each(|machine| site.mesh.start(machine));
+    site.mesh.fail(&format!("publish office/membership {}", site.mesh.at(halden)), "", "might shut out");
+    site.mesh.succeed("send", "Tarrow still saves\n");
 }
 
 fn there_and_back(members: usize, procedure: fn(&mut Site, Machines, Machines, &str)) {
