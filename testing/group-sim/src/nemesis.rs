@@ -8,6 +8,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use scree_log::{Disk, SimDisk};
 
+use crate::lasting::outlast;
 use crate::machine::Process;
 use crate::{Millis, Tally, Weather, World};
 
@@ -72,6 +73,7 @@ pub fn play(seed: u64) -> Tally {
     nemesis.world.check_segments();
     nemesis.spare_a_majority();
     nemesis.calm();
+    outlast(&mut nemesis.world);
     nemesis.world.checker.tally
 }
 
