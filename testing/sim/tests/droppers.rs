@@ -65,11 +65,9 @@ fn droppers_of_one_in_2000_are_suspected_inside_the_whole_attack_and_honest_rela
     let seasoned: Vec<_> = droppers.into_iter().filter(|it| it.drops >= 4).collect();
     let senders: Vec<_> = seasoned.iter().filter(|it| it.is_senders).collect();
     let suspected = senders.iter().filter(|it| it.was_suspected).count();
-    println!("{suspected} {} {seasoned:#?}", senders.len()); //XX
     assert!(suspected > 0 && 3 * suspected >= 2 * senders.len(), "{senders:?}");
     let [honest, droppers] =
         [honest, seasoned].map(|all| all.iter().map(|it| it.avoided_share).sum::<f64>() / all.len() as f64);
-    println!("{honest} {droppers}"); //XX
     assert!(honest < 0.1 && droppers > 0.5, "honest relays are avoided for {honest:.2}, droppers for {droppers:.2}");
 }
 

@@ -52,9 +52,7 @@ fn the_router_finds_a_winding_lone_path_without_waking_the_mesh() {
     assert_router_finds_path(&[0, 1, 8, 9, 16, 24, 32]);
 }
 
-/// Known issue.
 #[test]
-#[should_panic(expected = "the path was not found")]
 fn so_it_does_if_the_path_winds_in_every_rank() {
     assert_router_finds_path(&[0, 1, 8, 9, 16, 17, 24, 25, 32, 33]);
 }

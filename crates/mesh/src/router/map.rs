@@ -2,7 +2,7 @@
 
 use super::delays::Delays;
 use super::droppers::Droppers;
-use super::graph::{Edge, Graph};
+use super::graph::{Edge, GOAL, Graph, ORIGIN};
 use super::reputation::Reputation;
 use super::tuning::*;
 
@@ -14,6 +14,8 @@ pub struct Map {
     pub droppers: Droppers,
     pub now: f64,
     pub rtt: f64,
+    /// When the quickest known path was last sought, and its round trip.
+    pub quickest: (f64, f64),
     /// RTTs that a unit of risk costs.
     pub risk_scale: f64,
     /// The risk of each packet that is staked on a relay, against that relay's loss probability.
@@ -26,15 +28,23 @@ pub struct Map {
 }
 
 impl Map {
+    pub fn seek_quickest(&mut self) {
+        if self.rtt > BLAME_RTT_MIN && self.now - self.quickest.0 > UPTIME_PRIOR {
+            let length = |edge| if self.reputation.is_up(edge) { self.delays.base(edge) } else { f64::INFINITY };
+            self.quickest = (self.now, self.graph.tree(GOAL, None, length).distance[ORIGIN]);
+        }
+    }
+
     /// In time, like every price.
     pub fn price(&self, edge: Edge) -> f64 {
         self.price_if_up(edge) + self.risk_price(self.reputation.outage_risk(edge))
     }
 
     pub fn price_if_up(&self, edge: Edge) -> f64 {
-        let excluded = if self.is_excluded(edge) { EXCLUDED_PRICE * self.rtt } else { 0.0 };
-        let strikes = STRIKE_PRICE * self.rtt * self.reputation.relay(self.graph.head[edge]).strikes.min(1.0);
-        let suspect = if self.is_shunned(edge) { SUSPECT_PRICE * self.rtt } else { 0.0 };
+        let rtt = self.fair_rtt();
+        let excluded = if self.is_excluded(edge) { EXCLUDED_PRICE * rtt } else { 0.0 };
+        let strikes = STRIKE_PRICE * rtt * self.reputation.relay(self.graph.head[edge]).strikes.min(1.0);
+        let suspect = if self.is_shunned(edge) { SUSPECT_PRICE * rtt } else { 0.0 };
         // An exclusion covers the other two. Where a gang has framed all relays of a cut, the quickest are then taken.
         self.delays.length(edge)
             + self.risk_price(self.reputation.downstream_risk(edge))
@@ -64,6 +74,11 @@ impl Map {
     /// Whether it may take more than first shards.
     pub fn has_spare(&self, edge: Edge) -> bool {
         self.load(edge) < SPARE_FILL && !self.is_excluded(edge)
+    }
+
+    /// In which blame is priced. A gang that slows the paths in use must not raise the price of those that it has framed.
+    fn fair_rtt(&self) -> f64 {
+        self.rtt.min((2.0 * self.quickest.1).max(BLAME_RTT_MIN))
     }
 
     /// How full a link counts as when paths are chosen. A vast mesh's relays may share small machines, which stall long

@@ -1,8 +1,9 @@
 //! Looks for a path while the stream is behind. It believes nothing about relays, and counts only what became of its
 //! own trials, so a gang that has spoilt the reputations has not spoilt this.
 
-use itertools::Itertools;
+use itertools::{Itertools, chain};
 use rand::Rng;
+use rand::seq::IndexedRandom;
 use scree_base::{Meter, NodeId};
 
 use super::graph::{Edge, GOAL, ORIGIN, Renumbering, Tree};
@@ -18,6 +19,8 @@ pub struct Search {
     /// Toward the far end: by the weights, and by the count of links alone.
     tree: Tree,
     shortest: Tree,
+    /// In a vast mesh, the longest ways that trials have been passed along.
+    trails: Vec<Vec<Edge>>,
     failures: usize,
     served_at: f64,
     draws: usize,
@@ -71,6 +74,7 @@ impl Search {
         }
         if self.draws.is_multiple_of(SEARCH_DRAWS) {
             self.tree = downhill_tree(map, |edge| self.cost(map, edge));
+            self.trails = if map.is_vast { self.longest_trails(map) } else { Vec::new() };
         }
         self.draws += 1;
         let has_room = |path: &[Edge]| {
@@ -81,6 +85,12 @@ impl Search {
         if self.draws.is_multiple_of(2)
             && map.now - self.served_at > BLIND_AFTER_RTTS * map.rtt
             && let Some(path) = walk(map, &self.shortest, |_| 1.0, rng).filter(is_open)
+        {
+            return Some((path, false));
+        }
+        // Each new working set brings more short paths than can be tried, so a long one would never be the lightest.
+        if self.draws % 4 == 1
+            && let Some(path) = self.extend_trail(map, rng).filter(is_open)
         {
             return Some((path, false));
         }
@@ -105,10 +115,21 @@ impl Search {
 
     /// The relays that trials have got to, over the lightest links first.
     pub fn reached(&self, map: &Map) -> Vec<NodeId> {
-        let weight = |record: &Record| if record.was_crossed { record.weight } else { f64::INFINITY };
-        let distance = map.graph.tree(ORIGIN, None, |edge| weight(&self.records[edge & !1])).distance;
+        let distance = self.crossed(map).distance;
         let relays = (GOAL + 1..distance.len()).filter(|&vertex| distance[vertex].is_finite());
         relays.sorted_by_key(|&vertex| distance[vertex].to_bits()).map(|vertex| map.graph.names[vertex]).collect()
+    }
+
+    /// The links that trials have crossed or are on. Without them the search would begin again from further back.
+    pub fn trodden(&self) -> impl Iterator<Item = Edge> {
+        self.records.iter().positions(|record| record.was_crossed || record.trials > 0.0)
+    }
+
+    /// An end was away, so that trials failed on honest paths too.
+    pub fn forget(&mut self, now: f64) {
+        (self.level, self.served_at, self.large_trials, self.draws) = (0.0, now, 0.0, 0);
+        self.records.iter_mut().for_each(|record| (record.score, record.blamed_at) = (0.0, now));
+        self.reweigh();
     }
 
     /// Scores outlive a pause, and candidates do not.
@@ -168,6 +189,28 @@ impl Search {
     pub fn handle_void(&mut self, path: &[Edge]) {
         self.count(path, -1);
         self.candidates.retain(|it| it.path != path);
+    }
+
+    /// From the origin, over the links that trials have crossed.
+    fn crossed(&self, map: &Map) -> Tree {
+        let weight = |record: &Record| if record.was_crossed { record.weight } else { f64::INFINITY };
+        map.graph.tree(ORIGIN, None, |edge| weight(&self.records[edge & !1]))
+    }
+
+    fn longest_trails(&self, map: &Map) -> Vec<Vec<Edge>> {
+        let tree = self.crossed(map);
+        let reached = (GOAL + 1..tree.distance.len()).filter(|&vertex| tree.distance[vertex].is_finite());
+        reached.map(|vertex| tree.path_to(&map.graph, vertex)).k_largest_by_key(FRONTIER_RELAYS, Vec::len).collect()
+    }
+
+    /// Leaves the end of a trail by its lightest link, whether or not that leads downhill.
+    fn extend_trail(&self, map: &Map, rng: &mut impl Rng) -> Option<Vec<Edge>> {
+        let (graph, trail) = (&map.graph, self.trails.choose(rng)?);
+        let paths = graph.next_hops[graph.head[*trail.last()?]].iter().map(|&edge| {
+            let path = chain!(trail.iter().copied(), [edge], self.tree.to_root(graph, graph.head[edge])).collect_vec();
+            (self.cost(map, edge).to_bits(), path)
+        });
+        paths.filter(|(_, path)| graph.is_path(path)).min().map(|(_, path)| path)
     }
 
     fn enter(&mut self, path: &[Edge]) -> &mut Candidate {

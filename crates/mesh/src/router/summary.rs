@@ -80,6 +80,8 @@ impl Router {
                 *belief = (prior + kept * (f64::from(*belief) - prior)).into();
             }
             self.import(now, &summary, Duration::ZERO);
+            self.search.forget(self.map.now);
+            self.map.delays.forget_claims();
             self.budget.forget_wait(self.map.now);
         }
     }

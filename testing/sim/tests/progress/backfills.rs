@@ -172,9 +172,8 @@ fn a_backfill_is_quick_beside_a_silent_gang() {
     assert_a_backfill_is_quick_beside(Attack::Silent, 1);
 }
 
-/// Known issue. The backfill gets about 4 MB/s, and the fast router keeps the turn. Most seeds show it.
+/// The gang keeps the honest path excluded.
 #[test]
-#[should_panic(expected = "the backfill is slow")]
 fn a_backfill_is_quick_beside_a_gang_that_delays_it() {
     (2..=5).for_each(|seed| assert_a_backfill_is_quick_beside(Attack::Delay { ms: 450, one_in: 1 }, seed));
 }
