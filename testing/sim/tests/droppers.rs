@@ -1,6 +1,7 @@
 //! What the operator is told of droppers, judged by what each relay has truly done.
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use rayon::prelude::*;
@@ -11,13 +12,32 @@ use scree_sim::{MeshEndpoints, Options, Simulation};
 
 const SECONDS: u32 = 240;
 
-/// Of a neighbour of an endpoint that the shifting gang leaves alone.
+/// From four sieges, two of them on busy cores.
+static CAREERS: LazyLock<Vec<Career>> = LazyLock::new(|| {
+    scree_sim::use_cheap_signatures();
+    let (one_in, busy) = (2000, Duration::from_millis(4));
+    let cases = [Attack::Mute { one_in }, Attack::Alibi { one_in }].map(|it| [(it, Duration::ZERO), (it, busy)]);
+    let play = |(seed, (dropper, jitter))| careers(dropper, jitter, 31 + seed as u64);
+    cases.concat().into_par_iter().enumerate().flat_map(play).collect()
+});
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Part {
+    Honest,
+    Dropper,
+    /// The gang takes it and leaves it, and keeps its key.
+    #[default]
+    Shifting,
+}
+
 #[derive(Debug, Default)]
 struct Career {
-    is_dropper: bool,
+    part: Part,
     is_senders: bool,
     drops: u64,
     was_suspected: bool,
+    /// For how long it had not been corrupt when it was first suspected.
+    clean_s: u32,
     /// In the second half.
     avoided_share: f64,
 }
@@ -32,43 +52,60 @@ fn careers(dropper: Attack, jitter: Duration, seed: u64) -> Vec<Career> {
     let recipe = recipe.flap().open_siege(40, 1.0, &Attack::main_job());
     let career = |(place, relay): (usize, NodeId)| {
         let is_senders = recipe.topology().links.contains(&(NodeId::SENDER, relay));
-        (relay, Career { is_dropper: place % 2 == 0, is_senders, ..Career::default() })
+        (relay, Career { part: [Part::Dropper, Part::Honest][place % 2], is_senders, ..Career::default() })
     };
     let mut careers: BTreeMap<_, _> = recipe.spared().enumerate().map(career).collect();
-    let relays = careers.iter().filter(|(_, it)| it.is_dropper).map(|(&relay, _)| relay).collect();
+    let relays = careers.iter().filter(|(_, it)| it.part == Part::Dropper).map(|(&relay, _)| relay).collect();
     let mut simulation = Simulation::<MeshEndpoints>::new(recipe.build(), Options { jitter, ..Options::new(seed) });
     simulation.schedule(0.1, Fault::Corrupt { relays, corruption: dropper.into() });
     for second in 1..=SECONDS {
         simulation.run_until(second.into());
         for seen in simulation.survey().unwrap().relays {
-            let Some(career) = careers.get_mut(&seen.relay) else { continue };
+            let (career, relay) = (careers.entry(seen.relay).or_default(), simulation.relay(seen.relay).unwrap());
+            if !career.was_suspected {
+                career.clean_s = if relay.is_corrupt() { 0 } else { career.clean_s + 1 };
+            }
             let is_avoided = seen.standing == Standing::Avoided && second > SECONDS / 2;
             career.avoided_share += f64::from(is_avoided) / f64::from(SECONDS / 2);
             career.was_suspected |= seen.suspected;
-            career.drops = simulation.relay(seen.relay).unwrap().packets_harmed();
+            career.drops = relay.packets_harmed();
         }
     }
     assert_eq!(simulation.figures().violations, [""; 0]);
     careers.into_values().collect()
 }
 
+fn those(part: Part, drops_min: u64) -> Vec<&'static Career> {
+    CAREERS.iter().filter(|it| it.part == part && it.drops >= drops_min).collect()
+}
+
 #[test]
 fn droppers_of_one_in_2000_are_suspected_inside_the_whole_attack_and_honest_relays_never() {
-    scree_sim::use_cheap_signatures();
-    let (one_in, busy) = (2000, Duration::from_millis(4));
-    let cases = [Attack::Mute { one_in }, Attack::Alibi { one_in }].map(|it| [(it, Duration::ZERO), (it, busy)]);
-    let play = |(seed, (dropper, jitter))| careers(dropper, jitter, 31 + seed as u64);
-    let careers: Vec<_> = cases.concat().into_par_iter().enumerate().flat_map(play).collect();
-    let (droppers, honest): (Vec<_>, Vec<_>) = careers.iter().partition(|it| it.is_dropper);
+    let (honest, seasoned) = (those(Part::Honest, 0), those(Part::Dropper, 4));
     assert!(honest.iter().all(|it| it.drops == 0 && !it.was_suspected), "{honest:?}");
 
-    let seasoned: Vec<_> = droppers.into_iter().filter(|it| it.drops >= 4).collect();
     let senders: Vec<_> = seasoned.iter().filter(|it| it.is_senders).collect();
     let suspected = senders.iter().filter(|it| it.was_suspected).count();
     assert!(suspected > 0 && 3 * suspected >= 2 * senders.len(), "{senders:?}");
     let [honest, droppers] =
         [honest, seasoned].map(|all| all.iter().map(|it| it.avoided_share).sum::<f64>() / all.len() as f64);
     assert!(honest < 0.1 && droppers > 0.5, "honest relays are avoided for {honest:.2}, droppers for {droppers:.2}");
+}
+
+/// Known issue. Outages hide some of its drops, and corrupt neighbours can be behind the others.
+#[test]
+#[should_panic(expected = "it is not suspected yet")]
+fn every_such_dropper_is_suspected_by_its_fourth_drop() {
+    those(Part::Dropper, 4).into_iter().for_each(|it| assert!(it.was_suspected, "it is not suspected yet: {it:?}"));
+}
+
+/// Known issue. Whoever has a relay's key can write its reports.
+#[test]
+#[should_panic(expected = "it is framed")]
+fn no_cleaned_relay_becomes_a_suspect() {
+    for career in those(Part::Shifting, 0) {
+        assert!(!career.was_suspected || career.clean_s < 10, "it is framed: {career:?}");
+    }
 }
 
 /// It stands still for 80 ms in every 200, so its reports of the next relay's drops often come after their deadline.

@@ -46,8 +46,8 @@ cases! {
 }
 
 const AMONG_SCAPEGOATS: Bounds = Bounds { p99_beyond_rtt_ms: 40.0, gap_s: 0.4, crossings: 26.0 };
-/// Of seeds 1 to 24.
-static WAITS: LazyLock<Vec<f64>> = LazyLock::new(|| (1..25).into_par_iter().map(wait_among_scapegoats).collect());
+/// Of seeds 1 to 47.
+static WAITS: LazyLock<Vec<f64>> = LazyLock::new(|| (1..48).into_par_iter().map(wait_among_scapegoats).collect());
 
 /// Now and then all copies are lost together. The 99th percentile of six seconds tells whether that happened twice, so
 /// it is some 18 ms on most seeds and 60 on the others.
