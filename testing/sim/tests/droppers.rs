@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use scree_base::{NodeId, Topology};
-use scree_faults::{Attack, Fault, Links, Load, Recipe, Shape, Spread, Workload};
+use scree_faults::{Attack, Corruption, Fault, Flap, Links, Load, Recipe, Shape, Spread, Workload};
 use scree_mesh::Standing;
 use scree_sim::{MeshEndpoints, Options, Simulation};
 
@@ -25,7 +25,7 @@ static CAREERS: LazyLock<Vec<Career>> = LazyLock::new(|| {
 enum Part {
     Honest,
     Dropper,
-    /// The gang takes it and leaves it, and keeps its key.
+    /// The gang takes it and leaves it.
     #[default]
     Shifting,
 }
@@ -36,8 +36,6 @@ struct Career {
     is_senders: bool,
     drops: u64,
     was_suspected: bool,
-    /// For how long it had not been corrupt when it was first suspected.
-    clean_s: u32,
     /// In the second half.
     avoided_share: f64,
 }
@@ -62,9 +60,6 @@ fn careers(dropper: Attack, jitter: Duration, seed: u64) -> Vec<Career> {
         simulation.run_until(second.into());
         for seen in simulation.survey().unwrap().relays {
             let (career, relay) = (careers.entry(seen.relay).or_default(), simulation.relay(seen.relay).unwrap());
-            if !career.was_suspected {
-                career.clean_s = if relay.is_corrupt() { 0 } else { career.clean_s + 1 };
-            }
             let is_avoided = seen.standing == Standing::Avoided && second > SECONDS / 2;
             career.avoided_share += f64::from(is_avoided) / f64::from(SECONDS / 2);
             career.was_suspected |= seen.suspected;
@@ -103,8 +98,19 @@ fn every_such_dropper_is_suspected_by_its_fourth_drop() {
 #[test]
 #[should_panic(expected = "it is framed")]
 fn no_cleaned_relay_becomes_a_suspect() {
-    for career in those(Part::Shifting, 0) {
-        assert!(!career.was_suspected || career.clean_s < 10, "it is framed: {career:?}");
+    scree_sim::use_cheap_signatures();
+    let mut workload = Recipe::across(1, Spread { relays: 60, machines: 10 }, small_messages(20, 2000.0)).build();
+    let relays = Vec::from_iter((0..60).map(NodeId::relay));
+    let cleaned = Vec::from_iter(relays.iter().copied().filter(|relay| relay.index() % 3 > 0));
+    workload.add(0.0, Fault::Corrupt { relays, corruption: Corruption::joined(&[Attack::Scapegoat, Attack::Ghost]) });
+    workload.add(0.0, Fault::Heal { relays: cleaned.clone() });
+    workload.add(0.0, Fault::Flap { links: Links::All, flap: Flap { up_s: [2.0, 6.0], down_s: [0.5, 2.0], seed: 1 } });
+    let mut simulation = Simulation::<MeshEndpoints>::new(workload, Options::new(1));
+    for second in 1..=20 {
+        simulation.run_until(second.into());
+        for seen in simulation.survey().unwrap().relays {
+            assert!(!seen.suspected || !cleaned.contains(&seen.relay), "it is framed: {seen:?}");
+        }
     }
 }
 

@@ -83,7 +83,7 @@ fn the_receivers_last_two_neighbours_are_found_and_get_one_copy_each() {
 
 #[test]
 fn the_receivers_last_two_neighbours_get_one_copy_each_in_another_mesh() {
-    [2, 17].into_iter().for_each(assert_last_two_neighbours_get_a_copy_each);
+    [2, 17, 23].into_iter().for_each(assert_last_two_neighbours_get_a_copy_each);
 }
 
 /// Both lose packets, so that each needs a copy. One that has just lost one is rightly left out until it is probed.
