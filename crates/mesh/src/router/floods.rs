@@ -3,6 +3,7 @@
 use rand::Rng;
 use scree_base::NodeId;
 
+use super::effort::Effort;
 use super::gauge::LineState;
 use super::graph::{Edge, GOAL};
 use super::map::Map;
@@ -31,7 +32,7 @@ pub struct Floods {
 }
 
 /// How the stream is doing.
-pub struct Need {
+pub struct Need<'a> {
     /// How long no data has been acknowledged, and how long the oldest data has waited.
     pub silence: f64,
     pub age: f64,
@@ -39,8 +40,7 @@ pub struct Need {
     pub line: LineState,
     /// When this endpoint last saw its line without a queue.
     pub clear_at: f64,
-    /// The share of their usual dials that the relays seem to bear.
-    pub effort: f64,
+    pub effort: &'a Effort,
     /// What a flood through the whole mesh costs.
     pub frames: f64,
 }
@@ -50,6 +50,11 @@ impl Floods {
     /// is harder for a relay to pass that only lures.
     pub fn are_alone(&self, now: f64, silence: f64) -> bool {
         self.are_urgent || now - self.answered_at < silence
+    }
+
+    /// Whether the last was of the widest, and has not been answered.
+    pub fn is_vain(&self) -> bool {
+        self.dials == FLOOD_LINKS_MAX && self.answered_at < self.flooded_at
     }
 
     pub fn handle_answer(&mut self, now: f64, sent_at: f64) {
@@ -74,14 +79,14 @@ impl Floods {
         let line_interval =
             3.0 * HEADER_BYTES * map.graph.next_hops[0].len() as f64 / (FLOOD_SHARE * f64::from(need.line.rate));
         // Where even the widest go unanswered, a narrow link may be full of them.
-        let is_vain = self.dials == FLOOD_LINKS_MAX && self.answered_at < self.flooded_at;
-        let backoff = FLOOD_INTERVAL * if is_vain { FLOOD_WIDENING as f64 } else { 1.0 };
-        let is_due = map.now >= self.flooded_at + line_interval.max(map.rtt / 3.0).max(backoff);
+        let backoff = FLOOD_INTERVAL * if self.is_vain() { FLOOD_WIDENING as f64 } else { 1.0 };
+        let cost = need.frames / FLOOD_FRAMES;
+        let rest = (cost / need.effort.for_floods() - cost).min(FLOOD_REST_MAX);
+        let is_due = map.now >= self.flooded_at + line_interval.max(map.rtt / 3.0).max(backoff).max(rest);
         // Relays that share a host may still be busy with the dials of the last.
         let is_digesting =
             need.clear_at < self.flooded_at + FLOOD_INTERVAL * 0.75 && map.now < self.flooded_at + SHORT_MEMORY;
         // A mesh whose flood costs more than can be saved up has to be stalled for the rest of the time.
-        let cost = need.frames / FLOOD_FRAMES;
         let paid_at = self.paid_at.max(map.now - SHORT_MEMORY - need.silence) + cost;
         if !is_due || need.line.is_full || is_digesting || paid_at > map.now || need.silence <= STALLED_RTTS * map.rtt {
             return None;
@@ -92,7 +97,7 @@ impl Floods {
         // Dials are most of the cost, so there are more only while no flood is answered.
         self.dials = match is_same_stall && !is_answered {
             true => (FLOOD_WIDENING * self.dials).clamp(FLOOD_WIDENING * FLOOD_DIALS_MIN, FLOOD_LINKS_MAX),
-            false => (FLOOD_DIALS_MIN as f64 * need.effort).round() as usize,
+            false => (FLOOD_DIALS_MIN as f64 * need.effort.for_dials()).round() as usize,
         };
         (self.flooded_at, self.paid_at) = (map.now, paid_at);
         let mut flood = Flood { dials: self.dials as _, ..Flood::default() };
@@ -145,7 +150,7 @@ mod tests {
         let poll = |ms: u32| {
             map.now = LONG_MEMORY + f64::from(ms);
             let clear_at = if is_line_clear { map.now } else { 0.0 };
-            let need = Need { silence: ms.into(), age: ms.into(), line, clear_at, effort: 1.0, frames };
+            let need = Need { silence: ms.into(), age: ms.into(), line, clear_at, effort: &Effort::default(), frames };
             Some((ms, floods.poll(&map, need, &mut rng)?.dials))
         };
         (0..100_000).step_by(10).filter_map(poll).collect()

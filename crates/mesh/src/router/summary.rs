@@ -81,6 +81,7 @@ impl Router {
             }
             self.import(now, &summary, Duration::ZERO);
             self.budget.forget_wait(self.map.now);
+            self.budget.effort.forget_stall();
         }
     }
 

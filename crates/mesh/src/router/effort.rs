@@ -1,0 +1,133 @@
+//! How much of the search the mesh can bear.
+//!
+//! Floods and trials make relays dial, verify and sign. Where cores are short that makes data late, which calls for more
+//! of them. So the search gives way to two signs: a full line at this endpoint, and floods that are answered late or
+//! not at all. A flood takes the quickest way there is, so relays that only hold packets back cannot make it late beside an honest path.
+
+use super::tuning::*;
+
+#[derive(Debug)]
+pub struct Effort {
+    /// The share of the full search that each sign leaves.
+    by_line: f64,
+    by_answers: f64,
+    /// When the latest flood left that was answered. If that came late, other late answers count too until this time.
+    flooded_at: f64,
+    suspect_until: f64,
+    /// A packet that left earlier says nothing new: there has been a cut since, or a later packet was prompt.
+    judged_as_of: f64,
+    /// What is left of the wait for the first answer. `None` until there has been a flood or an answer.
+    first_wait: Option<f64>,
+    /// The quickest answer of late. The links' own times may all have been taken while their nodes were starved.
+    quickest: f64,
+}
+
+/// A packet was delivered.
+pub struct Answer {
+    pub sent_at: f64,
+    pub is_flood: bool,
+    /// Its round trip, and the sum of the shortest that its links have shown.
+    pub took: f64,
+    pub base: f64,
+}
+
+impl Default for Effort {
+    fn default() -> Effort {
+        Effort {
+            by_line: 1.0,
+            by_answers: 1.0,
+            flooded_at: 0.0,
+            suspect_until: 0.0,
+            judged_as_of: 0.0,
+            first_wait: None,
+            quickest: f64::INFINITY,
+        }
+    }
+}
+
+impl Effort {
+    /// The share of their usual dials that relays are asked for.
+    pub fn for_dials(&self) -> f64 {
+        self.by_line.min(self.by_answers)
+    }
+
+    /// Only answers can cut the search, so trials give the first flood time to bring one.
+    pub fn for_trials(&self) -> f64 {
+        if self.first_wait > Some(0.0) { STARVED_EFFORT_MIN } else { self.for_dials() }
+    }
+
+    /// A full line stops floods only while it is full.
+    pub fn for_floods(&self) -> f64 {
+        self.by_answers
+    }
+
+    pub fn advance(&mut self, elapsed: f64, is_line_full: bool) {
+        let doublings = elapsed / if is_line_full { -ROUND_MAX / 2.0 } else { SHORT_MEMORY };
+        self.by_line = (self.by_line * doublings.exp2()).clamp(EFFORT_MIN, 1.0);
+        self.by_answers = (self.by_answers * (elapsed / LONG_MEMORY).exp2()).min(1.0);
+        self.first_wait = self.first_wait.map(|wait| wait - elapsed);
+        self.quickest *= (elapsed / LONG_MEMORY).exp2();
+    }
+
+    /// One has left. The last `was_vain` if it had all links dialled, and has not been answered.
+    pub fn handle_flood(&mut self, now: f64, was_vain: bool) {
+        self.first_wait.get_or_insert(SHORT_MEMORY);
+        if was_vain {
+            self.cut(now);
+        }
+    }
+
+    /// An end was away, which explains the signs.
+    pub fn forget_stall(&mut self) {
+        (self.by_answers, self.suspect_until) = (1.0, 0.0);
+    }
+
+    pub fn handle_answer(&mut self, now: f64, Answer { sent_at, is_flood, took, base }: Answer) {
+        self.first_wait = Some(0.0);
+        self.quickest = self.quickest.min(took.max(RTT_FLOOR));
+        let is_late = took > STARVED_RTTS * base.min(self.quickest + STARVED_DETOUR) + STARVED_WAIT;
+        if is_flood && sent_at > self.flooded_at {
+            (self.flooded_at, self.suspect_until) = (sent_at, if is_late { now + FLOOD_REST_MAX } else { 0.0 });
+            self.by_answers = if is_late { self.by_answers } else { (STARVED_CUT * self.by_answers).min(1.0) };
+        }
+        if !is_late {
+            self.judged_as_of = self.judged_as_of.max(sent_at);
+        } else if now < self.suspect_until && sent_at > self.judged_as_of {
+            self.cut(now);
+        }
+    }
+
+    fn cut(&mut self, now: f64) {
+        (self.by_answers, self.judged_as_of) =
+            ((self.by_answers / STARVED_CUT).clamp(STARVED_EFFORT_MIN, STARVED_EFFORT_MAX), now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A packet leaves each half second, and is answered after so long. Its path needs 10 ms.
+    fn effort_after(answers: &[(bool, f64)]) -> f64 {
+        let mut effort = Effort::default();
+        for (&(is_flood, took), number) in answers.iter().zip(1..) {
+            let sent_at = 500.0 * f64::from(number);
+            effort.handle_answer(sent_at + took, Answer { sent_at, is_flood, took, base: 10.0 });
+        }
+        effort.for_floods()
+    }
+
+    #[test]
+    fn late_answers_cut_the_search_only_while_floods_are_late_too() {
+        let [flood, late_flood, late_data] = [(true, 20.0), (true, 400.0), (false, 400.0)];
+        assert_eq!(effort_after(&[flood, late_data, late_data]), 1.0);
+        assert_eq!(effort_after(&[late_flood, late_data, flood, late_data]), STARVED_EFFORT_MAX);
+        assert_eq!(effort_after(&[late_flood, late_data, late_data]), STARVED_EFFORT_MIN);
+        assert_eq!(effort_after(&[late_flood, flood, flood, flood]), 1.0);
+    }
+
+    #[test]
+    fn all_that_one_pause_has_held_up_counts_once() {
+        assert_eq!(effort_after(&[(true, 5000.0), (true, 4500.0), (false, 4000.0)]), STARVED_EFFORT_MAX);
+    }
+}
