@@ -116,6 +116,23 @@ fn a_long_lossy_link_is_filled_and_stays_open() {
     });
 }
 
+/// The payload crosses three links.
+#[test]
+fn a_stream_that_keeps_up_is_not_sent_many_times_over() {
+    CHEAP_SIGNATURES.call_once(scree_sim::use_cheap_signatures);
+    for (seconds, rate, delay_ms) in
+        [(20.0, 5.0, 15.0), (20.0, 100.0, 15.0), (10.0, 2000.0, 15.0), (120.0, 100.0, 500.0)]
+    {
+        let workload = chain(seconds, rate, Shape { delay_ms, ..Shape::default() });
+        let figures =
+            Simulation::<MeshEndpoints>::new(workload, Options { settings: alone(), ..Options::new(1) }).run(5.0);
+        assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
+        let copies = figures.link_payload_per_delivered_byte / 3.0;
+        println!("{rate} a second over {delay_ms} ms: {copies:.2} copies");
+        assert!(copies < 2.0, "{rate} a second over {delay_ms} ms: {copies:.1} copies");
+    }
+}
+
 /// The gang carries everything as slowly as it may, so the stream needs its whole window.
 #[test]
 fn a_slow_path_leaves_half_of_the_full_stream() {

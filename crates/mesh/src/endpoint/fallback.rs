@@ -106,7 +106,7 @@ impl MeshEndpoint {
         if self.is_routing() {
             self.fallback.round_trip.handle_wait(TICK);
         }
-        let is_active = self.is_active();
+        let (is_active, can_prune) = (self.is_active(), self.settings.flooding && self.has_choice_of_paths());
         let Fallback { arbiter, rate_classes, active_since, informed_as_of, round_trip, absence, .. } =
             &mut self.fallback;
         *active_since = if is_active { *active_since } else { now };
@@ -122,6 +122,7 @@ impl MeshEndpoint {
             recent_round_trip: round_trip.recent(now).unwrap_or_default(),
             flooded_bytes: self.flooding.source.flooded_bytes(),
             flooding_rtt: self.flooding.source.rtt_min(),
+            can_prune,
             has_far_end_returned: absence.poll_far_return(self.slide.forwarder.newest_beacon(self.far_end)),
             far_layer: match self.slide.forwarder.claim_of(now, self.far_end) {
                 Some(Mode::Flooding { .. }) => Layer::Flooding,
@@ -141,7 +142,8 @@ impl MeshEndpoint {
             (self.fallback.rate_classes, self.fallback.needed_since) = (None, None);
             self.flooding.source.forget();
         }
-        if layer != self.fallback.layer {
+        let is_pruned_anew = self.fallback.arbiter.is_pruning() != self.flooding.source.is_pruned();
+        if layer != self.fallback.layer || layer == Layer::Flooding && is_pruned_anew {
             self.change_layer(now, layer);
         }
         if progress.has_far_end_returned && layer == Layer::Fast {
@@ -291,6 +293,12 @@ impl MeshEndpoint {
         }
     }
 
+    /// A mesh without a loop has one path, from which nobody can lead the scheduled mode away.
+    fn has_choice_of_paths(&self) -> bool {
+        let topology = self.slide.charter.topology.as_ref().expect("an endpoint's charter has the topology");
+        topology.links.len() >= topology.node_count()
+    }
+
     /// The layer that stands in for one that is turned off.
     fn permitted(&self, layer: Layer) -> Layer {
         match layer {
@@ -335,7 +343,8 @@ impl MeshEndpoint {
         let (rate_classes, backlog) =
             (self.fallback.rate_classes.as_mut()?, &mut Admitted(&mut self.outbox, self.ticket));
         rate_classes.handle_timeout(now, backlog);
-        rate_classes.poll_plan(now, silence, backlog, |peer| self.slide.forwarder.is_busy(now, peer), &mut self.rng)
+        let lag = (silence, self.fallback.arbiter.is_overdue());
+        rate_classes.poll_plan(now, lag, backlog, |peer| self.slide.forwarder.is_busy(now, peer), &mut self.rng)
     }
 
     fn launch_plan(&mut self, now: Instant, plan: Plan) {
@@ -394,6 +403,10 @@ impl Backlog for Admitted<'_> {
     fn take_unsent(&mut self, bytes_max: usize, resends: bool) -> Option<Range<u64>> {
         let unsent = if resends { self.0.next_unsent(bytes_max) } else { self.0.never_sent(bytes_max) };
         self.1.and(unsent).inspect(|range| self.0.handle_sent(range.clone()))
+    }
+
+    fn has_unsent(&self) -> bool {
+        self.1.and(self.0.next_unsent(1)).is_some()
     }
 
     fn has_resends(&self) -> bool {

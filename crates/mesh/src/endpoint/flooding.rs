@@ -7,7 +7,7 @@ use scree_base::{Instant, decode, encode};
 use super::MeshEndpoint;
 use super::fallback::Confirmation;
 use super::seal::Readers;
-use crate::flood::tuning::{CHUNK_DATA_BYTES_MAX, CUMULATIVE_ACK_INTERVAL};
+use crate::flood::tuning::{CHUNK_DATA_BYTES_MAX, CUMULATIVE_ACK_INTERVAL, PRUNED_ACK_INTERVAL};
 use crate::flood::{News, Source};
 use crate::mode::Layer;
 use crate::wire::{Chunk, ChunkHeader, CumulativeAck, RoundId, Share};
@@ -52,7 +52,8 @@ impl MeshEndpoint {
         if self.flooding.poll_timeout().is_none_or(|at| now < at) {
             return;
         }
-        self.flooding.cumulative_ack_at = now + CUMULATIVE_ACK_INTERVAL;
+        let is_pruned = self.flooding.owed.iter().all(|round| round.is_pruned());
+        self.flooding.cumulative_ack_at = now + if is_pruned { PRUNED_ACK_INTERVAL } else { CUMULATIVE_ACK_INTERVAL };
         for round in std::mem::take(&mut self.flooding.owed) {
             if let Some((extent, signer)) = self.slide.flooder.extent(round).zip(self.slide.flooder.signer(round)) {
                 let sealed = self.confirm(

@@ -92,7 +92,8 @@ impl SendingLayer for Scheduled {
 
 impl SendingLayer for Flooding {
     fn begin(&self, endpoint: &mut MeshEndpoint, _: Instant, _: Layer) {
-        endpoint.flooding.source.begin_turn(endpoint.fallback.arbiter.flooding_outlook());
+        let arbiter = &endpoint.fallback.arbiter;
+        endpoint.flooding.source.begin_turn(arbiter.flooding_outlook(), arbiter.is_pruning());
     }
 
     fn send(&self, endpoint: &mut MeshEndpoint, now: Instant) {

@@ -111,7 +111,7 @@ impl Feed {
         mark.is_cargo && has == mark.told && has.is_some_and(|has| has.end > has.cumulative_ack)
     }
 
-    /// `gives_chunks` is false where they would only go back toward the origin.
+    /// `gives_chunks` is false where they would only go back toward the origin, or the link is pruned.
     pub fn poll_transmit(&mut self, now: Instant, store: &Store, peer: NodeId, gives_chunks: bool) -> Option<Transmit> {
         // Asking first would cost each link a round trip, and no neighbour has much before the first cumulative ACK.
         // A line that is full is spared that.

@@ -8,6 +8,7 @@ use scree_base::{Charter, Instant, NodeId, Signed, Verified};
 use super::feed::Feed;
 use super::rota::{Merit, Rota, hub};
 use super::store::{Held, Store};
+use super::successor::Successor;
 use super::tuning::{REDIAL_INTERVAL, ROUND_LEASE, TICK};
 use crate::limits::{DELIVERY_BYTES_MAX, KEEP_TIME};
 use crate::scheduled::ClockName;
@@ -45,6 +46,7 @@ struct Lane {
     heard_at: Instant,
     store: Option<Store>,
     feeds: BTreeMap<NodeId, Feed>,
+    successor: Successor,
 }
 
 impl Flooder {
@@ -56,7 +58,8 @@ impl Flooder {
             Some(lane) => (lane.beacon, lane.heard_at) = (beacon.clone(), now),
             None if beacon.round().is_none() => return,
             None => {
-                self.lanes.push(Lane { beacon: beacon.clone(), heard_at: now, store: None, feeds: BTreeMap::new() })
+                let (store, feeds, successor) = Default::default();
+                self.lanes.push(Lane { beacon: beacon.clone(), heard_at: now, store, feeds, successor })
             }
         }
         self.follow_beacons(now);
@@ -125,6 +128,7 @@ impl Flooder {
                 }
                 let news = (round.origin == charter.node.end()).then(|| News::CumulativeAck(item.unverified().clone()));
                 store.raise(Held { item, upstream });
+                round.is_pruned().then(|| lane.successor.handle_cumulative_ack(now, upstream));
                 self.rota.handle_merit(upstream, Merit::BroughtCumulativeAck);
                 news
             }
@@ -228,7 +232,7 @@ impl Lane {
     }
 
     fn hold(&mut self, now: Instant, round: Option<RoundId>) {
-        self.store = round.map(Store::new);
+        (self.store, self.successor) = (round.map(Store::new), Successor::default());
         self.feeds.values_mut().for_each(|feed| feed.restart(now));
     }
 
@@ -238,7 +242,8 @@ impl Lane {
         if feed.needs_beacon(now) {
             outputs.push_back(Output::Send(to, Frame::Beacon(self.beacon.signed().clone()).encode()));
         }
-        let gives_chunks = peer != store.round.origin && Some(node) != store.round.origin.far_end();
+        let is_onward = peer != store.round.origin && Some(node) != store.round.origin.far_end();
+        let gives_chunks = is_onward && (!peer.is_relay() || self.successor.get(now).is_none_or(|it| it == peer));
         while let Some(transmit) = feed.poll_transmit(now, store, peer, gives_chunks) {
             outputs.push_back(Output::Send(to, transmit));
         }

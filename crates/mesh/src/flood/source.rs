@@ -12,12 +12,14 @@ use super::tuning::{
     WINDOW_BYTES_FIRST, WINDOW_BYTES_MAX, WINDOW_CHUNKS_MAX, WINDOW_CHUNKS_MIN,
 };
 use crate::outbox::length;
+use crate::wire::RoundId;
 
 /// Links pace themselves, so its window only has to be large enough. It grows with all that is confirmed, however late:
 /// corrupt relays can pass for a quick, narrow path, beside which a slow one would look like a queue.
 #[derive(Debug, Default)]
 pub struct Source {
     round: u64,
+    is_pruned: bool,
     cumulative_ack: u64,
     /// Of the data in the chunks below it.
     confirmed_end: u64,
@@ -46,9 +48,9 @@ struct Cut {
 
 impl Source {
     /// The window starts from what a turn of that length would carry at the last one's rate.
-    pub fn begin_turn(&mut self, (rate, length): (f64, Duration)) {
+    pub fn begin_turn(&mut self, (rate, length): (f64, Duration), is_pruned: bool) {
         self.grown_bytes = ((rate * length.as_secs_f64()) as usize).min(WINDOW_BYTES_MAX);
-        (self.rate, self.rtt_min) = (rate, None);
+        (self.rate, self.rtt_min, self.is_pruned) = (rate, self.rtt_min.filter(|_| is_pruned), is_pruned);
         self.begin_round();
     }
 
@@ -74,10 +76,14 @@ impl Source {
     }
 
     pub fn round(&self) -> u64 {
-        self.round
+        self.round | if self.is_pruned { RoundId::PRUNED } else { 0 }
     }
 
-    /// Of this turn. `None` until a cumulative ACK has come.
+    pub fn is_pruned(&self) -> bool {
+        self.is_pruned
+    }
+
+    /// Of the latest turn that was not pruned. `None` until a cumulative ACK has come.
     pub fn rtt_min(&self) -> Option<Duration> {
         self.rtt_min
     }
@@ -124,7 +130,7 @@ impl Source {
         let rate = ahead_bytes as f64 / CHUNK_TIME.max(now - cut_at).as_secs_f64();
         // A round's first window says little of the path.
         self.rate = if ahead_bytes < 2 * WINDOW_BYTES_FIRST { self.rate.max(rate) } else { rate };
-        self.rtt_min = self.rtt_min.into_iter().chain([now - cut_at]).min();
+        self.rtt_min = self.rtt_min.into_iter().chain((!self.is_pruned).then_some(now - cut_at)).min();
         if was_filled {
             self.grown_bytes += bytes + bytes / 2;
         }

@@ -35,6 +35,10 @@ pub const ROUND_BYTES_MAX: usize = 16 << 20;
 pub const ROUND_LEASE: Duration = Duration::from_secs(20);
 /// The far end signs no more cumulative ACKs than one in this time, since every relay has to check each.
 pub const CUMULATIVE_ACK_INTERVAL: Duration = Duration::from_millis(100);
+/// In a pruned round they are most of what crosses the links that get no chunks.
+pub const PRUNED_ACK_INTERVAL: Duration = Duration::from_millis(200);
+/// In such a round, a node feeds all its neighbours again once no cumulative ACK has come for this long.
+pub const SUCCESSOR_PATIENCE: Duration = Duration::from_millis(1500);
 /// How often links are looked after during a round.
 pub const TICK: Duration = Duration::from_millis(100);
 pub const REDIAL_INTERVAL: Duration = Duration::from_millis(200);

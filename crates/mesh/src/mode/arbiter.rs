@@ -5,7 +5,7 @@ use std::time::Duration;
 use scree_base::Instant;
 
 use super::history::History;
-use super::policy::{FloodingPolicy, Handover, Policy, Review, RouterPolicy, ScheduledPolicy};
+use super::policy::{FloodingPolicy, Handover, Policy, Pruning, Review, RouterPolicy, ScheduledPolicy};
 use super::progress::{Monitor, Step};
 use super::turn::Turn;
 use super::{Layer, Progress};
@@ -26,6 +26,7 @@ struct Policies {
     router: RouterPolicy,
     scheduled: ScheduledPolicy,
     flooding: FloodingPolicy,
+    pruning: Pruning,
 }
 
 impl Default for Arbiter {
@@ -43,12 +44,21 @@ impl Arbiter {
     }
 
     pub fn layer(&self) -> Layer {
-        self.turn.layer
+        if self.turn.is_pruned { Layer::Flooding } else { self.turn.layer }
+    }
+
+    pub fn is_pruning(&self) -> bool {
+        self.turn.is_pruned
     }
 
     /// Whether the turn is this end's own, and not the far end's.
     pub fn is_leading(&self) -> bool {
         !self.turn.is_following
+    }
+
+    /// Whether data has waited for longer than the quickest path explains.
+    pub fn is_overdue(&self) -> bool {
+        self.monitor.is_overdue
     }
 
     /// The rate and the length that a turn of flooding is expected to have.
@@ -74,7 +84,16 @@ impl Arbiter {
         self.turn.count(step);
         self.history.count(step, &self.turn);
         if let Some(handover) = self.judge(step, &progress) {
+            let has_flooded = self.turn.layer == Layer::Flooding;
             self.hand_over(handover);
+            if has_flooded
+                && step.is_behind
+                && progress.can_prune
+                && !progress.has_far_end_returned
+                && let Some(bar) = self.policies.pruning.poll_opening(self.turn.layer, &mut self.history)
+            {
+                (self.turn.is_pruned, self.turn.bar) = (true, bar);
+            }
         } else if self.layer() == Layer::Fast && self.turn.time_caught_up > 2 * BEHIND {
             self.relax(step);
         }
@@ -97,6 +116,24 @@ impl Arbiter {
             return Some(Handover::StandIn { credit: ROUTER_CREDIT, debt: Duration::ZERO });
         }
         let Arbiter { turn, history, policies, .. } = self;
+        if turn.is_pruned {
+            if !policies.pruning.poll_end(turn, progress, history) {
+                return None;
+            }
+            let Turn { layer, skips_scheduled, debt, credit, joint_debt, record_rate, .. } = *turn;
+            let (bar, backlog_bytes) = (policies.of(layer).bar(history), progress.backlog_bytes());
+            *turn = Turn {
+                layer,
+                skips_scheduled,
+                bar,
+                debt,
+                credit,
+                joint_debt,
+                backlog_bytes,
+                record_rate,
+                ..Turn::default()
+            };
+        }
         policies.of(turn.layer).judge(Review { step, progress, turn, history })
     }
 

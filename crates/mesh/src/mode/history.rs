@@ -29,6 +29,8 @@ pub struct Lessons {
     /// Each in its last turn.
     pub scheduled_rate: f64,
     pub flooding_rate: Option<f64>,
+    /// Since flooding's last turn, if it has kept to its bar.
+    pub pruned_rate: f64,
     /// How many turns of the router, and of the scheduled mode, have run their whole length.
     pub whole_turns: [u32; 2],
     /// The time behind since flooding's last turn ended, less what the ample rate has paid for.
@@ -37,6 +39,8 @@ pub struct Lessons {
     pub scheduled_time: Duration,
     /// Whether no cumulative ACK came in flooding's last turn.
     pub is_cut_off: bool,
+    /// That turn has ended an outage, or was the first and far slower than the router used to be.
+    pub favours_router: bool,
     /// Since that turn.
     pub has_scheduled_mode_sent: bool,
     pub has_delivered: bool,
@@ -53,7 +57,7 @@ struct Record {
 
 impl History {
     pub fn count(&mut self, step: Step, turn: &Turn) {
-        self.record.add(step, if turn.layer == Layer::Fast { step.advance_bytes } else { 0 });
+        self.record.add(step, if turn.layer == Layer::Fast && !turn.is_pruned { step.advance_bytes } else { 0 });
         self.lessons.count(step, turn);
         if !step.is_behind {
             self.offer.add(step, step.offered_bytes);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use scree_base::Instant;
 
 use super::Layer;
-use crate::scheduled::tuning::{BEHIND, SILENT};
+use crate::scheduled::tuning::{BEHIND, OVERDUE_MIN, OVERDUE_RTTS, SILENT};
 
 /// How finely the age of the oldest data is known.
 pub const MARK_INTERVAL: Duration = Duration::from_millis(250);
@@ -33,6 +33,8 @@ pub struct Progress {
     pub recent_round_trip: Duration,
     /// The data in the chunks that the far end has confirmed.
     pub flooded_bytes: u64,
+    /// Pruned flooding may find a path that the router and the scheduled mode do not.
+    pub can_prune: bool,
     /// The one for which the far end has claimed the mesh.
     pub far_layer: Layer,
     /// It has just said that it was paused or down.
@@ -58,10 +60,16 @@ pub struct Step {
 #[derive(Debug, Default)]
 pub struct Monitor {
     pub latest: Progress,
+    /// Data has waited for longer than the quickest path explains.
+    pub is_overdue: bool,
     looked_at: Instant,
-    /// When the data up to each offset had been handed in, oldest first.
-    marks: VecDeque<(Instant, u64)>,
+    behind: Marks,
+    overdue: Marks,
 }
+
+/// When the data up to each offset had been handed in, oldest first.
+#[derive(Debug, Default)]
+struct Marks(VecDeque<(Instant, u64)>);
 
 impl Progress {
     pub fn backlog_bytes(&self) -> u64 {
@@ -79,6 +87,7 @@ impl Monitor {
         let through = |it: Progress| it.through - if only_whole_items { it.partial_bytes } else { 0 };
         // A pause of this node is nobody's fault.
         let length = MARK_INTERVAL.min(now - std::mem::replace(&mut self.looked_at, now));
+        self.is_overdue = self.overdue.has_waited(now, progress, OVERDUE_MIN + OVERDUE_RTTS * progress.round_trip);
         Step {
             now,
             length,
@@ -86,20 +95,22 @@ impl Monitor {
             delivered_bytes: progress.delivered_bytes - earlier.delivered_bytes,
             flooded_bytes: progress.flooded_bytes - earlier.flooded_bytes,
             advance_bytes: through(progress).saturating_sub(through(earlier)),
-            is_behind: self.is_behind(now, progress),
+            is_behind: self.behind.has_waited(now, progress, BEHIND) || progress.silence > BEHIND,
             is_back: earlier.silence > SILENT && progress.silence < BEHIND,
         }
     }
+}
 
+impl Marks {
     /// It goes by the oldest data, since corrupt relays can serve all the rest.
-    fn is_behind(&mut self, now: Instant, progress: Progress) -> bool {
-        if self.marks.back().is_none_or(|&(at, _)| now - at >= MARK_INTERVAL) {
-            self.marks.push_back((now, progress.end));
+    fn has_waited(&mut self, now: Instant, progress: Progress, wait: Duration) -> bool {
+        if self.0.back().is_none_or(|&(at, _)| now - at >= MARK_INTERVAL) {
+            self.0.push_back((now, progress.end));
         }
-        while self.marks.get(1).is_some_and(|&(at, _)| now - at >= BEHIND) {
-            self.marks.pop_front();
+        while self.0.get(1).is_some_and(|&(at, _)| now - at >= wait) {
+            self.0.pop_front();
         }
-        let (marked_at, end) = self.marks[0];
-        progress.silence > BEHIND || now - marked_at >= BEHIND && progress.through < end
+        let (marked_at, end) = self.0[0];
+        now - marked_at >= wait && progress.through < end
     }
 }

@@ -15,6 +15,8 @@ pub struct Turn {
     pub is_following: bool,
     /// The router has this turn in the scheduled mode's place, so flooding comes next.
     pub skips_scheduled: bool,
+    /// It is the router's, and pruned flooding sends in the router's place for now.
+    pub is_pruned: bool,
     pub length: Duration,
     /// The rate at which bytes in order pay for the time behind, and what is unpaid of that, at most `credit`.
     pub bar: f64,

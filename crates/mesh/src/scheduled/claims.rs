@@ -12,6 +12,7 @@ use super::tuning::{PIECE_BYTES, RESEND_RESERVE};
 pub trait Backlog {
     /// The oldest that is not on its way. It is from now on. Without `resends`, only what was never sent.
     fn take_unsent(&mut self, bytes_max: usize, resends: bool) -> Option<Range<u64>>;
+    fn has_unsent(&self) -> bool;
     fn has_resends(&self) -> bool;
     /// What is unacknowledged of this is no longer on its way.
     fn put_back(&mut self, range: Range<u64>);
@@ -31,8 +32,8 @@ pub struct Claims {
 }
 
 impl Claims {
-    /// Bytes that nobody has claimed. If there are none, then those of higher classes, which may be holding up the
-    /// whole window.
+    /// Bytes that nobody has claimed. If there are none and data `is_overdue`, then those of higher classes, which may be
+    /// holding up the whole window.
     pub fn claim(
         &mut self,
         now: Instant,
@@ -40,12 +41,13 @@ impl Claims {
         (class, packet): (u8, u64),
         bytes_max: usize,
         is_veteran: bool,
+        is_overdue: bool,
     ) -> Vec<Range<u64>> {
         self.caught_up_at = if backlog.has_resends() { self.caught_up_at } else { now };
         let resends_first = is_veteran || now - self.caught_up_at > RESEND_RESERVE;
         let pieces = fill(bytes_max, |room| {
             let unsent = backlog.take_unsent(room, resends_first).or_else(|| backlog.take_unsent(room, true));
-            unsent.or_else(|| self.take_over(backlog, class, room))
+            unsent.or_else(|| is_overdue.then(|| self.take_over(backlog, class, room))?)
         });
         self.held.insert((Reverse(class), packet), pieces.iter().cloned().collect());
         pieces

@@ -54,6 +54,8 @@ pub struct Flow {
     /// The room for data in its last packet. `None` until one is delivered, unless it follows a hint.
     pub proven_bytes: Option<usize>,
     pub full_packets: u32,
+    /// It ends with its first packet. See [`super::visits`].
+    pub is_visit: bool,
 }
 
 impl Class {
@@ -177,7 +179,7 @@ impl Hint {
 
 impl Flow {
     pub fn new(path: Path) -> Flow {
-        Flow { path, proven_bytes: None, full_packets: 0 }
+        Flow { path, proven_bytes: None, full_packets: 0, is_visit: false }
     }
 
     pub fn is_veteran(&self) -> bool {

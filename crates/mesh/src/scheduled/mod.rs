@@ -18,6 +18,7 @@ mod rate_classes;
 mod search;
 mod strikes;
 pub mod tuning;
+mod visits;
 mod window;
 
 pub use claims::Backlog;

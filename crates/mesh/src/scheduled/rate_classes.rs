@@ -11,7 +11,7 @@ use scree_base::{Instant, NodeId, Topology};
 use super::claims::{self, Backlog, Claims};
 use super::class::{Class, Flow, Hint, overhead_bytes};
 use super::clock::micros;
-use super::graph::{Graph, Hop, Path};
+use super::graph::{Graph, Path};
 use super::search::Search;
 use super::strikes::{NoPath, Strikes, allowance};
 use super::tuning::{
@@ -19,6 +19,7 @@ use super::tuning::{
     DRAIN_TIME, HINT_SHARE, IDLE_INTERVAL, MBIT_S, PACKETS_PER_S, POLL_INTERVAL, SEARCH_REST, STOP_BYTES,
     UNEARNED_BONUS_MAX, UNEARNED_GAIN, UNEARNED_MIN, UNEARNED_PER_LINK,
 };
+use super::visits::Visits;
 use crate::trace::{self, Decision};
 use crate::wire::{PacketId, Stop, Timetable};
 
@@ -29,6 +30,7 @@ pub struct RateClasses {
     graph: Graph,
     classes: Vec<Class>,
     search: Search,
+    visits: Visits,
     claims: Claims,
     flights: BTreeMap<PacketId, Flight>,
     deadlines: BTreeSet<(Instant, PacketId)>,
@@ -90,6 +92,7 @@ impl RateClasses {
             search: Search::new(&graph, classes.len()),
             classes,
             graph,
+            visits: Visits::default(),
             claims: Claims::default(),
             flights: BTreeMap::new(),
             deadlines: BTreeSet::new(),
@@ -150,26 +153,31 @@ impl RateClasses {
         std::mem::take(&mut self.is_cut_off)
     }
 
-    /// With no data it only keeps in touch: one class after another joins in as the far end's `silence` grows.
+    /// With no unsent data it only keeps in touch: one class after another joins in as the far end's `silence` grows.
+    /// Once data `is_overdue`, all classes repeat what is under way.
     /// `is_busy` says whether a packet for that neighbour would have to wait.
     pub fn poll_plan(
         &mut self,
         now: Instant,
-        silence: Duration,
+        (silence, is_overdue): (Duration, bool),
         backlog: &mut impl Backlog,
         is_busy: impl Fn(NodeId) -> bool,
         rng: &mut impl Rng,
     ) -> Option<Plan> {
+        if !is_overdue && let Some(plan) = self.plan_visit(now, backlog) {
+            return Some(plan);
+        }
         loop {
             let index = self.classes.iter().position(|class| self.next_at(class).is_some_and(|at| at <= now))?;
             let class = &mut self.classes[index];
             class.send_at += (now - class.send_at).saturating_sub(CATCH_UP);
             let is_needed = silence > IDLE_INTERVAL * (index as u32 + 1)
                 || index == 0 && now - self.polled_at >= POLL_INTERVAL
-                || backlog.missing(0..u64::MAX, 1).is_some();
+                || backlog.has_unsent()
+                || is_overdue && backlog.missing(0..u64::MAX, 1).is_some();
             if is_needed
                 && let Some(flow) = self.next_flow(now, index, &is_busy, rng)
-                && let Some(plan) = self.plan(now, index, flow, backlog)
+                && let Some(plan) = self.plan(now, index, flow, backlog, is_overdue)
             {
                 self.polled_at = if index == 0 { now } else { self.polled_at };
                 return Some(plan);
@@ -208,6 +216,9 @@ impl RateClasses {
         acknowledge(backlog, std::mem::take(&mut flight.pieces));
         let flight = self.land(backlog, packet);
         self.is_cut_off = false;
+        if flight.flow.is_visit {
+            return;
+        }
         if flight.flow.is_veteran() {
             self.search.handle_carried(&flight.flow.path);
         }
@@ -237,7 +248,9 @@ impl RateClasses {
         while let Some(&(_, packet)) = self.deadlines.first().filter(|(at, _)| *at <= now) {
             let flight = self.land(backlog, packet);
             self.unearned_bonus = self.unearned_bonus.saturating_sub(flight.is_unearned.into());
-            if flight.sent_at >= self.drained_at {
+            if flight.flow.is_visit {
+                self.visits.handle_failure(flight.flow.path[flight.witnesses].link);
+            } else if flight.sent_at >= self.drained_at {
                 self.strike(now, &flight);
             }
         }
@@ -318,7 +331,21 @@ impl RateClasses {
         Some(flow)
     }
 
-    fn plan(&mut self, now: Instant, index: usize, flow: Flow, backlog: &mut impl Backlog) -> Option<Plan> {
+    /// It goes in the highest class that needs no credit.
+    fn plan_visit(&mut self, now: Instant, backlog: &mut impl Backlog) -> Option<Plan> {
+        let path = self.visits.poll_path(now, &self.graph)?;
+        let index = self.classes.iter().rposition(|class| class.searches_from.is_some())?;
+        self.plan(now, index, Flow { is_visit: true, ..Flow::new(path.into()) }, backlog, false)
+    }
+
+    fn plan(
+        &mut self,
+        now: Instant,
+        index: usize,
+        flow: Flow,
+        backlog: &mut impl Backlog,
+        is_overdue: bool,
+    ) -> Option<Plan> {
         let (class, number) = (index as u8, self.packets);
         self.packets += 1;
 
@@ -329,7 +356,7 @@ impl RateClasses {
         let mut room_bytes = flow.next_bytes().clamp(least_bytes, full_bytes);
         let mut pieces = Vec::new();
         if flow.proven_bytes.is_some() {
-            pieces = self.claims.claim(now, backlog, (class, number), room_bytes, flow.is_veteran());
+            pieces = self.claims.claim(now, backlog, (class, number), room_bytes, flow.is_veteran(), is_overdue);
             room_bytes = if pieces.is_empty() { DATA_BYTES_FIRST } else { room_bytes };
         }
         if pieces.is_empty() && self.classes[index].total_rate > COPY_RATE_MAX {
@@ -343,7 +370,7 @@ impl RateClasses {
         let answer_bytes = COST_BYTES_MIN.max(2 * STOP_BYTES * flow.path.len() + COST_BYTES_MIN / 2);
         let cost_bytes = (overhead + claims::size(&pieces).max(least_bytes)).max(answer_bytes);
 
-        let Some((strikes, stops)) = self.book(now, index, &flow.path, cost_bytes) else {
+        let Some((strikes, stops)) = self.book(now, index, &flow, cost_bytes) else {
             self.claims.release(backlog, (class, number));
             self.classes[index].handle_blocked(flow, CATCH_UP);
             return None;
@@ -412,15 +439,18 @@ impl RateClasses {
         rng.random_bool(HINT_SHARE / (1.0 + f64::from(hint.failures))).then(|| hint.path.clone())
     }
 
-    fn book(&mut self, now: Instant, index: usize, path: &[Hop], bytes: usize) -> Option<(Vec<u8>, Vec<Stop>)> {
-        let class = &mut self.classes[index];
+    fn book(&mut self, now: Instant, index: usize, flow: &Flow, bytes: usize) -> Option<(Vec<u8>, Vec<Stop>)> {
+        let (class, path) = (&mut self.classes[index], &flow.path);
         let (length, way_max) = (class.time_for(bytes), class.way_max(path));
         let strikes: Vec<u8> = path.iter().map(|hop| class.strikes.count(hop.link)).collect();
         // Before a link is closed it gets half of the time for waiting: on a narrow one, a packet of each lower class
         // may be due at once. An open path has one such link as a rule.
         let last_chances = strikes.iter().filter(|&&count| class.strikes.closes(count)).count();
         let grace = way_max.saturating_sub(class.strikes.ceiling()) / (2 * last_chances.max(1) as u32);
-        let allowed = |count| allowance(count) + grace * class.strikes.closes(count).into();
+        let allowed = |count| match flow.is_visit {
+            true => class.strikes.ceiling() / path.len() as u32,
+            false => allowance(count) + grace * class.strikes.closes(count).into(),
+        };
         let path: Vec<_> = path.iter().zip(&strikes).map(|(&hop, &count)| (hop, allowed(count))).collect();
         Some((strikes, class.calendar.book(now, self.graph.origin, &path, length, way_max)?))
     }

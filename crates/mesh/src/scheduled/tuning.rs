@@ -46,6 +46,11 @@ pub const CLIMB_CLASSES: usize = 2;
 pub const IDLE_INTERVAL: Duration = ms(300);
 /// It also sends this often whatever it hears, since relays can keep up a trickle of old answers without the receipt.
 pub const POLL_INTERVAL: Duration = s(1);
+/// While no data is overdue, a packet goes to the far end over the next of its links this often.
+pub const VISIT_INTERVAL: Duration = ms(500);
+/// Data that is under way is repeated only once the oldest has waited for this long and so many of the quickest round trips.
+pub const OVERDUE_MIN: Duration = ms(500);
+pub const OVERDUE_RTTS: u32 = 2;
 /// An origin that is woken late makes up for this much.
 pub const CATCH_UP: Duration = ms(10);
 
@@ -220,6 +225,9 @@ pub const SLOW_ROUND_TRIP: Duration = s(1);
 pub const FLOODING_RTTS: u32 = 20;
 pub const PATIENCE_RTTS: u32 = 4;
 pub const SLOW_FLOODING_MAX: Duration = s(320);
+/// Pruned flooding owes this many times flooding's rate. It has the router's credit, or so many round trips to get going.
+pub const PRUNED_GAIN: f64 = 2.0;
+pub const PRUNED_CREDIT_RTTS: u32 = 8;
 /// This part of the time behind goes on trials, which double up to that bound too.
 pub const TRIAL_ONE_IN: u32 = 8;
 /// After this long without trouble, all of that is forgotten.

@@ -14,6 +14,15 @@ pub struct RoundId {
     pub number: u64,
 }
 
+impl RoundId {
+    /// Set in the number of a round whose chunks each node gives to one neighbour only.
+    pub const PRUNED: u64 = 1 << 63;
+
+    pub fn is_pruned(self) -> bool {
+        self.number & RoundId::PRUNED != 0
+    }
+}
+
 /// Each is answered with the neighbour's [`Extent`].
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Share {

@@ -75,10 +75,8 @@ fn two_senders_take_turns_at_the_relays_clocks() {
     assert!(mesh.events[2].iter().any(|event| matches!(event, Event::Status(_))), "the twin has heard nothing");
 }
 
-/// Known issue. A receiver only answers, and the scheduled mode keeps to a path that works. So the sender cannot fence
-/// that twin.
+/// A receiver only answers, so the sender has to try a link that its data does not need.
 #[test]
-#[should_panic(expected = "it is not heard with fast_router = false")]
 fn a_second_receiver_off_the_senders_path_is_heard() {
     for fast_router in [true, false] {
         let mut mesh = beside_a_twin(NodeId::RECEIVER, NodeId::SENDER, fast_router);

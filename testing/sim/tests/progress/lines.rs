@@ -73,10 +73,9 @@ fn a_line_that_corrupt_neighbours_flood_is_used() {
     case.corrupt(0.0, gang, &[Attack::Flood { mbit_s: 1.0 }]).at(0.0, line(NodeId::relay(0), 2.0)).assert_holds();
 }
 
-/// Each relay of the path has eight links on one line, and all else is wide. Only flooding finds the path, and it feeds
-/// all eight. About half of the seeds show it.
+/// Each relay of the path has eight links on one line, and all else is wide. On about half of the seeds only flooding
+/// finds the path, and until that is pruned it feeds all eight.
 #[test]
-#[should_panic(expected = "no long gap, and only a share of")]
 fn lines_of_healed_relays_among_leeches_are_used() {
     let gang = [Attack::Molasses, Attack::Ghost, Attack::Leech];
     for (layers, seed) in [14, 6].into_iter().flat_map(|layers| (1..=4).map(move |seed| (layers, seed))) {

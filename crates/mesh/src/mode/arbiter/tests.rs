@@ -356,3 +356,35 @@ fn no_burst_or_trickle_takes_the_stream_below_half_of_floodings_rate() {
         assert!(share > 0.5 && gap_s <= 26, "{burst_bytes}, {router}, {scheduled}: {share}, {gap_s} s");
     }
 }
+
+/// Flooding carries 100 KB a second, and the first two layers nothing. `pruned` gives the rate so long into a pruned round.
+/// Returns the mean rate, and the longest times without progress, without flooding and without each of the first two.
+fn with_pruning(pruned: impl Fn(u64) -> u64) -> (u64, [u64; 4]) {
+    let (mut began, mut through, mut seen_at, mut waits_s) = (Instant::START, 0, [Instant::START; 4], [0; 4]);
+    turns_by(5000, |turns, now, progress| {
+        let layer = Some(turns.layer()).filter(|_| !turns.is_pruning());
+        (began, progress.can_prune) = (if layer.is_some() { now } else { began }, true);
+        deliver(progress, layer.map_or(pruned((now - began).as_secs()), |layer| [0, 0, 100_000][layer as usize]));
+        let has_moved = std::mem::replace(&mut through, progress.through) < progress.through;
+        let is_seen = [has_moved, layer == Some(Flooding), layer == Some(Fast), layer == Some(Scheduled)];
+        for (is_seen, at, wait_s) in itertools::izip!(is_seen, &mut seen_at, &mut waits_s) {
+            (*at, *wait_s) = (if is_seen { now } else { *at }, (now - *at).as_secs().max(*wait_s));
+        }
+    });
+    (through / 5000, waits_s)
+}
+
+#[test]
+fn pruning_that_works_has_over_half_of_the_time() {
+    let (rate, [gap_s, unflooded_s, ..]) = with_pruning(|_| 900_000);
+    assert!(rate > 500_000 && gap_s <= 26 && unflooded_s <= 153, "{rate}, {gap_s} s, {unflooded_s} s");
+}
+
+#[test]
+fn a_gang_that_leads_pruning_astray_gains_no_stall_and_shuts_out_no_layer() {
+    for (served, until_s) in itertools::iproduct!([1000, 100_000, 190_000, 210_000, 900_000], [0, 1, 30, 73, 100]) {
+        let (rate, waits_s) = with_pruning(|second| if second < until_s { served } else { 0 });
+        let is_bounded = waits_s.iter().zip([26, 153, 1200, 800]).all(|(&wait_s, bound_s)| wait_s <= bound_s);
+        assert!(rate > 70_000 && is_bounded, "{served} until {until_s} s: {rate}, {waits_s:?}");
+    }
+}

@@ -44,6 +44,9 @@ impl Policy for FloodingPolicy {
         if rtt.is_some() && turn.heard_after.is_none() {
             (turn.heard_after, turn.rate) = (Some(turn.length), Default::default());
         }
+        if Some(history.lessons.pruned_rate) > history.lessons.flooding_rate.or(Some(0.0)) {
+            (self.length, self.rtts) = (FLOODING_FIRST, PATIENCE_RTTS);
+        }
         let due = turn.heard_after.zip(rtt).map_or(self.patience, |(heard_after, rtt)| {
             // A crowded line makes its cumulative ACKs slow too, but not the quickest round trip.
             let slow_length = (self.rtts * rtt).min(SLOW_FLOODING_MAX.max(FLOODING_RTTS * round_trip));
@@ -63,7 +66,7 @@ impl FloodingPolicy {
         if lessons.has_delivered {
             self.trial.handle_behind(lessons.unspread);
         }
-        let others_rate = turn.record_rate.max(lessons.scheduled_rate);
+        let others_rate = turn.record_rate.max(lessons.scheduled_rate).max(lessons.pruned_rate);
         let rate = self.trial.handle_turn(turn.length, turn.flooded_bytes, [turn.rate.get(), others_rate]);
         let doubled = |length: Duration| FLOODING_MAX.min(2 * length);
         let is_fastest = rate > others_rate;
@@ -74,7 +77,8 @@ impl FloodingPolicy {
             None if lessons.has_delivered => PATIENCE_FIRST,
             None => doubled(self.patience),
         };
-        (lessons.flooding_rate, lessons.has_delivered) = (Some(rate), false);
+        let is_first = lessons.flooding_rate.replace(rate).is_none();
+        lessons.has_delivered = false;
         // A bar that was measured with no honest path must not stand for long, even if corrupt relays have lent a
         // cumulative ACK.
         if rate < RATE_MIN {
@@ -84,6 +88,7 @@ impl FloodingPolicy {
         let is_outage_over = turn.heard_after.is_some_and(|after| was_cut_off || after > SILENT / 2);
         let has_scheduled_mode_sent = std::mem::take(&mut lessons.has_scheduled_mode_sent);
         let is_useless = rate.max(lessons.scheduled_rate) < RATE_SHARE_USELESS * demand.get();
+        lessons.favours_router = is_outage_over || is_first && is_useless;
         let is_slow = rtt.is_none_or(|rtt| rtt > SLOW_ROUND_TRIP);
         // Only the router can carry a stream that the others are of no use to, and in a siege it may be slow to start.
         // Where flooding is the fastest, or slow to start, two failures in a row would make too long a stall.

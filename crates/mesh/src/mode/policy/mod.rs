@@ -1,6 +1,7 @@
 //! The rules of each layer's turns, behind one interface.
 
 mod flooding;
+mod pruning;
 mod router;
 mod scheduled;
 mod trial;
@@ -8,6 +9,7 @@ mod trial;
 use std::time::Duration;
 
 pub use flooding::FloodingPolicy;
+pub use pruning::Pruning;
 pub use router::RouterPolicy;
 pub use scheduled::ScheduledPolicy;
 

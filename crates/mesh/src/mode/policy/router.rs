@@ -12,7 +12,7 @@ pub struct RouterPolicy;
 
 impl Policy for RouterPolicy {
     fn bar(&self, History { lessons, .. }: &History) -> f64 {
-        lessons.flooding_rate.unwrap_or(RATE_MIN).max(lessons.scheduled_rate).max(TRICKLE_RATE)
+        lessons.flooding_rate.unwrap_or(RATE_MIN).max(lessons.scheduled_rate).max(lessons.pruned_rate).max(TRICKLE_RATE)
     }
 
     fn credit(&self, _: &History) -> Duration {

@@ -17,7 +17,8 @@ pub struct ScheduledPolicy {
 
 impl Policy for ScheduledPolicy {
     fn bar(&self, history: &History) -> f64 {
-        history.lessons.flooding_rate.unwrap_or(0.0).max(RATE_SHARE_OWED * history.record_rate()).max(TRICKLE_RATE)
+        let flooding_rate = history.lessons.flooding_rate.unwrap_or(0.0).max(history.lessons.pruned_rate);
+        flooding_rate.max(RATE_SHARE_OWED * history.record_rate()).max(TRICKLE_RATE)
     }
 
     fn credit(&self, history: &History) -> Duration {
