@@ -1,6 +1,7 @@
 """A group that has committed nothing goes on where it began, or is refused. It never chooses again, and skips."""
 
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -59,6 +60,31 @@ def test_nothing_is_skipped_if_the_receiver_restarts_just_before_the_first_fetch
     assert ("began at offset 5" if start == (0, 5) else "from offset 0 to 5") in site.offsets()
 
 
+def test_a_start_that_was_missed_on_an_empty_stream_is_known_all_the_same(stack, folder):
+    site = Site(stack, folder)
+    assert settled(site.bare("receiver").committed, "scada") == (0, -1)
+    member = join(site)
+    assert member.committed("scada") == (0, -1)
+    assert member.fetch(0, wait_ms=1)[0] == 0
+    assert next_start(site, member) == (0, 0)
+
+
+def test_a_group_that_leaves_before_it_has_asked_or_fetched_is_still_a_new_one(site):
+    member = join(site)
+    assert member.committed("scada") == (0, -1)
+    assert next_start(site, member) == (0, -1)
+
+
+def test_a_start_is_kept_though_a_cut_ends_the_consumers_connections_one_by_one(site):
+    member, reader = join(site), site.bare("receiver")
+    assert member.committed("scada") == (0, -1)
+    assert reader.fetch(reader.offset_at(LATEST)[1], wait_ms=1)[0] == 0
+    time.sleep(7)
+    reader.connection.shutdown(socket.SHUT_WR)
+    time.sleep(1)
+    assert next_start(site, member) == (0, 5)
+
+
 def test_nor_by_a_group_that_began_with_a_seek(site):
     member = join(site)
     assert site.bare("receiver").fetch(2)[2]
@@ -67,7 +93,7 @@ def test_nor_by_a_group_that_began_with_a_seek(site):
 
 def test_nor_by_one_that_chooses_again_just_as_the_stream_grows(site):
     first = join(site)
-    assert [first.committed("scada"), first.leave("scada", first.member)] == [(0, -1), 0]
+    assert [first.committed("scada"), first.fetch(2)[0], first.leave("scada", first.member)] == [(0, -1), 0, 0]
     second, reader = join(site), site.bare("receiver")
     assert second.committed("scada") == (0, -1)
     fill(site, 1)
@@ -112,6 +138,14 @@ def test_one_that_asks_for_an_end_itself_and_then_seeks_goes_on_where_it_sought(
     assert [member.committed("scada"), member.offset_at(LATEST)] == [(0, -1), (0, 5)]
     assert site.bare("receiver").fetch(2)[2]
     eventually(lambda: "began at offset 2" in site.offsets())
+    assert next_start(site, member) == (0, 2)
+
+
+@pytest.mark.parametrize("asks_itself", [True, False])
+def test_so_does_one_that_seeks_back_after_its_first_fetch(site, asks_itself):
+    member, reader = join(site), site.bare("receiver")
+    assert [member.committed("scada"), (member if asks_itself else reader).offset_at(LATEST)] == [(0, -1), (0, 5)]
+    assert [reader.fetch(offset, wait_ms=1)[0] for offset in [5, 2, 4]] == [0] * 3
     assert next_start(site, member) == (0, 2)
 
 
@@ -169,7 +203,8 @@ def test_throwaway_groups_make_way_and_are_refused_if_they_return(site):
         member = site.bare("receiver")
         for name in names:
             member.offer_join(name)
-            assert [member.sync(name), member.committed(name), member.leave(name, member.member)] == [0, (0, -1), 0]
+            assert [member.sync(name), member.committed(name), member.offset_at(EARLIEST)] == [0, (0, -1), (0, 0)]
+            assert member.leave(name, member.member) == 0
 
     names = [f"{index:0255}" for index in range(2400)]
     with ThreadPoolExecutor(400) as pool:

@@ -56,6 +56,8 @@ impl Starts {
         match start.offset() {
             Some(offset) => Ok(Some(offset)),
             None if start.is_choosing || start.may_choose_again(present) => Ok(None),
+            // Both ends were the same, so it makes no difference which it chose.
+            None if start.offered.is_empty() => Ok(Some(start.offered.start)),
             None => Err(refusal(&start.describe())),
         }
     }
@@ -84,6 +86,20 @@ impl Starts {
             _ => seen,
         };
         std::mem::replace(&mut start.choice, choice) != choice
+    }
+
+    /// The reader of one of these groups has moved to `offset`. Says whether that is before where any of them began.
+    pub fn note_seek(&mut self, groups: &[String], offset: u64) -> bool {
+        let mut is_news = false;
+        for group in groups {
+            if let Some(Choice::Made(end, began)) = self.kept.get(group).map(|start| start.choice)
+                && offset < began
+            {
+                let choice = if groups.len() == 1 { Choice::Made(end, offset) } else { Choice::Doubtful };
+                is_news |= self.note_choice(group, choice);
+            }
+        }
+        is_news
     }
 
     pub fn end_generation(&mut self, group: &str) {
@@ -152,7 +168,7 @@ impl Start {
 
     fn describe(&self) -> String {
         let Range { start, end } = self.offered;
-        match self.offset() {
+        match self.offset().or((start == end).then_some(start)) {
             Some(offset) => format!("began at offset {offset}"),
             None if end == UNKNOWN_END => format!("it is not known where it began, from offset {start} on"),
             None => format!("it is not known where it began, when the stream went from offset {start} to {end}"),

@@ -60,6 +60,8 @@ pub struct Backfiller {
     bypass: Bypass,
     /// For the next tending.
     far_ages: Option<Vec<Age>>,
+    /// At the sender.
+    pub is_receiver_silent: bool,
     inventory: Inventory,
     /// How far the inventory is to be searched for holes. It knows nothing of what was saved after its job began.
     surveyed_through: u64,
@@ -145,6 +147,7 @@ impl Backfiller {
             is_cramped: false,
             bypass: Bypass::default(),
             far_ages: None,
+            is_receiver_silent: false,
             surveyed_through: 0,
             holes,
             unreadable: Spans::default(),
@@ -281,6 +284,7 @@ impl Backfiller {
         self.surveyed_through = self.surveyed_through.max(self.job.take().expect("a chore was out"));
         let peers_job = self.survey(&mut inventory);
         self.schedule.note_done(now);
+        self.note_chore_done();
         self.retention.watermarks.raise(inventory.watermarks);
         if inventory.awaited > 0 {
             self.awaited = inventory.awaited;
@@ -584,6 +588,7 @@ impl Backfiller {
 
     fn tend(&mut self, now: Instant, saved: Option<&Checkpoint>) -> Option<Chore> {
         self.schedule.take_tending(now).then_some(())?;
+        self.note_tending();
         self.comparison.iter_mut().for_each(|comparison| comparison.is_asked = false);
         if let Some(exchange) = &mut self.exchange {
             exchange.supply.allow_retry();
@@ -612,6 +617,7 @@ impl Backfiller {
             consent,
             is_filling,
             far_ages,
+            is_receiver_silent: self.is_receiver_silent,
             lends_room,
             denied: denied.unwrap_or_default(),
         };

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use scree_base::NodeId;
 use scree_log::{Disk, SimDisk, Span};
-use scree_stream::{OpenError, Stop};
+use scree_stream::{OpenError, Stop, Worker};
 
 use crate::disks::{backups, read_all, restore};
 use crate::*;
@@ -227,6 +227,29 @@ fn nor_beside_a_laggard_that_has_kept_running() {
 }
 
 #[test]
+fn nor_beside_a_leader_that_has_died_with_a_batch_that_the_others_replaced() {
+    for victims in [[1, 2], [2, 2], [3, 5]] {
+        let world = &mut running([3, 3]);
+        world.twins.guests.push("twin-unheard");
+        let first = leader::<Sender>(world);
+        // No snapshot passes the batches that are to rot.
+        world.senders.hosts.iter_mut().flat_map(|it| &mut it.process).for_each(|it| it.hung = Some(Worker::Background));
+        accept(world, 1..=3);
+        world.senders.isolate(&[first]);
+        machine::<Sender>(world).handle_submit("twin-unheard", 1, &[b"close breaker 9"]);
+        world.run_for(MOMENT).unwrap();
+        assert_eq!(fail_over::<Sender>(world), first);
+        world.forward.weather.is_blocked = false;
+        world.run_until("an intake", |world| !machine::<Sender>(world).is_catching_up()).unwrap();
+        accept(world, 4..=6);
+        assert!(!find(&world.senders.hosts[first].disk, b"close breaker 9").is_empty());
+        [1, 2].into_iter().zip(victims).for_each(|(next, seq)| kill_and_damage(world, (first + next) % 3, seq));
+        recover(world);
+        assert_eq!(guests_output(world), 6, "{victims:?}");
+    }
+}
+
+#[test]
 fn a_group_that_adopts_the_receivers_checkpoint_keeps_the_last_copy_of_what_is_before_it() {
     let world = &mut running([3, 1]);
     accept(world, 1..=2);
@@ -265,4 +288,25 @@ fn a_file_whose_end_could_not_be_read_at_the_start_is_not_pruned_for_its_front()
     world.senders.hosts.iter_mut().for_each(|host| (host.kill(), host.disk.heal_sectors()).1);
     recover(&mut world);
     read_all(&mut world);
+}
+
+#[test]
+fn an_excused_member_names_what_it_has_set_aside_before_it_calls_its_copy_whole() {
+    for delay in 0..5 {
+        let world = &mut running([3, 1]);
+        let first = leader::<Sender>(world);
+        world.senders.isolate(&[first]);
+        machine::<Sender>(world).handle_submit(GUEST, 1, &[b"open breaker 7"]);
+        world.run_for(MOMENT).unwrap();
+        restart::<Sender>(world);
+        for seat in [1, 2].map(|place| (first + place) % 3) {
+            world.senders.with_member(world.now, seat, |member| member.excuse(first).unwrap());
+        }
+        work(world);
+        world.run_for(delay * MOMENT).unwrap();
+        world.senders.network.heal();
+        let missing = |world: &World| world.senders.hosts[first].process.as_ref().unwrap().endpoint.missing_here();
+        world.run_until("all to be well", |world| world.is_healthy() && missing(world) == Some(0)).unwrap();
+        assert_eq!(set_aside::<Sender>(world, first), 1, "{delay}");
+    }
 }
