@@ -49,10 +49,10 @@ By the author of the merge with [G9](g9-extreme-links.md). Each has a test that 
 
 ## Still open: shared lines
 
-Links that share a line each get their part of it. Where each relay of the path has eight links on one line, and its corrupt neighbours ask for everything, **8% is saved**, with no gap over 17 s. If they only claim to have it, 56%.
-`lines_of_healed_relays_among_leeches_are_used` in `sim/tests/progress/lines.rs` is expected to fail.
+Links that share a line each get their part of it. Where each relay of the path has eight links on one line, and its corrupt neighbours ask for everything, **8% was saved**, with no gap over 17 s. If they only claim to have it, 56%.
+With a path of 14 such relays it was 5%.
 
-With a path of 14 such relays it is 5%.
+[Pruned rounds](g4-pruned-flooding.md) have since mended that, unless the corrupt neighbours are also quicker with the floors. The rest of this section says why that case stays.
 
 **The attempt.** Each relay of the path fed only three neighbours: the last to bring it a new chunk, the last to bring a new floor, and one more in turn. That is [a hub's rota](g4-hubs.md) with three seats. Among leeches it raised the 5% to 13 and 17%.
 But corrupt neighbours that were merely quicker with the floors then held a path whose links shared *no* line to 2%, where it has 69% (all simulated, on one or two seeds). So it breaks the promise where that is kept, and was not taken.

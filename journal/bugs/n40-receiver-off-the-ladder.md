@@ -1,4 +1,4 @@
-# N40, sequel: without the fast router a second receiver is not heard (open)
+# N40, sequel: without the fast router a second receiver was not heard
 
 **Found by** a tester, once. The author of this note reproduced it.
 
@@ -13,8 +13,13 @@ A receiver only answers, and the ladder keeps to a path that works. So no packet
 
 ## Fix
 
-None was built. Such a receiver would have to claim the relays for a turn of its own, which changes how the ends take turns under attack. Stop the one that is not to run.
+While no data is overdue, the scheduled mode visits the far end over each of its links in turn, two a second (`scheduled/visits.rs`). That does for it what probes do for the fast router, and needs no change to the turns.
+A visit takes the path on which the fewest have failed. It ignores strikes, since the twin's link may have been closed while it was down. While data is overdue, flooding has its turns, and reaches every machine.
 
 ## Test
 
-`a_second_receiver_off_the_senders_path_is_heard` in `sim/tests/meddling/twins.rs` is expected to fail. Its first half has the fast router, and holds.
+`a_second_receiver_off_the_senders_path_is_heard` in `sim/tests/meddling/twins.rs`, which was expected to fail until now.
+
+## Cost
+
+Two small packets a second. With 32 links at the far end, a twin that has only one of them hears from the sender every 16 s. No format changes.
