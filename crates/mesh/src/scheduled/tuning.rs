@@ -225,6 +225,10 @@ pub const SLOW_ROUND_TRIP: Duration = s(1);
 pub const FLOODING_RTTS: u32 = 20;
 pub const PATIENCE_RTTS: u32 = 4;
 pub const SLOW_FLOODING_MAX: Duration = s(320);
+/// A shorter turn goes on for up to this long, while the latest of its so many spans has this many times its mean rate.
+pub const CLIMB_MAX: Duration = s(40);
+pub const CLIMB_SPANS: u32 = 3;
+pub const CLIMB_GAIN_MIN: f64 = 1.1;
 /// Pruned flooding owes this many times flooding's rate. It has the router's credit, or so many round trips to get going.
 pub const PRUNED_GAIN: f64 = 2.0;
 pub const PRUNED_CREDIT_RTTS: u32 = 8;
