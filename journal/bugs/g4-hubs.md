@@ -15,6 +15,8 @@ Neighbours that have lately brought a new chunk or floor, or taken a chunk, are 
 **Still open.** Eight corrupt neighbours that take turns at being first with a floor, and as many that take chunks, push the true successor out. If the hub also has over 56 live neighbours, the path then has only its turn in the rota.
 A hub cannot tell them from its successor, for the same reason as [on a shared line](g4-stolen-keys.md#still-open-shared-lines): its connections are the line. Only a connection for every link would end that, and a relay's memory would then follow its degree.
 
+Seats that stay with whoever earned them first were tried. The successor of the test is then served for over a third of the time, but only because it comes first there. If the racers do, it has a tenth again, so that was not kept.
+
 ## Test
 
 `a_path_through_hubs_whose_other_neighbours_are_dead_is_used` and `so_is_one_whose_other_neighbours_are_silent` in `sim/tests/progress/gangs.rs`.

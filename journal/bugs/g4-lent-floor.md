@@ -43,6 +43,9 @@ With real processes, the tester's case of 3.6 s saved 66%, with a gap of 18 s. T
 - A gang that lends floors still makes the warm-up long on a path of over 5 s: [from 5 to 80 minutes](../../crates/mesh/PROOF.md#what-the-turns-cost).
   `a_path_of_twelve_seconds_is_soon_used_behind_a_lent_cumulative_ack` is expected to fail. It saves 1% from 150 s after the healing, and 82% if no floor is lent. In a longer run the path had over 60% after ten minutes.
 
+**Tried since, and not kept:** a turn of 80 s at once, while the other layers carry less than class 0. Paths of 12 and 24 s then had 63 and 49%, also beside four lent chunks a second (simulated, one seed).
+But a gang undoes that by carrying 48 kbit/s. And a mesh that is only [short of cores](search-starves-the-mesh.md) looks the same, and would stand for 80 s with no attacker. Any length of turn hides some slower path, so the doubling trials stay.
+
 ## Sequel: relays of an earlier version
 
 A tester of the fix put relays of 6990b8f between new endpoints. Each new connection got the last note first, and was dropped again, so such a link carried nothing for the rest of the round: a gap of 34 s with no attacker.

@@ -38,6 +38,9 @@ A path that is wider than the full stream can still wait for whole turns, while 
 `a_wide_path_is_soon_used_although_the_gang_carries_a_third_of_the_full_stream` is expected to fail: in the model a path of 1 Gbit/s has 12% from 150 to 600 s after it is healed, beside a gang of 120 Mbit/s.
 The limit gives way by degrees, so beside one of 100 Mbit/s it has 10%. Beside one of 20 it passes.
 
+With no time earned back, that test passes. But the router's turns then end after 116 s whatever it carries, and in the model one with 30% to spare had not worked off its backlog after ten minutes.
+That harms a stream after any long outage, for the sake of a path three times as wide as the full stream, so it was not kept.
+
 **Attacked.** Beside a gang that lent a floor in each round, a path healed at 400 s was in use within about 40 s, and had 56% from 640 s on. A trickle just over the bar was not played.
 
 **Attacked.** The two relatives, at 0645954, with real processes on crowded cores, for 280 s each. Neither rule broke, but the runs do not show that either had to act: no gang serves just one direction, or spoils just floods.

@@ -38,6 +38,7 @@ A trace shows the router writing 1 MB in its first 10 s, of which its resets dis
 With a model that does not, the gap was 28 to 33 s on eight seeds, so the model was left as it is. Holding packets off a link of the origin that has a backlog gave 29 to 38 s, and was not kept.
 Behind a real kernel's queue of 250 kbit/s and 50 ms the stream began after 24 and 32 s, and after 31 s with a queue of 500 ms. **But spreading carried only 25 to 45% of the line, the other layers next to nothing, and a gap reached 44 s.**
 The lab's own channel shared that line, and the cores were crowded. Much of it is [QUIC on a full line](g8-quic-overruns-a-line.md).
+Cutting the search to ten trials a second once the line shows as full left the gap at 32 to 36 s, and was not kept. Over the real transports it is 31 to 33 s, with 45 to 49% of the line.
 A sender that loses its disk among scapegoats at 1 Mbit/s has under a third from 70 s later on 3 seeds of 12, where it was 6, since the fast router keeps the turn with a trickle.
 
 ## Test

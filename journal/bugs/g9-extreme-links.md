@@ -52,8 +52,12 @@ With real processes the link of 4 s carried 82% in one run. There it turns slow 
 - On 200 links a header and a report take 3 and 6 KB, and each relay waits for a whole packet. At 0.25 Mbit/s one round trip of data takes over a minute.
   The gap of 90 s [has been cut to 37](g9-train-of-trials.md).
 - Ten slow links that pass only floods (`trickle.rs`) are still expected to fail. Their path has a corrupt relay, so the promise does not cover it.
+  The messages are saved after 530 s, since the router has three round trips between flooding's long turns. More would let corrupt relays put off flooding for longer while nothing is output.
 
 Tried earlier and not kept: a patience that doubles with each close (14%), a first ceiling of 8 or 16 s (gaps of 64 s), and one that follows the path's length (19%).
+
+**Gaps between the turns.** On a path of 30 s, each turn of the other layers cost a gap of 48 to 57 s, and ended before any answer could come. Where the mesh has only one path, flooding now keeps the turn while the quickest round trip is over 16 s.
+`such_a_path_has_no_long_gap_between_the_turns` was expected to fail until then. The gap is 2 to 9 s, with 64 to 71% of the path. With a choice of paths the gaps stay, since flooding may have slowed the mesh itself.
 
 ## Test
 

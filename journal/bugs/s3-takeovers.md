@@ -26,6 +26,9 @@ The drill `site-lost` follows the guide at both ends, and the three `twins` dril
 **Open.** A twin with the same key at another address gets no items, since packets go only to the address in a charter. With a current folder it takes over and serves, but it can neither catch up nor be refilled.
 It no longer [keeps out a sender that works](n40-two-senders-without-the-fast-router.md). `a_twin_at_another_address_hears_from_the_receiver` in `sim/tests/meddling/twins.rs` is expected to fail.
 
+No fix is possible that keeps the rule that a stolen key alone attracts no traffic. To a relay, that twin and a thief of the key send the same bytes from an address that nobody has signed, and the charter's address is silent for both if the true machine is down.
+Only the root key can tell them apart, which is what `scree member move` is for. The twin waits meanwhile, and loses nothing.
+
 ## Cost
 
 A dead clone's claim holds the stream up for 5 s. A takeover at another address needs the office. The receiver's status names its stream and its last agreement.

@@ -206,6 +206,8 @@ pub enum Attack {
     Prowl { one_in: u32 },
     /// Says that it gave each lost packet to a corrupt relay on a detour, which says that its own next link was down.
     Sidestep { one_in: u32 },
+    /// Leeches, and passes on each cumulative ACK at once, so that it is taken for the way to the far end.
+    Race,
 }
 
 impl Attack {

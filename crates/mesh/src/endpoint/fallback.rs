@@ -106,7 +106,7 @@ impl MeshEndpoint {
         if self.is_routing() {
             self.fallback.round_trip.handle_wait(TICK);
         }
-        let (is_active, can_prune) = (self.is_active(), self.settings.flooding && self.has_choice_of_paths());
+        let (is_active, has_choice) = (self.is_active(), self.settings.flooding && self.has_choice_of_paths());
         let Fallback { arbiter, rate_classes, active_since, informed_as_of, round_trip, absence, .. } =
             &mut self.fallback;
         *active_since = if is_active { *active_since } else { now };
@@ -122,7 +122,7 @@ impl MeshEndpoint {
             recent_round_trip: round_trip.recent(now).unwrap_or_default(),
             flooded_bytes: self.flooding.source.flooded_bytes(),
             flooding_rtt: self.flooding.source.rtt_min(),
-            can_prune,
+            has_choice,
             has_far_end_returned: absence.poll_far_return(self.slide.forwarder.newest_beacon(self.far_end)),
             far_layer: match self.slide.forwarder.claim_of(now, self.far_end) {
                 Some(Mode::Flooding { .. }) => Layer::Flooding,

@@ -114,15 +114,21 @@ impl Feed {
         mark.is_cargo && has == mark.told && has.is_some_and(|has| has.end > has.cumulative_ack)
     }
 
-    /// `gives_chunks` is false where they would only go back toward the origin, or the link is pruned.
-    pub fn poll_transmit(&mut self, now: Instant, store: &Store, peer: NodeId, gives_chunks: bool) -> Option<Transmit> {
+    /// `chunks_max` counts from the cumulative ACK. It is `None` where they would only go back toward the origin.
+    pub fn poll_transmit(
+        &mut self,
+        now: Instant,
+        store: &Store,
+        peer: NodeId,
+        chunks_max: Option<u64>,
+    ) -> Option<Transmit> {
         // Asking first would cost each link a round trip, and no neighbour has much before the first cumulative ACK.
         // A line that is full is spared that.
         if self.sent_at.is_none() && store.cumulative_ack().is_none() && self.patience.is_zero() {
             self.told = Some(Extent::default());
         }
         let is_idle = self.sent_at.is_none_or(|at| now - at >= IDLE_ASK_INTERVAL);
-        let share = self.next_share(now, store, peer, gives_chunks).or_else(|| is_idle.then_some(Share::Nothing))?;
+        let share = self.next_share(now, store, peer, chunks_max).or_else(|| is_idle.then_some(Share::Nothing))?;
         (self.serial, self.sent_at) = (self.serial + 1, Some(now));
         let is_cargo = matches!(share, Share::Chunk(_) | Share::CumulativeAck(_));
         let transmit = Frame::Share { round: store.round, serial: self.serial, share }.encode();
@@ -132,7 +138,7 @@ impl Feed {
     }
 
     /// What came in the neighbour's name is sent only once an answer shows that it lacks that after all.
-    fn next_share(&mut self, now: Instant, store: &Store, peer: NodeId, gives_chunks: bool) -> Option<Share> {
+    fn next_share(&mut self, now: Instant, store: &Store, peer: NodeId, chunks_max: Option<u64>) -> Option<Share> {
         let (told, own) = (self.told.as_mut()?, store.extent());
         let cumulative_ack = store.cumulative_ack().filter(|_| {
             told.cumulative_ack < own.cumulative_ack
@@ -149,11 +155,11 @@ impl Feed {
         if !self.window.has_room(now) {
             return None;
         }
-        if gives_chunks && self.note_number < store.note_number() {
+        if chunks_max.is_some() && self.note_number < store.note_number() {
             self.note_number = store.note_number();
             return store.note.clone().map(Share::Note);
         }
-        let chunk = store.chunk(told.end).filter(|_| gives_chunks);
+        let chunk = store.chunk(told.end).filter(|_| Some(told.end - own.cumulative_ack) < chunks_max);
         if let Some(chunk) = chunk.filter(|chunk| chunk.upstream != peer || told.end < self.answered.end) {
             told.end += 1;
             return Some(Share::Chunk(chunk.item.clone()));
@@ -198,7 +204,7 @@ mod tests {
                 feed.restart(now);
                 sent_at = now;
             }
-            while feed.poll_transmit(now, &store, NodeId::relay(0), true).is_some() {}
+            while feed.poll_transmit(now, &store, NodeId::relay(0), Some(1)).is_some() {}
             if now - sent_at > Duration::from_secs(7) {
                 return;
             }
@@ -210,7 +216,7 @@ mod tests {
     fn a_neighbour_that_pleads_a_loss_in_every_answer_is_fed_again_only_so_often() {
         let (store, mut feed, mut chunks) = (store_with_a_chunk(), Feed::default(), 0);
         for now in (0..10_000).map(|ms| Instant::START + Duration::from_millis(ms)) {
-            let sent = std::iter::from_fn(|| feed.poll_transmit(now, &store, NodeId::relay(0), true));
+            let sent = std::iter::from_fn(|| feed.poll_transmit(now, &store, NodeId::relay(0), Some(1)));
             chunks += sent.filter(|transmit| !transmit.body.is_empty()).count();
             feed.handle_answer(now, u64::MAX, Some(Extent::default()));
         }

@@ -128,7 +128,7 @@ impl Flooder {
                 }
                 let news = (round.origin == charter.node.end()).then(|| News::CumulativeAck(item.unverified().clone()));
                 store.raise(Held { item, upstream });
-                round.is_pruned().then(|| lane.successor.handle_cumulative_ack(now, upstream));
+                lane.successor.handle_cumulative_ack(now, upstream);
                 self.rota.handle_merit(upstream, Merit::BroughtCumulativeAck);
                 news
             }
@@ -243,8 +243,9 @@ impl Lane {
             outputs.push_back(Output::Send(to, Frame::Beacon(self.beacon.signed().clone()).encode()));
         }
         let is_onward = peer != store.round.origin && Some(node) != store.round.origin.far_end();
-        let gives_chunks = is_onward && (!peer.is_relay() || self.successor.get(now).is_none_or(|it| it == peer));
-        while let Some(transmit) = feed.poll_transmit(now, store, peer, gives_chunks) {
+        let is_pruned = store.round.is_pruned() && peer.is_relay();
+        let chunks_max = is_onward.then(|| if is_pruned { self.successor.chunks_max(now, peer) } else { u64::MAX });
+        while let Some(transmit) = feed.poll_transmit(now, store, peer, chunks_max) {
             outputs.push_back(Output::Send(to, transmit));
         }
     }

@@ -88,7 +88,7 @@ impl Arbiter {
             self.hand_over(handover);
             if has_flooded
                 && step.is_behind
-                && progress.can_prune
+                && progress.has_choice
                 && !progress.has_far_end_returned
                 && let Some(bar) = self.policies.pruning.poll_opening(self.turn.layer, &mut self.history)
             {

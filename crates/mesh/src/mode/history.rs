@@ -29,7 +29,7 @@ pub struct Lessons {
     /// Each in its last turn.
     pub scheduled_rate: f64,
     pub flooding_rate: Option<f64>,
-    /// Since flooding's last turn, if it has kept to its bar.
+    /// 0 unless it has kept to its bar.
     pub pruned_rate: f64,
     /// How many turns of the router, and of the scheduled mode, have run their whole length.
     pub whole_turns: [u32; 2],
@@ -91,6 +91,11 @@ impl History {
 }
 
 impl Lessons {
+    /// The best that flooding has to compare with in that turn.
+    pub fn others_rate(&self, turn: &Turn) -> f64 {
+        turn.record_rate.max(self.scheduled_rate).max(self.pruned_rate)
+    }
+
     /// Of the router's or the scheduled mode's next.
     pub fn whole_length(&self, layer: Layer) -> Duration {
         TURN_MAX.min(TURN_FIRST * 2u32.saturating_pow(self.whole_turns[layer as usize]))

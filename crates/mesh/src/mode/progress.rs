@@ -33,8 +33,8 @@ pub struct Progress {
     pub recent_round_trip: Duration,
     /// The data in the chunks that the far end has confirmed.
     pub flooded_bytes: u64,
-    /// Pruned flooding may find a path that the router and the scheduled mode do not.
-    pub can_prune: bool,
+    /// Flooding is on, and may find another path than the other layers do.
+    pub has_choice: bool,
     /// The one for which the far end has claimed the mesh.
     pub far_layer: Layer,
     /// It has just said that it was paused or down.

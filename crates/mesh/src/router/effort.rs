@@ -69,7 +69,7 @@ impl Effort {
         self.quickest *= (elapsed / LONG_MEMORY).exp2();
     }
 
-    /// One has left. The last `was_vain` if it had all links dialled, and has not been answered.
+    /// One has left. The last `was_vain` if it had all links dialled in this stall, and has not been answered.
     pub fn handle_flood(&mut self, now: f64, was_vain: bool) {
         self.first_wait.get_or_insert(SHORT_MEMORY);
         if was_vain {
@@ -78,8 +78,8 @@ impl Effort {
     }
 
     /// An end was away, which explains the signs.
-    pub fn forget_stall(&mut self) {
-        (self.by_answers, self.suspect_until) = (1.0, 0.0);
+    pub fn forget_stall(&mut self, now: f64) {
+        (self.by_answers, self.flooded_at, self.suspect_until) = (1.0, now, 0.0);
     }
 
     pub fn handle_answer(&mut self, now: f64, Answer { sent_at, is_flood, took, base }: Answer) {

@@ -52,9 +52,9 @@ impl Floods {
         self.are_urgent || now - self.answered_at < silence
     }
 
-    /// Whether the last was of the widest, and has not been answered.
-    pub fn is_vain(&self) -> bool {
-        self.dials == FLOOD_LINKS_MAX && self.answered_at < self.flooded_at
+    /// Whether the last left after that time, was of the widest, and has not been answered.
+    pub fn is_vain_since(&self, since: f64) -> bool {
+        self.dials == FLOOD_LINKS_MAX && self.answered_at.max(since) < self.flooded_at
     }
 
     pub fn handle_answer(&mut self, now: f64, sent_at: f64) {
@@ -79,7 +79,7 @@ impl Floods {
         let line_interval =
             3.0 * HEADER_BYTES * map.graph.next_hops[0].len() as f64 / (FLOOD_SHARE * f64::from(need.line.rate));
         // Where even the widest go unanswered, a narrow link may be full of them.
-        let backoff = FLOOD_INTERVAL * if self.is_vain() { FLOOD_WIDENING as f64 } else { 1.0 };
+        let backoff = FLOOD_INTERVAL * if self.is_vain_since(0.0) { FLOOD_WIDENING as f64 } else { 1.0 };
         let cost = need.frames / FLOOD_FRAMES;
         let rest = (cost / need.effort.for_floods() - cost).min(FLOOD_REST_MAX);
         let is_due = map.now >= self.flooded_at + line_interval.max(map.rtt / 3.0).max(backoff).max(rest);

@@ -111,6 +111,13 @@ impl Search {
         relays.sorted_by_key(|&vertex| distance[vertex].to_bits()).map(|vertex| map.graph.names[vertex]).collect()
     }
 
+    /// An end was away, so that trials failed on honest paths too.
+    pub fn forget(&mut self, now: f64) {
+        (self.level, self.served_at, self.large_trials, self.draws) = (0.0, now, 0.0, 0);
+        self.records.iter_mut().for_each(|record| (record.score, record.blamed_at) = (0.0, now));
+        self.reweigh();
+    }
+
     /// Scores outlive a pause, and candidates do not.
     pub fn rest(&mut self) {
         self.candidates.clear();

@@ -80,8 +80,9 @@ impl Router {
                 *belief = (prior + kept * (f64::from(*belief) - prior)).into();
             }
             self.import(now, &summary, Duration::ZERO);
+            self.search.forget(self.map.now);
             self.budget.forget_wait(self.map.now);
-            self.budget.effort.forget_stall();
+            self.budget.effort.forget_stall(self.map.now);
         }
     }
 

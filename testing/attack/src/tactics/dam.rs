@@ -19,6 +19,8 @@ pub enum Dam {
     /// Also pushes all that it has at every relay, again and again, but gives the endpoints nothing and nobody the
     /// cumulative ACK.
     Stuff,
+    /// Leeches, and gives everybody the cumulative ACK.
+    Race,
 }
 
 impl Dam {
@@ -30,7 +32,7 @@ impl Dam {
                 Attack::Replay | Attack::Tamper { .. } | Attack::Forge | Attack::Flood { .. } | Attack::Squat
             )
         };
-        let chosen = [(Attack::Stuff, Dam::Stuff), (Attack::Leech, Dam::Leech)];
+        let chosen = [(Attack::Stuff, Dam::Stuff), (Attack::Race, Dam::Race), (Attack::Leech, Dam::Leech)];
         let chosen = chosen.into_iter().find(|&(attack, _)| corruption.has(attack)).map(|(_, dam)| dam);
         chosen.or((!corruption.attacks().all(carries)).then_some(Dam::Sated))
     }
@@ -40,7 +42,7 @@ impl Tactic for Dam {
     fn admits(&mut self, host: &mut Host, now: Instant, peer: NodeId, frame: &Frame) -> bool {
         let is_victim = !host.gang.is_corrupt(peer);
         match *frame {
-            Frame::Share { round, serial, .. } if *self != Dam::Stuff => {
+            Frame::Share { round, serial, .. } if matches!(self, Dam::Sated | Dam::Leech) => {
                 let has = Some(if *self == Dam::Leech && is_victim { Extent::default() } else { EVERYTHING });
                 host.inject(peer, &Frame::Has { round, serial, has });
                 false
@@ -59,6 +61,7 @@ impl Tactic for Dam {
         let is_victim = !host.gang.is_corrupt(to.peer);
         match frame {
             Frame::Share { share: Share::Chunk(_), .. } if *self == Dam::Stuff && to.peer.is_relay() => Some(frame),
+            Frame::Share { share: Share::CumulativeAck(_), .. } if *self == Dam::Race => Some(frame),
             Frame::Share { share: Share::Chunk(_) | Share::CumulativeAck(_) | Share::Note(_), .. } if is_victim => None,
             Frame::Has { round, serial, .. } if is_victim => {
                 Some(Frame::Has { round, serial, has: Some(Extent::default()) })

@@ -48,7 +48,8 @@ pub trait Tactic: Send {
 /// In the order of the kinds. Those that are aimed at the router share an adapter for each layer, in the place of the first.
 pub fn choose(corruption: Corruption, host: &mut Host, now: Instant) -> Vec<Box<dyn Tactic>> {
     let (mut tactics, mut unplayed) = (Vec::new(), Some(Strategy::new(corruption)));
-    let is_apart = |attack| matches!(attack, Attack::Squat | Attack::Leech | Attack::Stuff | Attack::Lend { .. });
+    let is_apart =
+        |attack| matches!(attack, Attack::Squat | Attack::Leech | Attack::Stuff | Attack::Race | Attack::Lend { .. });
     for attack in corruption.attacks().filter(|&attack| !is_apart(attack)) {
         if let Some(tactic) = general(attack, host, now) {
             tactics.push(tactic);

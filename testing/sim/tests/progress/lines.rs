@@ -73,17 +73,45 @@ fn a_line_that_corrupt_neighbours_flood_is_used() {
     case.corrupt(0.0, gang, &[Attack::Flood { mbit_s: 1.0 }]).at(0.0, line(NodeId::relay(0), 2.0)).assert_holds();
 }
 
-/// Each relay of the path has eight links on one line, and all else is wide. On about half of the seeds only flooding
-/// finds the path, and until that is pruned it feeds all eight.
+/// Each relay of the path has eight links on one line, and all else is wide.
+fn healed_lines(layers: u32, mbit_s: f64, attack: Attack) -> Case {
+    let gang = [Attack::Molasses, Attack::Ghost, attack];
+    let case = Case::new(mbit_s, 240.0).needle(layers, 4, &gang, &Vec::from_iter(0..layers as usize));
+    let case = case.gaps_from(15.0).share_from(165.0).at(0.0, wide());
+    (0..layers).fold(case, |case, layer| case.at(0.0, line(NodeId::relay(4 * layer), mbit_s)))
+}
+
+/// On about half of the seeds only flooding finds the path, and until that is pruned it feeds all eight.
 #[test]
 fn lines_of_healed_relays_among_leeches_are_used() {
-    let gang = [Attack::Molasses, Attack::Ghost, Attack::Leech];
     for (layers, seed) in [14, 6].into_iter().flat_map(|layers| (1..=4).map(move |seed| (layers, seed))) {
-        let case = Case::new(1.0, 240.0).needle(layers, 4, &gang, &Vec::from_iter(0..layers as usize));
-        let mut case = case.gaps_from(15.0).share_from(165.0).at(0.0, wide());
+        let mut case = healed_lines(layers, 1.0, Attack::Leech);
         case.options.seed = seed;
-        (0..layers).fold(case, |case, layer| case.at(0.0, line(NodeId::relay(4 * layer), 1.0))).assert_holds();
+        case.assert_holds();
     }
+}
+
+#[test]
+fn they_are_used_over_tcp() {
+    let mut case = healed_lines(14, 1.0, Attack::Leech);
+    case.options.links = scree_sim::Links::Tcp;
+    case.assert_holds();
+}
+
+/// Known issue. QUIC gets only a third of such narrow lines, and the other modes' turns come out of that.
+#[test]
+#[should_panic(expected = "only a share of")]
+fn and_over_quic() {
+    let mut case = healed_lines(14, 1.0, Attack::Leech);
+    case.options.links = scree_sim::Links::Auto;
+    case.assert_holds();
+}
+
+/// Known issue. The gang leads each pruned round astray.
+#[test]
+#[should_panic(expected = "no long gap, and only a share of")]
+fn lines_of_healed_relays_are_used_although_the_leeches_race_them() {
+    healed_lines(14, 1.0, Attack::Race).assert_holds();
 }
 
 /// The sender gets 30 MB back while it sends.

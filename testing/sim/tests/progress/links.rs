@@ -184,9 +184,8 @@ fn a_path_with_a_round_trip_of_half_a_minute_is_used() {
     Case::new(0.1, 600.0).chain(9, 1500.0).gaps_from(300.0).share_from(300.0).assert_holds();
 }
 
-/// Known issue. The test above ends before flooding's first turn does.
+/// The test above ends before flooding's first turn would.
 #[test]
-#[should_panic(expected = "nothing was output for")]
 fn such_a_path_has_no_long_gap_between_the_turns() {
     Case::new(0.1, 1500.0).chain(9, 1500.0).gaps_from(300.0).share_from(300.0).assert_holds();
 }

@@ -363,7 +363,7 @@ fn with_pruning(pruned: impl Fn(u64) -> u64) -> (u64, [u64; 4]) {
     let (mut began, mut through, mut seen_at, mut waits_s) = (Instant::START, 0, [Instant::START; 4], [0; 4]);
     turns_by(5000, |turns, now, progress| {
         let layer = Some(turns.layer()).filter(|_| !turns.is_pruning());
-        (began, progress.can_prune) = (if layer.is_some() { now } else { began }, true);
+        (began, progress.has_choice) = (if layer.is_some() { now } else { began }, true);
         deliver(progress, layer.map_or(pruned((now - began).as_secs()), |layer| [0, 0, 100_000][layer as usize]));
         let has_moved = std::mem::replace(&mut through, progress.through) < progress.through;
         let is_seen = [has_moved, layer == Some(Flooding), layer == Some(Fast), layer == Some(Scheduled)];

@@ -54,10 +54,16 @@ impl Policy for FloodingPolicy {
         let due = turn.heard_after.zip(rtt).map_or(self.patience, |(heard_after, rtt)| {
             // A crowded line makes its cumulative ACKs slow too, but not the quickest round trip.
             let slow_length = (self.rtts * rtt).min(SLOW_FLOODING_MAX.max(FLOODING_RTTS * round_trip));
-            let others_rate = turn.record_rate.max(history.lessons.scheduled_rate);
+            let others_rate = history.lessons.others_rate(turn);
             heard_after + self.climb.stretch(turn, self.length.max(slow_length), others_rate)
         });
-        (!turn.is_following && turn.length >= due.max(self.trial.length_due())).then(|| self.end(turn, history, rtt))
+        // The others would have the same path, and lose their turns before any answer could come.
+        let is_alone = !progress.has_choice
+            && rtt.is_some()
+            && round_trip > SCHEDULED_CREDIT
+            && progress.silence < PATIENCE_RTTS * round_trip;
+        (!turn.is_following && !is_alone && turn.length >= due.max(self.trial.length_due()))
+            .then(|| self.end(turn, history, rtt))
     }
 }
 
@@ -71,7 +77,7 @@ impl FloodingPolicy {
         if lessons.has_delivered {
             self.trial.handle_behind(lessons.unspread);
         }
-        let others_rate = turn.record_rate.max(lessons.scheduled_rate).max(lessons.pruned_rate);
+        let others_rate = lessons.others_rate(turn);
         let rate = self.trial.handle_turn(turn.length, turn.flooded_bytes, [turn.rate.get(), others_rate]);
         let doubled = |length: Duration| FLOODING_MAX.min(2 * length);
         let is_fastest = rate > others_rate;
@@ -93,7 +99,7 @@ impl FloodingPolicy {
         let is_outage_over = turn.heard_after.is_some_and(|after| was_cut_off || after > SILENT / 2);
         let has_scheduled_mode_sent = std::mem::take(&mut lessons.has_scheduled_mode_sent);
         let is_useless = rate.max(lessons.scheduled_rate) < RATE_SHARE_USELESS * demand.get();
-        lessons.favours_router = is_outage_over || is_first && is_useless;
+        lessons.favours_router = was_cut_off || is_first && is_useless;
         let is_slow = rtt.is_none_or(|rtt| rtt > SLOW_ROUND_TRIP);
         // Only the router can carry a stream that the others are of no use to, and in a siege it may be slow to start.
         // Where flooding is the fastest, or slow to start, two failures in a row would make too long a stall.
