@@ -2,6 +2,7 @@
 
 mod climb;
 mod flooding;
+mod pruning;
 mod router;
 mod scheduled;
 mod trial;
@@ -9,6 +10,7 @@ mod trial;
 use std::time::Duration;
 
 pub use flooding::FloodingPolicy;
+pub use pruning::Pruning;
 pub use router::RouterPolicy;
 pub use scheduled::ScheduledPolicy;
 
