@@ -38,6 +38,7 @@ pub mod wire;
 pub use backfill::{PeerMessage, Query};
 pub use batch::{Batch, unpack};
 pub use checkpoint::Checkpoint;
+pub use deposit::DEPOSIT_BYTES_MAX;
 pub use endpoint::{Endpoint, Machine};
 pub use job::{Done, Job, Worker};
 pub use limits::{
@@ -61,5 +62,5 @@ pub use sender::{Answer, Bookmark, Fill, Locator, Placement, Reason, Refusal, Re
 pub use settings::Settings;
 pub use store::{
     ANCHORED_FORMATS, DRAINED, FORMAT, OpenError, Store, allow_plain_clients, found, found_keeping, is_lone_anchor,
-    overrule, ring_bytes_max,
+    overrule, retire_if_left_over, ring_bytes_max,
 };
