@@ -94,23 +94,24 @@ fn every_such_dropper_is_suspected_by_its_fourth_drop() {
     those(Part::Dropper, 4).into_iter().for_each(|it| assert!(it.was_suspected, "it is not suspected yet: {it:?}"));
 }
 
-/// Known issue. Whoever has a relay's key can write its reports.
+/// Known issue. Eight relays before it hide some of its reports, and the one after it loses packets. The reports are
+/// just those that its own drops would bring.
 #[test]
 #[should_panic(expected = "it is framed")]
-fn no_cleaned_relay_becomes_a_suspect() {
+fn corrupt_neighbours_cannot_get_an_honest_relay_suspected() {
     scree_sim::use_cheap_signatures();
-    let mut workload = Recipe::across(1, Spread { relays: 60, machines: 10 }, small_messages(20, 2000.0)).build();
-    let relays = Vec::from_iter((0..60).map(NodeId::relay));
-    let cleaned = Vec::from_iter(relays.iter().copied().filter(|relay| relay.index() % 3 > 0));
-    workload.add(0.0, Fault::Corrupt { relays, corruption: Corruption::joined(&[Attack::Scapegoat, Attack::Ghost]) });
-    workload.add(0.0, Fault::Heal { relays: cleaned.clone() });
-    workload.add(0.0, Fault::Flap { links: Links::All, flap: Flap { up_s: [2.0, 6.0], down_s: [0.5, 2.0], seed: 1 } });
+    let ([honest, dropper], framers) = ([0, 1].map(NodeId::relay), Vec::from_iter((2..10).map(NodeId::relay)));
+    let links = framers.iter().flat_map(|&framer| [(NodeId::SENDER, framer), (framer, honest)]);
+    let links = links.chain([(honest, dropper), (dropper, NodeId::RECEIVER)]).collect();
+    let mut workload = Workload::new(Topology { relays: 10, links }, small_messages(60, 2000.0));
+    workload.add(0.0, Fault::Shape { links: Links::All, shape: Shape { delay_ms: 2.0, ..Shape::default() } });
+    workload.add(0.0, Fault::Corrupt { relays: framers, corruption: Attack::Frame { one_in: 50 }.into() });
+    workload.add(0.0, Fault::Corrupt { relays: vec![dropper], corruption: Attack::Mute { one_in: 10 }.into() });
     let mut simulation = Simulation::<MeshEndpoints>::new(workload, Options::new(1));
-    for second in 1..=20 {
+    for second in 1..=60 {
         simulation.run_until(second.into());
-        for seen in simulation.survey().unwrap().relays {
-            assert!(!seen.suspected || !cleaned.contains(&seen.relay), "it is framed: {seen:?}");
-        }
+        let seen = &simulation.survey().unwrap().relays[0];
+        assert!(!seen.suspected, "it is framed: {seen:?}");
     }
 }
 
@@ -131,4 +132,33 @@ fn a_relay_that_waits_for_its_core_is_not_suspected_of_the_next_ones_drops() {
     simulation.run_until(40.0);
     let [honest, dropper] = <[_; 2]>::try_from(simulation.survey().unwrap().relays).unwrap();
     assert!(!honest.suspected && honest.drops < 1.0 && dropper.drops > 10.0, "{honest:?} {dropper:?}");
+}
+
+#[test]
+fn nobody_is_suspected_for_links_that_are_full_or_lossy_or_falter() {
+    scree_sim::use_cheap_signatures();
+    let shape = |mbit_s, loss| Fault::Shape {
+        links: Links::All,
+        shape: Shape { delay_ms: 5.0, mbit_s, loss, ..Shape::default() },
+    };
+    let flap = Fault::Flap { links: Links::All, flap: Flap { up_s: [0.5, 3.0], down_s: [0.05, 0.6], seed: 1 } };
+    let cases = [vec![shape(Some(2.0), 0.0)], vec![shape(Some(10.0), 0.02)], vec![shape(None, 0.0), flap]];
+    (0..9).into_par_iter().for_each(|seed| {
+        let layers = [
+            vec![NodeId::SENDER],
+            [0, 1].map(NodeId::relay).into(),
+            [2, 3].map(NodeId::relay).into(),
+            vec![NodeId::RECEIVER],
+        ];
+        let links = layers.windows(2).flat_map(|it| it[0].iter().flat_map(|&a| it[1].iter().map(move |&b| (a, b))));
+        let mut workload = Workload::new(Topology { relays: 4, links: links.collect() }, Load::steady(60.0, 1500.0));
+        cases[seed as usize % 3].iter().for_each(|fault| workload.add(0.0, fault.clone()));
+        let options = Options { links: scree_sim::Links::Auto, ..Options::new(seed) };
+        let mut simulation = Simulation::<MeshEndpoints>::new(workload, options);
+        for second in 1..=60 {
+            simulation.run_until(second.into());
+            let relays = simulation.survey().unwrap().relays;
+            assert!(relays.iter().all(|it| !it.suspected), "seed {seed}: {relays:?}");
+        }
+    });
 }

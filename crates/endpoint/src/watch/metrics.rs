@@ -25,6 +25,8 @@ pub fn encode(status: &Status, survey: Option<&Survey>, waits: &Waits, exclusion
         families.one("exclusions_total", "Terms of exclusion handed out.", exclusions as f64);
         let paths = status.summary.disjoint_paths.map_or(f64::NAN, |paths| paths.count as f64);
         families.one("disjoint_paths", "That lately worked and share no relay, up to 8. NaN if unknown.", paths);
+        let suspected = status.summary.routing.as_ref().map_or(0, |routing| routing.suspected.len());
+        families.one("suspected_relays", "Those that repeated drops point to.", suspected as f64);
     }
     if let Some((survey, routing)) = survey.zip(status.summary.routing.as_ref()) {
         families.add_routing(survey, routing);
@@ -147,8 +149,6 @@ impl Families {
             "standing",
             relays.map(|(name, count)| (name, count as f64)),
         );
-        let suspected = routing.suspected.len() as f64;
-        self.one("suspected_relays", "Those that repeated drops point to. To be avoided takes far less.", suspected);
     }
 
     fn add_traffic(&mut self, traffic: Traffic) {

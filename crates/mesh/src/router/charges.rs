@@ -24,7 +24,7 @@ pub struct Charge {
     pub relays: Vec<Vertex>,
     pub ground: Ground,
     pub drops: f64,
-    /// Of these a burst is one, since a single accident can take it.
+    /// Those that nothing honest explains. A burst is one, since a single accident can take it.
     pub occasions: f64,
 }
 

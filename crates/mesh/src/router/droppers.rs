@@ -28,6 +28,8 @@ pub struct Dropped {
     pub lost_at: f64,
     /// Honest relays may be losing several at a time.
     pub is_burst_excused: bool,
+    /// Nothing was amiss on its way. Any other drop moves routes, but makes nobody a suspect.
+    pub is_telling: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -208,7 +210,7 @@ impl Tally {
         let counts = is_occasion || !dropped.is_burst_excused && self.drops + 1.0 <= saved;
         if counts {
             (self.drops, self.dropped_at) = (self.drops + 1.0, dropped.lost_at);
-            self.occasions += f64::from(is_occasion);
+            self.occasions += f64::from(is_occasion && dropped.is_telling);
         }
         counts
     }
@@ -270,7 +272,8 @@ mod tests {
         }
 
         fn accuse(&mut self, parties: Vec<NodeId>, burst: usize) {
-            let dropped = Dropped { sent_at: self.now, lost_at: self.now + 50.0, is_burst_excused: false };
+            let dropped =
+                Dropped { sent_at: self.now, lost_at: self.now + 50.0, is_burst_excused: false, is_telling: true };
             (0..burst).for_each(|_| self.droppers.accuse(&self.graph, parties.clone(), Ground::Firm, &dropped));
         }
 

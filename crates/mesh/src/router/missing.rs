@@ -57,7 +57,7 @@ impl Router {
         };
         flight.missing = Some(Box::new(Missing {
             link: [upstream, downstream],
-            place: before.len(),
+            before: before.iter().map(|&edge| map.graph.ends(edge)).collect(),
             left: Some(planned).filter(|&planned| planned != downstream && upstream.is_relay()),
             is_taken: is_taken && rtt.is_finite(),
             is_down: rtt >= ms(Outcome::DOWN_SINCE_TAKEN),
@@ -70,16 +70,24 @@ impl Router {
     }
 
     pub(super) fn judge_missing(&mut self, serial: u64) {
-        let Map { now, graph, droppers, reputation, is_at_ease, .. } = &mut self.map;
+        let keeps_up = !self.is_behind();
+        let Map { now, graph, delays, droppers, reputation, is_at_ease, .. } = &mut self.map;
         let flight = self.flights.by_serial.get_mut(&serial);
         let Some(flight) = flight.filter(|it| it.fate == Some(Fate::Lost)) else { return };
         let Some(missing) = flight.missing.take_if(|it| it.lost_at + OUTAGE_MIN <= *now) else { return };
         let Missing { link: [upstream, downstream], left, is_taken, is_down, lost_at, .. } = *missing;
         let (sent_at, is_data) = (flight.sent_at, flight.purpose == Purpose::Data);
+        // Honest relays discard what a full link has no room for, and a link that falters loses hints and late reports.
+        let is_sound = |edge: Edge| {
+            let is_steady = droppers.has_worked(edge, [sent_at, lost_at]) && !droppers.has_stalled_since(edge, sent_at);
+            is_steady && !delays.was_full_lately(edge)
+        };
+        let is_way_sound = missing.before.iter().all(|&[from, to]| graph.edge(from, to).is_some_and(is_sound));
         // The plea is false even if a repair has brought the packet there by another way.
         if let Some(outage) = missing.false_outage.filter(|_| is_data) {
             // Hints are the first to go when we swamp the relays.
-            let dropped = Dropped { sent_at, lost_at, is_burst_excused: !*is_at_ease };
+            let dropped =
+                Dropped { sent_at, lost_at, is_burst_excused: !*is_at_ease, is_telling: is_way_sound && keeps_up };
             // Honest relays also turn off for a backlog, so a detour tells only if it leads straight to a false plea.
             for plea in [outage].into_iter().chain(missing.needless_detour) {
                 droppers.accuse(graph, plea.parties(graph, droppers, lost_at), Ground::Firm, &dropped);
@@ -101,7 +109,13 @@ impl Router {
         };
         // Honest relays lose bursts too: when we swamp them, and where links flap.
         let is_burst_excused = !*is_at_ease || ground == Ground::Doubtful && !reputation.is_calm();
-        let dropped = Dropped { sent_at, lost_at, is_burst_excused };
+        let is_way_sound = is_way_sound && is_sound(edge);
+        let is_telling = match ground {
+            Ground::Firm => is_way_sound,
+            Ground::Unsigned => is_way_sound && keeps_up && reputation.has_served_since(edge, sent_at),
+            Ground::Doubtful => false,
+        };
+        let dropped = Dropped { sent_at, lost_at, is_burst_excused, is_telling };
         droppers.handle_drop(graph, edge, &dropped);
         droppers.accuse(graph, parties, ground, &dropped);
     }
