@@ -37,7 +37,7 @@ pub const ROUND_LEASE: Duration = Duration::from_secs(20);
 pub const CUMULATIVE_ACK_INTERVAL: Duration = Duration::from_millis(100);
 /// In a pruned round they are most of what crosses the links that get no chunks.
 pub const PRUNED_ACK_INTERVAL: Duration = Duration::from_millis(200);
-/// In such a round, a node feeds all its neighbours again once no cumulative ACK has come for this long.
+/// In such a round, a node seeks a new successor once no cumulative ACK has come for this long.
 pub const SUCCESSOR_PATIENCE: Duration = Duration::from_millis(1500);
 /// How often links are looked after during a round.
 pub const TICK: Duration = Duration::from_millis(100);
