@@ -101,7 +101,7 @@ Here it was 10 to 15, of which the front end is at most 2. The rest is hashing, 
 | the receipt's way, and the client's next batch | 25 |
 
 I first blamed the front end, and then the router's gain. Neither is the cause. The router's gauge takes the relays' wait for a core, during a burst, for a full line. It then takes the mean rate, lull included, for that line's width.
-So later bursts left at 33 to 45 MB/s, where the simulator sends the same load at 300 to 500. That is the router's to mend. Calling the sessions directly would save at most a third of the first row.
+So later bursts left at 33 to 45 MB/s, where the simulator sends the same load at 300 to 500. That is the router's to mend. But in the simulator, bursts of 4 MB on crowded cores waited no less with the gauge switched off: a p99 of 430 to 700 ms against 320 to 640, and on busier cores 880 to 1,930 against 620 to 1,720 (five seeds each). So the gauge was left as it is. Calling the sessions directly would save at most a third of the first row.
 
 **There are still no quiet figures.** On a machine of its own, `bench/kafka --seed 80111 --seconds 12 grpc librdkafka java` met a host that withheld 6 to 10 cores:
 

@@ -1,4 +1,4 @@
-# S2: a gang that delays packets holds a refill to about 4 MB/s (open)
+# S2: a gang that delays packets held a refill to about 4 MB/s
 
 It had been suspected, and was **shown by** a tester of the mesh.
 
@@ -10,8 +10,13 @@ With 550 and 600 ms the refill was slow for a shorter time, and then sped up. Ga
 
 ## Cause
 
-Not traced. The rate fits the suspicion: a refill has at most 8 MiB under way, and the stream is not behind while the round trip is under 2 s. So no other layer gets a turn, and nothing shows the honest path's width. No fix was tried.
+With the stolen keys the gang keeps the honest path excluded. An exclusion cost three of the present round trips, which the gang itself had made over a second long. So no path was ever slow enough for a parole, and a refill has only 8 MiB under way.
+
+## Fix
+
+Blame is priced in twice the round trip of the quickest known path, or 50 ms, if the present one is longer. Ten seeds then had 76 to 105 MB, where five had 44 to 57.
+Pricing full links so too was no better, and could keep a stream on a quick, narrow path.
 
 ## Test
 
-`a_backfill_is_quick_beside_a_gang_that_delays_it` in `sim/tests/progress/backfills.rs` is expected to fail.
+`a_backfill_is_quick_beside_a_gang_that_delays_it` was expected to fail. One of those ten other seeds misses its 80 MB.

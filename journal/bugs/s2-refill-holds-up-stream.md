@@ -50,3 +50,6 @@ A refill now counts as a backlog, so the guarantee gets its turns. In those a li
 **Attacked.** With real processes, 19 refills ran on links that narrowed from 40 Mbit/s to between 1 and 4, and no message was lost or changed. With the fast router, delivery stood still for at most 7 s. With the guarantee layer alone it did for the whole 10 s of a narrowing. A long round trip [passed for a narrowing](n37-refill-on-a-long-path.md).
 
 **Attacked.** With the kernel's TCP, no added delay and `fast_router = false`, narrowing from 100 to 1 Mbit/s stopped output for 11 to 26 s in four runs, against 10 and 21 s at 6990b8f. So the gap of 3 s does not hold there. With the router on it was 2 s.
+
+**Tried again, and not kept.** Resting a class and those above it for 10 s after a strike cut the longest wait to 4.4 s on the quick model, but raised it from 13 to 17 s over the real transports, and the refill got a quarter of the link.
+A rest of 3 s left 12 s, and a slower climb with a rarer search 11 to 13.

@@ -1,0 +1,20 @@
+# Relays that pass a trickle kept drawing the data (partly open)
+
+**Found by** `the_path_is_found_among_throttles_and_then_kept_busy`, which [had passed before](../changed-tests/stalls.md).
+
+**How it showed.** On 24 of 45 seeds the rate dipped in the last three seconds, and on 9 the stream was still behind after 12 s.
+
+**Cause.** While much is lost, risks cost up to 40 times as much, but strikes did not. A throttle's trickle and probes clear its risk, so data kept going back to it.
+
+**Fix.** While much keeps being lost, strikes count as risk.
+
+| on 30 further seeds | dip | behind |
+|---|---|---|
+| before | 18 | 6 |
+| a weight of 1 | 6 | 0 |
+| a weight of 4 | 5 | 0 |
+| 2, and a larger search | 4 | 1 |
+
+A weight of 2 lengthened the first gap among scapegoats to over 0.4 s on two seeds of 47. So it now sets in only after about a second of heavy loss. That form was not run on those 30 seeds.
+
+**Open.** A relay that has carried the stream can turn at any moment, and the next path takes a second to find. So the test, which passes with its seed and limits as they were, would not on every seed.
