@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use scree_base::{NodeId, Topology};
-use scree_faults::{Attack, Corruption, Fault, Flap, Links, Load, Recipe, Shape, Spread, Workload};
+use scree_faults::{Attack, Fault, Flap, Links, Load, Recipe, Shape, Spread, Workload};
 use scree_mesh::Standing;
 use scree_sim::{MeshEndpoints, Options, Simulation};
 
