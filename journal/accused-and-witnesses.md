@@ -33,6 +33,8 @@ So false witness tells against a relay only beyond three times the mesh's usual 
 **Wrong guesses.** That a charge should count only if its witnesses had no other incident just then: that kept 10 of the rare droppers' 48.
 That two occasions of any kind are enough: one true drop and one slander then named a relay. And the first form of late timeouts made new false pleas, since the hints before them were still thrown away.
 
+The bound on one witness's word let `sidestep` hide on one seed, since all its pleas had the same witness. Whether a relay's strikes show is now judged without that bound.
+
 ## Results
 
 | | honest: suspected | honest: avoided | droppers: avoided |

@@ -4,7 +4,7 @@
 
 **Cause.** While the receiver was away, thousands of trials failed on honest paths too. The search kept those scores, and the links their stretched deadlines.
 
-**Fix.** Both are forgotten at the return. Then 2 of those 30 failed, and 2 of 25 after a pause of a minute. The test is no longer expected to fail.
+**Fix.** Both are forgotten at the return. Then 2 of those 30 failed, and 2 of 25 after a pause of a minute. One of the test's six cases is among such, so it is still expected to fail.
 Starting the search at once made that 5 of 25, and forgetting the links and beliefs too 4 of 30.
 
 **Open.** What is left is a cold search, in which one path in 1,400 is honest and up.

@@ -42,6 +42,8 @@ pub enum Ground {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Guilt {
     pub chance: f64,
+    /// If no witness lies about one neighbour alone. Otherwise drops that all have the same witness would never show.
+    pub credulous_chance: f64,
     /// If each burst counts once, and the occasion that tells most against it was an accident.
     pub lenient_chance: f64,
 }
@@ -54,7 +56,7 @@ pub fn weigh(charges: &[Charge], delivered: &[f64]) -> Vec<Guilt> {
     let unrest = charges.iter().map(|it| it.occasions.min(1.0)).sum::<f64>() / delivered.iter().sum::<f64>().max(1.0);
     let priors: Vec<_> = delivered.iter().map(|&it| [DROPPER_PRIOR, LIAR_PRIOR].map(|odds| prior(odds, it))).collect();
     let others = propagate(charges, priors.clone(), unrest);
-    let (mut beliefs, mut lenient) = (priors.clone(), priors);
+    let (mut beliefs, mut credulous, mut lenient) = (priors.clone(), priors.clone(), priors);
     let mut gravest = vec![[Belief::default(); 2]; delivered.len()];
     for (charge, others) in charges.iter().zip(others) {
         // An honest relay is a witness as often as the usual one, so only what exceeds that tells against it.
@@ -64,6 +66,7 @@ pub fn weigh(charges: &[Charge], delivered: &[f64]) -> Vec<Guilt> {
         for ((vertex, role), others) in charge.parties().zip(others) {
             let [all, mut last, earlier] = odds[role].each_ref().map(|odds| charge.unexplained(odds, others));
             add(&mut beliefs[vertex][role], 1.0, all);
+            add(&mut credulous[vertex][role], 1.0, odds[role][0].given(others).map(f64::ln));
             add(&mut lenient[vertex][role], 1.0, last);
             add(&mut last, -1.0, earlier);
             gravest[vertex][role] = max_by(gravest[vertex][role], last, |a, b| a[1].total_cmp(&b[1]));
@@ -75,8 +78,12 @@ pub fn weigh(charges: &[Charge], delivered: &[f64]) -> Vec<Guilt> {
         .zip(gravest.into_flattened())
         .for_each(|(it, gravest)| add(it, -1.0, gravest));
     let chance = |[accused, witness]: [Belief; 2]| 1.0 - chances(accused)[0].min(chances(witness)[0]);
-    let guilt = |(belief, lenient)| Guilt { chance: chance(belief), lenient_chance: chance(lenient) };
-    beliefs.into_iter().zip(lenient).map(guilt).collect()
+    let guilt = |vertex: usize| Guilt {
+        chance: chance(beliefs[vertex]),
+        credulous_chance: chance(credulous[vertex]),
+        lenient_chance: chance(lenient[vertex]),
+    };
+    (0..delivered.len()).map(guilt).collect()
 }
 
 /// Belief propagation: each charge tells each of its parties what the others leave unexplained. Returns, for each party
@@ -117,8 +124,8 @@ impl Charge {
     }
 
     /// What it says of one party, given what is believed of the others.
-    fn unexplained(&self, Odds(odds): &Odds, others: Chances) -> Belief {
-        let odds = odds.map(|odds| odds.into_iter().zip(others).map(|(odds, chance)| odds * chance).sum::<f64>());
+    fn unexplained(&self, odds: &Odds, others: Chances) -> Belief {
+        let odds = odds.given(others);
         let doubt = if self.relays.len() == 1 { 0.0 } else { FRAMING_CHANCE };
         odds.map(|own| -(odds[0] / own + doubt).ln())
     }
@@ -128,6 +135,11 @@ impl Odds {
     fn new(drops: f64, accident_rate: f64) -> Odds {
         let odds = |rate: f64| (1.0 + rate / accident_rate).powf(drops.min(DROPS_MAX));
         Odds(DROP_RATES.map(|own| DROP_RATES.map(|other| odds(own + other))))
+    }
+
+    /// By its own rate.
+    fn given(&self, others: Chances) -> [f64; DROP_RATES.len()] {
+        self.0.map(|odds| odds.into_iter().zip(others).map(|(odds, chance)| odds * chance).sum())
     }
 }
 

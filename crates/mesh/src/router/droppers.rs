@@ -194,10 +194,10 @@ impl Droppers {
         });
         let guilts = weigh(&Vec::from_iter(charges), &Vec::from_iter(self.relays.iter().map(|it| it.delivered)));
         for ((relay, guilt), drops) in self.relays.iter_mut().zip(guilts).zip(sums).skip(GOAL + 1) {
-            let is_possible = guilt.chance > POSSIBLE_CHANCE;
+            let is_possible = guilt.credulous_chance > POSSIBLE_CHANCE;
             let is_evident = guilt.chance > SUSPECTED_CHANCE && guilt.lenient_chance > LENIENT_CHANCE;
             relay.is_suspected = is_evident || relay.is_suspected && guilt.chance > SHUNNED_CHANCE;
-            relay.is_shunned = guilt.chance > SHUNNED_CHANCE || relay.is_shunned && is_possible;
+            relay.is_shunned = guilt.chance > SHUNNED_CHANCE || relay.is_shunned && guilt.chance > POSSIBLE_CHANCE;
             (relay.is_possible, relay.drops) = (is_possible, drops);
         }
     }
