@@ -69,3 +69,5 @@ Where no key is stolen, the search can take up to twice as long. No format chang
 ## No seed fails now
 
 At 31b28308 all 47 seeds hold. That may be luck: at the earlier rate of one in 23, one draw in eight has no failure.
+
+**It was luck.** With later changes to the router seed 5 misses, and at most one more of the 47. That is the earlier rate. It was not traced.
