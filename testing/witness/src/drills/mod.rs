@@ -36,7 +36,7 @@ pub use backfill::backfill;
 type Drill = fn(&mut Scene) -> Result<()>;
 
 /// The longest come first, so that the others run beside them.
-const DRILLS: [(&str, Drill); 42] = [
+const DRILLS: [(&str, Drill); 43] = [
     ("shown-not-saved", unsaved::shown_not_saved),
     ("million-names", burdens::million_names),
     ("forgotten-names", names::forgotten_names),
