@@ -2,7 +2,7 @@
 
 | suspicion | what was done | result |
 |---|---|---|
-| The search's new brakes cost the main job its rate | `corvane` for 16 s on `busy16`, simulated, with an earlier form of both | 39,900 a second and a p99 of 84 ms, against 40,000 and 122 before |
+| The search's new brakes cost the main job its rate | `corvane` for 16 s on `busy16`, simulated, with an earlier form of them | 39,900 a second and a p99 of 84 ms, against 40,000 and 122 before |
 | The search also holds back 6,000 relays on machines of one core | That case for 6 s, with the brakes and without | The same to the message, so it is not the cause. The flooders' own processes and their packets' way through the tunnel take 38% of a core before a relay reads any |
 | Neighbours that flood an honest relay's line | Checked [the argument](bugs/g10-gaps-in-the-proof.md) | It stands: the queue lies before the node |
 | Four neighbours that never sign fill a relay's buffer | Read `slide/forwarding.rs` | They leave 70 KB, but only while the origin routes 6 MB to them through that relay within one deadline. The fallback modes have a budget of their own, so no promise rests on this one |

@@ -1,4 +1,4 @@
-# The search starved the mesh that it searches
+# The search starved the mesh that it searches (mended, but for a cold start)
 
 **Found by** an independent test on short cores, on real processes.
 
@@ -16,9 +16,8 @@ At a cold start there are no answers at all. Floods then widen within 0.4 s unti
 
 ## Fix
 
-- **The origin** (`router/effort.rs`) cuts the search when a flood is answered late, or the widest is not answered. A flood takes the quickest way, so relays that only delay packets cannot
-  cause that. Other late answers count only after a late flood. A prompt flood undoes a cut. Trials wait up to 4 s for the very first answer.
-- **A relay** (`slide/dials.rs`) dials two new links at a time for floods and beacons, and rests by how late its own timers run.
+The origin (`router/effort.rs`) cuts the search when a flood is answered late, or the widest is not answered. A flood takes the quickest way, so relays that only delay packets cannot
+cause that. Other late answers count only after a late flood. A prompt flood undoes a cut.
 
 Real processes, one run each. The figure is the share of the script's last 50 s that was over 2 s behind.
 
@@ -31,7 +30,8 @@ Real processes, one run each. The figure is the share of the script's last 50 s 
 The first rule failed because the links' "shortest" times had been taken during the starvation, and the second because its first cuts lay above the rate that other bounds set anyway.
 The first stall of a run still takes up to 6 s.
 
-The cold start, simulated with 64 and 100 relays on one core, on two or three seeds:
+**The cold start is not mended.** Relays were made to dial two new links at a time, and to rest by how late their own timers ran. Commit b106d338 has that code, as `slide/dials.rs`.
+Simulated with 64 and 100 relays on one core, on two or three seeds:
 
 | rule | longest gap | the search among throttles in `busy.rs` |
 |---|---|---|
@@ -39,7 +39,10 @@ The cold start, simulated with 64 and 100 relays on one core, on two or three se
 | trials wait for the first answer | 7 s to the whole run | |
 | all first dials rest, and a rest never ends early | 1.6 to 4 s | not in 12 s, and the test among sinkholes fails |
 | the same, with a new look every 100 ms | 4 s to the whole run | not in 12 s |
-| **trials wait, only the dials of floods rest, and a new look every second** | 4 to 10 s | in 4 to 11 s |
+| trials wait, only the dials of floods rest, and a new look every second | 4 to 10 s | in 4 to 11 s |
+| the same, but no bound until a timer has run late | 3 s to the whole run | in 8 to 11 s, and the test among sinkholes fails |
+
+The fifth rule was the best, and was taken out again. It held up a wide flood in a healthy mesh, after which one seed of `among_scapegoats_on_every_seed` missed its bound. And without early trials, the first message over links of 32 kbit/s had a gap of 37 s.
 
 Spacing repeated dials changed nothing, since the transports do that. Asking idle links less often in flooding turned nothing into next to nothing, and was not kept.
 
@@ -47,15 +50,16 @@ Spacing repeated dials changed nothing, since the transports do that. Asking idl
 
 ## Still open
 
+- The cold start. `a_cold_start_does_not_starve_relays_that_share_one_core` is expected to fail.
 - Reliable flooding needs a frame on each link for each chunk and each cumulative ACK. With 100 relays on a core it carries next to nothing, until its turn is over.
-- With 600 relays on two cores, a lone path among sinkholes takes 5 s on some seeds. On others the router's 10 s run out, and then nothing came in 70 s, or in the 30 s that were watched without the relays' rule.
+- With 600 relays on two cores, a lone path among sinkholes takes 5 s on some seeds. On others the router's 10 s run out, and then nothing came in the 30 s that were watched.
   Two cores make at most 2,700 handshakes in 3 s, and the runs that found the path had made 2,000 to 4,000. `sinkholes_hold_the_stream_up_only_briefly_among_600_relays_on_two_cores` is expected to fail.
 
 ## Test
 
-`the_search_does_not_starve_relays_that_share_one_core` in `sim/tests/machines.rs`, and the unit tests of the two modules.
+`the_search_gives_way_while_all_answers_are_late` in `sim/tests/progress/recovery.rs`, and the unit tests of the module.
 
 ## Cost
 
 After a cut, floods can be 8 s apart. Corrupt relays that spoil the answers to floods can hold the search to ten trials a second, which leaves the path to the fallback modes.
-A relay that always runs over 20 ms late needs a minute to dial 32 new links for flooding. No format changes.
+No format changes.

@@ -6,16 +6,6 @@ use std::time::Duration;
 
 /// Between dials of a link that is wanted, so that its return is noticed in about a round trip of the stream.
 pub const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
-/// After dialling so many new links, a relay sees how late a timer of this length runs. As much again is no sign of anything.
-pub const DIAL_BURST: usize = 2;
-pub const DIAL_CHECK: Duration = Duration::from_millis(2);
-/// No more lateness counts, so that a pause is soon forgotten.
-pub const DIAL_LATENESS_MAX: Duration = Duration::from_millis(60);
-/// It rests for so many times its lateness. That is about the number of relays that a small core can hold.
-pub const DIAL_REST_GAIN: u32 = 200;
-pub const DIAL_REST_MAX: Duration = Duration::from_secs(4);
-/// Meanwhile it looks again this often. Any more often, and all relays of a core would set out again together.
-pub const DIAL_RECHECK: Duration = Duration::from_secs(1);
 /// Round trips of the link that a new connection needs, with one to spare.
 pub const DIAL_RTTS: u32 = 3;
 /// A link without a connection counts as down for this long after the last attempt. Outages last about as long.

@@ -16,8 +16,6 @@ pub struct Effort {
     suspect_until: f64,
     /// A packet that left earlier says nothing new: there has been a cut since, or a later packet was prompt.
     judged_as_of: f64,
-    /// What is left of the wait for the first answer. `None` until there has been a flood or an answer.
-    first_wait: Option<f64>,
     /// The quickest answer of late. The links' own times may all have been taken while their nodes were starved.
     quickest: f64,
 }
@@ -39,7 +37,6 @@ impl Default for Effort {
             flooded_at: 0.0,
             suspect_until: 0.0,
             judged_as_of: 0.0,
-            first_wait: None,
             quickest: f64::INFINITY,
         }
     }
@@ -51,11 +48,6 @@ impl Effort {
         self.by_line.min(self.by_answers)
     }
 
-    /// Only answers can cut the search, so trials give the first flood time to bring one.
-    pub fn for_trials(&self) -> f64 {
-        if self.first_wait > Some(0.0) { STARVED_EFFORT_MIN } else { self.for_dials() }
-    }
-
     /// A full line stops floods only while it is full.
     pub fn for_floods(&self) -> f64 {
         self.by_answers
@@ -65,16 +57,12 @@ impl Effort {
         let doublings = elapsed / if is_line_full { -ROUND_MAX / 2.0 } else { SHORT_MEMORY };
         self.by_line = (self.by_line * doublings.exp2()).clamp(EFFORT_MIN, 1.0);
         self.by_answers = (self.by_answers * (elapsed / LONG_MEMORY).exp2()).min(1.0);
-        self.first_wait = self.first_wait.map(|wait| wait - elapsed);
         self.quickest *= (elapsed / LONG_MEMORY).exp2();
     }
 
-    /// One has left. The last `was_vain` if it had all links dialled in this stall, and has not been answered.
-    pub fn handle_flood(&mut self, now: f64, was_vain: bool) {
-        self.first_wait.get_or_insert(SHORT_MEMORY);
-        if was_vain {
-            self.cut(now);
-        }
+    /// A flood has had all links dialled in this stall, and the next has left before any answer came.
+    pub fn handle_vain_flood(&mut self, now: f64) {
+        self.cut(now);
     }
 
     /// An end was away, which explains the signs.
@@ -83,7 +71,6 @@ impl Effort {
     }
 
     pub fn handle_answer(&mut self, now: f64, Answer { sent_at, is_flood, took, base }: Answer) {
-        self.first_wait = Some(0.0);
         self.quickest = self.quickest.min(took.max(RTT_FLOOR));
         let is_late = took > STARVED_RTTS * base.min(self.quickest + STARVED_DETOUR) + STARVED_WAIT;
         if is_flood && sent_at > self.flooded_at {

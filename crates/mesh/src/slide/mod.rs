@@ -1,7 +1,6 @@
 //! What relays and endpoints have in common: links, a bounded buffer, signed custody, and handing packets downhill.
 
 mod custody;
-mod dials;
 mod flooding;
 mod forwarding;
 mod link;
@@ -17,7 +16,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use custody::{Awaited, Owed};
-use dials::Dials;
 use forwarding::Held;
 use link::Subject;
 pub use links::{Links, Rank};
@@ -55,7 +53,6 @@ pub struct Slide {
     /// Oldest first.
     buffer: VecDeque<Held>,
     transits: Transits,
-    dials: Dials,
     known_signatures: KnownSignatures,
     owed: Owed,
     /// By downstream node.
@@ -108,7 +105,6 @@ impl Slide {
             is_bulk: false,
             buffer: VecDeque::new(),
             transits: Transits::default(),
-            dials: Dials::default(),
             known_signatures: KnownSignatures::default(),
             owed: Owed::default(),
             awaited: BTreeMap::new(),
@@ -126,7 +122,6 @@ impl Slide {
         self.key = key;
         self.report_keys.clear();
         self.known_signatures = KnownSignatures::default();
-        self.dials.retain(|peer| self.charter.is_neighbour(peer));
         self.forwarder.reload(&self.charter);
         self.flooder.reload(now, &self.charter);
         match &mut self.switch {
@@ -202,7 +197,6 @@ impl Slide {
         self.forwarder.handle_timeout(now, &mut custodian);
         self.flooder.handle_timeout(now, &self.charter, |peer| self.forwarder.is_moving(now, peer));
         self.forwarder.lend(&mut custodian, self.flooder.held_bytes());
-        self.dials.handle_timeout(now);
     }
 
     /// Shared with the node that has these keys.
@@ -239,7 +233,6 @@ impl Slide {
         [
             self.transits.poll_timeout(),
             self.links.poll_timeout(),
-            self.dials.poll_timeout(),
             self.owed.poll_timeout(),
             self.forwarder.poll_timeout(),
             self.flooder.poll_timeout(),
@@ -284,20 +277,8 @@ impl Slide {
         })
     }
 
-    /// Only dials between relays can be many, so only those wait.
-    fn poll_link_output(&mut self, now: Instant) -> Option<Output> {
-        while let Some(output) = self.poll_layer_output(now) {
-            let Output::Dial(peer) = output else { return Some(output) };
-            let is_named = self.links.get(peer).is_some_and(|link| now < link.keep_again_at);
-            if !(peer.is_relay() && self.node().is_relay()) || self.dials.admit(peer, is_named) {
-                return Some(output);
-            }
-        }
-        self.dials.poll(now).map(Output::Dial)
-    }
-
     /// A connection that any layer closes is gone for all.
-    fn poll_layer_output(&mut self, now: Instant) -> Option<Output> {
+    fn poll_link_output(&mut self, now: Instant) -> Option<Output> {
         let mut output = match self.links.poll_output() {
             Some(output) => output,
             None => match self
@@ -308,7 +289,7 @@ impl Slide {
             {
                 Output::Close(connection) => {
                     self.close(now, connection);
-                    return self.poll_layer_output(now);
+                    return self.poll_link_output(now);
                 }
                 output => output,
             },

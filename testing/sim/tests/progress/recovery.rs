@@ -54,6 +54,28 @@ fn a_stream_keeps_up_although_its_nodes_hardly_ever_run() {
     });
 }
 
+/// From the fifth second on, the relays stand still together for 0.4 s in every 0.5, as on a core that is full.
+#[test]
+fn the_search_gives_way_while_all_answers_are_late() {
+    SEEDS.into_par_iter().for_each(|seed| {
+        let mut case = Case::new(100.0, 40.0).offer(0.016);
+        let nodes = case.layers(4, 8).concat();
+        for at in (10..80).map(|half| f64::from(half) / 2.0) {
+            case = case.at(at, Fault::Pause { nodes: nodes.clone() });
+            case = case.at(at + 0.4, Fault::Resume { nodes: nodes.clone() });
+        }
+        case.options.seed = seed;
+        let mut simulation = case.shape(0.0, Links::All, 0.5).simulation::<MeshEndpoints>();
+        let [before, after] = [10.0, 40.0].map(|at| {
+            simulation.run_until(at);
+            simulation.survey().expect("it runs").traffic
+        });
+        let (floods, trials) = (after.floods - before.floods, after.trials - before.trials);
+        let unsaved = simulation.score().unsaved();
+        assert!(floods < 20 && trials < 3000 && unsaved < 400, "{floods} floods, {trials} trials, {unsaved} unsaved");
+    });
+}
+
 /// What counts as a wait for a core lengthens every deadline.
 #[test]
 fn a_gang_that_feigns_waits_for_cores_does_not_lengthen_the_round_trip() {
