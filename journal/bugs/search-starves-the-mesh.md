@@ -16,12 +16,12 @@ At a cold start there are no answers at all. Floods then widen within 0.4 s unti
 
 ## Fix
 
-The origin (`router/effort.rs`) cuts the search when a flood and a packet that left after its answer are both answered late, or the widest is not answered. A flood takes the quickest way, so relays that only delay packets cannot
+The origin (`router/effort.rs`) cuts the search when a flood is answered late, or the widest is not answered. A flood takes the quickest way, so relays that only delay packets cannot
 cause that. Other late answers count only after a late flood. A prompt flood undoes a cut.
 
-One late flood alone was tried, and cut the search after a mere flap of the links.
+A flood that has only waited for a link to come back cuts the search too. Asking for a second late answer ended that, but failed the test below, and was not kept.
 
-Real processes, one run each, while one late flood was still enough and the relays still paced their dials. The figure is the share of the script's last 50 s that was over 2 s behind.
+Real processes, one run each, while relays still paced their dials. The figure is the share of the script's last 50 s that was over 2 s behind.
 
 | rule | 100 relays | 120 | 160 |
 |---|---|---|---|

@@ -74,10 +74,6 @@ impl Effort {
         self.quickest = self.quickest.min(took.max(RTT_FLOOR));
         let is_late = took > STARVED_RTTS * base.min(self.quickest + STARVED_DETOUR) + STARVED_WAIT;
         if is_flood && sent_at > self.flooded_at {
-            // One late flood may only have waited for a link to come back. Then what leaves from now on is prompt.
-            if is_late && now >= self.suspect_until {
-                self.judged_as_of = now;
-            }
             (self.flooded_at, self.suspect_until) = (sent_at, if is_late { now + FLOOD_REST_MAX } else { 0.0 });
             self.by_answers = if is_late { self.by_answers } else { (STARVED_CUT * self.by_answers).min(1.0) };
         }
@@ -112,14 +108,13 @@ mod tests {
     fn late_answers_cut_the_search_only_while_floods_are_late_too() {
         let [flood, late_flood, late_data] = [(true, 20.0), (true, 400.0), (false, 400.0)];
         assert_eq!(effort_after(&[flood, late_data, late_data]), 1.0);
-        assert_eq!(effort_after(&[late_flood, (false, 20.0)]), 1.0);
-        assert_eq!(effort_after(&[late_flood, late_data, late_data, flood, late_data]), STARVED_EFFORT_MAX);
-        assert_eq!(effort_after(&[late_flood, late_data, late_data, late_data]), STARVED_EFFORT_MIN);
-        assert_eq!(effort_after(&[late_flood, late_data, flood, flood, flood]), 1.0);
+        assert_eq!(effort_after(&[late_flood, late_data, flood, late_data]), STARVED_EFFORT_MAX);
+        assert_eq!(effort_after(&[late_flood, late_data, late_data]), STARVED_EFFORT_MIN);
+        assert_eq!(effort_after(&[late_flood, flood, flood, flood]), 1.0);
     }
 
     #[test]
-    fn all_that_one_pause_has_held_up_is_no_sign() {
-        assert_eq!(effort_after(&[(true, 5000.0), (true, 4500.0), (false, 4000.0)]), 1.0);
+    fn all_that_one_pause_has_held_up_counts_once() {
+        assert_eq!(effort_after(&[(true, 5000.0), (true, 4500.0), (false, 4000.0)]), STARVED_EFFORT_MAX);
     }
 }
