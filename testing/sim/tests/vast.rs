@@ -52,9 +52,7 @@ fn the_router_finds_a_winding_lone_path_without_waking_the_mesh() {
     assert_router_finds_path(&[0, 1, 8, 9, 16, 24, 32]);
 }
 
-/// Known issue.
 #[test]
-#[should_panic(expected = "the path was not found")]
 fn so_it_does_if_the_path_winds_in_every_rank() {
     assert_router_finds_path(&[0, 1, 8, 9, 16, 17, 24, 25, 32, 33]);
 }
@@ -85,7 +83,7 @@ fn the_receivers_last_two_neighbours_are_found_and_get_one_copy_each() {
 
 #[test]
 fn the_receivers_last_two_neighbours_get_one_copy_each_in_another_mesh() {
-    [2, 17].into_iter().for_each(assert_last_two_neighbours_get_a_copy_each);
+    [2, 17, 23].into_iter().for_each(assert_last_two_neighbours_get_a_copy_each);
 }
 
 /// Both lose packets, so that each needs a copy. One that has just lost one is rightly left out until it is probed.

@@ -81,6 +81,7 @@ impl Router {
             }
             self.import(now, &summary, Duration::ZERO);
             self.search.forget(self.map.now);
+            self.map.delays.forget_claims();
             self.budget.forget_wait(self.map.now);
             self.budget.effort.forget_stall(self.map.now);
         }

@@ -149,7 +149,7 @@ fn the_stream_goes_on_within_a_second_of_the_receivers_return() {
 }
 
 /// Known issue. It comes back in a turn of flooding or of the router, when most relays have changed sides. About one
-/// such case in six fails.
+/// such case in twelve fails.
 #[test]
 #[should_panic(expected = "are saved after")]
 fn so_it_does_after_a_long_pause() {
