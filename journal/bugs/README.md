@@ -5,54 +5,53 @@ who did not write the fix tried to break it. [Checking the promises](../checking
 
 ## Open
 
-Worst first: 5 losses, 6 wrong answers and 2 security holes, and then the stops and the paths. Each test that is named runs, and is expected to fail. Names that end in `.py` are in `tests/open_bugs`.
+Worst first: 4 losses, 10 wrong answers and 2 security holes, and then the stops and the paths. Each test that is named runs, and is expected to fail. Names that end in `.py` are in `tests/open_bugs`.
 
 | kind | bug | test | next |
 |---|---|---|---|
 | loss | [a replaced majority accepts what is never saved](replaced-majority-accepts-what-is-never-saved.md) | `replaced-majority-accepts-what-is-never-saved.py` | no fix is possible |
-| loss | [an overrule covers a stop that was never shown](overrule-covers-a-stop-that-was-never-shown.md) | `an_order_does_not_cover_a_stop_that_was_synced_but_never_shown` | not tried; have the order name its positions |
-| loss | [rot is not mended beside a member that has missed an election](rot-is-not-mended-beside-a-dead-tail.md); only a model shows it | `rot_is_mended_beside_a_member_that_has_missed_an_election` | not tried; damaged members must mend each other before they vote |
 | loss | [rot that the scan has yet to reach counts as a copy](status-ok-for-a-copy-that-is-gone.md) | `a_file_that_rots_after_the_scan_has_passed_is_no_copy` | rot can follow any scan |
 | loss | [a restored receiver keeps a displaced holder](restored-receiver-has-two-holders.md), if the sender was away at the takeover | `UNSEEN` in `tests/test_handovers.py` | no disk knows of the takeover |
+| loss | [a last copy from 5d7c667 between two gaps is called lost](unproven-last-copy-is-called-lost.md) | `a_last_copy_between_two_gaps_is_served` | partly mended; it looks like an abandoned history |
 | wrong | [old files of an abandoned history are served](abandoned-old-files-are-served.md), as by the old program | `old_files_of_an_abandoned_history_are_not_served...` | nothing in them can tell |
 | wrong | [kafkajs reorders](kafkajs-retry-reorders-records.md) | the script of that name | no broker can see it |
 | wrong | [kafka-python goes on behind a failed record](kafka-producer-goes-on-after-a-failed-record.md) | `producer-goes-on-after-a-failed-record.py` | no broker can see it |
-| wrong | so does kafkajs, if the sender moves to a new machine | `test_a_failed_record_is_remembered_on_a_new_machine` | carry the fences along |
 | wrong | [a new Kafka group gets a neighbour's start](kafka-group-gets-a-neighbours-start.md) | `test_nor_is_one_that_asks_for_no_end...` | partly mended, and wider since a fix; the calls are those of one consumer |
-| wrong | [honest relays are named like droppers](honest-relays-are-named-like-droppers.md) | `siege-names-honest-relays-like-droppers.py` | not tried |
+| wrong | [pruned repeats are skipped by number](pruned-repeats-are-skipped-by-number.md), without a bookmark | `test_other_content_under_a_pruned_number...` | nothing is left to compare |
+| wrong | [lines expire inside a pipe](lines-go-stale-in-a-pipe.md) | `test_nor_does_that_one` in `tests/test_pipelines.py` | partly mended; no writer can take a line back |
+| wrong | [SIGKILL cuts a line in a file](killed-read-cuts-a-line-in-a-file.md) | `CUTS` in the same file | no write to a file is proof against it |
+| wrong | [a new librdkafka consumer reads from 0 at a rebalance](known-at-cdcd9d7f.md) (K9) | **none** | as with any broker |
+| wrong | [a good status at a sender whose UDP port is closed](status-is-ok-at-a-sender-that-cannot-be-backfilled.md), with `--links quic` | **none** | mended for TCP; a call back over UDP was not tried |
+| wrong | [corrupt neighbours can frame an honest relay, and droppers are suspected late](../accused-and-witnesses.md) | two in `testing/sim/tests/droppers.rs` | partly mended |
 | security | [an endpoint that is restored whole trusts retired keys](restored-endpoint-trusts-a-retired-key.md) | `an_endpoint_that_is_restored_whole_trusts_no_key...` | no fix is possible |
 | security | [a fork that 0.4.0 signed revives a relay, or a key without a record](fork-without-digests-revives-a-key.md) | `a_fork_of_issues_without_digests_brings_no_relay_back` | a sound CA could sign the same bytes |
-| crash | [forked children abort inside grpcio](forked-children-abort-beside-waiting-readers.md) | the script of that name | |
 | crash | [grpcio aborts behind nginx](python-clients-abort-behind-nginx.md) | the script of that name | rare; the trigger is unknown |
-| stop | [a resume fails after pruning](bookmark-resume-fails-after-pruning.md) | the script of that name | not tried |
+| stop | [a resume fails after pruning](bookmark-resume-fails-after-pruning.md), if the sender has restarted too | the script of that name | partly mended |
+| stop | [a gateway that hangs while its process runs keeps its lease](frozen-pipeline-keeps-its-lease.md) | **none** | tried and undone: it looks like a slow one |
 | stop | [gateways on the earlier library are refused](earlier-gateways-stop-at-the-new-leases.md) if displaced, or without a mark; **new with a fix** | `test_a_lone_gateway_that_gives_no_done_through...` | serving them could skip commands |
 | stop | [a new Kafka group whose start was missed is refused](kafka-group-without-a-commit-skips.md); **new with a fix** | in `tests/test_kafka_starts.py` | it skipped before |
 | stop | [kafka-python stays at an evacuated sender](kafka-python-stays-at-evacuated-sender.md) | the script of that name | it follows to a listed spare |
 | stop | [labels that lag pass for old anchors](labels-that-lag-pass-for-old-anchors.md) | `labels_that_lag_the_receiver_do_not_pass...` | an overrule ends it |
-| stop | [a newer backup of 0.4.0 passes for a second upgrade](newer-backup-passes-for-a-second-upgrade.md); **new with a fix** | the script of that name | not tried |
-| stop | [an unpublished `undo` of 0.4.0 bars later charters by hand](fork-without-digests-revives-a-key.md); **new with a fix** | `a_charter_can_follow_an_unpublished_undo_without_a_digest` | it has the bytes of a fork |
-| stop | [a full receiver on an old folder holds its readers](restored-full-receiver-holds-its-reader.md), if the sender has restarted too | **none** that fails | partly mended |
-| stop | [a backup over a long log with damaged milestones is refused](s4-restore-over-a-long-log.md) | **none** that fails | it was read into memory before |
+| stop | [an unpublished `undo` and `restate` of 0.4.0 bar later charters by hand](fork-without-digests-revives-a-key.md); **new with a fix** | **none** | mended for an `undo` alone |
+| stop | [a full receiver on an old folder holds its readers](restored-full-receiver-holds-its-reader.md), if the sender has restarted too | `so_it_is_by_any_other_reader` | partly mended |
+| stop | [a backup over a long log with damaged milestones is refused](s4-restore-over-a-long-log.md) | `such_a_folder_starts_without_a_remedy` | it was read into memory before |
 | small | [a cold group's drain is lost with all its folders](group-forgets-a-drain-with-its-folders.md) | `an_order_to_a_cold_group_outlasts_its_data_folders` | |
-| small | [a stray sender pauses the stream for two handshakes](stray-sender-holds-up-the-stream.md) | **none** that fails | partly mended |
-| small | [distant standbys take over late](two-distant-standbys-take-over-late.md) | the script of that name | not tried |
-| path | [TCP keeps a link after the policer is gone](tcp-keeps-a-link-after-the-policer-is-gone.md); **likelier since a fix** | the script of that name | judge the answers anew |
-| path | [slow handshakes](slow-handshakes-never-finish.md), [far reordering](late-and-doubled-datagrams-count-as-lost.md) | named in each | partly mended |
-| path | [jitter](jitter-passes-for-a-queue.md), [the narrowest lines](narrowest-lines-are-overrun.md), [20 kbit/s](link-of-20-kbit.md), [copies](scheduled-mode-sends-a-storm-of-copies.md), [the search](search-starves-the-mesh.md) | scripts in `paths`, `mesh` and `trickle` | not tried |
+| small | [a stray sender pauses the stream for two handshakes](stray-sender-holds-up-the-stream.md) | `nor_does_that_one_beside_a_sender_that_is_slow_to_claim` | partly mended |
+| path | [200 ms of jitter](jitter-passes-for-a-queue.md), [the narrowest lines](narrowest-lines-are-overrun.md), [20 kbit/s](link-of-20-kbit.md) | scripts in `paths` | [tried, and partly mended](../waits.md) |
+| path | [stolen keys on shared lines](g4-pruned-flooding.md), if those are narrow or the leeches are quicker | `and_over_quic`, `lines_of_healed_relays_are_used_although...` | partly mended |
+| path | [a cold start starves relays that share a core](search-starves-the-mesh.md) | `a_cold_start_does_not_starve_relays...` | pacing the dials mended it, and slowed healthy meshes |
+| path | [some seeds wait too long among scapegoats](t3-lucky-router.md) | `among_scapegoats_on_every_seed` | not traced |
 | path | [one of two narrowed paths goes unused](../changed-tests/draws-of-format-5.md) | `both_narrow_and_long_paths_are_used_on_every_seed` | not traced |
 
 **Suspected or seen once, and without a test:**
 
-- An endpoint's budgets for clients add up to over the promised 2 GB, and four million names take 1,710 MiB with an empty window.
-- An overrule that comes between the sync of a stop and its showing covers that stop. A broken handshake with a blank receiver group stopped one seed as `Unvouched`.
-- A receiver on an empty folder takes the sender's ages, so its downtime counts towards `keep_seconds`.
-- A call without a bookmark has pruned repeats skipped by their numbers alone. A killed `scree read` can leave half a line in a file.
-- A pipeline whose applying process is frozen keeps its lease. A shared read outlives a lease that is renewed. Heartbeats of `read --json` still wait in the pipe, and only their time tells.
-- A late, slow stream makes each member of a group try the lead. That was not played under attack, and endless handovers are not ruled out.
-- A quiet link that loses 40% can be held on TCP, as at cdcd9d7f. A black hole of 200 bytes carries next to nothing for over a minute.
+- Clients that exhaust [their budgets](budgets-add-up-to-over-2-gb.md) beside four million names could take an endpoint past 2 GB.
+- A broken handshake with a blank receiver group stopped one seed as `Unvouched`.
+- A late, slow stream makes each member of a group try the lead. The handovers end in the simulator, but that was not played in a mesh.
+- [Rows K21, K22 and K39](known-at-cdcd9d7f.md) did not repeat, or were only read.
 - A load of 900,000 messages at a group stalled once on busy cores, and not in four more plays.
 
-What was tried and held is listed for [single ends](../siblings-stream.md), [groups](../siblings-groups.md), [clients](../siblings-clients.md), [Kafka](../siblings-kafka.md) and [the simulator](../siblings-rigs.md).
+What was tried and held is in the journal's `siblings-*.md` files, and [each bug that was known at cdcd9d7f](known-at-cdcd9d7f.md) has a verdict.
 Many of those verdicts come from reading alone.
 
 **Checked at 16741101.** Of the 129 scripts for bugs other than the paths', 125 pass, and the other four are listed above. All 55 for earlier bugs pass. The four full-size cases held on seed 9102, and so did
@@ -68,7 +67,6 @@ Older ones:
 | bug | what is left | test | next |
 |---|---|---|---|
 | [G8](../brake.md) | lines of under 1 Mbit/s with short queues, and links with both much jitter and loss, stay under a third | `the_narrowest_lines_are_used_over_the_real_transports`, `links_with_jitter_and_loss_are_used_over_the_real_transports` | wider lines are mended; what helps one of these harms the other |
-| [G4](g4-stolen-keys.md) | stolen keys and leeches, on shared lines | `lines_of_healed_relays_among_leeches_are_used` | tried: 13 to 17%, and worse elsewhere |
 | [G10](g10-gaps-in-the-proof.md) | a flooded line; the proof's bounds | `a_line_that_corrupt_neighbours_flood_is_used` | no node can order what comes in |
 | [G4](g4-hubs.md) | over 56 live neighbours that race a hub's successor | `a_successor_keeps_its_seat...` | |
 | [G4](g4-lent-floor.md), [G4](g4-stretched-turns.md) | long warm-ups: a lent floor beside a path of over 5 s, or a gang that carries 100 Mbit/s beside a wider path | `a_path_of_twelve_seconds_is_soon_used...`, `a_wide_path_is_soon_used...` | tried, and partly mended |
@@ -76,21 +74,12 @@ Older ones:
 | [G8](g8-search-fills-a-line.md), [G9](g9-slow-first-message.md), [G9](g9-extreme-links.md) | gaps of 33 to 37 s on a narrow line, a slow path or 200 relays, and of 48 to 57 s where a round trip takes 30 | `a_narrow_line_that_is_not_stated_is_used`, `the_first_message_crosses_four_links...`, `a_path_of_200_relays_is_used`, `such_a_path_has_no_long_gap...` | tried, and partly mended |
 | [G3](../truthful-simulator.md#what-it-found) | the search's handshakes stop 600 relays on two cores for 5 s or more | `sinkholes_hold_the_stream_up_only_briefly...` | not tried |
 | [scale](../thousand-machines.md) | with 200 relays on each core, the stream falls far behind among flooders, or once the machines that carry it are lost | `machines_of_one_core_keep_up_among_flooders`; none for the second, which showed only on real machines | tried; the entry lists what is left |
-| [scale](../thousand-machines.md#a-lone-path-among-20000-relays) | in a vast mesh the router can miss a long lone path, so that another layer wakes every relay to find it | `so_it_does_if_the_path_winds_in_every_rank` | f14ad85e mends one of two causes |
-| [G9](g9-jitter.md) | 200 ms of jitter can hold a path under a third for minutes | `a_path_with_much_jitter_is_soon_used` | not tried |
 | [G3](../narrow-sender-line.md#three-tests) | among scapegoats, some seeds are slow to resume after a long pause of the receiver | `so_it_does_after_a_long_pause` | partly mended; the rest is a cold search |
-| [G7](../false-pleas.md) | a dropper that picks idle links is sometimes named late; in `corvane` with real processes, busy honest relays are shown as avoided too | `a_dropper_that_picks_packets...`; none for the second | tried, and partly mended |
-| [N40](n40-receiver-off-the-ladder.md) | without the fast router a second receiver is not heard | `a_second_receiver_off_the_senders_path_is_heard` | not tried |
 | [S2](s2-gang-slows-a-refill.md) | a gang that delays packets holds a refill to 4 MB/s | `a_backfill_is_quick_beside_a_gang_that_delays_it` | not tried |
 | [S2](s2-refill-holds-up-stream.md) | live messages wait beside a refill on a link that narrows: [over QUIC](../changed-tests/second-review.md#what-the-quick-model-hid) 14 s under the guarantee | `..._narrows_under_the_guarantee` | mended from 24 s in the simulator, but not over the kernel's TCP |
 | [S3](s3-takeovers.md) | a twin with the same key at another address gets no items | `a_twin_at_another_address...` | relays cannot tell it from a thief |
-| [addresses](../addresses.md#the-black-hole) | a connection keeps its small segments after their cause has gone | `test_segments_grow_again_once_large_packets_cross` | not tried |
 | [G9](g9-extreme-links.md) | ten slow links that pass only floods, which the promise does not cover | `the_answer_to_a_flood_counts...` | |
 | [T1](t1-starved-cores.md) | some tests fail when many more run at once than there are cores | **none**: it depends on the machine | |
-| [stalls](../changed-tests/stalls.md) | inside the whole attack, an honest relay can be shown as avoided before a rare dropper is | `no_honest_relay_is_named_before_that_dropper` | it answers for false pleas that it passes on; ignoring the first 4 s did not help |
-| [stalls](../changed-tests/stalls.md) | among throttles on two cores, the rate can dip to 73% for a second after the ninth | `the_path_is_found_among_throttles_and_then_kept_busy` | a relay on the path in use began to swallow at 9.3 s, so the test may ask too much |
-| [stalls](../out-of-a-stall.md#what-is-left) | waits stay long after a sweep | `a_sweep_through_all_relays_leaves_the_mesh_as_it_was` | a healed suspect gets no data that would clear it |
-| [stalls](../out-of-a-stall.md#what-is-left) | the second of the receiver's last two neighbours can go unused | none; `the_receivers_last_two_neighbours...` shows it on 1 to 3 seeds of 20 | with one lane no relay counts as shared, so the other is not probed first |
 
 **Tests that hold by a thin margin:** a change to the mesh draws their runs anew. `among_scapegoats` and `calm_on_a_real_network` miss on some seeds, `a_path_with_a_round_trip_of_half_a_minute_is_used` did on 6 of 12, `live_messages_pass_a_refill...over_the_real_transports` has missed on a nearby build, and `a_slow_backfill_ends` has about two seconds to spare. [`among_scapegoats_on_every_seed`](t3-lucky-router.md) may hold only by its draw.
 
@@ -343,6 +332,42 @@ A bug is fixed unless it is [listed above](#open).
 - [`undo --to` went back to a roster that the mesh never had](undo-to-a-serial-of-the-other-fork.md)
 - [A newer backup passes for a second upgrade (open)](newer-backup-passes-for-a-second-upgrade.md)
 - [Open: an overrule covers a stop that was never shown](overrule-covers-a-stop-that-was-never-shown.md)
+- [The sender pruned the only copy for the receiver's downtime](an-empty-receivers-downtime-counts-as-age.md)
+- [Tiny black holes were not found, and small segments never grew (K33, K34, K35)](black-holes-and-small-segments.md)
+- [The budgets for clients added up to more than an endpoint's memory](budgets-add-up-to-over-2-gb.md)
+- [Calls left from an address that got no answer (K34, K36)](calls-leave-from-the-wrong-address.md)
+- [`scree check` passed an anchor inside the data folder](check-passes-an-anchor-in-the-data-folder.md)
+- [Evidence went with a single sender's disk](evidence-goes-with-the-senders-disk.md)
+- [A former single machine never joined its group](former-single-machine-never-joins-its-group.md)
+- [Four million names and a full window took over 2 GB](four-million-names-exceed-the-memory.md)
+- [A pipeline kept its lease although its program was frozen, dead or failing at each start](frozen-pipeline-keeps-its-lease.md)
+- [G4, sequel: healed relays on shared lines got 5 to 8% among leeches (partly mended)](g4-pruned-flooding.md)
+- [Healed relays stayed shunned for minutes, and a second last neighbour went unused](healed-relays-stay-shunned.md)
+- [Honest relays were suspected on full or lossy links](honest-relays-are-suspected-on-full-links.md)
+- [A healthy holder gave up its lease on an idle stream](idle-holder-yields-its-lease.md)
+- [The kernel's send buffers had no common bound (K69)](kernel-buffers-have-no-bound.md)
+- [`scree read` left half a command in a socket or a file (partly open)](killed-read-cuts-a-line-in-a-file.md)
+- [The bugs and limits that were known at cdcd9d7f](known-at-cdcd9d7f.md)
+- [Heartbeats and verdicts of freshness went stale in the pipe of `scree read`](lines-go-stale-in-a-pipe.md)
+- [The router missed a long lone path in a vast mesh](long-lone-path-in-a-vast-mesh.md)
+- [New Kafka groups were refused where nothing could be skipped](new-kafka-groups-are-refused-needlessly.md)
+- [A new QUIC connection went deaf (K24, K90)](new-quic-connection-goes-deaf.md)
+- [An old rollback was announced again at a new receiver](old-rollback-is-announced-again.md)
+- [One start without a reader's name had its standby repeat all commands](one-start-without-a-readers-name-repeats-all-commands.md)
+- [The order for a restart gave up a group's saved messages](overrule-of-a-restart-drops-a-groups-saved-messages.md)
+- [A call without a bookmark has pruned repeats skipped by their numbers (open)](pruned-repeats-are-skipped-by-number.md)
+- [`publish` at the new machine shut out a running sender](publish-at-the-new-machine-shuts-out-a-running-sender.md)
+- [A receiver group returned to a restored sender without a stop](receiver-group-returns-to-a-restored-sender-without-a-stop.md)
+- [`scree send --positions` could hang](send-hangs-on-its-positions.md)
+- [A shared read went on beside the holder of a lease](shared-read-outlives-a-renewed-lease.md)
+- [The stream was slow to resume after an end's long pause (partly open)](slow-after-a-long-pause.md)
+- [A group's backup brought back a spent overrule, and forgot a rollback](spent-overrule-returns-with-a-groups-backup.md)
+- [Spoofed datagrams and copied passes (K43, K44; partly fixed)](spoofed-datagrams-and-copied-passes.md)
+- [The status was good at a sender that could not be backfilled](status-is-ok-at-a-sender-that-cannot-be-backfilled.md)
+- [The status was good before a cut was reported](status-is-ok-before-a-cut-is-reported.md)
+- [The status was good while the followers could not reach each other](status-is-ok-while-followers-cannot-reach-each-other.md)
+- [Relays that pass a trickle kept drawing the data (partly open)](throttles-keep-drawing-data.md)
+- [An intact last copy from 5d7c667 was called lost (partly open)](unproven-last-copy-is-called-lost.md)
 
 ### W: lost data and wrong answers
 
