@@ -117,10 +117,14 @@ impl Gossip {
         self.roll.as_ref()
     }
 
-    /// Those that lacked some of `log` when they last answered.
+    /// Those that answer calls, and lack some of `log`.
     pub fn neighbours_lacking(&self, log: &ChangeLog) -> Vec<NodeId> {
         let lacks = |has: &Summary| log.blocks_after(has.log).next().is_some();
-        self.neighbours.iter().filter(|(_, it)| it.has.as_ref().is_some_and(lacks)).map(|(&peer, _)| peer).collect()
+        self.neighbours
+            .iter()
+            .filter(|(_, it)| it.is_up(self.now) && it.has.as_ref().is_some_and(lacks))
+            .map(|(&peer, _)| peer)
+            .collect()
     }
 
     /// Neighbours answer this endpoint's calls, but none of theirs gets here.
@@ -369,6 +373,10 @@ impl Gossip {
         let Some((dial, neighbour)) = self.dials.get_mut(&peer).zip(self.neighbours.get_mut(&peer)) else {
             return false;
         };
+        // In a new mesh an earlier version has nothing to call back with.
+        if dial.awaits_promise && has == Summary::default() && self.roll.is_none() && self.log.bytes() == 0 {
+            self.call_back = CallBack::default();
+        }
         has.replies = has.replies.iter().copied().take(ROLL_NAMES_MAX / 8).collect();
         (neighbour.has, neighbour.awaited_since, dial.deadline) = (Some(has.clone()), None, now + PATIENCE);
         if news(&self.log, &self.roll, &has).next().is_none() {
@@ -407,7 +415,9 @@ impl Gossip {
     }
 
     fn ask(&mut self, peer: NodeId, mut batch: Vec<u8>) {
-        batch.extend(Message::Ask { caller: self.node, has: self.summary() }.encode());
+        // An earlier version calls back only if it has something to give.
+        let has = if self.call_back.is_in_doubt() { Summary::default() } else { self.summary() };
+        batch.extend(Message::Ask { caller: self.node, has }.encode());
         self.actions.push_back(Action::Send(Call::Dialled(peer), batch));
     }
 }

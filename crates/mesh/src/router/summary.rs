@@ -80,7 +80,10 @@ impl Router {
                 *belief = (prior + kept * (f64::from(*belief) - prior)).into();
             }
             self.import(now, &summary, Duration::ZERO);
+            self.search.forget(self.map.now);
+            self.map.delays.forget_claims();
             self.budget.forget_wait(self.map.now);
+            self.budget.effort.forget_stall(self.map.now);
         }
     }
 

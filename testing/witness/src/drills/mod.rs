@@ -36,7 +36,7 @@ pub use backfill::backfill;
 type Drill = fn(&mut Scene) -> Result<()>;
 
 /// The longest come first, so that the others run beside them.
-const DRILLS: [(&str, Drill); 42] = [
+const DRILLS: [(&str, Drill); 43] = [
     ("shown-not-saved", unsaved::shown_not_saved),
     ("million-names", burdens::million_names),
     ("forgotten-names", names::forgotten_names),
@@ -75,6 +75,7 @@ const DRILLS: [(&str, Drill); 42] = [
     ("second-loss-in-refill", crashes::second_loss_in_backfill),
     ("missing-files", damage::missing_files),
     ("cut-off", crashes::cut_off),
+    ("cut-off-at-full-load", crashes::cut_off_at_full_load),
     ("two-empty-disks", crashes::two_empty_disks),
     ("two-old-disks", crashes::two_old_disks),
     ("rot-in-both-copies", damage::rot_in_both_copies),
