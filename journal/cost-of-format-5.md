@@ -37,6 +37,19 @@ With the later fixes, among them the sync that a group now takes before it accep
 
 These held the full rate too, with no violation. In each pair, `corvane` takes about 0.8 cores more, and its p99 and that of `failover` are higher. Neither was traced.
 
+With the fixes of the links, the search and the router, the same way on seed 9104 against d690d511:
+
+| | median wait, ms | p99, ms | longest wait, ms | cores |
+|---|---|---|---|---|
+| `corvane`, cdcd9d7f | 45-48 | 52-57 | 63-81 | 10.4-11.9 |
+| `corvane`, d690d511 | 46-47 | 54-55 | 65-74 | 11.3-11.8 |
+| `field`, cdcd9d7f | 61-66 | 74-79 | 92-105 | 12.6-13.3 |
+| `field`, d690d511 | 62-63 | 74-79 | 85-141 | 12.5-13.6 |
+| `failover`, cdcd9d7f | 51-56 | 256-330 | 442-502 | 13.8-15.3 |
+| `failover`, d690d511 | 54-59 | 328-425 | 515-610 | 15.1-16.0 |
+
+All held the full rate, with no violation. The longest wait in `failover` is 50 to 170 ms longer in each pair.
+
 **The status is good later after a start,** since each file must open first. With a week's 369,000 files that took 39 s in two runs, against 3 s in one of cdcd9d7f. With 44 files it took 3.4 s, against 0.4.
 Those runs of `long-log-slows-stream` shared their cores with the whole test suite. Its own demand, on the mean wait, failed in the first. In the second it held, while cdcd9d7f failed it. So it has no verdict.
 

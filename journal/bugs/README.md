@@ -5,7 +5,7 @@ who did not write the fix tried to break it. [Checking the promises](../checking
 
 ## Open
 
-Worst first: 4 losses, 10 wrong answers and 2 security holes, and then the stops and the paths. Each test that is named runs, and is expected to fail. Names that end in `.py` are in `tests/open_bugs`.
+Worst first: 4 losses, 11 wrong answers and 2 security holes, and then the stops and the paths. Each test that is named runs, and is expected to fail. Names that end in `.py` are in `tests/open_bugs`.
 
 | kind | bug | test | next |
 |---|---|---|---|
@@ -13,6 +13,7 @@ Worst first: 4 losses, 10 wrong answers and 2 security holes, and then the stops
 | loss | [rot that the scan has yet to reach counts as a copy](status-ok-for-a-copy-that-is-gone.md) | `a_file_that_rots_after_the_scan_has_passed_is_no_copy` | rot can follow any scan |
 | loss | [a restored receiver keeps a displaced holder](restored-receiver-has-two-holders.md), if the sender was away at the takeover | `UNSEEN` in `tests/test_handovers.py` | no disk knows of the takeover |
 | loss | [a last copy from 5d7c667 between two gaps is called lost](unproven-last-copy-is-called-lost.md) | `a_last_copy_between_two_gaps_is_served` | partly mended; it looks like an abandoned history |
+| wrong | [a rollback at a receiver group takes back confirmations](rollback-at-a-receiver-group-takes-back-confirmations.md) | named there | no fix was tried |
 | wrong | [old files of an abandoned history are served](abandoned-old-files-are-served.md), as by the old program | `old_files_of_an_abandoned_history_are_not_served...` | nothing in them can tell |
 | wrong | [kafkajs reorders](kafkajs-retry-reorders-records.md) | the script of that name | no broker can see it |
 | wrong | [kafka-python goes on behind a failed record](kafka-producer-goes-on-after-a-failed-record.md) | `producer-goes-on-after-a-failed-record.py` | no broker can see it |
@@ -25,6 +26,7 @@ Worst first: 4 losses, 10 wrong answers and 2 security holes, and then the stops
 | wrong | [corrupt neighbours can frame an honest relay, and droppers are suspected late](../accused-and-witnesses.md) | two in `testing/sim/tests/droppers.rs` | partly mended |
 | security | [an endpoint that is restored whole trusts retired keys](restored-endpoint-trusts-a-retired-key.md) | `an_endpoint_that_is_restored_whole_trusts_no_key...` | no fix is possible |
 | security | [a fork that 0.4.0 signed revives a relay, or a key without a record](fork-without-digests-revives-a-key.md) | `a_fork_of_issues_without_digests_brings_no_relay_back` | a sound CA could sign the same bytes |
+| crash | [a forked child of a program with many threads crashes](forked-child-of-a-threaded-program-crashes.md); **likelier since a fix** | the script of that name | two other designs were worse |
 | crash | [grpcio aborts behind nginx](python-clients-abort-behind-nginx.md) | the script of that name | rare; the trigger is unknown |
 | stop | [a resume fails after pruning](bookmark-resume-fails-after-pruning.md), if the sender has restarted too | the script of that name | partly mended |
 | stop | [a gateway that hangs while its process runs keeps its lease](frozen-pipeline-keeps-its-lease.md) | **none** | tried and undone: it looks like a slow one |
@@ -35,6 +37,9 @@ Worst first: 4 losses, 10 wrong answers and 2 security holes, and then the stops
 | stop | [an unpublished `undo` and `restate` of 0.4.0 bar later charters by hand](fork-without-digests-revives-a-key.md); **new with a fix** | **none** | mended for an `undo` alone |
 | stop | [a full receiver on an old folder holds its readers](restored-full-receiver-holds-its-reader.md), if the sender has restarted too | `so_it_is_by_any_other_reader` | partly mended |
 | stop | [a backup over a long log with damaged milestones is refused](s4-restore-over-a-long-log.md) | `such_a_folder_starts_without_a_remedy` | it was read into memory before |
+| stop | [a plain pipeline ends its own read](plain-pipeline-ends-its-own-read.md) | the script of that name | not tried |
+| stop | needless [stops](true-folders-stop-after-a-failed-anchor.md) and [demands for bookmarks](first-session-demands-bookmarks-needlessly.md), on two seeds | named in each | not tried |
+| small | [evidence goes with a single sender's whole machine](evidence-goes-with-the-senders-disk.md) | **none** | mended for its data disk |
 | small | [a cold group's drain is lost with all its folders](group-forgets-a-drain-with-its-folders.md) | `an_order_to_a_cold_group_outlasts_its_data_folders` | |
 | small | [a stray sender pauses the stream for two handshakes](stray-sender-holds-up-the-stream.md) | `nor_does_that_one_beside_a_sender_that_is_slow_to_claim` | partly mended |
 | path | [200 ms of jitter](jitter-passes-for-a-queue.md), [the narrowest lines](narrowest-lines-are-overrun.md), [20 kbit/s](link-of-20-kbit.md) | scripts in `paths` | [tried, and partly mended](../waits.md) |
@@ -58,9 +63,10 @@ Many of those verdicts come from reading alone.
 the six upgrades from cdcd9d7f. Two needed porting. `plain-reader-skips-after-a-rollback` must bear the warning `plain_client_refused` at its restart. The upgrade `restore-3` must run `scree reset-reader`
 when an exclusive reader is refused after a whole group's restore.
 
-**Still to do:** the paths; most leads about the clients; elections and trickles on starved cores; a model check of votes without a sync; the rows of the older lists below; the kinder tests in [changed tests](../changed-tests);
-and the whole [check](../checking-the-promises.md). Nobody else has attacked the second fixes of Kafka's starts, of elections beside a full disk and of 0.4.0's forks, the simulator's finds,
-`Unreadable`, or the pruning beside old backups and mended damage. [What the fixes cost](../cost-of-format-5.md) has its own entry.
+`cargo test --workspace` passed on two cores at 4f655fbc, in 58 minutes.
+
+**Still to do:** the rows that say "not tried"; the planted bugs; and the whole [check](../checking-the-promises.md). Nobody else has attacked the proof of a last copy, the stop of a restored sender group
+beside a lost receiver site, the bounds on memory and kernel buffers, or the last fixes of publishing and pipelines. [What the fixes cost](../cost-of-format-5.md) has its own entry.
 
 Older ones:
 
@@ -70,7 +76,6 @@ Older ones:
 | [G10](g10-gaps-in-the-proof.md) | a flooded line; the proof's bounds | `a_line_that_corrupt_neighbours_flood_is_used` | no node can order what comes in |
 | [G4](g4-hubs.md) | over 56 live neighbours that race a hub's successor | `a_successor_keeps_its_seat...` | |
 | [G4](g4-lent-floor.md), [G4](g4-stretched-turns.md) | long warm-ups: a lent floor beside a path of over 5 s, or a gang that carries 100 Mbit/s beside a wider path | `a_path_of_twelve_seconds_is_soon_used...`, `a_wide_path_is_soon_used...` | tried, and partly mended |
-| [G9](g9-a-fifth-lost.md) | a link of 600 ms that loses 20% is just under a third for minutes | **none**: 40 seeds of `a_long_link_that_loses_a_fifth_is_used` hold on the quick model | over the real transports the ninth seed still misses |
 | [G8](g8-search-fills-a-line.md), [G9](g9-slow-first-message.md), [G9](g9-extreme-links.md) | gaps of 33 to 37 s on a narrow line, a slow path or 200 relays, and of 48 to 57 s where a round trip takes 30 | `a_narrow_line_that_is_not_stated_is_used`, `the_first_message_crosses_four_links...`, `a_path_of_200_relays_is_used`, `such_a_path_has_no_long_gap...` | tried, and partly mended |
 | [G3](../truthful-simulator.md#what-it-found) | the search's handshakes stop 600 relays on two cores for 5 s or more | `sinkholes_hold_the_stream_up_only_briefly...` | not tried |
 | [scale](../thousand-machines.md) | with 200 relays on each core, the stream falls far behind among flooders, or once the machines that carry it are lost | `machines_of_one_core_keep_up_among_flooders`; none for the second, which showed only on real machines | tried; the entry lists what is left |
@@ -368,6 +373,13 @@ A bug is fixed unless it is [listed above](#open).
 - [The status was good while the followers could not reach each other](status-is-ok-while-followers-cannot-reach-each-other.md)
 - [Relays that pass a trickle kept drawing the data (partly open)](throttles-keep-drawing-data.md)
 - [An intact last copy from 5d7c667 was called lost (partly open)](unproven-last-copy-is-called-lost.md)
+- [A displaced pipeline went on beside its standby](displaced-pipeline-goes-on-beside-its-standby.md)
+- [A sender demands bookmarks needlessly after its first session (open)](first-session-demands-bookmarks-needlessly.md)
+- [A forked child of a Python program with many threads crashes (open)](forked-child-of-a-threaded-program-crashes.md)
+- [A plain pipeline ends its own read (open)](plain-pipeline-ends-its-own-read.md)
+- [A resumed send failed if its input paused](resumed-send-fails-if-its-input-pauses.md)
+- [A rollback at a restored receiver group takes back confirmations (open)](rollback-at-a-receiver-group-takes-back-confirmations.md)
+- [The true folders stop after the receiver's anchor has failed (open)](true-folders-stop-after-a-failed-anchor.md)
 
 ### W: lost data and wrong answers
 

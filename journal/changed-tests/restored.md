@@ -13,3 +13,5 @@ The drill and the test of the kernel's network depend on the machine's speed, so
 
 **Not restored:** the mob within 16 MiB still charges a debug program 10 MiB. Its true peak was 16,276 of 16,384 KiB in one run, and [has been 17,836](../bugs/t1-mob-memory.md), by the state of the kernel's cache of files.
 So it would neither pass nor fail reliably. A release build counts the true peak.
+
+A second reader found these as strict as the table says, from the changes alone. The trial's row holds only for single ends: in the storm of groups, one overrule still excuses demands for marks for good, and one lost site `unsaved_lost`.

@@ -6,3 +6,5 @@
 | the fuzzer's bound on a relay's reports for one packet | three more, for the timeouts that may now follow |
 | the tests in `router/droppers.rs` | they name an accused and witnesses, and what they called a suspect is now a shunned relay |
 | `siege-names-honest-relays-like-droppers.py` | replaced by `testing/sim/tests/droppers.rs` and a test of the page |
+
+A second reader accepts the fuzzer's bound, which follows the protocol's. Seed 5 was among the 24 that passed, so its miss is new. The siege's script ran on real processes, and its successor is simulated.
