@@ -24,14 +24,14 @@ Each verdict is **by reading** the journal, the manual or the code, unless it sa
 | K17 | The front of a request | [mended](w11-front-of-a-request.md), and the promise has no exception now |
 | K18 | A Kafka retry gets the offset -1 | [mended](kafka-retry-of-a-pruned-record.md) |
 | K19 | Rolling maintenance stops a group | [mended](rolling-restart-by-the-guide-stops-a-group.md) |
-| K20 | A trickle on starved cores | [open](../last-check.md), and not explained |
+| K20 | A trickle on starved cores | [partly mended](search-starves-the-mesh.md), if the search was its cause |
 | K21 | Endless elections on starved cores | [open](../last-check.md), and not explained. It has no test |
 | K22 | Three runs that never ended | [open](../final-figures.md), and not explained. It has no test, and may have been the rig |
 | K23 | No Kafka offsets without the sender | A limit: the receiver alone [cannot tell that it was restored](../offset-revisions.md) |
 | K24 | A deaf QUIC connection | [mended](new-quic-connection-goes-deaf.md) |
 | K25 | A restart during a replacement stops both ends | A limit: [a restore has the same bytes](../siblings-stream.md) |
 | K26 | A stray sender holds up the stream | Partly mended; [open](stray-sender-holds-up-the-stream.md) for two handshakes |
-| K27 | A second receiver is not fenced | [open](n40-receiver-off-the-ladder.md) |
+| K27 | A second receiver is not fenced | [mended](n40-receiver-off-the-ladder.md) |
 | K28 | A twin at another address never catches up | [open](s3-takeovers.md). The status [now warns](status-is-ok-at-a-sender-that-cannot-be-backfilled.md) at an address that nobody calls |
 | K29 | A trickle after a takeover | Open, though [not seen again](../siblings-groups.md). It has no test |
 | K30 | A backup with a gap stops a new anchor | A limit: [it has the bytes of a damaged disk](s4-backup-with-a-gap.md). An overrule now keeps what is intact |
@@ -67,7 +67,7 @@ Each verdict is **by reading** the journal, the manual or the code, unless it sa
 | K86 | Expected failures | [open](README.md) |
 | K87 | Two cases became expected failures | The dropper's is [mended](honest-relays-are-named-like-droppers.md). The throttles' is [open](../changed-tests/stalls.md) |
 | K88 | The quick model is kinder than the product | [open](../changed-tests/second-review.md) |
-| K89 | A failure became a pass on fewer seeds | [open](g9-a-fifth-lost.md) |
+| K89 | A failure became a pass on fewer seeds | [mended](g9-a-fifth-lost.md), by a thin margin |
 | K90 | A test hid K24 | [mended](new-quic-connection-goes-deaf.md) |
 | K91 | Tests of K3 and K5 were withdrawn | [restored](../changed-tests/restored.md). K3's is expected to fail |
 | K92 | Five kinder tests | [restored](../changed-tests/restored.md), but for one mob and the long pauses |
