@@ -19,6 +19,7 @@ At a cold start there are no answers at all. Floods then widen within 0.4 s unti
 The origin (`router/effort.rs`) cuts the search when a flood is answered late, or the widest is not answered. A flood takes the quickest way, so relays that only delay packets cannot
 cause that. Other late answers count only after a late flood. A prompt flood undoes a cut.
 
+Cuts for unanswered floods do not add up. While they did, no data left for 3 s after a pause of the receiver, on one seed among scapegoats.
 A flood that has only waited for a link to come back cuts the search too. Asking for a second late answer ended that, but failed the test below, and was not kept.
 
 Real processes, one run each, while relays still paced their dials. The figure is the share of the script's last 50 s that was over 2 s behind.

@@ -61,9 +61,7 @@ fn among_scapegoats() {
     assert!(waits[1] <= 25.0 && waits[3] <= bound, "{waits:?}");
 }
 
-/// Known issue.
 #[test]
-#[should_panic(expected = "waits too long")]
 fn among_scapegoats_on_every_seed() {
     for (wait, seed) in WAITS.iter().copied().zip(1..) {
         assert!(wait <= AMONG_SCAPEGOATS.p99_beyond_rtt_ms, "seed {seed} waits too long");

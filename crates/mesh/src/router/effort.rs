@@ -60,9 +60,10 @@ impl Effort {
         self.quickest *= (elapsed / LONG_MEMORY).exp2();
     }
 
-    /// A flood has had all links dialled in this stall, and the next has left before any answer came.
+    /// A flood has had all links dialled in this stall, and the next has left before any answer came. An outage looks the
+    /// same, and its end has to be found soon, so such cuts do not add up.
     pub fn handle_vain_flood(&mut self, now: f64) {
-        self.cut(now);
+        (self.by_answers, self.judged_as_of) = (self.by_answers.min(STARVED_EFFORT_MAX), now);
     }
 
     /// An end was away, which explains the signs.
