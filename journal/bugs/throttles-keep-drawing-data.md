@@ -17,4 +17,4 @@
 
 A weight of 2 lengthened the first gap among scapegoats to over 0.4 s on two seeds of 47, and the waits of a mesh on one core. So it is 1, and sets in only after about a second of heavy loss. That form was not run on those 30 seeds.
 
-**Open.** A relay that has carried the stream can turn at any moment, and the next path takes a second to find. So the test, which passes with its seed and limits as they were, would not on every seed.
+**Open.** A relay that has carried the stream can turn at any moment, and the next path takes a second to find. With [the brake on the search](search-starves-the-mesh.md), the test's own seed dips for five seconds, so it is still expected to fail.

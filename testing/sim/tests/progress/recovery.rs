@@ -6,7 +6,7 @@ use scree_base::NodeId;
 use scree_faults::{Attack, Disk, Fault, Links, Unsynced};
 use scree_sim::{MeshEndpoints, Simulation};
 
-use super::Case;
+use super::{Case, through};
 
 const SEEDS: [u64; 3] = [1, 2, 3];
 
@@ -74,6 +74,23 @@ fn the_search_gives_way_while_all_answers_are_late() {
         let unsaved = simulation.score().unsaved();
         assert!(floods < 20 && trials < 3000 && unsaved < 400, "{floods} floods, {trials} trials, {unsaved} unsaved");
     });
+}
+
+/// Known issue. Floods that an outage leaves unanswered pass for a starved mesh, so the next comes late.
+#[test]
+#[should_panic(expected = "nothing is saved")]
+fn a_lone_path_that_ends_an_outage_is_found_within_two_seconds() {
+    for seed in 1..=8 {
+        let mut case = Case::new(100.0, 12.0).offer(0.016);
+        let path = Vec::from_iter(case.layers(6, 16).iter().map(|layer| layer[seed]));
+        case.options.seed = seed as u64;
+        let case = case.shape(0.0, Links::All, 2.0).at(3.0, Fault::LinkDown { links: Links::All });
+        let case = case.at(6.0, Fault::LinkUp { links: Links::Pairs(through(&path)) });
+        let ends = case.workload.topology.links.iter().filter(|(near, far)| !near.is_relay() || !far.is_relay());
+        let links = Links::Pairs(ends.copied().collect());
+        let saved = saved(&mut case.at(3.0, Fault::LinkUp { links }).simulation(), 6, 8);
+        assert!(saved > 0, "nothing is saved on seed {seed}");
+    }
 }
 
 /// What counts as a wait for a core lengthens every deadline.
