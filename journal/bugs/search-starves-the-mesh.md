@@ -19,6 +19,7 @@ At a cold start there are no answers at all. Floods then widen within 0.4 s unti
 The origin (`router/effort.rs`) cuts the search when a flood is answered late, or the widest is not answered. A flood takes the quickest way, so relays that only delay packets cannot
 cause that. Other late answers count only after a late flood. A prompt flood undoes a cut.
 
+Cuts for unanswered floods do not add up. While they did, no data left for 3 s after a pause of the receiver, on one seed among scapegoats.
 A flood that has only waited for a link to come back cuts the search too. Asking for a second late answer ended that, but failed the test below, and was not kept.
 
 Real processes, one run each, while relays still paced their dials. The figure is the share of the script's last 50 s that was over 2 s behind.
@@ -52,6 +53,9 @@ Spacing repeated dials changed nothing, since the transports do that. Asking idl
 
 ## Still open
 
+- **New with the fix,** and found by an independent test of it: an outage passes for starvation. After one of 3 to 5 s that left a lone path, real processes resumed in 1.4 to 4.4 s in half of the rounds, and once in 16, where they had needed 0.6.
+  That was measured while the cuts for unanswered floods still added up. `a_lone_path_that_ends_an_outage_is_found_within_two_seconds` is expected to fail.
+- The final rules were played once on a busy host. 100 relays were behind for 2% of the time. **160 stalled for 10 s, fell to the other modes, and saved next to nothing in the remaining 40 s.**
 - The cold start. `a_cold_start_does_not_starve_relays_that_share_one_core` is expected to fail.
 - Reliable flooding needs a frame on each link for each chunk and each cumulative ACK. With 100 relays on a core it carries next to nothing, until its turn is over.
 - With 600 relays on two cores, a lone path among sinkholes takes 5 s on some seeds. On others the router's 10 s run out, and then nothing came in the 30 s that were watched.
