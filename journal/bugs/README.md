@@ -45,7 +45,9 @@ Worst first: 4 losses, 11 wrong answers and 2 security holes, and then the stops
 | path | [200 ms of jitter](jitter-passes-for-a-queue.md), [the narrowest lines](narrowest-lines-are-overrun.md), [20 kbit/s](link-of-20-kbit.md) | scripts in `paths` | [tried, and partly mended](../waits.md) |
 | path | [stolen keys on shared lines](g4-pruned-flooding.md), if those are narrow or the leeches are quicker | `and_over_quic`, `lines_of_healed_relays_are_used_although...` | partly mended |
 | path | [a cold start starves relays that share a core](search-starves-the-mesh.md) | `a_cold_start_does_not_starve_relays...` | pacing the dials mended it, and slowed healthy meshes |
-| path | [some seeds wait too long among scapegoats](t3-lucky-router.md) | `among_scapegoats_on_every_seed` | not traced |
+| path | [some seeds wait too long among scapegoats](t3-lucky-router.md) | **none**: `among_scapegoats_on_every_seed` passes by its draw | not traced |
+| path | [an outage passes for starvation, so the stream resumes late](search-starves-the-mesh.md); **new with a fix** | `a_lone_path_that_ends_an_outage...` | eased, and not measured since |
+| path | [the rate dips among throttles](throttles-keep-drawing-data.md); **longer since that fix** | `the_path_is_found_among_throttles_and_then_kept_busy` | it passed without the brake on the search |
 | path | [one of two narrowed paths goes unused](../changed-tests/draws-of-format-5.md) | `both_narrow_and_long_paths_are_used_on_every_seed` | not traced |
 
 **Suspected or seen once, and without a test:**
