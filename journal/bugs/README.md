@@ -46,7 +46,7 @@ Worst first: 4 losses, 11 wrong answers and 2 security holes, and then the stops
 | path | [stolen keys on shared lines](g4-pruned-flooding.md), if those are narrow or the leeches are quicker | `and_over_quic`, `lines_of_healed_relays_are_used_although...` | partly mended |
 | path | [a cold start starves relays that share a core](search-starves-the-mesh.md) | `a_cold_start_does_not_starve_relays...` | pacing the dials mended it, and slowed healthy meshes |
 | path | [some seeds wait too long among scapegoats](t3-lucky-router.md) | **none**: `among_scapegoats_on_every_seed` passes by its draw | not traced |
-| path | [an outage passes for starvation, so the stream resumes late](search-starves-the-mesh.md); **new with a fix** | `a_lone_path_that_ends_an_outage...` | eased, and not measured since |
+| path | [an outage passes for starvation, so the stream resumes late](search-starves-the-mesh.md); **new with a fix** | `a_lone_path_that_ends_an_outage...` | eased, and still there |
 | path | [the rate dips among throttles](throttles-keep-drawing-data.md); **longer since that fix** | `the_path_is_found_among_throttles_and_then_kept_busy` | it passed without the brake on the search |
 | path | [one of two narrowed paths goes unused](../changed-tests/draws-of-format-5.md) | `both_narrow_and_long_paths_are_used_on_every_seed` | not traced |
 
@@ -61,8 +61,8 @@ Worst first: 4 losses, 11 wrong answers and 2 security holes, and then the stops
 What was tried and held is in the journal's `siblings-*.md` files, and [each bug that was known at cdcd9d7f](known-at-cdcd9d7f.md) has a verdict.
 Many of those verdicts come from reading alone.
 
-**Checked at 16741101.** Of the 129 scripts for bugs other than the paths', 125 pass, and the other four are listed above. All 55 for earlier bugs pass. The four full-size cases held on seed 9102, and so did
-the six upgrades from cdcd9d7f. Two needed porting. `plain-reader-skips-after-a-rollback` must bear the warning `plain_client_refused` at its restart. The upgrade `restore-3` must run `scree reset-reader`
+**Last checked.** Of the 129 scripts for bugs other than the paths', 125 passed with the programs of d690d511, and the other four are listed above. The six upgrades from cdcd9d7f held at d0ee6932.
+The four full-size cases last held at 16741101, on seed 9102. Two needed porting. `plain-reader-skips-after-a-rollback` must bear the warning `plain_client_refused` at its restart. The upgrade `restore-3` must run `scree reset-reader`
 when an exclusive reader is refused after a whole group's restore.
 
 `cargo test --workspace` passed on two cores at 4f655fbc, in 58 minutes.

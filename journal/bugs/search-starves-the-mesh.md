@@ -53,8 +53,8 @@ Spacing repeated dials changed nothing, since the transports do that. Asking idl
 
 ## Still open
 
-- **New with the fix,** and found by an independent test of it: an outage passes for starvation. After one of 3 to 5 s that left a lone path, real processes resumed in 1.4 to 4.4 s in half of the rounds, and once in 16, where they had needed 0.6.
-  That was measured while the cuts for unanswered floods still added up. `a_lone_path_that_ends_an_outage_is_found_within_two_seconds` is expected to fail.
+- **New with the fix,** and found by an independent test of it: an outage passes for starvation. After one of 3 to 5 s that left a lone path, real processes resumed in 1.4 to 4.4 s in half of the rounds, where they had needed 0.6. Four of seven runs had a stall of 16 to 21 s.
+  That was measured while the cuts for unanswered floods still added up. Since then, one round on busy cores took 3.6 s, against 0.4 to 1.1 before the fix. `a_lone_path_that_ends_an_outage_is_found_within_two_seconds` is expected to fail.
 - The final rules were played once on a busy host. 100 relays were behind for 2% of the time. **160 stalled for 10 s, fell to the other modes, and saved next to nothing in the remaining 40 s.**
 - The cold start. `a_cold_start_does_not_starve_relays_that_share_one_core` is expected to fail.
 - Reliable flooding needs a frame on each link for each chunk and each cumulative ACK. With 100 relays on a core it carries next to nothing, until its turn is over.
