@@ -84,9 +84,16 @@ listeners()
     assert subprocess.check_output(command, text=True, timeout=PATIENCE_S).split() == ["0", "3"]
 
 
-def test_no_child_aborts_beside_waiting_readers(plant):
-    program = """
-import os, sys, threading, time, scree
+@pytest.mark.parametrize(
+    "child",
+    [
+        "os.waitpid(os.fork() or time.sleep(0.02) or os._exit(0), 0)[1]",
+        "subprocess.call('true', group=os.getgid(), close_fds=False)",
+    ],
+)
+def test_no_child_aborts_beside_waiting_readers(plant, child):
+    program = f"""
+import os, subprocess, sys, threading, time, scree
 with scree.Producer(sys.argv[1], "desk") as producer:
     producer.send(b"open")
 for reader in (readers := [scree.Reader(sys.argv[2]) for _ in range(3)]):
@@ -94,11 +101,41 @@ for reader in (readers := [scree.Reader(sys.argv[2]) for _ in range(3)]):
     threading.Thread(target=next, args=[reader], daemon=True).start()
 for _ in range(30):
     time.sleep(0.05)
-    assert os.waitpid(os.fork() or time.sleep(0.02) or os._exit(0), 0)[1] == 0
+    assert {child} == 0
 """
     subprocess.run(
         [sys.executable, "-c", program, plant.sender_api, plant.receiver_api], check=True, timeout=PATIENCE_S
     )
+
+
+@pytest.mark.parametrize("generations", [1, 2])
+def test_a_child_of_many_threads_keeps_the_stacks_that_grpcio_points_to(plant, generations):
+    """grpcio touches them only now and then, so the child looks for itself. A thread's id is an address in its stack."""
+    program = """
+import ctypes, os, sys, threading, time, scree
+producer = scree.Producer(sys.argv[1], "desk")
+producer.flush(producer.send(b"open"))
+assert (tops := [top for top, frame in sys._current_frames().items() if frame.f_code.co_name == "channel_spin"])
+for _ in range(30):
+    threading.Thread(target=time.sleep, args=[1000], daemon=True).start()
+for _ in range(int(sys.argv[2])):
+    if child := os.fork():
+        os._exit(os.waitpid(child, 0)[1] != 0)
+libc, thread = ctypes.CDLL(None), ctypes.c_void_p()
+assert libc.pthread_create(ctypes.byref(thread), None, libc.getpid, None) == libc.pthread_join(thread, None) == 0
+for top in tops:
+    ctypes.string_at(top, 1)
+os._exit(0)
+"""
+    subprocess.run([sys.executable, "-c", program, plant.sender_api, str(generations)], check=True, timeout=PATIENCE_S)
+
+
+def test_the_size_of_the_programs_own_stacks_is_left_alone(stack, monkeypatch):
+    sizes = []
+    monkeypatch.setattr("threading.stack_size", lambda size=0: sizes.append(size) or 0)
+    with scree.Reader(Scripted(stack).address) as reader:
+        next(reader)
+    assert sizes == []
 
 
 def test_no_thread_of_a_closed_client_is_left_at_a_fork(stack):

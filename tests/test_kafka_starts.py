@@ -1,14 +1,18 @@
 """A group that has committed nothing goes on where it began, or is refused. It never chooses again, and skips."""
 
 import socket
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 from confluent_kafka import OFFSET_END, KafkaError, TopicPartition
-from conftest import eventually
-from kafka_site import TOPIC, Site
+from conftest import PATIENCE_S, eventually
+from kafka_site import KAFKA, TOPIC, Site, sized, text
 from test_kafka_protocol import EARLIEST, LATEST, REFUSED, fill, settled
+
+LIST_OFFSETS = b"\0\2"
 
 
 @pytest.fixture
@@ -88,6 +92,18 @@ def test_a_start_is_kept_though_a_cut_ends_the_consumers_connections_one_by_one(
 def test_nor_by_a_group_that_began_with_a_seek(site):
     member = join(site)
     assert site.bare("receiver").fetch(2)[2]
+    assert next_start(site, member) == REFUSED
+
+
+@pytest.mark.parametrize("fetches", [[], [2], [2, 5]])
+def test_nor_by_one_that_has_only_looked_at_the_end(site, fetches):
+    member, reader = join(site), site.bare("receiver")
+    assert [member.committed("scada"), reader.offset_at(LATEST)] == [(0, -1), (0, 5)]
+    fill(site, 1)
+    assert all(reader.fetch(offset)[2] for offset in fetches)
+    for it in [member, reader]:
+        it.connection.shutdown(socket.SHUT_WR)
+    time.sleep(1)
     assert next_start(site, member) == REFUSED
 
 
@@ -196,6 +212,71 @@ def test_librdkafka_keeps_the_partition_while_it_asks_for_an_end(site):
             assert revoked == []
             site.start("r0")
             eventually(lambda: first.poll(0.1) or revoked)
+
+
+def delay_first_question(site, asked, release):
+    """Puts a proxy before the receiver, in which the first ListOffsets waits for `release`."""
+    listener, address = (
+        site.stack.enter_context(socket.create_server(("127.0.0.1", 0))),
+        site.address("receiver", KAFKA),
+    )
+    site.stack.callback(listener.shutdown, socket.SHUT_RDWR)
+    config, proxy = site.folder / "receiver/config.toml", f"127.0.0.1:{listener.getsockname()[1]}"
+    config.write_text(config.read_text().replace(f"['{address}']", f"['{proxy}']"))
+    site.kill("receiver")
+    site.start("receiver")
+    assert settled(site.bare("receiver").committed, "scada") == (0, -1)
+
+    def carry(source, sink, are_requests):
+        with suppress(OSError), source, source.makefile("rb") as frames:
+            while frame := frames.read(int.from_bytes(frames.read(4))):
+                if are_requests and frame.startswith(LIST_OFFSETS) and not asked.is_set():
+                    asked.set()
+                    release.wait(PATIENCE_S)
+                sink.sendall(sized(frame))
+
+    def accept():
+        with suppress(OSError):
+            while True:
+                near, far = listener.accept()[0], socket.create_connection(address.split(":"))
+                for ends in [(near, far, True), (far, near, False)]:
+                    threading.Thread(target=carry, args=ends, daemon=True).start()
+
+    threading.Thread(target=accept, daemon=True).start()
+
+
+LATE = pytest.mark.xfail(strict=False, reason="journal/bugs/librdkafka-restarts-a-partition-after-a-late-end.md")
+
+
+@pytest.mark.parametrize("delay_s", [2.5, pytest.param(PATIENCE_S, marks=LATE)])
+def test_librdkafka_replays_nothing_if_another_joins_while_its_question_is_on_the_way(site, delay_s):
+    """The partition goes to the lower name, which reads all, commits and leaves."""
+    asked, release, assignments, offsets = threading.Event(), threading.Event(), [], []
+    delay_first_question(site, asked, release)
+
+    def member(name):
+        settings = {"enable.auto.commit": True, "client.id": name, "group.instance.id": name}
+        return site.stack.enter_context(site.consumer("scada", settings))
+
+    def consume(wait_s, is_done=bool):
+        until = time.monotonic() + wait_s
+        while time.monotonic() < until and not is_done():
+            offsets.extend(message.offset() for it in members if (message := it.poll(0.02)) is not None)
+            if len(members) == len(assignments) == 2 and 4 in offsets:
+                # One with a name does not say that it leaves.
+                member_id = text(members[1].memberid())
+                members.pop().close()
+                assert site.bare("receiver").leave("scada", member_id) == 0
+
+    members = [member("b")]
+    members[0].subscribe([TOPIC], on_assign=lambda _, partitions: assignments.append(partitions))
+    consume(PATIENCE_S, asked.is_set)
+    members.append(member("a"))
+    consume(delay_s, lambda: len(assignments) == 3)
+    release.set()
+    consume(PATIENCE_S, lambda: len(assignments) == 3)
+    consume(2)
+    assert (offsets, list(map(len, assignments))) == ([0, 1, 2, 3, 4], [1, 0, 1])
 
 
 def test_throwaway_groups_make_way_and_are_refused_if_they_return(site):

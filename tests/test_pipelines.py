@@ -1,7 +1,9 @@
 """`scree read` and `scree confirm` around a program that is slow, frozen or dead."""
 
+import fcntl
 import json
 import os
+import select
 import signal
 import socket
 import subprocess
@@ -25,10 +27,14 @@ def follow(stack, plant, *options):
     return start(stack, command(plant, "--follow", *options), stdout=subprocess.PIPE)
 
 
-def is_leased(plant):
+def standing(plant):
     with grpc.insecure_channel(plant.receiver_api) as channel:
         poll = channel.unary_unary("/scree.v1.Receiver/Poll", PollRequest.SerializeToString, PollResponse.FromString)
-        return poll(PollRequest(reader="scada"), PATIENCE_S).is_leased
+        return poll(PollRequest(reader="scada"), PATIENCE_S)
+
+
+def is_leased(plant):
+    return standing(plant).is_leased
 
 
 def send_long_lines(plant, count):
@@ -90,6 +96,19 @@ def test_a_standby_takes_over_from_a_pipeline_whose_program_is_frozen(plant, sta
     assert [program.stdout.readline()[:2] for _ in range(3)] == [b"2:", b"1:", b"2:"]
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/frozen-pipeline-keeps-its-lease.md")
+def test_and_from_one_whose_program_hangs_while_it_runs(plant, stack):
+    send(plant, 1)
+    lines = follow(stack, plant, *EXCLUSIVE).stdout
+    assert lines.readline().startswith(b"1:")
+    send(plant, 1)
+    standby = follow(stack, plant, *EXCLUSIVE).stdout
+    # A takeover is promised within 2 s.
+    if not select.select([standby], [], [], 5)[0]:
+        raise TimeoutError
+    assert standby.readline().startswith(b"1:")
+
+
 def test_a_read_ends_with_its_program_even_on_an_idle_stream(plant, stack):
     send(plant, 1)
     read = follow(stack, plant, *EXCLUSIVE)
@@ -109,6 +128,36 @@ def test_an_opening_mark_that_is_confirmed_already_neither_renews_its_lease_nor_
     eventually(lambda: confirm(mark) or not is_leased(plant))
     assert first_position(plant) == 2
     confirm(mark)
+
+
+def open_pipeline(stack, plant, mark):
+    words = [PROGRAMS / "scree", "confirm", "--at", plant.receiver_api, "--as", "scada"]
+    confirm = start(stack, words, stdin=subprocess.PIPE, bufsize=0)
+    confirm.stdin.write(f"{mark}\n".encode())
+    return confirm
+
+
+@pytest.mark.parametrize(("done", "code", "confirmed"), [(1, 1, 0), (2, 0, 2)])
+def test_an_opening_mark_passes_just_if_the_next_lease_began_after_it(plant, stack, done, code, confirmed):
+    send(plant, 3)
+    marks = [line.split()[0] for line in run_scree(*command(plant, *EXCLUSIVE)[1:]).stdout.splitlines()]
+    assert follow(stack, plant, *EXCLUSIVE, "--after", marks[done - 1]).stdout.readline()
+    confirm = open_pipeline(stack, plant, marks[1])
+    confirm.stdin.close()
+    assert (confirm.wait(PATIENCE_S), standing(plant).confirmed_through) == (code, confirmed)
+
+
+def test_a_plain_read_outlasts_the_opening_mark_of_a_dead_holder_and_its_repetition(plant, stack):
+    send(plant, 2)
+    mark = run_scree(*command(plant, *EXCLUSIVE)[1:]).stdout.split()[0]
+    eventually(lambda: not is_leased(plant))
+    shared = follow(stack, plant, "--as", "scada", "--after", mark).stdout
+    assert shared.readline() == b"open\n"
+    open_pipeline(stack, plant, mark)
+    eventually(lambda: standing(plant).confirmed_through == 1)
+    time.sleep(6)
+    send(plant, 1)
+    assert shared.readline() == b"open\n"
 
 
 def test_a_shared_read_ends_when_a_lapsed_lease_is_renewed(plant, stack):
@@ -168,3 +217,25 @@ def test_half_a_line_is_neither_left_in_a_full_file_nor_completed_by_the_next_re
     assert (read(), path.read_text()) == (0, "open\n" * 3)
     path.write_text("op")
     assert (read(), path.read_text()) == (1, "op")
+
+
+def test_send_waits_for_room_for_its_positions_in_a_pipe_that_does_not_block(plant, stack, folder):
+    (path := folder / "commands").write_text("open\n" * 2000)
+    near, far = os.pipe()
+    fcntl.fcntl(far, fcntl.F_SETPIPE_SZ, 4096)
+    os.set_blocking(far, False)
+    with path.open() as commands, open(far, "wb") as output:
+        words = [PROGRAMS / "scree", "send", "--to", plant.sender_api, "--positions"]
+        sender = start(stack, words, stdin=commands, stdout=output)
+    with open(near) as positions:
+        select.select([positions], [], [], PATIENCE_S)
+        time.sleep(1)
+        assert (len(positions.readlines()), sender.wait(PATIENCE_S)) == (2000, 0)
+
+
+def test_send_waits_in_the_background_until_it_may_read_its_terminal(plant, stack):
+    keyboard, terminal = (stack.enter_context(os.fdopen(it, "wb", 0)) for it in os.openpty())
+    keyboard.write(b"open\n\4")
+    script = f"set -m; {PROGRAMS}/scree send --to {plant.sender_api} & wait %1; fg"
+    shell = start(stack, ["setsid", "--ctty", "--wait", "bash", "-c", script], stdin=terminal, stderr=terminal)
+    assert (shell.wait(PATIENCE_S), run_scree(*command(plant)[1:]).stdout) == (0, "open\n")

@@ -16,8 +16,9 @@ from urllib.parse import urlsplit
 import grpc
 
 from ._errors import Error, Refused, Unreachable
-from ._forks import AnyCall, start_call
-from ._leader import Leadership, await_connection, check_health
+from ._exit import spare_at_exit
+from ._forks import hold_inherited_stacks, prepare_fork, renew_decoys
+from ._leader import AnyCall, Leadership, await_connection, check_health
 from ._silence import Silence
 from ._tls import Tls, load_credentials
 
@@ -127,7 +128,10 @@ class Connection:
 
     def call(self, start: Callable[[grpc.Channel], AnyCall], *, is_short: bool = False) -> AnyCall:
         """Starts a call at the leader. It is cancelled once another member leads."""
-        return start_call(lambda: self._leadership.call(lambda member: start(self._channel_to(member, is_short))))
+        call = spare_at_exit(self._leadership.call(lambda member: start(self._channel_to(member, is_short))))
+        if not is_short:
+            renew_decoys()
+        return call
 
     def prepare_short_calls(self) -> None:
         """Opens their connection, or keeps it open. A new lease passes on unless it is renewed soon."""
@@ -174,8 +178,13 @@ def _await_closed_clients() -> None:
                 thread.join(max(0, deadline - time.monotonic()))
 
 
+def _if_open(hook: Callable[[], None]) -> Callable[[], None]:
+    return lambda: hook() if Connection._unclosed else None
+
+
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(before=_await_closed_clients)
+    os.register_at_fork(before=_if_open(prepare_fork), after_in_child=_if_open(hold_inherited_stacks))
 
 
 def _find_outage(channels: list[grpc.Channel], tries: int = 3) -> grpc.Call | None:

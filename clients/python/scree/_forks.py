@@ -1,54 +1,55 @@
-"""Keeps a forked child from overwriting what its grpcio still points to.
+"""Keeps a forked child from overwriting or unmapping what its grpcio still points to.
 
 Each channel with a call under way has a thread that waits in grpcio, which notes that on the thread's stack. A child
-inherits those notes, and wakes them as its inherited calls end. The C library gives the stacks of the parent's threads
-to the child's new ones, unless they are too small. So these stacks are smaller than any that the child will ask for.
+inherits those notes, and wakes them as its inherited calls end. But glibc takes the parent's stacks for spare: it gives
+them to new threads, the youngest first, and unmaps them when a thread ends.
+
+So the child gives them all to placeholders. These are threads that end at once, without getting as deep as a note, and
+keep their stacks until they are joined. grpcio restarts its own threads even sooner. So the parent's youngest threads
+are placeholders too, whose stacks serve as decoys.
 """
 
+import ctypes
 import os
 import sys
-import threading
-from collections.abc import Callable
-from typing import TypeVar
+from contextlib import suppress
 
-import grpc
-
-from ._exit import spare_at_exit
-
-AnyCall = TypeVar("AnyCall", bound=grpc.Call)
-
-# The default is 2 MiB or more.
-_FIRST_STACK_BYTES = 1 << 20
-# It is no whole page, so that no note of a child's can have the address of an inherited one.
-_STEP_BYTES = 4096 + 256
+# grpcio restarts up to 18 threads.
+_DECOYS = 24
+_THREADS = "/proc/self/task"
+# Its calls keep the GIL, since a thread that began meanwhile would be younger than the decoys.
+_libc = ctypes.PyDLL(None) if sys.platform == "linux" and os.path.isdir(_THREADS) else None
+# For this process and each of its forebears, since not every fork runs Python's hooks.
+_decoys: dict[int, list[ctypes.c_void_p]] = {}
+_parents_threads = _held = 0
 
 
-class _Stacks:
-    def __init__(self) -> None:
-        self.lock, self.bytes = threading.RLock(), _FIRST_STACK_BYTES
-        #: The program's own size, while a call begins.
-        self.usual: int | None = None
-
-    def outgrow_parents(self) -> None:
-        self.lock, self.bytes = threading.RLock(), self.bytes + _STEP_BYTES
-        self.restore()
-
-    def restore(self) -> None:
-        if self.usual is not None:
-            threading.stack_size(self.usual)
-            self.usual = None
+def renew_decoys() -> None:
+    """Follows the start of each lasting call, for the forks of `subprocess`, which run no hooks."""
+    decoys = _decoys.setdefault(os.getpid(), [])
+    decoys += _start_placeholders(_DECOYS)
+    with suppress(IndexError):  # Other threads do the same.
+        while _libc and len(decoys) > _DECOYS:
+            _libc.pthread_join(decoys.pop(0), None)
 
 
-_stacks = _Stacks()
-if sys.platform == "linux":
-    os.register_at_fork(after_in_child=_stacks.outgrow_parents)
+def prepare_fork() -> None:
+    global _parents_threads
+    if _libc:
+        _parents_threads = len(os.listdir(_THREADS))
+        renew_decoys()
 
 
-def start_call(start: Callable[[], AnyCall]) -> AnyCall:
-    """Every call begins here, since that is when grpcio starts the thread. None may block in grpcio by itself."""
-    with _stacks.lock:
-        _stacks.usual = threading.stack_size(_stacks.bytes)
-        try:
-            return spare_at_exit(start())
-        finally:
-            _stacks.restore()
+def hold_inherited_stacks() -> None:
+    global _held
+    _held = len(_start_placeholders(_DECOYS + _parents_threads + _held))
+
+
+def _start_placeholders(count: int) -> list[ctypes.c_void_p]:
+    threads = (ctypes.c_void_p() for _ in range(count))
+    return [it for it in threads if _libc and not _libc.pthread_create(ctypes.byref(it), None, _libc.getpid, None)]
+
+
+if _libc:
+    # A descendant can get the number of a forebear that has ended.
+    os.register_at_fork(after_in_child=_decoys.clear)

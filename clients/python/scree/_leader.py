@@ -10,11 +10,15 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from typing import TypeVar
 from weakref import WeakSet
 
 import grpc
 
-from ._forks import AnyCall, start_call
+from ._exit import spare_at_exit
+from ._forks import renew_decoys
+
+AnyCall = TypeVar("AnyCall", bound=grpc.Call)
 
 # `grpc.health.v1` says SERVING for this name while a member leads, even if it cannot serve yet. These are the request
 # and that answer, which spares programs a package for two fields.
@@ -125,7 +129,9 @@ class Leadership:
             watch = channel.unary_stream("/grpc.health.v1.Health/Watch")
             while not self._is_closed and claim.channel is channel:
                 try:
-                    for answer in start_call(lambda: watch(_QUESTION)):
+                    answers = spare_at_exit(watch(_QUESTION))
+                    renew_decoys()
+                    for answer in answers:
                         note(
                             (claim.leads_since or time.monotonic()) if answer == _LEADS else None,
                             None,
@@ -183,7 +189,7 @@ if hasattr(os, "register_at_fork"):
 def check_health(channel: grpc.Channel, wait_s: float, *, wait_for_ready: bool = False) -> grpc.Call:
     """Only begins the call."""
     check: grpc.UnaryUnaryMultiCallable[bytes, bytes] = channel.unary_unary("/grpc.health.v1.Health/Check")
-    return start_call(lambda: check.future(b"", wait_s, wait_for_ready=wait_for_ready))
+    return spare_at_exit(check.future(b"", wait_s, wait_for_ready=wait_for_ready))
 
 
 def await_connection(channel: grpc.Channel) -> None:

@@ -125,7 +125,17 @@ impl Reader {
     /// It fails with `Aborted` if another exclusive reader has taken over, which then gets those messages again, and
     /// has not confirmed them within 5 s. This one may go on as a standby.
     pub async fn confirm(&mut self, name: &str, position: u64) -> Result<(), Status> {
-        let (request, mut warned) = (self.feed.confirmation(name, position), None);
+        self.send_confirmation(self.feed.confirmation(name, position)).await
+    }
+
+    /// Like [`Reader::confirm`], if the token may be an earlier run's. It does not renew that run's lease, and also
+    /// succeeds if the present holder has begun after `position`.
+    pub async fn confirm_earlier(&mut self, name: &str, position: u64) -> Result<(), Status> {
+        self.send_confirmation(ConfirmRequest { done_earlier: true, ..self.feed.confirmation(name, position) }).await
+    }
+
+    async fn send_confirmation(&mut self, request: ConfirmRequest) -> Result<(), Status> {
+        let mut warned = None;
         let (client, is_exclusive) = (&mut self.feed.client, self.feed.request.exclusive);
         while let Err(status) = try_confirm(client, &request, is_exclusive).await {
             if !is_transient(&status) || is_fenced(&status) && !request.fencing_token.is_empty() {
@@ -133,8 +143,8 @@ impl Reader {
             }
             pause(&status, &mut warned).await;
         }
-        if name == self.feed.request.reader {
-            self.feed.request.done_through = self.feed.request.done_through.max(Some(position));
+        if request.reader == self.feed.request.reader {
+            self.feed.request.done_through = self.feed.request.done_through.max(Some(request.position));
         }
         self.repeat(request);
         Ok(())
@@ -171,8 +181,10 @@ impl Reader {
         if after.is_some_and(|mark| mark.position >= position) {
             let (highest, reminder) = self.reminders.entry(reader.clone()).or_default();
             *highest = position.max(*highest);
-            *reminder =
-                JoinSet::from_iter([remind(self.feed.client.clone(), self.feed.confirmation(&reader, *highest))]);
+            let mut request = self.feed.confirmation(&reader, *highest);
+            // Or it would revive a lease whose read has ended.
+            request.done_earlier |= !request.fencing_token.is_empty();
+            *reminder = JoinSet::from_iter([remind(self.feed.client.clone(), request)]);
         }
     }
 }

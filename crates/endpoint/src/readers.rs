@@ -53,9 +53,12 @@ impl Service {
             None if is_done_earlier || position == 0 => Ok(()),
             None => leases.check_untaken(Instant::now(), &reader),
             Some(Some(token)) if receiver.is_holder(&reader, token)? => {
-                leases.renew(Instant::now(), &reader);
+                if !is_done_earlier {
+                    leases.renew(Instant::now(), &reader);
+                }
                 Ok(())
             }
+            Some(Some(_)) if is_done_earlier && receiver.has_begun_after(&reader, position) => Ok(()),
             Some(_) => Err(fenced()),
         };
         if let Some(seen) = after {

@@ -339,6 +339,17 @@ fn a_charter_can_follow_an_unpublished_undo_without_a_digest() {
     (0..2).for_each(|_| check_taken(issue(office, |offline_ca| offline_ca.restate(None).unwrap())));
 }
 
+/// `journal/bugs/fork-without-digests-revives-a-key.md`
+#[test]
+#[should_panic(expected = "goes back on the keys")]
+fn a_charter_can_follow_an_unpublished_undo_and_restate_without_digests() {
+    let (dir, log) = unpublished_undo_without_a_digest();
+    issue_undigested(dir.path(), |offline_ca| offline_ca.restate(None).unwrap());
+    let Ok(standing) = Standing::resume(receivers_file(dir.path()), log, true) else { panic!("it does not start") };
+    issue(dir.path(), |offline_ca| offline_ca.roster.expires_unix_s += 1);
+    standing.with_installed(receivers_file(dir.path())).unwrap();
+}
+
 #[test]
 fn a_fork_from_after_an_undo_without_a_digest_does_not_undo_the_same_key_again() {
     let (dirs, mut rng) = twins();

@@ -51,18 +51,14 @@ impl Connection {
         response.with_assignment(assignment.unwrap_or_default())
     }
 
-    /// A new group's member hears of no rebalance while it asks for an end. If the answer came afterwards, librdkafka
-    /// would ask anew, and jump there from wherever it had got to.
+    /// A new group's member hears of no rebalance while it asks for an end, or may be about to. If the answer came
+    /// afterwards, librdkafka would ask anew, and jump there from wherever it had got to.
     pub async fn heartbeat(&self, request: HeartbeatRequest, client: &Client) -> HeartbeatResponse {
         let (name, instance) = (request.group_id.as_str(), request.group_instance_id.as_deref());
         let claim = Claim { id: &request.member_id, instance, generation: request.generation_id };
         self.note_member(name);
         let beat = |state: &mut State| match state.with_group(name, |it, now| it.handle_heartbeat(now, claim)) {
-            Err(ResponseError::RebalanceInProgress)
-                if !state.table.commits.contains_key(name) && state.newcomers.is_asking(client) =>
-            {
-                Ok(())
-            }
+            Err(ResponseError::RebalanceInProgress) if may_be_asking(state, name, client) => Ok(()),
             outcome => Ok(outcome?),
         };
         let outcome = async { self.coordinator(name)?.visit(beat).await }.await;
@@ -355,6 +351,12 @@ impl Connection {
         }
         Ok(coordinator)
     }
+}
+
+fn may_be_asking(state: &mut State, name: &str, client: &Client) -> bool {
+    let has_no_start = state.table.offset(name, &state.present()) == Ok(None);
+    has_no_start && state.with_group(name, |group, now| group.is_settling(now))
+        || !state.table.commits.contains_key(name) && state.newcomers.is_asking(client)
 }
 
 /// Refuses a group whose consumers would start again from an end.

@@ -20,12 +20,15 @@ use crate::limits::{MEMBERS_MAX, NAME_BYTES_MAX, PROTOCOLS_MAX};
 const SESSION_TIMEOUTS_MS: RangeInclusive<i32> = 1000..=30 * 60 * 1000;
 /// Like Kafka's `group.initial.rebalance.delay.ms`.
 const GATHERING_TIME: Duration = Duration::from_secs(1);
+/// From an assignment until its member has asked for its offset and for an end, and has fetched.
+const SETTLING_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Group {
     generation: i32,
     phase: Phase,
     gathers_until: Option<Instant>,
+    settles_until: Option<Instant>,
     /// The first leads.
     members: Vec<Member>,
 }
@@ -123,7 +126,7 @@ impl Group {
         let (id, instance) = (&request.member_id, request.group_instance_id.as_deref());
         let index = self.check(now, Claim { id, instance, generation: request.generation_id })?;
         match self.phase {
-            Phase::Syncing(_) if index == 0 => self.assign(request),
+            Phase::Syncing(_) if index == 0 => self.assign(now, request),
             Phase::Syncing(_) => {}
             Phase::Stable if self.members[index].assignment.is_some() => {}
             _ => return Err(ResponseError::RebalanceInProgress),
@@ -144,6 +147,11 @@ impl Group {
     pub fn handle_heartbeat(&mut self, now: Instant, claim: Claim) -> Result<(), ResponseError> {
         self.check(now, claim)?;
         if matches!(self.phase, Phase::Joining(_)) { Err(ResponseError::RebalanceInProgress) } else { Ok(()) }
+    }
+
+    /// Whether the last assignment is so recent that its member may be about to ask where to begin.
+    pub fn is_settling(&self, now: Instant) -> bool {
+        self.settles_until.is_some_and(|until| now < until)
     }
 
     pub fn handle_leave(&mut self, now: Instant, id: &str) -> Result<(), ResponseError> {
@@ -203,8 +211,11 @@ impl Group {
         }
     }
 
-    fn assign(&mut self, request: &SyncGroupRequest) {
+    fn assign(&mut self, now: Instant, request: &SyncGroupRequest) {
         self.phase = Phase::Stable;
+        // Each must still have the time to join again.
+        let limits = self.members.iter().map(|it| millis(it.profile.rebalance_timeout_ms) / 2);
+        self.settles_until = Some(now + limits.fold(SETTLING_TIME, Duration::min));
         for member in &mut self.members {
             let given = request.assignments.iter().find(|it| *it.member_id == member.profile.id);
             member.assignment = Some(given.map(|it| it.assignment.clone()).unwrap_or_default());

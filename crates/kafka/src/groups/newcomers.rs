@@ -51,8 +51,6 @@ struct Round {
     ceiling: Option<u64>,
     choice: Choice,
     matched_at: Instant,
-    /// When none of its connections had ended.
-    whole_at: Instant,
 }
 
 /// A member that has asked for an end on its own connection, as kafkajs does. It may still seek before it fetches.
@@ -96,7 +94,6 @@ impl Newcomers {
                 ceiling,
                 choice: Choice::Open,
                 matched_at: now,
-                whole_at: now,
             }),
         }
     }
@@ -139,6 +136,10 @@ impl Newcomers {
             return News::new();
         }
         self.loners.iter_mut().filter(|it| it.client == *client).for_each(|it| it.lowest = it.lowest.min(offset));
+        // It has only looked at that end, which is no start even if it gets there later.
+        for round in &mut self.rounds {
+            round.asks.retain(|it| it.has_begun || !it.line.ptr_eq(line) || it.offsets.0 <= offset);
+        }
         let rounds = self.rounds.iter().enumerate().filter(|(_, round)| round.client == *client);
         let asks = rounds.flat_map(|(at, round)| round.waiting().map(move |(index, ask)| (at, index, ask)));
         let fitting = asks.filter(|(.., ask)| (ask.offsets.0..=ask.offsets.1).contains(&offset));
@@ -160,20 +161,6 @@ impl Newcomers {
         let seekers = self.loners.extract_if(.., |it| now >= it.until || !is_open(&it.ask.line));
         let mut news = News::from_iter(seekers.map(|it| (it.group, Choice::Made(it.ask.end, it.lowest))));
         self.rounds.retain_mut(|round| {
-            if round.choice == Choice::Open && !round.asks.is_empty() && !round.asks.iter().any(|it| it.has_begun) {
-                let is_together = now < round.whole_at + PARTING_MAX;
-                // It has been told its end, and has closed before its first fetch.
-                if is_together && !round.lines().any(is_open) {
-                    round.asks.iter_mut().for_each(|ask| ask.has_begun = true);
-                    news.extend(round.judge());
-                    return false;
-                } else if is_together && !round.lines().all(is_open) {
-                    return true;
-                }
-            }
-            if round.lines().all(is_open) {
-                round.whole_at = now;
-            }
             let passes_over = matches!(round.choice, Choice::Made(End::Latest, _));
             if !passes_over || round.is_matched() {
                 round.matched_at = now;
@@ -226,10 +213,6 @@ impl Round {
             let readers = self.asks.iter().filter(|it| it.has_begun && is_open(&it.line) == open);
             readers.count() >= self.members.values().filter(|it| is_open(it) == open).count()
         })
-    }
-
-    fn lines(&self) -> impl Iterator<Item = &Line> {
-        self.members.values().chain(self.asks.iter().map(|it| &it.line))
     }
 
     fn is_silent(&self, now: Instant) -> bool {
@@ -330,15 +313,15 @@ mod tests {
     }
 
     #[test]
-    fn a_consumer_that_closes_before_its_first_fetch_has_chosen_but_a_neighbours_question_is_no_choice() {
-        for (gone, choice) in [(0..1, Choice::Open), (1..2, Choice::Open), (0..2, Choice::Made(End::Latest, 9))] {
+    fn a_question_without_a_fetch_is_no_choice_whoever_closes() {
+        for gone in [0..1, 1..2, 0..2] {
             let mut machine = Machine::new();
             let mut lines = vec![machine.member("a"), Arc::new(machine.now.into())];
             machine.ask(&lines[1], End::Latest);
             lines.drain(gone);
             machine.after(PARTING_MAX / 2, "a");
             lines.clear();
-            assert_eq!(machine.after(PARTING_MAX, "a"), choice);
+            assert_eq!(machine.after(PARTING_MAX, "a"), Choice::Open);
         }
     }
 

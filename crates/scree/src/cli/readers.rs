@@ -38,10 +38,12 @@ impl Confirm {
             answer.is_ok_and(|answer| answer.is_ok_and(|it| it.get_ref().confirmed_through >= position))
         };
         let confirm = async |Place { position, mark, mut token }, is_start: bool| {
-            // The last run's token would renew its lease, so a pipeline that fails at each start would keep that.
+            // A mark that is confirmed already is repeated even if its token is refused.
             if is_start && token.is_some() && is_confirmed(position).await {
                 token = None;
             }
+            // It may be the last run's mark, which races with this run's read.
+            let may_be_earlier = is_start && token.is_some();
             let request = ReadRequest {
                 reader: self.reader.clone(),
                 // A pipeline opens with what it had done before it began, even if it begins as a standby. Only a
@@ -53,7 +55,11 @@ impl Confirm {
                 ..Default::default()
             };
             let mut client = Reader::new(channel.clone(), request);
-            match client.confirm(&self.reader, position).await {
+            let outcome = match may_be_earlier {
+                true => client.confirm_earlier(&self.reader, position).await,
+                false => client.confirm(&self.reader, position).await,
+            };
+            match outcome {
                 Err(status) if status.code() == Code::Aborted && is_start && is_confirmed(position).await => Ok(client),
                 outcome => outcome.map(|()| client),
             }

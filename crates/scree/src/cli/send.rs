@@ -221,7 +221,8 @@ async fn print_positions(mut tickets: mpsc::UnboundedReceiver<Ticket>) -> Result
     while let Some(ticket) = tickets.recv().await
         && let Ok(saved) = ticket.saved().await
     {
-        outln!("{}", saved.position.map_or("unknown".to_owned(), |position| position.to_string()))?;
+        let line = saved.position.map_or("unknown\n".to_owned(), |position| format!("{position}\n"));
+        super::whole_lines::print(line.as_bytes()).context("cannot print")?;
     }
     Ok(())
 }

@@ -39,6 +39,11 @@ impl Receiver {
         Ok(self.progress.latest(reader).holder.is_some_and(|first| (first..=self.last_token()).contains(&token)))
     }
 
+    /// Whether the holder has taken over after that position, which is then done, whoever was given it.
+    pub fn has_begun_after(&self, reader: &str, position: u64) -> bool {
+        self.progress.latest(reader).fenced.is_some_and(|(first, _)| position < first)
+    }
+
     /// Whether it is known how far the name has confirmed, and that no later token can be lower.
     pub fn may_appoint(&self, reader: &str) -> bool {
         self.generation().is_some() && self.horizon().is_serving && self.recalled_confirmation(reader).is_some()
