@@ -21,4 +21,6 @@ The routine roll call shows the same without a new message, but comes only every
 Taking a neighbour that promises nothing for one that can call would let any corrupt relay hide the warning.
 So that is done only until the endpoint has had a log or a roll call itself, before which old relays have nothing to call with.
 
-**Open.** The calls try only TCP. With `--links quic` and a port that is closed to UDP alone, the status is still good. No test shows that yet.
+**Over UDP.** The calls tried only TCP, so among relays with `--links quic` a port that was closed to UDP alone went unnoticed. An independent test of the links found that.
+Such a relay now says so when it calls an endpoint, and sends a datagram beside the call, which counts only with one. The datagram leaves from a new port, so that a firewall does not take it for an answer.
+Judging by the endpoint's own `--links` would be wrong both ways, since it is the relays that dial. `nor_is_one_without_a_udp_port_among_relays_that_dial_only_quic` failed without the fix.

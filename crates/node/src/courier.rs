@@ -1,9 +1,11 @@
-//! The sockets of a node's [`Gossip`]. They share its TCP port, and nothing else with its links.
+//! The sockets of a node's [`Gossip`]. They share its ports, and nothing else with its links.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{SocketAddr, TcpListener};
+use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::os::fd::AsRawFd;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -12,8 +14,8 @@ use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
 use scree_base::{Instant, NodeId};
 use scree_mesh::fleet::tuning::CALLERS_MAX;
-use scree_mesh::fleet::{Action, Call, Gossip, MAGIC};
-use scree_net::{BlackHoles, Tcp, own_address, progress};
+use scree_mesh::fleet::{Action, Call, Gossip, MAGIC, Message};
+use scree_net::{BlackHoles, Tcp, TransportKind, Udp, own_address, progress};
 
 use crate::call_limit::CallLimit;
 
@@ -65,6 +67,9 @@ pub struct Courier {
     next_token: Token,
     /// For each neighbour, the dials since one was answered.
     silent_dials: BTreeMap<NodeId, u64>,
+    /// See [`Message::NeedsUdp`].
+    needs_udp: bool,
+    has_datagram: Arc<AtomicBool>,
 }
 
 /// With the bytes that the listener has read.
@@ -83,6 +88,12 @@ impl Courier {
         let bell = courier.waker();
         tcp.divert(MAGIC, move |stream, bytes| _ = arrived.try_send((stream, bytes)).map(|()| bell.wake()));
         Ok(courier)
+    }
+
+    /// For a node that has a UDP port, and dials its links over `only`.
+    pub fn share(&mut self, udp: &mut Udp, only: Option<TransportKind>) {
+        udp.divert(&MAGIC, self.has_datagram.clone());
+        self.needs_udp = only == Some(TransportKind::Quic);
     }
 
     /// For a node that has no links yet. It hangs up on those.
@@ -113,6 +124,8 @@ impl Courier {
             ready,
             next_token,
             silent_dials,
+            needs_udp: false,
+            has_datagram: Arc::default(),
         })
     }
 
@@ -132,12 +145,15 @@ impl Courier {
     }
 
     pub(crate) fn receive(&mut self, now: Instant, gossip: &mut Gossip, addresses: &BTreeMap<NodeId, SocketAddr>) {
+        if self.has_datagram.swap(false, Relaxed) {
+            gossip.handle_datagram();
+        }
         for (stream, bytes) in self.take_arrivals() {
             let is_taken = |at: &SocketAddr| self.route.takes_calls() && self.limit.allow(now, at.ip(), addresses);
             let Some(source) = stream.peer_addr().ok().filter(is_taken) else { continue };
             self.called_at = stream.local_addr().ok();
             let call = gossip.handle_accepted(now, source.ip());
-            let opened = self.open(call, stream);
+            let opened = self.open(call, stream, Vec::new());
             self.check(now, gossip, call, opened);
             gossip.handle_bytes(now, call, &bytes[MAGIC.len()..]);
             self.ready.insert(call);
@@ -206,15 +222,20 @@ impl Courier {
         let own = own_address(*self.sources.get(&peer).unwrap_or(&self.listen), self.called_at, dials);
         let segment_bytes = SEGMENT_BYTES.min(self.black_holes.segment_bytes_max(peer).unwrap_or(SEGMENT_BYTES));
         let stream = self.route.call(peer, &|| scree_net::call(own, address, dials, Some(segment_bytes)))?;
-        self.open(Call::Dialled(peer), stream)
+        let mut opening = MAGIC.to_vec();
+        if self.needs_udp && !peer.is_relay() {
+            opening.extend(Message::NeedsUdp.encode());
+            // If it cannot leave, nor can a link's, and the endpoint is to notice that.
+            send_datagram(&stream, address).ok();
+        }
+        self.open(Call::Dialled(peer), stream, opening)
     }
 
-    fn open(&mut self, call: Call, stream: std::net::TcpStream) -> io::Result<()> {
+    fn open(&mut self, call: Call, stream: std::net::TcpStream, unsent: Vec<u8>) -> io::Result<()> {
         self.next_token.0 += 1;
         let (mut stream, token) = (TcpStream::from_std(stream), self.next_token);
         self.poll.registry().register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
         self.calls.insert(token, call);
-        let unsent = if let Call::Dialled(_) = call { MAGIC.into() } else { Vec::new() };
         self.sockets.insert(call, Socket { stream, token, unsent });
         Ok(())
     }
@@ -253,6 +274,13 @@ impl Socket {
         }
         Ok(())
     }
+}
+
+/// From the address that `call` leaves from.
+fn send_datagram(call: &std::net::TcpStream, to: SocketAddr) -> io::Result<usize> {
+    let mut own = call.local_addr()?;
+    own.set_port(0);
+    UdpSocket::bind(own)?.send_to(&MAGIC, (to.ip().to_canonical(), to.port()))
 }
 
 fn unless_blocked(outcome: io::Result<usize>) -> io::Result<usize> {

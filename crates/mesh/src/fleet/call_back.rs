@@ -12,11 +12,19 @@ pub(super) struct CallBack {
     first_promised_at: Option<Instant>,
     promises: u32,
     is_overdue: bool,
+    has_datagram: bool,
 }
 
 impl CallBack {
-    /// Returns whether one was promised.
-    pub fn handle_call(&mut self, now: Instant) -> bool {
+    pub fn handle_datagram(&mut self) {
+        self.has_datagram = true;
+    }
+
+    /// A call counts only if the caller's link would have got here too. Returns whether it kept a promise.
+    pub fn handle_call(&mut self, now: Instant, needs_udp: bool) -> bool {
+        if needs_udp && !self.has_datagram {
+            return false;
+        }
         std::mem::replace(self, CallBack { called_at: Some(now), ..CallBack::default() }).promises > 0
     }
 

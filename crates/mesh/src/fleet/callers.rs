@@ -21,6 +21,7 @@ pub(super) struct Callers {
 pub(super) struct Caller {
     pub reader: Reader,
     pub deadline: Instant,
+    pub needs_udp: bool,
     source: IpAddr,
     has_brought_news: bool,
     has_promise: bool,
@@ -37,6 +38,7 @@ impl Callers {
         let caller = Caller {
             reader,
             deadline,
+            needs_udp: false,
             source,
             has_brought_news: false,
             has_promise: false,
@@ -71,6 +73,11 @@ impl Caller {
     /// Returns whether it is the first.
     pub fn note_promise(&mut self) -> bool {
         !std::mem::replace(&mut self.has_promise, true)
+    }
+
+    /// Returns whether that is news.
+    pub fn note_need_of_udp(&mut self) -> bool {
+        !std::mem::replace(&mut self.needs_udp, true)
     }
 
     /// Returns whether it may go on.

@@ -154,6 +154,11 @@ impl Gossip {
         Call::Accepted(number)
     }
 
+    /// For the one that [`Message::NeedsUdp`] speaks of.
+    pub fn handle_datagram(&mut self) {
+        self.call_back.handle_datagram();
+    }
+
     pub fn handle_bytes(&mut self, now: Instant, call: Call, bytes: &[u8]) {
         self.now = now;
         let reader = match call {
@@ -251,9 +256,18 @@ impl Gossip {
             self.actions.push_back(Action::Send(Call::Accepted(number), Message::WillCall.encode()));
             return true;
         }
+        if message == Some(Message::NeedsUdp)
+            && self.callers.open.get_mut(&number).is_some_and(|it| it.note_need_of_udp())
+        {
+            return true;
+        }
         if let Some(Message::Ask { caller, has }) = &message {
+            let needs_udp = self.callers.open.get(&number).is_some_and(|caller| caller.needs_udp);
             // A call that was asked for takes the place of one of this node's own.
-            if self.neighbours.contains_key(caller) && self.call_back.handle_call(now) && self.rota_turns >= GREETINGS {
+            if self.neighbours.contains_key(caller)
+                && self.call_back.handle_call(now, needs_udp)
+                && self.rota_turns >= GREETINGS
+            {
                 self.rota_at += ROTA_GAP;
             }
             if let Some(neighbour) = self.neighbours.get_mut(caller).filter(|neighbour| neighbour.tries == 0) {

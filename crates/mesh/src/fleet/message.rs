@@ -27,6 +27,8 @@ pub enum Message {
     /// Brings that neighbour a call, though it may lack nothing. Answered with `WillCall`.
     CallBack(NodeId),
     WillCall,
+    /// The caller dials its links only over UDP, so it has sent [`MAGIC`] as a datagram too.
+    NeedsUdp,
 }
 
 /// What a node holds.

@@ -5,6 +5,8 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
@@ -72,6 +74,7 @@ pub struct Udp {
     watch: DatagramWatch,
     /// Empty until the first datagram comes.
     slots: Vec<u8>,
+    diverted: Option<(&'static [u8], Arc<AtomicBool>)>,
     warnings: Warnings,
 }
 
@@ -111,7 +114,12 @@ impl Udp {
                 "a UDP socket buffer is clamped to {bytes} bytes, which slows QUIC: raise {limit} to {KERNEL_BUFFER_BYTES}"
             );
         }
-        Ok(Udp { sockets: vec![socket], watch, slots: Vec::new(), warnings: Warnings::new() })
+        Ok(Udp { sockets: vec![socket], watch, slots: Vec::new(), diverted: None, warnings: Warnings::new() })
+    }
+
+    /// Each arrival of `datagram` sets the flag, and is not delivered.
+    pub fn divert(&mut self, datagram: &'static [u8], has_come: Arc<AtomicBool>) {
+        self.diverted = Some((datagram, has_come));
     }
 
     /// Returns its place.
@@ -284,7 +292,10 @@ impl Datagrams for Udp {
                     let batch = Batch { bytes: &slot[..meta.len], stride: meta.stride };
                     let local_ip = meta.dst_ip.filter(|_| listens_on_all).map(|ip| ip.to_canonical());
                     turn_bytes += batch.weight_bytes();
-                    deliver(Remote { address: canonical(meta.addr), local_ip }, batch);
+                    match &self.diverted {
+                        Some((datagram, has_come)) if batch.bytes == *datagram => has_come.store(true, Relaxed),
+                        _ => deliver(Remote { address: canonical(meta.addr), local_ip }, batch),
+                    }
                 }
             }
         }

@@ -60,14 +60,15 @@ impl Node {
 
     fn network(&self, config: &Config, identity: &Identity) -> Result<(impl Network + use<>, Courier)> {
         let mut wire = Tcp::new(config.listen()?, identity)?;
-        let courier = Courier::beside(&mut wire, config.listen, Direct)?;
+        let mut courier = Courier::beside(&mut wire, config.listen, Direct)?;
         let datagrams = (self.links != Links::Tcp).then(|| Udp::beside(&wire)).transpose();
-        let datagrams = datagrams.with_context(|| format!("cannot listen for UDP on {}", config.listen))?;
+        let mut datagrams = datagrams.with_context(|| format!("cannot listen for UDP on {}", config.listen))?;
         let only = match self.links {
             Links::Auto => None,
             Links::Tcp => Some(TransportKind::Tcp),
             Links::Quic => Some(TransportKind::Quic),
         };
+        datagrams.iter_mut().for_each(|udp| courier.share(udp, only));
         Ok((Dual { wire, datagrams, only }, courier))
     }
 

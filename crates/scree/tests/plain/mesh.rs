@@ -29,7 +29,7 @@ pub struct Mesh {
     pub first_port: u16,
     /// Further addresses on the producers' list.
     pub spare_senders: Vec<SocketAddr>,
-    links: &'static str,
+    pub links: &'static str,
     nodes: BTreeMap<&'static str, Process>,
     dir: TempDir,
 }

@@ -13,7 +13,7 @@ use rustix::process::Signal;
 use crate::clients::{request, submit};
 use crate::groups::{RECEIVERS, SENDERS};
 use crate::load::Load;
-use crate::mesh::{Mesh, lines, wait_until};
+use crate::mesh::{Mesh, NODES, lines, wait_until};
 use crate::status::{checkpoint_position, segments};
 
 impl Mesh {
@@ -276,4 +276,16 @@ fn a_sender_that_no_relay_can_call_is_not_called_well() {
     mesh.succeed(&format!("member move sender {}", mesh.config("sender").listen), "");
     mesh.succeed(&format!("publish membership {}", mesh.at(&["sender"])), "");
     mesh.await_ok(&["sender"]);
+}
+
+#[test]
+fn nor_is_one_without_a_udp_port_among_relays_that_dial_only_quic() {
+    let mut mesh = Mesh::init();
+    for node in NODES {
+        mesh.links = if node == "sender" { "tcp" } else { "quic" };
+        mesh.start(node);
+    }
+    mesh.succeed("send", &lines(1..=10));
+    assert_eq!(mesh.await_findings("sender", &["not_reachable"]).0, 1);
+    assert_eq!(mesh.await_findings("receiver", &["far_end_unwell"]).0, 1);
 }
