@@ -70,6 +70,36 @@ def test_a_slow_gateway_has_no_backlog_in_its_pipe_to_carry_out_beside_its_stand
         assert os.read(pipe, 1 << 16).count(b"\n") == 1
 
 
+def test_nor_has_it_after_one_long_message(plant, stack):
+    send_long_lines(plant, 1)
+    send(plant, 60)
+    pipe = follow(stack, plant, *EXCLUSIVE).stdout.fileno()
+    for _ in range(4):
+        time.sleep(0.5)
+        assert os.read(pipe, 1 << 16).count(b"\n") == 1
+
+
+def send_commands_that_expire(plant):
+    with scree.Producer(plant.sender_api, "desk") as producer:
+        for _ in range(20):
+            producer.send(b"open", attributes=scree.attributes(valid_for=1000))
+
+
+def test_a_program_that_is_slow_over_lasting_lines_gets_those_with_deadlines_singly(plant, stack):
+    send(plant, 4)
+    send_commands_that_expire(plant)
+    pipe = start(stack, command(plant), stdout=subprocess.PIPE).stdout.fileno()
+    for size in [5] * 4 + [1 << 16] * 3:
+        assert os.read(pipe, size) == b"open\n"
+        time.sleep(0.5)
+
+
+def test_so_does_one_that_is_slow_to_start_in_a_pipeline(plant):
+    send_commands_that_expire(plant)
+    words = ["sh", "-c", '"$@" | (sleep 2; dd bs=64k count=1 status=none)', "sh", *command(plant)]
+    assert subprocess.check_output(words, timeout=PATIENCE_S) == b"open\n"
+
+
 def test_a_program_may_still_read_only_after_the_exit(plant, stack):
     send(plant, 20)
     read = start(stack, command(plant, "--max-age", "1000"), stdout=subprocess.PIPE)

@@ -8,4 +8,11 @@
   One portion still waits while the program handles the one before it, since a writer cannot see who waits at a pipe. Nor can it see through a filter or a socket.
   Taking an old line back out of the pipe was not built: a shell reads a byte at a time, and would get half of it.
 - **Test.** The first four in `tests/test_pipelines.py`, of which one is expected to fail.
+- **Attacked.** An independent test gave a steadily slow program its whole backlog in three ways, and over 20 of 30 expired commands passed for fresh.
+  - A portion was measured in bytes, so one long message widened it. It is now bounded in lines too.
+  - Without `--follow`, the pace was dropped unless the first portion was wholly taken in 1 s. Any byte now shows that the program reads, and the time that it needs to take a portion counts.
+  - It was also dropped for a program that needed over 1 s to start. Now that happens only if the parent has the pipe open, since nobody else can be waiting for the exit.
+    A parent that begins to read so late still gets all lines at once. Waiting for it would hang those that read after the exit.
+
+  The three tests after those four failed without this.
 - **Cost.** A program that follows such a read must read its pipe, and gets single lines if each of its transactions takes over 250 ms. Without `--follow`, one that reads only after the exit waits 1 s more.

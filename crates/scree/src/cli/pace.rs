@@ -2,6 +2,8 @@
 //!
 //! The next portion is made only once the consumer has taken the last. One that is slow gets a line at a time.
 
+use std::ops::Range;
+use std::os::unix::process::parent_id;
 use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -14,14 +16,26 @@ const PORTION_BYTES_MAX: usize = 48 << 10;
 const STOP_CHECK_GAP: Duration = Duration::from_millis(250);
 const CLOSE_CHECK_GAP: Duration = Duration::from_millis(100);
 
+/// A consumer's time may go by either.
+#[derive(Clone, Copy, Default)]
+pub struct Portion {
+    pub lines: usize,
+    pub bytes: usize,
+}
+
 #[derive(Default)]
 pub struct Pace {
     /// A portion ends with the line that passes this.
-    portion_bytes: usize,
-    /// The size of the portion that is yet to be taken, and when it was printed.
-    offered: Option<(usize, Instant)>,
-    /// The size of the last that was, and when.
-    taken: Option<(usize, Instant)>,
+    portion: Portion,
+    printed_bytes: u64,
+    /// The portion that is yet to be taken, and when it was printed.
+    offered: Option<(Portion, Instant)>,
+    /// The last that was, and its stay in the pipe.
+    taken: Option<(Portion, Range<Instant>)>,
+}
+
+impl Portion {
+    pub const ALL: Portion = Portion { lines: usize::MAX, bytes: usize::MAX };
 }
 
 impl Pace {
@@ -30,33 +44,39 @@ impl Pace {
         pipe_bytes(&io::stdout()).map(|_| Pace::default())
     }
 
-    pub fn portion_bytes(&self) -> usize {
-        self.portion_bytes
+    pub fn portion(&self) -> Portion {
+        self.portion
     }
 
-    pub fn has_been_read(&self) -> bool {
-        self.taken.is_some()
+    /// Whether the consumer may be waiting for this process to end. A later stage of a shell's pipeline cannot be.
+    pub fn may_await_exit(&self) -> bool {
+        let parent = Path::new("/proc").join(parent_id().to_string());
+        pipe_bytes(&io::stdout()) >= Some(self.printed_bytes) && has_output_open(&parent).unwrap_or(true)
     }
 
-    pub fn note_printed(&mut self, bytes: usize) {
-        self.offered = Some((bytes, Instant::now()));
+    pub fn note_printed(&mut self, portion: Portion) {
+        self.printed_bytes += portion.bytes as u64;
+        self.offered = Some((portion, Instant::now()));
     }
 
     /// Says whether the consumer has taken the last portion within `patience`, or is gone.
     pub fn await_taken(&mut self, patience: Duration) -> bool {
-        let Some((bytes, printed_at)) = self.offered else { return true };
+        let Some((portion, printed_at)) = self.offered else { return true };
         let (output, mut looks) = (io::stdout(), Looks::default());
         while pipe_bytes(&output) > Some(0) && looks.await_next(&output) {
             if printed_at.elapsed() > patience {
                 return false;
             }
         }
-        if let Some((done_bytes, taken_at)) = self.taken.filter(|_| bytes > 0) {
-            let growth = PORTION_TIME.div_duration_f32(taken_at.elapsed()).min(2.0);
-            self.portion_bytes = PORTION_BYTES_MAX.min((done_bytes as f32 * growth) as usize);
-        }
         self.offered = None;
-        self.taken = (bytes > 0).then(|| (bytes, Instant::now())).or(self.taken);
+        if portion.lines > 0
+            && let Some((done, stay)) = self.taken.replace((portion, printed_at..Instant::now()))
+        {
+            // Some consumers work while they take a portion, and others afterwards.
+            let growth = PORTION_TIME.div_duration_f32(stay.end.elapsed().max(stay.end - stay.start)).min(2.0);
+            let [lines, bytes] = [done.lines, done.bytes].map(|count| (count as f32 * growth) as usize);
+            self.portion = Portion { lines, bytes: bytes.min(PORTION_BYTES_MAX) };
+        }
         true
     }
 
@@ -82,11 +102,14 @@ pub async fn await_close() {
 
 /// Whether a signal or a debugger has stopped a process that has the pipe open. Those of other users do not show.
 fn is_consumer_stopped() -> bool {
-    let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
     let is_stopped = |stat: String| stat.rsplit_once(") ").is_some_and(|(_, state)| state.starts_with(['T', 't']));
-    let Ok(pipe) = fs::read_link("/proc/self/fd/1") else { return false };
-    entries(Path::new("/proc"))
+    let processes = fs::read_dir("/proc").into_iter().flatten().flatten().map(|entry| entry.path());
+    processes
         .filter(|process| fs::read_to_string(process.join("stat")).is_ok_and(is_stopped))
-        .flat_map(|process| entries(&process.join("fd")))
-        .any(|descriptor| fs::read_link(descriptor).is_ok_and(|it| it == pipe))
+        .any(|process| has_output_open(&process).unwrap_or(false))
+}
+
+fn has_output_open(process: &Path) -> io::Result<bool> {
+    let pipe = fs::read_link("/proc/self/fd/1")?;
+    Ok(fs::read_dir(process.join("fd"))?.flatten().any(|entry| fs::read_link(entry.path()).is_ok_and(|it| it == pipe)))
 }

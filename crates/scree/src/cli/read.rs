@@ -8,7 +8,7 @@ use scree_api::v1::{Heartbeat, Message, ReadRequest};
 use scree_api::{Event, HEARTBEAT_MS, Reader};
 use tonic::Status;
 
-use super::pace::{self, Pace};
+use super::pace::{self, Pace, Portion};
 use super::place::Place;
 use super::tls::TlsOptions;
 use super::{json_lines, say, values, whole_lines};
@@ -17,7 +17,7 @@ use super::{json_lines, say, values, whole_lines};
 const HINT_AFTER: Duration = Duration::from_secs(3);
 const HEARTBEAT_WAIT_MAX: Duration = Duration::from_secs(2);
 /// Where the output is no pipe, and so does not show what has been taken.
-const JUDGED_AHEAD_BYTES_MAX: usize = 4 << 10;
+const JUDGED_AHEAD_MAX: Portion = Portion { bytes: 4 << 10, ..Portion::ALL };
 /// Without `--follow`, a program that has read nothing by then may be waiting for the exit.
 const FIRST_READ_WAIT_MAX: Duration = Duration::from_secs(1);
 
@@ -109,15 +109,15 @@ impl Read {
         while let Some(event) = self.next_event(&mut reader).await.map_err(refused)? {
             let printed = match event {
                 Event::Messages(mut messages) => {
-                    let (mut lasting, mut bytes_max) = (messages.len(), usize::MAX);
+                    let (mut lasting, mut most) = (messages.len(), Portion::ALL);
                     if is_perishable {
-                        bytes_max = pace.as_ref().map_or(JUDGED_AHEAD_BYTES_MAX, Pace::portion_bytes);
+                        most = pace.as_ref().map_or(JUDGED_AHEAD_MAX, Pace::portion);
                     } else if let Some(index) = messages.iter().position(has_deadline) {
                         (lasting, is_perishable) = (index, true);
                     }
-                    self.print(&messages[..lasting], reader.fencing_token(), bytes_max).map(|(count, bytes)| {
+                    self.print(&messages[..lasting], reader.fencing_token(), most).map(|(count, portion)| {
                         reader.hand_back(messages.split_off(count));
-                        bytes
+                        portion
                     })
                 }
                 Event::Heartbeat(heartbeat) => self.tell(&heartbeat, &mut is_sender_alive),
@@ -126,14 +126,14 @@ impl Read {
                     continue;
                 }
             };
-            let bytes = match printed {
+            let portion = match printed {
                 // As in `scree read | head`.
                 Err(error) if error.kind() == ErrorKind::BrokenPipe => break,
                 printed => printed?,
             };
+            pace.iter_mut().for_each(|pace| pace.note_printed(portion));
             let Some(paced) = pace.as_mut().filter(|_| is_perishable) else { continue };
-            paced.note_printed(bytes);
-            if !self.follow && !paced.has_been_read() && !paced.await_taken(FIRST_READ_WAIT_MAX) {
+            if !self.follow && !paced.await_taken(FIRST_READ_WAIT_MAX) && paced.may_await_exit() {
                 pace = None;
                 continue;
             }
@@ -162,22 +162,23 @@ impl Read {
         reader.next_event().await
     }
 
-    fn tell(&self, heartbeat: &Heartbeat, was_alive: &mut bool) -> io::Result<usize> {
+    fn tell(&self, heartbeat: &Heartbeat, was_alive: &mut bool) -> io::Result<Portion> {
         let is_alive = heartbeat.is_sender_alive();
         if std::mem::replace(was_alive, is_alive) != is_alive {
             say(if is_alive { "the sender is heard again" } else { "the sender is dead or cut off" });
         }
         let line = if self.json { format!("{}\n", json_lines::of_heartbeat(heartbeat)) } else { String::new() };
-        whole_lines::print(line.as_bytes()).map(|()| line.len())
+        whole_lines::print(line.as_bytes()).map(|()| Portion { lines: self.json.into(), bytes: line.len() })
     }
 
-    /// Ends with the line that passes `bytes_max`. Gives how many messages it has dealt with, and in how many bytes.
-    fn print(&self, messages: &[Message], token: Option<&str>, bytes_max: usize) -> io::Result<(usize, usize)> {
-        let mut output = Vec::new();
-        for (index, message @ Message { position, producer, seq, payload, .. }) in messages.iter().enumerate() {
-            if output.len() > bytes_max {
-                return whole_lines::print(&output).map(|()| (index, output.len()));
+    /// Ends with the line that passes `most`. Gives how many messages it has dealt with, and what it has printed.
+    fn print(&self, messages: &[Message], token: Option<&str>, most: Portion) -> io::Result<(usize, Portion)> {
+        let (mut output, mut count, mut lines) = (Vec::new(), 0, 0);
+        for message @ Message { position, producer, seq, payload, .. } in messages {
+            if lines > most.lines || output.len() > most.bytes {
+                break;
             }
+            count += 1;
             let is_stale = message.is_stale(self.max_age);
             let place = |mark: Option<_>| Place { position: *position, mark, token: token.map(str::to_owned) };
             if self.json {
@@ -197,8 +198,9 @@ impl Read {
                 output.write_all(payload)?;
             }
             output.write_all(b"\n")?;
+            lines += 1;
         }
-        whole_lines::print(&output).map(|()| (messages.len(), output.len()))
+        whole_lines::print(&output).map(|()| (count, Portion { lines, bytes: output.len() }))
     }
 }
 
