@@ -2,6 +2,8 @@
 
 import json
 import os
+import select
+import shlex
 import signal
 import socket
 import subprocess
@@ -100,6 +102,23 @@ def test_so_does_one_that_is_slow_to_start_in_a_pipeline(plant):
     assert subprocess.check_output(words, timeout=PATIENCE_S) == b"open\n"
 
 
+def test_one_that_is_quick_but_reads_only_now_and_then_is_not_held_to_single_lines(plant, stack):
+    pipe = follow(stack, plant, *EXCLUSIVE).stdout.fileno()
+    with scree.Producer(plant.sender_api, "desk") as producer:
+        for _ in range(200):
+            producer.send(b"open")
+            time.sleep(0.02)
+    assert any(time.sleep(0.4) or os.read(pipe, 1 << 16).count(b"\n") >= 8 for _ in range(60))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/lines-go-stale-in-a-pipe.md")
+def test_it_gets_a_burst_at_once(plant, stack):
+    send(plant, 20)
+    pipe = follow(stack, plant, *EXCLUSIVE).stdout.fileno()
+    time.sleep(0.5)
+    assert os.read(pipe, 1 << 16).count(b"\n") == 20
+
+
 def test_a_program_may_still_read_only_after_the_exit(plant, stack):
     send(plant, 20)
     read = start(stack, command(plant, "--max-age", "1000"), stdout=subprocess.PIPE)
@@ -118,6 +137,46 @@ def test_a_standby_takes_over_from_a_pipeline_whose_program_is_frozen(plant, sta
     assert first_position(plant) == 1
     program.send_signal(signal.SIGCONT)
     assert [program.stdout.readline()[:2] for _ in range(3)] == [b"2:", b"1:", b"2:"]
+
+
+@pytest.mark.xfail(strict=False, reason="journal/bugs/lease-and-the-program-behind-a-read.md")
+def test_and_from_one_that_is_frozen_behind_a_socket(plant, stack):
+    send(plant, 1)
+    near, far = map(stack.enter_context, socket.socketpair())
+    start(stack, command(plant, "--follow", *EXCLUSIVE), stdout=near)
+    program = start(stack, ["cat"], stdin=far, stdout=subprocess.PIPE)
+    stack.callback(program.kill)
+    program.stdout.readline()
+    program.send_signal(signal.SIGSTOP)
+    os.waitpid(program.pid, os.WUNTRACED)
+    send(plant, 1)
+    assert select.select([follow(stack, plant, *EXCLUSIVE).stdout], [], [], 4)[0]
+
+
+@pytest.mark.xfail(strict=False, reason="journal/bugs/lease-and-the-program-behind-a-read.md")
+def test_a_read_to_the_end_keeps_its_lease_while_its_program_works_on_the_last_line(plant, stack):
+    send(plant, 1)
+    start(stack, command(plant, *EXCLUSIVE), stdout=subprocess.PIPE).stdout.readline()
+    time.sleep(3)
+    assert is_leased(plant)
+
+
+def test_positions_wait_for_room_in_a_pipe_that_does_not_block(plant, stack, folder):
+    (folder / "commands").write_text("open\n" * 30_000)
+    near, far = os.pipe()
+    os.set_blocking(far, False)
+    words = [PROGRAMS / "scree", "send", "--to", plant.sender_api, "--positions"]
+    sender = start(stack, words, stdin=stack.enter_context((folder / "commands").open()), stdout=far)
+    os.close(far)
+    time.sleep(2)
+    with open(near) as positions:
+        assert (len(positions.readlines()), sender.wait(PATIENCE_S)) == (30_000, 0)
+
+
+def test_a_send_in_the_background_waits_for_its_terminal(plant):
+    job = f"{shlex.quote(str(PROGRAMS / 'scree'))} send --to {plant.sender_api} & wait $!; code=$?; kill -9 $!; exit $code"
+    words = ["script", "--quiet", "--return", "--command", shlex.join(["bash", "-mc", job]), "/dev/null"]
+    assert subprocess.call(words, stdin=subprocess.DEVNULL, timeout=PATIENCE_S) == 128 + signal.SIGTTIN
 
 
 def test_a_read_ends_with_its_program_even_on_an_idle_stream(plant, stack):

@@ -15,4 +15,8 @@
     A parent that begins to read so late still gets all lines at once. Waiting for it would hang those that read after the exit.
 
   The three tests after those four failed without this.
-- **Cost.** A program that follows such a read must read its pipe, and gets single lines if each of its transactions takes over 250 ms. Without `--follow`, one that reads only after the exit waits 1 s more.
+- **What the pace broke.** The same test had a quick program empty its pipe every 0.5 s. It got one line each time, so 69 of 100 commands expired and were left out. At cdcd9d7f it got all.
+  After four single lines of a backlog, their wait is now put down to a cycle on trial (`cli/cycle.rs`), and portions double for as long as they take no longer. A portion also ended with each batch from the receiver, and now takes all that wait.
+  A program that is slow over each line gets two lines twice, and the next trial comes twice as late. `test_one_that_is_quick_but_reads_only_now_and_then...` failed without it.
+  **Open:** a burst still takes such a program a dozen cycles, in which commands can expire. `test_it_gets_a_burst_at_once` is expected to fail. To begin with the whole burst is the first bug again.
+- **Cost.** A program that follows such a read must read its pipe. Without `--follow`, one that reads only after the exit waits 1 s more.

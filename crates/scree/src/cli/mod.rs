@@ -4,7 +4,7 @@
 /// Like `println!`, but a failure is an error and no panic.
 macro_rules! outln {
     ($($words:tt)*) => {
-        anyhow::Context::context(std::io::Write::write_all(&mut std::io::stdout(), (format!($($words)*) + "\n").as_bytes()), "cannot print")
+        anyhow::Context::context($crate::cli::whole_lines::print((format!($($words)*) + "\n").as_bytes()), "cannot print")
     };
 }
 
@@ -12,6 +12,7 @@ mod access;
 mod admin;
 mod arrivals;
 mod check;
+mod cycle;
 mod drain;
 mod fleet;
 mod group;

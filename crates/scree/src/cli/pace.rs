@@ -8,11 +8,14 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
+use super::cycle::Cycle;
 use super::whole_lines::{Looks, is_closed, pipe_bytes};
 
 /// A portion is what the consumer manages in this time, by the last one, and at most twice that one.
 const PORTION_TIME: Duration = Duration::from_millis(250);
 const PORTION_BYTES_MAX: usize = 48 << 10;
+/// A portion that follows the last so soon was waiting for it.
+const BACKLOG_GAP_MAX: Duration = Duration::from_millis(50);
 const STOP_CHECK_GAP: Duration = Duration::from_millis(250);
 const CLOSE_CHECK_GAP: Duration = Duration::from_millis(100);
 
@@ -25,8 +28,9 @@ pub struct Portion {
 
 #[derive(Default)]
 pub struct Pace {
-    /// A portion ends with the line that passes this.
+    /// A portion ends with the line that reaches this.
     portion: Portion,
+    cycle: Cycle,
     printed_bytes: u64,
     /// The portion that is yet to be taken, and when it was printed.
     offered: Option<(Portion, Instant)>,
@@ -44,8 +48,14 @@ impl Pace {
         pipe_bytes(&io::stdout()).map(|_| Pace::default())
     }
 
-    pub fn portion(&self) -> Portion {
-        self.portion
+    /// What may be added to the portion.
+    pub fn room(&self) -> Portion {
+        let Portion { lines, bytes } = self.offered.map(|(offered, _)| offered).unwrap_or_default();
+        Portion { lines: self.portion.lines.saturating_sub(lines), bytes: self.portion.bytes.saturating_sub(bytes) }
+    }
+
+    pub fn has_room(&self) -> bool {
+        matches!(self.room(), Portion { lines: 1.., bytes: 1.. })
     }
 
     /// Whether the consumer may be waiting for this process to end. A later stage of a shell's pipeline cannot be.
@@ -56,7 +66,9 @@ impl Pace {
 
     pub fn note_printed(&mut self, portion: Portion) {
         self.printed_bytes += portion.bytes as u64;
-        self.offered = Some((portion, Instant::now()));
+        let (offered, _) = self.offered.get_or_insert((Portion::default(), Instant::now()));
+        offered.lines += portion.lines;
+        offered.bytes += portion.bytes;
     }
 
     /// Says whether the consumer has taken the last portion within `patience`, or is gone.
@@ -69,15 +81,21 @@ impl Pace {
             }
         }
         self.offered = None;
-        if portion.lines > 0
-            && let Some((done, stay)) = self.taken.replace((portion, printed_at..Instant::now()))
-        {
-            // Some consumers work while they take a portion, and others afterwards.
-            let growth = PORTION_TIME.div_duration_f32(stay.end.elapsed().max(stay.end - stay.start)).min(2.0);
-            let [lines, bytes] = [done.lines, done.bytes].map(|count| (count as f32 * growth) as usize);
-            self.portion = Portion { lines, bytes: bytes.min(PORTION_BYTES_MAX) };
+        if portion.lines > 0 {
+            self.note_taken(portion, printed_at..Instant::now());
         }
         true
+    }
+
+    fn note_taken(&mut self, portion: Portion, stay: Range<Instant>) {
+        let Some((done, earlier)) = self.taken.replace((portion, stay.clone())) else { return };
+        let has_backlog = stay.start - earlier.end < BACKLOG_GAP_MAX;
+        self.cycle.note(stay.end - stay.start, has_backlog.then_some(done.lines), PORTION_TIME);
+        // Some consumers work while they take a portion, and others afterwards.
+        let work = (stay.end - earlier.end).max(earlier.end - earlier.start).saturating_sub(self.cycle.time());
+        let growth = PORTION_TIME.div_duration_f32(work).min(2.0);
+        let [lines, bytes] = [done.lines, done.bytes].map(|count| (count as f32 * growth) as usize);
+        self.portion = Portion { lines, bytes: bytes.min(PORTION_BYTES_MAX) };
     }
 
     /// The same, with patience until the consumer is stopped. One that hangs cannot be told from a slow one.
@@ -112,4 +130,37 @@ fn is_consumer_stopped() -> bool {
 fn has_output_open(process: &Path) -> io::Result<bool> {
     let pipe = fs::read_link("/proc/self/fd/1")?;
     Ok(fs::read_dir(process.join("fd"))?.flatten().any(|entry| fs::read_link(entry.path()).is_ok_and(|it| it == pipe)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The lines of each portion that a consumer gets from an endless backlog.
+    fn portions(millis: impl Fn(usize) -> usize) -> Vec<usize> {
+        let (mut pace, mut now, mut lines) = (Pace::default(), Instant::now(), 0);
+        let next = |_| {
+            let printed_at = now;
+            now += Duration::from_millis(millis(lines) as u64);
+            lines = pace.portion.lines.clamp(1, 1000);
+            pace.note_taken(Portion { lines, bytes: lines }, printed_at..now);
+            lines
+        };
+        (0..200).map(next).collect()
+    }
+
+    #[test]
+    fn a_slow_consumer_is_tried_with_two_lines_ever_more_seldom() {
+        let portions = portions(|lines| 400 * lines);
+        assert_eq!(portions.iter().max(), Some(&2));
+        assert!(portions[100..].iter().sum::<usize>() <= 102, "{portions:?}");
+    }
+
+    #[test]
+    fn one_with_a_cycle_soon_gets_what_it_manages_beside_that() {
+        for cycle in [200, 500, 5000] {
+            let portions = portions(|lines| cycle + 5 * lines);
+            assert!(portions[20..].iter().all(|lines| (45..=55).contains(lines)), "{portions:?}");
+        }
+    }
 }

@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind, Write};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use futures_util::FutureExt;
 use scree_api::v1::{Heartbeat, Message, ReadRequest};
 use scree_api::{Event, HEARTBEAT_MS, Reader};
 use tonic::Status;
@@ -106,12 +107,20 @@ impl Read {
     async fn print_events(&self, mut reader: Reader) -> Result<()> {
         let (mut pace, mut is_sender_alive) = (Pace::of_output(), true);
         let mut is_perishable = self.exclusive || self.max_age.is_some() || self.heartbeats && self.json;
-        while let Some(event) = self.next_event(&mut reader).await.map_err(refused)? {
+        let mut ready = None;
+        loop {
+            let next = match ready.take() {
+                Some(next) => next,
+                None => self.next_event(&mut reader).await,
+            };
+            let Some(event) = next.map_err(refused)? else { break };
+            // Live messages come in small batches, of which a portion may hold many.
+            let may_go_on = self.follow && matches!(event, Event::Messages(_));
             let printed = match event {
                 Event::Messages(mut messages) => {
                     let (mut lasting, mut most) = (messages.len(), Portion::ALL);
                     if is_perishable {
-                        most = pace.as_ref().map_or(JUDGED_AHEAD_MAX, Pace::portion);
+                        most = pace.as_ref().map_or(JUDGED_AHEAD_MAX, Pace::room);
                     } else if let Some(index) = messages.iter().position(has_deadline) {
                         (lasting, is_perishable) = (index, true);
                     }
@@ -133,6 +142,12 @@ impl Read {
             };
             pace.iter_mut().for_each(|pace| pace.note_printed(portion));
             let Some(paced) = pace.as_mut().filter(|_| is_perishable) else { continue };
+            if may_go_on && paced.has_room() {
+                ready = reader.next_event().now_or_never();
+            }
+            if ready.is_some() {
+                continue;
+            }
             if !self.follow && !paced.await_taken(FIRST_READ_WAIT_MAX) && paced.may_await_exit() {
                 pace = None;
                 continue;
@@ -171,11 +186,11 @@ impl Read {
         whole_lines::print(line.as_bytes()).map(|()| Portion { lines: self.json.into(), bytes: line.len() })
     }
 
-    /// Ends with the line that passes `most`. Gives how many messages it has dealt with, and what it has printed.
+    /// Ends with the line that reaches `most`. Gives how many messages it has dealt with, and what it has printed.
     fn print(&self, messages: &[Message], token: Option<&str>, most: Portion) -> io::Result<(usize, Portion)> {
         let (mut output, mut count, mut lines) = (Vec::new(), 0, 0);
         for message @ Message { position, producer, seq, payload, .. } in messages {
-            if lines > most.lines || output.len() > most.bytes {
+            if lines >= most.lines.max(1) || output.len() > most.bytes {
                 break;
             }
             count += 1;

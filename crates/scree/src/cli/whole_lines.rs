@@ -8,7 +8,7 @@ use std::io::{self, Stdout};
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use nix::sys::signal::{SigSet, SigmaskHow};
+use nix::sys::signal::{SigSet, SigmaskHow, Signal};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat, ftruncate, tell};
 use rustix::io::{Errno, ioctl_fionread, write};
@@ -51,7 +51,10 @@ pub fn check_start() -> io::Result<()> {
 
 /// For all threads but the one that prints. Any of them could otherwise take a signal, and end the process.
 pub fn leave_signals_to_printer() {
-    SigSet::all().thread_block().ok();
+    let mut signals = SigSet::all();
+    // Without this one, a job in the background that reads its terminal fails, instead of waiting.
+    signals.remove(Signal::SIGTTIN);
+    signals.thread_block().ok();
 }
 
 /// `lines` ends with a newline, or is empty.
