@@ -96,14 +96,16 @@ def test_a_program_that_is_slow_over_lasting_lines_gets_those_with_deadlines_sin
         time.sleep(0.5)
 
 
-def test_so_does_one_that_is_slow_to_start_in_a_pipeline(plant):
+@pytest.mark.parametrize("wrapper", [[], ["timeout", "1000"]])
+def test_so_does_one_that_is_slow_to_start_in_a_pipeline(plant, wrapper):
     send_commands_that_expire(plant)
-    words = ["sh", "-c", '"$@" | (sleep 2; dd bs=64k count=1 status=none)', "sh", *command(plant)]
+    words = ["sh", "-c", '"$@" | (sleep 2; dd bs=64k count=1 status=none)', "sh", *wrapper, *command(plant)]
     assert subprocess.check_output(words, timeout=PATIENCE_S) == b"open\n"
 
 
-def test_one_that_is_quick_but_reads_only_now_and_then_is_not_held_to_single_lines(plant, stack):
-    pipe = follow(stack, plant, *EXCLUSIVE).stdout.fileno()
+@pytest.mark.parametrize("options", [EXCLUSIVE, ["--json", "--heartbeats"]])
+def test_one_that_is_quick_but_reads_only_now_and_then_is_not_held_to_single_lines(plant, stack, options):
+    pipe = follow(stack, plant, *options).stdout.fileno()
     with scree.Producer(plant.sender_api, "desk") as producer:
         for _ in range(200):
             producer.send(b"open")

@@ -11,7 +11,7 @@
 - **Attacked.** An independent test gave a steadily slow program its whole backlog in three ways, and over 20 of 30 expired commands passed for fresh.
   - A portion was measured in bytes, so one long message widened it. It is now bounded in lines too.
   - Without `--follow`, the pace was dropped unless the first portion was wholly taken in 1 s. Any byte now shows that the program reads, and the time that it needs to take a portion counts.
-  - It was also dropped for a program that needed over 1 s to start. Now that happens only if the parent has the pipe open, since nobody else can be waiting for the exit.
+  - It was also dropped for a program that needed over 1 s to start. Now that happens only if an ancestor has the pipe open for reading, since nobody else can be waiting for the exit.
     A parent that begins to read so late still gets all lines at once. Waiting for it would hang those that read after the exit.
 
   The three tests after those four failed without this.
@@ -19,4 +19,6 @@
   After four single lines of a backlog, their wait is now put down to a cycle on trial (`cli/cycle.rs`), and portions double for as long as they take no longer. A portion also ended with each batch from the receiver, and now takes all that wait.
   A program that is slow over each line gets two lines twice, and the next trial comes twice as late. `test_one_that_is_quick_but_reads_only_now_and_then...` failed without it.
   **Open:** a burst still takes such a program a dozen cycles, in which commands can expire. `test_it_gets_a_burst_at_once` is expected to fail. To begin with the whole burst is the first bug again.
+- **Attacked again.** Another test found that five hard commands passed for a cycle, so that nine later ones expired unmarked; a shorter wait now shortens the cycle.
+  A heartbeat ended a portion, and a wrapper such as `timeout` passed for a reading parent. Each has a test that failed before.
 - **Cost.** A program that follows such a read must read its pipe. Without `--follow`, one that reads only after the exit waits 1 s more.

@@ -7,6 +7,8 @@ use std::time::Duration;
 const FIRST_TRIAL_SINGLES: usize = 4;
 /// Such a portion shows that a trial has succeeded.
 const GROWN_LINES: usize = 4;
+/// A portion that is taken so soon may have been caught in the cycle that took the last.
+const SAME_CYCLE_WAIT_MAX: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Cycle {
@@ -27,6 +29,9 @@ impl Cycle {
     /// has taken over `slack` longer.
     pub fn note(&mut self, wait: Duration, behind: Option<usize>, slack: Duration) {
         self.time = if wait > self.time + slack { Duration::ZERO } else { self.time };
+        if behind.is_some() && wait > SAME_CYCLE_WAIT_MAX {
+            self.time = self.time.min(wait);
+        }
         match behind {
             Some(1) => self.note_single(wait),
             None | Some(GROWN_LINES..) => self.singles = 0,

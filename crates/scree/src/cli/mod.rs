@@ -12,6 +12,7 @@ mod access;
 mod admin;
 mod arrivals;
 mod check;
+mod consumer;
 mod cycle;
 mod drain;
 mod fleet;

@@ -2,12 +2,11 @@
 //!
 //! The next portion is made only once the consumer has taken the last. One that is slow gets a line at a time.
 
+use std::io;
 use std::ops::Range;
-use std::os::unix::process::parent_id;
-use std::path::Path;
 use std::time::{Duration, Instant};
-use std::{fs, io};
 
+use super::consumer;
 use super::cycle::Cycle;
 use super::whole_lines::{Looks, is_closed, pipe_bytes};
 
@@ -60,8 +59,7 @@ impl Pace {
 
     /// Whether the consumer may be waiting for this process to end. A later stage of a shell's pipeline cannot be.
     pub fn may_await_exit(&self) -> bool {
-        let parent = Path::new("/proc").join(parent_id().to_string());
-        pipe_bytes(&io::stdout()) >= Some(self.printed_bytes) && has_output_open(&parent).unwrap_or(true)
+        pipe_bytes(&io::stdout()) >= Some(self.printed_bytes) && consumer::may_be_ancestor()
     }
 
     pub fn note_printed(&mut self, portion: Portion) {
@@ -102,7 +100,7 @@ impl Pace {
     pub fn await_taken_unless_frozen(&mut self) -> bool {
         let mut patience = STOP_CHECK_GAP;
         while !self.await_taken(patience) {
-            if is_consumer_stopped() {
+            if consumer::is_stopped() {
                 return false;
             }
             patience += STOP_CHECK_GAP;
@@ -118,26 +116,12 @@ pub async fn await_close() {
     }
 }
 
-/// Whether a signal or a debugger has stopped a process that has the pipe open. Those of other users do not show.
-fn is_consumer_stopped() -> bool {
-    let is_stopped = |stat: String| stat.rsplit_once(") ").is_some_and(|(_, state)| state.starts_with(['T', 't']));
-    let processes = fs::read_dir("/proc").into_iter().flatten().flatten().map(|entry| entry.path());
-    processes
-        .filter(|process| fs::read_to_string(process.join("stat")).is_ok_and(is_stopped))
-        .any(|process| has_output_open(&process).unwrap_or(false))
-}
-
-fn has_output_open(process: &Path) -> io::Result<bool> {
-    let pipe = fs::read_link("/proc/self/fd/1")?;
-    Ok(fs::read_dir(process.join("fd"))?.flatten().any(|entry| fs::read_link(entry.path()).is_ok_and(|it| it == pipe)))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     /// The lines of each portion that a consumer gets from an endless backlog.
-    fn portions(millis: impl Fn(usize) -> usize) -> Vec<usize> {
+    fn portions(mut millis: impl FnMut(usize) -> usize) -> Vec<usize> {
         let (mut pace, mut now, mut lines) = (Pace::default(), Instant::now(), 0);
         let next = |_| {
             let printed_at = now;
@@ -154,6 +138,13 @@ mod tests {
         let portions = portions(|lines| 400 * lines);
         assert_eq!(portions.iter().max(), Some(&2));
         assert!(portions[100..].iter().sum::<usize>() <= 102, "{portions:?}");
+    }
+
+    #[test]
+    fn a_few_hard_lines_do_not_pass_for_a_cycle() {
+        let mut millis = std::iter::repeat_n(5000, 4).chain(std::iter::repeat(400));
+        let portions = portions(|lines| millis.by_ref().take(lines).sum());
+        assert_eq!(portions.iter().max(), Some(&2));
     }
 
     #[test]

@@ -114,8 +114,6 @@ impl Read {
                 None => self.next_event(&mut reader).await,
             };
             let Some(event) = next.map_err(refused)? else { break };
-            // Live messages come in small batches, of which a portion may hold many.
-            let may_go_on = self.follow && matches!(event, Event::Messages(_));
             let printed = match event {
                 Event::Messages(mut messages) => {
                     let (mut lasting, mut most) = (messages.len(), Portion::ALL);
@@ -142,7 +140,8 @@ impl Read {
             };
             pace.iter_mut().for_each(|pace| pace.note_printed(portion));
             let Some(paced) = pace.as_mut().filter(|_| is_perishable) else { continue };
-            if may_go_on && paced.has_room() {
+            // Live messages come in small batches, of which a portion may hold many.
+            if self.follow && paced.has_room() {
                 ready = reader.next_event().now_or_never();
             }
             if ready.is_some() {
