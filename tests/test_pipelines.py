@@ -1,9 +1,9 @@
 """`scree read` and `scree confirm` around a program that is slow, frozen or dead."""
 
-import fcntl
 import json
 import os
 import select
+import shlex
 import signal
 import socket
 import subprocess
@@ -76,6 +76,55 @@ def test_a_slow_gateway_has_no_backlog_in_its_pipe_to_carry_out_beside_its_stand
         assert os.read(pipe, 1 << 16).count(b"\n") == 1
 
 
+def test_nor_has_it_after_one_long_message(plant, stack):
+    send_long_lines(plant, 1)
+    send(plant, 60)
+    pipe = follow(stack, plant, *EXCLUSIVE).stdout.fileno()
+    for _ in range(4):
+        time.sleep(0.5)
+        assert os.read(pipe, 1 << 16).count(b"\n") == 1
+
+
+def send_commands_that_expire(plant):
+    with scree.Producer(plant.sender_api, "desk") as producer:
+        for _ in range(20):
+            producer.send(b"open", attributes=scree.attributes(valid_for=1000))
+
+
+def test_a_program_that_is_slow_over_lasting_lines_gets_those_with_deadlines_singly(plant, stack):
+    send(plant, 4)
+    send_commands_that_expire(plant)
+    pipe = start(stack, command(plant), stdout=subprocess.PIPE).stdout.fileno()
+    for size in [5] * 4 + [1 << 16] * 3:
+        assert os.read(pipe, size) == b"open\n"
+        time.sleep(0.5)
+
+
+@pytest.mark.parametrize("wrapper", [[], ["timeout", "1000"]])
+def test_so_does_one_that_is_slow_to_start_in_a_pipeline(plant, wrapper):
+    send_commands_that_expire(plant)
+    words = ["sh", "-c", '"$@" | (sleep 2; dd bs=64k count=1 status=none)', "sh", *wrapper, *command(plant)]
+    assert subprocess.check_output(words, timeout=PATIENCE_S) == b"open\n"
+
+
+@pytest.mark.parametrize("options", [EXCLUSIVE, ["--json", "--heartbeats"]])
+def test_one_that_is_quick_but_reads_only_now_and_then_is_not_held_to_single_lines(plant, stack, options):
+    pipe = follow(stack, plant, *options).stdout.fileno()
+    with scree.Producer(plant.sender_api, "desk") as producer:
+        for _ in range(200):
+            producer.send(b"open")
+            time.sleep(0.02)
+    assert any(time.sleep(0.4) or os.read(pipe, 1 << 16).count(b"\n") >= 8 for _ in range(60))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/lines-go-stale-in-a-pipe.md")
+def test_it_gets_a_burst_at_once(plant, stack):
+    send(plant, 20)
+    pipe = follow(stack, plant, *EXCLUSIVE).stdout.fileno()
+    time.sleep(0.5)
+    assert os.read(pipe, 1 << 16).count(b"\n") == 20
+
+
 def test_a_program_may_still_read_only_after_the_exit(plant, stack):
     send(plant, 20)
     read = start(stack, command(plant, "--max-age", "1000"), stdout=subprocess.PIPE)
@@ -107,6 +156,46 @@ def test_and_from_one_whose_program_hangs_while_it_runs(plant, stack):
     if not select.select([standby], [], [], 5)[0]:
         raise TimeoutError
     assert standby.readline().startswith(b"1:")
+
+
+@pytest.mark.xfail(strict=False, reason="journal/bugs/lease-and-the-program-behind-a-read.md")
+def test_and_from_one_that_is_frozen_behind_a_socket(plant, stack):
+    send(plant, 1)
+    near, far = map(stack.enter_context, socket.socketpair())
+    start(stack, command(plant, "--follow", *EXCLUSIVE), stdout=near)
+    program = start(stack, ["cat"], stdin=far, stdout=subprocess.PIPE)
+    stack.callback(program.kill)
+    program.stdout.readline()
+    program.send_signal(signal.SIGSTOP)
+    os.waitpid(program.pid, os.WUNTRACED)
+    send(plant, 1)
+    assert select.select([follow(stack, plant, *EXCLUSIVE).stdout], [], [], 4)[0]
+
+
+@pytest.mark.xfail(strict=False, reason="journal/bugs/lease-and-the-program-behind-a-read.md")
+def test_a_read_to_the_end_keeps_its_lease_while_its_program_works_on_the_last_line(plant, stack):
+    send(plant, 1)
+    start(stack, command(plant, *EXCLUSIVE), stdout=subprocess.PIPE).stdout.readline()
+    time.sleep(3)
+    assert is_leased(plant)
+
+
+def test_positions_wait_for_room_in_a_pipe_that_does_not_block(plant, stack, folder):
+    (folder / "commands").write_text("open\n" * 30_000)
+    near, far = os.pipe()
+    os.set_blocking(far, False)
+    words = [PROGRAMS / "scree", "send", "--to", plant.sender_api, "--positions"]
+    sender = start(stack, words, stdin=stack.enter_context((folder / "commands").open()), stdout=far)
+    os.close(far)
+    time.sleep(2)
+    with open(near) as positions:
+        assert (len(positions.readlines()), sender.wait(PATIENCE_S)) == (30_000, 0)
+
+
+def test_a_send_in_the_background_waits_for_its_terminal(plant):
+    job = f"{shlex.quote(str(PROGRAMS / 'scree'))} send --to {plant.sender_api} & wait $!; code=$?; kill -9 $!; exit $code"
+    words = ["script", "--quiet", "--return", "--command", shlex.join(["bash", "-mc", job]), "/dev/null"]
+    assert subprocess.call(words, stdin=subprocess.DEVNULL, timeout=PATIENCE_S) == 128 + signal.SIGTTIN
 
 
 def test_a_read_ends_with_its_program_even_on_an_idle_stream(plant, stack):
@@ -217,25 +306,3 @@ def test_half_a_line_is_neither_left_in_a_full_file_nor_completed_by_the_next_re
     assert (read(), path.read_text()) == (0, "open\n" * 3)
     path.write_text("op")
     assert (read(), path.read_text()) == (1, "op")
-
-
-def test_send_waits_for_room_for_its_positions_in_a_pipe_that_does_not_block(plant, stack, folder):
-    (path := folder / "commands").write_text("open\n" * 2000)
-    near, far = os.pipe()
-    fcntl.fcntl(far, fcntl.F_SETPIPE_SZ, 4096)
-    os.set_blocking(far, False)
-    with path.open() as commands, open(far, "wb") as output:
-        words = [PROGRAMS / "scree", "send", "--to", plant.sender_api, "--positions"]
-        sender = start(stack, words, stdin=commands, stdout=output)
-    with open(near) as positions:
-        select.select([positions], [], [], PATIENCE_S)
-        time.sleep(1)
-        assert (len(positions.readlines()), sender.wait(PATIENCE_S)) == (2000, 0)
-
-
-def test_send_waits_in_the_background_until_it_may_read_its_terminal(plant, stack):
-    keyboard, terminal = (stack.enter_context(os.fdopen(it, "wb", 0)) for it in os.openpty())
-    keyboard.write(b"open\n\4")
-    script = f"set -m; {PROGRAMS}/scree send --to {plant.sender_api} & wait %1; fg"
-    shell = start(stack, ["setsid", "--ctty", "--wait", "bash", "-c", script], stdin=terminal, stderr=terminal)
-    assert (shell.wait(PATIENCE_S), run_scree(*command(plant)[1:]).stdout) == (0, "open\n")

@@ -52,7 +52,7 @@ pub fn check_start() -> io::Result<()> {
 /// For all threads but the one that prints. Any of them could otherwise take a signal, and end the process.
 pub fn leave_signals_to_printer() {
     let mut signals = SigSet::all();
-    // With this one blocked, a job in the background fails to read its terminal, where it should wait for `fg`.
+    // Without this one, a job in the background that reads its terminal fails, instead of waiting.
     signals.remove(Signal::SIGTTIN);
     signals.thread_block().ok();
 }
