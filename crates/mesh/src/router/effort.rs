@@ -1,8 +1,10 @@
 //! How much of the search the mesh can bear.
 //!
 //! Floods and trials make relays dial, verify and sign. Where cores are short that makes data late, which calls for more
-//! of them. So the search gives way to two signs: a full line at this endpoint, and floods that are answered late or
-//! not at all. A flood takes the quickest way there is, so relays that only hold packets back cannot make it late beside an honest path.
+//! of them. So the search gives way to two signs: a full line at this endpoint, and floods that are answered late.
+//! A flood takes the quickest way there is, so relays that only hold packets back cannot make it late beside an honest path.
+//!
+//! Silence is no such sign. It may be an outage, whose end only a flood finds soon.
 
 use super::tuning::*;
 
@@ -11,6 +13,8 @@ pub struct Effort {
     /// The share of the full search that each sign leaves.
     by_line: f64,
     by_answers: f64,
+    /// The widest flood has gone unanswered, and no answer has been prompt since.
+    is_vain: bool,
     /// When the latest flood left that was answered. If that came late, other late answers count too until this time.
     flooded_at: f64,
     suspect_until: f64,
@@ -27,6 +31,8 @@ pub struct Answer {
     /// Its round trip, and the sum of the shortest that its links have shown.
     pub took: f64,
     pub base: f64,
+    /// How much of it went on waiting for links to come up.
+    pub for_links: f64,
 }
 
 impl Default for Effort {
@@ -34,6 +40,7 @@ impl Default for Effort {
         Effort {
             by_line: 1.0,
             by_answers: 1.0,
+            is_vain: false,
             flooded_at: 0.0,
             suspect_until: 0.0,
             judged_as_of: 0.0,
@@ -45,12 +52,12 @@ impl Default for Effort {
 impl Effort {
     /// The share of their usual dials that relays are asked for.
     pub fn for_dials(&self) -> f64 {
-        self.by_line.min(self.by_answers)
+        self.by_line.min(self.by_answers).min(if self.is_vain { STARVED_EFFORT_MAX } else { 1.0 })
     }
 
-    /// A full line stops floods only while it is full.
-    pub fn for_floods(&self) -> f64 {
-        self.by_answers
+    /// A full line stops floods only while it is full. Neither data nor a flood has been answered for `silence`.
+    pub fn for_floods(&self, silence: f64) -> f64 {
+        if silence > STARVED_SILENCE_MAX { 1.0 } else { self.by_answers }
     }
 
     pub fn advance(&mut self, elapsed: f64, is_line_full: bool) {
@@ -60,20 +67,26 @@ impl Effort {
         self.quickest *= (elapsed / LONG_MEMORY).exp2();
     }
 
-    /// A flood has had all links dialled in this stall, and the next has left before any answer came. An outage looks the
-    /// same, and its end has to be found soon, so such cuts do not add up.
-    pub fn handle_vain_flood(&mut self, now: f64) {
-        (self.by_answers, self.judged_as_of) = (self.by_answers.min(STARVED_EFFORT_MAX), now);
+    /// A flood has had all links dialled in this stall, and the next has left before any answer came. Trials will hardly
+    /// get through where it does not, so they can be spared, whatever the cause.
+    pub fn handle_vain_flood(&mut self) {
+        self.is_vain = true;
     }
 
     /// An end was away, which explains the signs.
     pub fn forget_stall(&mut self, now: f64) {
-        (self.by_answers, self.flooded_at, self.suspect_until) = (1.0, now, 0.0);
+        (self.by_answers, self.flooded_at, self.suspect_until, self.is_vain) = (1.0, now, 0.0, false);
     }
 
-    pub fn handle_answer(&mut self, now: f64, Answer { sent_at, is_flood, took, base }: Answer) {
+    pub fn handle_answer(&mut self, now: f64, Answer { sent_at, is_flood, took, base, for_links }: Answer) {
         self.quickest = self.quickest.min(took.max(RTT_FLOOR));
-        let is_late = took > STARVED_RTTS * base.min(self.quickest + STARVED_DETOUR) + STARVED_WAIT;
+        let due = STARVED_RTTS * base.min(self.quickest + STARVED_DETOUR) + STARVED_WAIT;
+        let is_late = took > due;
+        self.is_vain &= is_late;
+        // The flood that ends an outage has waited for its links, and shows nothing of the nodes.
+        if is_flood && is_late && took - for_links <= due {
+            return;
+        }
         if is_flood && sent_at > self.flooded_at {
             (self.flooded_at, self.suspect_until) = (sent_at, if is_late { now + FLOOD_REST_MAX } else { 0.0 });
             self.by_answers = if is_late { self.by_answers } else { (STARVED_CUT * self.by_answers).min(1.0) };
@@ -100,9 +113,9 @@ mod tests {
         let mut effort = Effort::default();
         for (&(is_flood, took), number) in answers.iter().zip(1..) {
             let sent_at = 500.0 * f64::from(number);
-            effort.handle_answer(sent_at + took, Answer { sent_at, is_flood, took, base: 10.0 });
+            effort.handle_answer(sent_at + took, Answer { sent_at, is_flood, took, base: 10.0, for_links: 0.0 });
         }
-        effort.for_floods()
+        effort.for_floods(0.0)
     }
 
     #[test]
@@ -112,6 +125,17 @@ mod tests {
         assert_eq!(effort_after(&[late_flood, late_data, flood, late_data]), STARVED_EFFORT_MAX);
         assert_eq!(effort_after(&[late_flood, late_data, late_data]), STARVED_EFFORT_MIN);
         assert_eq!(effort_after(&[late_flood, flood, flood, flood]), 1.0);
+    }
+
+    #[test]
+    fn an_outage_spares_only_trials_and_leaves_no_cut() {
+        let mut effort = Effort::default();
+        effort.handle_vain_flood();
+        assert_eq!((effort.for_floods(0.0), effort.for_dials()), (1.0, STARVED_EFFORT_MAX));
+        let flood = Answer { sent_at: 3000.0, is_flood: true, took: 700.0, base: 10.0, for_links: 680.0 };
+        let data = Answer { sent_at: 3700.0, is_flood: false, took: 20.0, base: 10.0, for_links: 0.0 };
+        [flood, data].into_iter().for_each(|answer| effort.handle_answer(answer.sent_at + answer.took, answer));
+        assert_eq!((effort.for_floods(0.0), effort.for_dials()), (1.0, 1.0));
     }
 
     #[test]

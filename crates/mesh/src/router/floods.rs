@@ -81,7 +81,8 @@ impl Floods {
         // Where even the widest go unanswered, a narrow link may be full of them.
         let backoff = FLOOD_INTERVAL * if self.is_vain_since(0.0) { FLOOD_WIDENING as f64 } else { 1.0 };
         let cost = need.frames / FLOOD_FRAMES;
-        let rest = (cost / need.effort.for_floods() - cost).min(FLOOD_REST_MAX);
+        let effort = need.effort.for_floods(need.silence.min(map.now - self.answered_at));
+        let rest = (cost / effort - cost).min(FLOOD_REST_MAX);
         let is_due = map.now >= self.flooded_at + line_interval.max(map.rtt / 3.0).max(backoff).max(rest);
         // Relays that share a host may still be busy with the dials of the last.
         let is_digesting =

@@ -76,14 +76,26 @@ fn the_search_gives_way_while_all_answers_are_late() {
     });
 }
 
-/// Known issue. Floods that an outage leaves unanswered pass for a starved mesh, so the next comes late.
 #[test]
-#[should_panic(expected = "nothing is saved")]
 fn a_lone_path_that_ends_an_outage_is_found_within_two_seconds() {
+    assert_lone_path_ends_outage(false);
+}
+
+/// The relays stand still for 0.4 s, so a flood is truly late and the search has been cut.
+#[test]
+fn so_it_is_soon_after_the_relays_were_starved() {
+    assert_lone_path_ends_outage(true);
+}
+
+fn assert_lone_path_ends_outage(were_starved: bool) {
     for seed in 1..=8 {
         let mut case = Case::new(100.0, 12.0).offer(0.016);
         let path = Vec::from_iter(case.layers(6, 16).iter().map(|layer| layer[seed]));
         case.options.seed = seed as u64;
+        if were_starved {
+            let nodes = Vec::from_iter(case.workload.topology.nodes().filter(|node| node.is_relay()));
+            case = case.at(2.0, Fault::Pause { nodes: nodes.clone() }).at(2.4, Fault::Resume { nodes });
+        }
         let case = case.shape(0.0, Links::All, 2.0).at(3.0, Fault::LinkDown { links: Links::All });
         let case = case.at(6.0, Fault::LinkUp { links: Links::Pairs(through(&path)) });
         let ends = case.workload.topology.links.iter().filter(|(near, far)| !near.is_relay() || !far.is_relay());
