@@ -16,9 +16,11 @@
 
   The three tests after those four failed without this.
 - **What the pace broke.** The same test had a quick program empty its pipe every 0.5 s. It got one line each time, so 69 of 100 commands expired and were left out. At cdcd9d7f it got all.
-  After four single lines of a backlog, their wait is now put down to a cycle on trial (`cli/cycle.rs`), and portions double for as long as they take no longer. A portion also ended with each batch from the receiver, and now takes all that wait.
-  A program that is slow over each line gets two lines twice, and the next trial comes twice as late. `test_one_that_is_quick_but_reads_only_now_and_then...` failed without it.
+  After four single lines of a backlog, their wait is now put down to a cycle (`cli/cycle.rs`), and portions double for as long as they take no longer. A portion also ended with each batch from the receiver, and now takes all that wait.
+  A program that is slow over each line gets one or two. `test_one_that_is_quick_but_reads_only_now_and_then...` failed without it.
   **Open:** a burst still takes such a program a dozen cycles, in which commands can expire. `test_it_gets_a_burst_at_once` is expected to fail. To begin with the whole burst is the first bug again.
 - **Attacked again.** Another test found that five hard commands passed for a cycle, so that nine later ones expired unmarked; a shorter wait now shortens the cycle.
   A heartbeat ended a portion, and a wrapper such as `timeout` passed for a reading parent. Each has a test that failed before.
+  The first rule tried two lines ever more seldom, and gave the cycle up at any longer wait. That starved a program whose commits took 0.3 to 0.9 s: it got 170 of 1,200 commands.
+  The simpler rule that replaced it keeps a cycle until a wait is five times shorter. So after lines that were less hard than that, a portion can take as long as one of those. The five hard commands now let three expire, by up to 0.8 s, where one did before cycles were known. A reader under another user, behind a wrapper, also hung; that fix has no test in CI.
 - **Cost.** A program that follows such a read must read its pipe. Without `--follow`, one that reads only after the exit waits 1 s more.

@@ -11,14 +11,16 @@ pub fn is_stopped() -> bool {
     let processes = fs::read_dir("/proc").into_iter().flatten().flatten().map(|entry| entry.path());
     processes
         .filter(|process| state_and_parent(process).is_some_and(|(state, _)| matches!(state, 'T' | 't')))
-        .any(|process| reads_output(&process).unwrap_or(false))
+        .any(|process| holds_output(&process, Mode::RUSR).unwrap_or(false))
 }
 
-/// A parent that does not show, such as `sudo`, may hide one.
+/// One that does not show, such as `sudo`, counts if its child has the pipe.
 pub fn may_be_ancestor() -> bool {
     let parent_of = |process: &PathBuf| state_and_parent(process).map(|(_, parent)| parent);
-    let ancestors = iter::successors(parent_of(&"/proc/self".into()), parent_of);
-    ancestors.enumerate().any(|(index, process)| reads_output(&process).unwrap_or(index == 0))
+    let family: Vec<_> = iter::successors(Some("/proc/self".into()), parent_of).collect();
+    family
+        .windows(2)
+        .any(|pair| holds_output(&pair[1], Mode::RUSR).or_else(|_| holds_output(&pair[0], Mode::WUSR)).unwrap_or(false))
 }
 
 fn state_and_parent(process: &Path) -> Option<(char, PathBuf)> {
@@ -27,10 +29,10 @@ fn state_and_parent(process: &Path) -> Option<(char, PathBuf)> {
     Some((fields.next()?.parse().ok()?, Path::new("/proc").join(fields.next()?)))
 }
 
-fn reads_output(process: &Path) -> io::Result<bool> {
+fn holds_output(process: &Path, mode: Mode) -> io::Result<bool> {
     let pipe = fs::read_link("/proc/self/fd/1")?;
     let descriptors = fs::read_dir(process.join("fd"))?.flatten();
-    Ok(descriptors.filter(|descriptor| fs::read_link(descriptor.path()).is_ok_and(|it| it == pipe)).any(|descriptor| {
-        descriptor.metadata().is_ok_and(|link| Mode::from_raw_mode(link.mode()).contains(Mode::RUSR))
-    }))
+    Ok(descriptors
+        .filter(|descriptor| fs::read_link(descriptor.path()).is_ok_and(|it| it == pipe))
+        .any(|descriptor| descriptor.metadata().is_ok_and(|link| Mode::from_raw_mode(link.mode()).contains(mode))))
 }

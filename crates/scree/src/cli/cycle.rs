@@ -1,51 +1,39 @@
-//! Tells a program that reads its pipe only now and then from one that is slow over each line. They look alike as long
-//! as they get single lines, so the wait is put down to a cycle on trial, until a larger portion takes longer.
+//! What a portion may cost a program however small it is, as if that reads its pipe in cycles or commits in batches.
+//!
+//! As long as it gets single lines, such a program looks like one that is slow over each. So all their time is put down
+//! to a cycle. A slow program then gets two lines, takes longer over those, and is back at one.
 
 use std::time::Duration;
 
-/// Each further trial in one backlog needs twice as many single lines.
-const FIRST_TRIAL_SINGLES: usize = 4;
-/// Such a portion shows that a trial has succeeded.
-const GROWN_LINES: usize = 4;
+const SINGLES: usize = 4;
 /// A portion that is taken so soon may have been caught in the cycle that took the last.
 const SAME_CYCLE_WAIT_MAX: Duration = Duration::from_millis(50);
+/// A wait that is so many times shorter shows that the single lines were only hard ones.
+const UNEVENNESS_MAX: u32 = 5;
 
 #[derive(Default)]
 pub struct Cycle {
     time: Duration,
-    /// Since the backlog began, or the portions last grew.
-    singles: usize,
-    /// Behind the latest of those.
-    waits: [Duration; FIRST_TRIAL_SINGLES],
+    /// Behind the latest single lines.
+    waits: [Duration; SINGLES],
 }
 
 impl Cycle {
-    /// What a portion costs however small it is.
     pub fn time(&self) -> Duration {
         self.time
     }
 
-    /// A portion has waited in the pipe, behind one of so many lines if there is a backlog. The cycle was none if that
-    /// has taken over `slack` longer.
-    pub fn note(&mut self, wait: Duration, behind: Option<usize>, slack: Duration) {
-        self.time = if wait > self.time + slack { Duration::ZERO } else { self.time };
-        if behind.is_some() && wait > SAME_CYCLE_WAIT_MAX {
-            self.time = self.time.min(wait);
+    /// A portion of a backlog has waited in the pipe, behind one of so many lines.
+    pub fn note(&mut self, wait: Duration, lines: usize) {
+        if lines == 1 {
+            self.waits.rotate_right(1);
+            self.waits[0] = wait;
+            let mut sorted = self.waits;
+            sorted.sort_unstable();
+            self.time = if sorted[0].is_zero() { Duration::ZERO } else { sorted[SINGLES - 2] };
         }
-        match behind {
-            Some(1) => self.note_single(wait),
-            None | Some(GROWN_LINES..) => self.singles = 0,
-            Some(_) => {}
-        }
-    }
-
-    fn note_single(&mut self, wait: Duration) {
-        self.waits[self.singles % FIRST_TRIAL_SINGLES] = wait;
-        self.singles += 1;
-        if self.singles >= FIRST_TRIAL_SINGLES && self.singles.is_power_of_two() {
-            // One line may have been hard, and some may have been caught within a cycle.
-            self.waits.sort_unstable();
-            self.time = self.waits[FIRST_TRIAL_SINGLES - 2];
+        if wait > SAME_CYCLE_WAIT_MAX && wait * UNEVENNESS_MAX < self.time {
+            self.time = wait;
         }
     }
 }

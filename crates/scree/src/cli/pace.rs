@@ -1,6 +1,6 @@
 //! Keeps lines from ageing in a pipe, since a heartbeat, a lease or a verdict of freshness holds only for a moment.
 //!
-//! The next portion is made only once the consumer has taken the last. One that is slow gets a line at a time.
+//! The next portion is made only once the consumer has taken the last. One that is slow gets a line or two at a time.
 
 use std::io;
 use std::ops::Range;
@@ -87,8 +87,9 @@ impl Pace {
 
     fn note_taken(&mut self, portion: Portion, stay: Range<Instant>) {
         let Some((done, earlier)) = self.taken.replace((portion, stay.clone())) else { return };
-        let has_backlog = stay.start - earlier.end < BACKLOG_GAP_MAX;
-        self.cycle.note(stay.end - stay.start, has_backlog.then_some(done.lines), PORTION_TIME);
+        if stay.start - earlier.end < BACKLOG_GAP_MAX {
+            self.cycle.note(stay.end - stay.start, done.lines);
+        }
         // Some consumers work while they take a portion, and others afterwards.
         let work = (stay.end - earlier.end).max(earlier.end - earlier.start).saturating_sub(self.cycle.time());
         let growth = PORTION_TIME.div_duration_f32(work).min(2.0);
@@ -134,10 +135,9 @@ mod tests {
     }
 
     #[test]
-    fn a_slow_consumer_is_tried_with_two_lines_ever_more_seldom() {
+    fn a_slow_consumer_gets_two_lines_at_most() {
         let portions = portions(|lines| 400 * lines);
         assert_eq!(portions.iter().max(), Some(&2));
-        assert!(portions[100..].iter().sum::<usize>() <= 102, "{portions:?}");
     }
 
     #[test]
@@ -145,6 +145,15 @@ mod tests {
         let mut millis = std::iter::repeat_n(5000, 4).chain(std::iter::repeat(400));
         let portions = portions(|lines| millis.by_ref().take(lines).sum());
         assert_eq!(portions.iter().max(), Some(&2));
+    }
+
+    #[test]
+    fn an_uneven_cycle_is_one_too() {
+        for cycles in [[300, 900, 500, 850, 700], [100, 500, 450, 200, 400]] {
+            let mut cycles = cycles.into_iter().cycle();
+            let portions = portions(|_| cycles.next().unwrap());
+            assert!(portions[50..].iter().all(|&lines| lines > 100), "{portions:?}");
+        }
     }
 
     #[test]
