@@ -21,6 +21,10 @@ The routine roll call shows the same without a new message, but comes only every
 Taking a neighbour that promises nothing for one that can call would let any corrupt relay hide the warning.
 So that is done only until the endpoint has had a log or a roll call itself, before which old relays have nothing to call with.
 
+**The other direction.** An independent test of the operator's tools gave the receiver stale `[neighbours]`. The stream worked and the status was good, but a sender on a new disk never caught up.
+An endpoint whose calls get no answer for 10 s now calls all its neighbours, and warns of `cannot_call` after 20 s more in which it hears the far end. So an outage raises no such warning.
+Only a single endpoint or a leader hears the far end. `nor_is_a_receiver_that_can_call_no_relay` failed without the fix.
+
 **Over UDP.** The calls tried only TCP, so among relays with `--links quic` a port that was closed to UDP alone went unnoticed. An independent test of the links found that.
 Such a relay now says so when it calls an endpoint, and sends a datagram beside the call, which counts only with one. The datagram leaves from a new port, so that a firewall does not take it for an answer.
 Judging by the endpoint's own `--links` would be wrong both ways, since it is the relays that dial. `nor_is_one_without_a_udp_port_among_relays_that_dial_only_quic` failed without the fix.

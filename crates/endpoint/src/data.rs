@@ -16,7 +16,7 @@ use rustix::io::Errno;
 use scree_base::{Charter, Verified};
 use scree_log::{Disk, Folder, Overlay, or_if_gone};
 use scree_node::membership::serials;
-use scree_node::{Config, folder, process};
+use scree_node::{Config, anchor_place, folder, process};
 use scree_stream::{ANCHORED_FORMATS, FORMAT, OpenError};
 
 use super::upgrade;
@@ -99,21 +99,9 @@ pub fn anchor_path(config: &Config) -> Result<PathBuf> {
     if let Some(chosen) = &endpoint.anchor {
         return Ok(chosen.clone());
     }
-    let beside_config = config.path.with_extension("anchor");
-    let beside_data = Some(endpoint.data.with_extension("anchor")).filter(|path| *path != endpoint.data);
-    let mut found = Vec::new();
-    for path in beside_data.iter().chain([&beside_config]) {
-        let is_there = or_if_gone(fs::metadata(path).map(|found| found.is_dir()), false);
-        if is_there.with_context(|| format!("cannot look for an anchor in {}", path.display()))? {
-            // The unit makes an empty folder, which must not hide the anchor that the node has had without it.
-            if folder::list(path).context(UNUSABLE_ANCHOR)?.iter().any(|name| !path.join(name).is_dir()) {
-                return Ok(path.clone());
-            }
-            found.push(path.clone());
-        }
-    }
+    let (beside_data, beside_config) = anchor_place::usual(config);
     let new = || beside_data.filter(|_| is_read_only(&beside_config.with_file_name(".")));
-    Ok(found.into_iter().next().or_else(new).unwrap_or(beside_config))
+    Ok(anchor_place::find_usual(config).context(UNUSABLE_ANCHOR)?.or_else(new).unwrap_or(beside_config))
 }
 
 /// Makes the anchor's folder where the unit would, for an order that comes before the unit's first start. The unit

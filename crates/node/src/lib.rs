@@ -2,6 +2,7 @@
 #![forbid(unsafe_code)]
 
 pub mod address;
+pub mod anchor_place;
 mod call_limit;
 pub mod catch_up;
 pub mod census;

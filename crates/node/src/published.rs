@@ -11,7 +11,7 @@ use scree_base::{ChangeLog, Charter, PublicKey, Verified};
 use crate::charter_file::CharterFile;
 use crate::disk_shelf::DiskShelf;
 use crate::membership::serials;
-use crate::{Config, Standing, input, output};
+use crate::{Config, Standing, anchor_place, input, output};
 
 /// Beside an endpoint's config.
 const FOLDER: &str = "published";
@@ -157,7 +157,9 @@ pub(crate) fn folders(config: &Config, charter: &Verified<Charter>) -> Vec<PathB
         None => vec![serials::relay_folder(config)],
         Some(endpoint) => {
             let own_data = charter.is_group(config.node).then(|| endpoint.data.clone());
-            let anchor = anchors(config).find(|path| path.is_dir());
+            let usual =
+                || anchor_place::find_usual(config).unwrap_or_else(|_| anchors(config).find(|path| path.is_dir()));
+            let anchor = endpoint.anchor.clone().filter(|path| path.is_dir()).or_else(usual);
             anchor.into_iter().chain(own_data.filter(|path| path.is_dir())).chain([own_folder(config)]).collect()
         }
     }
@@ -166,8 +168,8 @@ pub(crate) fn folders(config: &Config, charter: &Verified<Charter>) -> Vec<PathB
 /// Wherever an endpoint's anchor may be.
 pub(crate) fn anchors(config: &Config) -> impl Iterator<Item = PathBuf> {
     config.endpoint.iter().flat_map(|endpoint| {
-        let usual = [&endpoint.data, &config.path].map(|path| path.with_extension("anchor"));
-        endpoint.anchor.clone().into_iter().chain(usual)
+        let (beside_data, beside_config) = anchor_place::usual(config);
+        endpoint.anchor.clone().into_iter().chain(beside_data).chain([beside_config])
     })
 }
 

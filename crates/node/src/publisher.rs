@@ -1,6 +1,7 @@
 //! What an endpoint does for `scree publish`: it checks a log, gives it to the mesh, and finds out who has it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
@@ -26,6 +27,7 @@ const LOOK_GAP: Duration = Duration::from_millis(100);
 /// Each method blocks.
 pub struct Publisher {
     reloader: Handle,
+    hears_far_end: Arc<dyn Fn() -> bool + Send + Sync>,
     /// Of the log that the rest is about.
     digest: [u8; 32],
     uncalled: Vec<Name>,
@@ -51,9 +53,9 @@ pub struct Progress {
 }
 
 impl Publisher {
-    pub fn new(reloader: Handle) -> Publisher {
+    pub fn new(reloader: Handle, hears_far_end: Arc<dyn Fn() -> bool + Send + Sync>) -> Publisher {
         let (digest, uncalled, present, called_at, replaced) = Default::default();
-        Publisher { reloader, digest, uncalled, present, called_at, replaced }
+        Publisher { reloader, hears_far_end, digest, uncalled, present, called_at, replaced }
     }
 
     /// For `scree member restate`.
@@ -140,7 +142,7 @@ impl Publisher {
     }
 
     fn begin(&mut self) -> Result<()> {
-        *self = Publisher::new(self.reloader.clone());
+        *self = Publisher::new(self.reloader.clone(), self.hears_far_end.clone());
         (self.digest, self.uncalled) =
             self.reloader.call(|node| (node.standing.log.digest(), names(&node.standing.charter)))?;
         Ok(())
@@ -192,7 +194,10 @@ impl Publisher {
                 deadline = deadline.min(Instant::now() + OBJECTION_TIME);
             }
             if in_doubt.is_empty() || Instant::now() > deadline {
-                let Some(member) = objector else { return Ok(in_doubt) };
+                // An end that no roll call reaches objects by being heard.
+                let far_end = end_members(charter).filter(|member| member.end() != charter.node.end()).collect_vec();
+                let is_heard = far_end.iter().all(|member| in_doubt.contains(member)) && (self.hears_far_end)();
+                let Some(member) = objector.or(far_end.first().filter(|_| is_heard)) else { return Ok(in_doubt) };
                 bail!("it would shut out the {member} that is running now. If that is meant, add --force");
             }
             std::thread::sleep(LOOK_GAP);

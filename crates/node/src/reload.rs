@@ -46,7 +46,7 @@ pub fn start(
     let (standing, (calls, called)) = (config.standing()?, mpsc::channel());
     let gossip = Gossip::new(Instant::START, &standing.charter, Vec::new(), standing.log.clone());
     process::hangups().into_iter().try_for_each(|hangups| courier.wake_on(hangups))?;
-    let handle = Handle { calls, waker: courier.waker(), complaints: Arc::default(), is_unreachable: Arc::default() };
+    let handle = Handle { calls, waker: courier.waker(), complaints: Arc::default(), reach: Arc::default() };
     let mut reloader = Reloader {
         is_stored: false,
         has_copy: true,
@@ -61,7 +61,7 @@ pub fn start(
         config: config.clone(),
         apply: Box::new(apply),
         complaints: handle.complaints.clone(),
-        is_unreachable: handle.is_unreachable.clone(),
+        reach: handle.reach.clone(),
     };
     reloader.settle();
     thread::Builder::new().name("reload".into()).spawn(|| reloader.run(courier, called))?;
@@ -74,7 +74,13 @@ pub struct Handle {
     calls: mpsc::Sender<Request>,
     waker: Arc<mio::Waker>,
     complaints: Arc<Complaints>,
-    is_unreachable: Arc<AtomicBool>,
+    reach: Arc<Reach>,
+}
+
+#[derive(Default)]
+struct Reach {
+    is_unreachable: AtomicBool,
+    is_unanswered: AtomicBool,
 }
 
 /// By subject, with the serial of the time.
@@ -99,7 +105,12 @@ impl Handle {
 
     /// See [`Gossip::is_unreachable`]. It does not block.
     pub fn is_unreachable(&self) -> bool {
-        self.is_unreachable.load(Relaxed)
+        self.reach.is_unreachable.load(Relaxed)
+    }
+
+    /// See [`Gossip::is_unanswered`]. It does not block.
+    pub fn is_unanswered(&self) -> bool {
+        self.reach.is_unanswered.load(Relaxed)
     }
 
     /// Blocks until it is done.
@@ -129,7 +140,7 @@ pub(crate) struct Reloader {
     has_copy: bool,
     is_applied: bool,
     complaints: Arc<Complaints>,
-    is_unreachable: Arc<AtomicBool>,
+    reach: Arc<Reach>,
 }
 
 impl Reloader {
@@ -142,7 +153,8 @@ impl Reloader {
                 self.tell_gossip();
             }
             courier.receive(now, &mut self.gossip, &self.addresses);
-            self.is_unreachable.store(self.gossip.is_unreachable(), Relaxed);
+            self.reach.is_unreachable.store(self.gossip.is_unreachable(), Relaxed);
+            self.reach.is_unanswered.store(self.gossip.is_unanswered(), Relaxed);
             self.follow_log();
             self.gossip.handle_timeout(now);
             called.try_iter().for_each(|call| call(&mut self));

@@ -8,20 +8,20 @@ use axum::extract::{DefaultBodyLimit, RawQuery, State};
 use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
+use scree_node::input;
 use scree_node::publisher::{Progress, Publisher};
-use scree_node::{input, reload};
 use tokio::sync::Mutex;
 
 use super::Failure;
 
 type Shared = State<Arc<Mutex<Publisher>>>;
 
-pub fn routes(reloader: reload::Handle) -> Router {
+pub fn routes(publisher: Publisher) -> Router {
     Router::new()
         .route("/membership", get(file).put(publish))
         .route("/membership/progress", get(progress))
         .layer(DefaultBodyLimit::max(input::MEMBERSHIP.bytes_max() as usize))
-        .with_state(Arc::new(Mutex::new(Publisher::new(reloader))))
+        .with_state(Arc::new(Mutex::new(publisher)))
 }
 
 async fn file(publisher: Shared) -> Result<Vec<u8>, Failure> {

@@ -20,6 +20,7 @@ use axum::{Json, Router};
 use scree_base::{Labels, NodeId};
 use scree_kafka::Coordinator;
 use scree_mesh::{Evidence, Exclusion, Survey};
+use scree_node::publisher::Publisher;
 use serde::Serialize;
 use tokio::sync::Mutex;
 use tokio_stream::{StreamExt, once};
@@ -93,6 +94,8 @@ impl<R: Role> Admin<R> {
         // Its answer costs nothing, and a balancer takes a late one for a failure. So it does not wait for viewers.
         let watch = self.watch.clone();
         let leads = get(async move || verdict(watch.claims_lead(), || "It does not lead.\n".to_owned()));
+        let listener = self.watch.clone();
+        let publisher = Publisher::new(reloader, Arc::new(move || listener.hears_far_end()));
         let routes = front
             .route("/status", get(Self::status))
             .route("/history", get(Self::history))
@@ -111,7 +114,7 @@ impl<R: Role> Admin<R> {
             .merge(group::routes(self.driver.clone(), self.watch.clone()))
             .fallback((StatusCode::NOT_FOUND, INDEX))
             .with_state(Arc::new(self));
-        pace::limit(routes.merge(membership::routes(reloader)).merge(offsets::routes(coordinator)))
+        pace::limit(routes.merge(membership::routes(publisher)).merge(offsets::routes(coordinator)))
             .route("/leaderz", leads)
     }
 

@@ -75,6 +75,10 @@ pub fn is_all_delivered(survey: &Survey) -> bool {
     survey.undelivered_bytes == 0 && survey.silence_s <= SILENCE_S
 }
 
+pub(super) fn is_heard(survey: &Survey) -> bool {
+    survey.silence_s <= SILENCE_S
+}
+
 fn list(spans: impl Iterator<Item = (u64, u64)>) -> Option<String> {
     let spans = spans.take(SPANS_SHOWN_MAX).map(|(first, last)| format!("{first} to {last}")).join(", ");
     (!spans.is_empty()).then_some(spans)
@@ -182,8 +186,7 @@ impl Facts<'_> {
     }
 
     fn silence(&self) -> Option<Finding> {
-        let Survey { silence_s, misheard, neighbours_up, .. } =
-            *self.survey.filter(|survey| survey.silence_s > SILENCE_S)?;
+        let Survey { silence_s, misheard, neighbours_up, .. } = *self.survey.filter(|survey| !is_heard(survey))?;
         let far_end = if self.is_sender() { "receiver" } else { "sender" };
         let silence = format!("The {far_end} has not been heard for {silence_s:.0} s");
         if misheard {

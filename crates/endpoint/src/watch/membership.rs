@@ -1,12 +1,16 @@
 //! What the status says of an endpoint that has lost its key, or cannot keep up with the membership.
 
+use std::time::Instant;
+
+use scree_mesh::fleet::tuning::CALL_BACK_TIME_MAX;
+
 use super::Watch;
-use super::findings::{Finding, critical, warning};
+use super::findings::{Finding, critical, is_heard, warning};
 use crate::driver::Role;
 
 impl<R: Role> Watch<R> {
     /// Nothing else matters at an endpoint that is retired.
-    pub(super) fn with_membership(&self, others: Vec<Finding>) -> Vec<Finding> {
+    pub(super) fn with_membership(&self, others: Vec<Finding>, unanswered_since: Option<Instant>) -> Vec<Finding> {
         if self.papers.is_retired() {
             let remedy = "Switch it off, or install the key that has taken its place and restart it.";
             let words = format!("This machine's key no longer counts for {}, so it serves nobody. {remedy}", self.node);
@@ -22,7 +26,17 @@ impl<R: Role> Watch<R> {
                 format!("{error}, or Kafka clients cannot follow the lead. Add them, and restart."),
             )
         });
-        behind.into_iter().chain(others).chain(self.unreachable()).chain(unlisted).collect()
+        behind
+            .into_iter()
+            .chain(others)
+            .chain(self.unreachable())
+            .chain(unanswered(unanswered_since))
+            .chain(unlisted)
+            .collect()
+    }
+
+    pub fn hears_far_end(&self) -> bool {
+        self.samples().survey.as_deref().is_some_and(is_heard)
     }
 
     fn unreachable(&self) -> Option<Finding> {
@@ -39,4 +53,10 @@ impl<R: Role> Watch<R> {
              {serial} too. If the mesh does not bring it, publish at this address, or install the newest charter."
         ))
     }
+}
+
+fn unanswered(since: Option<Instant>) -> Option<Finding> {
+    let words = "This endpoint hears the other, but no neighbour answers its own calls, so it could not backfill the \
+                 other. Replace no disk. Check `[neighbours]`, and let it connect to them.";
+    (since?.elapsed() > CALL_BACK_TIME_MAX).then(|| warning("cannot_call", words.to_owned()))
 }

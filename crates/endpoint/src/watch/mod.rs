@@ -102,6 +102,8 @@ struct Samples {
     awaited: &'static str,
     /// Since when every survey has found the far end in touch, and in possession of all that was sent.
     delivered_since: Option<Instant>,
+    /// Since when the far end has been heard, while no neighbour has answered a call.
+    unanswered_since: Option<Instant>,
     report: Report,
     survey: Option<Arc<Survey>>,
     routing: Option<Routing>,
@@ -139,6 +141,7 @@ impl<R: Role> Watch<R> {
             taken_at: Instant::now(),
             awaited: "watch",
             delivered_since: None,
+            unanswered_since: None,
             report: Report::default(),
             survey: None,
             routing: None,
@@ -250,7 +253,7 @@ impl<R: Role> Watch<R> {
             lagging_readers: clients::lagging(&readers, self.reader_lag_s_max),
         }
         .findings();
-        let findings = self.with_membership(findings);
+        let findings = self.with_membership(findings, samples.unanswered_since);
         let summary = Summary {
             node: self.node,
             health: findings.first().map_or(Health::Ok, |finding| finding.health),
@@ -329,6 +332,8 @@ impl<R: Role> Watch<R> {
         let is_delivered = survey.as_ref().is_some_and(findings::is_all_delivered);
         samples.delivered_since = is_delivered.then(|| samples.delivered_since.unwrap_or_else(Instant::now));
         samples.routing = survey.as_ref().map(Routing::from);
+        let is_unanswered = survey.as_ref().is_some_and(findings::is_heard) && self.reloader.is_unanswered();
+        samples.unanswered_since = is_unanswered.then(|| samples.unanswered_since.unwrap_or_else(Instant::now));
         samples.survey = survey.map(Arc::new);
         samples.add_second(report, window.as_ref(), &waits);
     }

@@ -11,7 +11,7 @@ use super::message::Reader;
 use super::neighbour::{Debt, Neighbour};
 use super::tuning::{
     ALL_REPEAT_BYTES_PER_S, ANSWER_TIME, BATCH_BYTES, CALL_GAP, CALL_TIME_MAX, DIAL_BURST, DIAL_GAP, DIALS_MAX,
-    GREETINGS, LINK_TEST_TIME_MAX, PATIENCE, REPEAT_BYTES_PER_S, ROLL_NAMES_MAX, ROTA_GAP, TRIES,
+    GREETINGS, LINK_TEST_TIME_MAX, PATIENCE, REPEAT_BYTES_PER_S, ROLL_NAMES_MAX, ROTA_GAP, TRIES, UNANSWERED_TIME_MAX,
 };
 use super::{Message, Report, Roll, RollCall, Summary};
 
@@ -37,6 +37,7 @@ pub struct Gossip {
     dials: BTreeMap<NodeId, Dial>,
     callers: Callers,
     call_back: CallBack,
+    answered_at: Instant,
     /// When all dials so far would have been made, one [`DIAL_GAP`] apart.
     paced_until: Instant,
     rota_at: Instant,
@@ -85,6 +86,7 @@ impl Gossip {
             dials: BTreeMap::new(),
             callers: Callers::default(),
             call_back: CallBack::default(),
+            answered_at: now,
             paced_until: now,
             rota_at: now,
             rota_turns: 0,
@@ -130,6 +132,11 @@ impl Gossip {
     /// Neighbours answer this endpoint's calls, but none of theirs gets here.
     pub fn is_unreachable(&self) -> bool {
         self.call_back.is_overdue()
+    }
+
+    /// No call of this endpoint has had an answer lately.
+    pub fn is_unanswered(&self) -> bool {
+        !self.node.is_relay() && self.now - self.answered_at > UNANSWERED_TIME_MAX
     }
 
     /// For a log that has passed [`ChangeLog::check_succession`].
@@ -198,7 +205,8 @@ impl Gossip {
         overdue.into_iter().for_each(|(_, call)| self.close(now, call));
         if self.rota_due_at().is_some_and(|at| at <= now) {
             let turn = (self.node.index() + self.rota_turns) % self.neighbours.len();
-            let (skipped, called) = if self.call_back.is_in_doubt() { (0, usize::MAX) } else { (turn, 1) };
+            let is_in_doubt = self.call_back.is_in_doubt() || self.is_unanswered();
+            let (skipped, called) = if is_in_doubt { (0, usize::MAX) } else { (turn, 1) };
             self.neighbours.values_mut().skip(skipped).take(called).for_each(|it| it.tries = it.tries.max(1));
             // A node that has just started may be behind, and lets several neighbours know at once.
             let gap = if self.rota_turns + 1 < self.neighbours.len().min(GREETINGS) { DIAL_GAP } else { ROTA_GAP };
@@ -387,6 +395,7 @@ impl Gossip {
         let Some((dial, neighbour)) = self.dials.get_mut(&peer).zip(self.neighbours.get_mut(&peer)) else {
             return false;
         };
+        self.answered_at = now;
         // In a new mesh an earlier version has nothing to call back with.
         if dial.awaits_promise && has == Summary::default() && self.roll.is_none() && self.log.bytes() == 0 {
             self.call_back = CallBack::default();

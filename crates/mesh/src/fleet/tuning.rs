@@ -51,3 +51,5 @@ pub const CALL_BACK_GAP: Duration = Duration::from_secs(5);
 pub const PROMISES_MIN: u32 = 8;
 pub const CALL_BACK_TIME_MAX: Duration = Duration::from_secs(20);
 const _: () = assert!(CALL_BACK_TIME_MAX.as_millis() > PATIENCE.as_millis() + (CALL_GAP.as_millis() << DOUBLINGS_MAX));
+/// An endpoint calls all its neighbours once none has answered for so long, since those that it tried may be corrupt.
+pub const UNANSWERED_TIME_MAX: Duration = Duration::from_secs(10);

@@ -247,3 +247,29 @@ fn a_bad_file_changes_nothing_and_stalled_calls_keep_nothing_out() {
     let _calls: Vec<_> = ["r0", "r2"].repeat(150).into_iter().map(stall).collect();
     publish_to_all(&mesh, "");
 }
+
+#[test]
+fn a_change_does_not_make_an_empty_folder_pass_for_the_anchor() {
+    let mut mesh = enrolled_mesh("tcp");
+    mesh.succeed("send", "first\n");
+    fs::create_dir(mesh.path("sender/data.anchor")).unwrap();
+    member(&mesh, "renew");
+    publish_to_all(&mesh, "");
+    assert_eq!(fs::read_dir(mesh.path("sender/data.anchor")).unwrap().count(), 0);
+    mesh.kill("sender");
+    mesh.start("sender");
+    mesh.succeed("send", "second\n");
+}
+
+#[test]
+fn a_sender_that_cannot_be_asked_but_is_heard_is_not_shut_out() {
+    let mut mesh = enrolled_mesh("tcp");
+    mesh.kill("sender");
+    mesh.configure("sender", |config| config.listen.set_port(mesh.first_port + 10));
+    mesh.start("sender");
+    let load = Load::start(&mesh, "");
+    keygen(&mesh, "spare");
+    member(&mesh, "replace sender --key spare.pub");
+    mesh.fail(&publish(&mesh, "receiver", ""), "", "would shut out the sender that is running now");
+    load.finish();
+}

@@ -268,7 +268,7 @@ fn an_endpoint_of_another_version_is_named_as_that() {
 #[test]
 fn a_sender_that_no_relay_can_call_is_not_called_well() {
     let mut mesh = Mesh::init();
-    mesh.configure("sender", |config| config.listen.set_port(config.listen.port() + 20));
+    mesh.configure("sender", |config| config.listen.set_port(mesh.first_port + 10));
     mesh.start_all();
     mesh.succeed("send", &lines(1..=10));
     assert_eq!(mesh.await_findings("sender", &["not_reachable"]).0, 1);
@@ -288,4 +288,19 @@ fn nor_is_one_without_a_udp_port_among_relays_that_dial_only_quic() {
     mesh.succeed("send", &lines(1..=10));
     assert_eq!(mesh.await_findings("sender", &["not_reachable"]).0, 1);
     assert_eq!(mesh.await_findings("receiver", &["far_end_unwell"]).0, 1);
+}
+
+#[test]
+fn nor_is_a_receiver_that_can_call_no_relay() {
+    let mut mesh = Mesh::init();
+    let nowhere = SocketAddr::from(([127, 0, 0, 1], mesh.first_port + 10));
+    let relays = mesh.config("receiver").identity().unwrap().addresses;
+    mesh.configure("receiver", |config| config.neighbours = relays.keys().map(|&relay| (relay, nowhere)).collect());
+    mesh.start_all();
+    mesh.succeed("send", &lines(1..=10));
+    assert_eq!(mesh.await_findings("receiver", &["cannot_call"]).0, 1);
+    assert_eq!(mesh.await_findings("sender", &["far_end_unwell"]).0, 1);
+    mesh.configure("receiver", |config| config.neighbours.clear());
+    mesh.hang_up("receiver", "reloaded");
+    mesh.await_ok(&["sender"]);
 }

@@ -1,0 +1,29 @@
+//! Where an endpoint has its anchor, unless the config says.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+
+use crate::{Config, folder};
+
+/// Beside the data folder, and beside the config.
+pub fn usual(config: &Config) -> (Option<PathBuf>, PathBuf) {
+    let beside = |data: &PathBuf| Some(data.with_extension("anchor")).filter(|path| path != data);
+    (config.endpoint.as_ref().and_then(|endpoint| beside(&endpoint.data)), config.path.with_extension("anchor"))
+}
+
+/// The unit makes an empty folder, which must not hide the anchor that the node has had without it.
+pub fn find_usual(config: &Config) -> Result<Option<PathBuf>> {
+    let ((beside_data, beside_config), mut empty) = (usual(config), None);
+    for path in beside_data.into_iter().chain([beside_config]) {
+        if path.try_exists().with_context(|| format!("cannot look for an anchor in {}", path.display()))?
+            && path.is_dir()
+        {
+            if folder::list(&path)?.iter().any(|name| !path.join(name).is_dir()) {
+                return Ok(Some(path));
+            }
+            empty.get_or_insert(path);
+        }
+    }
+    Ok(empty)
+}
