@@ -24,6 +24,8 @@ pub struct Mesh {
     mounts: Vec<PathBuf>,
     /// For the nodes that start from now on.
     pub environment: Vec<(&'static str, PathBuf)>,
+    /// The warnings that only this drill's clients cause on purpose.
+    pub provoked: &'static [&'static str],
 }
 
 impl Mesh {
@@ -40,6 +42,7 @@ impl Mesh {
             processes: BTreeMap::new(),
             mounts: Vec::new(),
             environment: Vec::new(),
+            provoked: &[],
         })
     }
 
@@ -73,7 +76,7 @@ impl Mesh {
     }
 
     pub fn await_two_copies(&self) -> Result<()> {
-        system::await_verdict(&self.admin(SENDER)).map(drop)
+        system::await_verdict_despite(&self.admin(SENDER), self.provoked).map(drop)
     }
 
     /// Sets a dotted key in a node's config, for its next start.

@@ -98,11 +98,16 @@ pub fn is_whole(status: &Value) -> bool {
 
 /// Waits as an operator does, on `scree status` at one end, and gives the status that lets the next disk go.
 pub fn await_verdict(admins: &str) -> Result<Value> {
+    await_verdict_despite(admins, &[])
+}
+
+/// The same, in a drill that causes further warnings on purpose.
+pub fn await_verdict_despite(admins: &str, provoked: &[&str]) -> Result<Value> {
     let mut status = Value::Null;
     let waited = wait_until("the status is good", || {
         let output = program("scree").and_then(|mut it| Ok(it.args(["status", "--json", "--at", admins]).output()?));
         status = output.ok().and_then(|output| serde_json::from_slice(&output.stdout).ok()).unwrap_or_default();
-        let is_provoked = |finding: &Value| PROVOKED.iter().any(|reason| finding["reason"] == *reason);
+        let is_provoked = |finding: &Value| PROVOKED.iter().chain(provoked).any(|reason| finding["reason"] == *reason);
         status["findings"].as_array().is_some_and(|findings| findings.iter().all(is_provoked))
     });
     waited.with_context(|| format!("it last found {}", status["findings"]))?;

@@ -38,6 +38,7 @@ pub fn namesakes_in_python(scene: &mut Scene) -> Result<()> {
 /// Pairs of producers take one name each, while both endpoints crash and come back on kept, old and empty disks.
 fn contend(scene: &mut Scene, kinds: &[Client]) -> Result<()> {
     let mut mesh = scene.mesh()?;
+    mesh.provoked = &["conflict"];
     let clients = scene.load(&mut mesh)?;
     back_up_both(&mut mesh)?;
     let (sender, is_over) = (mesh.api(SENDER), AtomicBool::new(false));
