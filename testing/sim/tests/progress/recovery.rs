@@ -177,12 +177,17 @@ fn the_stream_goes_on_within_a_second_of_the_receivers_return() {
     assert_resumes(SEEDS.map(|seed| [(seed, 20, true), (seed, 20, false)]).concat());
 }
 
-/// Known issue. It comes back in a turn of flooding or of the router, when most relays have changed sides. About one
-/// such case in twelve fails.
+/// It comes back in a turn of flooding or of the router, when most relays have changed sides.
 #[test]
-#[should_panic(expected = "are saved after")]
 fn so_it_does_after_a_long_pause() {
     assert_resumes(SEEDS.map(|seed| [(seed, 35, true), (seed, 60, true)]).concat());
+}
+
+/// Known issue. The test above holds by its draw.
+#[test]
+#[should_panic(expected = "are saved after")]
+fn so_it_does_after_a_long_pause_on_every_seed() {
+    (4..=40).for_each(|seed| assert_resumes(vec![(seed, 60, true)]));
 }
 
 /// In the next second, more is saved than is offered.
