@@ -15,4 +15,4 @@
 **Attacked** by an independent test of the fix. At first it let every name go on, so a gateway that had yet to be reset skipped commands. The test has both cases.
 
 **A sibling,** found by the same test. A second rollback set confirmations back to where the first had begun, so a gateway repeated commands after its reset. The sender now tells a receiver whose anchor is current
-where this one begins. `a_second_rollback_takes_back_no_confirmation...` failed without that. [A restored receiver group](rollback-at-a-receiver-group-takes-back-confirmations.md), or a crash within that handshake, still goes by the first.
+where this one begins. `a_second_rollback_takes_back_no_confirmation...` failed without that. [A restored receiver group](rollback-at-a-receiver-group-takes-back-confirmations.md), or a crash within that handshake, goes by the first, and refuses a reader that could repeat commands.

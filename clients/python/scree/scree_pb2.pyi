@@ -215,8 +215,10 @@ class ResetReaderRequest(_message.Message):
     def __init__(self, reader: _Optional[str] = ...) -> None: ...
 
 class ResetReaderResponse(_message.Message):
-    __slots__ = ()
-    def __init__(self) -> None: ...
+    __slots__ = ("notice",)
+    NOTICE_FIELD_NUMBER: _ClassVar[int]
+    notice: str
+    def __init__(self, notice: _Optional[str] = ...) -> None: ...
 
 class PollRequest(_message.Message):
     __slots__ = ("heartbeat", "reader")

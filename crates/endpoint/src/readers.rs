@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use scree_log::Span;
 use scree_stream::{ConfirmError, FencingToken, Horizon, Question, ReadError, Receiver, Seen, Store};
 use tokio::sync::{Semaphore, watch};
 
@@ -96,10 +97,12 @@ impl Service {
         })
     }
 
-    pub async fn reset_reader(&self, rights: &Rights, reader: &str) -> Result<(), CallError> {
+    /// Gives what the operator must know about confirmations that may be lost, if anything.
+    pub async fn reset_reader(&self, rights: &Rights, reader: &str) -> Result<String, CallError> {
         rights.require(Right::Admin)?;
         let passing = [ConfirmError::Unsynced, ConfirmError::CatchingUp];
         let call = Call::begin(self).await?;
+        let repeated = call.once_past(&passing, |receiver| receiver.repeat_forgotten(reader)).await??;
         let outcome = call.once_past(&passing, |receiver| receiver.reset_reader(reader)).await?;
         let is_unshared = outcome == Err(ConfirmError::Unsynced)
             && call.drive(|receiver| receiver.check_reader(reader, 0).is_ok())?;
@@ -108,13 +111,24 @@ impl Service {
         }
         call.await_sync(|receiver| receiver.is_reset_synced(reader)).await?;
         tracing::info!(client = rights.to_string(), reader, "an operator has reset a reader");
+        let notice = match (call.drive(|receiver| receiver.forgotten_confirmations(reader))?, repeated) {
+            (Some(Span { first, last }), _) => format!(
+                "Positions {first} to {last} may have been confirmed already, so an exclusive reader that would get \
+                 them stays refused. Run `scree confirm` with what is done, and reset again to have the rest delivered."
+            ),
+            (None, Some(Span { first, last })) => {
+                format!("Positions {first} to {last} may have been confirmed already, and now count as unconfirmed.")
+            }
+            (None, None) => String::new(),
+        };
         if is_unshared {
-            return Err(Cause::Unavailable.with(
+            let words = format!(
                 "the reset is in effect, but the sender has yet to take it; until then, the refusal would come back \
-                 with the loss of the receiver's disk",
-            ));
+                 with the loss of the receiver's disk. {notice}"
+            );
+            return Err(Cause::Unavailable.with(words.trim_end_matches(['.', ' '])));
         }
-        Ok(())
+        Ok(notice)
     }
 
     /// Waits until the sender has shown that the stream went no further when this was called.
@@ -159,11 +173,11 @@ impl Call {
     }
 
     /// Asks again for a while if the answer is one of `passing`.
-    pub async fn once_past(
+    pub async fn once_past<T>(
         &self,
         passing: &[ConfirmError],
-        question: impl Fn(&mut Receiver) -> Result<(), ConfirmError>,
-    ) -> Result<Result<(), ConfirmError>, CallError> {
+        question: impl Fn(&mut Receiver) -> Result<T, ConfirmError>,
+    ) -> Result<Result<T, ConfirmError>, CallError> {
         retry_while(passing, || self.drive(&question)).await
     }
 
@@ -232,10 +246,10 @@ impl Call {
     }
 }
 
-async fn retry_while(
+async fn retry_while<T>(
     passing: &[ConfirmError],
-    ask: impl Fn() -> Result<Result<(), ConfirmError>, CallError>,
-) -> Result<Result<(), ConfirmError>, CallError> {
+    ask: impl Fn() -> Result<Result<T, ConfirmError>, CallError>,
+) -> Result<Result<T, ConfirmError>, CallError> {
     for _ in 0..SYNC_CHECKS_MAX {
         match ask()? {
             Err(error) if passing.contains(&error) => tokio::time::sleep(SYNC_CHECK_GAP).await,

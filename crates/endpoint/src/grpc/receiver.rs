@@ -69,8 +69,8 @@ impl receiver_server::Receiver for Api {
         &self,
         request: Request<ResetReaderRequest>,
     ) -> Result<Response<ResetReaderResponse>, Status> {
-        self.0.reset_reader(&super::rights(&request), &request.get_ref().reader).await?;
-        Ok(Response::new(ResetReaderResponse {}))
+        let notice = self.0.reset_reader(&super::rights(&request), &request.get_ref().reader).await?;
+        Ok(Response::new(ResetReaderResponse { notice }))
     }
 
     async fn describe(&self, request: Request<DescribeRequest>) -> Result<Response<DescribeResponse>, Status> {

@@ -131,8 +131,11 @@ pub struct ResetReader {
 impl ResetReader {
     pub async fn run(self) -> Result<()> {
         let mut client = ReceiverClient::new(self.tls.connect(&self.at).await?);
-        client.reset_reader(ResetReaderRequest { reader: self.reader.clone() }).await.map_err(refused)?;
+        let answer = client.reset_reader(ResetReaderRequest { reader: self.reader.clone() }).await.map_err(refused)?;
         outln!("{} may read and confirm again.", self.reader)?;
+        if !answer.get_ref().notice.is_empty() {
+            outln!("{}", answer.get_ref().notice)?;
+        }
         Ok(())
     }
 }

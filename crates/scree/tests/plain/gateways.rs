@@ -6,7 +6,7 @@ use itertools::Itertools;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
-use crate::groups::RECEIVERS;
+use crate::groups::{RECEIVERS, SENDERS};
 use crate::mesh::{Mesh, Process, wait_until};
 
 /// `scree read --follow --json`
@@ -195,6 +195,40 @@ fn lose_holder_and_disks(mesh: &mut Mesh, receivers: &[&'static str]) {
     let standby = Gateway::start(mesh, "--as scada --exclusive");
     standby.await_mark(mesh, 5);
     assert_eq!(standby.lines()[0]["position"], 2);
+}
+
+#[test]
+fn the_reset_after_a_rollback_has_no_lost_confirmation_repeated() {
+    let mut mesh = Mesh::init_with_members(3);
+    name_reader(&mesh, &RECEIVERS);
+    mesh.start_groups();
+    let members = || RECEIVERS.into_iter().chain(SENDERS);
+    let folders = |mesh: &Mesh, node| ["data", "backup"].map(|name| mesh.path(node).join(name));
+    mesh.succeed("send", "a\nb\nc\n");
+    members().for_each(|node| mesh.kill(node));
+    for node in members() {
+        let [data, backup] = folders(&mesh, node);
+        mesh.copy_folder(&data, &backup);
+        mesh.start(node);
+    }
+    mesh.succeed("send", "d\n");
+    mesh.succeed("confirm --as scada 2", "");
+    members().for_each(|node| mesh.kill(node));
+    for node in members() {
+        let [data, backup] = folders(&mesh, node);
+        fs::remove_dir_all(&data).and_then(|()| fs::rename(backup, data)).unwrap();
+        mesh.start(node);
+    }
+    wait_until("a stop", || SENDERS.iter().any(|node| mesh.status(node)["state"] == "stopped"));
+    mesh.succeed(&format!("reinstate --overrule {}", mesh.at(&SENDERS)), "");
+    wait_until("the rollback", || RECEIVERS.iter().any(|node| mesh.status(node)["state"] == "running"));
+    let read = "read --as scada --exclusive --marks";
+    mesh.fail(read, "", "rolled back");
+    assert!(mesh.succeed("reset-reader scada", "").contains("stays refused"));
+    mesh.fail(read, "", "positions 1 to 3 may have been confirmed");
+    mesh.succeed("confirm --as scada 2", "");
+    assert!(mesh.succeed("reset-reader scada", "").contains("Positions 3 to 3"));
+    assert!(mesh.succeed(read, "").starts_with("3:"));
 }
 
 #[test]

@@ -149,11 +149,12 @@ impl Progress {
         }
     }
 
-    /// Positions from `first` on may go to other messages.
-    pub fn note_rollback(&mut self, first: u64, fence: FencingToken) {
+    /// Positions from `first` on may go to other messages. Those up to `head` may as well have kept theirs.
+    pub fn note_rollback(&mut self, first: u64, head: u64, fence: FencingToken) {
         for record in self.latest.names.values_mut() {
             let confirmed = record.confirmed.min(first.saturating_sub(1));
-            *record = Record { confirmed, holder: Some(fence), is_rolled_back: true, ..Record::default() };
+            let forgotten_through = record.confirmed.max(record.forgotten_through).min(head);
+            *record = Record { confirmed, holder: Some(fence), fenced: None, forgotten_through, is_rolled_back: true };
         }
     }
 

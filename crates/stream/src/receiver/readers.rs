@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use scree_base::Instant;
+use scree_log::Span;
 
 use super::Receiver;
 use super::token::FencingToken;
@@ -11,7 +12,7 @@ use crate::backfill::Backfiller;
 use crate::job::{Commit, Task};
 use crate::limits::UNLISTED_REFUSALS_MAX;
 use crate::retention::Overreach;
-use crate::wire::{Extent, FarAnchor, Generation, Reused};
+use crate::wire::{Extent, FarAnchor, Generation};
 use crate::{Job, Question};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -95,7 +96,30 @@ impl Receiver {
 
     pub fn is_reset_synced(&self, reader: &str) -> bool {
         let synced = self.progress.synced(reader);
-        !synced.is_rolled_back && synced.forgotten_through == 0
+        !synced.is_rolled_back && synced.forgotten_through == self.progress.latest(reader).forgotten_through
+    }
+
+    /// The positions that count as unconfirmed, although their confirmation may have been answered.
+    pub fn forgotten_confirmations(&self, reader: &str) -> Option<Span> {
+        let record = self.progress.latest(reader);
+        let confirmed = self.confirmations().get(reader).map_or(record.confirmed, |&it| it.max(record.confirmed));
+        (confirmed < record.forgotten_through).then(|| Span::new(confirmed + 1, record.forgotten_through))
+    }
+
+    /// Has those delivered again, and gives them. It is to be called once for each reset, before
+    /// [`Receiver::reset_reader`]. It does nothing while another refusal hides this one, since the operator means that.
+    pub fn repeat_forgotten(&mut self, reader: &str) -> Result<Option<Span>, ConfirmError> {
+        self.check_running()?;
+        if !self.progress.is_judged || self.backfiller.awaits_refusals() {
+            return Err(ConfirmError::CatchingUp);
+        }
+        let is_hidden = [self.progress.latest(reader), self.progress.synced(reader)].iter().any(|it| it.is_rolled_back)
+            || self.backfiller.retention.refusals.readers.contains_key(reader);
+        let forgotten = self.forgotten_confirmations(reader).filter(|_| !is_hidden);
+        if !is_hidden {
+            self.progress.change(reader, |record| record.forgotten_through = 0);
+        }
+        Ok(forgotten)
     }
 
     /// Changes whenever a confirmation or a holder has been synced.
@@ -105,18 +129,10 @@ impl Receiver {
 
     /// Comes before the anchor takes in a session. `is_new` unless it has had that one already.
     pub(super) fn judge_progress(&mut self, generation: Generation, extent: Extent, is_new: bool) {
-        let (state, fence) = (&self.anchoring.state, FencingToken { generation, term: 0, count: 0 });
-        let output = state.output.max(self.written);
-        let is_continued = extent.output.position >= output.position
-            && output.writer_epoch.is_none_or(|own| extent.output.writer_epoch == Some(own));
-        // A second rollback may lie within the positions that the first has given up.
-        let is_rollback = |it: &Reused| {
-            let positions = it.first..=it.last;
-            state.reused != Some(*it) && !positions.is_empty() || positions.contains(&output.position) && !is_continued
-        };
-        if let Some(reused) = extent.reused.filter(|it| is_new && is_rollback(it)) {
+        let fence = FencingToken { generation, term: 0, count: 0 };
+        if let Some(reused) = extent.reused.filter(|it| is_new && it.is_news_after(self.anchoring.state.reused)) {
             let first = if let FarAnchor::SoundBefore(first) = extent.far_anchor { first } else { reused.first };
-            self.progress.note_rollback(first, fence);
+            self.progress.note_rollback(first, extent.head, fence);
         }
         if is_new && extent.has_far_forgotten() || self.progress.are_lost() {
             self.progress.note_forgotten(extent.head, fence);

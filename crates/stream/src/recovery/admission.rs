@@ -29,15 +29,33 @@ impl From<Saved> for Tip {
 pub type Ancestry = [Tip; ANCHORED_INCARNATIONS_MAX];
 
 /// Positions at which a reader may have had other messages, before an operator gave those up.
+///
+/// Each rollback changes them, so they also name the latest one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Reused {
     pub first: u64,
+    /// Where there is no last one, this counts the rollbacks down from `u64::MAX`. It is 0 once plain clients are allowed.
     pub last: u64,
 }
 
 impl Reused {
+    /// No stream gets this far.
+    const ENDLESS: u64 = 1 << 63;
+
+    /// Whether there has been a rollback since `known`.
+    pub fn is_news_after(self, known: Option<Reused>) -> bool {
+        known.is_none_or(|known| self != known && self != Reused { last: 0, ..known })
+    }
+
     fn join(self, other: Reused) -> Reused {
-        Reused { first: self.first.min(other.first), last: self.last.max(other.last) }
+        let rank = |&last: &u64| if last < Reused::ENDLESS { last } else { Reused::ENDLESS | !last };
+        Reused { first: self.first.min(other.first), last: std::cmp::max_by_key(self.last, other.last, rank) }
+    }
+
+    /// Takes in another rollback.
+    fn followed_by(self, next: Reused) -> Reused {
+        let last = if self.last < Reused::ENDLESS { self.last + 1 } else { self.last - 1 };
+        Some(self.join(next)).filter(|&all| all != self).unwrap_or(Reused { last, ..self })
     }
 }
 
@@ -133,7 +151,7 @@ pub enum FarAnchor {
     Current,
     /// It is new or old.
     HasForgotten,
-    /// It is new, and its predecessor had heard of every rollback.
+    /// The same, but the receiver had heard of every rollback before that.
     FollowsRollbacks,
     /// It is current. This session rolls back only from here, though an earlier one has gone further.
     SoundBefore(u64),
@@ -174,7 +192,7 @@ impl Meeting {
             false => {
                 later.filter(|_| self.is_end_known()).map_or(FarAnchor::Current, |it| FarAnchor::SoundBefore(it.first))
             }
-            true if is_past && self.receiver.lineage.anchor == Generation::default() => FarAnchor::FollowsRollbacks,
+            true if is_past => FarAnchor::FollowsRollbacks,
             true => FarAnchor::HasForgotten,
         }
     }
@@ -276,12 +294,15 @@ impl Meeting {
         let first_gone = own.chain(far).min();
         let last_gone = outputs.into_iter().chain([self.accepted]).filter(is_lacked).max();
         let rolled_back = first_gone.zip(last_gone).map(|(first, last)| Span::new(first, last.position));
-        let reused = [
+        let given_up = [
             rolled_back.map(|Span { first, last }| Reused { first, last }),
             (!self.is_end_known()).then_some(Reused { first: log.shared_through + 1, last: u64::MAX }),
+        ];
+        let remembered = [
             self.receiver.reused,
             self.sender.reused.filter(|_| self.has_receiver_forgotten() || self.confirmed < self.sender.lineage.anchor),
         ];
+        let reused = [remembered, given_up].map(|spans| spans.into_iter().flatten().reduce(Reused::join));
         let output = outputs.into_iter().filter(|tip| !is_lacked(tip)).fold(log.tip(log.shared_through), Tip::max);
         // A group's last leader may have had nothing saved. What its predecessors have brought to the receiver stays.
         let received =
@@ -295,7 +316,7 @@ impl Meeting {
         Ok(Terms {
             output,
             accepted: if is_lacked(&self.accepted) { output } else { self.accepted.max(output) },
-            reused: reused.into_iter().flatten().reduce(Reused::join),
+            reused: reused.into_iter().flatten().reduce(Reused::followed_by),
             ancestry: log.ancestry(),
             rolled_back,
             unsaved_lost: self.lacked_of_accepted(first_unsaved).filter(|_| rolled_back.is_none()),

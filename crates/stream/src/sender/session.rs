@@ -490,8 +490,9 @@ impl Sender {
         self.backfiller.cleared_through = if self.is_pruning_held() { 0 } else { through };
     }
 
+    /// A receiver that grants no session may serve nobody, as on a dead disk.
     pub(super) fn is_pruning_held(&self) -> bool {
-        self.session_state.as_ref().is_some_and(|it| it.holds_pruning) && self.commits.failure().is_none()
+        self.session_state.as_ref().is_none_or(|it| it.holds_pruning) && self.commits.failure().is_none()
     }
 
     pub(super) fn send_batches(&mut self, now: Instant) {

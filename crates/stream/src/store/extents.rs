@@ -223,7 +223,10 @@ impl VerifiedExtents {
     /// Returns whether it has verified a file.
     fn climb(&mut self, unobtainable: &Spans) -> io::Result<bool> {
         let Some(epochs) = self.history.as_ref().map(|it| it.writer_epochs.clone()) else { return Ok(false) };
-        for (writer, part) in self.footholds(&self.hidden_with_epochs().within(unobtainable)) {
+        // As in `untied`, a foothold counts for its whole stretch. It may lie among what is pruned.
+        let is_needed =
+            |stretch: &Span| unobtainable.at_or_after(stretch.first).is_some_and(|it| it.first <= stretch.last);
+        for (writer, part) in self.footholds(&self.hidden_with_epochs().iter().filter(is_needed).collect()) {
             match last_proven(&self.log, writer, part, &self.through, &epochs)? {
                 Proven::Through(last) => {
                     let marks = self.verify(writer, last);

@@ -1,7 +1,7 @@
 //! What the members' anchors show, once the data folders have gone back.
 
 use scree_log::{SimDisk, Span, Spans};
-use scree_stream::{Seen, ShortDigest, Stop};
+use scree_stream::{Applicant, ConfirmError, Seen, ShortDigest, Stop};
 
 use crate::disks::{backups, read_all, restore};
 use crate::successors::{lose_site, overrule_when_unvouched};
@@ -439,18 +439,57 @@ fn a_rollback_keeps_the_confirmations_in_a_groups_backup() {
     assert_eq!(repeats_after_a_rollback(&mut running([3, 3]), true), 0);
 }
 
-/// Known issue (`journal/bugs/rollback-at-a-receiver-group-takes-back-confirmations.md`).
-#[test]
-#[should_panic(expected = "commands are repeated")]
-fn so_does_a_second_rollback() {
-    let (world, _) = &mut stopped_by_a_restore();
-    overrule(world);
-    assert_eq!(repeats_after_a_rollback(world, true), 0, "commands are repeated");
+/// Where an exclusive reader would begin, whose store says that so much is done.
+fn start_after(world: &mut World, done: u64) -> Result<u64, ConfirmError> {
+    let gateway = Applicant { token: None, from_position: done + 1, done_through: Some(done), given_under: None };
+    machine::<Receiver>(world).appoint(READER, gateway).map(|appointment| appointment.unwrap().from_position)
 }
 
-/// The same known issue.
+/// A standby begins after all that the rollback has kept, or is told which of that may be confirmed.
+#[track_caller]
+fn check_that_a_standby_repeats_nothing(world: &mut World, unconfirmed: u64) {
+    let last = world.senders.report().unwrap().saved_through;
+    let refusal = ConfirmError::Forgotten { first: last + 1 - unconfirmed, last };
+    assert_eq!(start_after(world, 0), if unconfirmed == 0 { Ok(last + 1) } else { Err(refusal) });
+    assert_eq!(start_after(world, last), Ok(last + 1));
+}
+
 #[test]
-#[should_panic(expected = "commands are repeated")]
-fn a_rollback_keeps_the_confirmations_since_a_groups_backup() {
-    assert_eq!(repeats_after_a_rollback(&mut running([3, 3]), false), 0, "commands are repeated");
+fn a_standby_repeats_nothing_after_a_second_rollback() {
+    let (world, _) = &mut stopped_by_a_restore();
+    overrule(world);
+    let unconfirmed = repeats_after_a_rollback(world, true);
+    check_that_a_standby_repeats_nothing(world, unconfirmed);
+}
+
+#[test]
+fn nor_what_was_confirmed_since_a_groups_backup() {
+    let world = &mut running([3, 3]);
+    let unconfirmed = repeats_after_a_rollback(world, false);
+    check_that_a_standby_repeats_nothing(world, unconfirmed);
+}
+
+#[test]
+fn a_rollback_is_announced_until_the_reset_although_the_receivers_folders_go_back_again() {
+    for case in 0..8 {
+        let [is_empty, is_reset, allows_plain_clients] = [1, 2, 4].map(|bit| case & bit > 0);
+        let (world, [_, old]) = &mut stopped_by_a_restore();
+        overrule(world);
+        world.run_for(SECOND).unwrap();
+        if is_reset {
+            machine::<Receiver>(world).reset_reader(READER).unwrap();
+        }
+        if allows_plain_clients {
+            let leader = leader::<Receiver>(world);
+            world.receivers.hosts[leader].process.as_mut().unwrap().endpoint.allow_plain_clients();
+            world.senders.hosts.iter_mut().for_each(|host| host.kill());
+        }
+        assert_eq!(stop(world), None);
+        let empty = [(); 3].map(|()| SimDisk::default());
+        restore::<Receiver>(world, if is_empty { &empty } else { old });
+        assert_eq!(stop(world), None);
+        let kept = world.senders.report().unwrap().saved_through;
+        let expected = if is_reset { Ok(kept + 1) } else { Err(ConfirmError::RolledBack) };
+        assert_eq!(start_after(world, kept), expected, "{case}");
+    }
 }

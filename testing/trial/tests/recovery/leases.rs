@@ -115,3 +115,59 @@ fn a_second_rollback_takes_back_no_confirmation_of_what_it_keeps() -> Outcome {
     assert_eq!(standbys_start(world, "scada"), Ok(kept + 1));
     Ok(())
 }
+
+/// The sender restarts while the receiver's machine is put back, so an overrule puts all later positions in doubt.
+fn after_an_overrule_without_a_known_end() -> Result<World, Violation> {
+    let mut world = world()?;
+    list(&mut world, ["archive", "scada"])?;
+    world.followers.clear();
+    let image = [world.receiver.disk.snapshot(), world.receiver.anchor.snapshot()];
+    offer(&mut world, 5).and_then(|()| world.run_for(A_WHILE))?;
+    world.receiver.kill();
+    [world.receiver.disk, world.receiver.anchor] = image;
+    let mut world = restored(&world, folders(&world));
+    vouch(&mut world).and_then(|()| world.run_for(A_WHILE))?;
+    receiver(&mut world).reset_reader("scada").unwrap();
+    save_ten(&mut world, 1).map(|()| world)
+}
+
+fn save_ten(world: &mut World, seq: u64) -> Outcome {
+    assert_eq!(sender(world).handle_submit("new", seq, &[b"x"; 10]), None);
+    world.run_for(A_WHILE)
+}
+
+#[test]
+fn a_rollback_among_the_positions_of_an_earlier_one_is_announced_to_a_restored_anchor() -> Outcome {
+    let world = &mut after_an_overrule_without_a_known_end()?;
+    let (backups, anchor) = (folders(world), world.receiver.anchor.snapshot());
+    save_ten(world, 11)?;
+    world.receiver.anchor = anchor;
+    let world = &mut restored(world, backups);
+    overrule_stop(world, Stop::Outdated).and_then(|()| world.run_for(A_WHILE))?;
+    assert_eq!(standbys_start(world, "scada"), Err(ConfirmError::RolledBack));
+    Ok(())
+}
+
+#[test]
+fn a_crash_among_those_positions_is_no_rollback() -> Outcome {
+    for steps in 0..40 {
+        let world = &mut after_an_overrule_without_a_known_end()?;
+        world.start_sender(0).unwrap();
+        world.run_for(A_WHILE)?;
+        let anchor = world.receiver.anchor.snapshot();
+        sender(world).handle_submit("new", 11, &[b"x"]);
+        let synced = receiver(world).report().synced_through;
+        for _ in 0..steps {
+            world.step()?;
+        }
+        if receiver(world).report().synced_through > synced {
+            return Ok(());
+        }
+        // The anchor is written after the batch.
+        world.receiver.anchor = anchor;
+        world.start_receiver().unwrap();
+        world.run_for(A_WHILE)?;
+        assert_ne!(standbys_start(world, "scada"), Err(ConfirmError::RolledBack), "{steps}");
+    }
+    panic!("the batch was never written")
+}

@@ -246,6 +246,27 @@ fn a_last_copy_between_two_gaps_is_served() {
     assert!(begins_with(world, 5, "true"), "the last copy is hidden");
 }
 
+#[test]
+fn files_that_are_put_back_are_proven_from_below_the_low_watermark_too() -> Outcome {
+    let settings = Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() };
+    let world = &mut quiet_world(1, settings);
+    save_each(world, "true", 1..=6)?;
+    let backup = world.receiver.disk.snapshot();
+    save_each(world, "true", 7..=10)?;
+    receiver(world).handle_confirm("reader", 2).unwrap();
+    world.run_for(A_WHILE)?;
+    assert_eq!(receiver(world).report().pruned_through, 2);
+    world.settings.keep_bytes = None;
+    restore_the_last_copy(world, SimDisk::default())?;
+    assert!(matches!(read(world, 3, true), Err(ReadError::Lost { .. })));
+    world.receiver.kill();
+    copy(&backup, &world.receiver.disk, |name| name.ends_with(".log"));
+    world.start_receiver().unwrap();
+    world.run_for(3 * A_WHILE)?;
+    assert!((3..=5).all(|position| begins_with(world, position, "true")), "the last copy is hidden");
+    Ok(())
+}
+
 /// Gives a folder that has all files.
 fn restore_5_between_two_gaps(world: &mut World) -> Result<SimDisk, scree_trial::clients::Violation> {
     save_each(world, "true", 1..=5)?;

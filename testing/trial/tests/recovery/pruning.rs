@@ -129,6 +129,21 @@ fn nor_does_the_time_that_it_has_run_on_a_dead_disk() -> Outcome {
     Ok(())
 }
 
+/// That disk can grant no session, and so cannot say that it is dead.
+#[test]
+fn nor_does_that_count_at_a_sender_that_restarts_meanwhile() -> Outcome {
+    let world = &mut world_with(by_age())?;
+    world.receiver.disk.fail_syncs(u32::MAX);
+    receiver(world).set_disk_dead(true);
+    world.start_sender(0).unwrap();
+    world.run_for(2 * KEEP)?;
+    restart_receiver_on(world, SimDisk::default());
+    world.run_until("two copies", |world| world.is_healthy())?;
+    world.run_for(A_WHILE)?;
+    assert_eq!(watermarks(world), [0, 0]);
+    Ok(())
+}
+
 /// Or the disk would have to hold the backup's messages beside all that is to be kept.
 #[test]
 fn the_time_that_the_stream_has_run_since_a_backup_does_count() -> Outcome {
