@@ -60,7 +60,7 @@ pub struct Backfiller {
     bypass: Bypass,
     /// For the next tending.
     far_ages: Option<Vec<Age>>,
-    /// At the sender.
+    /// No reader can be served, so nothing ages.
     pub is_receiver_away: bool,
     inventory: Inventory,
     /// How far the inventory is to be searched for holes. It knows nothing of what was saved after its job began.

@@ -298,10 +298,12 @@ impl Meeting {
             rolled_back.map(|Span { first, last }| Reused { first, last }),
             (!self.is_end_known()).then_some(Reused { first: log.shared_through + 1, last: u64::MAX }),
         ];
-        let remembered = [
-            self.receiver.reused,
-            self.sender.reused.filter(|_| self.has_receiver_forgotten() || self.confirmed < self.sender.lineage.anchor),
-        ];
+        // A group's cold session tells the receiver of nothing. But an old log must not undo the leave for plain clients.
+        let may_be_untold = self.confirmed < self.sender.lineage.anchor
+            || self.sender.has_missed_sessions
+                && (self.is_end_chosen() || self.receiver.reused.is_none_or(|it| it.last > 0));
+        let remembered =
+            [self.receiver.reused, self.sender.reused.filter(|_| self.has_receiver_forgotten() || may_be_untold)];
         let reused = [remembered, given_up].map(|spans| spans.into_iter().flatten().reduce(Reused::join));
         let output = outputs.into_iter().filter(|tip| !is_lacked(tip)).fold(log.tip(log.shared_through), Tip::max);
         // A group's last leader may have had nothing saved. What its predecessors have brought to the receiver stays.
@@ -339,7 +341,7 @@ impl Meeting {
     }
 
     /// A group that has forgotten still knows where the stream ended, if its members have kept their anchors.
-    fn is_end_known(&self) -> bool {
+    pub fn is_end_known(&self) -> bool {
         let is_sender_sure = !self.has_sender_forgotten() || self.sender.assurance == Assurance::Anchored;
         self.is_vouched_for() || is_sender_sure && (!self.has_receiver_forgotten() || self.is_receiver_anchored())
     }

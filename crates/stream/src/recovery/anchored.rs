@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::{NodeId, PublicKey};
 use scree_group::{Introduction, RecoveryEpoch, Roster, Witness};
 
-use super::admission::{Ancestry, Assurance, Meeting, Reused, Testimony, Tip};
+use super::admission::{Ancestry, Assurance, Meeting, Reused, Terms, Testimony, Tip};
 use super::lineage::{Generation, Lineage};
 use super::overrule::Overrule;
 
@@ -141,6 +141,18 @@ impl AnchorState {
             }
             // A site that has only lost its disks has lost its leader too.
             _ => has_far_forgotten && !is_same_by_own_log,
+        }
+    }
+
+    /// At a cold sender group, whose session anchors nothing. The next one must find the same rollback, though new labels
+    /// will by then say that the stream ended where the log does.
+    pub fn keep_rollback(&mut self, meeting: &Meeting, terms: &Terms) {
+        if terms.rolled_back.is_some() {
+            self.output = self.output.max(meeting.sender.output);
+        }
+        if !meeting.is_end_known() {
+            (self.reused, self.has_missed_sessions) =
+                (terms.reused, self.has_missed_sessions || meeting.has_sender_forgotten());
         }
     }
 

@@ -340,7 +340,7 @@ impl<E: Machine> Replica<E> {
     fn follow_silence(&mut self) {
         if let Some(Role::Follower(backfiller)) = &mut self.role {
             let leaders = self.member.leader().and_then(|it| decode::<SoftState>(self.member.soft_state(it)).ok());
-            backfiller.is_receiver_away = E::END == NodeId::SENDER && leaders.is_none_or(|it| it.is_receiver_away);
+            backfiller.is_receiver_away = leaders.is_none_or(|it| it.is_receiver_away);
         }
     }
 

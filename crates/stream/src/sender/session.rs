@@ -630,6 +630,9 @@ impl Sender {
         }
         terms.rolled_back.into_iter().for_each(|span| self.given_up.rolled_back.insert(span));
         terms.unsaved_lost.into_iter().for_each(|span| self.given_up.unsaved_lost.insert(span));
+        if self.is_cold() {
+            self.anchoring.state.keep_rollback(meeting, &terms);
+        }
         self.assembly = Assembly::default();
         self.backfiller.open_exchange();
         let (Terms { output, reused, .. }, far_anchor) = (terms, meeting.far_anchor(&terms));

@@ -493,3 +493,85 @@ fn a_rollback_is_announced_until_the_reset_although_the_receivers_folders_go_bac
         assert_eq!(start_after(world, kept), expected, "{case}");
     }
 }
+
+/// A cold group's first session anchors nothing, and the labels that follow it end where the log does.
+#[test]
+fn a_sender_group_that_restarts_just_after_an_overrule_still_announces_the_rollback() {
+    for is_site_lost in [false, true] {
+        let world = &mut running([3, 3]);
+        let (kept, old, image) = (world.checker.output(), backups::<Sender>(world), images::<Receiver>(world));
+        work(world);
+        if is_site_lost {
+            lose_site::<Sender>(world)
+        } else {
+            restore::<Sender>(world, &old)
+        }
+        restore_whole::<Receiver>(world, image);
+        world.are_clients_away = true;
+        assert_eq!(stop(world), Some(if is_site_lost { Stop::Unvouched } else { Stop::Outdated }));
+        let (leader, named) = (leader::<Sender>(world), world.senders.report().unwrap().stop_id);
+        world.senders.hosts[leader].process.as_mut().unwrap().endpoint.overrule(named).unwrap();
+        let is_renewed = |world: &mut World| {
+            world
+                .senders
+                .leader()
+                .is_some_and(|it| !world.senders.member(it).unwrap().introduction().needs_recovery_epoch)
+        };
+        world.run_until("a recovery epoch", is_renewed).unwrap();
+        world.forward.weather.is_blocked = true;
+        world.run_for(SECOND).unwrap();
+        world.senders.hosts.iter_mut().for_each(|host| host.kill());
+        world.forward.weather.is_blocked = false;
+        assert_eq!(stop(world), None);
+        assert_eq!(start_after(world, kept), Err(ConfirmError::RolledBack), "{is_site_lost}");
+        assert!(world.receivers.report().unwrap().refuses_plain_clients);
+    }
+}
+
+/// Known issue (`journal/bugs/true-folders-stop-after-a-failed-anchor.md`).
+#[test]
+#[should_panic(expected = "Unvouched")]
+fn a_restored_group_goes_on_although_the_receivers_anchor_has_failed_meanwhile() {
+    for steps in 0..40 {
+        let world = &mut running([3, 1]);
+        let (old, anchor) = (backups::<Sender>(world), world.receivers.hosts[0].anchor.snapshot());
+        let output = world.checker.output();
+        machine::<Sender>(world).handle_submit(GUEST, 1, &[b"open breaker 7"]);
+        (0..steps).for_each(|_| world.step().unwrap());
+        if world.receivers.report().unwrap().synced_through > output {
+            return;
+        }
+        // A crash between the batch and the anchor, which then fails through one session.
+        (world.receivers.hosts[0].process, world.receivers.hosts[0].anchor) = (None, anchor);
+        world.forward.weather.is_blocked = true;
+        world.forward.forget();
+        world.start_all();
+        world.run_for(SECOND).unwrap();
+        let anchor = world.receivers.hosts[0].anchor.snapshot();
+        world.receivers.hosts[0].anchor.fail_syncs(u32::MAX);
+        world.forward.weather.is_blocked = false;
+        world.run_for(2 * SECOND).unwrap();
+        (world.receivers.hosts[0].process, world.receivers.hosts[0].anchor) = (None, anchor);
+        restore::<Sender>(world, &old);
+        assert_ne!(stop(world), Some(Stop::Unvouched));
+    }
+}
+
+/// Known issue (`journal/bugs/first-session-demands-bookmarks-needlessly.md`).
+#[test]
+#[should_panic(expected = "bookmarks are demanded")]
+fn a_lone_senders_first_session_with_a_restored_group_demands_no_bookmarks() {
+    for steps in (0..).step_by(4) {
+        let world = &mut World::new(1, [1, 3], Settings { segment_bytes: 1 << 14, ..Settings::default() }, 0);
+        world.are_clients_away = true;
+        let old = backups::<Receiver>(world);
+        (0..steps).for_each(|_| world.step().unwrap());
+        if world.is_healthy() {
+            return;
+        }
+        restore::<Receiver>(world, &old);
+        world.start_all();
+        world.run_until("all to be well", |world| world.is_healthy()).unwrap();
+        assert!(!world.senders.report().unwrap().refuses_plain_clients, "bookmarks are demanded");
+    }
+}

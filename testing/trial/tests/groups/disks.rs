@@ -277,3 +277,28 @@ fn lone_ends_grow_with_no_loss_and_then_do_without_their_first_machines() {
     world.forward.weather.is_blocked = true;
     read_all(&mut world);
 }
+
+/// Two members wait for the third after a power cut, or all wait for the sender.
+#[test]
+fn a_receiver_that_can_serve_nobody_ages_nothing() {
+    for (seats, is_sender_away) in [([1, 3], false), ([1, 3], true), ([1, 1], true)] {
+        let settings = Settings { segment_bytes: 1 << 10, keep_seconds: Some(30), ..Settings::default() };
+        let world = &mut World::new(1, seats, settings, 2);
+        work(world);
+        settle(world);
+        world.receivers.hosts.iter_mut().for_each(|host| host.kill());
+        world.start_all();
+        if is_sender_away {
+            world.senders.hosts[0].kill()
+        } else {
+            world.receivers.hosts[2].kill()
+        }
+        world.run_for(40 * SECOND).unwrap();
+        world.start_all();
+        world.run_for(15 * SECOND).unwrap();
+        let pruned = |world: &World| world.reports().flatten().map(|report| report.pruned_through).max();
+        assert_eq!(pruned(world), Some(0), "{seats:?} {is_sender_away}");
+        world.run_for(30 * SECOND).unwrap();
+        assert!(pruned(world) > Some(0));
+    }
+}

@@ -1,7 +1,7 @@
 //! The seeds that every change must pass.
 
 use scree_trial::Tally;
-use scree_trial::groups::{mishaps, run_trial, seats_of};
+use scree_trial::groups::run_trial;
 
 fn run(seed: u64) -> Tally {
     run_trial(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"))
@@ -43,19 +43,4 @@ fn a_fixed_set_passes_and_reaches_the_rare_branches() {
 #[test]
 fn a_seed_replays() {
     assert_eq!(run(8), run(8));
-}
-
-/// Known issue (`journal/bugs/true-folders-stop-after-a-failed-anchor.md`).
-#[test]
-#[should_panic(expected = "Unvouched")]
-fn the_true_folders_go_on_although_the_receivers_anchor_has_failed_meanwhile() {
-    let seed = 920_257;
-    mishaps::play(seed, seats_of(seed)).unwrap();
-}
-
-/// Known issue (`journal/bugs/first-session-demands-bookmarks-needlessly.md`).
-#[test]
-#[should_panic(expected = "refuses_plain_clients: true")]
-fn a_lone_senders_first_session_with_a_restored_group_demands_no_bookmarks() {
-    run(910_002);
 }
