@@ -54,3 +54,7 @@ Such a fork can still bring back a link or a removed relay. If 0.4.0 signs all o
 charter and log never had. A sound offline CA could have signed the same bytes, so no endpoint can tell. Nor is there anything to
 compare once a stopped endpoint's charter has been overwritten, if its log lacks the key.
 `a_fork_of_issues_without_digests_brings_no_relay_back` is expected to fail.
+
+So is `a_charter_can_follow_an_unpublished_undo_and_restate_without_digests`, for the stop under Cost. The rosters in `history` still show such an `undo`,
+but reading it from them was not built. A backup that is copied over the folder leaves the other line's rosters there, and without digests nothing tells them apart.
+A fork would then pass for having undone a key that it never knew, which turns a stop into a revived key.
