@@ -1,6 +1,6 @@
 # A forked child of a Python program with many threads crashed (partly open)
 
-**Found by** independent tests of the clients. [The small stacks](forked-children-abort-beside-waiting-readers.md) made it likelier, and brought a second crash.
+**Found by** independent tests of the clients. [The small stacks](forked-children-abort-beside-waiting-readers.md) seemed to make it likelier, which the runs below do not bear out, and brought a second crash.
 
 ## How it showed
 
@@ -17,6 +17,15 @@ And `threading.stack_size` holds for the whole process.
 The library leaves the size alone. A child gives each inherited stack to a thread that ends at once and is never joined, so glibc neither reuses nor unmaps it.
 grpcio restarts its own threads before any hook of Python's runs, and they get the youngest stacks. So the parent keeps 24 such threads as decoys, and renews them
 at each lasting call and before a fork (`_forks.py`).
+
+Children that died, of 240, in three alternating runs with grpcio 1.86.1:
+
+| the parent has | cdcd9d7f | small stacks | now |
+|---|---|---|---|
+| 30 idle threads | 22 | 21 | 0 |
+| three waiting readers | 70 | 0 | 0 |
+| both | 29 | 26 | 0 |
+| three waiting readers, and runs `subprocess` with `group=` | 81 | 1 | 0 |
 
 | option | why not |
 |---|---|
@@ -38,5 +47,5 @@ at each lasting call and before a fork (`_forks.py`).
 
 - The placeholders have the default size, and Python cannot read a program's own without resetting it. With 1 or 4 MiB set, 16 of 400 children died, against 102 of 400 on cdcd9d7f.
   `tests/open_bugs/clients/forked-child-of-a-threaded-program-crashes.py` now shows that case, and is expected to fail.
-- One of 3,200 children of `subprocess` with `group=` aborted on crowded cores. So did one of 360 with the small stacks, after the child had closed the files under grpcio's restarted threads.
+- One of 3,200 children of `subprocess` with `group=` aborted on crowded cores. So did one of 360 with the small stacks, apparently after the child had closed the files under grpcio's restarted threads.
   Neither one core nor a slow `exec` made that repeat, so it has no test.
