@@ -138,6 +138,24 @@ def test_the_size_of_the_programs_own_stacks_is_left_alone(stack, monkeypatch):
     assert sizes == []
 
 
+def test_the_decoys_are_renewed_only_once_the_fork_has_waited_for_a_groups_listeners(stack):
+    program = """
+import os, sys, threading, scree
+reader = scree.Reader(sys.argv[1:])
+scree._forks.renew_decoys = lambda: print(sum(it.name == "scree leader" for it in threading.enumerate()), flush=True)
+os.fork() or os._exit(0)
+"""
+    command = [sys.executable, "-c", program, *(Scripted(stack).address for _ in range(3))]
+    assert subprocess.check_output(command, text=True, timeout=PATIENCE_S) == "0\n"
+
+
+@pytest.mark.parametrize("limit", ["--as", "--data"])
+def test_no_decoy_takes_memory_that_is_limited(stack, limit):
+    program = "import scree, sys; next(scree.Reader(sys.argv[1])); print(*map(len, scree._forks._decoys.values()))"
+    command = ["prlimit", f"{limit}={1 << 40}", sys.executable, "-c", program, Scripted(stack).address]
+    assert subprocess.check_output(command, text=True, timeout=PATIENCE_S) == "0\n"
+
+
 def test_no_thread_of_a_closed_client_is_left_at_a_fork(stack):
     count = "print(sum(thread.name.startswith('scree ') for thread in __import__('threading').enumerate()))"
     assert fork(stack, before="producer.close(); reader.close()", child="pass", after=count) == "works\n0\n"

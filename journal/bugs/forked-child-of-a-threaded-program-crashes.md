@@ -35,17 +35,25 @@ Children that died, of 240, in three alternating runs with grpcio 1.86.1:
 | decoys only in the hook before a fork | `subprocess` runs no hooks, and 55 of its 120 children died |
 | end all calls at a fork | it starved the parent's heartbeats and hung its signal handlers |
 
+## Two regressions of that fix
+
+An independent test found both, and each has a test about decoys in `tests/test_forks.py`.
+
+- Beside clients of groups, 7 of 131 children aborted. The fork waited for the groups' listeners after the decoys were renewed, and calls began meanwhile. The decoys now come last.
+- A program that never forks ran out of threads under `ulimit -v` or `-d`. With either limit there are now no placeholders, and decoys are renewed one by one, so there are never twice as many.
+
 ## Test
 
 `test_a_child_of_many_threads_keeps_the_stacks...`, `test_the_size_of_the_programs_own_stacks_is_left_alone` and `test_no_child_aborts_beside_waiting_readers` in `tests/test_forks.py`.
 
 ## Cost
 
-24 stacks' worth of address space that is hardly touched, 192 MiB by default. Renewing them took 3.7 ms on crowded cores.
+24 stacks' worth of address space that is hardly touched, 192 MiB by default. Each lasting call and each fork starts as many threads.
 
 ## What stays open
 
 - The placeholders have the default size, and Python cannot read a program's own without resetting it. With 1 or 4 MiB set, 16 of 400 children died, against 102 of 400 on cdcd9d7f.
   `tests/open_bugs/clients/forked-child-of-a-threaded-program-crashes.py` now shows that case, and is expected to fail.
+- Under `ulimit -v` or `-d`, children are as unprotected as on cdcd9d7f.
 - One of 3,200 children of `subprocess` with `group=` aborted on crowded cores. So did one of 360 with the small stacks, apparently after the child had closed the files under grpcio's restarted threads.
   Neither one core nor a slow `exec` made that repeat, so it has no test.

@@ -10,14 +10,14 @@ from contextlib import contextmanager, suppress
 from functools import partial
 from ipaddress import IPv4Address
 from queue import SimpleQueue
-from typing import Any, ClassVar
+from typing import Any
 from urllib.parse import urlsplit
 
 import grpc
 
 from ._errors import Error, Refused, Unreachable
 from ._exit import spare_at_exit
-from ._forks import hold_inherited_stacks, prepare_fork, renew_decoys
+from ._forks import open_connections, renew_decoys
 from ._leader import AnyCall, Leadership, await_connection, check_health
 from ._silence import Silence
 from ._tls import Tls, load_credentials
@@ -69,10 +69,8 @@ class Connection:
     A reader on a long line needs a wide window, and more pings to size it.
     """
 
-    _unclosed: ClassVar[set["Connection"]] = set()
-
     def __init__(self, address: str | Sequence[str], tls: Tls | None, *, sizes_window: bool):
-        if any(connection.is_inherited() for connection in self._unclosed.copy()) and not _grpc_survives_forks():
+        if any(connection.is_inherited() for connection in open_connections.copy()) and not _grpc_survives_forks():
             need = "grpcio 1.82 or later, with GRPC_ENABLE_FORK_SUPPORT left on"
             raise Error(f"a client was open when this process was forked, which needs {need}; or else {_FORK_ADVICE}")
         address = address if isinstance(address, str) else ",".join(address)
@@ -89,7 +87,7 @@ class Connection:
             {wait_s: _open(target, credentials, wait_s, sizes_window) for wait_s in _ANSWER_WAITS_S}
             for target in targets
         ]
-        self._unclosed.add(self)
+        open_connections.add(self)
         open_watched = partial(_open, credentials=credentials, wait_s=self._wait_s, sizes_window=False)
         # For a reader's short calls, whose answers would otherwise wait behind a backlog of messages.
         self._controls = [open_watched(target) for target in targets]
@@ -166,25 +164,20 @@ class Connection:
                 channel.close()
         for channel in self._controls:
             channel.close()
-        self._unclosed.discard(self)
+        open_connections.discard(self)
 
 
 def _await_closed_clients() -> None:
     """`close` does not wait for a client's threads, and a child cannot use grpcio if one was in there at the fork."""
-    if not Connection._unclosed:
+    if not open_connections:
         deadline = time.monotonic() + _FORK_WAIT_MAX_S
         for thread in threading.enumerate():
             if thread.name.startswith("scree ") and thread.is_alive() and thread is not threading.current_thread():
                 thread.join(max(0, deadline - time.monotonic()))
 
 
-def _if_open(hook: Callable[[], None]) -> Callable[[], None]:
-    return lambda: hook() if Connection._unclosed else None
-
-
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(before=_await_closed_clients)
-    os.register_at_fork(before=_if_open(prepare_fork), after_in_child=_if_open(hold_inherited_stacks))
 
 
 def _find_outage(channels: list[grpc.Channel], tries: int = 3) -> grpc.Call | None:

@@ -13,6 +13,7 @@ import ctypes
 import os
 import sys
 from contextlib import suppress
+from typing import Any
 
 # grpcio restarts up to 18 threads.
 _DECOYS = 24
@@ -22,34 +23,50 @@ _libc = ctypes.PyDLL(None) if sys.platform == "linux" and os.path.isdir(_THREADS
 # For this process and each of its forebears, since not every fork runs Python's hooks.
 _decoys: dict[int, list[ctypes.c_void_p]] = {}
 _parents_threads = _held = 0
+#: With those that were inherited.
+open_connections: set[Any] = set()
 
 
 def renew_decoys() -> None:
     """Follows the start of each lasting call, for the forks of `subprocess`, which run no hooks."""
     decoys = _decoys.setdefault(os.getpid(), [])
-    decoys += _start_placeholders(_DECOYS)
-    with suppress(IndexError):  # Other threads do the same.
-        while _libc and len(decoys) > _DECOYS:
-            _libc.pthread_join(decoys.pop(0), None)
+    for _ in range(_DECOYS):
+        with suppress(IndexError):  # Other threads do the same.
+            while _libc and len(decoys) >= _DECOYS:
+                _libc.pthread_join(decoys.pop(0), None)
+        decoys += _start_placeholders(1)
 
 
-def prepare_fork() -> None:
+def _prepare_fork() -> None:
     global _parents_threads
-    if _libc:
+    if open_connections:
         _parents_threads = len(os.listdir(_THREADS))
         renew_decoys()
 
 
-def hold_inherited_stacks() -> None:
+def _hold_inherited_stacks() -> None:
     global _held
-    _held = len(_start_placeholders(_DECOYS + _parents_threads + _held))
+    # A descendant can get the number of a forebear that has ended.
+    _decoys.clear()
+    if open_connections:
+        _held = len(_start_placeholders(_DECOYS + _parents_threads + _held))
 
 
 def _start_placeholders(count: int) -> list[ctypes.c_void_p]:
+    if not _libc or _is_memory_limited():
+        return []
     threads = (ctypes.c_void_p() for _ in range(count))
-    return [it for it in threads if _libc and not _libc.pthread_create(ctypes.byref(it), None, _libc.getpid, None)]
+    return [it for it in threads if not _libc.pthread_create(ctypes.byref(it), None, _libc.getpid, None)]
+
+
+def _is_memory_limited() -> bool:
+    """The program may then need all of it for itself."""
+    import resource  # Windows has none.
+
+    limits = [resource.RLIMIT_AS, resource.RLIMIT_DATA]
+    return any(resource.getrlimit(it)[0] != resource.RLIM_INFINITY for it in limits)
 
 
 if _libc:
-    # A descendant can get the number of a forebear that has ended.
-    os.register_at_fork(after_in_child=_decoys.clear)
+    # As the package's first hook, it is the last to run before a fork. The others wait, and calls begin meanwhile.
+    os.register_at_fork(before=_prepare_fork, after_in_child=_hold_inherited_stacks)
