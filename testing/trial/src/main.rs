@@ -23,6 +23,8 @@ struct Args {
     /// Play ends of 1, 3 and 5 members, in place of lone ends and their standbys.
     #[arg(long)]
     groups: bool,
+    // It gains the time of the storms. It is off because those find other bugs; turn it on after a change to cuts,
+    // pruning or overrules. See journal/siblings-rigs.md.
     /// Play only the last part of each seed: wrong folders, passing read errors and needless overrules.
     #[arg(long)]
     mishaps: bool,

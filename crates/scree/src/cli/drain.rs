@@ -15,6 +15,8 @@ const LOOK_GAP: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Drain {
+    // It gains the way back from a drain. It is off because what the sender then accepts is lost if its site is given
+    // up. Turn it on once the site stays, or at its successor. See journal/control-room.md.
     /// Let the sender take messages again
     #[arg(long)]
     undo: bool,

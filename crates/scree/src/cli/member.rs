@@ -97,7 +97,7 @@ enum Change {
         #[arg(long, value_name = "SERIAL")]
         to: Option<u64>,
         // It gains the way back from a mistaken re-keying. It is off because a key is mostly withdrawn for having been
-        // stolen. See journal/membership-log.md.
+        // stolen. Turn it on only if none of those keys can have leaked. See journal/membership-log.md.
         /// Even if that brings back keys that have been withdrawn
         #[arg(long)]
         restore_keys: bool,

@@ -17,9 +17,13 @@ pub struct Offsets {
     /// Remove a group that has no members
     #[arg(long, value_name = "GROUP", group = "order")]
     forget: Option<String>,
+    // It gains service for new groups after offsets were lost. It is off because a group whose offset has gone would
+    // skip or repeat records. Turn it on once each of those is set. See journal/kafka.md.
     /// Let groups that are not listed start as new ones. First set each that has consumed before
     #[arg(long, group = "order")]
     allow_new_groups: bool,
+    // It gains a coordinator that serves again. It is off because it gives up every offset. Turn it on only when the
+    // member that has the newest is gone for good. See journal/offset-revisions.md.
     /// Drop all offsets, so that a leader need not wait for a member that is gone. Every group is then refused
     #[arg(long, group = "order")]
     start_over: bool,

@@ -23,7 +23,8 @@ pub struct Publish {
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     wait: u64,
     // It gains the withdrawal of a key that a thief, or a machine that is to go, still uses. It is off because the same
-    // file can be a mistake that stops the stream. See journal/membership-log.md.
+    // file can be a mistake that stops the stream. Turn it on when that machine must be shut out at once. See
+    // journal/membership-log.md.
     /// Withdraw an endpoint's key even though it is in use
     #[arg(long)]
     force: bool,

@@ -52,6 +52,8 @@ pub struct Options {
     pub jitter: Duration,
     /// How many cores all nodes share under [`Links::Model`], at rough prices.
     pub cores: Option<NonZeroUsize>,
+    // It gains the reasons behind a run's figures. It is off because they take memory; turn it on in a test that judges
+    // them. Nothing was measured, and it has no journal entry.
     /// Keeps the sender's decisions for [`Simulation::take_trace`].
     pub trace: bool,
 }
