@@ -14,7 +14,8 @@ export RUSTFLAGS=-Awarnings CARGO_TARGET_DIR=target RUST_BACKTRACE=0
 is_caught() {
     cargo test --quiet -p scree-group -p scree-group-sim --lib --test stories --no-run || exit
     by_seeds=$(target/debug/scree-group-sim --seeds "$seeds" 2> /dev/null | grep -c '^seed')
-    by_tests=$(cargo test -p scree-group -p scree-group-sim --lib --test stories 2> /dev/null | grep -c '\.\.\. FAILED$')
+    by_tests=$(cargo test -p scree-group -p scree-group-sim --lib --test stories 2> /dev/null |
+        grep -v ' - should panic ' | grep -c '\.\.\. FAILED$')
     echo "$1: $by_seeds of $seeds seeds, and $by_tests tests"
     [ $((by_seeds + by_tests)) -gt 0 ]
 }

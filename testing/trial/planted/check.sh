@@ -27,13 +27,17 @@ is_caught() {
     # A bug can keep some seeds from ending.
     timeout "$((60 + seeds / 2))" target/debug/scree-trial ${mode:+"$mode"} --seeds "$seeds" > outcome 2>&1
     [ -z "$mode" ] || timeout 300 cargo test --package scree-trial --test groups -- --skip seeds:: >> outcome 2>&1
-    # No seed reaches this one, so its stories must. See journal/changed-tests/fourth-review.md.
-    [ "$1" != credit-is-forgotten ] || timeout 600 cargo test --package scree-trial --test recovery credit:: >> outcome 2>&1
-    # The seeds' operator gives up no saved message, so no order has a loss to exceed.
+    # No seed reaches these, so their own stories must. See journal/planted-bugs.md.
     case $1 in
-        order-covers-all | "no bug")
-            timeout 600 cargo test --package scree-trial --test recovery mishaps:: >> outcome 2>&1 ;;
+        credit-is-forgotten) stories=credit:: ;;
+        order-covers-all) stories=mishaps:: ;;
+        upgrade-hides-old-files) stories=upgrades:: ;;
+        "no bug") stories="credit:: mishaps:: upgrades::" ;;
+        *) stories= ;;
     esac
+    [ -z "$stories" ] || timeout 600 cargo test --package scree-trial --test recovery -- $stories >> outcome 2>&1
+    # An expected failure that passes has caught nothing.
+    sed -i '/ - should panic /d' outcome
     echo "$1: $(grep -c '^seed [0-9]*: ' outcome) of $seeds seeds and $(grep -c '\.\.\. FAILED$' outcome) stories" \
         "failed. $(grep -m 1 '^seed' outcome | cut -c -120)"
     grep -q -e '^seed [0-9]*: ' -e '\.\.\. FAILED$' outcome
