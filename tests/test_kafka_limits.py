@@ -1,5 +1,6 @@
 """Past a limit the newcomer is refused aloud, and those who are served go on."""
 
+import json
 import re
 import resource
 import struct
@@ -92,6 +93,12 @@ def test_members_start_though_the_group_has_outgrown_their_brokers(stack, folder
     members = [site.bare(node) for node in site.members["sender"]]
     record = batch(members[0].new_id(), 0, [b"x"])
     eventually(lambda: any(member.produce(record) == (0, 0) for member in members))
+
+    def reasons() -> set[str]:
+        status = run_scree("status", "--json", "--at", site.addresses("sender", ADMIN))
+        return {finding["reason"] for finding in json.loads(status.stdout)["findings"]}
+
+    eventually(lambda: reasons() == {"brokers_missing", "member_unwell"})
 
 
 def test_a_member_at_a_new_address_is_named_by_the_others(stack, folder):

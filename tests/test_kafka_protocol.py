@@ -277,7 +277,7 @@ def empty_senders_site(site):
 
 def go_on_unvouched(site):
     """The sender's anchor has forgotten, and the receiver has restarted too."""
-    eventually(lambda: "has stopped" in run_scree("status", "--at", site.address("sender", ADMIN)).stdout)
+    eventually(lambda: "neither can tell" in run_scree("status", "--at", site.address("sender", ADMIN)).stdout)
     site.kill("sender")
     run_scree("reinstate", "--overrule", "--config", site.folder / "sender/config.toml").check_returncode()
     site.start("sender")

@@ -26,6 +26,7 @@ fn the_path_is_found_among_throttles_and_then_kept_busy() {
     let mut simulation = on_two_cores(lone_path(12.0, Attack::Throttle { mbit_s: 0.5 }));
     assert_eq!(simulation.run(0.0).violations, [""; 0]);
     let saved: Vec<_> = (0..12).map(|second| simulation.score().second(second).saved).collect();
+    assert!(saved[9..].iter().sum::<u64>() as f64 > RATE, "under a third is saved: {saved:?}");
     assert!(saved[9..].iter().all(|&saved| saved as f64 > 0.8 * RATE), "the rate dips: {saved:?}");
 }
 

@@ -1,5 +1,7 @@
 //! Links that lose nearly all their capacity at once, with megabytes offered to them, or that become slower.
 
+use std::sync::LazyLock;
+
 use rayon::prelude::*;
 use scree_base::{NodeId, Topology};
 use scree_faults::{Fault, Links, Load, Shape, Workload};
@@ -37,12 +39,21 @@ fn delivery_recovers_on_short_and_long_links() {
     });
 }
 
+/// Of seeds 1 to 24, those on which two long paths of 0.2 Mbit/s carry no more than one could.
+static MISSES: LazyLock<Vec<u64>> =
+    LazyLock::new(|| (1..=24).into_par_iter().filter(|&seed| narrow(40.0, 0.2, seed).saved_mbit_s <= 0.2).collect());
+
+#[test]
+fn both_narrow_and_long_paths_are_used_on_most_seeds() {
+    println!("{:?} miss", *MISSES);
+    assert!(MISSES.len() < 12);
+}
+
 /// Known issue.
 #[test]
 #[should_panic(expected = "under half of both paths")]
 fn both_narrow_and_long_paths_are_used_on_every_seed() {
-    let missed = (1..=24).into_par_iter().find_any(|&seed| narrow(40.0, 0.2, seed).saved_mbit_s <= 0.2);
-    assert_eq!(missed, None, "under half of both paths");
+    assert!(MISSES.is_empty(), "under half of both paths");
 }
 
 /// The links can carry six times the stream, before and after.

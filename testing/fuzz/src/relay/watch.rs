@@ -17,7 +17,7 @@ use crate::cast::PROOF;
 /// A cap may be spent this far ahead.
 const BURST_S: f64 = 0.25;
 /// With one timeout, and one that is given again to an upstream node that has called anew.
-const REPORTS_PER_PACKET_MAX: u8 = ACKS_PER_PACKET_MAX + STALLS_PER_PACKET_MAX + TIMEOUTS_PER_PACKET_MAX + 1;
+const REPORTS_PER_PACKET_MAX: u8 = ACKS_PER_PACKET_MAX + STALLS_PER_PACKET_MAX + 2;
 
 #[derive(Default)]
 pub struct Watch {
@@ -30,7 +30,16 @@ pub struct Watch {
     control_bytes: BTreeMap<Connection, Pace>,
     answers: BTreeMap<Connection, Pace>,
     /// On each neighbour's latest call, by the low half of the packet's id.
-    reports: BTreeMap<NodeId, (Side, BTreeMap<u64, u8>)>,
+    reports: BTreeMap<NodeId, (Side, BTreeMap<u64, Reports>)>,
+}
+
+/// Those on one packet.
+#[derive(Default)]
+struct Reports {
+    count: u8,
+    /// These come on top, since each reaches further than all timeouts before it.
+    further_timeouts: u8,
+    timeout_hops: Option<usize>,
 }
 
 impl Watch {
@@ -92,8 +101,7 @@ impl Watch {
         if std::mem::replace(call, to.side) != to.side {
             counts.clear();
         }
-        let count = counts.entry(packet.0 as u64).and_modify(|count| *count += 1).or_insert(1);
-        assert!(*count <= REPORTS_PER_PACKET_MAX, "one packet pays for any number of reports");
+        counts.entry(packet.0 as u64).or_default().add(report);
         match &report.outcome {
             // The upstream node would cut the relay off for anything else.
             Outcome::Delivered { proof, ack } => assert!(proof.0 == PROOF.0 && ack.len() <= ACK_BYTES_MAX),
@@ -125,6 +133,22 @@ impl Watch {
             assert_eq!(Offence::between(earlier, &statement).or(Offence::between(&statement, earlier)), None);
         }
         known[1] = statement;
+    }
+}
+
+impl Reports {
+    fn add(&mut self, report: &Report) {
+        let hops = matches!(report.outcome, Outcome::Timeout { .. }).then_some(report.hops.len());
+        if self.timeout_hops.is_some()
+            && hops > self.timeout_hops
+            && self.further_timeouts + 1 < TIMEOUTS_PER_PACKET_MAX
+        {
+            self.further_timeouts += 1;
+        } else {
+            self.count += 1;
+        }
+        self.timeout_hops = self.timeout_hops.max(hops);
+        assert!(self.count <= REPORTS_PER_PACKET_MAX, "one packet pays for any number of reports");
     }
 }
 

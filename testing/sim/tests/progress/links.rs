@@ -1,5 +1,6 @@
 //! Honest chains whose links are lossy, slow, narrow, long or wide. Nobody attacks.
 
+use rayon::prelude::*;
 use scree_base::NodeId;
 use scree_faults::{Disk, Fault, Flap, Links, Shape};
 use scree_sim::Streams;
@@ -29,16 +30,16 @@ fn a_wide_link_that_loses_a_twentieth_is_used() {
 
 fn assert_holds_on_a_long_link_that_loses_a_fifth(seeds: u64, seconds: f64) {
     let shape = Shape { delay_ms: 300.0, loss: 0.2, mbit_s: Some(10.0), ..Shape::default() };
-    for seed in 1..=seeds {
+    (1..=seeds).into_par_iter().for_each(|seed| {
         let mut case = Case::new(8.0, seconds).unshaped_chain(2).share_from(150.0);
         case.options.seed = seed;
         case.at(0.0, Fault::Shape { links: middle(), shape }).assert_holds();
-    }
+    });
 }
 
 #[test]
 fn a_long_link_that_loses_a_fifth_is_used() {
-    assert_holds_on_a_long_link_that_loses_a_fifth(8, 240.0);
+    assert_holds_on_a_long_link_that_loses_a_fifth(40, 240.0);
 }
 
 #[test]

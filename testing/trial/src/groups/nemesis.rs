@@ -32,6 +32,11 @@ pub struct Nemesis {
     /// Of each group, when all was last well.
     recovery_epochs: [Option<u32>; 2],
     has_overruled: bool,
+    /// From an overrule until both ends are whole and take plain clients. A later lost site can bring the refusal back
+    /// with its backups.
+    may_refuse: bool,
+    /// What was named as lost while the sender's site recovered.
+    given_up: Spans,
     /// How far a receiver had signed, while an overrule is under way that may name a rollback.
     signed_at_order: u64,
     rolled_back: Spans,
@@ -86,6 +91,8 @@ impl Nemesis {
             may_need_word: false,
             recovery_epochs: [None; 2],
             has_overruled: false,
+            may_refuse: false,
+            given_up: Spans::default(),
             signed_at_order: u64::MAX,
             rolled_back: Spans::default(),
             recovered_sites: 0,
@@ -141,9 +148,10 @@ impl Nemesis {
         }
         self.may_need_word |= may_be_cold && world.senders.report().is_some_and(|it| it.stop.is_some());
         let may_have_twin = world.senders.hosts.len() > world.senders.seats || self.needless_demand.is_excused();
+        self.may_refuse |= self.has_overruled && self.impaired.is_some();
+        let is_site_lost = world.lost_sites > self.recovered_sites;
         // A receiver that has restarted cannot prove that what a sender's site has lost was never saved.
-        let lacks_accepted =
-            world.senders.seats > 1 && world.lost_sites > self.recovered_sites && self.impaired == Some(NodeId::SENDER);
+        let lacks_accepted = world.senders.seats > 1 && is_site_lost && self.impaired == Some(NodeId::SENDER);
         for (index, report) in world.reports().enumerate() {
             let Some(report) = report else { continue };
             require!(
@@ -154,20 +162,22 @@ impl Nemesis {
                 "stopped",
                 "{report:?}"
             );
-            let may_refuse = self.has_overruled || may_have_twin && index < world.senders.seats;
+            let may_refuse = self.may_refuse || may_have_twin && index < world.senders.seats;
             require!(!report.refuses_plain_clients || may_refuse, "false alarm", "{report:?}");
             let news = report.rolled_back.without(&self.rolled_back);
             let is_unsaved = news.iter().all(|span| span.first > self.signed_at_order);
             news.iter().for_each(|span| self.rolled_back.insert(span));
             let is_quiet = report.lost.is_empty() && report.refused_readers == 0 && is_unsaved;
-            let is_excused = report.unsaved_lost.is_empty() || world.lost_sites > 0;
-            require!(is_quiet && is_excused, "false alarm", "{report:?}");
+            report.unsaved_lost.iter().filter(|_| is_site_lost).for_each(|span| self.given_up.insert(span));
+            require!(is_quiet && report.unsaved_lost.without(&self.given_up).is_empty(), "false alarm", "{report:?}");
         }
+        let refuses = world.reports().flatten().any(|report| report.refuses_plain_clients);
+        self.may_refuse &= refuses || self.impaired.is_some() || !world.is_healthy();
         if may_have_twin && world.senders.report().is_some_and(|report| report.refuses_plain_clients) {
             at!(self, world, NodeId::SENDER, allow_plain_clients());
         }
         if let Some(end) = self.impaired.filter(|_| world.senders.report().is_some_and(|it| it.stop.is_some())) {
-            self.has_overruled = true;
+            (self.has_overruled, self.may_refuse) = (true, true);
             if world.senders.report().is_some_and(|it| it.stop == Some(Stop::Outdated)) {
                 self.signed_at_order = world.checker.signed();
             }
