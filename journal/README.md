@@ -30,7 +30,7 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 
 **Next, in this order:**
 
-1. Finish [the last check](last-check.md): 100 storms on one commit, and the planted bugs. At a load average of 1,000, five storms failed or never began, and three of those are not explained. At 160, all of 48 held.
+1. Finish [the last check](last-check.md): 100 storms on one commit. At a load average of 1,000, five storms failed or never began, and three of those are not explained. At 160, all of 48 held.
 2. `scree status --at` says that all is well for 0.3 s after a member has exited. That has no test.
 3. [Two simulated cases](changed-tests/stalls.md) that the last router fails, and the one before it passed. [Two other tests became kinder](changed-tests/fourth-review.md).
 4. What was seen and not explained: two runs of `ceiling` of 12 s that did not end, a lab on 23 machines whose load never began, the low rate after 42 of 100 machines were lost, and a new QUIC connection that goes deaf under damage.
@@ -203,6 +203,8 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Checking from outside](witness.md). Clients that record, and a judge that shares no code with the product.
 - [Thirty minutes under attack](soak.md). What grows with the age of a stream.
 - [What the rigs found](what-the-rigs-found.md). Their first long campaigns, and the bugs that were planted in them.
+- [The planted bugs](planted-bugs.md). All 75 are caught, and where the seeds are blind.
+- [Every test that changed since cdcd9d7f](changed-tests/whole-round.md). What had become kinder, and what is tightened again.
 - [The promises by number](promises-by-number.md). The 175 cases that the checks use.
 - [Checking the promises](checking-the-promises.md). What each independent check found, and trickles on crowded cores.
 - [Storms that are judged at the plant](storms-at-the-plant.md), and [the suspicions about the clients that held](siblings-clients.md).

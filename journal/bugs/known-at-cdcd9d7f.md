@@ -67,7 +67,7 @@ Each verdict is **by reading** the journal, the manual or the code, unless it sa
 | K86 | Expected failures | [open](README.md) |
 | K87 | Two cases became expected failures | The dropper's is [mended](honest-relays-are-named-like-droppers.md). The throttles' is [open](../changed-tests/stalls.md) |
 | K88 | The quick model is kinder than the product | [open](../changed-tests/second-review.md) |
-| K89 | A failure became a pass on fewer seeds | [mended](g9-a-fifth-lost.md), by a thin margin |
+| K89 | A failure became a pass on fewer seeds | [mended](g9-a-fifth-lost.md), by a thin margin. It has its 40 seeds again |
 | K90 | A test hid K24 | [mended](new-quic-connection-goes-deaf.md) |
 | K91 | Tests of K3 and K5 were withdrawn | [restored](../changed-tests/restored.md). K3's is expected to fail |
 | K92 | Five kinder tests | [restored](../changed-tests/restored.md), but for one mob and the long pauses |
