@@ -27,10 +27,14 @@ def follow(stack, plant, *options):
     return start(stack, command(plant, "--follow", *options), stdout=subprocess.PIPE)
 
 
-def is_leased(plant):
+def standing(plant):
     with grpc.insecure_channel(plant.receiver_api) as channel:
         poll = channel.unary_unary("/scree.v1.Receiver/Poll", PollRequest.SerializeToString, PollResponse.FromString)
-        return poll(PollRequest(reader="scada"), PATIENCE_S).is_leased
+        return poll(PollRequest(reader="scada"), PATIENCE_S)
+
+
+def is_leased(plant):
+    return standing(plant).is_leased
 
 
 def send_long_lines(plant, count):
@@ -141,6 +145,19 @@ def test_a_standby_takes_over_from_a_pipeline_whose_program_is_frozen(plant, sta
     assert [program.stdout.readline()[:2] for _ in range(3)] == [b"2:", b"1:", b"2:"]
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/frozen-pipeline-keeps-its-lease.md")
+def test_and_from_one_whose_program_hangs_while_it_runs(plant, stack):
+    send(plant, 1)
+    lines = follow(stack, plant, *EXCLUSIVE).stdout
+    assert lines.readline().startswith(b"1:")
+    send(plant, 1)
+    standby = follow(stack, plant, *EXCLUSIVE).stdout
+    # A takeover is promised within 2 s.
+    if not select.select([standby], [], [], 5)[0]:
+        raise TimeoutError
+    assert standby.readline().startswith(b"1:")
+
+
 @pytest.mark.xfail(strict=False, reason="journal/bugs/lease-and-the-program-behind-a-read.md")
 def test_and_from_one_that_is_frozen_behind_a_socket(plant, stack):
     send(plant, 1)
@@ -200,6 +217,36 @@ def test_an_opening_mark_that_is_confirmed_already_neither_renews_its_lease_nor_
     eventually(lambda: confirm(mark) or not is_leased(plant))
     assert first_position(plant) == 2
     confirm(mark)
+
+
+def open_pipeline(stack, plant, mark):
+    words = [PROGRAMS / "scree", "confirm", "--at", plant.receiver_api, "--as", "scada"]
+    confirm = start(stack, words, stdin=subprocess.PIPE, bufsize=0)
+    confirm.stdin.write(f"{mark}\n".encode())
+    return confirm
+
+
+@pytest.mark.parametrize(("done", "code", "confirmed"), [(1, 1, 0), (2, 0, 2)])
+def test_an_opening_mark_passes_just_if_the_next_lease_began_after_it(plant, stack, done, code, confirmed):
+    send(plant, 3)
+    marks = [line.split()[0] for line in run_scree(*command(plant, *EXCLUSIVE)[1:]).stdout.splitlines()]
+    assert follow(stack, plant, *EXCLUSIVE, "--after", marks[done - 1]).stdout.readline()
+    confirm = open_pipeline(stack, plant, marks[1])
+    confirm.stdin.close()
+    assert (confirm.wait(PATIENCE_S), standing(plant).confirmed_through) == (code, confirmed)
+
+
+def test_a_plain_read_outlasts_the_opening_mark_of_a_dead_holder_and_its_repetition(plant, stack):
+    send(plant, 2)
+    mark = run_scree(*command(plant, *EXCLUSIVE)[1:]).stdout.split()[0]
+    eventually(lambda: not is_leased(plant))
+    shared = follow(stack, plant, "--as", "scada", "--after", mark).stdout
+    assert shared.readline() == b"open\n"
+    open_pipeline(stack, plant, mark)
+    eventually(lambda: standing(plant).confirmed_through == 1)
+    time.sleep(6)
+    send(plant, 1)
+    assert shared.readline() == b"open\n"
 
 
 def test_a_shared_read_ends_when_a_lapsed_lease_is_renewed(plant, stack):

@@ -1,10 +1,42 @@
-# A forked child of a Python program with many threads crashes (open)
+# A forked child of a Python program with many threads crashed (partly open)
 
-- **Found by** an independent test of the clients.
-- **How it showed.** The parent had open clients and 30 idle threads. Its children ran a short thread, and then made their own producers. 21 of 140 died of SIGSEGV.
-  It was 2 of 40 before [the small stacks](forked-children-abort-beside-waiting-readers.md), so that fix has made this case worse.
-- **Cause.** When a thread of the child ends, glibc trims its cache of stacks to 40 MiB, and unmaps inherited ones that grpcio still points to.
-  With `GLIBC_TUNABLES=glibc.pthread.stack_cache_size=4000000000`, none of 60 died.
-- **Fix.** None was built. The small stacks stay, since without them children abort in programs that have no threads of their own.
-  Ending all calls at a fork avoids both crashes, but starved the parent's heartbeats and hung its signal handlers.
-- **Test.** `tests/open_bugs/clients/forked-child-of-a-threaded-program-crashes.py` is expected to fail.
+**Found by** independent tests of the clients. [The small stacks](forked-children-abort-beside-waiting-readers.md) made it likelier, and brought a second crash.
+
+## How it showed
+
+- The parent had open clients and 30 idle threads. Its children ran a short thread, and then made their own producers. 21 of 140 died of SIGSEGV.
+- With no fork at all, some of a program's own threads got a stack of 1 MiB, whatever it had asked for, and overflowed it.
+
+## Cause
+
+When a thread of the child ends, glibc trims its cache of stacks to 40 MiB, and unmaps inherited ones that grpcio still points to.
+And `threading.stack_size` holds for the whole process.
+
+## Fix
+
+The library leaves the size alone. A child gives each inherited stack to a thread that ends at once and is never joined, so glibc neither reuses nor unmaps it.
+grpcio restarts its own threads before any hook of Python's runs, and they get the youngest stacks. So the parent keeps 24 such threads as decoys, and renews them
+at each lasting call and before a fork (`_forks.py`).
+
+| option | why not |
+|---|---|
+| only undo the small stacks | 14 of 80 children aborted beside waiting readers |
+| keep them, and hold them in the child | none of 360 died, but programs that never fork would still get small stacks |
+| larger stacks instead (not built) | it still overrides what a program sets meanwhile |
+| decoys only in the hook before a fork | `subprocess` runs no hooks, and 55 of its 120 children died |
+| end all calls at a fork | it starved the parent's heartbeats and hung its signal handlers |
+
+## Test
+
+`test_a_child_of_many_threads_keeps_the_stacks...`, `test_the_size_of_the_programs_own_stacks_is_left_alone` and `test_no_child_aborts_beside_waiting_readers` in `tests/test_forks.py`.
+
+## Cost
+
+24 stacks' worth of address space that is hardly touched, 192 MiB by default. Renewing them took 3.7 ms on crowded cores.
+
+## What stays open
+
+- The placeholders have the default size, and Python cannot read a program's own without resetting it. With 1 or 4 MiB set, 16 of 400 children died, against 102 of 400 on cdcd9d7f.
+  `tests/open_bugs/clients/forked-child-of-a-threaded-program-crashes.py` now shows that case, and is expected to fail.
+- One of 3,200 children of `subprocess` with `group=` aborted on crowded cores. So did one of 360 with the small stacks, after the child had closed the files under grpcio's restarted threads.
+  Neither one core nor a slow `exec` made that repeat, so it has no test.
