@@ -9,5 +9,8 @@
 - **Not chosen.** Telling a restored group where the second rollback begins is safe only if its records are from after the first, or a gateway would skip commands. Nothing can bring back the confirmations since the backup.
 - **Tests.** `a_standby_repeats_nothing_after_a_second_rollback` and the next, in `testing/trial/tests/groups/anchors.rs`, failed without the fix. They [replace](../changed-tests/rollback-and-reset.md) two expected failures.
   `the_reset_after_a_rollback_has_no_lost_confirmation_repeated` in `crates/scree/tests/plain/gateways.rs` plays the procedure on real processes.
+- **A third way** showed in a sweep of 2,868 simulated restores, each with a kill of one end at another moment of the handshake. In 56 a standby repeated a command after the reset: the receiver's machines were restored whole,
+  and the sender had anchored the rollback alone, which wiped the only sign of that restore. Such a receiver now counts as having forgotten. `a_restored_receiver_that_crashes_within_a_rollback_repeats_nothing` failed without that.
+  No case of the sweep missed a rollback, invented one or got stuck.
 - **Cost.** A second `scree reset-reader`, and a field in its answer.
 - **Limit.** A reset that is repeated because its answer was lost counts as the second. Its answer names the positions that it gives up.

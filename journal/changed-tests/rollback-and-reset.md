@@ -17,3 +17,5 @@ So they accept a refusal, which the old ones did not. Both fail on the old code.
 
 Seed 920257 stopped showing [its needless stop](../bugs/true-folders-stop-after-a-failed-anchor.md) after these fixes, none of which mends it. That test, and the one for
 [seed 910002](../bugs/first-session-demands-bookmarks-needlessly.md), are now written stories that try the fault at a range of moments. Both are still expected to fail, with the same stop and the same demand.
+
+A second reader accepted all four: as strict against repeats, kinder in that a refusal passes, and no longer hanging on a draw.

@@ -188,7 +188,10 @@ impl Meeting {
         let is_told = self.confirmed == self.sender.lineage.anchor && terms.reused == self.sender.reused;
         let is_past = terms.reused.is_some() && is_told && terms.rolled_back.is_none() && self.is_end_known();
         let later = terms.rolled_back.filter(|span| terms.reused.is_some_and(|all| all.first < span.first));
-        match self.has_receiver_forgotten() {
+        // A rollback that only the sender has anchored has taken back the output that may have shown it.
+        let has_missed_rollback = self.receiver.lineage.anchor < self.sender.lineage.anchor
+            && self.sender.reused.is_some_and(|it| it.is_news_after(self.receiver.reused));
+        match self.has_receiver_forgotten() || has_missed_rollback {
             false => {
                 later.filter(|_| self.is_end_known()).map_or(FarAnchor::Current, |it| FarAnchor::SoundBefore(it.first))
             }

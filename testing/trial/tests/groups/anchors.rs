@@ -528,6 +528,35 @@ fn a_sender_group_that_restarts_just_after_an_overrule_still_announces_the_rollb
     }
 }
 
+/// Only the sender's anchor has shown the receiver's to be old, and no longer does once it has the new session.
+#[test]
+fn a_restored_receiver_that_crashes_within_a_rollback_repeats_nothing() {
+    for steps in (0..).step_by(4) {
+        let world = &mut running([1, 1]);
+        world.are_clients_away = true;
+        save_one(world);
+        let (old, image) = (backups::<Sender>(world), images::<Receiver>(world));
+        let kept = world.senders.report().unwrap().saved_through;
+        machine::<Receiver>(world).handle_confirm(READER, kept).unwrap();
+        machine::<Sender>(world).handle_submit(GUEST, 2, &[b"close breaker 7"]);
+        world.run_for(SECOND).unwrap();
+        restore::<Sender>(world, &old);
+        restore_whole::<Receiver>(world, image);
+        assert_eq!(stop(world), Some(Stop::Outdated));
+        world.senders.hosts[0].overrule().unwrap();
+        world.start_all();
+        (0..steps).for_each(|_| world.step().unwrap());
+        if world.is_healthy() {
+            return;
+        }
+        world.receivers.hosts[0].kill();
+        assert_eq!(stop(world), None);
+        machine::<Receiver>(world).reset_reader(READER).unwrap();
+        let unconfirmed = kept - machine::<Receiver>(world).synced_confirmation(READER);
+        check_that_a_standby_repeats_nothing(world, unconfirmed);
+    }
+}
+
 /// Known issue (`journal/bugs/true-folders-stop-after-a-failed-anchor.md`).
 #[test]
 #[should_panic(expected = "Unvouched")]
