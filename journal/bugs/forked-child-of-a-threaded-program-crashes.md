@@ -1,6 +1,6 @@
 # A forked child of a Python program with many threads crashed (partly open)
 
-**Found by** independent tests of the clients. [The small stacks](forked-children-abort-beside-waiting-readers.md) seemed to make it likelier, which the runs below do not bear out, and brought a second crash.
+**Found by** independent tests of the clients. [The small stacks](forked-children-abort-beside-waiting-readers.md) made it likelier in some runs, and brought a second crash.
 
 ## How it showed
 
@@ -18,14 +18,14 @@ The library leaves the size alone. A child gives each inherited stack to a threa
 grpcio restarts its own threads before any hook of Python's runs, and they get the youngest stacks. So the parent keeps 24 such threads as decoys, and renews them
 at each lasting call and before a fork (`_forks.py`).
 
-Children that died, of 240, in three alternating runs with grpcio 1.86.1:
+Children that died, of 240, in three alternating runs with grpcio 1.86.1 on crowded cores:
 
 | the parent has | cdcd9d7f | small stacks | now |
 |---|---|---|---|
-| 30 idle threads | 22 | 21 | 0 |
-| three waiting readers | 70 | 0 | 0 |
-| both | 29 | 26 | 0 |
-| three waiting readers, and runs `subprocess` with `group=` | 81 | 1 | 0 |
+| 30 idle threads | 23 | 28 | 0 |
+| three waiting readers | 61 | 0 | 0 |
+| both | 22 | 43 | 0 |
+| three waiting readers, and runs `subprocess` with `group=` | 118 | 0 | 1 |
 
 | option | why not |
 |---|---|
@@ -54,6 +54,8 @@ An independent test found both, and each has a test about decoys in `tests/test_
 
 - The placeholders have the default size, and Python cannot read a program's own without resetting it. With 1 or 4 MiB set, 16 of 400 children died, against 102 of 400 on cdcd9d7f.
   `tests/open_bugs/clients/forked-child-of-a-threaded-program-crashes.py` now shows that case, and is expected to fail.
-- Under `ulimit -v` or `-d`, children are as unprotected as on cdcd9d7f.
-- One of 3,200 children of `subprocess` with `group=` aborted on crowded cores. So did one of 360 with the small stacks, apparently after the child had closed the files under grpcio's restarted threads.
+- Under `ulimit -v` or `-d`, children are as unprotected as on cdcd9d7f: 9 of 159 aborted. The small stacks covered that, and it has no test.
+- `subprocess` with `group=` runs no hooks, and short calls renew no decoys. Beside a busy gateway, 17 of 274 of its children died in an independent test. That is worse than with the small stacks (1 of 244),
+  and better than on cdcd9d7f (135 of 319). No fix was tried. `subprocess-aborts-beside-a-busy-gateway.py` is expected to fail.
+- Two of some 4,000 children of `subprocess` with `group=` aborted beside idle clients, and none of 7,200 with `close_fds=False`. So did one of 360 with the small stacks, apparently after the child had closed the files under grpcio's restarted threads.
   Neither one core nor a slow `exec` made that repeat, so it has no test.
