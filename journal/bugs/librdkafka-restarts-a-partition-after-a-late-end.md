@@ -1,11 +1,11 @@
-# librdkafka restarted a partition after a late answer about an end
+# librdkafka restarted a partition after a late answer about an end (K9, partly open)
 
 **Found by** [the first tests of the front end](../kafka.md#consumer-groups).
 
 ## How it showed
 
 A second member joined a new group while the first asked for an end. The first later gave records from 0, although it was told 7. With the mesh down, its log shows the
-restart every time, though no wrong record came of it in those plays.
+restart every time, though no wrong record came of it in those plays. With a proxy that holds back the question, five committed records come again in every play.
 
 ## Cause
 
@@ -13,13 +13,18 @@ librdkafka takes an outdated answer to ListOffsets for a reason to ask again, ev
 
 ## Fix
 
-While a client waits to be told an end, its member of a group without a commit hears of no rebalance. A rebalance that it has heard of just before it asks can still meet the client's bug,
-as with any broker. A group that has an offset never asks.
+While a client waits to be told an end, its member of a group without a commit hears of no rebalance. Nor does any member in the 5 s after an assignment, until the group's start is known,
+since the question may be on its way. That time is cut to half of the shortest rebalance timeout. A group that has an offset never asks.
+
+## What stays open
+
+The client's bug still bites if the question comes later than that, if the receiver restarts meanwhile, or if the program itself gives up the partition. A wait without end would expel
+each member that never asks, such as one that seeks. And the stray question and fetch are those of a deliberate seek to the beginning, which names no group. So no broker can refuse them.
 
 ## Test
 
-`test_librdkafka_keeps_the_partition_while_it_asks_for_an_end` in `tests/test_kafka_starts.py`.
+`test_librdkafka_keeps_the_partition_while_it_asks_for_an_end` and `test_librdkafka_replays_nothing_if_another_joins...` in `tests/test_kafka_starts.py`. With its long delay, the second is expected to fail.
 
 ## Cost
 
-A new group's rebalance can wait for the sender.
+A new group's rebalance can wait for the sender, or up to 5 s for a member that does not begin at an end.
