@@ -24,6 +24,17 @@ The line's queue lies before the node, and drops packets whoever sent them. A re
 Against a flood of `F` on a line of `C`, a neighbour that sends at `x` gets `C x / (x + F)` through. Its own line bounds `x`, and nothing but the gang's size bounds `F`, so no protocol keeps a fixed fraction.
 The share does fall that way: 24, 21, 14 and 7% where each of the three sends 0.2, 0.4, 1 and 4 Mbit/s of small frames (simulated, one seed). It takes a link of its own for each neighbour, or a limit for each in the network.
 
+## The proof's bounds
+
+These are K62 of [the known bugs](known-at-cdcd9d7f.md), and stay open.
+
+- **28%, and a trickle that is borne for 150 s,** are two ends of one constant, `UNSPREAD_MAX`. Only a turn of flooding shows a better path, and on shared lines that turn is lost time. The theorem has under 2% to spare
+  above a third, so the other modes' 36 s could come only every 2,100 s. Both ways were tried in the arbiter's model. With 2,100 s a trickle is borne for 976 to 2,074 s, and a slow path gets 19%.
+  With 75 s the scheduled mode's turns shrink to 69 s, a router that is working off its backlog is cut short, and 7 of 32 tests fail. No value mends both.
+- **109 Mbit/s** is the default window over the 15 s that the proof must allow for. The full stream would take a window of 4 GiB. As a default, that would let a sender that is cut off accept 16 times as many bytes that only it holds.
+- **A warm-up of years, and 320 ms,** are bounds of the argument, which charges each strike a whole timetable of every class, and each link a beacon's time along the whole path. Some warm-up is unavoidable for a mode that picks paths,
+  since a corrupt link acts like an honest one until it is relied on. A tighter proof may exist, and none was attempted. Flooding's argument needs neither bound, where links have their capacity to themselves.
+
 ## Test
 
 `a_line_that_corrupt_neighbours_flood_is_used` in `sim/tests/progress/lines.rs` is expected to fail. `the_far_ends_data_is_no_news_once_it_is_old` in `sim/tests/meddling/turns.rs` shows the second gap, and failed without the fix.

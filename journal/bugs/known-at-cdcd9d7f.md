@@ -33,7 +33,7 @@ Each verdict is **by reading** the journal, the manual or the code, unless it sa
 | K26 | A stray sender holds up the stream | Partly mended; [open](stray-sender-holds-up-the-stream.md) for two handshakes |
 | K27 | A second receiver is not fenced | [mended](n40-receiver-off-the-ladder.md) |
 | K28 | A twin at another address never catches up | [open](s3-takeovers.md). The status [now warns](status-is-ok-at-a-sender-that-cannot-be-backfilled.md) at an address that nobody calls |
-| K29 | A trickle after a takeover | Open, though [not seen again](../siblings-groups.md). It has no test |
+| K29 | A trickle after a takeover | Does not repeat: `twins-on-own-paths` and `twins-reinstated`, the drills that it made run out of time, passed all four rounds in 123 and 115 s, once each. Which fix ended it is not known. **Run** |
 | K30 | A backup with a gap stops a new anchor | A limit: [it has the bytes of a damaged disk](s4-backup-with-a-gap.md). An overrule now keeps what is intact |
 | K31 | A full receiver holds its readers | Partly mended; [open](restored-full-receiver-holds-its-reader.md) if the sender has restarted too |
 | K32 | Clients hang behind a proxy | [mended](calls-hang-on-an-endpoint-that-is-silent-behind-a-proxy.md) |
@@ -53,6 +53,9 @@ Each verdict is **by reading** the journal, the manual or the code, unless it sa
 | K46 | Clients crowd each other out | A limit: no fair share is promised, and clients can be revoked |
 | K47 | Neighbours use up shared budgets | Open, and only in [the mesh's reference](../../crates/mesh/DEFENCES.md). They cost speed |
 | K48 | Gossip and replays cost CPU | [open](../attacking-the-fleet.md), but bounded |
+| K59 | Gaps on slow, long or narrow paths | [open](gaps-on-slow-paths.md), after six more attempts |
+| K62 | The proof's bounds | [open](g10-gaps-in-the-proof.md#the-proofs-bounds): the share and the trickle trade against each other |
+| K64 | A vast mesh | The lone path is [mended](long-lone-path-in-a-vast-mesh.md). Control traffic is bounded only for each relay. The full stream outlived a roll call. **Run** |
 | K75 | The list of bugs was untrue | [The known issues](../../docs/known-issues.md) now have the losses and wrong answers |
 | K76 | A good status after a member has exited | [mended](rolling-restart-by-the-guide-stops-a-group.md) |
 | K77 | A restarting member reports `group_waits` | [mended](rolling-restart-by-the-guide-stops-a-group.md). **Run** |

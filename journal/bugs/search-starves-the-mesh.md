@@ -16,11 +16,10 @@ At a cold start there are no answers at all. Floods then widen within 0.4 s unti
 
 ## Fix
 
-The origin (`router/effort.rs`) cuts the search when a flood is answered late, or the widest is not answered. A flood takes the quickest way, so relays that only delay packets cannot
+The origin (`router/effort.rs`) cuts the search when a flood is answered late, and spares the trials when the widest is not answered. A flood takes the quickest way, so relays that only delay packets cannot
 cause that. Other late answers count only after a late flood. A prompt flood undoes a cut.
 
-Cuts for unanswered floods do not add up. While they did, no data left for 3 s after a pause of the receiver, on one seed among scapegoats.
-A flood that has only waited for a link to come back cuts the search too. Asking for a second late answer ended that, but failed the test below, and was not kept.
+At first an unanswered flood put off the next too, so [an outage passed for starvation](outage-passes-for-starvation.md). That entry has the figures for the present rules.
 
 Real processes, one run each, while relays still paced their dials. The figure is the share of the script's last 50 s that was over 2 s behind.
 
@@ -47,15 +46,16 @@ Simulated with 64 and 100 relays on one core, on two or three seeds:
 
 The fifth rule was the best, and was taken out again. It held up a wide flood in a healthy mesh, after which one seed of `among_scapegoats_on_every_seed` missed its bound. And without early trials, the first message over links of 32 kbit/s had a gap of 37 s.
 
+With real processes and 100 relays, floods that were 0.8 s apart until the first answer still left 5 starts of 14 at over 8 s. Sparing the dials from the start until a prompt answer gave the first message
+within 0.3 s in all of 21 starts. But that only put the trouble off: the load then waited for 2.6 to 7.9 s, against 0.9 to 4.3, and the router has 8. Neither was kept.
+
 Spacing repeated dials changed nothing, since the transports do that. Asking idle links less often in flooding turned nothing into next to nothing, and was not kept.
 
 **The storms that trickled for over 200 s** had this signature, but were not replayed. Their `fallback` may have begun after all: the status says `no_path` in its place once the far end has been silent for 1.5 s.
 
 ## Still open
 
-- **New with the fix,** and found by an independent test of it: an outage passes for starvation. After one of 3 to 5 s that left a lone path, real processes resumed in 1.4 to 4.4 s in half of the rounds, where they had needed 0.6. Four of seven runs had a stall of 16 to 21 s.
-  That was measured while the cuts for unanswered floods still added up. Since then, one round on busy cores took 3.6 s, against 0.4 to 1.1 before the fix. `a_lone_path_that_ends_an_outage_is_found_within_two_seconds` is expected to fail.
-- The final rules were played once on a busy host. 100 relays were behind for 2% of the time. **160 stalled for 10 s, fell to the other modes, and saved next to nothing in the remaining 40 s.**
+- The first rules were played once on a busy host. 100 relays were behind for 2% of the time. **160 stalled for 10 s, fell to the other modes, and saved next to nothing in the remaining 40 s.**
 - The cold start. `a_cold_start_does_not_starve_relays_that_share_one_core` is expected to fail.
 - Reliable flooding needs a frame on each link for each chunk and each cumulative ACK. With 100 relays on a core it carries next to nothing, until its turn is over.
 - With 600 relays on two cores, a lone path among sinkholes takes 5 s on some seeds. On others the router's 10 s run out, and then nothing came in the 30 s that were watched.

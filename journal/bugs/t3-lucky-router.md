@@ -56,7 +56,7 @@ A p99 of six seconds only tells whether that went on for long, or the resends fa
 ## Test
 
 Those above, and `the_search_comes_back_to_an_honest_link_that_it_has_blamed` with three more seeds that failed before. `among_scapegoats` now judges the wait over seven seeds ([changed tests](../changed-tests.md)), and so does not show the third fix.
-`among_scapegoats_on_every_seed` is expected to fail.
+`among_scapegoats_on_every_seed` plays seeds 1 to 47, and passes by its draw. `among_scapegoats_on_further_seeds` is expected to fail.
 
 ## Cost
 
@@ -66,8 +66,11 @@ Where no key is stolen, the search can take up to twice as long. No format chang
 
 **Attacked.** With real processes on crowded cores, nine of twelve relays that delayed a third of their packets held a 4 Mbit/s line to 33, 33 and 29% (54, 30 and 50% before early resends), with spells of 3 to 19 bytes sent for each one saved. The cause was neither the delayers nor the early resends, but [QUIC on a full line](g8-quic-overruns-a-line.md).
 
-## No seed fails now
+## Later draws
 
 At 31b28308 all 47 seeds hold. That may be luck: at the earlier rate of one in 23, one draw in eight has no failure.
 
 **It was luck.** With later changes to the router seed 5 misses, and at most one more of the 47. That is the earlier rate. It was not traced.
+
+With the last router of 0.5.0 all 47 hold again. Of seeds 48 to 95, seed 54 waits 54 ms, and seeds 61 and 86 have gaps of 0.43 and 0.51 s where 0.4 are allowed.
+The expected failure begins with seed 54, and goes on to the first that misses, so that a new draw does not pass for a fix.

@@ -10,7 +10,7 @@ A simulated run depends on every byte that the ends exchange, so any change to a
 | misses with format 5 | 1 | 0 | 7 |
 
 Two more runs at cdcd9d7f and one with format 5 round to 0.20. At cdcd9d7f seed 1 gave 0.92 Mbit/s, which is over twice what the links carry, so it counted messages that had crossed earlier.
-A miss gets about what one of the two paths carries. Its cause was not traced, and 24 seeds do not show whether format 5 makes it likelier.
+A miss gets about what one of the two paths carries. [Its cause](../bugs/narrowed-paths-are-overfilled.md) was traced later, and 24 seeds do not show whether format 5 makes it likelier.
 
 The fixes are kept, since they mend losses. **The case now asks for half of one path, which is kinder.** Its other demands, and the other cases, are unchanged.
 The old demand stands in `both_narrow_and_long_paths_are_used_on_every_seed`, over 24 seeds and as an expected failure.
