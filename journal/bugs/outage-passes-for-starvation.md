@@ -50,6 +50,12 @@ took over 4 s four times before this fix, and 15.7 s at most. With it that happe
 
 `so_it_does_after_a_long_pause` was expected to fail too, and now passes, but only by its draw. `so_it_does_after_a_long_pause_on_every_seed` shows that bug.
 
+## Still open
+
+For a minute after a flood was truly late, a path that is left at once, with no outage, can take 2 s to find. With 96 real relays on four cores, three of six such rounds took 2.0 s, and one later pause 2.5 s.
+cdcd9d7f needed at most 0.5 s, and the brake as it was 25. A shorter silence starves 100 relays again, as the table shows.
+`a_sudden_lone_path_is_found_within_a_second_soon_after_the_relays_were_starved` is expected to fail.
+
 ## Cost
 
 A starved mesh that is silent for 2 s gets the widest flood every 0.8 s until it answers. No format changes.

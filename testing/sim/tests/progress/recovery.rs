@@ -105,6 +105,27 @@ fn assert_lone_path_ends_outage(were_starved: bool) {
     }
 }
 
+/// Known issue. Until the silence has lasted for two seconds, it may be the relays' cores again.
+#[test]
+#[should_panic(expected = "the relays were starved: true")]
+fn a_sudden_lone_path_is_found_within_a_second_soon_after_the_relays_were_starved() {
+    for (were_starved, seed) in [false, true].into_iter().flat_map(|it| (1..=8).map(move |seed| (it, seed))) {
+        let mut case = Case::new(100.0, 12.0).offer(0.016);
+        let layers = case.layers(6, 16);
+        let path = through(&Vec::from_iter(layers.iter().map(|layer| layer[seed])));
+        case.options.seed = seed as u64;
+        if were_starved {
+            let nodes = layers.concat();
+            case = case.at(2.0, Fault::Pause { nodes: nodes.clone() }).at(2.4, Fault::Resume { nodes });
+        }
+        let mut links = case.workload.topology.links.clone();
+        links.retain(|link| link.0.is_relay() && link.1.is_relay() && !path.contains(link));
+        let case = case.shape(0.0, Links::All, 2.0).at(2.9, Fault::LinkDown { links: Links::Pairs(links) });
+        let saved = saved(&mut case.simulation(), 3, 4);
+        assert!(saved > 0, "nothing is saved on seed {seed}; the relays were starved: {were_starved}");
+    }
+}
+
 /// What counts as a wait for a core lengthens every deadline.
 #[test]
 fn a_gang_that_feigns_waits_for_cores_does_not_lengthen_the_round_trip() {
