@@ -28,3 +28,6 @@ Only a single endpoint or a leader hears the far end. `nor_is_a_receiver_that_ca
 **Over UDP.** The calls tried only TCP, so among relays with `--links quic` a port that was closed to UDP alone went unnoticed. An independent test of the links found that.
 Such a relay now says so when it calls an endpoint, and sends a datagram beside the call, which counts only with one. The datagram leaves from a new port, so that a firewall does not take it for an answer.
 Judging by the endpoint's own `--links` would be wrong both ways, since it is the relays that dial. `nor_is_one_without_a_udp_port_among_relays_that_dial_only_quic` failed without the fix.
+
+**Open, and new with that fix.** An independent test let UDP through only from `listen` ports. Both ends then warn, though both can be backfilled. A datagram from the `listen` port would pass a stateful firewall for as long as
+the endpoint's own link lasts, and so hide the fault. A false warning is the lesser harm. It has no test in CI. `cannot_call` also shows where only TCP is barred, and then only publishing fails.

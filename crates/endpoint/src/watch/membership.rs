@@ -41,8 +41,8 @@ impl<R: Role> Watch<R> {
 
     fn unreachable(&self) -> Option<Finding> {
         let words = "This endpoint reaches its neighbours, but none of them reaches it, so it can neither be backfilled \
-                     nor hear of withdrawn keys. Replace no disk. Open its `listen` port for TCP and UDP, or publish its \
-                     address with `scree member move`.";
+                     nor hear of withdrawn keys. Replace no disk. Open its `listen` port for TCP and UDP from any \
+                     port, or publish its address with `scree member move`.";
         self.reloader.is_unreachable().then(|| warning("not_reachable", words.to_owned()))
     }
 
@@ -56,7 +56,8 @@ impl<R: Role> Watch<R> {
 }
 
 fn unanswered(since: Option<Instant>) -> Option<Finding> {
-    let words = "This endpoint hears the other, but no neighbour answers its own calls, so it could not backfill the \
-                 other. Replace no disk. Check `[neighbours]`, and let it connect to them.";
+    let words = "This endpoint hears the other, but no neighbour answers its own calls, so it can publish no change \
+                 and may be unable to backfill the other. Replace no disk. Check `[neighbours]`, and let it connect \
+                 to them over TCP and UDP.";
     (since?.elapsed() > CALL_BACK_TIME_MAX).then(|| warning("cannot_call", words.to_owned()))
 }
