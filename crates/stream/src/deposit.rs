@@ -24,6 +24,8 @@ pub struct Depository {
     latest: Bytes,
     synced: Bytes,
     owes_answer_in: Option<Session>,
+    /// The last commit is under way, or has failed.
+    is_tried: bool,
 }
 
 impl Depositor {
@@ -43,7 +45,7 @@ impl Depositor {
 
 impl Depository {
     pub fn new(stored: Bytes) -> Depository {
-        Depository { latest: stored.clone(), synced: stored, owes_answer_in: None }
+        Depository { latest: stored.clone(), synced: stored, owes_answer_in: None, is_tried: false }
     }
 
     pub fn handle_request(&mut self, session: Session, body: Bytes) {
@@ -53,17 +55,22 @@ impl Depository {
         }
     }
 
-    pub fn unsynced(&self) -> Option<Bytes> {
-        (self.owes_answer_in.is_some() && self.latest != self.synced).then(|| self.latest.clone())
+    /// One that has failed waits until the stream `is_idle`, so that a full anchor stops no message.
+    pub fn begin_commit(&mut self, is_idle: bool) -> Option<Bytes> {
+        self.unsynced().filter(|_| is_idle || !self.is_tried).inspect(|_| self.is_tried = true)
     }
 
     pub fn note_synced(&mut self, value: Bytes) {
-        self.synced = value;
+        (self.synced, self.is_tried) = (value, false);
     }
 
     pub fn answer_if_due(&mut self, session: Session, outbox: &mut Outbox) {
         if self.unsynced().is_none() && self.owes_answer_in.take() == Some(session) {
             outbox.send(session, Kind::Deposit, self.synced.clone(), 0);
         }
+    }
+
+    fn unsynced(&self) -> Option<Bytes> {
+        (self.owes_answer_in.is_some() && self.latest != self.synced).then(|| self.latest.clone())
     }
 }

@@ -275,6 +275,39 @@ fn nor_does_one_at_any_step_of_a_recovery() -> Outcome {
     })
 }
 
+/// The deposit is the one that needs room there. It is not answered until it is stored.
+#[test]
+fn a_deposit_that_a_full_anchor_cannot_take_holds_up_no_message() -> Outcome {
+    let world = &mut world()?;
+    let anchor = world.receiver.anchor.clone();
+    anchor.set_capacity(Some(anchor.used_bytes()));
+    let deliver = |world: &mut World, what| {
+        let last = world.checker.output() + 50;
+        offer(world, 50)?;
+        world.followers.push(Follower::new(1, false));
+        world.run_until(what, |world| world.followers.last().unwrap().position() > last)
+    };
+    let is_deposited = |world: &mut World| {
+        let mut is_kept = false;
+        for _ in 0..3 {
+            sender(world).revise_deposit(|kept| {
+                is_kept = kept == "fences";
+                (!is_kept).then(|| "fences".into())
+            });
+            world.run_for(A_WHILE).unwrap();
+        }
+        is_kept
+    };
+    deliver(world, "messages without a deposit")?;
+    assert!(!is_deposited(world));
+    deliver(world, "messages beside a deposit")?;
+    assert!(!is_deposited(world));
+    assert!(receiver(world).report().detail.unwrap().contains("the anchor"));
+    anchor.set_capacity(None);
+    assert!(is_deposited(world));
+    drain(world)
+}
+
 #[test]
 fn nothing_is_accepted_or_sent_while_the_anchors_disk_is_full_or_fails() -> Outcome {
     for is_full in [true, false] {
