@@ -17,4 +17,4 @@ No form of the merged router passed every test. Four were tried, and none broke 
 
 The router before it passed both. It failed the three in the first row and the short pauses, met 21 of 32 drawn workloads against 27, and had none of [the work on vast meshes](../thousand-machines.md).
 
-`among_scapegoats_on_every_seed` searched 47 seeds for one that fails, and [now finds none](../bugs/t3-lucky-router.md#no-seed-fails-now). It has to pass on seeds 1 to 24. The other 23 took five minutes, and are left out.
+`among_scapegoats_on_every_seed` searched 47 seeds for one that fails, and [now finds none](../bugs/t3-lucky-router.md#later-draws). It has to pass on seeds 1 to 24. The other 23 took five minutes, and are left out.
