@@ -12,6 +12,9 @@ and only a written story catches the other 26. Each rig passes without a bug. Al
 **How.** The `check.sh` scripts build once for each bug and play every seed, which was too slow for the four cores at hand. So all patches went into one scratch build, each behind a switch
 that chooses between a function's own body and its patched one. A play had the scripts' seeds, and ended at the first that failed. Stories ran only if none did. So this does not tell how many seeds catch each bug.
 
+All 78 were played again at 7a132808, and caught again. For the 26, only their stories ran. The script for single ends also ran there, with its own builds and 40 seeds, and caught all 22.
+The other two scripts were not run themselves. The patches still apply at d08d9b82, whose last fixes came after these plays.
+
 An expected failure that passed was not counted as a catch. The scripts did count those, and no longer do.
 
 ## The six rules against loss

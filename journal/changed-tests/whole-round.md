@@ -16,6 +16,8 @@ That reader wrote the tightened forms, and nobody else has checked them.
 | `go_on_unvouched`, in three Kafka tests | It overruled any stop | Only that one |
 | `test_members_start_though_the_group_has_outgrown...` | Any status passed | It may report only the missing brokers |
 
+The stricter storm passes 999 of seeds 0 to 999. Seed 794 has no overrule, so the old form would fail it too. It looks like the known [needless demand for bookmarks](../bugs/first-session-demands-bookmarks-needlessly.md), and was not traced.
+
 ## Kinder, and left so
 
 | test | why |
@@ -50,6 +52,24 @@ That reader wrote the tightened forms, and nobody else has checked them.
 
 The other changes match what the files beside this one say of them.
 
+## From a45c3773 to d08d9b82
+
+No passing test became an expected failure.
+
+| test | verdict |
+|---|---|
+| [two of rollbacks at a group](rollback-and-reset.md) | As strict against repeats. **Kinder,** since an exact refusal passes. After a second rollback that refusal is needless, for the backup had the confirmation |
+| two seeds that became stories, in the same entry | As strict, and they no longer depend on a draw |
+| [a question without a fetch](a-question-is-no-start.md) | As strict against skips. It demands no start where it demanded one, which was the bug |
+| the scripts of the forked child and of the plain pipeline | Their cases are tests that must pass now. The first script shows what is left |
+| [the namesakes' drills](namesakes-drills.md) | As strict as at cdcd9d7f, whose wait did not look at that warning either. CI plays only 5 of the 43 drills, so it had not seen them break |
+| `a_slow_consumer_gets_two_lines_at_most` | **Kinder, and not declared.** Its first form also demanded that two lines be rare. That rule [starved another program](../bugs/lines-go-stale-in-a-pipe.md), and the assertion went with it |
+| `a_sender_that_no_relay_can_call...` | Not declared. It listens at another wrong port, inside its own range. As strict |
+| two of `progress/recovery.rs`; `test_no_child_aborts...` | Stricter: the first two have to pass now, and the third has another case |
+
+The independent check's storm was ported too. It is stricter about leases, but as it was read, one lost receiver site excuses refusals and ends its two new checks of repeats for the rest of a run. Its faults are **kinder** in one way: it could call a disk
+whole while that was still being taken away, and so exceed its own limits.
+
 ## The rows about tests that were known at cdcd9d7f
 
 | row | restored? |
@@ -59,7 +79,7 @@ The other changes match what the files beside this one say of them.
 | K88 | No. Most checks of progress still run on the quick model |
 | K89 | Yes, here, on that model |
 | K90, K91 | Yes. K91's retired roster is an expected failure |
-| K92 | Two mobs and both storms, yes. The drill and the kernel's network have strict forms that CI does not play. The third mob, no. One failing long pause still hides the others |
+| K92 | Two mobs and both storms, yes. The drill and the kernel's network have strict forms that CI does not play. The third mob, no. The long pauses have to pass on their first seeds, and fail on others |
 | K93 | It has its 47 seeds, and passes by its draw |
 | K94, K95 | No. Their margins and causes are as they were |
 | K96 | No. Three more long checks are ignored, all of them new |
