@@ -108,8 +108,13 @@ for _ in range(30):
     )
 
 
-@pytest.mark.parametrize("generations", [1, 2])
-def test_a_child_of_many_threads_keeps_the_stacks_that_grpcio_points_to(plant, generations):
+LIMITED = pytest.mark.xfail(strict=False, reason="journal/bugs/forked-child-of-a-threaded-program-crashes.md")
+
+
+@pytest.mark.parametrize(
+    ("generations", "limits"), [(1, []), (2, []), pytest.param(1, [f"--as={1 << 40}"], marks=LIMITED)]
+)
+def test_a_child_of_many_threads_keeps_the_stacks_that_grpcio_points_to(plant, generations, limits):
     """grpcio touches them only now and then, so the child looks for itself. A thread's id is an address in its stack."""
     program = """
 import ctypes, os, sys, threading, time, scree
@@ -127,7 +132,8 @@ for top in tops:
     ctypes.string_at(top, 1)
 os._exit(0)
 """
-    subprocess.run([sys.executable, "-c", program, plant.sender_api, str(generations)], check=True, timeout=PATIENCE_S)
+    command = ["prlimit", "--core=0", *limits, sys.executable, "-c", program, plant.sender_api, str(generations)]
+    subprocess.run(command, check=True, timeout=PATIENCE_S)
 
 
 def test_the_size_of_the_programs_own_stacks_is_left_alone(stack, monkeypatch):

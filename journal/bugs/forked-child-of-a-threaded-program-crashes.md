@@ -54,8 +54,8 @@ An independent test found both, and each has a test about decoys in `tests/test_
 
 - The placeholders have the default size, and Python cannot read a program's own without resetting it. With 1 or 4 MiB set, 16 of 400 children died, against 102 of 400 on cdcd9d7f.
   `tests/open_bugs/clients/forked-child-of-a-threaded-program-crashes.py` now shows that case, and is expected to fail.
-- Under `ulimit -v` or `-d`, children are as unprotected as on cdcd9d7f: 9 of 159 aborted. The small stacks covered that, and it has no test.
+- Under `ulimit -v` or `-d`, children are as unprotected as on cdcd9d7f: 9 of 159 aborted. The small stacks covered that. `LIMITED` in `tests/test_forks.py` is expected to fail.
 - `subprocess` with `group=` runs no hooks, and short calls renew no decoys. Beside a busy gateway, 17 of 274 of its children died in an independent test. That is worse than with the small stacks (1 of 244),
-  and better than on cdcd9d7f (135 of 319). No fix was tried. `subprocess-aborts-beside-a-busy-gateway.py` is expected to fail.
+  and better than on cdcd9d7f (135 of 319). No fix was tried. `subprocess-aborts-beside-a-busy-gateway.py` is expected to fail, though it showed only one abort in 400.
 - Two of some 4,000 children of `subprocess` with `group=` aborted beside idle clients, and none of 7,200 with `close_fds=False`. So did one of 360 with the small stacks, apparently after the child had closed the files under grpcio's restarted threads.
   Neither one core nor a slow `exec` made that repeat, so it has no test.
