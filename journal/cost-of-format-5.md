@@ -1,6 +1,24 @@
 # What the fixes of format 5 cost
 
-cdcd9d7f against 13c4454c, in three alternating runs on a machine of 32 cores, built without LTO. Each bug's file has the costs of its own fix, and [the changelog](../CHANGELOG.md) those in availability.
+cdcd9d7f against 7778dee0, in three alternating runs on a machine of 32 cores, built without LTO. Each bug's file has the costs of its own fix, and [the changelog](../CHANGELOG.md) those in availability.
+
+    bench/play --seed 41101 'corvane --seconds 20' 'field --seconds 20' 'failover --seconds 25'
+
+| | median wait, ms | p99, ms | longest wait, ms | cores |
+|---|---|---|---|---|
+| `corvane`, cdcd9d7f | 45-48 | 52-64 | 62-121 | 10.5-11.1 |
+| `corvane`, 7778dee0 | 46-47 | 53-56 | 61-111 | 10.6-11.8 |
+| `field`, cdcd9d7f | 63-67 | 74-78 | 85-96 | 11.8-13.2 |
+| `field`, 7778dee0 | 62-65 | 73-76 | 86-99 | 12.2-13.4 |
+| `failover`, cdcd9d7f | 54-59 | 272-345 | 393-424 | 14.0-15.0 |
+| `failover`, 7778dee0 | 53-62 | 170-327 | 269-449 | 13.5-15.2 |
+
+All held the full rate, with no violation, and every pair of ranges overlaps. The three workloads together took 4 s longer, outside their loads. On the three earlier seeds below, `failover` was slower in each pair.
+Nothing was changed to mend that, so this one seed does not show that the cost has gone.
+
+## Earlier in the round
+
+The same way against 13c4454c:
 
     bench/play --seed 120901 'failover --seconds 25'
 
