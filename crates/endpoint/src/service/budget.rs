@@ -160,4 +160,26 @@ mod tests {
         let window_bytes = scree_stream::Settings::default().window_bytes as usize;
         assert!(kafkas.amount() + calls.len() * CALL_BYTES + BULK_BYTES + PARKED_BYTES + window_bytes < 2_000_000_000);
     }
+
+    /// Known issue (`journal/bugs/budgets-add-up-to-over-2-gb.md`).
+    #[test]
+    #[should_panic(expected = "no room for a short request")]
+    fn a_crowd_of_calls_leaves_room_for_kafkas_clients_that_are_served_already() {
+        let allowance = Allowance { budget: Arc::default(), holder: Holder::Anybody, parked_bytes: Default::default() };
+        let _connections = Vec::from_iter(std::iter::from_fn(|| allowance.connection(0)));
+        let has_room = || allowance.budget.for_kafka(&Holder::Anybody, SHORT_REQUEST_BYTES_MAX, 0).is_some();
+        assert!(has_room(), "connections alone have taken all");
+        let _calls = Vec::from_iter(std::iter::from_fn(|| allowance.call()).take(SUBMITS_MAX));
+        assert!(has_room(), "no room for a short request");
+    }
+
+    /// Known issue (the same file).
+    #[test]
+    #[should_panic(expected = "over 2 GB")]
+    fn the_budgets_leave_room_for_the_most_names() {
+        // Measured at a sender with four million.
+        const NAMES_PEAK_BYTES: usize = 1710 << 20;
+        let Budget { seats, bulk, parked, .. } = Budget::default();
+        assert!(seats.free() + bulk.free() + parked.free() + NAMES_PEAK_BYTES < 2_000_000_000, "over 2 GB");
+    }
 }

@@ -235,6 +235,15 @@ fn a_lone_folder_is_left_alone_until_it_is_founded_and_then_keeps_its_tail() {
     assert!(recovered.entries.iter().map(|entry| &entry.body).eq([4, 6, 7].map(|at| &log[at].body)));
 }
 
+/// Known issue (K39 of `journal/bugs/known-at-cdcd9d7f.md`). A backup's snapshot can be that far behind the folder's log.
+#[test]
+#[should_panic(expected = "TooLong")]
+fn a_member_starts_although_more_follows_its_snapshot_than_it_may_read() {
+    let (disk, _, log) = folder(&mut ChaCha8Rng::seed_from_u64(1));
+    let (disk, bytes): (_, usize) = (Arc::new(disk), log.iter().map(Entry::bytes).sum());
+    Store::open_within(disk.clone(), Log::open(disk, 400, [0; 32]).unwrap(), OnDamage::Truncate, bytes - 1).unwrap();
+}
+
 #[test]
 fn a_start_reads_no_more_into_memory_than_it_may() {
     let (disk, _, log) = folder(&mut ChaCha8Rng::seed_from_u64(1));

@@ -321,6 +321,22 @@ fn exclusions_and_their_evidence_outlast_a_single_senders_disk() {
     check(&mesh);
 }
 
+/// Known issue (`journal/bugs/evidence-goes-with-the-senders-disk.md`).
+#[test]
+#[should_panic(expected = "the exclusions are gone")]
+fn they_outlast_its_whole_machine_too() {
+    let mut mesh = mesh_on_old_folders("format-1");
+    mesh.start_all();
+    let list = mesh.get("sender", "/exclusions").1;
+    mesh.await_ok(&["sender", "receiver"]);
+    mesh.kill("sender");
+    ["data", "config.anchor"].iter().for_each(|it| fs::remove_dir_all(mesh.path("sender").join(it)).unwrap());
+    mesh.succeed("reinstate --overrule --config sender/config.toml", "");
+    mesh.start("sender");
+    mesh.succeed("send", "from the new machine\n");
+    assert_eq!(mesh.get("sender", "/exclusions").1, list, "the exclusions are gone");
+}
+
 #[test]
 fn exclusions_are_listed_from_every_volume() {
     let mut mesh = mesh_beside_old_files();

@@ -219,6 +219,18 @@ fn start_with_a_file_amid_a_gap(history: &History, other: &History) -> World {
     start_on([history.pruned_folder(20), folder])
 }
 
+/// Known issue (`docs/known-issues.md`). The backup is true, but from before there were writer epochs.
+#[test]
+#[should_panic(expected = "TooOld")]
+fn a_true_backup_that_is_too_old_to_judge_stops_nothing() {
+    let history = History::default().then("true", 12);
+    let world = &mut start_on([history.pruned_folder(8), history.folder(12)]);
+    world.run_until("two copies", |world| world.is_healthy()).unwrap();
+    restart_receiver_on(world, History::default().then("true", 4).folder(4));
+    world.run_for(A_WHILE).unwrap();
+    assert_eq!(sender_report(world).stop, None);
+}
+
 /// The backup has caught message 5 during its sync, and the sender has pruned that and the next.
 #[test]
 fn an_overrule_keeps_the_last_write_of_a_backup_that_is_too_old_to_judge() -> Outcome {
