@@ -16,5 +16,6 @@ Moving one of the archive's two files to the anchor would have been shorter. But
 **Cost.** Two more syncs for each batch of convictions, 2.5 KB of the anchor's disk for each, and up to 10 MB of memory. A start reads twice as much of the list.
 
 **Limit.** Evidence still goes with a single sender's whole machine, and does not follow an evacuation. The far end has no copy, and sending one would need a new part of the protocol. Evidence verifies by itself, so it can be downloaded first.
+`they_outlast_its_whole_machine_too` is expected to fail.
 
 **Attacked.** An independent test damaged both of the anchor's files, and no start made them again. They are now set aside, and the list is copied anew (`a_damaged_one_is_made_again`).

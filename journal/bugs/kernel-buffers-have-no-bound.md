@@ -12,3 +12,6 @@ A limit on each socket would have slowed a long link.
 **Cost.** One system call for each connection and 4 MiB. What a neighbour leaves behind a gap in a *receive* buffer is still bounded only by `tcp_rmem` and `tcp_mem`.
 
 **Test.** `what_waits_in_the_kernel_has_a_bound_too` in `crates/net/tests/loopback.rs`.
+
+**Attacked,** by reading only. The relay's 32 MiB do not grow with `guarantee_bytes`, which allows a link up to 48 MiB. Linux gives a socket at most 4 MiB by default, so honest links reach the bound only if
+more than eight are full at once, or if `tcp_wmem` is raised. One is then reset. That was not played, and has no test.

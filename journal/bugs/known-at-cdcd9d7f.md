@@ -20,16 +20,16 @@ Each verdict is **by reading** the journal, the manual or the code, unless it sa
 | K13 | A drain is forgotten | [mended](group-forgets-a-drain.md). [Open](group-forgets-a-drain-with-its-folders.md) for a cold group, before `drain` has succeeded |
 | K14 | Both sites are restored | [mended](restored-groups-give-saved-positions-away.md) for groups' folders. A limit for whole machines: nothing remembers |
 | K15 | Snapshots of memory | A limit by assumption, in `docs/security.md`. [No fix was tried](../siblings-stream.md) |
-| K16 | Unsaved messages go with the sender | A limit where no disk is left. Where one is, they are [named](returning-group-drops-accepted-messages.md), but not delivered |
+| K16 | Unsaved messages go with the sender | A limit where no disk is left. Where one is, they are [named](returning-group-drops-accepted-messages.md), but not delivered. No fix was tried. `what_a_replaced_sender_has_accepted_is_delivered_once_it_is_back` is expected to fail |
 | K17 | The front of a request | [mended](w11-front-of-a-request.md), and the promise has no exception now |
 | K18 | A Kafka retry gets the offset -1 | [mended](kafka-retry-of-a-pruned-record.md) |
 | K19 | Rolling maintenance stops a group | [mended](rolling-restart-by-the-guide-stops-a-group.md) |
 | K20 | A trickle on starved cores | [partly mended](search-starves-the-mesh.md), if the search was its cause |
-| K21 | Endless elections on starved cores | [open](../last-check.md), and not explained. It has no test |
+| K21 | Endless elections on starved cores | [open](../last-check.md), and not explained. It has no test, and did not repeat: in five cold starts of two groups and 58 relays on one shared core, a send was saved within 4 s, in the first term. The storm itself was not replayed |
 | K22 | Three runs that never ended | [open](../final-figures.md), and not explained. It has no test, and may have been the rig |
 | K23 | No Kafka offsets without the sender | A limit: the receiver alone [cannot tell that it was restored](../offset-revisions.md) |
 | K24 | A deaf QUIC connection | [mended](new-quic-connection-goes-deaf.md) |
-| K25 | A restart during a replacement stops both ends | A limit: [a restore has the same bytes](../siblings-stream.md) |
+| K25 | A restart during a replacement stops both ends | A limit: [a restore has the same bytes](../siblings-stream.md). `so_it_is_beside_one_that_restarts_meanwhile` is expected to fail |
 | K26 | A stray sender holds up the stream | Partly mended; [open](stray-sender-holds-up-the-stream.md) for two handshakes |
 | K27 | A second receiver is not fenced | [mended](n40-receiver-off-the-ladder.md) |
 | K28 | A twin at another address never catches up | [open](s3-takeovers.md). The status [now warns](status-is-ok-at-a-sender-that-cannot-be-backfilled.md) at an address that nobody calls |
@@ -43,7 +43,7 @@ Each verdict is **by reading** the journal, the manual or the code, unless it sa
 | K36 | A wildcard listener's source address | [mended](calls-leave-from-the-wrong-address.md) once it has been called |
 | K37 | Python clients in a forked child | A limit before grpcio 1.82, which cannot serve one. The child gets an error |
 | K38 | kafkajs waits at a frozen leader | A limit of that client's timeouts, in `docs/clients.md`. [Not tried again](../siblings-kafka.md) |
-| K39 | A member's long restore, many names, needless bookmarks | Open, and [not tried](../siblings-groups.md). None has a test |
+| K39 | A member's long restore, many names, needless bookmarks | Open, and [not tried](../siblings-groups.md). For the first, `a_member_starts_although_more_follows_its_snapshot_than_it_may_read` is expected to fail. It tests the store alone, and the others have no test |
 | K40 | Retired keys count after the log is lost | [mended](retired-key-counts-after-the-log-is-lost.md). [Open](restored-endpoint-trusts-a-retired-key.md) for a whole restore, where no fix is possible |
 | K41 | Stolen endpoint keys; no forward secrecy | A limit: the promises assume honest endpoints |
 | K42 | A thief gets a cleaned relay excluded | A limit: nothing tells two holders of one key apart. Each term ends, and the relay is used if needed |
@@ -60,7 +60,7 @@ Each verdict is **by reading** the journal, the manual or the code, unless it sa
 | K79 | An old roster is called another anchor | [mended](old-roster-is-called-another-anchor.md). **Run** |
 | K80 | `scree check` misses things | Mended for the user and the port. Rot in older files is a limit: it stops no start, and the manual says that they are not read. **Run** |
 | K81 | No Kubernetes, and no units' limits | Still not run |
-| K82 | A clock that leaps ahead refuses TLS clients | A limit: an endpoint cannot tell that from a clock that is put right, after which expired certificates must fail. **Run** |
+| K82 | A clock that leaps ahead refuses TLS clients | A limit: an endpoint cannot tell that from a clock that is put right, after which expired certificates must fail. **Run.** `EXPIRED` in `tests/test_clocks.py` is expected to fail |
 | K83 | Two exclusive readers overlap | [mended](../siblings-clients.md) for plain clients. A frozen holder is a limit of any lease, and its token fences it |
 | K84 | "Going back is safe" | Mended: both documents say what it gives up |
 | K85 | Names, old rows and figures | The operator's names are a limit: evidence names what the root has signed. P30 is K5, P84 is K95, and P102 is [open](g10-gaps-in-the-proof.md). The headline figures are still of [an earlier commit](../final-figures.md) |

@@ -328,7 +328,8 @@ fn they_outlast_its_whole_machine_too() {
     let mut mesh = mesh_on_old_folders("format-1");
     mesh.start_all();
     let list = mesh.get("sender", "/exclusions").1;
-    mesh.await_ok(&["sender", "receiver"]);
+    mesh.await_ok(&["sender"]);
+    mesh.succeed("send", "from the old machine\n");
     mesh.kill("sender");
     ["data", "config.anchor"].iter().for_each(|it| fs::remove_dir_all(mesh.path("sender").join(it)).unwrap());
     mesh.succeed("reinstate --overrule --config sender/config.toml", "");
