@@ -108,8 +108,13 @@ for _ in range(30):
     )
 
 
-@pytest.mark.parametrize("generations", [1, 2])
-def test_a_child_of_many_threads_keeps_the_stacks_that_grpcio_points_to(plant, generations):
+LIMITED = pytest.mark.xfail(strict=False, reason="journal/bugs/forked-child-of-a-threaded-program-crashes.md")
+
+
+@pytest.mark.parametrize(
+    ("generations", "limits"), [(1, []), (2, []), pytest.param(1, [f"--as={1 << 40}"], marks=LIMITED)]
+)
+def test_a_child_of_many_threads_keeps_the_stacks_that_grpcio_points_to(plant, generations, limits):
     """grpcio touches them only now and then, so the child looks for itself. A thread's id is an address in its stack."""
     program = """
 import ctypes, os, sys, threading, time, scree
@@ -127,7 +132,8 @@ for top in tops:
     ctypes.string_at(top, 1)
 os._exit(0)
 """
-    subprocess.run([sys.executable, "-c", program, plant.sender_api, str(generations)], check=True, timeout=PATIENCE_S)
+    command = ["prlimit", "--core=0", *limits, sys.executable, "-c", program, plant.sender_api, str(generations)]
+    subprocess.run(command, check=True, timeout=PATIENCE_S)
 
 
 def test_the_size_of_the_programs_own_stacks_is_left_alone(stack, monkeypatch):
@@ -136,6 +142,24 @@ def test_the_size_of_the_programs_own_stacks_is_left_alone(stack, monkeypatch):
     with scree.Reader(Scripted(stack).address) as reader:
         next(reader)
     assert sizes == []
+
+
+def test_the_decoys_are_renewed_only_once_the_fork_has_waited_for_a_groups_listeners(stack):
+    program = """
+import os, sys, threading, scree
+reader = scree.Reader(sys.argv[1:])
+scree._forks.renew_decoys = lambda: print(sum(it.name == "scree leader" for it in threading.enumerate()), flush=True)
+os.fork() or os._exit(0)
+"""
+    command = [sys.executable, "-c", program, *(Scripted(stack).address for _ in range(3))]
+    assert subprocess.check_output(command, text=True, timeout=PATIENCE_S) == "0\n"
+
+
+@pytest.mark.parametrize("limit", ["--as", "--data"])
+def test_no_decoy_takes_memory_that_is_limited(stack, limit):
+    program = "import scree, sys; next(scree.Reader(sys.argv[1])); print(*map(len, scree._forks._decoys.values()))"
+    command = ["prlimit", f"{limit}={1 << 40}", sys.executable, "-c", program, Scripted(stack).address]
+    assert subprocess.check_output(command, text=True, timeout=PATIENCE_S) == "0\n"
 
 
 def test_no_thread_of_a_closed_client_is_left_at_a_fork(stack):
