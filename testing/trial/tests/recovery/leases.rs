@@ -171,3 +171,25 @@ fn a_crash_among_those_positions_is_no_rollback() -> Outcome {
     }
     panic!("the batch was never written")
 }
+
+/// Known issue (`journal/bugs/plain-leave-lets-a-rollback-repeat-its-name.md`).
+#[test]
+#[should_panic(expected = "the rollback is forgotten")]
+fn a_rollback_after_the_leave_for_plain_clients_is_announced_to_a_machine_from_before_that() {
+    let story = || {
+        let world = &mut after_an_overrule_without_a_known_end()?;
+        let (backups, senders_anchor) = (folders(world), world.sites[0].host.anchor.snapshot());
+        let image = [world.receiver.disk.snapshot(), world.receiver.anchor.snapshot()];
+        world.receiver.allow_plain_clients().and_then(|()| world.start_receiver()).unwrap();
+        world.run_for(A_WHILE).and_then(|()| save_ten(world, 11))?;
+        world.sites[0].host.anchor = senders_anchor;
+        let world = &mut restored(world, backups);
+        overrule_stop(world, Stop::Outdated).and_then(|()| world.run_for(A_WHILE))?;
+        assert_eq!(standbys_start(world, "scada"), Err(ConfirmError::RolledBack));
+        world.receiver.kill();
+        [world.receiver.disk, world.receiver.anchor] = image;
+        world.start_receiver().unwrap();
+        world.run_for(A_WHILE).map(|()| standbys_start(world, "scada"))
+    };
+    assert_eq!(story().unwrap(), Err(ConfirmError::RolledBack), "the rollback is forgotten");
+}
