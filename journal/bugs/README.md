@@ -5,15 +5,16 @@ who did not write the fix tried to break it. [Checking the promises](../checking
 
 ## Open
 
-Worst first: 4 losses, 11 wrong answers and 2 security holes, and then the stops and the paths. Each test that is named runs, and is expected to fail. Names that end in `.py` are in `tests/open_bugs`.
+Worst first: 5 losses, 11 wrong answers and 2 security holes, and then the stops and the paths. Each test that is named runs, and is expected to fail. Names that end in `.py` are in `tests/open_bugs`.
 
 | kind | bug | test | next |
 |---|---|---|---|
 | loss | [a replaced majority accepts what is never saved](replaced-majority-accepts-what-is-never-saved.md) | `replaced-majority-accepts-what-is-never-saved.py` | no fix is possible |
+| loss | [what a replaced sender had accepted is named, but not delivered](known-at-cdcd9d7f.md) (K16) | `what_a_replaced_sender_has_accepted_is_delivered...` | not tried; it was never called saved |
 | loss | [rot that the scan has yet to reach counts as a copy](status-ok-for-a-copy-that-is-gone.md) | `a_file_that_rots_after_the_scan_has_passed_is_no_copy` | rot can follow any scan |
 | loss | [a restored receiver keeps a displaced holder](restored-receiver-has-two-holders.md), if the sender was away at the takeover | `UNSEEN` in `tests/test_handovers.py` | no disk knows of the takeover |
 | loss | [a last copy from 5d7c667 between two gaps is called lost](unproven-last-copy-is-called-lost.md) | `a_last_copy_between_two_gaps_is_served` | partly mended; it looks like an abandoned history |
-| wrong | [a rollback at a receiver group takes back confirmations](rollback-at-a-receiver-group-takes-back-confirmations.md) | named there | no fix was tried |
+| wrong | [after the leave for plain clients, a rollback can pass for an earlier one](plain-leave-lets-a-rollback-repeat-its-name.md) | `a_rollback_after_the_leave_for_plain_clients...` | it takes two rollbacks and a restored machine |
 | wrong | [old files of an abandoned history are served](abandoned-old-files-are-served.md), as by the old program | `old_files_of_an_abandoned_history_are_not_served...` | nothing in them can tell |
 | wrong | [kafkajs reorders](kafkajs-retry-reorders-records.md) | the script of that name | no broker can see it |
 | wrong | [kafka-python goes on behind a failed record](kafka-producer-goes-on-after-a-failed-record.md) | `producer-goes-on-after-a-failed-record.py` | no broker can see it |
@@ -21,38 +22,50 @@ Worst first: 4 losses, 11 wrong answers and 2 security holes, and then the stops
 | wrong | [pruned repeats are skipped by number](pruned-repeats-are-skipped-by-number.md), without a bookmark | `test_other_content_under_a_pruned_number...` | nothing is left to compare |
 | wrong | [lines expire inside a pipe](lines-go-stale-in-a-pipe.md) | `test_nor_does_that_one` in `tests/test_pipelines.py` | partly mended; no writer can take a line back |
 | wrong | [SIGKILL cuts a line in a file](killed-read-cuts-a-line-in-a-file.md) | `CUTS` in the same file | no write to a file is proof against it |
-| wrong | [a new librdkafka consumer reads from 0 at a rebalance](known-at-cdcd9d7f.md) (K9) | **none** | as with any broker |
-| wrong | [a good status at a sender whose UDP port is closed](status-is-ok-at-a-sender-that-cannot-be-backfilled.md), with `--links quic` | **none** | mended for TCP; a call back over UDP was not tried |
+| wrong | [a new librdkafka consumer jumps to an end after a rebalance](librdkafka-restarts-a-partition-after-a-late-end.md) (K9), if its question is over 5 s late | `LATE` in `tests/test_kafka_starts.py` | partly mended; the calls are those of a seek |
+| wrong | [the lease of a read to the end is over before its program is done](lease-and-the-program-behind-a-read.md) | `test_a_read_to_the_end_keeps_its_lease...` | the program may be waiting for that end |
 | wrong | [corrupt neighbours can frame an honest relay, and droppers are suspected late](../accused-and-witnesses.md) | two in `testing/sim/tests/droppers.rs` | partly mended |
 | security | [an endpoint that is restored whole trusts retired keys](restored-endpoint-trusts-a-retired-key.md) | `an_endpoint_that_is_restored_whole_trusts_no_key...` | no fix is possible |
 | security | [a fork that 0.4.0 signed revives a relay, or a key without a record](fork-without-digests-revives-a-key.md) | `a_fork_of_issues_without_digests_brings_no_relay_back` | a sound CA could sign the same bytes |
-| crash | [a forked child of a program with many threads crashes](forked-child-of-a-threaded-program-crashes.md); **likelier since a fix** | the script of that name | two other designs were worse |
+| crash | [a forked child crashes if the program has set a stack size or a limit on memory](forked-child-of-a-threaded-program-crashes.md) | the script of that name, and `LIMITED` in `tests/test_forks.py` | partly mended |
+| crash | [`subprocess` with `user=` or `group=` aborts beside a busy gateway](forked-child-of-a-threaded-program-crashes.md); **likelier since a fix**, but rarer than at cdcd9d7f | `subprocess-aborts-beside-a-busy-gateway.py` | not tried |
 | crash | [grpcio aborts behind nginx](python-clients-abort-behind-nginx.md) | the script of that name | rare; the trigger is unknown |
 | stop | [a resume fails after pruning](bookmark-resume-fails-after-pruning.md), if the sender has restarted too | the script of that name | partly mended |
-| stop | [a gateway that hangs while its process runs keeps its lease](frozen-pipeline-keeps-its-lease.md) | **none** | tried and undone: it looks like a slow one |
+| stop | [a gateway that hangs while its process runs keeps its lease](frozen-pipeline-keeps-its-lease.md) | `test_and_from_one_whose_program_hangs_while_it_runs` | tried and undone: it looks like a slow one |
 | stop | [gateways on the earlier library are refused](earlier-gateways-stop-at-the-new-leases.md) if displaced, or without a mark; **new with a fix** | `test_a_lone_gateway_that_gives_no_done_through...` | serving them could skip commands |
 | stop | [a new Kafka group whose start was missed is refused](kafka-group-without-a-commit-skips.md); **new with a fix** | in `tests/test_kafka_starts.py` | it skipped before |
 | stop | [kafka-python stays at an evacuated sender](kafka-python-stays-at-evacuated-sender.md) | the script of that name | it follows to a listed spare |
 | stop | [labels that lag pass for old anchors](labels-that-lag-pass-for-old-anchors.md) | `labels_that_lag_the_receiver_do_not_pass...` | an overrule ends it |
-| stop | [an unpublished `undo` and `restate` of 0.4.0 bar later charters by hand](fork-without-digests-revives-a-key.md); **new with a fix** | **none** | mended for an `undo` alone |
+| stop | [an unpublished `undo` and `restate` of 0.4.0 bar later charters by hand](fork-without-digests-revives-a-key.md); **new with a fix** | `a_charter_can_follow_an_unpublished_undo_and_restate...` | the only fix in sight could revive a key |
 | stop | [a full receiver on an old folder holds its readers](restored-full-receiver-holds-its-reader.md), if the sender has restarted too | `so_it_is_by_any_other_reader` | partly mended |
 | stop | [a backup over a long log with damaged milestones is refused](s4-restore-over-a-long-log.md) | `such_a_folder_starts_without_a_remedy` | it was read into memory before |
-| stop | [a plain pipeline ends its own read](plain-pipeline-ends-its-own-read.md) | the script of that name | not tried |
-| stop | needless [stops](true-folders-stop-after-a-failed-anchor.md) and [demands for bookmarks](first-session-demands-bookmarks-needlessly.md), on two seeds | named in each | not tried |
-| small | [evidence goes with a single sender's whole machine](evidence-goes-with-the-senders-disk.md) | **none** | mended for its data disk |
+| stop | [a program that is stopped behind a socket keeps its lease](lease-and-the-program-behind-a-read.md) | `test_and_from_one_that_is_frozen_behind_a_socket` | not tried |
+| stop | [a program that reads in cycles gets a burst slowly](lines-go-stale-in-a-pipe.md); **new with a fix** | `test_it_gets_a_burst_at_once` | partly mended |
+| stop | [a restart during a replacement stops both ends](known-at-cdcd9d7f.md) (K25) | `so_it_is_beside_one_that_restarts_meanwhile` | a restore has the same bytes |
+| stop | [a member refuses a backup over a long log](known-at-cdcd9d7f.md) (K39) | `a_member_starts_although_more_follows...` | not tried |
+| stop | [a clock that leaps ahead refuses TLS clients](known-at-cdcd9d7f.md) (K82) | `EXPIRED` in `tests/test_clocks.py` | it looks like a clock that is put right |
+| stop | [a backup that is too old to be checked stops both ends](../../docs/known-issues.md#recovery) | `a_true_backup_that_is_too_old_to_judge_stops_nothing` | nothing in it can tell |
+| stop | [a gRPC crowd starves served Kafka clients](budgets-add-up-to-over-2-gb.md); **new with a fix** | `a_crowd_of_calls_leaves_room_for_kafkas_clients...` | not tried |
+| stop | needless [stops](true-folders-stop-after-a-failed-anchor.md) and [demands for bookmarks](first-session-demands-bookmarks-needlessly.md) | named in each | traced; lifting either would admit a real restore or twin |
+| small | [evidence goes with a single sender's whole machine](evidence-goes-with-the-senders-disk.md) | `they_outlast_its_whole_machine_too` | mended for its data disk |
+| small | [the budgets and four million names exceed 2 GB](budgets-add-up-to-over-2-gb.md) | `the_budgets_leave_room_for_the_most_names` | not tried |
+| small | [a false `not_reachable` behind a firewall that goes by source ports](status-is-ok-at-a-sender-that-cannot-be-backfilled.md); **new with a fix** | **none** | the other choice hides a true fault |
 | small | [a cold group's drain is lost with all its folders](group-forgets-a-drain-with-its-folders.md) | `an_order_to_a_cold_group_outlasts_its_data_folders` | |
 | small | [a stray sender pauses the stream for two handshakes](stray-sender-holds-up-the-stream.md) | `nor_does_that_one_beside_a_sender_that_is_slow_to_claim` | partly mended |
 | path | [200 ms of jitter](jitter-passes-for-a-queue.md), [the narrowest lines](narrowest-lines-are-overrun.md), [20 kbit/s](link-of-20-kbit.md) | scripts in `paths` | [tried, and partly mended](../waits.md) |
 | path | [stolen keys on shared lines](g4-pruned-flooding.md), if those are narrow or the leeches are quicker | `and_over_quic`, `lines_of_healed_relays_are_used_although...` | partly mended |
 | path | [a cold start starves relays that share a core](search-starves-the-mesh.md) | `a_cold_start_does_not_starve_relays...` | pacing the dials mended it, and slowed healthy meshes |
-| path | [some seeds wait too long among scapegoats](t3-lucky-router.md) | **none**: `among_scapegoats_on_every_seed` passes by its draw | not traced |
-| path | [an outage passes for starvation, so the stream resumes late](search-starves-the-mesh.md); **new with a fix** | `a_lone_path_that_ends_an_outage...` | eased, and still there |
-| path | [the rate dips among throttles](throttles-keep-drawing-data.md); **longer since that fix** | `the_path_is_found_among_throttles_and_then_kept_busy` | it passed without the brake on the search |
-| path | [one of two narrowed paths goes unused](../changed-tests/draws-of-format-5.md) | `both_narrow_and_long_paths_are_used_on_every_seed` | not traced |
+| path | [some seeds wait too long among scapegoats](t3-lucky-router.md) | `among_scapegoats_on_further_seeds` | partly mended |
+| path | [a new path takes 2 s to find soon after relays were starved](outage-passes-for-starvation.md#still-open); **new with a fix** | `a_sudden_lone_path_is_found_within_a_second...` | mended from 25 s; a shorter wait starves them again |
+| path | [the rate dips among throttles](throttles-keep-drawing-data.md), **for longer than before the fixes of the search** | `the_path_is_found_among_throttles_and_then_kept_busy` | neither a larger search nor one without the brake helps |
+| path | [narrowed paths are overfilled](narrowed-paths-are-overfilled.md) | `both_narrow_and_long_paths_are_used_on_every_seed` | three rules eased it, and none ended it |
 
 **Suspected or seen once, and without a test:**
 
-- Clients that exhaust [their budgets](budgets-add-up-to-over-2-gb.md) beside four million names could take an endpoint past 2 GB.
+- A relay's [bound on kernel buffers](kernel-buffers-have-no-bound.md) does not grow with `guarantee_bytes`.
+- [A roll call](long-lone-path-in-a-vast-mesh.md#control-traffic) halved the full rate for 7 s where 600 relays shared eight cores.
+- Seed 794 of the groups' trial demands bookmarks needlessly. It looks like the known case, and was not traced.
+- `scree publish` at a follower, or at a retired machine, may miss [a running end that cannot be called](publish-shuts-out-an-end-that-is-heard.md).
 - A broken handshake with a blank receiver group stopped one seed as `Unvouched`.
 - A late, slow stream makes each member of a group try the lead. The handovers end in the simulator, but that was not played in a mesh.
 - [Rows K21, K22 and K39](known-at-cdcd9d7f.md) did not repeat, or were only read.
@@ -61,13 +74,12 @@ Worst first: 4 losses, 11 wrong answers and 2 security holes, and then the stops
 What was tried and held is in the journal's `siblings-*.md` files, and [each bug that was known at cdcd9d7f](known-at-cdcd9d7f.md) has a verdict.
 Many of those verdicts come from reading alone.
 
-**Last checked.** Of the 129 scripts for bugs other than the paths', 125 passed with the programs of d690d511, and the other four are listed above. The six upgrades from cdcd9d7f held at d0ee6932.
-The four full-size cases last held at 16741101, on seed 9102. Two needed porting. `plain-reader-skips-after-a-rollback` must bear the warning `plain_client_refused` at its restart. The upgrade `restore-3` must run `scree reset-reader`
-when an exclusive reader is refused after a whole group's restore.
+[The last check](../checking-the-promises.md), [the planted bugs](../planted-bugs.md) and [what the fixes cost](../cost-of-format-5.md) have their own entries.
 
 `cargo test --workspace` passed on two cores at 4f655fbc, in 58 minutes.
 
-**Still to do:** the rows that say "not tried"; the planted bugs; and the whole [check](../checking-the-promises.md). Nobody else has attacked the proof of a last copy, the stop of a restored sender group
+**Still to do:** the rows that say "not tried". Nobody else has attacked the bound on kernel buffers, the choice of the anchor's folder, the last rule for a pipe's cycle,
+the deposit on a full anchor, or the doubt after a missed rollback.
 beside a lost receiver site, the bounds on memory and kernel buffers, or the last fixes of publishing and pipelines. [What the fixes cost](../cost-of-format-5.md) has its own entry.
 
 Older ones:
@@ -78,23 +90,21 @@ Older ones:
 | [G10](g10-gaps-in-the-proof.md) | a flooded line; the proof's bounds | `a_line_that_corrupt_neighbours_flood_is_used` | no node can order what comes in |
 | [G4](g4-hubs.md) | over 56 live neighbours that race a hub's successor | `a_successor_keeps_its_seat...` | |
 | [G4](g4-lent-floor.md), [G4](g4-stretched-turns.md) | long warm-ups: a lent floor beside a path of over 5 s, or a gang that carries 100 Mbit/s beside a wider path | `a_path_of_twelve_seconds_is_soon_used...`, `a_wide_path_is_soon_used...` | tried, and partly mended |
-| [G8](g8-search-fills-a-line.md), [G9](g9-slow-first-message.md), [G9](g9-extreme-links.md) | gaps of 33 to 37 s on a narrow line, a slow path or 200 relays, and of 48 to 57 s where a round trip takes 30 | `a_narrow_line_that_is_not_stated_is_used`, `the_first_message_crosses_four_links...`, `a_path_of_200_relays_is_used`, `such_a_path_has_no_long_gap...` | tried, and partly mended |
+| [G8](g8-search-fills-a-line.md), [G9](g9-slow-first-message.md), [G9](g9-extreme-links.md) | gaps of 33 to 37 s on a narrow line, a slow path or 200 relays, and of 48 to 57 s where a round trip takes 30 | `a_narrow_line_that_is_not_stated_is_used`, `the_first_message_crosses_four_links...`, `a_path_of_200_relays_is_used` | [tried](gaps-on-slow-paths.md); what helps one path harms another |
 | [G3](../truthful-simulator.md#what-it-found) | the search's handshakes stop 600 relays on two cores for 5 s or more | `sinkholes_hold_the_stream_up_only_briefly...` | not tried |
 | [scale](../thousand-machines.md) | with 200 relays on each core, the stream falls far behind among flooders, or once the machines that carry it are lost | `machines_of_one_core_keep_up_among_flooders`; none for the second, which showed only on real machines | tried; the entry lists what is left |
-| [G3](../narrow-sender-line.md#three-tests) | among scapegoats, some seeds are slow to resume after a long pause of the receiver | `so_it_does_after_a_long_pause` | partly mended; the rest is a cold search |
+| [G3](../narrow-sender-line.md#three-tests) | among scapegoats, some seeds are slow to resume after a long pause of the receiver | `so_it_does_after_a_long_pause_on_every_seed` | partly mended; the rest is a cold search |
 | [S2](s2-gang-slows-a-refill.md) | a gang that delays packets holds a refill to 4 MB/s | `a_backfill_is_quick_beside_a_gang_that_delays_it` | not tried |
 | [S2](s2-refill-holds-up-stream.md) | live messages wait beside a refill on a link that narrows: [over QUIC](../changed-tests/second-review.md#what-the-quick-model-hid) 14 s under the guarantee | `..._narrows_under_the_guarantee` | mended from 24 s in the simulator, but not over the kernel's TCP |
 | [S3](s3-takeovers.md) | a twin with the same key at another address gets no items | `a_twin_at_another_address...` | relays cannot tell it from a thief |
 | [G9](g9-extreme-links.md) | ten slow links that pass only floods, which the promise does not cover | `the_answer_to_a_flood_counts...` | |
 | [T1](t1-starved-cores.md) | some tests fail when many more run at once than there are cores | **none**: it depends on the machine | |
 
-**Tests that hold by a thin margin:** a change to the mesh draws their runs anew. `among_scapegoats` and `calm_on_a_real_network` miss on some seeds, `a_path_with_a_round_trip_of_half_a_minute_is_used` did on 6 of 12, `live_messages_pass_a_refill...over_the_real_transports` has missed on a nearby build, and `a_slow_backfill_ends` has about two seconds to spare. [`among_scapegoats_on_every_seed`](t3-lucky-router.md) may hold only by its draw.
+**Tests that hold by a thin margin:** a change to the mesh draws their runs anew. `among_scapegoats` and `calm_on_a_real_network` miss on some seeds, `a_path_with_a_round_trip_of_half_a_minute_is_used` did on 6 of 12, `live_messages_pass_a_refill...over_the_real_transports` has missed on a nearby build, and `a_slow_backfill_ends` has about two seconds to spare. [`among_scapegoats_on_every_seed`](t3-lucky-router.md) and `so_it_does_after_a_long_pause` hold only by their draws.
 
 **Suspected, and not shown,** so without a test:
 
 - A real link of 8 Mbit/s and 100 ms that lost 1% got 27% from 40 to 80 s, which may have been its warm-up.
-
-**Seen with twins:** after a takeover, a restart of the receiver can leave the mesh at a trickle for a minute, so that two `twins` drills run out of time. It trickled at 5d7c667 too.
 
 ## What the fixes cost
 
@@ -121,6 +131,21 @@ A bug is fixed unless it is [listed above](#open).
 
 ### Found since cdcd9d7f
 
+- [A deposit on a full anchor stopped the stream](deposit-on-a-full-anchor-stops-the-stream.md)
+- [Gaps of over 30 s on slow, long or narrow paths (open)](gaps-on-slow-paths.md)
+- [A sender group that restarted just after an overrule hid its rollback](interrupted-overrule-hides-a-rollback.md)
+- [A new Kafka group that had only looked at the end skipped to it](kafka-group-that-looks-at-the-end-skips.md)
+- [The lease of `scree read` does not always follow its program](lease-and-the-program-behind-a-read.md)
+- [Long paths that have narrowed are overfilled again and again (open)](narrowed-paths-are-overfilled.md)
+- [An outage passed for starvation, so the stream resumed late](outage-passes-for-starvation.md)
+- [After the leave for plain clients, a rollback can pass for an earlier one (open)](plain-leave-lets-a-rollback-repeat-its-name.md)
+- [A published change made an empty folder pass for the anchor](publish-hides-the-anchor.md)
+- [`scree publish` shut out a sender that was delivering](publish-shuts-out-an-end-that-is-heard.md)
+- [Log files that were put back hung the readers](put-back-files-hang-the-readers.md)
+- [A restarted sender aged its only copy beside a receiver's dead disk](restarted-sender-ages-beside-a-dead-disk.md)
+- [A restored receiver group forgot that a rollback had refused its readers](restored-group-forgets-a-rollback.md)
+- [The receiver missed one rollback, and took a crash for another](rollbacks-were-guessed.md)
+- [`scree send` failed in the background, and at a full pipe that does not block](send-fails-at-a-terminal-or-full-pipe.md)
 - [A forked child hung although its parent had closed its clients](child-hangs-after-its-parents-clients-are-closed.md)
 - [Another stream's file was served in an old gap](another-streams-file-is-served-in-an-old-gap.md)
 - [Any overrule lifted the stop for a log that is too old](any-overrule-lifts-the-stop-for-a-log-too-old.md)
