@@ -5,3 +5,5 @@
   The refusal was gone, and a gateway got new commands at positions that it had done.
 - **Cause.** The leave erases the count of rollbacks, so the second has the same reused positions as the first.
 - **Test.** `a_rollback_after_the_leave_for_plain_clients...` in `testing/trial/tests/recovery/leases.rs` is expected to fail.
+
+**Tried.** Beginning the count at a number that the epoch gives made this test and the real processes pass. By reading, that leaves two rollbacks with the same known end.
