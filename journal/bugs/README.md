@@ -14,7 +14,7 @@ Worst first: 5 losses, 11 wrong answers and 2 security holes, and then the stops
 | loss | [rot that the scan has yet to reach counts as a copy](status-ok-for-a-copy-that-is-gone.md) | `a_file_that_rots_after_the_scan_has_passed_is_no_copy` | rot can follow any scan |
 | loss | [a restored receiver keeps a displaced holder](restored-receiver-has-two-holders.md), if the sender was away at the takeover | `UNSEEN` in `tests/test_handovers.py` | no disk knows of the takeover |
 | loss | [a last copy from 5d7c667 between two gaps is called lost](unproven-last-copy-is-called-lost.md) | `a_last_copy_between_two_gaps_is_served` | partly mended; it looks like an abandoned history |
-| wrong | [after the leave for plain clients, a rollback can pass for an earlier one](plain-leave-lets-a-rollback-repeat-its-name.md) | `a_rollback_after_the_leave_for_plain_clients...` | it takes two rollbacks and a restored machine |
+| wrong | [after the leave for plain clients, a rollback can pass for an earlier one](plain-leave-lets-a-rollback-repeat-its-name.md) | `a_rollback_after_the_leave_for_plain_clients...` | a partial fix came too late to be checked |
 | wrong | [old files of an abandoned history are served](abandoned-old-files-are-served.md), as by the old program | `old_files_of_an_abandoned_history_are_not_served...` | nothing in them can tell |
 | wrong | [kafkajs reorders](kafkajs-retry-reorders-records.md) | the script of that name | no broker can see it |
 | wrong | [kafka-python goes on behind a failed record](kafka-producer-goes-on-after-a-failed-record.md) | `producer-goes-on-after-a-failed-record.py` | no broker can see it |
@@ -64,7 +64,9 @@ Worst first: 5 losses, 11 wrong answers and 2 security holes, and then the stops
 
 - A relay's [bound on kernel buffers](kernel-buffers-have-no-bound.md) does not grow with `guarantee_bytes`.
 - [A roll call](long-lone-path-in-a-vast-mesh.md#control-traffic) halved the full rate for 7 s where 600 relays shared eight cores.
-- Seed 794 of the groups' trial demands bookmarks needlessly. It looks like the known case, and was not traced.
+- Seeds 794 and 940530 of the groups' trial demand bookmarks needlessly. That looks like the known case, and was not traced.
+- A storm of groups on real processes, on seed 940000, stalled at the refusal for lost confirmations. Whether a restore had caused that was not checked.
+- Log files that are put back at a follower may stay "lost" until it leads.
 - `scree publish` at a follower, or at a retired machine, may miss [a running end that cannot be called](publish-shuts-out-an-end-that-is-heard.md).
 - A broken handshake with a blank receiver group stopped one seed as `Unvouched`.
 - A late, slow stream makes each member of a group try the lead. The handovers end in the simulator, but that was not played in a mesh.
