@@ -3,6 +3,11 @@
 What each independent check of [the promises](../docs/promises.md) found, from 96a3072 on. That of 67ab14d was the first whole one of the code across paths, the links that start on QUIC, and groups.
 It found no loss. Its failures were all slow refills or trickles on crowded cores.
 
+## The check of 7778dee0
+
+It was neither whole nor clean, and its cores were overloaded. From seed 41000, the 43 drills and six upgrades held, and 13 of 40 ported storms failed. Some scripts, hand checks and `nemesis` with three members failed too.
+Two full-size cases held before time ran out. The failures are not explained here, and no promise has its own verdict.
+
 ## The check of 5ae2a42
 
 By somebody who had written none of the code. **It found no loss and no wrong answer.** All but the first row shared the machine with compilers, at a load average of 140 to 320.
