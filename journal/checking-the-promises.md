@@ -1,12 +1,112 @@
 # Checking the promises
 
-What each independent check of [the promises](../docs/promises.md) found, from 96a3072 on. That of 67ab14d was the first whole one of the code across paths, the links that start on QUIC, and groups.
-It found no loss. Its failures were all slow refills or trickles on crowded cores.
+What each independent check of [the promises](../docs/promises.md) found, from 96a3072 on, with the newest first. [That of 765dee1b](last-check.md) has its own entry.
 
 ## The check of 7778dee0
 
-It was neither whole nor clean, and its cores were overloaded. From seed 41000, the 43 drills and six upgrades held, and 13 of 40 ported storms failed. Some scripts, hand checks and `nemesis` with three members failed too.
-Two full-size cases held before time ran out. The failures are not explained here, and no promise has its own verdict.
+By a model that wrote none of the product, with seeds from 41000. **No record showed a lost, repeated, reordered or altered message.** Six scripts showed known bugs.
+**13 of 40 storms and 1 of 66 seeds of `nemesis` failed,** each by a stop or for want of progress. No failure was played again.
+
+**The check is not whole.** It had 35 minutes on 29 cores, and a build without LTO. Four storms at once overloaded their five cores, the load average reached 400, and they took 30 minutes.
+That left under four for the runs with 600 relays and the simulator. Give a storm with groups over two cores, and play the 600 relays first.
+
+The commands are those of the independent checks, which are not in this repository, apart from `scree-witness` and `bench/fairness`.
+
+| check | result |
+|---|---|
+| `record/storm --seeds 41000-41039`, with every kind of client | **27 of 40,** with 677,201 messages and 4,365 faults |
+| `record/storm --seeds 41040 --plant --set drop_unconfirmed=false` | It held, and all 29 faults that were planted in its record were caught |
+| `nemesis --seeds 41000-41029` | 30 of 30, with 895,393 messages and 2,096 faults. The longest gap was 8.3 s |
+| `nemesis --seeds 41100-41129 --members 3` | **29 of 30,** with 1,144,648 messages and 1,391 faults. Seeds 41100 and 41106 were void at first, and the rig gave them a longer peace |
+| `nemesis --seeds 41200-41205 --members 5` | 6 of 6, with 44,699 messages and 242 faults |
+| `scree-witness drill`, with the data in memory | 43 of 43 |
+| `upgrade --may-wait --seed 41000`, from cdcd9d7f | 6 of 6. While the versions differed, messages waited up to 40 s at single ends, and 27 s at groups |
+| `bugs/run` | **190 of 196.** `healed-path` was cut short, and is not counted |
+| `kafka/run`; `edges/run`, the early bugs | 15 of 15; all |
+| twelve short new checks of commands, settings, probes, rights and limits | **11 of 12.** Standbys took over in 1.5 s, and failovers without load took up to 0.32 s |
+| `bench/fairness` | The stream got 43 to 68% of what it and CUBIC carried together |
+| `full-size 41000` | **Cut short.** `corvane` held, with 40,012 messages a second and a p99 of 97 ms. `crash` held, with a gap of 2.4 s. The two cases with a pause have no verdict |
+| `progress --seed 41000` | **Cut short.** 7 cases held, and 21 have no verdict |
+
+Not played: the workloads `failover` and `field`, Java, the playbooks and packages, the trial, the planted bugs and fuzzing. Later commits were not checked.
+
+### Each failure
+
+| what failed | why |
+|---|---|
+| storms 41017 and 41026; `nemesis` 41106 | Both ends stopped for an overrule. All the sender group's data folders were old or empty, and most of the receiver's members restarted before it had caught up. [The changelog](../CHANGELOG.md#procedures-that-have-changed) names that stop, and the rigs do not know it. The receiver still had all that had been read. The stop says that *both* folders have missed a part, which misleads |
+| storm 41007 | The rig is outdated. After a growth it kept setting a refused Kafka group to 14528, where the group had released all before 14614. A group in `readers` can no longer be rewound |
+| storm 41001 | No fault had come yet. On the overloaded cores a leader was elected every few seconds, and a Kafka group's commit did not succeed within 60 s |
+| storms 41005 and 41006 | Likewise, with `stuck` in the logs. In the first, kafka-python was still getting acknowledgements when its 60 s ended. In the second, the ends were not yet whole |
+| storms 41010, 41011, 41014, 41015, 41024, 41027 and 41034 | **Not traced.** Within 60 s of the last fault, some clients had made no progress, or an end was not whole. All had groups, Kafka's clients were among the late in six, and 41015 had had no fault. The records have no other violation. The overload is the likely cause, but **a regression since a45c3773 is not ruled out** |
+| `replaced-majority-accepts-what-is-never-saved`, `kafkajs-retry-reorders-records`, `producer-goes-on-after-a-failed-record`, `kafka-python-stays-at-evacuated-sender` | [Open bugs](bugs/README.md#open) |
+| `much-jitter-leaves-under-a-third`, `narrow-lines-with-short-queues-leave-under-a-third` | Open bugs, with 17 to 26% and 24 to 33%. The script of 20 kbit/s passed, but one of its three runs got 6% |
+| SIGHUP with a good charter beside a broken key | The charter was taken, where cdcd9d7f promised all or nothing. [A fix](bugs/withdrawal-waits-for-tls-files.md) changed that on purpose, and the manual now says so |
+
+### The rehearsal on a45c3773
+
+It had four cores, and seeds from 40000. The simulator held in 28 of 28 cases, the upgrades in 6 of 6, and Kafka's clients in 15 of 15.
+
+- 26 of 27 storms held. Seed 40000 met the rig's race that is described below, and held once that was mended.
+- 29 of 31 seeds of `nemesis` held. Seeds 40013 and 40023 met the stop of the first row above.
+- 40 of 43 drills passed. `reader-ahead` ran out of its 90 s in a backfill, on crowded cores. The two of namesakes were wrong.
+- `long-log-slows-stream` printed good figures, and then ran out of the runner's 900 s. `python-clients-abort-behind-nginx` showed its bug, which it did not in the check.
+
+### The checks that were ported
+
+| check | difference |
+|---|---|
+| the storm's gateways | They give their last token and `done_through`, bear `Displaced`, and run `scree reset-reader` if confirmations may be lost. That refusal is excused at any time after a lost receiver site |
+| the storm's checker | A displaced holder may begin before the position that it asks for, but not beyond the confirmation. Every grant must wait out the other's lease. Nothing whose confirmation succeeded may come again, unless the receiver's site was lost in between |
+| the storm's faults | **Kinder.** One thread could call an end whole while another was still taking its disks, so the rig emptied both ends' folders at once. It no longer can |
+| `upgrade` | It runs `scree reset-reader` if that is demanded where groups are restored |
+| `plain-reader-skips-after-a-rollback` | It bears the warning `plain_client_refused` at its restart |
+| the drills of namesakes | They [bear the warning that they cause](changed-tests/namesakes-drills.md) |
+
+A second model read these, accepted the kinder one, and found the others as strict. It saw that one lost site ended the checks for repeats for the rest of a storm.
+That was narrowed, as the second row says, before the check. Nobody else read that last change.
+
+### Each promise
+
+The ids are those of the independent list of what the brief and the documents of cdcd9d7f promise. *Held* means that something above tried the promise, or a part of it, and saw no breach.
+A promise with a [known open bug](../docs/known-issues.md) *broke*, whether or not this check met that bug.
+
+| area | held | broke | not tested |
+|---|---|---|---|
+| the stream | S4 S5 S6 S7 S9 S10 S11 S12 | S1 S2 S3 S8 S13 | |
+| crashes and disks | D1 D5 D6 D7 D8 D11 D12 D13 D15 | D2 D3 D4 D9 D10 | D14 |
+| groups | G1 G4 G5 G6 G7 G8 G9 G10 G12 | G2 G3 | G11 |
+| the mesh and blame | M3 M9 M16 M17 | M1 M2 M4 M5 M6 M7 M10 | M8 M11 M12 M13 M14 M15 M18 |
+| clients | C3 C5 C6 C7 C8 C9 C10 C11 C12 C13 C14 C15 C17 C18 C20 C21 C22 C23 C26 | C1 C2 C4 C16 C19 C24 C25 | |
+| leases | L4 L5 | L1 L2 L3 L7 | L6 |
+| Kafka | K2 K6 K7 K8 K10 K11 K12 | K1 K3 K4 K5 K9 | |
+| access | A1 A2 A3 A4 A5 A7 A8 | A6 | |
+| membership and keys | E1 E2 E5 E6 E7 E8 E10 E11 E14 | E3 E4 E9 E13 | E12 |
+| backup, upgrade and deployment | B3 B4 B5 B8 B9 B13 B14 B15 B20 B21 B22 B24 | B1 B2 B6 B7 B10 B11 B12 B23 | B16 B17 B18 B19 |
+| status and monitoring | W3 W4 W5 W6 W8 W9 W10 W11 | W1 W2 | W7 |
+| limits and refusals | R1 R2 R3 R5 R7 R8 R9 R10 | | R4 R6 |
+
+| what broke | how |
+|---|---|
+| S1, D2, G3 | A replaced sender or majority accepts what is never saved. **Seen** |
+| S2, D10, B11 | Gaps in a log from 5d7c667 or before let foreign files pass, or have intact ones called lost |
+| S3, C4 | Pruned repeats without a bookmark are called saved |
+| S8, G2 | The stops and stalls above, and elections without service on starved cores. **Seen** |
+| S13 | A clock that leaps past the certificates' expiry refuses new clients |
+| D3, E3, E4, E9, E13 | An endpoint that is restored whole trusts retired keys. Changes that 0.4.0 signed can revive a relay, or bar later charters |
+| D4, B2, W1 | The status is good beside rot that the scan has yet to reach |
+| D9, B1, B7 | A full receiver on an old folder holds its readers, some backups are refused, and a stop can outlast the true folders' return |
+| M1, M2, M4, M6 | Narrow or jittery lines (**seen**), stolen keys, flooding, and many relays on a core |
+| M5 | A crowd of clients beside millions of names can take a sender past 2 GB |
+| M7, M10 | Droppers are suspected late, and evidence goes with a single sender's machine |
+| C1, C16, C19 | grpcio can abort behind nginx, or after a fork |
+| C2 | A resume can fail after pruning and a restart |
+| C24, C25 | SIGKILL can cut a line in a file, and lines can expire in a pipe |
+| L1, L2, L3, B6 | A restored receiver can keep a displaced holder, or forget a second rollback. A read's lease can end before its program, and a hung gateway keeps its own |
+| K1, K3, K4, K9, B10 | kafkajs reorders. kafka-python goes on behind a failed record, and stays at an evacuated sender. **Seen** |
+| K5 | A new consumer group can get another's start, or jump after a rebalance |
+| W2 | A false `not_reachable`, and honest relays that are suspected |
+| A6, L7, B12, B23 | 0.5.0 promises less or otherwise: only some signatures of an authority work, a displaced holder's confirmation fails, [programs may need changes](../CHANGELOG.md#changes-that-may-affect-your-programs), and a reload can take a part (**seen**) |
 
 ## The check of 5ae2a42
 
@@ -57,6 +157,8 @@ A part of the check, by somebody who wrote none of the code. **It found no loss 
 Not played: 600 relays at the full rate, storms with five members or of machines, the scripts of promises, `healed-path`, the long log, and anything with Kafka's clients. Later commits were not checked.
 
 ## The check of 67ab14d
+
+This was the first whole check of the code across paths, the links that start on QUIC, and groups. It found no loss. Its failures were all slow refills or trickles on crowded cores.
 
 Seeds were from 70000. All but the runs with 600 relays shared the machine with compilers, at a load average of 100 to 380.
 

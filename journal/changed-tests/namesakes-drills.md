@@ -5,3 +5,5 @@ The drills had come to wait for `scree status` before each disk goes, and that w
 the first disk was replaced. CI plays neither.
 
 These two now bear `conflict`, and the other drills still do not. It says nothing about a copy. The load, the faults, the patience and the judge are unchanged.
+
+A second reader found them as strict as at cdcd9d7f, where the wait ignored `conflict` too.
