@@ -26,7 +26,7 @@ The commands are those of the independent checks, which are not in this reposito
 | twelve short new checks of commands, settings, probes, rights and limits | **11 of 12.** Standbys took over in 1.5 s, and failovers without load took up to 0.32 s |
 | `bench/fairness` | The stream got 43 to 68% of what it and CUBIC carried together |
 | `full-size 41000` | **Cut short.** `corvane` held, with 40,012 messages a second and a p99 of 97 ms. `crash` held, with a gap of 2.4 s. The two cases with a pause have no verdict |
-| `progress --seed 41000` | **Cut short.** 7 cases held, and 21 have no verdict |
+| `progress --seed 41000` | **Cut short.** 21 cases held, and 7 have no verdict |
 
 Not played: the workloads `failover` and `field`, Java, the playbooks and packages, the trial, the planted bugs and fuzzing. Later commits were not checked.
 
