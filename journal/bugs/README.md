@@ -62,6 +62,7 @@ Worst first: 5 losses, 11 wrong answers and 2 security holes, and then the stops
 
 **Suspected or seen once, and without a test:**
 
+- Seven storms of [the last check](../checking-the-promises.md) stalled on overloaded cores, and were not traced. A regression is not ruled out.
 - A relay's [bound on kernel buffers](kernel-buffers-have-no-bound.md) does not grow with `guarantee_bytes`.
 - [A roll call](long-lone-path-in-a-vast-mesh.md#control-traffic) halved the full rate for 7 s where 600 relays shared eight cores.
 - Seeds 794 and 940530 of the groups' trial demand bookmarks needlessly. That looks like the known case, and was not traced.
