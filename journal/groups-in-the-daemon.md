@@ -19,7 +19,7 @@ was [the successor's first flood](#where-a-handovers-time-went), which the simul
 
 The plan was to commit each exclusion's name as a note, and to fetch the evidence. But notes live in a register that is written whole, and the adversary decides how
 fast exclusions come. The fetch would have been needed anyway, for evidence and for an emptied disk. The list only grows and has no order, so the fetch alone does all:
-[members tell each other](../crates/endpoint/src/case_exchange.rs) what they have stored, and list a case once a majority has it. Any later majority then has it too.
+[members tell each other](../crates/endpoint/src/site/case_exchange.rs) what they have stored, and list a case once a majority has it. Any later majority then has it too.
 
 That costs a member some 100 bytes of memory for each case ever made, where a lone end's memory is bounded, and its start reads all volumes. A member that was emptied and is elected at once may list too few for a moment.
 Also, nothing makes an election wait for the exchange, so disks that are emptied within a second of each other can lose a case. Only evidence is lost then.

@@ -14,7 +14,7 @@ use scree_stream::{Endpoint, Job, Machine, MeshCall, Report, Settings, Store, Wo
 use tokio::sync::oneshot;
 
 use super::leadership::Leadership;
-use super::watch::Gauge;
+use crate::gauge::Gauge;
 
 /// A machine together with the clients that wait on it.
 pub trait Driven: Send + 'static {

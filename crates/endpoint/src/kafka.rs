@@ -18,8 +18,8 @@ use tokio::sync::mpsc;
 
 use super::access::{Access, Client, GuardedListener, Guests, Holder, Quota, Right, Rights, Threads};
 use super::driver::{Driver, Role};
-use super::peers::{Gossip, Peers};
 use super::service::{self, Budget};
+use crate::site::peers::{Gossip, Peers};
 
 /// So that one client's large batch, while it is decompressed, does not hold up all the others.
 const THREADS: usize = 2;

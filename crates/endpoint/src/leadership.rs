@@ -9,7 +9,7 @@ use scree_stream::{Endpoint, Machine, ReadIndex, Report, Seated, State};
 use tokio::sync::{Notify, oneshot, watch};
 
 use super::call_error::{CallError, Cause};
-use super::peers::Peers;
+use crate::site::peers::Peers;
 
 pub struct Leadership<E> {
     pub seated: Seated<E>,

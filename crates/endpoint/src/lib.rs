@@ -8,40 +8,23 @@
 pub mod access;
 mod admin;
 mod call_error;
-mod case_exchange;
-mod casebook;
-mod count_gate;
-mod data;
 mod driver;
-mod exclusions;
 mod finding;
-mod flush;
+mod folders;
+mod gauge;
 mod grpc;
-mod history;
 mod intake_switch;
 mod kafka;
 mod lag;
 mod leadership;
-mod leases;
-mod liveness;
 mod member;
 mod papers;
-mod pauses;
-mod peers;
-mod read;
-mod readers;
 mod receiving;
-mod rehearsal;
 mod sending;
 mod service;
-mod shown_stop;
-mod spare_casebook;
-mod stranding;
-mod submit;
-mod switchboard;
+mod site;
+mod stream;
 mod term;
-mod upgrade;
-mod vetting;
 mod watch;
 
 use std::sync::Arc;
@@ -49,39 +32,36 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::FutureExt;
-use scree_base::{Charter, NodeId, SecretKey, Verified};
+use scree_base::NodeId;
 use scree_log::Disk;
-use scree_mesh::endpoint::Sealing;
-use scree_mesh::{Event, MeshEndpoint};
-use scree_net::{Apart, EventLoop, Handle, Identity, Network};
+use scree_mesh::MeshEndpoint;
+use scree_net::{Handle, Identity, Network};
 use scree_node::courier::Courier;
-use scree_node::{Config, config, key_notes, reload};
-use scree_stream::{OpenError, Receiver, Seated, Sender, Settings, Stop, Store};
+use scree_node::{Config, config, reload};
+use scree_stream::{Receiver, Sender, Stop, Store};
 use tonic::service::Routes;
 
 use self::admin::Admin;
-use self::data::open_stream;
-pub use self::data::{
+use self::driver::{Driver, Role};
+pub use self::folders::data::{
     anchor_path, check_data, lock_anchor, lock_data, lock_folders, lock_used_anchor, make_units_anchor,
 };
-use self::driver::{Driver, Role};
-use self::exclusions::Exclusions;
+pub use self::folders::rehearsal::{rehearse_start, starts_as_member};
+pub use self::folders::shown_stop::last_shown_stop;
+use self::folders::{OpenLone, data, rehearsal, upgrade};
 use self::intake_switch::IntakeSwitch;
 use self::kafka::Kafka;
-use self::leadership::Leadership;
 use self::member::{Joining, Parts};
 use self::papers::Papers;
-use self::peers::Peers;
-pub use self::rehearsal::{rehearse_start, starts_as_member};
-pub use self::shown_stop::last_shown_stop;
+use self::site::exclusions::Exclusions;
+use self::site::peers::Peers;
+use self::stream::{Site, Stream};
 use self::watch::Watch;
 pub use self::watch::{Finding, Group, Health, Summary, VERDICT_WAIT_MAX, warning};
 use crate::access::{Guests, Handles, for_admins};
 
 /// How long a fenced endpoint may go on troubling its successor in the mesh.
 const STATE_CHECK_GAP: Duration = Duration::from_millis(500);
-/// That wait for the sealer, which takes about a millisecond for them. The mesh thread does any others itself.
-const SEALINGS_MAX: usize = 4;
 
 /// Runs the endpoint that `config` describes, with its mesh loop on the calling thread. `on_ready` is called once it
 /// has recovered its log and listens on all its addresses.
@@ -126,15 +106,6 @@ struct Start<'a> {
     joining: Option<Joining>,
 }
 
-type OpenLone<E> = fn(
-    Arc<dyn Disk>,
-    Arc<dyn Disk>,
-    &Verified<Charter>,
-    SecretKey,
-    Settings,
-    [u8; 32],
-) -> Result<(E, Store), OpenError>;
-
 fn run(start: Start, network: impl Network, on_ready: impl FnOnce()) -> Result<()> {
     if start.config.node.end() == NodeId::SENDER {
         serve(start, network, Sender::open, grpc::sender::service, on_ready)
@@ -150,46 +121,18 @@ fn serve<R: Role>(
     service: fn(Arc<Driver<R>>, Store, Arc<IntakeSwitch>) -> Routes,
     on_ready: impl FnOnce(),
 ) -> Result<()> {
-    let (endpoint, Identity { charter, key, .. }) = (config.endpoint()?, identity.clone());
-    let papers = Papers::new(config, charter.clone(), disk.clone(), anchor.clone())?;
-    let mesh_settings = scree_mesh::Settings { dialect: scree_stream::wire::DIALECT, ..endpoint.mesh.clone() };
-    let mesh_endpoint = MeshEndpoint::new(charter.clone(), key.clone(), mesh_settings, rand::random());
-    let mesh_endpoint = if joining.is_some() { mesh_endpoint } else { mesh_endpoint.alone() };
-    let (sealer, sealings) = std::sync::mpsc::sync_channel(SEALINGS_MAX);
-    let mesh_endpoint = mesh_endpoint.with_guarantee_bytes(config.guarantee_bytes).with_sealer(sealer);
-    let mesh = EventLoop::new(mesh_endpoint, Apart(network), identity.clone());
-    start_sealer(sealings.into_iter(), mesh.handle())?;
+    let papers = Papers::new(config, identity.charter.clone(), disk.clone(), anchor.clone())?;
+    let mesh = site::mesh::open(config, &identity, network, joining.is_some())?;
     let peers = joining.as_ref().map(|joining| joining.peers.clone());
-    let roster = if joining.is_some() { config.group(&charter)? } else { None };
+    let roster = if joining.is_some() { config.group(&identity.charter)? } else { None };
     let anchor = anchor.map_or_else(|| data::lock_members_anchor(config, &disk), Ok)?;
     roster.iter().try_for_each(|_| rehearsal::retire_former_anchor(config, &identity, &*disk, &*anchor))?;
     let (folders, has_room) = ([disk.clone(), anchor.clone()], upgrade::has_spare_room(config, anchor_path(config)?));
     let exclusions = Exclusions::start(folders, has_room, mesh.handle(), peers.clone(), papers.labels.subscribe())?;
-    let open = || {
-        let (disk, key, settings, seed) = (disk.clone(), key.clone(), endpoint.stream.clone(), rand::random());
-        match (roster.clone(), anchor.clone()) {
-            (Some(roster), anchor) => {
-                Seated::open(mesh.clock().now(), disk, Some(anchor), &charter, key, roster, settings, seed)
-            }
-            (None, anchor) => open_lone(disk, anchor, &charter, key, settings, seed)
-                .map(|(machine, store)| (Seated::lone(machine), store)),
-        }
-    };
-    let upgraded_anchor = Some(anchor.clone()).filter(|anchor| upgrade::is_members_first(&**anchor));
-    let unreadable = || format!("cannot open the log in {}", endpoint.data.display());
-    let (seated, store) = open_stream(&*disk, open).with_context(unreadable)?;
-    if roster.is_none() {
-        key_notes::write(&anchor_path(config)?, &charter, &key);
-    }
-    let lasting_disk = if roster.is_none() { anchor } else { disk };
-    papers.note_again();
-    flush::start(endpoint.data.clone(), store.log().clone())?;
-    let role = R::new(Leadership::new(config.node, seated, peers.clone()), &endpoint.stream);
-    let driver = Driver::start(role, &store, mesh.handle(), mesh.clock())?;
-    if let Some((anchor, driver)) = upgraded_anchor.zip(Some(driver.clone())) {
-        let epoch = move || driver.inspect(|role, _| role.leadership().seated.first_recovery_epoch());
-        upgrade::note_groups_epoch(anchor, epoch)?;
-    }
+    let (mesh_endpoint, clock) = (mesh.handle(), mesh.clock());
+    let site =
+        Site { config, identity: &identity, papers: &papers, mesh_endpoint, clock, peers: peers.clone(), roster };
+    let Stream::<R> { driver, store, lasting_disk } = Stream::start(&site, [disk, anchor], open_lone)?;
     let api = service(driver.clone(), store.clone(), papers.intake.clone());
     let kafka = Kafka::open(config, driver.clone(), peers, lasting_disk, store.log().clone())?;
     let front_end = kafka.as_ref().map(Kafka::front_end);
@@ -239,46 +182,14 @@ fn serve<R: Role>(
     let scheme = if access.is_some() { "https" } else { "http" };
     tracing::info!(api = %config.api, admin = %format_args!("{scheme}://{}", config.admin), "serving");
     on_ready();
-    run_mesh(mesh, &driver, &exclusions)?;
+    site::mesh::run(mesh, &exclusions, |events, packet_gap| {
+        driver.set_packet_gap(packet_gap);
+        driver.handle_events(events);
+    })?;
     // Only a fenced endpoint gets here. It stays to tell its clients and its operator why.
     loop {
         std::thread::park();
     }
-}
-
-/// Its thread ends with the mesh endpoint.
-fn start_sealer(
-    sealings: impl Iterator<Item = Box<Sealing>> + Send + 'static,
-    mesh_endpoint: Handle<MeshEndpoint>,
-) -> Result<()> {
-    std::thread::Builder::new().name("sealer".into()).spawn(move || {
-        for sealed in sealings.map(|sealing| sealing.run()) {
-            mesh_endpoint.call(|mesh_endpoint, now| mesh_endpoint.handle_sealed(now, sealed));
-        }
-    })?;
-    Ok(())
-}
-
-/// Hands the stream all the events of one turn together, so that they share a commit.
-fn run_mesh(
-    mesh: EventLoop<MeshEndpoint, impl Network>,
-    driver: &Driver<impl Role>,
-    exclusions: &Exclusions,
-) -> Result<()> {
-    let mut events = Vec::new();
-    mesh.run(|mesh_endpoint, _| {
-        while let Some(event) = mesh_endpoint.poll_event() {
-            match event {
-                Event::Convicted(conviction) => exclusions.record(conviction),
-                event => events.push(event),
-            }
-        }
-        if !events.is_empty() {
-            driver.set_packet_gap(mesh_endpoint.packet_gap());
-            driver.handle_events(std::mem::take(&mut events));
-        }
-    })
-    .context("the mesh loop failed")
 }
 
 /// Relays cannot tell a fenced endpoint from its successor, whose links and packets it would otherwise go on taking.

@@ -17,13 +17,13 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::driver::{Driver, Role, order};
-use super::exclusions::Exclusions;
 use super::leadership::member_at;
 use super::papers::Papers;
-use super::peers::{Gossip, Peers};
-use super::stranding::{Comparison, Crawl, Way};
-use super::vetting::Trust;
 use super::watch::Watch;
+use crate::site::exclusions::Exclusions;
+use crate::site::peers::{Gossip, Peers};
+use crate::site::stranding::{Comparison, Crawl, Way};
+use crate::site::vetting::Trust;
 
 /// So old are the routes that a successor starts from, at most.
 const GOSSIP_GAP: Duration = Duration::from_millis(100);

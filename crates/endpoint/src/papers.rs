@@ -13,10 +13,10 @@ use scree_node::{Config, EndpointConfig, labels, published};
 use scree_stream::Endpoint;
 use tokio::sync::watch;
 
-use super::data;
 use super::driver::{Driver, Role, order};
 use super::intake_switch::IntakeSwitch;
 use crate::access::{Access, Policy};
+use crate::folders::data;
 
 #[derive(Clone)]
 pub struct Papers {

@@ -7,7 +7,7 @@ use kafka_protocol::ResponseError;
 use tokio::time::{Instant, sleep};
 use tonic::transport::Channel;
 
-use crate::groups::Overdue;
+use crate::groups::ticket::Overdue;
 use crate::limits::{REQUEST_WAIT_MAX, RETRY_GAP};
 use crate::timeline::Timeline;
 use crate::{Caller, FrontEnd, Refusal, Side};

@@ -44,7 +44,8 @@ impl Config {
         issue_notes::check(self, standing)?;
         let is_receiving_member = standing.group()?.is_some() && node.end() == NodeId::RECEIVER;
         ensure!(
-            !is_receiving_member || self.endpoint.iter().all(|endpoint| endpoint.stream.do_readers_fit_a_group()),
+            !is_receiving_member
+                || self.endpoint.iter().all(|endpoint| scree_stream::do_readers_fit_a_group(&endpoint.stream.readers)),
             "`readers` is too long for a group, which has 64 KiB for the names and 67 bytes with each"
         );
         // A change may have taken that link away since the entry was made.

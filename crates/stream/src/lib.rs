@@ -22,6 +22,7 @@ mod message;
 mod outbox;
 mod packed_map;
 mod producers;
+mod progress;
 mod reader;
 mod receipt;
 mod receiver;
@@ -33,6 +34,7 @@ mod seated;
 mod sender;
 mod settings;
 mod store;
+mod token;
 mod transfer;
 pub mod wire;
 
@@ -50,9 +52,10 @@ pub use mark::{Digest, Mark, ShortDigest, StreamId};
 pub use message::{Attributes, Content, Created, Draft, Message};
 pub use outbox::MeshCall;
 pub use producers::{Count, Hashed, ProducerId, RETRYING_SUFFIX};
+pub use progress::do_readers_fit_a_group;
 pub use reader::{Horizon, NeedsMark, Question, ReadError, Reader, Seen};
 pub use receipt::{BadReceipt, Receipt, verify_receipt};
-pub use receiver::{Applicant, Appointment, ConfirmError, FencingToken, Receiver};
+pub use receiver::{Applicant, Appointment, ConfirmError, Receiver};
 pub use recovery::admission::Meeting;
 pub use recovery::overrule::{StopId, Uncovered};
 pub use report::{Report, State, Stop};
@@ -65,3 +68,4 @@ pub use store::{
     ANCHORED_FORMATS, DRAINED, FORMAT, OpenError, Store, allow_plain_clients, found, found_keeping, is_lone_anchor,
     overrule, retire_if_left_over, ring_bytes_max,
 };
+pub use token::FencingToken;

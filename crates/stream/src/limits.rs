@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use crate::settings::Settings;
-
 /// Longer payloads are refused as too large.
 pub const PAYLOAD_BYTES_MAX: usize = 64 << 10;
 /// So are longer attributes of one message, as a batch has them.
@@ -164,13 +162,6 @@ pub const APPENDS_OUT_MAX: usize = 4;
 pub const RESUME_PATIENCE: Duration = Duration::from_millis(200);
 /// A member keeps this much of the log before its snapshot, so that one that has lagged for a second needs no backfill.
 pub const GROUP_SLACK_BYTES: usize = 64 << 20;
-
-/// A leader appends nothing while this much follows its snapshot. That is more than a full window and what is saved
-/// between two checkpoints, even if each message is an entry of its own.
-pub fn group_log_bytes_max(settings: &Settings) -> usize {
-    let window = settings.window_bytes.saturating_add(settings.window_messages.saturating_mul(512));
-    usize::try_from(window.saturating_add(2 * REPLAY_BYTES_MAX)).unwrap_or(usize::MAX)
-}
 
 const _: () = assert!(PAYLOAD_BYTES_MAX + ATTRIBUTES_BYTES_MAX + PRODUCER_NAME_BYTES_MAX + 128 <= BATCH_BYTES_TARGET);
 const _: () = assert!(BATCH_BYTES_TARGET <= BATCH_BYTES_MAX && PIECE_BYTES <= BATCH_BYTES_MAX);

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::receiver::ReaderRecords;
+use crate::limits::REPLAY_BYTES_MAX;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -37,9 +37,11 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// A group's log takes the records of all named readers in one note, whose tag is a byte.
-    pub fn do_readers_fit_a_group(&self) -> bool {
-        ReaderRecords::bytes_max(&self.readers) < scree_group::NOTE_BYTES_MAX
+    /// A leader appends nothing while this much follows its snapshot. That is more than a full window and what is saved
+    /// between two checkpoints, even if each message is an entry of its own.
+    pub(crate) fn group_log_bytes_max(&self) -> usize {
+        let window = self.window_bytes.saturating_add(self.window_messages.saturating_mul(512));
+        usize::try_from(window.saturating_add(2 * REPLAY_BYTES_MAX)).unwrap_or(usize::MAX)
     }
 }
 

@@ -15,7 +15,7 @@ pub use crate::retention::{Limits, Watermarks};
 use crate::{Digest, Mark, Receipt, Revision, ShortDigest, Stop, StreamId};
 
 /// The version of all that follows. The mesh derives the ends' shared key from it, so other versions are never decoded.
-pub const DIALECT: &str = ", stream 5";
+pub const DIALECT: &str = ", stream 6";
 
 /// A sender's bid for the stream. The receiver serves only the highest that it has seen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

@@ -43,13 +43,13 @@ impl Modules {
         Ok(Self(modules))
     }
 
-    /// Each file with each other file that defines something that it names.
+    /// Each file with each other file that defines or re-exports something that it names.
     ///
     /// The modules that enclose a file are left out, since a large type has its methods in the files below its own.
     pub fn imports(&self) -> BTreeSet<(&Path, &Path)> {
         let mut imports = BTreeSet::new();
         for (name, module) in &self.0 {
-            let homes = module.mentions.iter().map(|mention| self.home(name.clone(), mention));
+            let homes = module.mentions.iter().flat_map(|mention| self.homes(name.clone(), mention));
             let others = homes.filter(|home| !name.starts_with(home));
             imports.extend(others.map(|home| (&*module.file, &*self.0[&home].file)));
         }
@@ -66,21 +66,23 @@ impl Modules {
         groups.into_iter().filter(|group| group.len() > 1).map(within).collect()
     }
 
-    /// The module that defines what `path` means in the module `at`. What is foreign counts as that module's own.
-    fn home(&self, mut at: Name, path: &[String]) -> Name {
-        let Some((first, rest)) = path.split_first() else { return at };
+    /// The modules that re-export what `path` means in the module `at`, and the one that defines it. What is foreign
+    /// counts as that module's own.
+    fn homes(&self, mut at: Name, path: &[String]) -> Vec<Name> {
+        let Some((first, rest)) = path.split_first() else { return vec![at] };
         let module = &self.0[&at];
         match first.as_str() {
             "crate" => at.clear(),
             "super" => drop(at.pop()),
             "self" => {}
             _ if module.children.contains(first) => at.push(first.clone()),
-            _ => match module.aliases.get(first) {
-                Some(alias) if alias[0] != *first => return self.home(at, &[alias, rest].concat()),
-                _ => return at,
-            },
+            _ => {
+                let alias = module.aliases.get(first).filter(|alias| alias[0] != *first);
+                let further = alias.map(|alias| self.homes(at.clone(), &[alias, rest].concat()));
+                return [vec![at], further.unwrap_or_default()].concat();
+            }
         }
-        self.home(at, rest)
+        self.homes(at, rest)
     }
 }
 

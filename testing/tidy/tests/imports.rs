@@ -50,3 +50,21 @@ fn a_circle_is_found_through_a_re_export_and_not_through_tests() {
     });
     assert_eq!(Modules::read(&lib).unwrap().circles(), [[(&*a, &*b), (&*b, &*a)]]);
 }
+
+#[test]
+fn a_folder_that_re_exports_what_its_own_imports_need_is_in_a_circle() {
+    let src = tempfile::tempdir().unwrap();
+    std::fs::create_dir(src.path().join("high")).unwrap();
+    let files = [
+        ("lib.rs", "mod high; mod low;"),
+        ("high/mod.rs", "mod token; pub use self::token::Token; pub struct High(crate::low::Low);"),
+        ("high/token.rs", "pub struct Token;"),
+        ("low.rs", "pub struct Low(crate::high::Token);"),
+    ];
+    let [lib, high, _, low] = files.map(|(name, text)| {
+        let file = src.path().join(name);
+        std::fs::write(&file, text).unwrap();
+        file
+    });
+    assert_eq!(Modules::read(&lib).unwrap().circles(), [[(&*high, &*low), (&*low, &*high)]]);
+}

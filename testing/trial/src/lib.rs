@@ -8,6 +8,7 @@
 
 mod channel;
 pub mod clients;
+mod expiry;
 pub mod groups;
 mod host;
 mod keys;

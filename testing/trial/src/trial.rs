@@ -5,7 +5,8 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use scree_log::SimDisk;
 
-use crate::clients::{Expiry, Follower, Violation, require};
+use crate::clients::{Follower, Violation, require};
+use crate::expiry::Expiry;
 use crate::groups::mishaps;
 use crate::nemesis::Nemesis;
 use crate::plan::{ATTENTION, CALM_MAX, STORM, draw_settings};

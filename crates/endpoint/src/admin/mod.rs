@@ -27,9 +27,9 @@ use tokio_stream::{StreamExt, once};
 
 use self::relays::Places;
 use super::driver::{Driver, Role};
-use super::exclusions::Exclusions;
 use super::papers::Papers;
 use super::watch::{Health, Second, Status, Watch};
+use crate::site::exclusions::Exclusions;
 
 const INDEX: &str = "\
 /              the live page

@@ -18,10 +18,10 @@ use tonic::{Request, Response, Status};
 
 use super::{attributes, caller, keep_alive, wants_keepalives};
 use crate::driver::Driver;
-use crate::liveness::Heartbeat;
-use crate::read::{self, Event};
-use crate::readers::{Confirmation, Service};
 use crate::receiving::Receiving;
+use crate::receiving::liveness::Heartbeat;
+use crate::receiving::read::{self, Event};
+use crate::receiving::readers::{Confirmation, Service};
 
 pub fn service(driver: Arc<Driver<Receiving>>, store: Store) -> Routes {
     Routes::new(ReceiverServer::new(Api(Service::new(driver, store))))

@@ -16,8 +16,8 @@ use super::{attributes, caller, keep_alive, wants_keepalives};
 use crate::driver::Driver;
 use crate::intake_switch::IntakeSwitch;
 use crate::sending::Sending;
+use crate::sending::submit::{Call, Request, Response, Service, Submitted};
 use crate::service::Bypass;
-use crate::submit::{Call, Request, Response, Service, Submitted};
 
 /// In one request. Empty ones take two bytes there, and fifty times that once they are decoded.
 const ATTRIBUTES_MAX: usize = 1 << 16;

@@ -8,10 +8,10 @@ use scree_node::expiry::Expiry;
 use scree_node::process::printable;
 use scree_stream::{Overreach, PRODUCERS_MAX, Reason, Report, State};
 
-use super::gauge::Window;
 use super::group::Group;
 use super::spares::DisjointPaths;
 pub use crate::finding::{Finding, Health};
+use crate::gauge::Window;
 
 /// Longer than the mesh takes to find its way round a failure.
 const SILENCE_S: f32 = 1.5;

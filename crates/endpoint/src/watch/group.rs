@@ -8,8 +8,8 @@ use scree_stream::wire::Condition;
 use serde::{Deserialize, Serialize};
 
 use super::condition::condition_of;
-use super::findings::Finding;
 use super::roll_call::Roll;
+use crate::finding::Finding;
 use crate::leadership::member_at;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,9 +5,9 @@ use prometheus::proto::{Bucket, Counter, Gauge, Histogram, LabelPair, Metric, Me
 use scree_mesh::{Survey, Traffic};
 
 use super::Status;
-use super::gauge::{REFUSAL_NAMES, Waits, Window};
 use super::group::Group;
 use super::summary::Routing;
+use crate::gauge::{REFUSAL_NAMES, Waits, Window};
 
 /// Finest around the waits of a working mesh.
 const WAIT_BUCKETS_MS: [u64; 19] =

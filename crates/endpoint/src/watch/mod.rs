@@ -7,7 +7,6 @@ mod clients;
 mod condition;
 mod findings;
 mod fleet;
-mod gauge;
 mod group;
 mod health;
 mod members;
@@ -44,8 +43,6 @@ use tonic_health::pb::health_server::HealthServer;
 
 use self::findings::{Ages, Facts};
 pub use self::findings::{Finding, Health, warning};
-pub use self::gauge::Gauge;
-use self::gauge::{Waits, Window};
 pub use self::group::Group;
 use self::probe::Probe;
 use self::profiles::Profiles;
@@ -55,15 +52,16 @@ use self::summary::Routing;
 pub use self::summary::{Second, Summary};
 use self::verdict::Evidence;
 pub use self::verdict::VERDICT_WAIT_MAX;
-use super::data::anchor_path;
 use super::driver::{Driver, Role};
-use super::exclusions::Exclusions;
 use super::kafka::Crowding;
 use super::lag::Arrivals;
 use super::leadership::Lead;
 use super::papers::Papers;
-use super::peers::{Answer, Peers};
-use super::shown_stop::ShownStop;
+use crate::folders::data::anchor_path;
+use crate::folders::shown_stop::ShownStop;
+use crate::gauge::{Waits, Window};
+use crate::site::exclusions::Exclusions;
+use crate::site::peers::{Answer, Peers};
 
 /// One point of the history.
 const SAMPLE_GAP: Duration = Duration::from_secs(1);

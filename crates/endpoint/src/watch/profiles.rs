@@ -12,7 +12,7 @@ use super::findings::{PROBE_S_MAX, READ_S_MAX};
 use super::roll_call::Roll;
 use super::{Watch, members};
 use crate::driver::Role;
-use crate::peers::Profile;
+use crate::site::peers::Profile;
 
 /// A member that has not said more in that time may have a thread that hangs.
 const PROFILE_AGE_MAX: Duration = Duration::from_secs(3);

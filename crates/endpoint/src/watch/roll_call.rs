@@ -11,7 +11,7 @@ use tokio::time::{Instant, interval, sleep, timeout_at};
 use super::Watch;
 use crate::driver::Role;
 use crate::leadership::member_at;
-use crate::peers::{Answer, Gossip, Profile, Question};
+use crate::site::peers::{Answer, Gossip, Profile, Question};
 
 /// A member that needs longer for what was committed before the question is behind.
 const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(2);

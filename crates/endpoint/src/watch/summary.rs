@@ -8,9 +8,9 @@ use scree_node::expiry::Expiry;
 use serde::{Deserialize, Serialize};
 
 use super::findings::{Finding, Health};
-use super::gauge::Window;
 use super::group::Group;
 use super::spares::DisjointPaths;
+use crate::gauge::Window;
 use crate::lag::ReaderLag;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

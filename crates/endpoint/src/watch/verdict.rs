@@ -13,7 +13,7 @@ use super::findings::{Finding, Health, warning};
 use super::roll_call::{LOOK_GAP, Roll};
 use super::{Status, Summary, Watch};
 use crate::driver::Role;
-use crate::peers::{Answer, Question};
+use crate::site::peers::{Answer, Question};
 
 /// For a round trip through the mesh, with the far end's roll call in it. `scree status` waits longer.
 pub const VERDICT_WAIT_MAX: Duration = Duration::from_secs(5);

@@ -6,10 +6,9 @@ mod membership;
 mod newcomers;
 mod starts;
 mod table;
-mod ticket;
+pub(crate) mod ticket;
 mod unread;
 
 pub use self::coordinator::{Coordinator, Order};
 pub(crate) use self::newcomers::Client;
 pub(crate) use self::starts::End;
-pub(crate) use self::ticket::Overdue;

@@ -8,12 +8,10 @@ mod docket;
 mod evidence;
 mod ledger;
 mod passes;
-mod statement;
-mod tally;
 
+pub use crate::statement::{Custody, Discard, Discards, LinkAccount, Record, Statement};
+pub use crate::tally::Tally;
 pub use docket::{Docket, Exclusion, TERM_S_MAX};
 pub use evidence::{BadEvidence, Conviction, Evidence, Offence, Proof, Verdict};
 pub use ledger::Ledger;
 pub use passes::Passes;
-pub use statement::{Custody, Discard, Discards, LinkAccount, Record, Statement};
-pub use tally::Tally;

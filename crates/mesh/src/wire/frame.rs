@@ -6,7 +6,7 @@ use scree_base::{Incarnation, Signed};
 
 use super::{Answer, Beacon, Extent, Micros, Misbehavior, Packet, PacketId, Report, RoundId, Share};
 use crate::Transmit;
-use crate::account::Custody;
+use crate::statement::Custody;
 
 /// How many variants [`Frame`] has.
 const KINDS: u8 = 14;

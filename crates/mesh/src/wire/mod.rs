@@ -4,7 +4,6 @@ mod course;
 mod flooding;
 mod frame;
 mod header;
-mod ids;
 pub(crate) mod label;
 mod packet;
 mod report;
@@ -13,12 +12,13 @@ mod timetable;
 
 use std::time::Duration;
 
+pub(crate) use crate::ids::first_half;
+pub use crate::ids::{PacketId, Proof};
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use course::{Course, Flood, ForwardingGraph, NextHop};
 pub use flooding::{Chunk, ChunkHeader, CumulativeAck, Extent, RoundId, Share};
 pub use frame::Frame;
 pub use header::Header;
-pub use ids::{PacketId, Proof};
 pub use packet::{Packet, VerifiedPacket};
 pub use report::{Hop, Mac, Outcome, Report, ReportKey};
 use scree_base::{Charter, NodeId, Signable, Signed, Verified};
@@ -83,8 +83,4 @@ pub(crate) fn verify_endpoint<T: Signable + Clone>(
 ) -> Option<Verified<T>> {
     let mut accepted = charter.accepted_keys(endpoint).filter(|_| !endpoint.is_relay());
     accepted.find_map(|keys| signed.clone().verify(&keys.signing).ok())
-}
-
-fn first_half(hash: blake3::Hash) -> [u8; 16] {
-    *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
 }

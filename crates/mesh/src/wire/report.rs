@@ -5,7 +5,7 @@ use bytes::Bytes;
 use scree_base::{NodeId, PublicKeys, SecretKey, Signed, encode};
 
 use super::{Micros, PacketId, Proof};
-use crate::account::{Custody, Record};
+use crate::statement::{Custody, Record};
 
 pub type Mac = [u8; 16];
 

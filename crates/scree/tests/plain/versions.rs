@@ -84,7 +84,7 @@ fn a_folder_of_format_2_is_carried_on_and_marked_so_that_its_version_refuses_it(
     assert!(mesh.succeed("read", "") == lines(1..=20));
     mesh.succeed("send --resume old", &lines(1..=30));
     for node in ["receiver", "sender"] {
-        assert!(mesh.path(node).join("data/format-5").exists());
+        assert!(mesh.path(node).join("data/format-6").exists());
     }
     replace_disk(&mut mesh, "receiver");
     assert!(mesh.succeed("read", "") == lines(1..=30));
@@ -101,7 +101,7 @@ fn folders_of_format_3_open_whole_and_outlast_the_loss_of_either() {
 #[test]
 fn so_do_those_of_format_4() {
     let mesh = open_whole("format-4");
-    assert!(["sender", "receiver"].iter().all(|node| mesh.path(node).join("data/format-5").exists()));
+    assert!(["sender", "receiver"].iter().all(|node| mesh.path(node).join("data/format-6").exists()));
     lose_either(mesh);
 }
 
@@ -233,7 +233,7 @@ fn so_do_check_and_the_start_once_the_earlier_program_has_stopped() {
         mesh.succeed("send", "line\n");
         mesh.await_whole(SENDERS);
         SENDERS.into_iter().for_each(|member| mesh.kill(member));
-        fs::remove_file(data.join("format-5")).unwrap();
+        fs::remove_file(data.join("format-6")).unwrap();
         fs::write(data.join("format-4"), "").unwrap();
     };
     run_and_stop(&mut mesh);
@@ -262,7 +262,7 @@ fn a_member_that_was_upgraded_on_an_old_backup_takes_a_newer_one() {
     };
     let put_back = |backup| {
         fs::remove_dir_all(&data).and_then(|()| fs::rename(backup, &data)).unwrap();
-        fs::rename(data.join("format-5"), data.join("format-4")).unwrap();
+        fs::rename(data.join("format-6"), data.join("format-4")).unwrap();
     };
     for backup in [&older, &newer] {
         run_and_stop(&mut mesh);
@@ -360,9 +360,9 @@ fn the_receipts_evidence_and_charters_of_an_earlier_version_hold() {
 #[test]
 fn the_files_of_a_later_version_are_refused() {
     let mesh = Mesh::init();
-    fs::write(mesh.path("sender/data/format-6"), "").unwrap();
+    fs::write(mesh.path("sender/data/format-7"), "").unwrap();
     for command in ["sender --config sender/config.toml", "check --config sender/config.toml"] {
-        mesh.fail(command, "", "has format-6, and this version reads only up to format-5");
+        mesh.fail(command, "", "has format-7, and this version reads only up to format-6");
     }
     let mut charter = fs::read(mesh.path("r0/charter")).unwrap();
     charter[..15].copy_from_slice(b"scree charter 2");

@@ -5,7 +5,7 @@
 
 use super::Receiver;
 use super::readers::ConfirmError;
-use super::token::FencingToken;
+use crate::token::FencingToken;
 
 /// An exclusive reader that asks for the lease.
 #[derive(Clone, Copy, Debug)]

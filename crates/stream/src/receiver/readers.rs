@@ -7,11 +7,11 @@ use scree_base::Instant;
 use scree_log::Span;
 
 use super::Receiver;
-use super::token::FencingToken;
 use crate::backfill::Backfiller;
 use crate::job::{Commit, Task};
 use crate::limits::UNLISTED_REFUSALS_MAX;
 use crate::retention::Overreach;
+use crate::token::FencingToken;
 use crate::wire::{Extent, FarAnchor, Generation};
 use crate::{Job, Question};
 

@@ -15,7 +15,7 @@ use crate::checkpoint::Checkpoint;
 use crate::given_up::GivenUp;
 use crate::job::{GroupState, Purpose, Term};
 use crate::limits::ANCHORED_INCARNATIONS_MAX;
-use crate::receiver::ReaderRecords;
+use crate::progress::ReaderRecords;
 use crate::recovery::admission::Tip;
 use crate::recovery::anchored::AnchorState;
 use crate::recovery::lineage::Lineage;

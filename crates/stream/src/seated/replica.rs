@@ -21,7 +21,7 @@ use crate::endpoint::{Machine, Parts};
 use crate::given_up::GivenUp;
 use crate::identity::Identity;
 use crate::job::{GroupState, Outcome, Purpose, Task};
-use crate::limits::{CHORE_PATIENCE, GROUP_SLACK_BYTES, group_log_bytes_max};
+use crate::limits::{CHORE_PATIENCE, GROUP_SLACK_BYTES};
 use crate::outbox::Outbox;
 use crate::recovery::reach::{GroupReach, Recollection, Seating};
 use crate::recovery::tenure::Tenure;
@@ -102,7 +102,7 @@ impl<E: Machine> Replica<E> {
             Store::open_member(E::END, disk, anchor, &settings, rng.random(), |lone| {
                 encode(&Notes::of(lone, &roster))
             })?;
-        let (key, log_bytes_max) = (identity.key.public().signing, group_log_bytes_max(&settings));
+        let (key, log_bytes_max) = (identity.key.public().signing, settings.group_log_bytes_max());
         let config = Config { key, roster, log_bytes_max, slack_bytes: GROUP_SLACK_BYTES };
         let mut replica = Replica {
             member: Member::new(now, config, recovered, rng.random())?,

@@ -28,7 +28,7 @@ use crate::batch::{Batch, chain};
 use crate::checkpoint::Checkpoint;
 use crate::job::{Commit, Term};
 use crate::limits::{MILESTONE_SEGMENTS, REPLAY_BYTES};
-use crate::receiver::ReaderRecords;
+use crate::progress::ReaderRecords;
 use crate::recovery::admission::Tip;
 use crate::recovery::lineage::Lineage;
 use crate::recovery::writer_epochs::Saved;

@@ -22,7 +22,6 @@ use super::{Head, OpenError, Recovered, Store, decode_state, growth, invalid, lo
 use crate::Settings;
 use crate::backfill::Backfiller;
 use crate::checkpoint::Checkpoint;
-use crate::limits::group_log_bytes_max;
 use crate::recovery::base::Base;
 use crate::recovery::reach::GroupReach;
 
@@ -78,7 +77,7 @@ impl Store {
             |_, _| false,
         )?;
         // A follower's snapshot can lag the leader's.
-        let bytes_max = group_log_bytes_max(settings).saturating_mul(2);
+        let bytes_max = settings.group_log_bytes_max().saturating_mul(2);
         let (group, recovered) =
             scree_group::Store::open_within(disk.clone(), log.clone(), OnDamage::Truncate, bytes_max)?;
         let checkpoint = checkpoint_in(&recovered.snapshot)?;

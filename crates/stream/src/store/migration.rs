@@ -20,9 +20,9 @@ use crate::recovery::writer_epochs::WriterEpochs;
 use crate::retention::Watermarks;
 
 /// The empty file that marks a data folder as upgraded.
-pub const FORMAT: &str = "format-5";
-/// The formats that need none of the files of formats 1 to 3. Format 5 only adds to format 4.
-pub const ANCHORED_FORMATS: [&str; 2] = ["format-4", FORMAT];
+pub const FORMAT: &str = "format-6";
+/// The formats that need none of the files of formats 1 to 3. Each only adds to the one before.
+pub const ANCHORED_FORMATS: [&str; 3] = ["format-4", "format-5", FORMAT];
 
 /// Format 3's stamps, and its verified extents without their history.
 const STAMPS_3: &str = "ties.history";

@@ -3,7 +3,6 @@
 mod asker;
 mod checker;
 mod copies;
-mod expiry;
 mod follower;
 mod producers;
 mod twins;
@@ -12,7 +11,6 @@ pub(crate) use asker::Asker;
 pub(crate) use checker::require;
 pub use checker::{Checker, Violation};
 pub(crate) use copies::check_copies;
-pub use expiry::Expiry;
 pub use follower::Follower;
 pub use producers::Producers;
 pub use twins::{Server, Twins};

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::{BadSignature, Certificate, Incarnation, NodeId, PublicKey, Signable, Signed};
 
-use super::Tally;
-use crate::wire::PacketId;
+use crate::ids::PacketId;
+use crate::tally::Tally;
 
 /// "I have taken this packet from you, and all those before it."
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

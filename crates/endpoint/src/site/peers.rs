@@ -13,8 +13,8 @@ use scree_group_net::{Arrival, Transport};
 use scree_mesh::Line;
 
 use super::case_exchange::Update;
-use super::finding::Finding;
 use super::vetting::{Trust, Vetting};
+use crate::finding::Finding;
 
 /// Nothing is sent before [`Peers::connect`]. No call blocks.
 pub struct Peers {

@@ -6,7 +6,7 @@ use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::token::FencingToken;
+use crate::token::FencingToken;
 use crate::wire::Generation;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -179,4 +179,9 @@ impl Progress {
     pub fn note_synced(&mut self, records: ReaderRecords) {
         (self.synced, self.syncs, self.is_writing) = (records, self.syncs + 1, false);
     }
+}
+
+/// A group's log takes the records of all named readers in one note, whose tag is a byte.
+pub fn do_readers_fit_a_group(names: &[String]) -> bool {
+    ReaderRecords::bytes_max(names) < scree_group::NOTE_BYTES_MAX
 }

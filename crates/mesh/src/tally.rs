@@ -5,7 +5,7 @@ use std::ops::{Add, AddAssign};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::wire::PacketId;
+use crate::ids::PacketId;
 
 /// How many packets, and which: the digest is the sum of their ids, so order does not matter and tallies add up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,13 +1,19 @@
 //! The receiver's machine, with the readers that wait on it.
 
+mod history;
+mod leases;
+pub mod liveness;
+pub mod read;
+pub mod readers;
+
 use scree_base::Instant;
 use scree_stream::{Endpoint, Horizon, Receiver, Revision, Settings};
 use tokio::sync::watch;
 
-use super::driver::{Driven, Role};
-use super::leadership::Leadership;
-use super::leases::Leases;
-use super::liveness::Liveness;
+use self::leases::Leases;
+use self::liveness::Liveness;
+use crate::driver::{Driven, Role};
+use crate::leadership::Leadership;
 
 /// The horizon, the leases and the liveness begin anew with each term.
 pub struct Receiving {

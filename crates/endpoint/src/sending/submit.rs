@@ -19,15 +19,15 @@ use tokio::sync::Semaphore;
 use tokio::time::{Sleep, sleep};
 use tokio_stream::Stream;
 
-use super::call_error::{CallError, Cause};
+use super::Sending;
 use super::count_gate::{CountGate, has_counts};
-use super::driver::Driver;
-use super::intake_switch::IntakeSwitch;
-use super::sending::Sending;
-use super::service::Allowance;
 use super::switchboard::Mailbox;
-use super::term::Term;
 use crate::access::{Lease, Right, Rights};
+use crate::call_error::{CallError, Cause};
+use crate::driver::Driver;
+use crate::intake_switch::IntakeSwitch;
+use crate::service::Allowance;
+use crate::term::Term;
 
 /// A call keeps no more of a name. That is still too long, so it is refused all the same.
 const NAME_BYTES_KEPT: usize = 1024;

@@ -2,8 +2,6 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::first_half;
-
 /// A secret that the far end finds in the body, and shows on the way back. So no relay can feign a delivery.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Proof(pub [u8; 16]);
@@ -27,4 +25,8 @@ impl From<blake3::Hash> for PacketId {
     fn from(hash: blake3::Hash) -> PacketId {
         PacketId(u128::from_le_bytes(first_half(hash)))
     }
+}
+
+pub(crate) fn first_half(hash: blake3::Hash) -> [u8; 16] {
+    *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
 }

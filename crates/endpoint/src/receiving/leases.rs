@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use scree_api::LEASE;
 use tokio::sync::watch;
 
-use super::call_error::{CallError, Cause};
+use crate::call_error::{CallError, Cause};
 
 pub const STANDBY_CHECK_GAP: Duration = Duration::from_millis(25);
 /// A standby may be frozen too. It may not act before its first renewal, so the next need not wait out a whole lease.

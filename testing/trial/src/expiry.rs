@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use scree_base::Instant;
 
-use super::{Violation, require};
+use crate::clients::{Violation, require};
 use crate::{Host, World};
 
 #[derive(Default)]

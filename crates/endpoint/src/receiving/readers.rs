@@ -8,15 +8,15 @@ use scree_log::Span;
 use scree_stream::{ConfirmError, FencingToken, Horizon, Question, ReadError, Receiver, Seen, Store};
 use tokio::sync::{Semaphore, watch};
 
-use super::call_error::{CallError, Cause};
-use super::driver::Driver;
+use super::Receiving;
 use super::history::History;
-use super::leadership::stepped_down;
 use super::leases::{Leases, fenced};
 use super::liveness::{Heartbeat, POLL_JITTER_MAX};
-use super::receiving::Receiving;
-use super::term::Term;
 use crate::access::{Right, Rights};
+use crate::call_error::{CallError, Cause};
+use crate::driver::Driver;
+use crate::leadership::stepped_down;
+use crate::term::Term;
 
 /// Reads of the log under way at once, which bounds what is unpacked and not yet counted.
 static LOG_READS: Semaphore = Semaphore::const_new(8);

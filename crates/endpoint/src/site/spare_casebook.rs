@@ -99,7 +99,7 @@ mod tests {
     use scree_log::SimDisk;
 
     use super::*;
-    use crate::casebook::tests::{case, starts};
+    use crate::site::casebook::tests::{case, starts};
 
     #[test]
     fn a_damaged_one_is_made_again() {

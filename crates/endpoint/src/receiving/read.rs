@@ -11,13 +11,13 @@ use scree_stream::{
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, sleep_until, timeout};
 
-use super::call_error::{CallError, Cause};
-use super::leadership::stepped_down;
 use super::leases::{STANDBY_CHECK_GAP, fenced, taken};
 use super::liveness::Heartbeat;
 use super::readers::{Call, Service};
-use super::service::Allowance;
 use crate::access::{Right, Rights};
+use crate::call_error::{CallError, Cause};
+use crate::leadership::stepped_down;
+use crate::service::Allowance;
 
 /// A response ends with the message that fills this, so it is well within the 4 MiB that clients take by default.
 const RESPONSE_BYTES_MAX: usize = 256 << 10;

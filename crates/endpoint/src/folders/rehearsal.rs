@@ -10,8 +10,8 @@ use scree_net::Identity;
 use scree_node::{Config, folder, key_file, key_notes};
 use scree_stream::{Machine, OpenError, Receiver, Seated, Sender, is_lone_anchor, retire_if_left_over};
 
-use super::OpenLone;
 use super::data::{anchor_path, is_earlier};
+use crate::folders::OpenLone;
 
 /// The endpoint must not be running. It takes the time and the memory of a start.
 pub fn rehearse_start(config: &Config, identity: &Identity) -> Result<()> {

@@ -1,15 +1,20 @@
 //! The sender's machine, with the producers that wait on it.
 
+mod count_gate;
+mod pauses;
+pub mod submit;
+mod switchboard;
+
 use std::time::Duration;
 
 use scree_base::Instant;
 use scree_stream::{Answer, Endpoint, Refusal, Sender, Settings};
 
-use super::driver::{Driven, Role};
-use super::leadership::Leadership;
-use super::pauses::Pauses;
-use super::switchboard::{Mailbox, Switchboard};
-use super::watch::Gauge;
+use self::pauses::Pauses;
+use self::switchboard::{Mailbox, Switchboard};
+use crate::driver::{Driven, Role};
+use crate::gauge::Gauge;
+use crate::leadership::Leadership;
 
 pub struct Sending {
     pub leadership: Leadership<Sender>,

@@ -1,0 +1,23 @@
+//! A stream's data folder and anchor, as the process finds, checks and upgrades them.
+
+pub mod data;
+pub mod flush;
+pub mod rehearsal;
+pub mod shown_stop;
+pub mod upgrade;
+
+use std::sync::Arc;
+
+use scree_base::{Charter, SecretKey, Verified};
+use scree_log::Disk;
+use scree_stream::{OpenError, Settings, Store};
+
+/// Opens a lone end on its data folder and its anchor.
+pub type OpenLone<E> = fn(
+    Arc<dyn Disk>,
+    Arc<dyn Disk>,
+    &Verified<Charter>,
+    SecretKey,
+    Settings,
+    [u8; 32],
+) -> Result<(E, Store), OpenError>;

@@ -1,0 +1,65 @@
+//! The site's end of the mesh, and the threads that run it.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use scree_mesh::endpoint::Sealing;
+use scree_mesh::{Event, MeshEndpoint};
+use scree_net::{Apart, EventLoop, Handle, Identity, Network};
+use scree_node::Config;
+
+use super::exclusions::Exclusions;
+
+/// That wait for the sealer, which takes about a millisecond for them. The mesh thread does any others itself.
+const SEALINGS_MAX: usize = 4;
+
+/// The mesh loop, which nothing runs yet.
+pub fn open<N: Network>(
+    config: &Config,
+    identity: &Identity,
+    network: N,
+    is_member: bool,
+) -> Result<EventLoop<MeshEndpoint, Apart<N>>> {
+    let settings = scree_mesh::Settings { dialect: scree_stream::wire::DIALECT, ..config.endpoint()?.mesh.clone() };
+    let mesh_endpoint = MeshEndpoint::new(identity.charter.clone(), identity.key.clone(), settings, rand::random());
+    let mesh_endpoint = if is_member { mesh_endpoint } else { mesh_endpoint.alone() };
+    let (sealer, sealings) = std::sync::mpsc::sync_channel(SEALINGS_MAX);
+    let mesh_endpoint = mesh_endpoint.with_guarantee_bytes(config.guarantee_bytes).with_sealer(sealer);
+    let mesh = EventLoop::new(mesh_endpoint, Apart(network), identity.clone());
+    start_sealer(sealings.into_iter(), mesh.handle())?;
+    Ok(mesh)
+}
+
+/// Gives `deliver` all the events of one turn together, so that they share a commit, and the gap between packets.
+pub fn run(
+    mesh: EventLoop<MeshEndpoint, impl Network>,
+    exclusions: &Exclusions,
+    mut deliver: impl FnMut(Vec<Event>, Duration),
+) -> Result<()> {
+    let mut events = Vec::new();
+    mesh.run(|mesh_endpoint, _| {
+        while let Some(event) = mesh_endpoint.poll_event() {
+            match event {
+                Event::Convicted(conviction) => exclusions.record(conviction),
+                event => events.push(event),
+            }
+        }
+        if !events.is_empty() {
+            deliver(std::mem::take(&mut events), mesh_endpoint.packet_gap());
+        }
+    })
+    .context("the mesh loop failed")
+}
+
+/// Its thread ends with the mesh endpoint.
+fn start_sealer(
+    sealings: impl Iterator<Item = Box<Sealing>> + Send + 'static,
+    mesh_endpoint: Handle<MeshEndpoint>,
+) -> Result<()> {
+    std::thread::Builder::new().name("sealer".into()).spawn(move || {
+        for sealed in sealings.map(|sealing| sealing.run()) {
+            mesh_endpoint.call(|mesh_endpoint, now| mesh_endpoint.handle_sealed(now, sealed));
+        }
+    })?;
+    Ok(())
+}

@@ -1,0 +1,10 @@
+//! What a site has once, whatever streams it serves: its place in the mesh, its peers and the exclusions.
+
+pub mod case_exchange;
+mod casebook;
+pub mod exclusions;
+pub mod mesh;
+pub mod peers;
+mod spare_casebook;
+pub mod stranding;
+pub mod vetting;

@@ -1,0 +1,70 @@
+//! Opens one stream of a site, and starts the threads that drive it.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use scree_base::Verified;
+use scree_group::Roster;
+use scree_log::Disk;
+use scree_mesh::MeshEndpoint;
+use scree_net::{Clock, Handle, Identity};
+use scree_node::{Config, key_notes};
+use scree_stream::{Seated, Store};
+
+use crate::driver::{Driver, Role};
+use crate::folders::data::{anchor_path, open_stream};
+use crate::folders::{OpenLone, flush, upgrade};
+use crate::leadership::Leadership;
+use crate::papers::Papers;
+use crate::site::peers::Peers;
+
+/// What a stream uses of its site.
+pub struct Site<'a> {
+    pub config: &'a Config,
+    pub identity: &'a Identity,
+    pub papers: &'a Papers,
+    pub mesh_endpoint: Handle<MeshEndpoint>,
+    pub clock: Clock,
+    /// Both are `None` at a lone end.
+    pub peers: Option<Arc<Peers>>,
+    pub roster: Option<Verified<Roster>>,
+}
+
+pub struct Stream<R> {
+    pub driver: Arc<Driver<R>>,
+    pub store: Store,
+    /// Where the front ends keep what must outlast a lost log: a lone end's anchor, or a member's data folder.
+    pub lasting_disk: Arc<dyn Disk>,
+}
+
+impl<R: Role> Stream<R> {
+    pub fn start(site: &Site, [disk, anchor]: [Arc<dyn Disk>; 2], open_lone: OpenLone<R::End>) -> Result<Stream<R>> {
+        let (config, endpoint, Identity { charter, key, .. }) = (site.config, site.config.endpoint()?, site.identity);
+        let open = || {
+            let (disk, key, settings, seed) = (disk.clone(), key.clone(), endpoint.stream.clone(), rand::random());
+            match (site.roster.clone(), anchor.clone()) {
+                (Some(roster), anchor) => {
+                    Seated::open(site.clock.now(), disk, Some(anchor), charter, key, roster, settings, seed)
+                }
+                (None, anchor) => open_lone(disk, anchor, charter, key, settings, seed)
+                    .map(|(machine, store)| (Seated::lone(machine), store)),
+            }
+        };
+        let upgraded_anchor = Some(anchor.clone()).filter(|anchor| upgrade::is_members_first(&**anchor));
+        let unreadable = || format!("cannot open the log in {}", endpoint.data.display());
+        let (seated, store) = open_stream(&*disk, open).with_context(unreadable)?;
+        if site.roster.is_none() {
+            key_notes::write(&anchor_path(config)?, charter, key);
+        }
+        let lasting_disk = if site.roster.is_none() { anchor } else { disk };
+        site.papers.note_again();
+        flush::start(endpoint.data.clone(), store.log().clone())?;
+        let role = R::new(Leadership::new(config.node, seated, site.peers.clone()), &endpoint.stream);
+        let driver = Driver::start(role, &store, site.mesh_endpoint.clone(), site.clock)?;
+        if let Some((anchor, driver)) = upgraded_anchor.zip(Some(driver.clone())) {
+            let epoch = move || driver.inspect(|role, _| role.leadership().seated.first_recovery_epoch());
+            upgrade::note_groups_epoch(anchor, epoch)?;
+        }
+        Ok(Stream { driver, store, lasting_disk })
+    }
+}
