@@ -16,6 +16,11 @@ pub fn append_check<'a>(pieces: impl Iterator<Item = &'a [u8]>, number: usize, t
     append_sum(&Vec::from_iter(pieces.enumerate().map(|(place, piece)| (factor(number, place), piece))), to);
 }
 
+/// Adds one piece's share to the check of this number, which begins as zeros. A piece that is left out counts as zeros.
+pub fn add_to_check(number: usize, (place, piece): Numbered, check: &mut [u8]) {
+    mul_slice_xor(factor(number, place), piece, check);
+}
+
 /// The pieces that are `missing`, end to end. It takes all the others, and as many different checks as are missing.
 pub fn rebuild(missing: &[usize], others: &[Numbered], checks: &[Numbered]) -> Vec<u8> {
     let checks = &checks[..missing.len()];

@@ -226,7 +226,7 @@ impl Cursor {
             self.place = Some((segment.id, Place::Closed { offset: 0 }));
         }
         if let Some((id, Place::Closed { offset })) = self.place {
-            self.place = self.open(id)?.map(|file| (id, Place::Open(Scanner::new(file, id.salt).at(offset))));
+            self.place = self.open(id)?.map(|file| (id, Place::Open(self.log.mending_scanner(file, id).at(offset))));
         }
         let Some((_, Place::Open(scanner))) = &mut self.place else { return Ok(None) };
         let mut intact_until = scanner.offset();

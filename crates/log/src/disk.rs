@@ -10,7 +10,7 @@ pub(crate) const PAGE_BYTES: usize = 4096;
 /// One flat folder. A change of names may be undone by a power cut until [`Disk::sync`] has returned.
 pub trait Disk: Send + Sync {
     fn list(&self) -> io::Result<Vec<String>>;
-    /// It may leave out the sealed segments, of which there can be millions. Among so many, a file that another
+    /// It may leave out the sealed segments and their parity, of which there can be millions. Among so many, a file that another
     /// program has added may take minutes to show.
     fn list_unsealed(&self) -> io::Result<Vec<String>> {
         self.list()
@@ -37,6 +37,10 @@ pub trait Disk: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// A hint that the file will not be read soon, so that the memory that caches it can be used again.
     fn evict(&self, _name: &str) {}
+    /// The room that is left, if that is known. A quota may allow less.
+    fn free_bytes(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// Writes may be lost or torn by a power cut until [`File::sync`] has returned.

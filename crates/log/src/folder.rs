@@ -198,6 +198,11 @@ impl Disk for Folder {
             rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).ok();
         }
     }
+
+    fn free_bytes(&self) -> Option<u64> {
+        let disk = rustix::fs::statvfs(&self.path).ok().filter(|disk| disk.f_blocks > 0)?;
+        Some(disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
 }
 
 impl File for fs::File {

@@ -21,6 +21,12 @@ pub(crate) struct Index {
     /// Those in which any was found.
     harmed: BTreeSet<SegmentId>,
     bytes: u64,
+    bytes_with_parity: u64,
+    /// Sealed, and without parity or with some that is damaged.
+    parity_due: BTreeSet<SegmentId>,
+    /// They have needed their parity, and are to be written anew.
+    flawed: BTreeSet<SegmentId>,
+    rewrites: u64,
 }
 
 impl Index {
@@ -34,6 +40,27 @@ impl Index {
 
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    pub fn bytes_with_parity(&self) -> u64 {
+        self.bytes_with_parity
+    }
+
+    pub fn rewrites(&self) -> u64 {
+        self.rewrites
+    }
+
+    /// The newest.
+    pub fn parity_due(&self) -> Option<&Segment> {
+        self.get(*self.parity_due.last()?)
+    }
+
+    pub fn flawed(&self) -> Option<&Segment> {
+        self.get(*self.flawed.first()?)
+    }
+
+    pub fn is_flawed(&self, id: SegmentId) -> bool {
+        self.flawed.contains(&id)
     }
 
     pub fn len(&self) -> usize {
@@ -78,7 +105,9 @@ impl Index {
         self.bytes = self.bytes.saturating_add(segment.bytes);
         self.longest = self.longest.max(segment.last - segment.id.first);
         self.by_writer.entry(segment.id.writer()).or_default().insert(segment.id);
-        self.segments.insert(segment.id, segment);
+        let (id, has_parity) = (segment.id, segment.has_parity);
+        self.segments.insert(id, Segment { has_parity: false, ..segment });
+        self.set_parity(id, has_parity);
     }
 
     /// Notes that `span` has been synced at the end of a segment, which now has `bytes`.
@@ -93,6 +122,38 @@ impl Index {
 
     pub fn note_sealed(&mut self, id: SegmentId) {
         self.segments.entry(id).and_modify(|segment| (segment.sealed, segment.is_aside) = (true, false));
+        self.note_parity_due(id);
+    }
+
+    pub fn set_parity(&mut self, id: SegmentId, has_parity: bool) {
+        let Some(segment) = self.segments.get_mut(&id) else { return };
+        let [before, after] = [segment.has_parity, has_parity].map(|has| if has { segment.bytes } else { 0 });
+        self.bytes_with_parity = self.bytes_with_parity.saturating_sub(before).saturating_add(after);
+        segment.has_parity = has_parity;
+        self.note_tried(id);
+        if !has_parity {
+            self.note_parity_due(id);
+        }
+    }
+
+    /// A file that a start has set aside may yet change.
+    pub fn note_parity_due(&mut self, id: SegmentId) {
+        self.parity_due.extend(self.segments.get(&id).filter(|it| it.sealed && !it.is_aside).map(|it| it.id));
+    }
+
+    pub fn note_flawed(&mut self, id: SegmentId) {
+        self.flawed.extend(self.segments.get(&id).map(|it| it.id));
+    }
+
+    pub fn note_rewritten(&mut self, id: SegmentId) {
+        self.flawed.remove(&id);
+        self.rewrites += 1;
+    }
+
+    /// Nothing more is to be done about its parity for now.
+    pub fn note_tried(&mut self, id: SegmentId) {
+        self.parity_due.remove(&id);
+        self.flawed.remove(&id);
     }
 
     pub fn note_away(&mut self, id: SegmentId) {
@@ -131,6 +192,8 @@ impl Index {
     }
 
     pub fn remove(&mut self, id: SegmentId) {
+        self.set_parity(id, false);
+        self.note_tried(id);
         if let Some(segment) = self.segments.remove(&id) {
             self.bytes = self.bytes.saturating_sub(segment.bytes);
             self.harmed.remove(&id);

@@ -56,6 +56,9 @@ impl Log {
         let is_held = |segment: &Segment| segment.sealed && !segment.damaged.gaps_in(segment.span()).is_empty();
         let sealed: Vec<Segment> = self.newest_first().filter(is_held).collect();
         let files = Files::list(self.disk())?;
+        for segment in sealed.iter().filter(|it| it.has_parity && files.has(it) && !files.has_parity(it)) {
+            self.index().set_parity(segment.id, false);
+        }
         for segment in sealed.iter().filter(|segment| !files.has(segment)) {
             // A cursor makes sure, since the file may have been renamed since.
             Cursor::of_writer(self, segment.id.writer()).survey(segment.span(), |_| Ok(()))?;

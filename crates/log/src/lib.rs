@@ -2,7 +2,8 @@
 //!
 //! A [`Log`] holds records, each of which covers a [`Span`] of positions. It may have holes: a restored backup, a
 //! flipped bit, a bad sector and a backfill in progress all look the same, as positions that are not [held](Log::held).
-//! An [`Appender`] writes and any number of [`Cursor`]s read. Beside the log, a [`Register`] keeps a small value,
+//! An [`Appender`] writes and any number of [`Cursor`]s read. They mend what they can from the files of a [`ParityKeeper`].
+//! Beside the log, a [`Register`] keeps a small value,
 //! a [`Slate`] one that changes with each commit, an [`Archive`] a list that is never pruned, and a [`Ring`] a second
 //! copy of the newest records.
 
@@ -22,6 +23,7 @@ mod offcut;
 mod open_files;
 mod origin;
 mod overlay;
+mod parity;
 mod record;
 mod recovery;
 mod register;
@@ -46,6 +48,7 @@ pub use offcut::{Cut, Offcut};
 pub use open_files::{BadFile, OpenFiles};
 pub use origin::Origin;
 pub use overlay::Overlay;
+pub use parity::ParityKeeper;
 pub use record::{RECORD_BYTES_MAX, Record, Tag};
 pub use recovery::unvouched;
 pub use register::Register;

@@ -5,6 +5,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
+use crate::segment::PARITY;
+
 /// A smaller folder is listed each time, which takes under 10 ms.
 pub(crate) const FILES_MIN: usize = 10_000;
 /// A listing serves for some hundred times as long as it takes.
@@ -49,5 +51,5 @@ impl Listing {
 }
 
 pub(crate) fn is_unsealed(name: &str) -> bool {
-    !name.ends_with(".log")
+    !name.ends_with(".log") && !name.ends_with(PARITY)
 }

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use crate::index::Index;
 use crate::lock::lock;
 use crate::recovery::recover;
-use crate::segment::{Segment, SegmentId, open_name};
+use crate::segment::{DRAFT, Segment, SegmentId, open_name};
 use crate::spare::Spares;
 use crate::{Cut, Disk, Files, Offcut, Origin, Span, Spans, Writer, or_if_gone, salvage};
 
@@ -31,6 +31,10 @@ struct Shared {
     doubted: Vec<SegmentId>,
     /// Segments that their appenders have left, waiting to be sealed.
     finished: Mutex<VecDeque<SegmentId>>,
+    /// Held while a sealed segment gets another name or another file. No appender needs it.
+    renaming: Mutex<()>,
+    /// Files that have yet to be removed.
+    strays: Mutex<Vec<String>>,
     may_have_offcuts: AtomicBool,
     is_unsynced: AtomicBool,
 }
@@ -54,7 +58,7 @@ impl Log {
     /// `origin` is that of the files which this start makes.
     pub fn open_with_unconfirmed(
         disk: Arc<dyn Disk>,
-        Files { sealed: mut segments, unsealed }: Files,
+        Files { sealed: mut segments, unsealed, strays }: Files,
         segment_bytes: u64,
         seed: [u8; 32],
         origin: Origin,
@@ -62,6 +66,7 @@ impl Log {
     ) -> io::Result<Log> {
         let (mut index, mut has_unreadable_end, mut doubted) = (Index::default(), false, Vec::new());
         let (mut unread_through, mut partly_read) = (0, Spans::default());
+        let strays = Vec::from_iter(strays.into_iter().filter(|name| !remove(&*disk, name)));
         for (name, salt) in unsealed {
             let recovery = recover(&*disk, &name, salt, |unvouched| is_unconfirmed(salt, unvouched))?;
             has_unreadable_end |= recovery.has_unreadable_end;
@@ -88,6 +93,8 @@ impl Log {
             partly_read,
             doubted,
             finished: Mutex::default(),
+            renaming: Mutex::default(),
+            strays: strays.into(),
             may_have_offcuts: true.into(),
             is_unsynced: false.into(),
         })))
@@ -209,6 +216,17 @@ impl Log {
         self.index().bytes()
     }
 
+    /// Of the segments in which rot cannot be mended from this folder. Those that are being written are among them.
+    pub fn bytes_without_parity(&self) -> u64 {
+        let index = self.index();
+        index.bytes().saturating_sub(index.bytes_with_parity())
+    }
+
+    /// How many segments this start has written anew from their parity.
+    pub fn mended_files(&self) -> u64 {
+        self.index().rewrites()
+    }
+
     /// What [`Log::drop_oldest`] would leave.
     pub fn bytes_after_oldest(&self) -> u64 {
         self.bytes().saturating_sub(self.oldest_sealed(&Spans::default()).map_or(0, |oldest| oldest.bytes))
@@ -216,6 +234,7 @@ impl Log {
 
     /// Does a slice of the work that is kept off the appenders' path, and says whether more is waiting.
     pub fn tend(&self) -> io::Result<bool> {
+        lock(&self.0.strays).retain(|name| name != DRAFT && !remove(self.disk(), name));
         self.seal_finished()?;
         self.0.spares.prepare()
     }
@@ -279,6 +298,7 @@ impl Log {
         let is_fresh = |segment: &&Segment| segment.id.writer() == self.writer() && segment.damaged.is_empty();
         let fresh_in = |span| self.index().overlapping(span).filter(is_fresh).map(Segment::shown).collect::<Spans>();
         for old in void.into_iter().filter(|old| fresh_in(old.span()).gaps_in(old.span()).is_empty()) {
+            self.remove_parity(&old);
             match self.disk().remove(&old.sealed_name()) {
                 Err(error) if error.kind() == ErrorKind::NotFound => self.index().note_away(old.id),
                 removed => removed.map(|()| self.index().remove(old.id))?,
@@ -341,6 +361,27 @@ impl Log {
     pub(crate) fn seal_now(&self, id: SegmentId) -> io::Result<()> {
         or_if_gone(self.seal(id), ())?;
         self.disk().sync()
+    }
+
+    /// Gives the draft one of the segment's names, or removes it if the segment has gone.
+    pub(crate) fn adopt_draft(
+        &self,
+        id: SegmentId,
+        name: fn(&Segment) -> String,
+        note: impl FnOnce(&mut Index),
+    ) -> io::Result<()> {
+        let _renaming = lock(&self.0.renaming);
+        let Some(name) = self.index().get(id).map(name) else { return self.disk().remove(DRAFT) };
+        self.disk().rename(DRAFT, &name).map(|()| note(&mut self.index()))
+    }
+
+    /// A failure holds up no pruning. Each tending tries again.
+    pub(crate) fn remove_parity(&self, segment: &Segment) {
+        if self.index().get(segment.id).is_some_and(|it| it.has_parity) {
+            self.index().set_parity(segment.id, false);
+            let left = Some(segment.parity_name()).filter(|name| !remove(self.disk(), name));
+            lock(&self.0.strays).extend(left);
+        }
     }
 
     /// A reader that lags would otherwise bring back for good what [`Log::evict_before`] has let go.
@@ -431,8 +472,14 @@ impl Log {
 
     fn shorten(&self, old: Segment, last: u64) -> io::Result<()> {
         assert!(old.sealed, "an appender is still at work in {}", old.span());
+        let _renaming = lock(&self.0.renaming);
+        if old.id.first > last {
+            self.remove_parity(&old);
+        }
+        let has_parity = self.index().get(old.id).is_some_and(|it| it.has_parity);
         let kept = (old.id.first <= last).then(|| Segment {
             last,
+            has_parity,
             is_aside: false,
             damaged: Spans::default(),
             unreadable: Spans::default(),
@@ -455,6 +502,11 @@ impl Log {
         self.disk().sync()?;
         or_if_gone(self.disk().open(&sealed.sealed_name()).and_then(|file| file.truncate(sealed.bytes)), ())
     }
+}
+
+/// Says whether the file is gone.
+fn remove(disk: &dyn Disk, name: &str) -> bool {
+    or_if_gone(disk.remove(name), ()).is_ok()
 }
 
 /// Either could hold what the stream has since cut, so the log does not choose between them.

@@ -33,11 +33,13 @@ pub(crate) struct Entry {
     /// What this file had synced before the entry was written. It tells damage from a torn tail.
     pub synced_through: u64,
     pub offset: u64,
+    /// With the header.
+    pub bytes: Bytes,
 }
 
 impl Entry {
     pub fn end(&self) -> u64 {
-        self.offset + (HEADER_BYTES + self.tag.map_or(0, |_| TAG_BYTES) + self.record.body.len()) as u64
+        self.offset + self.bytes.len() as u64
     }
 }
 
@@ -133,15 +135,34 @@ pub(crate) struct Scanner {
     pub bad_until: u64,
     /// The end of the last record whose body was bad. An entry without a body in there is older than that record.
     damaged_until: u64,
+    /// Where the next entry begins, unless there is damage.
+    expected: u64,
+    fallback: Option<Fallback>,
 }
+
+type Fallback = Box<dyn FnOnce() -> io::Result<Option<Box<dyn File>>> + Send + Sync>;
 
 impl Scanner {
     pub fn new(file: Box<dyn File>, salt: u64) -> Scanner {
-        Scanner { file, salt, offset: 0, buffer: Bytes::new(), bad_until: 0, damaged_until: 0 }
+        Scanner {
+            file,
+            salt,
+            offset: 0,
+            buffer: Bytes::new(),
+            bad_until: 0,
+            damaged_until: 0,
+            expected: 0,
+            fallback: None,
+        }
     }
 
     pub fn at(self, offset: u64) -> Scanner {
-        Scanner { offset, ..self }
+        Scanner { offset, expected: offset, ..self }
+    }
+
+    /// The first time that it would step over something, it goes on in the file that `open` gives, if there is one.
+    pub fn or_else(self, open: impl FnOnce() -> io::Result<Option<Box<dyn File>>> + Send + Sync + 'static) -> Scanner {
+        Scanner { fallback: Some(Box::new(open)), ..self }
     }
 
     pub fn offset(&self) -> u64 {
@@ -150,6 +171,19 @@ impl Scanner {
 
     /// Looks at nothing from offset `end` on, since a writer may be busy there.
     pub fn next(&mut self, end: u64) -> io::Result<Option<Entry>> {
+        let mut entry = self.next_intact(end)?;
+        if entry.as_ref().map_or(end, |entry| entry.offset) > self.expected
+            && let Some(open) = self.fallback.take()
+            && let Some(file) = open()?
+        {
+            *self = Scanner::new(file, self.salt).at(self.expected);
+            entry = self.next_intact(end)?;
+        }
+        self.expected = entry.as_ref().map_or(self.expected, Entry::end);
+        Ok(entry)
+    }
+
+    fn next_intact(&mut self, end: u64) -> io::Result<Option<Entry>> {
         while self.buffer_at_least(HEADER_BYTES, end)? {
             match Header::decode(self.salt, &self.buffer) {
                 Some(header) if self.buffer_at_least(HEADER_BYTES + header.body_bytes, end)? => {
@@ -165,7 +199,8 @@ impl Scanner {
 
     fn take_entry(&mut self, header: Header) -> Option<Entry> {
         let offset = self.offset;
-        let body = self.buffer.slice(HEADER_BYTES..HEADER_BYTES + header.body_bytes);
+        let bytes = self.buffer.slice(..HEADER_BYTES + header.body_bytes);
+        let body = bytes.slice(HEADER_BYTES..);
         let intact = crc32fast::hash(&body) == header.body_checksum;
         if intact && !body.is_empty() {
             self.take(HEADER_BYTES + body.len());
@@ -182,6 +217,7 @@ impl Scanner {
             record: Record { span: header.span, body: body.slice(header.tag_bytes..) },
             synced_through: header.synced_through,
             offset,
+            bytes,
         })
     }
 

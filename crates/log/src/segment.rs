@@ -4,6 +4,11 @@
 
 use crate::{Span, Spans};
 
+/// Ends the name of a parity file.
+pub(crate) const PARITY: &str = ".parity";
+/// A parity file or a mended segment, until it is whole.
+pub(crate) const DRAFT: &str = "upkeep.new";
+
 /// Orders segments by their first position. The salt tells apart two that start alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct SegmentId {
@@ -38,6 +43,7 @@ pub(crate) struct Segment {
     pub is_aside: bool,
     /// Its file has gone, and may be put back. So it keeps its place, and is pruned by name.
     pub is_away: bool,
+    pub has_parity: bool,
     /// Found by readers in this run of the process.
     pub damaged: Spans,
     /// The part of that which the device failed to read, and which so may be intact.
@@ -55,6 +61,7 @@ impl Segment {
             sealed: false,
             is_aside: false,
             is_away: false,
+            has_parity: false,
             damaged: Spans::default(),
             unreadable: Spans::default(),
             shown_through: u64::MAX,
@@ -84,6 +91,12 @@ impl Segment {
             return aside_name(salt, version);
         }
         with_version(version, &format!("{first:020}-{:020}-{}-{salt:016x}.log", self.last, self.bytes))
+    }
+
+    /// It lacks the last position, which a cut changes without changing a byte.
+    pub fn parity_name(&self) -> String {
+        let SegmentId { first, salt, version } = self.id;
+        with_version(version, &format!("{first:020}-{}-{salt:016x}{PARITY}", self.bytes))
     }
 
     pub fn from_sealed_name(name: &str) -> Option<Segment> {

@@ -36,6 +36,10 @@ pub struct Report {
     pub producers: usize,
     pub permanent_producers: usize,
     pub log_bytes: u64,
+    /// The part of that in which this end could not mend rot by itself. The file that is being written always counts.
+    pub bytes_without_parity: u64,
+    /// How many damaged files this process has mended from their parity.
+    pub mended_files: u64,
     /// This end needs nothing up to here, since it or the receiver has pruned it.
     pub pruned_through: u64,
     /// Saved positions that this end lacks, and is backfilling unless they are lost.

@@ -34,6 +34,10 @@ pub struct Settings {
     // journal entry is about it; "Confirming" in journal/losses.md is about the readers.
     /// Lets this end prune without waiting for those readers.
     pub drop_unconfirmed: bool,
+    /// Keeps 3% of parity beside each closed log file, from which this end mends rot by itself. It is needless on a file
+    /// system that does so. Earlier versions refuse the word, so it is not written into configs.
+    #[serde(skip_serializing_if = "bool::clone")]
+    pub parity: bool,
 }
 
 impl Settings {
@@ -56,6 +60,7 @@ impl Default for Settings {
             readers: Vec::new(),
             reader_lag_seconds: 30,
             drop_unconfirmed: false,
+            parity: true,
         }
     }
 }

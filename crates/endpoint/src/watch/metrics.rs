@@ -82,6 +82,8 @@ impl Families {
         self.one("producers", "Names that the stream remembers.", report.producers as f64);
         self.one("permanent_producers", "Names that can never be forgotten.", report.permanent_producers as f64);
         self.one("log_bytes", "The size of the log.", report.log_bytes as f64);
+        self.one("bytes_without_parity", "Of the log, where rot needs a backfill.", report.bytes_without_parity as f64);
+        self.one("mended_files_total", "Damaged log files that were mended from parity.", report.mended_files as f64);
         self.one("refilled_bytes_total", "Copied from the other endpoint's log.", report.refilled_bytes as f64);
         if let Some(bytes) = summary.disk_free_bytes {
             self.one("disk_free_bytes", "Room left where the log is kept.", bytes as f64);

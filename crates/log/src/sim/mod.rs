@@ -228,6 +228,11 @@ impl Disk for SimDisk {
     fn evict(&self, name: &str) {
         self.state().find(name).iter().for_each(|content| lock(content).evict());
     }
+
+    fn free_bytes(&self) -> Option<u64> {
+        let state = self.state();
+        state.capacity_bytes.filter(|_| !state.is_quota).map(|capacity| capacity.saturating_sub(state.used_bytes()))
+    }
 }
 
 struct SimFile {

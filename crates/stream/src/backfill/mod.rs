@@ -445,6 +445,8 @@ impl Backfiller {
             refusals: readers,
             detail: self.failure.clone(),
             log_bytes: self.inventory.bytes,
+            bytes_without_parity: self.inventory.bytes_without_parity,
+            mended_files: self.inventory.mended_files,
             set_aside: self.inventory.set_aside.clone(),
             pruned_through: match self.node {
                 NodeId::SENDER => self.inventory.watermarks.sender,

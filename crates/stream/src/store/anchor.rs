@@ -264,8 +264,16 @@ fn is_damaged(disk: &Arc<dyn Disk>, name: &str) -> bool {
 }
 
 pub fn of_anchor(error: io::Error) -> io::Error {
-    io::Error::new(error.kind(), format!("the anchor: {error}"))
+    io::Error::new(error.kind(), OfAnchor(error))
 }
+
+pub fn is_of_anchor(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|inner| inner.is::<OfAnchor>())
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the anchor: {0}")]
+struct OfAnchor(io::Error);
 
 #[cfg(test)]
 mod tests {

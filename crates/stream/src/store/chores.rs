@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use scree_base::NodeId;
-use scree_log::{Appender, Cursor, Log, Span, Spans};
+use scree_log::{Appender, Cursor, Log, ParityKeeper, Span, Spans};
 
 use super::ages::Ages;
 use super::extents::VerifiedExtents;
@@ -38,6 +38,8 @@ pub struct Chores {
     bypassed: Option<Mark>,
     fetcher: Cursor,
     scrubber: Scrubber,
+    parity: ParityKeeper,
+    makes_parity: bool,
     retries: Retries,
     /// What may be in a file that the start could not read to its end, and has not been held since.
     unread_at_start: Spans,
@@ -62,6 +64,8 @@ impl Chores {
             unread_at_start,
             node,
             offcuts: Offcuts::open(&log),
+            parity: ParityKeeper::new(&log),
+            makes_parity: settings.parity,
             log,
             limits,
             memory,
@@ -141,6 +145,8 @@ impl Chores {
             suspects: self.scrubber.suspects().clone(),
             unreadable: self.unreadable(&extents),
             bytes: self.log.bytes(),
+            bytes_without_parity: self.log.bytes_without_parity(),
+            mended_files: self.log.mended_files(),
             finds: self.finds(&extents),
             last_hidden: extents.last_hidden(&self.log.held().gaps_in(Span::new(1, checkpoint_position))),
             untied: extents.untied(),
@@ -166,7 +172,8 @@ impl Chores {
             self.filler.finish();
         }
         self.unread_at_start = self.unread_at_start.without(&self.log.held());
-        let reserve = &store.0.reserve;
+        let (reserve, appended_bytes) = (&store.0.reserve, store.0.appended_bytes.swap(0, Ordering::Relaxed));
+        self.parity.make_way(reserve.take_was_folder_full());
         let mut released =
             Released { confirmations: tend.retention.confirmations.clone(), watermarks: self.memory.watermarks() };
         // The far end's low watermarks are stamped before they are written, since this folder may still have files
@@ -203,12 +210,16 @@ impl Chores {
             self.memory.watch(is_current).and(store.watch_registers(is_current)),
             self.ages.keep(),
             if self.is_suspended { Ok(()) } else { self.tend_offcuts(store) },
-            self.scrub(store),
+            self.scrub(store, appended_bytes),
             reserve.spend_on(|| self.memory.keep_scan_place(self.scrubber.place)),
             reserve.spend_on(|| self.memory.keep_alarms(&self.damaged(), &tend.retention)),
         ];
         reserve.replenish(!tend.lends_room);
-        let spare_is_unfinished = store.tend_log()?;
+        let tended = store.tend_log();
+        if self.makes_parity {
+            self.parity.step(appended_bytes as u64);
+        }
+        let spare_is_unfinished = tended?;
         outcomes.into_iter().collect::<io::Result<()>>().map(|()| Yield::Tended { spare_is_unfinished })
     }
 
@@ -276,8 +287,8 @@ impl Chores {
         }
     }
 
-    fn scrub(&mut self, store: &Store) -> io::Result<()> {
-        match self.scrubber.scrub(store.0.appended_bytes.swap(0, Ordering::Relaxed))? {
+    fn scrub(&mut self, store: &Store, appended_bytes: usize) -> io::Result<()> {
+        match self.scrubber.scrub(appended_bytes)? {
             Scrubbed::Slice => Ok(()),
             Scrubbed::SmallFilesAreDue => {
                 // A read error that has since passed may have broken the chain.

@@ -11,6 +11,7 @@ use std::sync::{Arc, Mutex};
 use scree_base::NodeId;
 use scree_log::{Disk, is_full};
 
+use super::anchor::is_of_anchor;
 use super::{OpenError, lock};
 use crate::limits::{BACKFILL_ROOM_BYTES_MAX, BACKFILL_ROOM_SEGMENTS, BATCH_ROOM_BYTES_MAX, RESERVE_BYTES_MAX};
 use crate::{Digest, Settings};
@@ -26,6 +27,7 @@ pub struct Reserve {
     batch_bytes: u64,
     is_short: AtomicBool,
     was_full: AtomicBool,
+    was_folder_full: AtomicBool,
 }
 
 impl Reserve {
@@ -63,11 +65,17 @@ impl Reserve {
 
     pub fn note_failure(&self, error: &io::Error) {
         self.was_full.fetch_or(is_full(error), Ordering::Relaxed);
+        self.was_folder_full.fetch_or(is_full(error) && !is_of_anchor(error), Ordering::Relaxed);
     }
 
     /// Whether a write has found no room since the last call.
     pub fn take_was_full(&self) -> bool {
         self.was_full.swap(false, Ordering::Relaxed)
+    }
+
+    /// The same, but not for the anchor, which may be on another disk.
+    pub fn take_was_folder_full(&self) -> bool {
+        self.was_folder_full.swap(false, Ordering::Relaxed)
     }
 
     /// Tries again with the reserve if the disk is full. What is left is taken back at once, or the log would have it.
@@ -104,6 +112,7 @@ impl Reserve {
             batch_bytes,
             is_short: false.into(),
             was_full: false.into(),
+            was_folder_full: false.into(),
         };
         reserve.replenish(true);
         reserve
@@ -129,8 +138,9 @@ impl Reserve {
                 _ => Ok(()),
             }
         };
-        let is_short =
-            resize().is_err_and(|error| is_full(&error)) || bytes < self.bytes + self.batch_bytes + self.room_bytes;
+        let has_no_room = resize().is_err_and(|error| is_full(&error));
+        self.was_folder_full.fetch_or(has_no_room, Ordering::Relaxed);
+        let is_short = has_no_room || bytes < self.bytes + self.batch_bytes + self.room_bytes;
         self.is_short.store(is_short, Ordering::Relaxed);
     }
 }

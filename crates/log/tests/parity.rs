@@ -1,0 +1,237 @@
+//! A sealed segment's own folder mends its rot.
+
+use std::sync::Arc;
+
+use proptest::prelude::*;
+use scree_log::{Appender, Cursor, Cut, Disk, Log, ParityKeeper, Record, SimDisk, Span};
+
+const SEGMENT_BYTES: u64 = 1 << 20;
+const PAGE: u64 = 4096;
+/// Enough for each rest of the keeper's but that after a full disk.
+const MANY_STEPS: usize = 700;
+
+struct Rig {
+    disk: SimDisk,
+    log: Log,
+    keeper: ParityKeeper,
+    records: u64,
+}
+
+fn record(position: u64) -> Record {
+    let body = Vec::from_iter((0..500 + position * 37 % 9000).map(|at| (at * position + at / 251) as u8));
+    Record { span: Span::new(position, position), body: body.into() }
+}
+
+impl Rig {
+    /// All is sealed, by an earlier start that made no parity.
+    fn bare(records: u64) -> Rig {
+        let disk = SimDisk::default();
+        let mut appender = Appender::background(&Rig::open(&disk, 0).log);
+        (1..=records).for_each(|position| appender.append(&[record(position)]).unwrap());
+        Rig::open(&disk, records)
+    }
+
+    fn with_parity(records: u64) -> Rig {
+        let mut rig = Rig::bare(records);
+        rig.step(3);
+        assert_eq!(rig.log.bytes_without_parity(), 0);
+        rig
+    }
+
+    fn open(disk: &SimDisk, records: u64) -> Rig {
+        let log = Log::open(Arc::new(disk.clone()), SEGMENT_BYTES, [u8::from(records > 0); 32]).unwrap();
+        Rig { disk: disk.clone(), keeper: ParityKeeper::new(&log), log, records }
+    }
+
+    fn step(&mut self, count: usize) {
+        (0..count).for_each(|_| self.keeper.step(0));
+    }
+
+    fn names(&self, suffix: &str) -> Vec<String> {
+        self.disk.list().unwrap().into_iter().filter(|name| name.ends_with(suffix)).collect()
+    }
+
+    fn content(&self, name: &str) -> Vec<u8> {
+        let file = self.disk.open_uncached(name).unwrap();
+        let mut bytes = vec![0; file.size().unwrap() as usize];
+        file.read_at(0, &mut bytes).map(|_| bytes).unwrap()
+    }
+
+    fn write(&self, name: &str, offset: u64, bytes: &[u8]) {
+        let file = self.disk.open(name).unwrap();
+        file.write_at(offset, bytes).and_then(|()| file.sync()).unwrap();
+    }
+
+    fn rot(&self, name: &str, offset: u64, bytes: u64) {
+        let content = self.content(name);
+        let rotten = content.iter().skip(offset as usize).take(bytes as usize).map(|byte| !byte);
+        self.write(name, offset, &Vec::from_iter(rotten));
+    }
+
+    /// No record is ever wrong.
+    fn unreadable(&self) -> Vec<u64> {
+        let mut cursor = Cursor::uncached(&self.log, 1);
+        let is_missing = |&position: &u64| {
+            cursor.seek(position);
+            cursor.read().unwrap().inspect(|found| assert!(*found == record(position))).is_none()
+        };
+        (1..=self.records).filter(is_missing).collect()
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn any_page_of_rot_is_read_through_and_then_mended(records in 1..300u64, place in 0.0..1.0) {
+        let mut rig = Rig::with_parity(records);
+        let name = rig.names(".log").remove(0);
+        let whole = rig.content(&name);
+        rig.rot(&name, (whole.len() as f64 * place) as u64, PAGE);
+        prop_assert!(rig.unreadable().is_empty() && rig.log.damaged().is_empty());
+        rig.step(1);
+        prop_assert!(rig.content(&name) == whole && rig.log.mended_files() == 1);
+    }
+}
+
+#[test]
+fn parity_takes_a_thirtieth_and_mends_a_run_as_long_as_itself() {
+    let rig = Rig::with_parity(300);
+    let (name, parity_bytes) = (rig.names(".log").remove(0), rig.content(&rig.names(".parity")[0]).len() as u64);
+    assert!(parity_bytes < SEGMENT_BYTES / 30 + 2 * PAGE);
+    rig.rot(&name, 7 * PAGE, parity_bytes / PAGE * PAGE);
+    assert_eq!(rig.unreadable(), []);
+}
+
+#[test]
+fn bad_sectors_and_a_cut_end_are_mended_after_a_restart_too() {
+    let rig = Rig::with_parity(100);
+    let name = rig.names(".log").remove(0);
+    let whole = rig.content(&name);
+    rig.disk.spoil_sector(&name, 0);
+    rig.disk.open(&name).unwrap().truncate(whole.len() as u64 - 10).unwrap();
+    let mut rig = Rig::open(&rig.disk.snapshot(), 100);
+    assert_eq!(rig.unreadable(), []);
+    rig.step(1);
+    assert!(rig.content(&name) == whole);
+}
+
+#[test]
+fn more_damage_than_that_costs_only_its_own_records_and_a_read_error_may_yet_pass() {
+    let mut rig = Rig::with_parity(100);
+    let name = rig.names(".log").remove(0);
+    let whole = rig.content(&name);
+    [3, 20, 40].into_iter().for_each(|block| rig.disk.spoil_sector(&name, block * PAGE + 100));
+    assert!((3..=6).contains(&rig.unreadable().len()) && rig.log.unreadable() == rig.log.damaged());
+    rig.step(MANY_STEPS);
+    rig.disk.heal_sectors();
+    assert!(rig.content(&name) == whole);
+}
+
+/// Parity of the rotten bytes would bring them back, once the file has been restored and rots elsewhere.
+#[test]
+fn parity_is_made_only_of_intact_records() {
+    let mut rig = Rig::bare(100);
+    let name = rig.names(".log").remove(0);
+    let whole = rig.content(&name);
+    rig.rot(&name, 30 * PAGE + 100, 1);
+    rig.step(1);
+    rig.write(&name, 0, &whole);
+    rig.rot(&name, 5 * PAGE, PAGE);
+    assert_eq!(rig.unreadable(), []);
+    rig.step(MANY_STEPS);
+    rig.rot(&name, 30 * PAGE, PAGE);
+    assert_eq!(rig.unreadable(), []);
+}
+
+#[test]
+fn parity_that_is_missing_or_rotten_is_no_damage_and_is_made_again() {
+    let mut rig = Rig::with_parity(100);
+    let name = rig.names(".parity").remove(0);
+    let whole = rig.content(&name);
+    for offset in [Some(0), Some(whole.len() as u64 - 9), None] {
+        offset.map_or_else(|| rig.disk.remove(&name).unwrap(), |offset| rig.rot(&name, offset, 1));
+        assert_eq!(rig.unreadable(), []);
+        rig.step(MANY_STEPS);
+        assert!(rig.content(&name) == whole);
+    }
+}
+
+#[test]
+fn another_files_parity_mends_nothing() {
+    let rig = Rig::with_parity(300);
+    let (parities, name) = (rig.names(".parity"), rig.names(".log").remove(0));
+    rig.disk.rename(&parities[1], &parities[0]).unwrap();
+    rig.rot(&name, PAGE, 1);
+    assert_eq!(rig.unreadable().len(), 1);
+}
+
+#[test]
+fn parity_outlasts_a_cut_and_goes_with_its_segment() {
+    let mut rig = Rig::with_parity(300);
+    rig.log.cut_after(50, Cut::Void).unwrap();
+    rig.records = 50;
+    rig.rot(&rig.names(".log")[0], PAGE, PAGE);
+    assert_eq!((rig.unreadable(), rig.names(".parity").len()), (vec![], 1));
+    rig.log.drop_oldest().unwrap();
+    rig.step(1);
+    assert_eq!(rig.names(""), [""; 0]);
+
+    let rig = Rig::with_parity(10);
+    rig.disk.remove(&rig.names(".log")[0]).unwrap();
+    assert_eq!(Rig::open(&rig.disk, 10).names(""), [""; 0]);
+}
+
+#[test]
+fn parity_makes_way_for_the_log_and_comes_back_with_the_room() {
+    for is_quota in [false, true] {
+        let mut rig = Rig::with_parity(300);
+        if is_quota {
+            rig.disk.use_up_quota()
+        } else {
+            rig.disk.set_capacity(Some(rig.disk.used_bytes()))
+        }
+        rig.keeper.make_way(is_quota);
+        rig.step(MANY_STEPS);
+        assert_eq!((rig.names(".parity").len(), rig.log.bytes_without_parity()), (0, rig.log.bytes()));
+        rig.disk.set_capacity(None);
+        rig.step(if is_quota { 36_000 } else { 1 });
+        assert_eq!(rig.log.bytes_without_parity(), 0);
+    }
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_making_or_mending_loses_nothing() {
+    for (changes, is_mending) in (0..12).flat_map(|changes| [(changes, false), (changes, true)]) {
+        let mut rig = if is_mending { Rig::with_parity(20) } else { Rig::bare(20) };
+        let name = rig.names(".log").remove(0);
+        let whole = rig.content(&name);
+        rig.rot(&name, PAGE, if is_mending { PAGE } else { 0 });
+        rig.disk.sync().unwrap();
+        rig.disk.crash_after(Some(changes));
+        rig.unreadable();
+        rig.step(1);
+        rig.disk.cut_power(&mut <rand_chacha::ChaCha8Rng as rand::SeedableRng>::seed_from_u64(changes.into()));
+        rig.disk.crash_after(None);
+        let mut rig = Rig::open(&rig.disk, 20);
+        assert_eq!(rig.unreadable(), []);
+        rig.step(1);
+        assert!(rig.content(&name) == whole && rig.log.bytes_without_parity() == 0 && rig.names(".new").is_empty());
+    }
+}
+
+/// Each step follows four times what a step does by itself.
+#[test]
+fn parity_keeps_up_with_a_log_that_grows_at_any_rate() {
+    let disk = SimDisk::default();
+    let Rig { log, mut keeper, .. } = Rig::open(&disk, 0);
+    let (mut appender, body) = (Appender::background(&log), bytes::Bytes::from(vec![7; 1 << 20]));
+    for position in 1..=48 {
+        appender.append(&[Record { span: Span::new(position, position), body: body.clone() }]).unwrap();
+        if position % 16 == 0 {
+            log.tend().unwrap();
+            keeper.step(16 << 20);
+            assert!(log.bytes_without_parity() < 2 * SEGMENT_BYTES);
+        }
+    }
+}
