@@ -164,7 +164,7 @@ fn serve<R: Role>(
     let kafka_clients = kafka.zip(entrance).map(|(kafka, api)| kafka.start(for_kafka, api, budget)).transpose()?;
     let first_contact = || member::await_first_contact(driver.clone());
     let operators = service::start(config.admin, ("operators", 1), for_operators, |listener| {
-        let routes = admin.routes(reloader, front_end.as_ref().and_then(|it| it.coordinator().cloned()));
+        let routes = admin.routes(store.clone(), reloader, front_end.as_ref().and_then(|it| it.coordinator().cloned()));
         first_contact().then(|()| for_admins(listener, routes))
     })?;
     let serving = kafka_clients.iter().chain([&clients]).flat_map(|threads| threads.handles().0.to_vec());

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
-use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -392,8 +392,16 @@ impl Log {
     }
 
     fn oldest_sealed(&self, spared: &Spans) -> Option<Segment> {
-        let is_free = |it: &&Segment| spared.at_or_after(it.id.first).is_none_or(|span| span.first > it.last);
-        self.index().range(..).find(is_free).filter(|segment| segment.sealed).cloned()
+        let (index, mut from) = (self.index(), Unbounded);
+        loop {
+            let oldest = index.range((from, Unbounded)).next()?;
+            from = match spared.at_or_after(oldest.id.first).filter(|span| span.first <= oldest.last) {
+                None => return oldest.sealed.then(|| oldest.clone()),
+                // One step passes all that begin among those positions, since commits wait for the index.
+                Some(span) if span.first <= oldest.id.first => Included(SegmentId::new(span.last.checked_add(1)?, 0)),
+                Some(_) => Excluded(oldest.id),
+            };
+        }
     }
 
     fn seal_finished(&self) -> io::Result<()> {

@@ -8,6 +8,8 @@ pub enum Absence {
     Awaited,
     /// Any copy that is left is on a disk that fails to read it. That may pass.
     Unreadable(Span),
+    /// The only copy is in files that may be of an abandoned history.
+    Unproven(Span),
     Pruned,
     /// Every disk has been read, and none has it intact.
     Lost(Span),
@@ -20,22 +22,24 @@ pub struct Absences {
     pub watermark: u64,
     pub lost: Spans,
     pub unreadable: Spans,
+    pub unproven: Spans,
 }
 
 impl Absences {
     /// For a position that the log has not given.
     pub fn at(&self, position: u64) -> Absence {
-        match (self.unreadable.around(position), self.lost.around(position)) {
-            (Some(span), _) => Absence::Unreadable(span),
+        match [&self.unreadable, &self.unproven, &self.lost].map(|spans| spans.around(position)) {
+            [Some(span), ..] => Absence::Unreadable(span),
+            [_, Some(span), _] => Absence::Unproven(span),
             _ if position <= self.watermark => Absence::Pruned,
-            (None, Some(span)) => Absence::Lost(span),
-            (None, None) => Absence::Awaited,
+            [.., Some(span)] => Absence::Lost(span),
+            _ => Absence::Awaited,
         }
     }
 
     /// Whether nobody need wait for it.
     pub fn is_final(&self, position: u64) -> bool {
-        matches!(self.at(position), Absence::Pruned | Absence::Lost(_))
+        matches!(self.at(position), Absence::Pruned | Absence::Lost(_) | Absence::Unproven(_))
     }
 
     /// The last position of a hole that may yet be read.

@@ -118,6 +118,12 @@ pub enum ReadError {
     Lost { span: Span },
     #[error("positions {span} cannot be read for now: the only disk that may have them gives read errors")]
     Unreadable { span: Span },
+    #[error(
+        "positions {span} are unproven: their only copy is in files that a gap cuts off from the stream, and that may \
+         be of an abandoned history; an operator may take them with `scree vouch {} {}`",
+        span.first, span.last
+    )]
+    Unvouched { span: Span },
     #[error("the stream has stopped: {0}")]
     Stopped(Stop),
     #[error("the log cannot be read: {0}")]
@@ -258,7 +264,7 @@ impl Reader {
         if let Some(seen) = self.unchecked {
             let checked = self.check(horizon, seen);
             self.cursor.seek(start);
-            let is_gone = matches!(checked, Err(ReadError::Pruned { .. } | ReadError::Lost { .. }));
+            let is_gone = matches!(checked, Err(ReadError::Pruned { .. } | ReadError::Lost { .. } | ReadError::Unvouched { .. }));
             let is_waived = is_gone && self.rests_on_confirmation;
             if !is_waived && !checked? {
                 return Ok(Vec::new());
@@ -337,6 +343,7 @@ impl Reader {
             (Absence::Awaited, _) => self.store.note_awaited(position),
             (Absence::Unreadable(span), _) | (_, Some(span)) => return Err(ReadError::Unreadable { span }),
             (Absence::Lost(span), None) => return Err(ReadError::Lost { span }),
+            (Absence::Unproven(span), None) => return Err(ReadError::Unvouched { span }),
             (Absence::Pruned, None) => {
                 let kept = [log.held(), log.unreadable()].into_iter().filter_map(|it| it.at_or_after(position));
                 let first_kept = kept.map(|span| span.first).fold(horizon.absences.watermark + 1, u64::min);

@@ -46,6 +46,8 @@ pub struct Report {
     pub missing: Spans,
     /// Those of them whose only copy, if there is one, is on a disk that fails to read it.
     pub unreadable: Spans,
+    /// Saved positions that only files have which nothing ties to the stream. They wait for an operator.
+    pub unproven: Spans,
     /// Saved positions that both ends lack, and that the receiver was to keep. Of those that only the far end
     /// misses, this has the first span.
     pub lost: Spans,

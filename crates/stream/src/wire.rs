@@ -365,18 +365,35 @@ pub struct Backfill {
     pub watermarks: Watermarks,
     /// As in [`Kind::Found`], which can overtake this item in turn.
     pub finds: u32,
-    /// The body is empty for now, since a disk that may have these positions fails to read them.
-    pub is_deferred: bool,
+    /// Why the body is empty, although these positions may not be lost.
+    pub excuse: Option<Excuse>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Excuse {
+    /// A disk that may have them fails to read them. Ask again.
+    Unreadable,
+    /// Some files have them, but nothing shows that those are the stream's. A [`Kind::Found`] tells of a change.
+    Unproven,
 }
 
 impl Backfill {
-    /// Shortens an answer without a body, so that it is deferred for all that is `unreadable` or has none of it.
-    pub(crate) fn defer(&mut self, unreadable: &Spans) {
-        match unreadable.at_or_after(self.first) {
-            Some(span) if span.first <= self.first => (self.last, self.is_deferred) = (self.last.min(span.last), true),
-            Some(span) => self.last = self.last.min(span.first - 1),
-            None => {}
+    /// Shortens an answer without a body, so that one excuse holds for all of it or none does.
+    pub(crate) fn excuse_with(&mut self, unreadable: &Spans, unproven: &Spans) {
+        for (spans, excuse) in [(unproven, Excuse::Unproven), (unreadable, Excuse::Unreadable)] {
+            match spans.at_or_after(self.first) {
+                Some(span) if span.first <= self.first => {
+                    self.last = self.last.min(span.last);
+                    self.excuse = self.excuse.filter(|&it| it == Excuse::Unreadable).or(Some(excuse));
+                }
+                Some(span) => self.last = self.last.min(span.first - 1),
+                None => {}
+            }
         }
+    }
+
+    pub(crate) fn is_deferred(&self) -> bool {
+        self.excuse == Some(Excuse::Unreadable)
     }
 }
 

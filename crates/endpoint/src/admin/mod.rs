@@ -1,4 +1,4 @@
-//! The operator's view of an endpoint, over HTTP. Only `group`, `intake`, `membership` and `offsets` change anything.
+//! The operator's view of an endpoint, over HTTP. Only `group`, `intake`, `membership`, `offsets` and `vouch` change anything.
 
 mod group;
 mod intake;
@@ -7,6 +7,7 @@ mod offsets;
 mod pace;
 mod page;
 mod relays;
+mod vouch;
 
 use std::sync::Arc;
 
@@ -56,6 +57,7 @@ POST /group/handover[/NAME]  passes the lead to another member
 POST /group/excuse/NAME      lets a group that waits for that member go on without it
 POST /group/overrule[/STOP], /group/allow-plain-clients   what `scree reinstate --at` sends
 POST /intake/close, /intake/open                          what `scree drain` sends to the sender
+PUT /vouch/FIRST/LAST                                     what `scree vouch` sends
 ";
 
 pub struct Admin<R> {
@@ -85,7 +87,7 @@ impl<R: Role> Admin<R> {
         Admin { watch, driver, exclusions, papers, places: Mutex::default() }
     }
 
-    pub fn routes(self, reloader: scree_node::reload::Handle, coordinator: Option<Arc<Coordinator>>) -> Router {
+    pub fn routes(self, store: scree_stream::Store, reloader: scree_node::reload::Handle, coordinator: Option<Arc<Coordinator>>) -> Router {
         let front = if self.papers.charter().node.end() == NodeId::SENDER {
             page::routes().merge(intake::routes(self.papers.intake.clone(), self.driver.clone()))
         } else {
@@ -112,6 +114,7 @@ impl<R: Role> Admin<R> {
             .route("/exclusions", get(Self::exclusions))
             .route("/evidence/{id}", get(Self::evidence))
             .merge(group::routes(self.driver.clone(), self.watch.clone()))
+            .merge(vouch::routes(store, self.driver.clone()))
             .fallback((StatusCode::NOT_FOUND, INDEX))
             .with_state(Arc::new(self));
         pace::limit(routes.merge(membership::routes(publisher)).merge(offsets::routes(coordinator)))

@@ -270,6 +270,7 @@ impl From<ReadError> for CallError {
             ReadError::Stopped(..)
             | ReadError::OtherHistory { .. }
             | ReadError::NeedsMark(_)
+            | ReadError::Unvouched { .. }
             | ReadError::Unproven { .. } => Cause::Refused,
             ReadError::Disk(..) | ReadError::Unreadable { .. } => Cause::Unavailable,
         };

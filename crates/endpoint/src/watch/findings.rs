@@ -106,6 +106,7 @@ impl Facts<'_> {
             self.closed_intake.clone().or_else(|| self.refusal()),
             self.loss(),
             self.unreadable(),
+            self.unproven(),
             self.set_aside(),
             self.refused_reader(),
             self.given_up.clone(),
@@ -276,6 +277,14 @@ impl Facts<'_> {
             format!("The only disk that may have {count} saved messages gives read errors, as at positions {first}.");
         let advice = "Mend it, and replace neither end's. If this lasts, see \"Saved messages unreadable\" in docs/operations.md.";
         Some(warning("data_unreadable", format!("{found} {advice}")))
+    }
+
+    fn unproven(&self) -> Option<Finding> {
+        let spans = list(self.report.unproven.iter().map(|span| (span.first, span.last)))?;
+        let found = format!("Positions {spans} are unproven: a gap cuts their only copy off from the stream.");
+        let advice = "Replace no disk. Put the missing files back, or run `scree vouch FIRST LAST`: see \"Saved messages \
+                      unproven\" in docs/operations.md.";
+        Some(warning("data_unproven", format!("{found} {advice}")))
     }
 
     fn set_aside(&self) -> Option<Finding> {

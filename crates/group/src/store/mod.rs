@@ -281,6 +281,10 @@ impl Store {
         lock(&self.0.snapshots).point()
     }
 
+    pub fn snapshot(&self) -> Option<Snapshot> {
+        lock(&self.0.snapshots).stored().cloned()
+    }
+
     /// Puts back what another program has removed or replaced. It leaves out whatever is being written.
     pub fn watch(&self) -> io::Result<()> {
         self.0.head.try_lock().map_or(Ok(()), |mut head| head.watch())?;

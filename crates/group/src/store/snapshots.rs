@@ -26,6 +26,10 @@ impl Snapshots {
     }
 
     /// Of the last one that was stored whole.
+    pub fn stored(&self) -> Option<&Snapshot> {
+        self.stored.as_ref()
+    }
+
     pub fn point(&self) -> Point {
         self.stored.as_ref().map(|snapshot| snapshot.point).unwrap_or_default()
     }

@@ -39,7 +39,7 @@ pub struct ParityKeeper {
 }
 
 enum Job {
-    Encode(Scanner, Encoder),
+    Encode(Box<Scanner>, Encoder),
     /// A bad sector cannot be mended in place, and a backup may have a link to the file.
     Rewrite {
         source: Box<Mended>,
@@ -163,7 +163,7 @@ impl ParityKeeper {
             return Ok(Job::Rewrite { source, draft: self.new_draft()?, offset: 0 });
         }
         let file = if self.is_own(segment) { disk.open_to_read(&name) } else { disk.open_uncached(&name) }?;
-        Ok(Job::Encode(self.log.mending_scanner(file, segment.id), Encoder::new(segment)))
+        Ok(Job::Encode(self.log.mending_scanner(file, segment.id).into(), Encoder::new(segment)))
     }
 
     fn finish(&self, segment: &Segment, job: Job) -> io::Result<()> {

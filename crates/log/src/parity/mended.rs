@@ -1,6 +1,6 @@
 //! A segment as it was when its parity was made. A scanner turns to this once it meets damage, and still checks each record.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::io::{self, ErrorKind};
 use std::sync::Mutex;
 
@@ -57,8 +57,8 @@ impl Mended {
     /// Says whether it could.
     fn mend(&self, number: usize, block: &mut [u8]) -> io::Result<bool> {
         let (mut rebuilt, column) = (lock(&self.rebuilt), number % self.shape.columns);
-        if !rebuilt.contains_key(&column) {
-            rebuilt.insert(column, self.rebuild(column)?);
+        if let Entry::Vacant(entry) = rebuilt.entry(column) {
+            entry.insert(self.rebuild(column)?);
         }
         let Some((_, found)) = rebuilt[&column].iter().find(|(it, _)| *it == number) else { return Ok(false) };
         block.copy_from_slice(found);

@@ -37,6 +37,7 @@ mod tls;
 mod upkeep;
 mod values;
 mod verify;
+mod vouch;
 mod whole_lines;
 
 use std::io::Write;
@@ -82,6 +83,8 @@ pub enum Command {
     Relay(node::Node),
     /// Overrule a stop at an endpoint's next start, or let it take plain clients again. It keeps its log
     Reinstate(reinstate::Reinstate),
+    /// Take the files that the status calls unproven for the stream's own
+    Vouch(vouch::Vouch),
     /// Submit messages from standard input, and wait until all are saved
     Send(send::Send),
     /// Print the stream
@@ -132,6 +135,7 @@ impl Command {
             Command::Receiver(node) => node.run_endpoint(NodeId::RECEIVER),
             Command::Relay(node) => node.run_relay(),
             Command::Reinstate(reinstate) => reinstate.run(),
+            Command::Vouch(vouch) => vouch.run(),
             Command::Send(send) => run_client(send.run()),
             Command::Read(read) => run_client(read.run()),
             Command::Confirm(confirm) => run_client(confirm.run()),

@@ -4,12 +4,14 @@ use scree_base::Instant;
 use scree_log::{Span, Spans};
 
 use crate::limits::DEFERRAL_REST;
-use crate::wire::Backfill;
+use crate::wire::{Backfill, Excuse};
 
 #[derive(Default)]
 pub struct Answers {
     /// It is known to lack these.
     pub absent: Spans,
+    /// The part of that for which it has unproven files.
+    pub unproven: Spans,
     /// It could not read these when it was last asked.
     pub deferred: Spans,
     /// Those of them that it is not asked for again before `rests_until`.
@@ -18,9 +20,10 @@ pub struct Answers {
 }
 
 impl Answers {
-    pub fn note_denied(&mut self, Backfill { first, last, is_deferred, .. }: Backfill) {
+    pub fn note_denied(&mut self, Backfill { first, last, excuse, .. }: Backfill) {
         let span = Span::new(first, last);
-        if is_deferred {
+        if excuse == Some(Excuse::Unproven) { self.unproven.insert(span) } else { self.unproven.remove(span) }
+        if excuse == Some(Excuse::Unreadable) {
             self.deferred.insert(span);
             self.resting.insert(span);
         } else {

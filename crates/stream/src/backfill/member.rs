@@ -164,7 +164,7 @@ impl Backfiller {
         let group = self
             .group
             .as_ref()
-            .filter(|it| it.unlisted.is_none() && self.has_looked_for_holes && !self.is_unproven())?;
+            .filter(|it| it.unlisted.is_none() && self.has_looked_for_holes && !self.is_opening_files())?;
         (self.inventory.checkpoint_position >= group.restored)
             .then(|| self.holes.positions() + group.damaged.positions())
     }
@@ -251,6 +251,17 @@ impl Backfiller {
         self.inventory.unreadable.iter().chain(peers).collect()
     }
 
+    pub(super) fn untied_at_peers(&self) -> Spans {
+        self.group.iter().flat_map(|group| group.peers.untied()).collect()
+    }
+
+    /// What the far end is known to lack. A follower cannot ask it, and goes by its peers alone.
+    pub(super) fn denied_by_far_end(&self) -> Spans {
+        let is_follower = self.group.as_ref().is_some_and(|group| !group.leads);
+        let unasked = || if is_follower { self.holes.clone() } else { Spans::default() };
+        self.exchange.as_ref().map_or_else(unasked, |exchange| exchange.answers.absent.clone())
+    }
+
     /// Those of the positions that no peer can give.
     pub(super) fn denied_by_peers(&self, spans: Spans) -> Spans {
         match &self.group {
@@ -280,7 +291,7 @@ impl Backfiller {
             denial.last = denial.last.min(span.last);
             let mut unreadable: Spans = group.peers.unreadable().collect();
             unreadable.remove(Span::new(0, watermark));
-            denial.defer(&unreadable);
+            denial.excuse_with(&unreadable, &group.peers.untied().collect());
             return false;
         }
         group.far_awaited = denial.first;

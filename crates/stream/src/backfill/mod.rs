@@ -350,7 +350,7 @@ impl Backfiller {
         let is_unasked = |exchange: &Exchange| !exchange.answers.to_ask(&self.holes).is_empty();
         let holes = match self.may_have_holes() || self.exchange.as_ref().is_some_and(is_unasked) {
             true => Holes::Open,
-            false if self.unreadable.is_empty() => Holes::None,
+            false if self.holes.without(&self.retention.lost).is_empty() => Holes::None,
             false => Holes::Unreadable,
         };
         Holdings { watermarks: self.retention.watermarks, holes, loss, want, refusals_version }
@@ -358,14 +358,14 @@ impl Backfiller {
 
     /// What some other folder may have, and this one lacks.
     fn open_holes(&self) -> Spans {
-        self.holes.without(&self.retention.lost).without(&self.unreadable)
+        self.holes.without(&self.retention.lost).without(&self.unreadable).without(&self.unproven())
     }
 
     /// A far end that has yet to be asked in this session may have been restored, so a loss counts only once it has.
     pub fn absences(&self) -> Absences {
         let (open, lost) = (self.exchange.as_ref().filter(|exchange| exchange.is_open), &self.retention.lost);
         let lost = open.map_or_else(|| lost.clone(), |exchange| lost.within(&exchange.answers.absent));
-        Absences { watermark: self.watermark(), lost, unreadable: self.unreadable.clone() }
+        Absences { watermark: self.watermark(), lost, unreadable: self.unreadable.clone(), unproven: self.unproven() }
     }
 
     /// The last position that is gone by design. The far end can raise the low watermark past files that are still here.
@@ -453,14 +453,16 @@ impl Backfiller {
                 _ => self.pruned_through().min(self.inventory.watermarks.receiver),
             },
             unreadable: self.unreadable.clone(),
+            unproven: self.unproven(),
             missing: self.holes.clone(),
             lost_messages: lost.positions().max(self.far_loss.map_or(0, |loss| loss.messages)),
             lost,
             only_one_copy: !self.has_looked_for_holes
                 || !self.open_holes().without(&self.offered()).is_empty()
                 || !self.unreadable.is_empty()
+                || !self.unproven().within(&self.holes).is_empty()
                 || self.inventory.is_overtaken
-                || self.is_unproven()
+                || self.is_opening_files()
                 || !self.exchange.as_ref().is_some_and(is_shared),
             refilled_bytes: self.refilled_bytes,
             ..Report::default()
@@ -468,23 +470,39 @@ impl Backfiller {
     }
 
     /// The files that this start has found do not count as a copy yet.
-    fn is_unproven(&self) -> bool {
+    fn is_opening_files(&self) -> bool {
         self.inventory.is_opening_files
     }
 
     fn may_have_holes(&self) -> bool {
-        !self.has_looked_for_holes || self.is_unproven() || !self.open_holes().without(&self.unobtainable()).is_empty()
+        // What the far end has yet to prove is its own to settle. Two ends that waited for each other would never be done.
+        let awaited = self.open_holes().without(&self.unproven_in_holes(self.far_untied()));
+        !self.has_looked_for_holes || self.is_opening_files() || !awaited.is_empty()
     }
 
-    /// The holes with old files that nothing ties to the stream, if every other disk has denied all of them.
+    /// The holes that every other disk has denied all of.
     fn unobtainable(&self) -> Spans {
-        let Some(exchange) = self.exchange.as_ref().filter(|_| !self.inventory.untied.is_empty()) else {
-            return Spans::default();
-        };
-        let denied = self.denied_by_peers(exchange.answers.absent.clone());
-        let has_untied =
-            |hole: &Span| self.inventory.untied.at_or_after(hole.first).is_some_and(|it| it.first <= hole.last);
-        self.holes.iter().filter(has_untied).filter(|&hole| denied.gaps_in(hole).is_empty()).collect()
+        let denied = self.denied_by_peers(self.denied_by_far_end());
+        self.holes.iter().filter(|&hole| denied.gaps_in(hole).is_empty()).collect()
+    }
+
+    fn far_untied(&self) -> Spans {
+        self.exchange.as_ref().map(|exchange| exchange.answers.unproven.clone()).unwrap_or_default()
+    }
+
+    /// A backfill of any other part of a hole could yet prove the files in it.
+    fn unproven_in_holes(&self, at_far_end: Spans) -> Spans {
+        let Inventory { untied, unproven, .. } = &self.inventory;
+        let all: Spans = [unproven, &self.untied_at_peers(), &at_far_end].into_iter().flat_map(Spans::iter).collect();
+        if all.is_empty() { all } else { all.without(&untied.without(unproven)).within(&self.unobtainable()) }
+    }
+
+    /// What only unproven files have, at either end. Pruning spares them, so some may lie below the low watermark.
+    fn unproven(&self) -> Spans {
+        let is_far_done = self.exchange.as_ref().is_some_and(|exchange| exchange.far_holes != Holes::Open);
+        let in_holes = self.unproven_in_holes(if is_far_done { self.far_untied() } else { Spans::default() });
+        let spared = self.inventory.untied.within(&Spans::from_iter([Span::new(1, self.inventory.watermarks.of(self.node))]));
+        in_holes.iter().chain(spared.iter()).collect()
     }
 
     fn first_unconfirmed_hole(&self) -> Option<u64> {
@@ -507,7 +525,7 @@ impl Backfiller {
         self.retention.lost = self.denied_by_peers(lacked.without(held).without(&unreadable_here).without(deferred));
         let unreadable: Spans = absent.within(&unreadable_here).iter().chain(deferred.iter()).collect();
         self.unreadable = self.denied_by_peers(unreadable.within(&self.holes));
-        self.retention.lost = self.retention.lost.without(&self.inventory.untied);
+        self.retention.lost = self.retention.lost.without(&self.inventory.untied).without(&self.untied_at_peers()).without(&self.far_untied());
         self.retention.lost.remove(Span::new(0, self.watermark()));
     }
 
@@ -525,8 +543,8 @@ impl Backfiller {
                 if exchange.is_open && !std::mem::replace(&mut exchange.has_sent_ages, true) {
                     outbox.send(exchange.session, Kind::Ages, encode(&self.inventory.ages).into(), 0);
                 }
-                for (Backfill { first, last, is_deferred, .. }, body) in &found {
-                    let note = if *is_deferred { Spans::insert } else { Spans::remove };
+                for (answer @ Backfill { first, last, .. }, body) in &found {
+                    let note = if answer.is_deferred() { Spans::insert } else { Spans::remove };
                     note(&mut exchange.deferred, Span::new(*first, *last));
                     let note = if body.is_empty() { Spans::insert } else { Spans::remove };
                     note(&mut exchange.denied, Span::new(*first, *last));
@@ -602,10 +620,7 @@ impl Backfiller {
             saved.filter(|saved| self.group.is_none() && saved.mark.position > self.inventory.checkpoint_position);
         let checkpoint = moved.filter(|saved| self.schedule.take_checkpoint(now, saved.counts.bytes())).cloned();
         let is_filling = self.pull().is_some() || self.group.as_ref().is_some_and(|group| group.peers.is_pulling());
-        // The far end's backfill may verify what it has of them.
-        let is_far_done = self.exchange.as_ref().is_some_and(|exchange| exchange.far_holes != Holes::Open);
-        let holes = Some(self.unobtainable()).filter(|holes| is_far_done && !holes.is_empty());
-        let unobtainable = holes.and_then(|holes| Some((holes, saved?.clone())));
+        let unobtainable = if self.inventory.untied.is_empty() { Spans::default() } else { self.unobtainable() };
         let saved = saved.map(|saved| saved.mark).or(self.inventory.base.as_ref().map(|base| base.mark));
         let (saved_position, consent) = (saved.map_or(0, |mark| mark.position), self.consent());
         let (far_ages, lends_room) = (self.far_ages.take(), self.lends_room);

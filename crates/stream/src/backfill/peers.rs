@@ -47,6 +47,8 @@ pub struct Stock {
     pub held: Vec<(u64, u64)>,
     /// What it may have too, and cannot give for now.
     pub unreadable: Vec<(u64, u64)>,
+    /// What it has only in files that are not known to be the stream's.
+    pub untied: Vec<(u64, u64)>,
     pub watermarks: Watermarks,
     pub confirmations: BTreeMap<String, u64>,
     /// How many positions it has yet to get.
@@ -230,6 +232,7 @@ impl Peers {
             base: self.base.tip(),
             held,
             unreadable,
+            untied: abridge(&inventory.untied),
             watermarks,
             confirmations,
             missing,
@@ -310,8 +313,16 @@ impl Peers {
     }
 
     pub fn unreadable(&self) -> impl Iterator<Item = Span> {
+        self.listed(|stock| &stock.unreadable)
+    }
+
+    pub fn untied(&self) -> impl Iterator<Item = Span> {
+        self.listed(|stock| &stock.untied)
+    }
+
+    fn listed(&self, list: fn(&Stock) -> &Vec<(u64, u64)>) -> impl Iterator<Item = Span> {
         let stocks = self.peers.values().filter_map(|peer| peer.stock.as_ref());
-        stocks.flat_map(|stock| &stock.unreadable).map(|&(first, last)| Span::new(first, last))
+        stocks.flat_map(list).map(|&(first, last)| Span::new(first, last))
     }
 
     /// What every peer has said that it cannot give. One that is silent may have anything.

@@ -149,7 +149,8 @@ impl Chores {
             mended_files: self.log.mended_files(),
             finds: self.finds(&extents),
             last_hidden: extents.last_hidden(&self.log.held().gaps_in(Span::new(1, checkpoint_position))),
-            untied: extents.untied(),
+            untied: extents.untied(self.watermark()),
+            unproven: extents.unproven(self.watermark()),
             set_aside: self.offcuts.reported.clone(),
             ages: self.ages.list(),
             is_overtaken: self.is_overtaken,
@@ -201,10 +202,8 @@ impl Chores {
             reserve.spend_on(|| lock(&store.0.extents).keep_released()),
             reserve.spend_on(|| self.memory.keep_pruning(watermarks.at_most(needless), confirmations.clone())),
             self.retries.tend(&self.log, Span::new(1, needless)),
-            reserve.spend_on(|| self.prune(&tend, needless, is_full)),
-            tend.unobtainable
-                .iter()
-                .try_for_each(|(holes, saved)| reserve.spend_on(|| lock(&store.0.extents).trust_untied(holes, saved))),
+            reserve.spend_on(|| self.prune(store, &tend, needless, is_full)),
+            reserve.spend_on(|| lock(&store.0.extents).prove(&tend.unobtainable)),
             store.lone().filter(|_| is_current).map_or(Ok(()), |lone| lone.anchor_watermarks(self.memory.watermarks())),
             store.watch_head(),
             self.memory.watch(is_current).and(store.watch_registers(is_current)),
@@ -223,7 +222,7 @@ impl Chores {
         outcomes.into_iter().collect::<io::Result<()>>().map(|()| Yield::Tended { spare_is_unfinished })
     }
 
-    fn prune(&mut self, tend: &Tend, needless: u64, is_full: bool) -> io::Result<()> {
+    fn prune(&mut self, store: &Store, tend: &Tend, needless: u64, is_full: bool) -> io::Result<()> {
         self.prunable_through = 0;
         let Some(consent) = tend.consent else { return Ok(()) };
         self.log.drop_replaced(needless)?;
@@ -245,6 +244,8 @@ impl Chores {
         if !owed.is_empty() || !lacked.is_empty() {
             self.log.partly_read().iter().for_each(|file| owed.insert(file));
         }
+        let watermark = self.watermark().max(tend.retention.watermarks.of(self.node));
+        lock(&store.0.extents).keep_spared(watermark)?.iter().for_each(|untied| owed.insert(untied));
         while let Some(last) = self.log.oldest_but(&owed).filter(|&last| last <= due) {
             if last > consent.through {
                 self.prunable_through = due;
@@ -299,6 +300,10 @@ impl Chores {
         }
     }
 
+    fn watermark(&self) -> u64 {
+        self.memory.watermarks().of(self.node)
+    }
+
     fn finds(&self, extents: &VerifiedExtents) -> u32 {
         self.retries.finds.saturating_add(extents.finds).saturating_add(self.late_fills)
     }
@@ -331,15 +336,16 @@ impl Chores {
                 let last = self.log.held().at_or_after(first).map_or(span.last, |held| span.last.min(held.first - 1));
                 store.member().into_iter().for_each(|_| self.lacked.insert(Span::new(first, last)));
                 if first <= last {
-                    let mut denial = Backfill { want, first, last, watermarks, finds, is_deferred: false };
-                    denial.defer(&self.unreadable(&lock(&store.0.extents)));
+                    let mut denial = Backfill { want, first, last, watermarks, finds, excuse: None };
+                    let extents = lock(&store.0.extents);
+                    denial.excuse_with(&self.unreadable(&extents), &extents.untied(self.watermark()));
                     found.push((denial, Bytes::new()));
                 }
                 break;
             };
             bytes += record.body.len();
             found.push((
-                Backfill { want, first, last: record.span.last, watermarks, finds, is_deferred: false },
+                Backfill { want, first, last: record.span.last, watermarks, finds, excuse: None },
                 record.body,
             ));
         }

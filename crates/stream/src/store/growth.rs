@@ -13,7 +13,7 @@ use scree_log::{Disk, Register, Ring, SimDisk, or_if_gone};
 use super::anchor::of_anchor;
 use super::member_anchor::MemberAnchor;
 use super::state::encode_state;
-use super::{DRAINED, OpenError, Recovered, Store, migration, milestone};
+use super::{DRAINED, OpenError, Recovered, Store, format, milestone};
 use crate::Settings;
 use crate::batch::{Batch, chain, whole_requests};
 use crate::checkpoint::Checkpoint;
@@ -71,7 +71,7 @@ pub fn is_lone_anchor(names: &[String]) -> bool {
 /// Only once no earlier program would start here.
 pub fn remove_leftovers(disk: &dyn Disk) -> io::Result<()> {
     let names = disk.list_unsealed()?;
-    if has_register(&names, REPLACED[0]) && migration::is_upgraded(&names) {
+    if has_register(&names, REPLACED[0]) && format::is_upgraded(&names) {
         milestone::remove_all(disk)?;
         REPLACED.iter().rev().try_for_each(|name| Register::discard(disk, name))?;
     }

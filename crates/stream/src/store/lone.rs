@@ -14,6 +14,7 @@ use super::anchor::{Anchor, of_anchor};
 use super::chores::Chores;
 use super::extents::VerifiedExtents;
 use super::kept::Kept;
+use super::legacy::registers as legacy;
 use super::memory::{Memory, gone_through};
 use super::milestone::{Milestone, Milestones};
 use super::mirror::Mirror;
@@ -23,7 +24,7 @@ use super::reserve::Reserve;
 use super::stamps::{Released, Stamps};
 use super::unconfirmed_tail::UnconfirmedTail;
 use super::unsaved::writer_epoch_of;
-use super::{Head, OpenError, Recovered, Store, invalid, lock, migration};
+use super::{Head, OpenError, Recovered, Store, invalid, lock};
 use crate::batch::{Batch, chain};
 use crate::checkpoint::Checkpoint;
 use crate::job::{Commit, Term};
@@ -83,7 +84,7 @@ impl Store {
         }
         let term = Kept::<Term>::open(disk.clone(), "term")?;
         let mut checkpoint = Kept::<Checkpoint>::open(disk.clone(), "checkpoint")?;
-        let mut stamps = Stamps::open(disk.clone(), migration::stamps(disk.clone())?)?;
+        let mut stamps = Stamps::open(disk.clone(), legacy::stamps(disk.clone())?)?;
         let milestones = Milestones::open(disk.clone(), &mut checkpoint, &mut stamps)?;
         let anchor = Anchor::open(disk.clone(), anchor_disk.clone(), checkpoint.get().map(|it| it.stream))?;
         let anchored_reach = Reach::open(anchor_disk.clone(), anchor.lineage(), anchor.may_have_lost_note())?;
@@ -158,7 +159,7 @@ impl Store {
             );
         }
         if extents.are_stored() {
-            migration::remove_leftovers(&*disk)?;
+            legacy::remove_leftovers(&*disk)?;
         }
         let due = Span::new(memory.watermarks().of(node) + 1, checkpoint_position);
         let output = anchored_reach.saved().map(|(generation, saved)| (generation, saved.into())).unwrap_or_default();
@@ -329,6 +330,10 @@ impl Lone {
         lock(&self.readers).mend().map_err(of_anchor)?;
         lock(&self.deposit).mend().map_err(of_anchor)?;
         self.reach.mend()
+    }
+
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
+        lock(&self.checkpoint).get().cloned()
     }
 
     pub fn checkpoint_mark(&self) -> Option<Mark> {

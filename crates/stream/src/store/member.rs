@@ -15,10 +15,11 @@ use super::ages::Ages;
 use super::chores::Chores;
 use super::extents::VerifiedExtents;
 use super::member_anchor::MemberAnchor;
+use super::legacy::registers as legacy;
 use super::memory::{Memory, gone_through};
 use super::reserve::Reserve;
 use super::stamps::{Released, Stamps};
-use super::{Head, OpenError, Recovered, Store, decode_state, growth, invalid, lock, migration};
+use super::{Head, OpenError, Recovered, Store, decode_state, growth, invalid, lock};
 use crate::Settings;
 use crate::backfill::Backfiller;
 use crate::checkpoint::Checkpoint;
@@ -83,13 +84,13 @@ impl Store {
         let checkpoint = checkpoint_in(&recovered.snapshot)?;
         let (checkpoint, position) = (checkpoint.as_ref(), recovered.snapshot.point.position);
 
-        let stamps = Stamps::open(disk.clone(), migration::stamps(disk.clone())?)?;
+        let stamps = Stamps::open(disk.clone(), legacy::stamps(disk.clone())?)?;
         let mut memory = Memory::open(node, disk.clone(), &log.held())?;
         memory.cut_watermarks(checkpoint.map(|it| stamps.watermarks_in(it, gone_through(&log))).unwrap_or_default())?;
         let mut retention = stamps.limit(memory.retention(), checkpoint);
         let extents = VerifiedExtents::open_member(stamps, &log, checkpoint, Released::of(&retention))?;
         if checkpoint.is_some() && extents.are_stored() {
-            migration::remove_leftovers(&*disk)?;
+            legacy::remove_leftovers(&*disk)?;
             growth::remove_leftovers(&*disk)?;
         }
         for reader in &settings.readers {
@@ -114,6 +115,10 @@ impl Store {
 impl MemberFiles {
     pub fn base(&self) -> Arc<Base> {
         lock(&self.base).clone()
+    }
+
+    pub fn checkpoint(&self) -> io::Result<Option<Checkpoint>> {
+        self.group.snapshot().map_or(Ok(None), |snapshot| checkpoint_in(&snapshot))
     }
 
     /// It leaves out whatever is being written.

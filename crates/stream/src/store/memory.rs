@@ -61,7 +61,7 @@ impl Memory {
     pub fn open(node: NodeId, disk: Arc<dyn Disk>, held: &Spans) -> io::Result<Memory> {
         let pruning = Kept::<Pruning>::open(disk.clone(), "retention")?;
         let shared = pruning.get().filter(|_| node == NodeId::RECEIVER).map_or(0, |pruning| pruning.senders_watermark);
-        let first_watermark = super::migration::receivers_watermark(shared, held);
+        let first_watermark = super::legacy::registers::receivers_watermark(shared, held);
         let scan = Kept::open_or_discard(disk.clone(), "scan")?;
         let (receivers_watermark, alarms) = (Kept::open(disk.clone(), "floor")?, Kept::<Alarms>::open(disk, "alarms")?);
         let refusals = alarms.get().map(|alarms| alarms.refusals.clone()).unwrap_or_default();

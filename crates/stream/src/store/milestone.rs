@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use scree_log::{Disk, Register, is_full};
 
 use super::kept::Kept;
-use super::migration::without_guesses;
+use super::legacy::registers::without_guesses;
 use super::stamps::{Stamp, Stamps, Through};
 use crate::checkpoint::Checkpoint;
 

@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use scree_log::{Disk, Writer};
+use scree_log::{Disk, Span, Spans, Writer};
 
 use super::kept::Kept;
 use crate::checkpoint::Checkpoint;
@@ -79,7 +79,16 @@ impl Stamp {
     }
 }
 
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Unproven {
+    /// The positions of the hidden files that pruning passes over.
+    spared: Vec<(u64, u64)>,
+    /// The last position that an operator has vouched for.
+    vouched_through: u64,
+}
+
 pub struct Stamps {
+    unproven: Kept<Unproven>,
     /// The first is of the folder's own checkpoint, if it had one.
     kept: Kept<Vec<Stamp>>,
     /// What the start has found.
@@ -89,8 +98,9 @@ pub struct Stamps {
 impl Stamps {
     /// The `inherited` ones count too. Each is judged by its history, so it does no harm if it is out of date.
     pub fn open(disk: Arc<dyn Disk>, inherited: Vec<Stamp>) -> io::Result<Stamps> {
+        let unproven = Kept::open_or_discard(disk.clone(), "unproven")?;
         let kept = Kept::<Vec<Stamp>>::open_or_discard(disk, "ties.proven")?;
-        Ok(Stamps { found: kept.get().into_iter().flatten().cloned().chain(inherited).collect(), kept })
+        Ok(Stamps { found: kept.get().into_iter().flatten().cloned().chain(inherited).collect(), kept, unproven })
     }
 
     /// Precedes a move of the checkpoint to a milestone.
@@ -159,12 +169,37 @@ impl Stamps {
         self.kept.update(stamps)
     }
 
+    pub fn spared(&self) -> Spans {
+        self.unproven().spared.into_iter().map(|(first, last)| Span::new(first, last)).collect()
+    }
+
+    pub fn keep_spared(&mut self, spans: &Spans) -> io::Result<()> {
+        self.keep_unproven(Unproven { spared: spans.iter().map(|it| (it.first, it.last)).collect(), ..self.unproven() })
+    }
+
+    pub fn vouched_through(&self) -> u64 {
+        self.unproven().vouched_through
+    }
+
+    pub fn keep_vouched(&mut self, last: u64) -> io::Result<()> {
+        self.keep_unproven(Unproven { vouched_through: last.max(self.vouched_through()), ..self.unproven() })
+    }
+
     pub fn watch(&mut self, is_current: bool) -> io::Result<()> {
-        self.kept.watch(is_current)
+        self.kept.watch(is_current).and(self.unproven.watch(is_current))
     }
 
     pub fn mend(&mut self) -> io::Result<()> {
-        self.kept.mend()
+        self.kept.mend().and(self.unproven.mend())
+    }
+
+    fn unproven(&self) -> Unproven {
+        self.unproven.get().cloned().unwrap_or_default()
+    }
+
+    /// Most folders never have the register.
+    fn keep_unproven(&mut self, value: Unproven) -> io::Result<()> {
+        if value == self.unproven() { Ok(()) } else { self.unproven.set(value) }
     }
 
     fn own(&self) -> Option<&Stamp> {

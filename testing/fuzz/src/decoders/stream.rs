@@ -124,7 +124,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         granted,
         grant: None,
     };
-    let backfill = Kind::Backfill(Backfill { want: 5, first: 1, last: 2, watermarks, finds: 3, is_deferred: false });
+    let backfill = Kind::Backfill(Backfill { want: 5, first: 1, last: 2, watermarks, finds: 3, excuse: None });
     let item = |kind| Item { session, number: 18, kind, body: first_batch().into() }.encode().join().into();
     vec![
         encode(&SenderStatus {

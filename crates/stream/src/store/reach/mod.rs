@@ -4,8 +4,7 @@
 //!
 //! Each commit waits for its note, since a disk is often lost in a power cut. It fails if the note does.
 
-mod format3;
-mod note;
+pub(super) mod note;
 
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex};
@@ -15,6 +14,7 @@ use scree_log::{Disk, File, Slate, is_full, or_if_gone};
 use self::note::Note;
 pub use self::note::{RingMarks, Standing};
 use super::anchor::of_anchor;
+use super::legacy::reach as format3;
 use super::{OpenError, lock};
 use crate::Mark;
 use crate::recovery::lineage::{Generation, Lineage, Stage};

@@ -1,10 +1,10 @@
-//! The note as format 3 has it: once, at the start of the file, in up to four parts.
+//! The anchor's note as format 3 has it: once, at the start of the file, in up to four parts.
 
 use std::io;
 
 use scree_log::{File, take_sealed};
 
-use super::note::Note;
+use crate::store::reach::note::Note;
 use crate::Mark;
 use crate::recovery::lineage::Generation;
 use crate::recovery::writer_epochs::{Saved, WriterEpoch};

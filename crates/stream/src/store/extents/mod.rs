@@ -8,6 +8,8 @@
 //! Below the checkpoint that takes only the first and the last batch of each start's files, so a log of any size can do
 //! without verified extents.
 
+mod unproven;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
@@ -18,14 +20,11 @@ use scree_log::{Cursor, Log, Origin, Sought, Span, Spans, Writer, is_full};
 
 use super::invalid;
 use super::stamps::{Released, Stamp, Stamps, Through};
-use super::untied::{Agreement, Proven, agreement, has_trust_failed, last_proven};
+use super::legacy::untied::has_trust_failed;
 use crate::Mark;
 use crate::batch::{Batch, whole_requests};
 use crate::checkpoint::Checkpoint;
 use crate::recovery::base::Base;
-
-/// Of hidden files that one step of upkeep reads through. Checkpoints wait meanwhile.
-const CLIMB_BYTES: u64 = 16 << 20;
 
 pub struct VerifiedExtents {
     log: Log,
@@ -45,10 +44,12 @@ pub struct VerifiedExtents {
     are_stored: bool,
     /// A read error has broken off the last walk down the hash chain.
     is_chain_unread: bool,
-    /// Old files that are not to be taken on trust.
-    disputed: Spans,
+    /// From where on each of these writers is known to be of another history.
+    refuted: BTreeMap<Writer, u64>,
     /// Footholds from which the hash chain has led nowhere.
     dead_ends: BTreeSet<(Writer, u64)>,
+    /// Those at which read errors have stopped it so far.
+    unread: BTreeSet<(Writer, u64)>,
     /// This process has written this history as each writer from that one to its present one.
     first_writer: Writer,
 }
@@ -111,6 +112,7 @@ impl VerifiedExtents {
             self.stamps.start_from(self.stamp().into_iter().chain(self.ahead.clone()).collect());
         }
         (self.released, self.first_writer) = (released, self.log.writer());
+        (self.refuted, self.dead_ends, self.unread) = Default::default();
         self.begin_at(Some(checkpoint), self.last_shared(earlier, checkpoint)?)?;
         self.verify_the_rest(Some(checkpoint.mark))?;
         self.keep_at_start()
@@ -182,87 +184,6 @@ impl VerifiedExtents {
         self.loose.values().filter(|_| self.is_chain_unread).flat_map(|loose| loose.spans.iter()).collect()
     }
 
-    /// What is hidden before a gap, and may yet be [taken on trust or proven from below](super::untied).
-    pub fn untied(&self) -> Spans {
-        let hidden = self.hidden_with_epochs();
-        let provable = self.footholds(&hidden).into_iter().filter_map(|(_, file)| hidden.around(file.first));
-        self.trustable().iter().chain(provable).collect()
-    }
-
-    fn trustable(&self) -> Spans {
-        self.loose_spans().within(&self.log.held().gaps_in(Span::new(1, self.old_through()))).without(&self.disputed)
-    }
-
-    /// No other disk has any of `unobtainable`.
-    pub fn trust_untied(&mut self, unobtainable: &Spans, saved: &Checkpoint) -> io::Result<()> {
-        let Some(history) = &self.history else { return Ok(()) };
-        let checkpoint = history.digest.map(|digest| Mark { position: history.position, digest });
-        let known = Vec::from_iter(checkpoint.into_iter().chain([Mark::origin(history.stream)]));
-        for stretch in self.trustable().within(unobtainable).iter() {
-            let first = unobtainable.around(stretch.first).map_or(stretch.first, |hole| hole.first);
-            let has_replaced_others = self.has_lost_a_file_in(Span::new(first, stretch.last));
-            match if has_replaced_others { Agreement::Broken } else { agreement(&self.log, stretch, &known, saved)? } {
-                Agreement::Whole => {
-                    for (writer, file) in self.log.files_in(stretch) {
-                        self.verify(writer, file.last.min(stretch.last));
-                    }
-                    self.keep()?;
-                }
-                Agreement::Broken => self.disputed.insert(stretch),
-                Agreement::Unknown => {}
-            }
-        }
-        for _ in 0..CLIMB_BYTES.div_ceil(self.log.segment_bytes().max(1)) {
-            if !self.climb(unobtainable)? {
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns whether it has verified a file.
-    fn climb(&mut self, unobtainable: &Spans) -> io::Result<bool> {
-        let Some(epochs) = self.history.as_ref().map(|it| it.writer_epochs.clone()) else { return Ok(false) };
-        // As in `untied`, a foothold counts for its whole stretch. It may lie among what is pruned.
-        let is_needed =
-            |stretch: &Span| unobtainable.at_or_after(stretch.first).is_some_and(|it| it.first <= stretch.last);
-        for (writer, part) in self.footholds(&self.hidden_with_epochs().iter().filter(is_needed).collect()) {
-            match last_proven(&self.log, writer, part, &self.through, &epochs)? {
-                Proven::Through(last) => {
-                    let marks = self.verify(writer, last);
-                    self.note_true(marks);
-                    // That may tie the files of earlier starts.
-                    self.is_chain_unread = true;
-                    self.follow_chain()?;
-                    return self.keep().map(|()| true);
-                }
-                Proven::Nothing => _ = self.dead_ends.insert((writer, part.first)),
-                Proven::Unknown => {}
-            }
-        }
-        Ok(false)
-    }
-
-    fn hidden_with_epochs(&self) -> Spans {
-        let position = self.history.as_ref().map_or(0, |it| it.position);
-        after(&self.loose_spans().within(&self.log.held().gaps_in(Span::new(1, position))), self.old_through())
-    }
-
-    /// The rest of each hidden file, from where an incarnation of the stream began or from right after what is shown.
-    fn footholds(&self, hidden: &Spans) -> Vec<(Writer, Span)> {
-        let Some(history) = self.history.as_ref().filter(|_| !hidden.is_empty()) else { return Vec::new() };
-        let (held, mut footholds) = (self.log.held(), Vec::new());
-        let edges = hidden.iter().map(|span| span.first).filter(|first| held.around(first - 1).is_some());
-        for first in edges.chain(history.writer_epochs.iter().map(|(before, _)| before + 1)) {
-            let Some(stretch) = hidden.around(first) else { continue };
-            for (writer, file) in self.log.files_in(Span::new(first, first)) {
-                let is_open = self.through(writer) < first && !self.dead_ends.contains(&(writer, first));
-                footholds.extend(is_open.then(|| (writer, Span::new(first, file.last.min(stretch.last)))));
-            }
-        }
-        footholds
-    }
-
     /// For each hole, the part of it in its last hidden file. A backfill of that may verify all the others.
     pub fn last_hidden(&self, holes: &Spans) -> Spans {
         let hidden = self.loose_spans();
@@ -323,7 +244,8 @@ impl VerifiedExtents {
             finds: 0,
             are_stored: false,
             is_chain_unread: false,
-            disputed: Spans::default(),
+            refuted: BTreeMap::new(),
+            unread: BTreeSet::new(),
             dead_ends: BTreeSet::new(),
             first_writer: log.writer(),
         }
@@ -337,8 +259,8 @@ impl VerifiedExtents {
         self.through = start.map(|it| self.stamps.extents_in(it)).unwrap_or_default();
         (self.ahead, self.history) = (self.stamps.ahead_of(position), start.map(|it| Stamp::new(it, Through::new())));
         self.loosen_the_rest(&written);
-        let (marks, old) = (trusted.into_iter().chain(checkpoint), self.old_through());
-        let put_back = self.loose_spans().without(&after(&self.loose_spans(), old));
+        let (marks, old) = (trusted.into_iter().chain(checkpoint), self.old_through().max(self.stamps.vouched_through()));
+        let put_back = self.loose_spans().without(&after(&self.loose_spans(), if old > 0 { old + 1 } else { 0 }));
         self.follow_chain_from(marks.clone())?;
         for stretch in put_back.iter() {
             if has_trust_failed(&self.log, stretch, &self.through)? {
@@ -373,13 +295,9 @@ impl VerifiedExtents {
     }
 
     /// An old file is remembered when it is gone, until its positions are pruned. So it counts again if it is put back,
-    /// and no other is trusted in its place.
+    /// and nobody can vouch for another in its place.
     fn is_remembered(&self, writer: Writer, through: u64) -> bool {
         self.log.has_files_of(writer) || self.released.watermarks.receiver < through && through <= self.old_through()
-    }
-
-    fn has_lost_a_file_in(&self, span: Span) -> bool {
-        self.through.iter().any(|(&writer, &through)| span.contains(through) && !self.log.has_files_of(writer))
     }
 
     /// Hides all that is still loose up to the checkpoint.

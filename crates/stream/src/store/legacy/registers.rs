@@ -1,11 +1,4 @@
-//! What a start makes of the folders of formats 1 to 3. Their batches and checkpoints also cross the mesh, and so are
-//! left to the decoders of those.
-//!
-//! An upgrade rewrites nothing, so a crash at any point leaves a folder that the next start can upgrade. Batches keep
-//! their bytes, since digests cover them. A register whose meaning has changed gets a new name, and the old one is removed
-//! only once the folder is marked with [`FORMAT`], which earlier programs refuse.
-//!
-//! A backup of any format can be copied over a folder at any time. So each start looks at the files, and not at the mark.
+//! The registers whose names or meanings have changed.
 
 use std::io;
 use std::sync::Arc;
@@ -13,16 +6,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_log::{Disk, Register, Spans, or_if_gone};
 
-use super::kept::Kept;
-use super::stamps::{Released, Stamp, Through};
+use crate::store::format::is_upgraded;
+use crate::store::kept::Kept;
+use crate::store::stamps::{Released, Stamp, Through};
 use crate::StreamId;
 use crate::recovery::writer_epochs::WriterEpochs;
 use crate::retention::Watermarks;
-
-/// The empty file that marks a data folder as upgraded.
-pub const FORMAT: &str = "format-6";
-/// The formats that need none of the files of formats 1 to 3. Each only adds to the one before.
-pub const ANCHORED_FORMATS: [&str; 3] = ["format-4", "format-5", FORMAT];
 
 /// Format 3's stamps, and its verified extents without their history.
 const STAMPS_3: &str = "ties.history";
@@ -64,11 +53,6 @@ pub fn without_guesses(mut stamp: Stamp) -> Stamp {
 /// Format 1 had one low watermark for both ends. Of that, a receiver has let go only what precedes all that it holds.
 pub fn receivers_watermark(shared_watermark: u64, held: &Spans) -> u64 {
     held.iter().next().map_or(shared_watermark, |oldest| shared_watermark.min(oldest.first - 1))
-}
-
-/// Whether the programs of formats 1 to 3 refuse a folder with these files.
-pub fn is_upgraded(names: &[String]) -> bool {
-    names.iter().any(|name| ANCHORED_FORMATS.contains(&name.as_str()))
 }
 
 /// Removes the files that only earlier programs need, if none of those would start here. The stamps must be stored.

@@ -1,0 +1,31 @@
+//! What `scree vouch` sends.
+
+use std::sync::Arc;
+
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::middleware::map_request;
+use axum::routing::put;
+use axum::{Json, Router};
+use scree_log::{Span, Spans};
+use scree_stream::Store;
+
+use super::Failure;
+use super::group::refuse_browsers;
+use crate::driver::{Driver, Role};
+
+pub fn routes<R: Role, S>(store: Store, driver: Arc<Driver<R>>) -> Router<S> {
+    let routes = Router::new().route("/vouch/{first}/{last}", put(vouch::<R>));
+    routes.route_layer(map_request(refuse_browsers)).with_state((store, driver))
+}
+
+/// Gives the positions that count from now on.
+async fn vouch<R: Role>(
+    State((store, driver)): State<(Store, Arc<Driver<R>>)>,
+    Path((first, last)): Path<(u64, u64)>,
+) -> Result<Json<Spans>, Failure> {
+    let spans = driver.report().unproven.within(&Spans::from_iter([Span::new(first, last)]));
+    let outcome = tokio::task::spawn_blocking(move || anyhow::Ok(store.vouch(&spans)?)).await;
+    let vouched = outcome.unwrap_or_else(|panic| Err(panic.into()));
+    vouched.map(Json).map_err(|error| (StatusCode::CONFLICT, format!("{error}\n")))
+}
