@@ -4,20 +4,23 @@
 //! all of its records are released, and the file grows only when none is free. So it is as large as the most that it has
 //! had to hold, and no setting fixes its size.
 //!
-//! Nothing is erased. A start finds released and torn writes too, and must know from elsewhere which records count.
+//! Nothing is erased before [`Ring::erase_through`]. A start finds released and torn writes too, and must know from elsewhere which records count.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rangemap::RangeMap;
 
 use crate::record::{self, HEADER_BYTES, RECORD_BYTES_MAX, Record, Scanner};
-use crate::{Disk, File, Span, Syncing, is_damage, or_if_gone, replace};
+use crate::{Disk, File, Span, Syncing, is_damage, or_if_gone, replace, salvage};
 
 /// No record crosses the end of a block.
 const BLOCK_BYTES: u64 = 2 * RECORD_BYTES_MAX as u64;
 const SALT_BYTES: u64 = 8;
+/// Commits wait while it erases, so it does no more at a time.
+const ERASE_BYTES: u64 = 256 << 10;
 
 pub struct Ring {
     disk: Arc<dyn Disk>,
@@ -34,6 +37,10 @@ pub struct Ring {
     counts: Vec<usize>,
     /// Where the next record goes, if it fits the block.
     next: u64,
+    /// The last position of whatever each part of the file may still hold. It is 1 for what earlier starts have left.
+    written: RangeMap<u64, u64>,
+    /// No part is left from up to here.
+    erased_through: u64,
     buffer: Vec<u8>,
 }
 
@@ -85,6 +92,8 @@ impl Ring {
             unsynced: Vec::new(),
             counts: Vec::new(),
             next: 0,
+            written: RangeMap::new(),
+            erased_through: 0,
             buffer: Vec::new(),
         };
         let has_read_errors = match last.map_or(Ok(false), |(_, after)| or_if_gone(ring.scan(after, known), false)) {
@@ -111,11 +120,15 @@ impl Ring {
 
     /// Returns once it holds just these, synced. Those that it has stay in place, so no crash loses one.
     pub fn keep_only(&mut self, records: &[Record]) -> io::Result<()> {
+        let size = self.file.as_ref().map_or(Ok(0), |file| file.size())?;
         let wanted: BTreeMap<u64, &Record> = records.iter().map(|record| (record.span.first, record)).collect();
         let is_wanted = |placed: &Placed| wanted.get(&placed.record.span.first) == Some(&&placed.record);
         let kept: BTreeMap<u64, Placed> =
             self.held.drain(..).filter(is_wanted).map(|placed| (placed.record.span.first, placed)).collect();
         (self.unsynced, self.counts) = Default::default();
+        let block = |start| (start + SALT_BYTES..size.min(start + BLOCK_BYTES), 1);
+        self.written = (0..size.saturating_sub(SALT_BYTES)).step_by(BLOCK_BYTES as usize).map(block).collect();
+        self.erased_through = 0;
         kept.values().for_each(|placed| *self.count_at(placed.offset) += 1);
         self.next = kept.values().map(Placed::end).max().unwrap_or(0);
         for record in records {
@@ -159,6 +172,35 @@ impl Ring {
         while let Some(oldest) = self.held.pop_front_if(|oldest| oldest.record.span.last <= position) {
             *self.count_at(oldest.offset) -= 1;
         }
+    }
+
+    /// Does one share of overwriting the released records up to `position`, which the log has pruned.
+    pub fn erase_through(&mut self, position: u64) -> io::Result<()> {
+        let oldest = self.held.front().or(self.unsynced.first());
+        let position = oldest.map_or(position, |oldest| position.min(oldest.record.span.first - 1));
+        let Some(file) = self.file.as_deref().filter(|_| position > self.erased_through) else { return Ok(()) };
+        let mut due = self.written.iter().filter(|&(_, &last)| last <= position).map(|(range, _)| range.clone());
+        let Some(mut range) = due.next() else {
+            self.erased_through = position;
+            return Ok(());
+        };
+        for next in due {
+            if next.start != range.end || range.end - range.start >= ERASE_BYTES {
+                break;
+            }
+            range.end = next.end;
+        }
+        range.end = range.end.min(range.start + ERASE_BYTES);
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        let read = salvage::read(file, range.start, &mut bytes)?;
+        if read.bad_until.is_some() {
+            self.renew()?;
+        } else if bytes.iter().any(|&byte| byte != 0) {
+            bytes.fill(0);
+            file.write_at(range.start, &bytes[..read.bytes]).and_then(|()| file.sync())?;
+        }
+        self.written.remove(range);
+        Ok(())
     }
 
     /// Of the newest record, or 0.
@@ -223,6 +265,7 @@ impl Ring {
     }
 
     fn write_out(&mut self, placed: &[Placed]) -> io::Result<&dyn File> {
+        self.written.extend(placed.iter().map(|it| (it.offset..it.end(), it.record.span.last)));
         if !self.is_named()? {
             self.renew()?;
         }

@@ -15,6 +15,8 @@ use crate::{Disk, File, Origin, Writer, salvage};
 
 /// Zeros go out in slices, so that a commit never queues behind more than this.
 const SLICE_BYTES: usize = 256 << 10;
+/// A spare has room for this many times what the last segment took, or for this share of a full one if that is more.
+const GROWTH: u64 = 16;
 static ZEROS: [u8; SLICE_BYTES] = [0; SLICE_BYTES];
 
 /// A file without records, whose name is on disk for good.
@@ -45,6 +47,8 @@ impl Blank {
 pub(crate) struct Spares {
     disk: Arc<dyn Disk>,
     pub segment_bytes: u64,
+    /// A stream that fills few of its segments would otherwise write little but zeros.
+    spare_bytes: AtomicU64,
     origin: Origin,
     next_salt: AtomicU64,
     unfinished: Mutex<Option<Blank>>,
@@ -57,6 +61,7 @@ impl Spares {
         Spares {
             disk,
             segment_bytes,
+            spare_bytes: segment_bytes.into(),
             origin,
             next_salt: AtomicU64::new(first_salt(writer, origin)),
             unfinished: Mutex::default(),
@@ -74,6 +79,12 @@ impl Spares {
         self.next_salt.store(first_salt(self.writer().wrapping_add(1), self.origin), Ordering::Relaxed);
         let ready = lock(&self.ready).take();
         unfinished.take().into_iter().chain(ready).for_each(|blank| self.discard(blank.salt));
+    }
+
+    /// A segment has ended with so many bytes.
+    pub fn note_used(&self, bytes: u64) {
+        let wanted = bytes.saturating_mul(GROWTH).max(self.segment_bytes / GROWTH).max(SLICE_BYTES as u64);
+        self.spare_bytes.store(wanted.min(self.segment_bytes), Ordering::Relaxed);
     }
 
     pub fn is_ready(&self) -> bool {
@@ -111,7 +122,7 @@ impl Spares {
         let mut blank = unfinished.take().map_or_else(|| self.create(), Ok)?;
         // On a full disk the room is better given back.
         self.zero_slice(&mut blank).inspect_err(|_| self.discard(blank.salt))?;
-        if blank.zeroed_bytes < self.segment_bytes {
+        if blank.zeroed_bytes < self.spare_bytes.load(Ordering::Relaxed) {
             *unfinished = Some(blank);
         } else {
             *lock(&self.ready) = Some(blank);

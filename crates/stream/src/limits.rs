@@ -107,6 +107,11 @@ pub const CHECKPOINT_STEP_BYTES: usize = 4 << 20;
 /// But by no more bytes than this, since a start holds them in memory beside the names.
 pub const REPLAY_BYTES_MAX: u64 = 512 << 20;
 
+/// A segment that is not full is sealed once it has one part in this many of what `keep_seconds` or `keep_bytes` allows.
+pub const OPEN_SHARE: u32 = 8;
+/// But no sooner than this after its first message, since each costs some syncs, and no later, since it has no parity.
+pub const OPEN_AGE_MIN: Duration = Duration::from_secs(10);
+pub const OPEN_AGE_MAX: Duration = Duration::from_secs(3600);
 /// The longest that pruning waits for readers after a catch-up has held them.
 pub const GRACE_MAX: Duration = Duration::from_secs(60);
 /// How many (position, time) pairs tell the log's age. They fit one page, and keep a message up to a tenth too long.

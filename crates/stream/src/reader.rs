@@ -264,7 +264,8 @@ impl Reader {
         if let Some(seen) = self.unchecked {
             let checked = self.check(horizon, seen);
             self.cursor.seek(start);
-            let is_gone = matches!(checked, Err(ReadError::Pruned { .. } | ReadError::Lost { .. } | ReadError::Unvouched { .. }));
+            let is_gone =
+                matches!(checked, Err(ReadError::Pruned { .. } | ReadError::Lost { .. } | ReadError::Unvouched { .. }));
             let is_waived = is_gone && self.rests_on_confirmation;
             if !is_waived && !checked? {
                 return Ok(Vec::new());

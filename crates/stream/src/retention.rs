@@ -10,6 +10,7 @@ use scree_log::{Span, Spans};
 use serde::Serialize;
 
 use crate::Settings;
+use crate::limits::{OPEN_AGE_MAX, OPEN_AGE_MIN, OPEN_SHARE};
 
 /// What the backfiller remembers from one start to the next.
 #[derive(Clone, Debug, Default)]
@@ -81,6 +82,13 @@ impl Limits {
 
     pub fn keep_age(self) -> Option<Duration> {
         self.keep_seconds.map(Duration::from_secs)
+    }
+
+    /// How long after its first message a segment of so many `bytes` is sealed, although it is not full.
+    pub fn open_age_max(self, bytes: u64) -> Duration {
+        let by_size = self.keep_bytes.filter(|&keep| bytes >= keep / u64::from(OPEN_SHARE)).map(|_| OPEN_AGE_MIN);
+        let by_age = self.keep_age().map(|keep| keep / OPEN_SHARE);
+        by_size.or(by_age).unwrap_or(OPEN_AGE_MAX).clamp(OPEN_AGE_MIN, OPEN_AGE_MAX)
     }
 
     /// How far named readers let this end prune.

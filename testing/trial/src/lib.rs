@@ -22,6 +22,7 @@ pub use channel::{Channel, Parcel, Weather};
 pub use host::{Host, Process, Role};
 pub use keys::Keys;
 pub use nemesis::copy_file;
+pub use plan::FIRST_SEED_WITH_PARITY;
 pub use tally::Tally;
 pub use trial::run_trial;
 pub use world::{Site, World};

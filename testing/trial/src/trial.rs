@@ -15,7 +15,7 @@ use crate::{Dice, Tally, World};
 pub fn run_trial(seed: u64) -> Result<Tally, Violation> {
     // The world has dice of its own, which must not roll the same.
     let mut dice = Dice::seed_from_u64(!seed);
-    let mut world = World::new(seed, draw_settings(&mut dice), dice.random_range(1..6));
+    let mut world = World::new(seed, draw_settings(seed, &mut dice), dice.random_range(1..6));
     let mut nemesis = Nemesis::default();
     world.guards_copies = true;
     world.load = dice.random_range(0.02..0.2);

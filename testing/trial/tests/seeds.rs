@@ -64,6 +64,12 @@ fn seeds_that_once_failed_pass() {
 }
 
 #[test]
+fn seeds_with_parity_pass() {
+    let total = Tally::of_seeds(100, |seed| run(scree_trial::FIRST_SEED_WITH_PARITY + seed));
+    assert!(total.get("bits flipped") > 10 && total.get("runs that pruned") > 0, "{total}");
+}
+
+#[test]
 fn a_seed_replays() {
     assert_eq!(run(7), run(7));
 }

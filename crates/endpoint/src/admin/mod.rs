@@ -87,7 +87,12 @@ impl<R: Role> Admin<R> {
         Admin { watch, driver, exclusions, papers, places: Mutex::default() }
     }
 
-    pub fn routes(self, store: scree_stream::Store, reloader: scree_node::reload::Handle, coordinator: Option<Arc<Coordinator>>) -> Router {
+    pub fn routes(
+        self,
+        store: scree_stream::Store,
+        reloader: scree_node::reload::Handle,
+        coordinator: Option<Arc<Coordinator>>,
+    ) -> Router {
         let front = if self.papers.charter().node.end() == NodeId::SENDER {
             page::routes().merge(intake::routes(self.papers.intake.clone(), self.driver.clone()))
         } else {

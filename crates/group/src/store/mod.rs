@@ -281,6 +281,11 @@ impl Store {
         lock(&self.0.snapshots).point()
     }
 
+    /// See [`scree_log::Appender::finish_if`]. It does nothing while a job is being written.
+    pub fn finish_segment_if(&self, is_due: &dyn Fn(scree_log::Span, u64) -> bool) -> io::Result<()> {
+        self.0.head.try_lock().map_or(Ok(()), |mut head| head.appender.finish_if(is_due))
+    }
+
     pub fn snapshot(&self) -> Option<Snapshot> {
         lock(&self.0.snapshots).stored().cloned()
     }

@@ -27,7 +27,9 @@ impl Vouch {
             let vouched = vouched.with_context(|| format!("the {node} does not take those files"))?;
             if !vouched.is_empty() {
                 let spans = vouched.iter().map(|it| format!("{} to {}", it.first, it.last)).join(", ");
-                return outln!("The {node}'s files of positions {spans} count from now on, and are copied to the others.");
+                return outln!(
+                    "The {node}'s files of positions {spans} count from now on, and are copied to the others."
+                );
             }
         }
         bail!(

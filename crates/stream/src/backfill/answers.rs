@@ -22,7 +22,11 @@ pub struct Answers {
 impl Answers {
     pub fn note_denied(&mut self, Backfill { first, last, excuse, .. }: Backfill) {
         let span = Span::new(first, last);
-        if excuse == Some(Excuse::Unproven) { self.unproven.insert(span) } else { self.unproven.remove(span) }
+        if excuse == Some(Excuse::Unproven) {
+            self.unproven.insert(span)
+        } else {
+            self.unproven.remove(span)
+        }
         if excuse == Some(Excuse::Unreadable) {
             self.deferred.insert(span);
             self.resting.insert(span);

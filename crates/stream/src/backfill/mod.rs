@@ -501,7 +501,8 @@ impl Backfiller {
     fn unproven(&self) -> Spans {
         let is_far_done = self.exchange.as_ref().is_some_and(|exchange| exchange.far_holes != Holes::Open);
         let in_holes = self.unproven_in_holes(if is_far_done { self.far_untied() } else { Spans::default() });
-        let spared = self.inventory.untied.within(&Spans::from_iter([Span::new(1, self.inventory.watermarks.of(self.node))]));
+        let spared =
+            self.inventory.untied.within(&Spans::from_iter([Span::new(1, self.inventory.watermarks.of(self.node))]));
         in_holes.iter().chain(spared.iter()).collect()
     }
 
@@ -525,7 +526,12 @@ impl Backfiller {
         self.retention.lost = self.denied_by_peers(lacked.without(held).without(&unreadable_here).without(deferred));
         let unreadable: Spans = absent.within(&unreadable_here).iter().chain(deferred.iter()).collect();
         self.unreadable = self.denied_by_peers(unreadable.within(&self.holes));
-        self.retention.lost = self.retention.lost.without(&self.inventory.untied).without(&self.untied_at_peers()).without(&self.far_untied());
+        self.retention.lost = self
+            .retention
+            .lost
+            .without(&self.inventory.untied)
+            .without(&self.untied_at_peers())
+            .without(&self.far_untied());
         self.retention.lost.remove(Span::new(0, self.watermark()));
     }
 

@@ -206,6 +206,8 @@ impl Chores {
             reserve.spend_on(|| lock(&store.0.extents).prove(&tend.unobtainable)),
             store.lone().filter(|_| is_current).map_or(Ok(()), |lone| lone.anchor_watermarks(self.memory.watermarks())),
             store.watch_head(),
+            self.finish_old_segment(store),
+            store.lone().map_or(Ok(()), |lone| lone.erase_pruned(self.watermark())),
             self.memory.watch(is_current).and(store.watch_registers(is_current)),
             self.ages.keep(),
             if self.is_suspended { Ok(()) } else { self.tend_offcuts(store) },
@@ -258,6 +260,15 @@ impl Chores {
             self.log.drop_oldest_but(&owed)?;
         }
         Ok(())
+    }
+
+    /// Only a sealed segment is pruned or has parity, and a slow stream takes months to fill one.
+    fn finish_old_segment(&self, store: &Store) -> io::Result<()> {
+        let is_due = |span: Span, bytes| span.first <= self.ages.older_than(self.limits.open_age_max(bytes));
+        match &store.0.head {
+            Head::Lone(lone) => lone.finish_segment_if(&is_due),
+            Head::Member(member) => member.group.finish_segment_if(&is_due),
+        }
     }
 
     /// How far the log is beyond either limit. A backlog counts for neither, since the receiver does not have it.
@@ -344,10 +355,8 @@ impl Chores {
                 break;
             };
             bytes += record.body.len();
-            found.push((
-                Backfill { want, first, last: record.span.last, watermarks, finds, excuse: None },
-                record.body,
-            ));
+            found
+                .push((Backfill { want, first, last: record.span.last, watermarks, finds, excuse: None }, record.body));
         }
         self.fetcher.rest();
         Ok(found)

@@ -295,6 +295,15 @@ impl Lone {
         self.head.try_lock().map_or(Ok(()), |mut head| head.watch())
     }
 
+    /// A commit that is under way leaves that to the next tending.
+    pub fn finish_segment_if(&self, is_due: &dyn Fn(Span, u64) -> bool) -> io::Result<()> {
+        self.head.try_lock().map_or(Ok(()), |mut head| head.finish_if(is_due))
+    }
+
+    pub fn erase_pruned(&self, position: u64) -> io::Result<()> {
+        self.mirror.iter().try_for_each(|mirror| lock(mirror).erase_through(position))
+    }
+
     /// Not left to the scrubber, since an anchor has no second folder to be backfilled from.
     pub fn watch_anchor(&self) -> io::Result<()> {
         self.reach.put_back_if_removed()?;

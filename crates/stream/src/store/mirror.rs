@@ -175,6 +175,15 @@ impl Mirror {
         self.ring.put_back_if_removed().map_err(of_anchor)
     }
 
+    /// Does one tending's share of erasing what is left of the messages that the log has pruned.
+    pub fn erase_through(&mut self, position: u64) -> io::Result<()> {
+        match if self.is_settled { self.ring.erase_through(position) } else { Ok(()) } {
+            // Some file systems need room to overwrite. The next tending tries again.
+            Err(error) if is_full(&error) => Ok(()),
+            erased => erased.map_err(of_anchor),
+        }
+    }
+
     /// Leaves out what the note knows to be saved. Also says whether the disk had room.
     fn keep_only(&mut self, reach: &Reach, start: Mark, batches: &[Batch]) -> io::Result<(RingMarks, bool)> {
         let saved = reach.saved().map(|(_, saved)| saved.mark);

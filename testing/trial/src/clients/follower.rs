@@ -61,7 +61,7 @@ impl Follower {
             // The operator judges the stops, and the overrule that the others need.
             Err(ReadError::Stopped(_) | ReadError::NeedsMark(_) | ReadError::Unproven { .. }) => Ok(()),
             Err(ReadError::Unreadable { .. } | ReadError::Disk(_)) if self.bears_read_errors => Ok(()),
-            Err(ReadError::Lost { .. }) if self.bears_losses => Ok(()),
+            Err(ReadError::Lost { .. } | ReadError::Unvouched { .. }) if self.bears_losses => Ok(()),
             Err(error) => Err(Violation { check: "unreadable", detail: error.to_string() }),
         }
     }

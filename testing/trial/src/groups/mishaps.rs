@@ -47,7 +47,7 @@ struct Round<'a> {
 
 pub fn play(seed: u64, seats: [usize; 2]) -> Result<Tally, Violation> {
     let mut dice = Dice::seed_from_u64(!seed);
-    let world = &mut World::new(seed, seats, draw_settings(&mut dice), dice.random_range(1..6));
+    let world = &mut World::new(seed, seats, draw_settings(seed, &mut dice), dice.random_range(1..6));
     if dice.random_bool(0.4) {
         world.tally.note("senders that keep nothing");
         world.senders.hosts.iter_mut().for_each(|host| (host.keeps_nothing, host.process) = (true, None));

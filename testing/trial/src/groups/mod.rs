@@ -30,7 +30,7 @@ pub fn seats_of(seed: u64) -> [usize; 2] {
 pub fn run_trial(seed: u64) -> Result<Tally, Violation> {
     let mut dice = Dice::seed_from_u64(!seed);
     let seats = seats_of(seed);
-    let mut world = World::new(seed, seats, draw_settings(&mut dice), dice.random_range(1..6));
+    let mut world = World::new(seed, seats, draw_settings(seed, &mut dice), dice.random_range(1..6));
     let mut nemesis = Nemesis::new(seats, BULK_PRODUCERS.into_iter().filter(|_| dice.random_bool(0.1)).collect());
     (world.load, world.twins.load) = (dice.random_range(0.02..0.2), dice.random_range(0.0..0.05));
     world.guards_copies = true;

@@ -43,7 +43,16 @@ impl Side for Receiver {
 
 /// It has carried some messages, and is at rest.
 fn running(seats: [usize; 2]) -> World {
-    let settings = Settings { segment_bytes: 1 << 14, readers: vec![READER.to_owned()], ..Settings::default() };
+    running_with(seats, Settings::default())
+}
+
+/// For a story in which damage has to outlast the folder's own repair.
+fn running_without_parity(seats: [usize; 2]) -> World {
+    running_with(seats, Settings { parity: false, ..Settings::default() })
+}
+
+fn running_with(seats: [usize; 2], settings: Settings) -> World {
+    let settings = Settings { segment_bytes: 1 << 14, readers: vec![READER.to_owned()], ..settings };
     let mut world = World::new(1, seats, settings, 2);
     world.twins.guests.push(GUEST);
     settle(&mut world);

@@ -41,6 +41,12 @@ fn a_fixed_set_passes_and_reaches_the_rare_branches() {
 }
 
 #[test]
+fn seeds_with_parity_pass() {
+    let total = Tally::of_seeds(24, |seed| run(scree_trial::FIRST_SEED_WITH_PARITY + seed));
+    assert!(total.get("bits flipped") > 10 && total.get("runs that pruned") > 0, "{total}");
+}
+
+#[test]
 fn a_seed_replays() {
     assert_eq!(run(8), run(8));
 }

@@ -17,11 +17,13 @@ mod marks;
 mod mishaps;
 mod mixtures;
 mod overrules;
+mod parity;
 mod pruning;
 mod readers;
 mod requests;
 mod revisions;
 mod scrubbing;
+mod slow_streams;
 mod standbys;
 mod upgrades;
 mod waits;
@@ -42,8 +44,10 @@ type Outcome = Result<(), Violation>;
 
 const A_WHILE: Duration = Duration::from_secs(3);
 
+/// The parity of so small a file is a whole copy, and would mend any damage before a story could begin. `parity` has those
+/// that need it.
 fn settings() -> Settings {
-    Settings { segment_bytes: 2000, window_messages: 1000, ..Settings::default() }
+    Settings { segment_bytes: 2000, window_messages: 1000, parity: false, ..Settings::default() }
 }
 
 /// A stream with some history, all of it saved and read.

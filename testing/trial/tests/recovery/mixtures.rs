@@ -229,7 +229,7 @@ fn the_writer_epochs_prove_an_abandoned_historys_files_only_up_to_the_fork() -> 
 fn a_last_copy_between_two_gaps_waits_for_the_hash_chain() -> Outcome {
     let world = &mut quiet_world(1, settings());
     let whole = restore_5_between_two_gaps(world)?;
-    assert!(matches!(read(world, 5, true), Err(ReadError::Lost { .. })));
+    assert!(matches!(read(world, 5, true), Err(ReadError::Unvouched { .. })));
     world.receiver.kill();
     copy(&whole, &world.receiver.disk, |name| !is_small(name) && name > "00000000000000000006");
     world.start_receiver().unwrap();
@@ -237,13 +237,20 @@ fn a_last_copy_between_two_gaps_waits_for_the_hash_chain() -> Outcome {
     Ok(())
 }
 
-/// `journal/bugs/unproven-last-copy-is-called-lost.md`
 #[test]
-#[should_panic(expected = "the last copy is hidden")]
-fn a_last_copy_between_two_gaps_is_served() {
+fn a_last_copy_between_two_gaps_is_never_called_lost_and_is_served_on_an_operators_word() -> Outcome {
     let world = &mut quiet_world(1, settings());
-    restore_5_between_two_gaps(world).unwrap();
-    assert!(begins_with(world, 5, "true"), "the last copy is hidden");
+    restore_5_between_two_gaps(world)?;
+    for report in world.reports().into_iter().flatten() {
+        assert!(report.unproven.iter().eq([Span::new(2, 5)]) && report.lost.within(&report.unproven).is_empty());
+    }
+    super::upgrades::vouch_at_receiver(world).unwrap();
+    for _ in 0..2 {
+        world.run_for(A_WHILE)?;
+        assert!(begins_with(world, 5, "true"), "the last copy is hidden");
+        world.start_receiver().unwrap();
+    }
+    Ok(())
 }
 
 #[test]

@@ -190,7 +190,8 @@ pub fn spoil_segments(disk: &SimDisk) -> Vec<String> {
 /// The log holds 8 s of the stream. A scrubber that stays at its floor sees the damage only as that is pruned.
 #[test]
 fn rot_is_mended_under_load_long_before_it_is_pruned() -> Outcome {
-    let settings = Settings { segment_bytes: 1 << 20, keep_bytes: Some(64 << 20), ..Settings::default() };
+    let settings =
+        Settings { segment_bytes: 1 << 20, keep_bytes: Some(64 << 20), parity: false, ..Settings::default() };
     let world = &mut World::new(1, settings, 0);
     world.followers.clear();
     world.twins.guests = vec!["last"];
@@ -239,18 +240,4 @@ fn rot_at_the_end_of_a_long_log_is_found_although_the_end_keeps_restarting() -> 
     assert!(!is_found(), "the log is too short for this story");
     assert!((0..8).any(|_| is_found()), "the scan never gets there");
     Ok(())
-}
-
-/// Known issue (`journal/bugs/status-ok-for-a-copy-that-is-gone.md`). The scan rests for 30 s between two passes.
-#[test]
-#[should_panic(expected = "it counts as a copy")]
-fn a_file_that_rots_after_the_scan_has_passed_is_no_copy() {
-    let world = &mut world().unwrap();
-    world.start_receiver().unwrap();
-    drain(world).unwrap();
-    let disk = world.receiver.disk.clone();
-    disk.flip_bit(&disk.list().unwrap().into_iter().find(|name| name.ends_with(".log")).unwrap(), 8 * 60);
-    world.run_for(A_WHILE).unwrap();
-    let report = receiver(world).report();
-    assert!(report.only_one_copy || report.refilled_bytes > 0, "it counts as a copy");
 }

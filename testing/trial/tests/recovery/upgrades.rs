@@ -1,8 +1,8 @@
 //! Folders from before there were writer epochs and verified extents, which only the hash chain can judge. They are
 //! written here byte by byte.
 
-use scree_log::{Appender, Files, Log, Origin, Record, Register};
-use scree_stream::{ATTRIBUTES_BYTES_MAX, Attributes, Digest, Draft, Mark, ProducerId, StreamId};
+use scree_log::{Appender, Files, Log, Origin, Record, Register, Spans};
+use scree_stream::{ATTRIBUTES_BYTES_MAX, Attributes, Digest, Draft, Mark, ProducerId, StreamId, VouchError};
 
 use super::damage::find_text;
 use super::overrules::overrule_at;
@@ -81,7 +81,8 @@ fn old_logs_with_gaps_in_different_places_mend_each_other_in_one_session() -> Ou
 }
 
 #[test]
-fn old_files_before_gaps_that_neither_end_can_fill_are_served_and_never_called_lost() -> Outcome {
+fn old_files_before_gaps_that_neither_end_can_fill_are_never_called_lost_and_are_served_on_an_operators_word() -> Outcome
+{
     let history = History::default().then("true", 32);
     let gapped = || without_file(without_file(history.folder(32), 9), 21);
     let gaps = [Span::new(9, 12), Span::new(21, 24)];
@@ -91,8 +92,11 @@ fn old_files_before_gaps_that_neither_end_can_fill_are_served_and_never_called_l
         world.run_until("the gaps to be reported", |world| {
             let lost = receiver(world).report().lost;
             assert!(lost.without(&gaps.into_iter().collect()).is_empty(), "{lost:?}");
-            lost.iter().eq(gaps) && words(world, 1) == ["true"]
+            lost.iter().eq(gaps)
         })?;
+        world.run_for(3 * A_WHILE)?;
+        assert_eq!(words(world, 24), [""; 24]);
+        assert!(vouch_at_receiver(world).unwrap().iter().eq([Span::new(1, 8), Span::new(13, 20)]));
         assert_eq!(words(world, 32), intact);
         world.run_for(A_WHILE)?;
         world.receiver.kill();
@@ -105,7 +109,7 @@ fn old_files_before_gaps_that_neither_end_can_fill_are_served_and_never_called_l
 
 /// Which of them is the stream's, nothing tells.
 #[test]
-fn old_files_that_contradict_a_neighbour_are_not_taken_on_trust() -> Outcome {
+fn nobody_can_vouch_for_old_files_that_contradict_a_neighbour() -> Outcome {
     let both = History::default().then("true", 2);
     let (history, dead) = (both.then("true", 22), both.then("dead", 14));
     for (last_true, last_dead) in [(4, 8), (8, 8), (0, 16)] {
@@ -115,29 +119,30 @@ fn old_files_that_contradict_a_neighbour_are_not_taken_on_trust() -> Outcome {
         history.write(&folder, 17, 24);
         history.write_checkpoint(&folder, 24);
         let world = &mut start_on([history.pruned_folder(20), folder]);
-        world.run_until("the loss", |world| receiver(world).report().lost_messages == 16)?;
-        assert_eq!(words(world, 16), [""; 16]);
+        world.run_for(3 * A_WHILE)?;
+        assert_refused(world, "of two histories");
+        let Report { lost_messages, unproven, .. } = receiver(world).report();
+        assert_eq!((words(world, 16), lost_messages + unproven.positions()), (vec![String::new(); 16], 16));
     }
     Ok(())
 }
 
 #[test]
-fn a_file_of_a_later_format_is_not_taken_on_trust() -> Outcome {
+fn nor_for_a_file_of_a_later_format() -> Outcome {
     let (history, mut other) = (History::default().then("true", 24), History::default().then("other", 8));
     for seq in 9..=12u64 {
         let time_sign = (0u8, 77u64, 1u32 << 30);
         other.0.push(encode(&(other.mark(seq - 1), time_sign, *b"\x01p", seq, vec!["other".to_owned()])));
     }
     let world = &mut start_with_a_file_amid_a_gap(&history, &other);
-    world.run_for(3 * A_WHILE)?;
-    assert_eq!(words(world, 16), [&["true"; 4][..], &[""; 12]].concat());
-    assert_eq!(receiver(world).report().lost_messages, 12);
+    assert_only_the_first_file_is_taken(world, "cannot have had")?;
+    assert_eq!(receiver(world).report().lost_messages, 8);
     Ok(())
 }
 
 /// They are of another stream, or were rolled back. The stream has never had the producer, or not that many of its messages.
 #[test]
-fn nor_is_one_whose_counts_cannot_have_led_to_the_checkpoint() -> Outcome {
+fn nor_for_one_whose_counts_cannot_have_led_to_the_checkpoint() -> Outcome {
     for (name, first_seq, is_end_damaged) in [(b'q', 1, false), (b'p', 30, false), (b'p', 1, false), (b'q', 1, true)] {
         let (history, mut other) = (History::default().then("true", 24), History::default().then("true", 9));
         for (seq, word) in (first_seq..).zip(["other", "other", "last"]) {
@@ -151,15 +156,14 @@ fn nor_is_one_whose_counts_cannot_have_led_to_the_checkpoint() -> Outcome {
             folder.flip_bit(&name, 8 * offset);
         }
         let world = &mut start_on([history.pruned_folder(20), folder]);
-        world.run_for(3 * A_WHILE)?;
-        assert_eq!(words(world, 16), [&["true"; 4][..], &[""; 12]].concat());
+        assert_only_the_first_file_is_taken(world, "cannot have had")?;
     }
     Ok(())
 }
 
 /// Its producer and its numbers are the same. The folder's own file counts again, though nothing ties it to the rest.
 #[test]
-fn nor_is_one_in_the_place_of_files_that_were_proven() -> Outcome {
+fn nor_for_one_in_the_place_of_files_that_were_proven() -> Outcome {
     let (history, other) = (History::default().then("true", 24), History::default().then("other", 12));
     let world = &mut start_on([history.pruned_folder(20), history.folder(24)]);
     world.run_until("two copies", |world| world.is_healthy())?;
@@ -174,14 +178,16 @@ fn nor_is_one_in_the_place_of_files_that_were_proven() -> Outcome {
         put_back.write(&world.receiver.disk, 9, 12);
         world.start_receiver().unwrap();
         world.run_for(3 * A_WHILE)?;
+        if word.is_empty() {
+            assert_refused(world, "has had other files");
+        }
         assert_eq!(words(world, 16), [["true"; 4], [""; 4], [word; 4], [""; 4]].concat());
     }
     Ok(())
 }
 
-/// Known issue (`journal/bugs/abandoned-old-files-are-served.md`). The same bytes could be a true log with a gap.
+/// The same bytes could be a true log with a gap. Once an operator has removed them, they are lost.
 #[test]
-#[should_panic(expected = "a dead message is read")]
 fn old_files_of_an_abandoned_history_are_not_served_although_a_gap_hides_the_fork() {
     let (history, folder) = (History::default().then("true", 24), History::default().then("dead", 8).folder(0));
     history.write(&folder, 13, 24);
@@ -189,6 +195,70 @@ fn old_files_of_an_abandoned_history_are_not_served_although_a_gap_hides_the_for
     let world = &mut start_on([history.pruned_folder(20), folder]);
     world.run_for(3 * A_WHILE).unwrap();
     assert_eq!(words(world, 8), [""; 8], "a dead message is read");
+    assert!(matches!(read(world, 1, false), Err(ReadError::Unvouched { span }) if span == Span::new(1, 8)));
+    world.receiver.kill();
+    [1, 5].into_iter().fold(world.receiver.disk.clone(), without_file);
+    world.start_receiver().unwrap();
+    world.run_until("the loss", |world| receiver(world).report().lost_messages == 12).unwrap();
+}
+
+#[test]
+fn unproven_files_that_only_the_sender_has_are_no_loss_at_the_receiver() -> Outcome {
+    let history = History::default().then("true", 24);
+    let receivers = [1, 5, 9].into_iter().fold(history.folder(24), without_file);
+    let world = &mut start_on([without_file(history.folder(24), 9), receivers]);
+    let files = Spans::from_iter([Span::new(1, 8)]);
+    world.run_until("the refusal", |world| {
+        assert!(world.reports().into_iter().flatten().all(|report| report.lost.within(&files).is_empty()));
+        matches!(read(world, 1, false), Err(ReadError::Unvouched { .. }))
+    })?;
+    world.run_for(A_WHILE)?;
+    assert!(world.reports().into_iter().flatten().all(|report| report.unproven == files && report.only_one_copy));
+    assert_eq!(world.sites[0].host.process.as_ref().unwrap().store.vouch(&files).unwrap(), files);
+    world.run_for(3 * A_WHILE)?;
+    assert_eq!(words(world, 13), [&["true"; 8][..], &[""; 4], &["true"]].concat());
+    assert!(world.reports().into_iter().flatten().all(|report| report.unproven.is_empty()));
+    Ok(())
+}
+
+#[test]
+fn pruning_spares_unproven_files_also_after_a_restart_and_they_hold_up_no_others() -> Outcome {
+    let history = History::default().then("true", 24);
+    let settings = Settings { keep_bytes: Some(0), keep_seconds: Some(0), ..settings() };
+    let world = &mut start_with([(); 2].map(|()| without_file(history.folder(24), 9)), settings);
+    for _ in 0..2 {
+        world.run_for(5 * A_WHILE)?;
+        for (report, disk) in
+            world.reports().into_iter().flatten().zip([&world.sites[0].host.disk, &world.receiver.disk])
+        {
+            assert!(report.unproven.iter().eq([Span::new(1, 8)]) && report.pruned_through == 24, "{report:?}");
+            assert!(disk.records().map(|record| record.span.last).eq(1..=8));
+        }
+        assert!(matches!(read(world, 1, false), Err(ReadError::Unvouched { .. })));
+        world.start_receiver().and(world.start_sender(0)).unwrap();
+    }
+    Ok(())
+}
+
+/// For all that its status lists.
+pub fn vouch_at_receiver(world: &mut World) -> Result<Spans, VouchError> {
+    let unproven = receiver(world).report().unproven;
+    world.receiver.process.as_ref().unwrap().store.vouch(&unproven)
+}
+
+fn assert_refused(world: &mut World, words: &str) {
+    let refusal = vouch_at_receiver(world).unwrap_err().to_string();
+    assert!(refusal.contains(words), "{refusal}");
+}
+
+/// An order for both takes neither.
+fn assert_only_the_first_file_is_taken(world: &mut World, refusal: &str) -> Outcome {
+    world.run_for(3 * A_WHILE)?;
+    assert_refused(world, refusal);
+    assert_eq!(words(world, 16), [""; 16]);
+    world.receiver.process.as_ref().unwrap().store.vouch(&Spans::from_iter([Span::new(1, 10)])).unwrap();
+    assert_eq!(words(world, 16), [&["true"; 4][..], &[""; 12]].concat());
+    Ok(())
 }
 
 /// The files that are put back cover the trusted one, or only follow it.
@@ -197,7 +267,9 @@ fn a_proven_file_ends_the_trust_in_one_that_contradicts_it() -> Outcome {
     let (history, other) = (History::default().then("true", 24), History::default().then("other", 12));
     for first in [5, 9, 13] {
         let world = &mut start_with_a_file_amid_a_gap(&history, &other);
-        world.run_until("the trust", |world| words(world, 9)[8] == "other")?;
+        world.run_for(3 * A_WHILE)?;
+        vouch_at_receiver(world).unwrap();
+        assert_eq!(words(world, 9)[8], "other");
         world.receiver.kill();
         history.write(&world.receiver.disk, first, 16);
         let expected = Vec::from_iter((1..=24).map(|at| if (5..first).contains(&at) { "" } else { "true" }));

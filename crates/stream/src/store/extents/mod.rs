@@ -19,8 +19,8 @@ use scree_base::NodeId;
 use scree_log::{Cursor, Log, Origin, Sought, Span, Spans, Writer, is_full};
 
 use super::invalid;
-use super::stamps::{Released, Stamp, Stamps, Through};
 use super::legacy::untied::has_trust_failed;
+use super::stamps::{Released, Stamp, Stamps, Through};
 use crate::Mark;
 use crate::batch::{Batch, whole_requests};
 use crate::checkpoint::Checkpoint;
@@ -259,7 +259,8 @@ impl VerifiedExtents {
         self.through = start.map(|it| self.stamps.extents_in(it)).unwrap_or_default();
         (self.ahead, self.history) = (self.stamps.ahead_of(position), start.map(|it| Stamp::new(it, Through::new())));
         self.loosen_the_rest(&written);
-        let (marks, old) = (trusted.into_iter().chain(checkpoint), self.old_through().max(self.stamps.vouched_through()));
+        let (marks, old) =
+            (trusted.into_iter().chain(checkpoint), self.old_through().max(self.stamps.vouched_through()));
         let put_back = self.loose_spans().without(&after(&self.loose_spans(), if old > 0 { old + 1 } else { 0 }));
         self.follow_chain_from(marks.clone())?;
         for stretch in put_back.iter() {

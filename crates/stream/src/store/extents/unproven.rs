@@ -26,7 +26,8 @@ impl VerifiedExtents {
     /// The part of that which no climb can prove any more.
     pub fn unproven(&self, watermark: u64) -> Spans {
         let (hidden, mut unproven) = (self.hidden(), self.untied(watermark));
-        let untried = self.footholds(&hidden).into_iter().filter(|&(it, part)| !self.unread.contains(&(it, part.first)));
+        let untried =
+            self.footholds(&hidden).into_iter().filter(|&(it, part)| !self.unread.contains(&(it, part.first)));
         untried.filter_map(|(_, part)| hidden.around(part.first)).for_each(|stretch| unproven.remove(stretch));
         unproven
     }

@@ -4,10 +4,10 @@ use std::io;
 
 use scree_log::{File, take_sealed};
 
-use crate::store::reach::note::Note;
 use crate::Mark;
 use crate::recovery::lineage::Generation;
 use crate::recovery::writer_epochs::{Saved, WriterEpoch};
+use crate::store::reach::note::Note;
 
 const NOTE_BYTES_MAX: usize = 234;
 /// A later format has more pages, and leaves the first blank.

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_log::{Disk, Register, Spans, or_if_gone};
 
-use crate::store::format::is_upgraded;
-use crate::store::kept::Kept;
-use crate::store::stamps::{Released, Stamp, Through};
 use crate::StreamId;
 use crate::recovery::writer_epochs::WriterEpochs;
 use crate::retention::Watermarks;
+use crate::store::format::is_upgraded;
+use crate::store::kept::Kept;
+use crate::store::stamps::{Released, Stamp, Through};
 
 /// Format 3's stamps, and its verified extents without their history.
 const STAMPS_3: &str = "ties.history";

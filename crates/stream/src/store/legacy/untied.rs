@@ -6,12 +6,12 @@ use std::io;
 
 use scree_log::{Log, Record, Sought, Span, Writer};
 
-use crate::store::invalid;
-use crate::store::stamps::Through;
 use crate::Mark;
 use crate::batch::Batch;
 use crate::checkpoint::Checkpoint;
 use crate::recovery::writer_epochs::WriterEpochs;
+use crate::store::invalid;
+use crate::store::stamps::Through;
 
 /// Why no operator's word is taken for some files.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

@@ -88,7 +88,7 @@ fn a_leader_denies_the_far_end_nothing_that_a_follower_holds() {
 
 #[test]
 fn what_only_a_follower_has_and_cannot_read_is_neither_lost_nor_pruned() {
-    let world = &mut running([3, 3]);
+    let world = &mut running_without_parity([3, 3]);
     write_much(world, 2);
     world.run_for(2 * SECOND).unwrap();
     let failing = world.senders.hosts[2].disk.clone();

@@ -3,7 +3,9 @@
 mod backfills;
 mod formats;
 pub mod growth;
+mod limits;
 mod narrow_lines;
+mod unproven;
 mod upkeep;
 
 use scree_log::{Disk, SimDisk};

@@ -34,7 +34,7 @@ fn followers_prune_what_the_leader_has_let_go_and_a_newcomer_does_without_it() {
 
 #[test]
 fn a_follower_finds_and_mends_rot_in_every_kind_of_file() {
-    let world = &mut running([3, 3]);
+    let world = &mut running_without_parity([3, 3]);
     write_much(world, 2);
     let follower = seats::<Sender>(world)[1];
     let disk = world.senders.hosts[follower].disk.clone();

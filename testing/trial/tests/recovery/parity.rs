@@ -1,0 +1,63 @@
+//! Rot in a sealed file, at a time when no other disk has those messages.
+
+use super::*;
+
+fn with_parity() -> Settings {
+    Settings { parity: true, ..settings() }
+}
+
+fn rot_every_sealed_file(disk: &SimDisk) {
+    let names = Vec::from_iter(disk.list().unwrap().into_iter().filter(|name| name.ends_with(".log")));
+    assert!(names.len() > 3);
+    names.iter().for_each(|name| disk.flip_bit(name, 8 * 60));
+}
+
+/// The scan rests for 30 s between two passes, so both ends count as copies.
+#[test]
+fn rot_that_no_scan_has_found_loses_nothing_with_the_other_ends_disk() -> Outcome {
+    for is_senders in [false, true] {
+        let world = &mut world_with(with_parity())?;
+        rot_every_sealed_file(if is_senders { &world.sites[0].host.disk } else { &world.receiver.disk });
+        assert!(world.is_healthy());
+        (if is_senders { restart_receiver_on } else { restart_sender_on })(world, SimDisk::default());
+        drain(world)?;
+        read_again(world, false)?;
+        assert!(world.reports().into_iter().flatten().any(|report| report.mended_files > 3));
+    }
+    Ok(())
+}
+
+#[test]
+fn the_files_of_an_earlier_version_get_parity_and_outlast_rot_in_what_the_sender_has_pruned() -> Outcome {
+    let world = &mut world()?;
+    let Report { bytes_without_parity, log_bytes, .. } = receiver(world).report();
+    assert_eq!(bytes_without_parity, log_bytes);
+    world.settings.parity = true;
+    world.start_receiver().unwrap();
+    world.settings.keep_bytes = Some(0);
+    world.start_sender(0).unwrap();
+    drain(world)?;
+    assert_eq!((receiver(world).report().bytes_without_parity, sender_report(world).log_bytes), (0, 0));
+    rot_every_sealed_file(&world.receiver.disk);
+    read_again(world, false)
+}
+
+#[test]
+fn the_last_file_of_a_slow_stream_has_parity_within_an_hour() -> Outcome {
+    let world = &mut world_with(Settings { segment_bytes: 1 << 20, ..with_parity() })?;
+    let is_covered = |world: &mut World| world.reports().into_iter().flatten().all(|it| it.bytes_without_parity == 0);
+    assert!(!is_covered(world));
+    world.run_for(Duration::from_secs(3610))?;
+    assert!(is_covered(world));
+    Ok(())
+}
+
+/// The disk was sized for a version without parity.
+#[test]
+fn parity_never_keeps_the_log_from_reaching_its_limit() -> Outcome {
+    let world = &mut world_with(with_parity())?;
+    let (disk, log_bytes) = (world.receiver.disk.clone(), receiver(world).report().log_bytes);
+    disk.set_capacity(Some(disk.used_bytes()));
+    world.load = 0.1;
+    world.run_until("the log to grow", |world| receiver(world).report().log_bytes > log_bytes + log_bytes / 2)
+}
