@@ -24,7 +24,7 @@ use crate::inbound::Listener;
 use crate::outbound::Link;
 
 /// It names the version, and sets these connections apart from the mesh's, which have the same keys.
-pub const GREETING: [u8; 13] = *b"scree 2 group";
+pub const GREETING: [u8; 13] = *b"scree 3 group";
 /// A connection that makes no progress for this long is dialled anew, since TCP's own retries grow to minutes.
 const PATIENCE: Duration = Duration::from_secs(2);
 

@@ -6,6 +6,8 @@
 //! `tests/format-3` was written at 5d7c667, with anchors. It has the same messages, and format 1's exclusions. The reader
 //! `scada` has confirmed 8, and `rash` 4 before it was refused for claiming 99. `mark` is that of message 12.
 //! `tests/format-4` has the same from cdcd9d7f, without the exclusions, and the folders of a member of each end.
+//! `tests/format-5` has the same from c8e918b0, with the members' anchors too. In its `rolled-back`, `scada` had confirmed
+//! eight messages as an exclusive reader. Both ends then went back to four, and lines 105 to 108 took the other positions.
 
 use std::fs;
 use std::io::{Read, Write};
@@ -17,9 +19,9 @@ use scree_base::NodeId;
 use scree_log::{Folder, Log, Origin};
 use scree_net::{Cookie, Preambles};
 
-use crate::groups::SENDERS;
+use crate::groups::{RECEIVERS, SENDERS};
 use crate::mesh::{Mesh, NODES, advised_order, lines, wait_until};
-use crate::status::checkpoint_position;
+use crate::status::{checkpoint_position, segments};
 use crate::storage::replace_disk;
 
 fn mesh_beside_old_files() -> Mesh {
@@ -28,22 +30,43 @@ fn mesh_beside_old_files() -> Mesh {
 
 fn mesh_beside(format: &str) -> Mesh {
     let mesh = Mesh::init();
-    mesh.copy_folder(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(format), &mesh.path("old"));
+    copy_old_files(&mesh, format);
     mesh
+}
+
+fn copy_old_files(mesh: &Mesh, format: &str) {
+    mesh.copy_folder(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(format), &mesh.path("old"));
 }
 
 fn mesh_on_old_folders(format: &str) -> Mesh {
     let mesh = mesh_beside(format);
-    for node in ["sender", "receiver"] {
-        fs::remove_dir_all(mesh.path(node).join("data")).unwrap();
-        fs::rename(mesh.path("old").join(node), mesh.path(node).join("data")).unwrap();
-        let anchor = mesh.path(&format!("old/{node}.anchor"));
-        if anchor.exists() {
-            fs::remove_dir_all(mesh.path(node).join("config.anchor")).ok();
-            fs::rename(anchor, mesh.path(node).join("config.anchor")).unwrap();
+    ["sender", "receiver"].iter().for_each(|node| put_old_folders(&mesh, node, node));
+    mesh
+}
+
+/// One member of each end has the old folders, and the others have empty ones.
+fn groups_on_old_folders(format: &str) -> Mesh {
+    let mesh = Mesh::init_with_members(3);
+    copy_old_files(&mesh, format);
+    for (members, old) in [(SENDERS, "sender.member"), (RECEIVERS, "receiver.member")] {
+        put_old_folders(&mesh, old, members[1]);
+        [members[0], members[2]].iter().for_each(|it| drop(fs::remove_dir_all(mesh.path(it).join("data"))));
+        for member in members {
+            mesh.configure(member, |it| {
+                it.endpoint.as_mut().unwrap().stream.readers = vec!["scada".into(), "rash".into()]
+            });
         }
     }
     mesh
+}
+
+fn put_old_folders(mesh: &Mesh, old: &str, node: &str) {
+    for (old, new) in [(format!("old/{old}"), "data"), (format!("old/{old}.anchor"), "config.anchor")] {
+        if mesh.path(&old).exists() {
+            fs::remove_dir_all(mesh.path(node).join(new)).ok();
+            fs::rename(mesh.path(&old), mesh.path(node).join(new)).unwrap();
+        }
+    }
 }
 
 #[test]
@@ -99,16 +122,91 @@ fn folders_of_format_3_open_whole_and_outlast_the_loss_of_either() {
 }
 
 #[test]
-fn so_do_those_of_format_4() {
-    let mesh = open_whole("format-4");
-    assert!(["sender", "receiver"].iter().all(|node| mesh.path(node).join("data/format-6").exists()));
-    lose_either(mesh);
+fn so_do_those_of_formats_4_and_5() {
+    for mesh in ["format-4", "format-5"].into_iter().map(open_whole) {
+        assert!(["sender", "receiver"].iter().all(|node| mesh.path(node).join("data/format-6").exists()));
+        lose_either(mesh);
+    }
+}
+
+#[test]
+fn so_do_those_of_members_of_format_5() {
+    let mut mesh = groups_on_old_folders("format-5");
+    mesh.start_groups();
+    let mark = fs::read_to_string(mesh.path("old/mark.member")).unwrap();
+    mesh.succeed("send --resume old", &lines(1..=12));
+    wait_until("the accepted ones are saved", || mesh.run("read", "").stdout == lines(1..=20).as_bytes());
+    assert!(mesh.succeed(&format!("read --as scada --after {mark}"), "") == lines(13..=20));
+    mesh.fail("read --as rash", "", "claimed position 99");
+    assert_eq!(mesh.status(mesh.await_whole(RECEIVERS)[0])["confirmed_through"], 4);
+    mesh.succeed("send --resume old", &lines(1..=30));
+    for member in [SENDERS[1], RECEIVERS[1]] {
+        assert!(mesh.status(member)["refilled_bytes"] == 0 && mesh.path(member).join("data/format-6").exists());
+    }
+}
+
+#[test]
+fn a_rollback_of_format_5_still_refuses_its_readers_and_one_reset_is_enough() {
+    let lone = mesh_on_old_folders("format-5/rolled-back");
+    lone.configure_stream(|stream| stream.readers = vec!["scada".into(), "rash".into()]);
+    let groups = groups_on_old_folders("format-5/rolled-back");
+    for (mut mesh, start) in [(lone, Mesh::start_all as fn(&mut Mesh)), (groups, Mesh::start_groups)] {
+        start(&mut mesh);
+        assert!(mesh.succeed("read", "") == lines(1..=4) + &lines(105..=108));
+        mesh.fail("read --from 7", "", "rolled back");
+        mesh.fail("read --as scada --exclusive --marks", "", "rolled back");
+        mesh.succeed("reset-reader scada", "");
+        assert_eq!(mesh.succeed("read --as scada --exclusive --marks", "").lines().count(), 4);
+    }
+}
+
+#[test]
+fn the_folders_of_each_earlier_format_get_parity() {
+    for format in 1..=5 {
+        let mut mesh = mesh_on_old_folders(&format!("format-{format}"));
+        mesh.start("receiver");
+        let is_covered = |status: serde_json::Value| status["log_bytes"] != 0 && status["bytes_without_parity"] == 0;
+        wait_until("all has parity", || is_covered(mesh.status("receiver")));
+        let oldest = segments(&mesh, "receiver").into_iter().min().unwrap();
+        fs::OpenOptions::new().write(true).open(oldest).unwrap().write_all(&[0; 4096]).unwrap();
+        assert!(mesh.succeed("read --allow-behind", "") == lines(1..=12));
+        wait_until("the file is mended", || mesh.status("receiver")["mended_files"] == 1);
+    }
+}
+
+/// Both ends lack messages 5 to 8.
+#[test]
+fn old_files_before_a_gap_are_unproven_until_an_operator_vouches_for_them() {
+    let mut mesh = mesh_on_old_folders("format-2");
+    for file in ["sender", "receiver"].iter().flat_map(|node| segments(&mesh, node)) {
+        if file.to_str().unwrap().contains("/00000000000000000005-") {
+            fs::remove_file(file).unwrap();
+        }
+    }
+    mesh.start_all();
+    mesh.fail("read", "", "positions 1 to 4 are unproven");
+    let at = mesh.at(&["receiver"]);
+    wait_until("the status names the command", || {
+        String::from_utf8(mesh.run(&format!("status {at}"), "").stdout).unwrap().contains("scree vouch")
+    });
+    mesh.fail(&format!("vouch {at} 2 4"), "", "no unproven files lie wholly within");
+    assert!(mesh.succeed(&format!("vouch {at} 1 4"), "").contains("positions 1 to 4 count"));
+    wait_until("the sender has them too", || mesh.status("sender")["unproven"] == serde_json::json!([]));
+    mesh.kill("receiver");
+    mesh.start("receiver");
+    let read = mesh.run("read", "");
+    assert!(
+        read.stdout == lines(1..=4).as_bytes() && String::from_utf8(read.stderr).unwrap().contains("5 to 8 were saved")
+    );
 }
 
 /// Its ring has the eight that were only accepted.
 #[test]
-fn a_senders_anchor_of_format_4_outlasts_its_data_folder() {
-    let mut mesh = mesh_on_old_folders("format-4");
+fn a_senders_anchor_of_format_4_or_5_outlasts_its_data_folder() {
+    ["format-4", "format-5"].into_iter().map(mesh_on_old_folders).for_each(lose_senders_data);
+}
+
+fn lose_senders_data(mut mesh: Mesh) {
     fs::remove_dir_all(mesh.path("sender/data")).and_then(|()| fs::create_dir(mesh.path("sender/data"))).unwrap();
     ["r0", "r1", "receiver", "sender"].into_iter().for_each(|node| mesh.start(node));
     assert!(mesh.succeed("read", "") == lines(1..=20));

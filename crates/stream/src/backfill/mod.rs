@@ -503,7 +503,7 @@ impl Backfiller {
         let in_holes = self.unproven_in_holes(if is_far_done { self.far_untied() } else { Spans::default() });
         let spared =
             self.inventory.untied.within(&Spans::from_iter([Span::new(1, self.inventory.watermarks.of(self.node))]));
-        in_holes.iter().chain(spared.iter()).collect()
+        in_holes.iter().chain(spared.iter()).collect::<Spans>().without(&self.unreadable)
     }
 
     fn first_unconfirmed_hole(&self) -> Option<u64> {

@@ -200,10 +200,11 @@ impl Chores {
         let outcomes = [
             checkpointed,
             reserve.spend_on(|| lock(&store.0.extents).keep_released()),
+            reserve.spend_on(|| lock(&store.0.extents).keep_spared(self.watermark(), &tend.unobtainable)),
             reserve.spend_on(|| self.memory.keep_pruning(watermarks.at_most(needless), confirmations.clone())),
             self.retries.tend(&self.log, Span::new(1, needless)),
             reserve.spend_on(|| self.prune(store, &tend, needless, is_full)),
-            reserve.spend_on(|| lock(&store.0.extents).prove(&tend.unobtainable)),
+            reserve.spend_on(|| lock(&store.0.extents).prove()),
             store.lone().filter(|_| is_current).map_or(Ok(()), |lone| lone.anchor_watermarks(self.memory.watermarks())),
             store.watch_head(),
             self.finish_old_segment(store),
@@ -246,8 +247,7 @@ impl Chores {
         if !owed.is_empty() || !lacked.is_empty() {
             self.log.partly_read().iter().for_each(|file| owed.insert(file));
         }
-        let watermark = self.watermark().max(tend.retention.watermarks.of(self.node));
-        lock(&store.0.extents).keep_spared(watermark)?.iter().for_each(|untied| owed.insert(untied));
+        lock(&store.0.extents).spared().iter().for_each(|untied| owed.insert(untied));
         while let Some(last) = self.log.oldest_but(&owed).filter(|&last| last <= due) {
             if last > consent.through {
                 self.prunable_through = due;

@@ -88,7 +88,9 @@ struct Unproven {
 }
 
 pub struct Stamps {
-    unproven: Kept<Unproven>,
+    /// It counts even while a full disk keeps it from being written.
+    unproven: Unproven,
+    kept_unproven: Kept<Unproven>,
     /// The first is of the folder's own checkpoint, if it had one.
     kept: Kept<Vec<Stamp>>,
     /// What the start has found.
@@ -98,9 +100,15 @@ pub struct Stamps {
 impl Stamps {
     /// The `inherited` ones count too. Each is judged by its history, so it does no harm if it is out of date.
     pub fn open(disk: Arc<dyn Disk>, inherited: Vec<Stamp>) -> io::Result<Stamps> {
-        let unproven = Kept::open_or_discard(disk.clone(), "unproven")?;
+        let kept_unproven = Kept::open_or_discard(disk.clone(), "unproven")?;
+        let unproven = kept_unproven.get().cloned().unwrap_or_default();
         let kept = Kept::<Vec<Stamp>>::open_or_discard(disk, "ties.proven")?;
-        Ok(Stamps { found: kept.get().into_iter().flatten().cloned().chain(inherited).collect(), kept, unproven })
+        Ok(Stamps {
+            found: kept.get().into_iter().flatten().cloned().chain(inherited).collect(),
+            kept,
+            unproven,
+            kept_unproven,
+        })
     }
 
     /// Precedes a move of the checkpoint to a milestone.
@@ -170,36 +178,35 @@ impl Stamps {
     }
 
     pub fn spared(&self) -> Spans {
-        self.unproven().spared.into_iter().map(|(first, last)| Span::new(first, last)).collect()
+        self.unproven.spared.iter().map(|&(first, last)| Span::new(first, last)).collect()
     }
 
     pub fn keep_spared(&mut self, spans: &Spans) -> io::Result<()> {
-        self.keep_unproven(Unproven { spared: spans.iter().map(|it| (it.first, it.last)).collect(), ..self.unproven() })
+        self.unproven.spared = spans.iter().map(|span| (span.first, span.last)).collect();
+        self.keep_unproven()
     }
 
     pub fn vouched_through(&self) -> u64 {
-        self.unproven().vouched_through
+        self.unproven.vouched_through
     }
 
     pub fn keep_vouched(&mut self, last: u64) -> io::Result<()> {
-        self.keep_unproven(Unproven { vouched_through: last.max(self.vouched_through()), ..self.unproven() })
+        self.unproven.vouched_through = last.max(self.unproven.vouched_through);
+        self.keep_unproven()
     }
 
     pub fn watch(&mut self, is_current: bool) -> io::Result<()> {
-        self.kept.watch(is_current).and(self.unproven.watch(is_current))
+        self.kept.watch(is_current).and(self.kept_unproven.watch(is_current))
     }
 
     pub fn mend(&mut self) -> io::Result<()> {
-        self.kept.mend().and(self.unproven.mend())
-    }
-
-    fn unproven(&self) -> Unproven {
-        self.unproven.get().cloned().unwrap_or_default()
+        self.kept.mend().and(self.kept_unproven.mend())
     }
 
     /// Most folders never have the register.
-    fn keep_unproven(&mut self, value: Unproven) -> io::Result<()> {
-        if value == self.unproven() { Ok(()) } else { self.unproven.set(value) }
+    fn keep_unproven(&mut self) -> io::Result<()> {
+        let is_needless = self.kept_unproven.get().is_none() && self.unproven == Unproven::default();
+        if is_needless { Ok(()) } else { self.kept_unproven.update(self.unproven.clone()) }
     }
 
     fn own(&self) -> Option<&Stamp> {

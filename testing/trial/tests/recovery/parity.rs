@@ -47,7 +47,7 @@ fn the_last_file_of_a_slow_stream_has_parity_within_an_hour() -> Outcome {
     let world = &mut world_with(Settings { segment_bytes: 1 << 20, ..with_parity() })?;
     let is_covered = |world: &mut World| world.reports().into_iter().flatten().all(|it| it.bytes_without_parity == 0);
     assert!(!is_covered(world));
-    world.run_for(Duration::from_secs(3610))?;
+    (0..61).try_for_each(|_| world.run_for(Duration::from_secs(60)))?;
     assert!(is_covered(world));
     Ok(())
 }

@@ -1,6 +1,5 @@
 //! The limits hold although no file ever fills up, in every file that has had a message.
 
-use super::damage::content;
 use super::*;
 
 const KEEP: Duration = Duration::from_secs(80);
@@ -35,6 +34,11 @@ fn files_with_secret(world: &World) -> Vec<String> {
     [&sender.disk, &sender.anchor, &receiver.disk, &receiver.anchor].into_iter().flat_map(names).collect()
 }
 
+fn has_first_parity(world: &World) -> bool {
+    let names = [&world.sites[0].host.disk, &world.receiver.disk].map(|disk| disk.list().unwrap()).concat();
+    names.iter().any(|name| name.starts_with("00000000000000000001-") && name.ends_with(".parity"))
+}
+
 #[test]
 fn a_message_leaves_every_file_soon_after_keep_seconds_and_no_sooner() -> Outcome {
     for (is_idle, is_restarted) in [(false, false), (true, false), (false, true)] {
@@ -46,10 +50,10 @@ fn a_message_leaves_every_file_soon_after_keep_seconds_and_no_sooner() -> Outcom
         world.run_for(A_WHILE)?;
         pass(world, KEEP - 3 * A_WHILE)?;
         let names = files_with_secret(world);
-        assert!([".log", ".parity", "ring"].iter().all(|it| names.iter().any(|name| name.ends_with(it))), "{names:?}");
+        assert!(names.len() == 3 && has_first_parity(world), "{names:?}");
         assert!(read(world, 2, false).unwrap() > 0);
         pass(world, KEEP / 4)?;
-        assert_eq!(files_with_secret(world), [""; 0]);
+        assert_eq!((files_with_secret(world), has_first_parity(world)), (Vec::new(), false));
         assert!(matches!(read(world, 2, false), Err(ReadError::Pruned { .. })));
         world.start_receiver().and(world.start_sender(0)).unwrap();
         trickle(world, 3 * A_WHILE)?;

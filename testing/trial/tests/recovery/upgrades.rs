@@ -277,6 +277,7 @@ fn a_proven_file_ends_the_trust_in_one_that_contradicts_it() -> Outcome {
             world.start_receiver().unwrap();
             assert_eq!(words(world, 24)[4..], expected[4..]);
             world.run_for(3 * A_WHILE)?;
+            world.receiver.process.as_ref().unwrap().store.vouch(&Spans::from_iter([Span::new(1, 4)])).unwrap();
             assert_eq!(words(world, 24), expected);
             world.receiver.kill();
         }

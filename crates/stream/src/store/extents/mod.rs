@@ -179,11 +179,6 @@ impl VerifiedExtents {
         self.follow_chain_from(checkpoint.filter(|_| self.is_chain_unread))
     }
 
-    /// What may be hidden only because of a read error.
-    pub fn unjudged(&self) -> Spans {
-        self.loose.values().filter(|_| self.is_chain_unread).flat_map(|loose| loose.spans.iter()).collect()
-    }
-
     /// For each hole, the part of it in its last hidden file. A backfill of that may verify all the others.
     pub fn last_hidden(&self, holes: &Spans) -> Spans {
         let hidden = self.loose_spans();

@@ -25,21 +25,30 @@ impl VerifiedExtents {
 
     /// The part of that which no climb can prove any more.
     pub fn unproven(&self, watermark: u64) -> Spans {
-        let (hidden, mut unproven) = (self.hidden(), self.untied(watermark));
-        let untried =
-            self.footholds(&hidden).into_iter().filter(|&(it, part)| !self.unread.contains(&(it, part.first)));
-        untried.filter_map(|(_, part)| hidden.around(part.first)).for_each(|stretch| unproven.remove(stretch));
-        unproven
+        self.untied(watermark).without(&self.stretches_with_footholds(|_| true))
     }
 
-    /// Precedes pruning, which must spare what this gives.
-    pub fn keep_spared(&mut self, watermark: u64) -> io::Result<Spans> {
+    /// What may be hidden only because of a read error.
+    pub fn unjudged(&self) -> Spans {
+        let unclimbed = self.stretches_with_footholds(|foothold| self.unread.contains(&foothold));
+        if self.is_chain_unread { self.loose_spans() } else { unclimbed }
+    }
+
+    /// Precedes each rise of the low watermark. Pruning spares a hidden file once no other disk has its positions, and from the
+    /// first if it is of format 1 or 2, since then no backfill has begun. Any other is most likely a dead branch.
+    pub fn keep_spared(&mut self, watermark: u64, unobtainable: &Spans) -> io::Result<()> {
         let untied = self.untied(watermark);
-        self.stamps.keep_spared(&untied).map(|()| untied)
+        let undecided = after(&untied, self.old_through()).without(unobtainable).without(&self.spared());
+        self.stamps.keep_spared(&untied.without(&undecided))
     }
 
-    /// Follows the hash chain upwards into hidden files, where no other disk has any of `unobtainable`.
-    pub fn prove(&mut self, unobtainable: &Spans) -> io::Result<()> {
+    pub fn spared(&self) -> Spans {
+        self.stamps.spared()
+    }
+
+    /// Follows the hash chain upwards into the files that are spared.
+    pub fn prove(&mut self) -> io::Result<()> {
+        let unobtainable = &self.spared();
         for _ in 0..CLIMB_BYTES.div_ceil(self.log.segment_bytes().max(1)) {
             if !self.climb(unobtainable)? {
                 break;
@@ -74,11 +83,19 @@ impl VerifiedExtents {
     fn hidden(&self) -> Spans {
         let gaps = self.log.held().gaps_in(Span::new(1, self.history.as_ref().map_or(0, |it| it.position)));
         let mut hidden = Spans::default();
-        for (writer, loose) in self.loose.iter().filter(|_| !gaps.is_empty()) {
-            let refuted = Span::new(self.refuted.get(writer).copied().unwrap_or(u64::MAX), u64::MAX);
-            loose.spans.iter().for_each(|it| hidden.insert(Span::new(it.first, it.last.min(refuted.first - 1))));
+        // By the files, since what is loose may have been cut or pruned.
+        for (writer, file) in gaps.iter().filter(|_| !self.loose.is_empty()).flat_map(|gap| self.log.files_in(gap)) {
+            let last = self.refuted.get(&writer).map_or(file.last, |refuted| file.last.min(refuted - 1));
+            let first = file.first.max(self.through(writer) + 1);
+            hidden.insert(Span::new(first, if self.loose.contains_key(&writer) { last } else { 0 }));
         }
         hidden.within(&gaps)
+    }
+
+    fn stretches_with_footholds(&self, counts: impl Fn((Writer, u64)) -> bool) -> Spans {
+        let hidden = self.hidden();
+        let footholds = self.footholds(&hidden).into_iter().filter(|&(writer, part)| counts((writer, part.first)));
+        footholds.filter_map(|(_, part)| hidden.around(part.first)).collect()
     }
 
     /// Returns whether it has verified a file.

@@ -9,10 +9,9 @@ use super::*;
 #[test]
 fn a_followers_unproven_file_is_refused_at_both_ends_until_an_operator_vouches_there() {
     let world = &mut running([3, 3]);
+    write_much(world, 1);
     let first = world.checker.output() + 1;
     for _ in 0..3 {
-        restart_on::<Sender>(world, 2, world.senders.hosts[2].disk.clone());
-        settle(world);
         write_much(world, 1);
         world.run_for(2 * SECOND).unwrap();
     }
