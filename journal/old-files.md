@@ -23,8 +23,8 @@ Both were guesses. Now a start follows the digests down from the checkpoint, hid
   It also has the checkpoint's digest, since two histories without seams look alike. The second register, `ties`, is gone, and with it two syncs for each checkpoint.
 - **An old confirmation is forgotten,** since it may be of an abandoned history and has no digest. Pruning waits until the reader confirms again, as readers do at each start.
   An old floor stands only as far as files are gone.
-- **A gap hides all before it,** until every other disk has denied the hole. The files then count on trust, unless they contradict each other or a neighbour.
-  At first they were reported as lost instead, which [was a bug](bugs/upgrade-hides-intact-messages-before-a-gap.md).
+- **A gap hides all before it,** and once every other disk has denied the hole, those files are [unproven](unproven-files.md).
+  At first they were reported as lost, which [was a bug](bugs/upgrade-hides-intact-messages-before-a-gap.md), and then served on trust, which [was another](bugs/abandoned-old-files-are-served.md).
 
 ## Wrong guesses
 

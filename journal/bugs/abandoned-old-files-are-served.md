@@ -1,4 +1,4 @@
-# Old files of an abandoned history are served (partly open)
+# Old files of an abandoned history are served
 
 **Found by** reading, as the cost of [serving old files before a gap](upgrade-hides-intact-messages-before-a-gap.md).
 
@@ -17,16 +17,17 @@ Those formats have no writer epochs, and the hash chain cannot cross a gap.
 a producer or a count that the stream never had. Each run of `scree send` has a name of its own, so its abandoned messages show that way. They also stay
 hidden if the upgraded end has had verified files there.
 
-## What no program can mend
+## What no program can tell
 
 Suppose that the same producer wrote the same numbers in both histories, and that the gap is older than the upgrade. Only the digest of the missing
 batches then differs between a true log and this one, and it cannot be computed without them. Whatever hides the one also hides the other, which
-loses intact saved messages after a single fault. This takes a rollback, a mixed restore and a lost file.
+loses intact saved messages after a single fault. So neither is served or called lost any more: both are [unproven](../unproven-files.md), and
+the two rules guard the operator's command.
 
 ## Test
 
-`nor_is_one_whose_counts_cannot_have_led_to_the_checkpoint` in `recovery/upgrades.rs` failed before the fix.
-`old_files_of_an_abandoned_history_are_not_served_although_a_gap_hides_the_fork` is expected to fail.
+`nor_for_one_whose_counts_cannot_have_led_to_the_checkpoint` in `recovery/upgrades.rs` failed before the fix.
+`old_files_of_an_abandoned_history_are_not_served_although_a_gap_hides_the_fork` failed until the trust was deleted.
 
 ## Cost
 

@@ -29,4 +29,5 @@ After a start, `one_copy` lasts a second for every 10,000 files, and up to 3 s f
 
 Rot beyond those 256 MiB, or after the scan has passed, still goes with a good status until the scan comes by. A byte can rot just after any
 read, so no status can rule that out. Reading all of a long log would only narrow it, and keep the status from 0 for hours after each restart.
-`a_file_that_rots_after_the_scan_has_passed_is_no_copy` in `recovery/scrubbing.rs` is expected to fail.
+So sealed files now have [parity](../local-parity.md), which makes such a file a copy all the same. `recovery/parity.rs` tests that.
+Damage beyond the parity, or in the open file, is still unknown to the status until the scan comes by.

@@ -1,4 +1,4 @@
-# An intact last copy from 5d7c667 was called lost (partly open)
+# An intact last copy from 5d7c667 was called lost
 
 **Found by** a review of changed tests. Three tests had demanded that copy, and were made to expect a loss when [W2](w2-history-of-the-ties.md) was mended. Only the trial shows it.
 
@@ -13,5 +13,5 @@ checkpoint says which one wrote each position. So this is a proof, and it ends j
 
 **Cost.** Such files are read whole, at one file or 16 MiB for each step of upkeep, and only then is a loss among them reported. In a group only a leader does it.
 
-**What stays open.** If the files below are gone too, all before the next start of the sender stays hidden. No batch there names its incarnation, so an abandoned history's would look the same. Serving both gives a wrong answer,
-and hiding both a loss that is reported. The files are kept, and count once the missing ones are back. `a_last_copy_between_two_gaps_is_served` is expected to fail.
+**The rest.** If the files below are gone too, all before the next start of the sender stays hidden. No batch there names its incarnation, so an abandoned history's would look the same. Serving both gives a wrong answer,
+and hiding both a loss that is reported. So they are [unproven](../unproven-files.md): kept, and refused until the missing files are back or an operator vouches for them. `a_last_copy_between_two_gaps_is_never_called_lost...` tests that.

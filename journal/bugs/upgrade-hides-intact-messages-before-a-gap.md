@@ -26,4 +26,4 @@ A stop that asks the operator was considered. It would halt a live stream after 
 
 [Files of an abandoned history can be served](abandoned-old-files-are-served.md), as the older program served them.
 
-In a group only a leader takes its files on trust.
+That was a wrong answer, so the trust was later replaced by [a refusal and one command](../unproven-files.md), which halts only the readers of those positions.
