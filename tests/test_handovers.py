@@ -320,6 +320,8 @@ def test_a_standby_needs_nothing_that_was_confirmed_and_then_lost(plant, stack):
     for node in ends:
         for file in plant.path(node, "data").rglob("*.log"):
             file.write_bytes(file.read_bytes().replace(b"DECAY", b"decay"))
+        for file in plant.path(node, "data").glob("*.parity"):
+            file.unlink()
         plant.start(stack, node)
     await_listener(plant.receiver_api)
     with scree.Reader(plant.receiver_api) as reader, pytest.raises(scree.Refused, match="DATA_LOSS"):

@@ -91,7 +91,7 @@ impl Mesh {
         Ok(fs::write(self.path(node, "config.toml"), config.to_string())?)
     }
 
-    pub fn configure_both(&self, setting: &str, value: i64) -> Result<()> {
+    pub fn configure_both(&self, setting: &str, value: impl Into<toml::Value> + Copy) -> Result<()> {
         ENDPOINTS.iter().try_for_each(|node| self.configure(node, &format!("endpoint.stream.{setting}"), value))
     }
 

@@ -121,7 +121,7 @@ fn a_hole_in_both_logs_is_a_loss_and_no_backfill_is_promised() {
 #[test]
 fn rot_in_the_only_copy_that_is_kept_is_a_loss_also_after_a_restart() {
     let mut mesh = Mesh::init();
-    mesh.configure_stream(|stream| stream.segment_bytes = 1 << 20);
+    mesh.configure_stream(|stream| (stream.segment_bytes, stream.parity) = (1 << 20, false));
     mesh.configure("sender", |config| config.endpoint.as_mut().unwrap().stream.keep_bytes = Some(0));
     mesh.start_all();
     mesh.succeed("send", &lines(1..=10_000));

@@ -102,7 +102,7 @@ fn so_is_one_that_came_back_rotted() {
 
 fn harm_a_file_and_lose_the_other_copy(harm: fn(&fs::File) -> std::io::Result<()>) {
     let mut mesh = Mesh::init();
-    mesh.configure_stream(|stream| stream.segment_bytes = 1 << 20);
+    mesh.configure_stream(|stream| (stream.segment_bytes, stream.parity) = (1 << 20, false));
     mesh.start_all();
     (0..20).for_each(|round| drop(mesh.succeed("send", &lines(1000 * round + 1..=1000 * round + 1000))));
     wait_until("a checkpoint", || checkpoint_position(&mesh, "receiver") == Some(20_000));

@@ -32,7 +32,7 @@ pub fn bit_rot(scene: &mut Scene) -> Result<()> {
     finish(&clients, 1)
 }
 
-/// The log must be mended from the other endpoint's, which is proved by then destroying that other.
+/// The log must be mended, which is proved by then destroying the other endpoint's.
 fn rot_and_mend_log(mesh: &mut Mesh, clients: &Clients, rotten: &str, other: &str) -> Result<()> {
     clients.await_progress(20_000)?;
     mesh.await_two_copies()?;
@@ -43,7 +43,7 @@ fn rot_and_mend_log(mesh: &mut Mesh, clients: &Clients, rotten: &str, other: &st
     if rotten == RECEIVER {
         clients.reread(1)?;
     }
-    mesh.await_status(rotten, "mends its log", |status| status["refilled_bytes"].as_u64() > Some(0))?;
+    mesh.await_status(rotten, "mends its log", has_mended)?;
     replace_disk(mesh, clients, other, None)?;
     clients.reread(1)
 }
@@ -120,6 +120,7 @@ pub fn missing_files(scene: &mut Scene) -> Result<()> {
 /// The loss must be named to a reader that reaches it, and never skipped.
 pub fn rot_in_both_copies(scene: &mut Scene) -> Result<()> {
     let mut mesh = scene.mesh()?;
+    mesh.configure_both("parity", false)?;
     let clients = scene.load(&mut mesh)?;
     clients.await_progress(20_000)?;
     clients.drain()?;
@@ -140,6 +141,7 @@ pub fn rot_in_both_copies(scene: &mut Scene) -> Result<()> {
 /// sender must say so, and not forget them in silence.
 pub fn rot_in_the_only_copy(scene: &mut Scene) -> Result<()> {
     let mut mesh = scene.mesh()?;
+    mesh.configure_both("parity", false)?;
     let clients = scene.load(&mut mesh)?;
     for (has_ring, in_open_file) in [(true, false), (true, true), (false, false), (false, true)] {
         mesh.kill(RECEIVER)?;
@@ -199,6 +201,11 @@ pub fn full_disks(scene: &mut Scene) -> Result<()> {
     let failed = |event: &Event| matches!(event, Event::Answered { refusal: Some(Refusal::StorageFailed { .. }), .. });
     clients.await_event("a producer is told of the full disk", failed)?;
     finish(&clients, 1)
+}
+
+/// From the other end, or from its own parity.
+pub fn has_mended(status: &Value) -> bool {
+    ["refilled_bytes", "mended_files"].iter().any(|count| status[count].as_u64() > Some(0))
 }
 
 pub fn rot_sealed_file(mesh: &Mesh, node: &str, index: usize) -> Result<()> {

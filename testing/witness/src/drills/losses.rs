@@ -8,7 +8,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
-use super::damage::rot_sealed_file;
+use super::damage::{has_mended, rot_sealed_file};
 use super::{SEGMENT_BYTES, Scene, doubt_disk, finish, replace_disk};
 use crate::clients::Clients;
 use crate::plain::Mesh;
@@ -20,6 +20,7 @@ const SECTOR_BYTES: usize = 4096;
 /// The receiver keeps everything and the sender little. Rot takes some of the only copy, and a lost disk the rest.
 pub fn loss_below_the_sender(scene: &mut Scene) -> Result<()> {
     let mut mesh = scene.mesh()?;
+    mesh.configure_both("parity", false)?;
     mesh.configure(SENDER, "endpoint.stream.keep_bytes", 16 * SEGMENT_BYTES)?;
     let clients = scene.load(&mut mesh)?;
     mesh.await_status(SENDER, "prunes", |status| status["pruned_through"].as_u64() > Some(15_000))?;
@@ -58,7 +59,7 @@ pub fn bad_sectors(scene: &mut Scene) -> Result<()> {
         sectors.spoil(&sealed[2], rand::random_range(0..sealed[2].metadata()?.len()))?;
         // A start begins a pass of the scrubber, which would otherwise be up to a minute away.
         mesh.restart(node)?;
-        mesh.await_status(node, "mends its log unasked", |status| status["refilled_bytes"].as_u64() > Some(0))?;
+        mesh.await_status(node, "mends its log unasked", has_mended)?;
         for copy in ["0", "1"] {
             mesh.await_two_copies()?;
             mesh.kill(node)?;
