@@ -158,6 +158,15 @@ fn parity_that_is_missing_or_rotten_is_no_damage_and_is_made_again() {
 }
 
 #[test]
+fn a_name_that_claims_far_more_than_its_file_has_gets_no_parity() {
+    let rig = Rig::bare(10);
+    rig.disk.create(&format!("{:020}-{:020}-{}-{:016x}.log", 11, 12, u64::MAX / 2, 7)).unwrap();
+    let mut rig = Rig::open(&rig.disk, 10);
+    rig.step(MANY_STEPS);
+    assert_eq!(rig.names(".parity").len(), 1);
+}
+
+#[test]
 fn another_files_parity_mends_nothing() {
     let rig = Rig::with_parity(300);
     let (parities, name) = (rig.names(".parity"), rig.names(".log").remove(0));

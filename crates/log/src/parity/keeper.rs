@@ -120,7 +120,7 @@ impl ParityKeeper {
         let index = self.log.index();
         let (flawed, due, covered) = (index.flawed().cloned(), index.parity_due().cloned(), index.bytes_with_parity());
         drop(index);
-        let is_allowed = |it: &Segment| it.has_parity || self.limit.is_none_or(|(max, _)| covered + it.bytes <= max);
+        let is_allowed = |it: &Segment| it.has_parity || self.limit.is_none_or(|(max, _)| it.bytes <= max.saturating_sub(covered));
         let flawed = flawed.filter(|it| self.has_room(ROOM_NEEDED, it.bytes));
         flawed.or_else(|| due.filter(|it| is_allowed(it) && self.has_room(ROOM_KEPT, Shape::of(it).file_bytes())))
     }
@@ -163,6 +163,10 @@ impl ParityKeeper {
             return Ok(Job::Rewrite { source, draft: self.new_draft()?, offset: 0 });
         }
         let file = if self.is_own(segment) { disk.open_to_read(&name) } else { disk.open_uncached(&name) }?;
+        // The encoder's memory goes by the name, which may claim anything.
+        if file.size()? < segment.bytes {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
         Ok(Job::Encode(self.log.mending_scanner(file, segment.id).into(), Encoder::new(segment)))
     }
 

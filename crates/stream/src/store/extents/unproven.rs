@@ -86,7 +86,7 @@ impl VerifiedExtents {
         // By the files, since what is loose may have been cut or pruned.
         for (writer, file) in gaps.iter().filter(|_| !self.loose.is_empty()).flat_map(|gap| self.log.files_in(gap)) {
             let last = self.refuted.get(&writer).map_or(file.last, |refuted| file.last.min(refuted - 1));
-            let first = file.first.max(self.through(writer) + 1);
+            let first = file.first.max(self.through(writer).saturating_add(1));
             hidden.insert(Span::new(first, if self.loose.contains_key(&writer) { last } else { 0 }));
         }
         hidden.within(&gaps)
