@@ -12,5 +12,6 @@
 | `old_files_before_gaps...` and `a_proven_file_ends_the_trust...` | They demand a refusal, vouch, and then demand the same messages | The trust is deleted |
 | The four that demanded that some old file is "not taken on trust" | They demand that `vouch` refuses it, with the reason, and that it is not served. Its positions are unproven, and no longer lost | The checks now guard the command |
 | The script `upgrade-hides-intact-messages-before-a-gap` | Ported as `old_files_before_a_gap_are_unproven_until_an_operator_vouches_for_them`, on the stored folders of 96a3072 | It demanded those messages without any order |
+| The script `allow-behind-hangs-at-hole` | Its port, `a_read_that_may_be_behind_does_not_wait_for_ever_at_damage`, runs with `parity = false` | The script demands an error at one rotten byte, and now gets all 3,000 lines |
 | The trial's reader that `bears_losses` | It bears a refusal as unproven too | Those positions were called lost |
 | The planted bug `upgrade-hides-old-files` | It has hidden files called lost in the new code | Its lines are gone |

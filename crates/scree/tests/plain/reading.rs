@@ -269,7 +269,7 @@ fn one_message_is_never_printed_as_two_lines() {
 #[test]
 fn a_read_that_may_be_behind_does_not_wait_for_ever_at_damage() {
     let mut mesh = Mesh::init();
-    mesh.configure_stream(|stream| stream.segment_bytes = 1 << 14);
+    mesh.configure_stream(|stream| (stream.segment_bytes, stream.parity) = (1 << 14, false));
     mesh.start_all();
     let (first, mut sent) = (mesh.path("receiver/data/00000000000000000001"), 0);
     let files = || fs::read_dir(first.parent().unwrap()).unwrap().map(|file| file.unwrap().path());
