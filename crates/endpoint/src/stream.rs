@@ -12,7 +12,7 @@ use scree_node::{Config, key_notes};
 use scree_stream::{Seated, Store};
 
 use crate::driver::{Driver, Role};
-use crate::folders::data::{anchor_path, open_stream};
+use crate::folders::data::{anchor_path, note_format, open_stream};
 use crate::folders::{OpenLone, flush, upgrade};
 use crate::leadership::Leadership;
 use crate::papers::Papers;
@@ -53,6 +53,7 @@ impl<R: Role> Stream<R> {
         let upgraded_anchor = Some(anchor.clone()).filter(|anchor| upgrade::is_members_first(&**anchor));
         let unreadable = || format!("cannot open the log in {}", endpoint.data.display());
         let (seated, store) = open_stream(&*disk, open).with_context(unreadable)?;
+        note_format(&*anchor).ok();
         if site.roster.is_none() {
             key_notes::write(&anchor_path(config)?, charter, key);
         }

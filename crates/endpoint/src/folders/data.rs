@@ -43,9 +43,11 @@ pub fn lock_folders(config: &Config) -> Result<[Arc<dyn Disk>; 2]> {
     Ok([data, Arc::new(anchor)])
 }
 
-/// Opens a data folder for this process alone.
+/// Opens a data folder for this process alone, unless it is a later version's.
 pub fn lock_data(path: &Path) -> Result<Arc<dyn Disk>> {
-    Ok(Arc::new(Folder::lock(path).context("cannot use the data folder")?.admitting(admit_if_empty)))
+    let folder = Folder::lock(path).context("cannot use the data folder")?.admitting(admit_if_empty);
+    check_format(&folder.list_unsealed().context("cannot list the data folder")?)?;
+    Ok(Arc::new(folder))
 }
 
 /// An empty one is filled again. Only a start can tell what another's files are worth.
@@ -144,6 +146,7 @@ pub fn open_stream<T>(data: &dyn Disk, mut open: impl FnMut() -> Result<T, OpenE
     Ok(opened)
 }
 
+/// An anchor has the mark too, since it may outlast its data folder.
 pub fn note_format(data: &dyn Disk) -> io::Result<()> {
     data.list_unsealed().map(|files| mark(data, &files, FORMAT))
 }
@@ -208,9 +211,13 @@ fn latest_format(files: &[String]) -> Option<&str> {
 }
 
 fn check(files: &[String], charter: &Verified<Charter>) -> Result<()> {
+    check_format(files).and_then(|()| serials::check(files, charter))
+}
+
+fn check_format(files: &[String]) -> Result<()> {
     let is_known = |name: &str| ANCHORED_FORMATS.contains(&name) || EARLIER_FORMATS.contains(&name);
     if let Some(other) = files.iter().find(|name| name.starts_with(FORMAT_PREFIX) && !is_known(name)) {
-        bail!("the data folder has {other}, and this version reads only up to {FORMAT}");
+        bail!("the data folder or the anchor has {other}, and this version reads only up to {FORMAT}");
     }
-    serials::check(files, charter)
+    Ok(())
 }

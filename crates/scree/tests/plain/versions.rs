@@ -124,7 +124,9 @@ fn folders_of_format_3_open_whole_and_outlast_the_loss_of_either() {
 #[test]
 fn so_do_those_of_formats_4_and_5() {
     for mesh in ["format-4", "format-5"].into_iter().map(open_whole) {
-        assert!(["sender", "receiver"].iter().all(|node| mesh.path(node).join("data/format-6").exists()));
+        for mark in ["data/format-6", "config.anchor/format-6"] {
+            assert!(["sender", "receiver"].iter().all(|node| mesh.path(node).join(mark).exists()));
+        }
         lose_either(mesh);
     }
 }
@@ -466,9 +468,14 @@ fn the_receipts_evidence_and_charters_of_an_earlier_version_hold() {
 fn the_files_of_a_later_version_are_refused() {
     let mesh = Mesh::init();
     fs::write(mesh.path("sender/data/format-7"), "").unwrap();
-    for command in ["sender --config sender/config.toml", "check --config sender/config.toml"] {
-        mesh.fail(command, "", "has format-7, and this version reads only up to format-6");
-    }
+    let refuse = |command| {
+        let complaint = "has format-7, and this version reads only up to format-6";
+        drop(mesh.fail(&format!("{command} --config sender/config.toml"), "", complaint))
+    };
+    ["sender", "check", "reinstate --overrule"].into_iter().for_each(refuse);
+    fs::create_dir_all(mesh.path("sender/config.anchor")).unwrap();
+    fs::rename(mesh.path("sender/data/format-7"), mesh.path("sender/config.anchor/format-7")).unwrap();
+    ["sender", "check"].into_iter().for_each(refuse);
     let mut charter = fs::read(mesh.path("r0/charter")).unwrap();
     charter[..15].copy_from_slice(b"scree charter 2");
     fs::write(mesh.path("r0/charter"), charter).unwrap();
