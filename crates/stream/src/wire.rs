@@ -276,7 +276,7 @@ pub enum Holes {
     None,
     /// It may ask for any position.
     Open,
-    /// Only positions that the far end has answered for, and that some disk fails to read.
+    /// Only positions that the far end has answered for, and that some disk fails to read or has only in unproven files.
     Unreadable,
 }
 
