@@ -167,6 +167,16 @@ fn a_name_that_claims_far_more_than_its_file_has_gets_no_parity() {
 }
 
 #[test]
+fn earlier_files_wait_until_the_start_has_checked_them() {
+    let mut rig = Rig::bare(10);
+    for (is_starting, files) in [(true, 0), (false, 1)] {
+        rig.keeper.set_starting(is_starting);
+        rig.step(1);
+        assert_eq!(rig.names(".parity").len(), files);
+    }
+}
+
+#[test]
 fn another_files_parity_mends_nothing() {
     let rig = Rig::with_parity(300);
     let (parities, name) = (rig.names(".parity"), rig.names(".log").remove(0));

@@ -27,6 +27,7 @@ const ROOM_NEEDED: u64 = 2;
 /// A log has at most one. Nothing that it fails at is an error: [`Log::bytes_without_parity`] shows the outcome.
 pub struct ParityKeeper {
     log: Log,
+    is_starting: bool,
     steps: u64,
     rests_until: u64,
     job: Option<(Segment, Job)>,
@@ -51,8 +52,24 @@ enum Job {
 impl ParityKeeper {
     pub fn new(log: &Log) -> ParityKeeper {
         let (log, failed, checked) = (log.clone(), BTreeSet::new(), Unbounded);
-        let (steps, rests_until, check_credit, checks_from) = Default::default();
-        ParityKeeper { log, steps, rests_until, job: None, failed, limit: None, checked, check_credit, checks_from }
+        let (is_starting, steps, rests_until, check_credit, checks_from) = Default::default();
+        ParityKeeper {
+            log,
+            is_starting,
+            steps,
+            rests_until,
+            job: None,
+            failed,
+            limit: None,
+            checked,
+            check_credit,
+            checks_from,
+        }
+    }
+
+    /// While a start is still checking the earlier files, their parity waits, or that would take longer.
+    pub fn set_starting(&mut self, is_starting: bool) {
+        self.is_starting = is_starting;
     }
 
     /// Gives up parity if the log needs the room. `was_full` says that a write to this disk has found none since the last call.
@@ -120,7 +137,9 @@ impl ParityKeeper {
         let index = self.log.index();
         let (flawed, due, covered) = (index.flawed().cloned(), index.parity_due().cloned(), index.bytes_with_parity());
         drop(index);
-        let is_allowed = |it: &Segment| it.has_parity || self.limit.is_none_or(|(max, _)| it.bytes <= max.saturating_sub(covered));
+        let is_allowed =
+            |it: &Segment| it.has_parity || self.limit.is_none_or(|(max, _)| it.bytes <= max.saturating_sub(covered));
+        let due = due.filter(|it| !self.is_starting || self.is_own(it));
         let flawed = flawed.filter(|it| self.has_room(ROOM_NEEDED, it.bytes));
         flawed.or_else(|| due.filter(|it| is_allowed(it) && self.has_room(ROOM_KEPT, Shape::of(it).file_bytes())))
     }

@@ -219,6 +219,7 @@ impl Chores {
         reserve.replenish(!tend.lends_room);
         let tended = store.tend_log();
         if self.makes_parity {
+            self.parity.set_starting(self.scrubber.is_opening_files());
             self.parity.step(appended_bytes as u64);
         }
         let spare_is_unfinished = tended?;

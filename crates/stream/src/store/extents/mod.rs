@@ -256,7 +256,8 @@ impl VerifiedExtents {
         self.loosen_the_rest(&written);
         let (marks, old) =
             (trusted.into_iter().chain(checkpoint), self.old_through().max(self.stamps.vouched_through()));
-        let put_back = self.loose_spans().without(&after(&self.loose_spans(), if old > 0 { old.saturating_add(1) } else { 0 }));
+        let put_back =
+            self.loose_spans().without(&after(&self.loose_spans(), if old > 0 { old.saturating_add(1) } else { 0 }));
         self.follow_chain_from(marks.clone())?;
         for stretch in put_back.iter() {
             if has_trust_failed(&self.log, stretch, &self.through)? {
