@@ -70,7 +70,7 @@ def test_nor_by_the_times_of_records_that_were_rolled_back(stack, folder, fill_b
 
 
 def test_a_search_passes_lost_records_only_if_an_earlier_time_follows_them(stack, folder):
-    site, times = Site(stack, folder, stream={"segment_bytes": 16 << 10}), []
+    site, times = Site(stack, folder, stream={"segment_bytes": 16 << 10, "parity": "false"}), []
     for _ in range(12):
         time.sleep(0.005)
         times.append(time.time_ns() // 10**6)
