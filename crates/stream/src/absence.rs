@@ -37,10 +37,4 @@ impl Absences {
     pub fn is_final(&self, position: u64) -> bool {
         matches!(self.at(position), Absence::Pruned | Absence::Lost(_))
     }
-
-    /// The last position of a hole that may yet be read.
-    pub fn last_pending(&self, hole: Span) -> Option<u64> {
-        let unlost = self.lost.gaps_in(hole);
-        unlost.iter().map(|span| span.last).rfind(|&last| !self.is_final(last))
-    }
 }

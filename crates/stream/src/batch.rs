@@ -9,7 +9,7 @@ use scree_log::{Record, Span};
 
 use crate::limits::{BATCH_BYTES_MAX, BATCH_BYTES_TARGET, COMMIT_BYTES_MAX};
 use crate::message::{Attributes, Content, Message};
-use crate::producers::{Count, Lifetime, checksum_after};
+use crate::producers::{Count, Lifetime, Step, checksum_after};
 use crate::recovery::writer_epochs::WriterEpoch;
 use crate::{Digest, Mark, ProducerId};
 
@@ -122,14 +122,39 @@ pub fn unpack(bytes: &Bytes, first: u64, out: &mut Vec<Message>) -> Result<(), M
     walk(bytes, keep).map(drop)
 }
 
-/// Shows the seq and the content of each of that producer's messages in a batch.
-pub fn contents_of(bytes: &[u8], producer: &str, mut visit: impl FnMut(u64, &dyn Content)) -> Result<(), Malformed> {
-    let filter = |seen: Seen| {
-        if seen.producer == producer {
-            visit(seen.seq, &seen);
+/// Consecutive messages of one producer in a batch.
+pub struct StoredRun<'a> {
+    pub producer: &'a str,
+    pub end: Count,
+    messages: &'a [Seen<'a>],
+}
+
+impl StoredRun<'_> {
+    pub fn seqs(&self) -> Span {
+        Span::new(self.end.seq + 1 - self.messages.len() as u64, self.end.seq)
+    }
+
+    /// The producer's checksum before the first message, and after each.
+    pub fn checksums(&self) -> Vec<u128> {
+        let mut checksums = vec![self.end.checksum; self.messages.len() + 1];
+        for (index, message) in self.messages.iter().enumerate().rev() {
+            checksums[index] = Step::of(message).undo(checksums[index + 1]);
+        }
+        checksums
+    }
+}
+
+pub fn runs_in(bytes: &[u8], mut visit: impl FnMut(StoredRun)) -> Result<(), Malformed> {
+    let mut messages = Vec::new();
+    let gather = |seen| {
+        let Seen { producer, count, .. } = seen;
+        messages.push(seen);
+        if let Some(end) = count {
+            visit(StoredRun { producer, end, messages: &messages });
+            messages.clear();
         }
     };
-    walk(bytes, filter).map(drop)
+    walk(bytes, gather).map(drop)
 }
 
 /// How much of `bytes` is client payload, if they are a batch.
@@ -226,6 +251,8 @@ pub struct Packer {
     unix_us: Option<u64>,
     /// Until the first batch is sealed.
     writer_epoch: Option<WriterEpoch>,
+    /// The producer's before the last request, and after each of its messages.
+    checksums: Vec<u128>,
 }
 
 /// Consecutive messages of one producer.
@@ -275,6 +302,7 @@ impl Packer {
             counts: Vec::new(),
             unix_us: None,
             writer_epoch: Some(writer_epoch),
+            checksums: Vec::new(),
         }
     }
 
@@ -289,6 +317,8 @@ impl Packer {
     /// Gives `sealed` the batches that fill up on the way, and returns the producer's new count. Names and payloads
     /// must be within their limits.
     pub fn pack<P: Content>(&mut self, mut run: Run<P>, mut sealed: impl FnMut(Batch)) -> Count {
+        self.checksums = Vec::with_capacity(run.payloads.len() + 1);
+        self.checksums.push(run.after.checksum);
         while !run.payloads.is_empty() {
             let front = run.take_front();
             if self.buffer.len() + front.bytes() > BATCH_BYTES_TARGET {
@@ -301,6 +331,10 @@ impl Packer {
             }
         }
         run.after
+    }
+
+    pub fn take_checksums(&mut self) -> Vec<u128> {
+        std::mem::take(&mut self.checksums)
     }
 
     pub fn seal(&mut self) -> Option<Batch> {
@@ -345,6 +379,7 @@ impl Packer {
             self.payload_bytes += payload.len() as u32;
             count.seq += 1;
             count.checksum = checksum_after(count.checksum, content);
+            self.checksums.push(count.checksum);
         }
         self.put(&(count.checksum, count.lifetime));
         self.counts.push((run.producer, count));

@@ -9,6 +9,7 @@ mod absence;
 mod backfill;
 mod batch;
 mod checkpoint;
+mod checksums;
 mod deposit;
 mod endpoint;
 mod forgotten;
@@ -62,7 +63,9 @@ pub use report::{Report, State, Stop};
 pub use retention::Overreach;
 pub use revision::{Revision, Revisions};
 pub use seated::{ReadIndex, Seated};
-pub use sender::{Answer, Bookmark, Fill, Locator, Placement, Reason, Refusal, Resend, Sender, Verification, Verifier};
+pub use sender::{
+    Answer, Bookmark, Fill, Locator, Lookup, Placement, Reason, Refusal, Sender, Unmatched, Verification, Verifier,
+};
 pub use settings::Settings;
 pub use store::{
     ANCHORED_FORMATS, DRAINED, FORMAT, OpenError, Store, allow_plain_clients, found, found_keeping, is_lone_anchor,

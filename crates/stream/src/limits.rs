@@ -20,6 +20,18 @@ pub const WRITER_EPOCHS_MAX: usize = 1 << 16;
 pub const LOOKUP_BYTES: usize = 64 << 20;
 /// A lookup that goes back holds so many of a segment's messages, in 40 bytes each, and reads it again for the rest.
 pub const LOOKUP_STEPS_MAX: usize = (1 << 18) - 1;
+/// A call keeps so many of the checksums that its lookup has passed, in 32 bytes each.
+pub const LOOKUP_CHECKSUMS_MAX: usize = 512;
+/// So many of a name's last running checksums are kept, in memory and through pruning.
+pub const CHECKSUMS_PER_NAME_MAX: usize = 4096;
+/// Of all names in a sender's memory, in 8 to 16 MiB. Others are looked up.
+pub const TAKEN_CHECKSUMS_MAX: usize = 1 << 19;
+/// Those of pruned messages take up to this part of a segment, within these numbers, since each pruning may rewrite them.
+pub const PRUNED_CHECKSUMS_SHARE: u64 = 16;
+pub const PRUNED_CHECKSUMS_MIN: usize = 1 << 8;
+pub const PRUNED_CHECKSUMS_MAX: usize = 1 << 18;
+/// A sender's tending prunes no further file once it has read this much for their checksums, unless the disk is full.
+pub const PRUNED_BYTES_PER_TENDING: usize = 64 << 20;
 
 /// The most that a mesh endpoint takes as one item.
 pub const ITEM_BYTES_MAX: usize = 1 << 20;

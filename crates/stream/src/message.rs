@@ -70,11 +70,6 @@ impl Draft {
     pub fn new(payload: &[u8], attributes: Option<Attributes>) -> Draft {
         Draft { payload: payload.into(), attributes: attributes.map(Box::new) }
     }
-
-    pub(crate) fn repeats(&self, other: &dyn Content) -> bool {
-        let [own, others] = [self.attributes(), other.attributes()].map(|it| it.and_then(Attributes::repeatable));
-        self.payload() == other.payload() && own == others
-    }
 }
 
 impl Content for Draft {

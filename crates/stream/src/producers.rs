@@ -218,6 +218,10 @@ impl Counts {
         self.shard(producer).counts.get(producer)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (ProducerId, Count)> {
+        self.shards.iter().flat_map(|shard| shard.counts.iter())
+    }
+
     /// The last few, in order. Only a name of [`Lifetime::Retrying`] has any.
     pub fn request_ends(&self, producer: ProducerId) -> &[RequestEnd] {
         self.shard(producer).request_ends.get(&producer).map_or(&[], |ends| ends)
@@ -334,8 +338,7 @@ impl Counts {
     /// use stays however old it is.
     fn forget(&mut self, pool: usize) {
         let dated = |count: &Count| Some((count.lifetime.pool_and_date().filter(|it| it.0 == pool)?.1, count.position));
-        let mut names: Vec<_> =
-            self.shards.iter().flat_map(|shard| shard.counts.iter()).filter_map(|it| dated(&it.1)).collect();
+        let mut names: Vec<_> = self.iter().filter_map(|it| dated(&it.1)).collect();
         let median = (names.len() - 1) / 2;
         let (_, &mut (_, idle_through), _) = names.select_nth_unstable_by_key(median, |&(_, position)| position);
         let (_, &mut last, _) = names[..=median].select_nth_unstable(median / 2);
@@ -363,7 +366,7 @@ impl BorshSerialize for Counts {
             forgotten => (FORMAT_5, self.dated_max, forgotten).serialize(writer),
         }?;
         ((self.producers + self.writer_epochs.iter().len()) as u32).serialize(writer)?;
-        for (producer, count) in self.shards.iter().flat_map(|shard| shard.counts.iter()) {
+        for (producer, count) in self.iter() {
             (producer, count).serialize(writer)?;
             if count.lifetime.keeps_request_ends() {
                 self.request_ends(producer).serialize(writer)?;

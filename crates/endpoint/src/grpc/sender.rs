@@ -95,15 +95,17 @@ fn decode_request(Bounded(request): Bounded) -> Result<Request, Status> {
     })
 }
 
-fn encode_response(Response { answer, verification, positions }: Response) -> SubmitResponse {
+fn encode_response(response: Response) -> SubmitResponse {
+    let ((accepted_through, saved_through), Response { answer, verification, positions, .. }) =
+        (response.counts(), response);
     let encode_placement = |Placement { seqs, first_position }| v1::Placement {
         first_seq: seqs.first,
         count: seqs.last - seqs.first + 1,
         first_position,
     };
     SubmitResponse {
-        accepted_through: answer.accepted_through,
-        saved_through: answer.saved.seq,
+        accepted_through,
+        saved_through,
         refusal: answer.refusal.map(encode_refusal),
         receipt: answer.receipt,
         verified_through: verification.map(|verification| verification.verified_through),

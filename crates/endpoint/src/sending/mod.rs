@@ -1,7 +1,7 @@
 //! The sender's machine, with the producers that wait on it.
 
 mod count_gate;
-mod pauses;
+mod own_counts;
 pub mod submit;
 mod switchboard;
 
@@ -10,7 +10,6 @@ use std::time::Duration;
 use scree_base::Instant;
 use scree_stream::{Answer, Endpoint, Refusal, Sender, Settings};
 
-use self::pauses::Pauses;
 use self::switchboard::{Mailbox, Switchboard};
 use crate::driver::{Driven, Role};
 use crate::gauge::Gauge;
@@ -19,7 +18,6 @@ use crate::leadership::Leadership;
 pub struct Sending {
     pub leadership: Leadership<Sender>,
     pub switchboard: Switchboard,
-    pub pauses: Pauses,
     /// As of the last request. Refusals then say nothing of the window.
     pub is_closed: bool,
     gauge: Gauge,
@@ -49,7 +47,6 @@ impl Role for Sending {
         Sending {
             leadership,
             switchboard: Switchboard::default(),
-            pauses: Pauses::default(),
             is_closed: false,
             gauge: Gauge::new(settings),
             has_logged_loss: false,
@@ -89,13 +86,12 @@ impl Driven for Sending {
 
     fn publish(&mut self, now: Instant) {
         if self.leadership.publish() {
-            (self.switchboard, self.pauses, self.has_logged_loss) = Default::default();
+            (self.switchboard, self.has_logged_loss) = Default::default();
             self.gauge.handle_fill(now, Default::default());
         }
         let Some(sender) = self.leadership.seated.leader_mut() else { return };
         while let Some((producer, answer)) = sender.poll_answer() {
             self.switchboard.announce(producer, &answer);
-            self.pauses.handle_answer(producer, &answer);
         }
         self.has_logged_loss = self.has_logged_loss || log_loss(sender);
         self.gauge.handle_fill(now, sender.fill());

@@ -12,8 +12,8 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::BoxStream;
 use scree_stream::{
-    Answer, Attributes, Bookmark, Content, Hashed, Locator, Placement, ProducerId, Reason, Refusal, Resend, Sender,
-    Store, Verification, Verifier,
+    Answer, Attributes, Bookmark, Content, Draft, Hashed, Locator, Lookup, Placement, ProducerId, Reason, Refusal,
+    Sender, Store, Unmatched, Verification, Verifier,
 };
 use tokio::sync::Semaphore;
 use tokio::time::{Sleep, sleep};
@@ -21,6 +21,7 @@ use tokio_stream::Stream;
 
 use super::Sending;
 use super::count_gate::{CountGate, has_counts};
+use super::own_counts::OwnCounts;
 use super::switchboard::Mailbox;
 use crate::access::{Lease, Right, Rights};
 use crate::call_error::{CallError, Cause};
@@ -35,7 +36,7 @@ const NAME_BYTES_KEPT: usize = 1024;
 const HASHED_AHEAD_MAX: usize = 16_384;
 /// Before each step of a lookup. Most calls go on sending meanwhile, and then need none.
 const LOOKUP_GAP: Duration = Duration::from_millis(50);
-/// Before each step of a search for positions.
+/// Before each step of a search for positions, and of a lookup that a request waits for while that gets further.
 const SEARCH_GAP: Duration = Duration::from_millis(10);
 /// Sending puts a lookup off for no longer. A standby may follow the first producer at a distance for ever.
 const LOOKUP_DELAY_MAX: Duration = Duration::from_secs(2);
@@ -74,13 +75,21 @@ pub struct Response {
     pub answer: Answer,
     pub verification: Option<Verification>,
     pub positions: Vec<Placement>,
+    /// The call is told no higher counts.
+    count_max: u64,
 }
 
 impl Request {
     /// What it holds in memory.
     fn bytes(&self) -> usize {
-        let of_message = |it: &Submitted| size_of_val(it) + it.attributes().map_or(0, Attributes::memory_bytes);
-        self.buffer_bytes + self.messages.iter().map(of_message).sum::<usize>()
+        self.buffer_bytes + self.messages.iter().map(Submitted::overhead_bytes).sum::<usize>()
+    }
+}
+
+impl Submitted {
+    /// What it holds in memory beside its payload.
+    fn overhead_bytes(&self) -> usize {
+        size_of_val(self) + self.attributes().map_or(0, Attributes::memory_bytes)
     }
 }
 
@@ -95,9 +104,14 @@ impl Content for Submitted {
 }
 
 impl Response {
+    /// How far the call is told that its name's messages are accepted, and saved.
+    pub fn counts(&self) -> (u64, u64) {
+        (self.answer.accepted_through.min(self.count_max), self.answer.saved.seq.min(self.count_max))
+    }
+
     /// As far as this call may take it for its own.
     fn saved_through(&self) -> u64 {
-        self.verification.map_or(self.answer.saved.seq, |verification| verification.verified_through)
+        self.verification.map_or(self.counts().1, |verification| verification.verified_through)
     }
 }
 
@@ -117,14 +131,15 @@ pub struct Call {
     mailbox: Arc<Mailbox>,
     /// Set by the first request.
     producer: Option<String>,
+    /// That request gives the call one of these, by whether it has a bookmark.
     verifier: Option<Verifier>,
+    lookup: Option<Lookup>,
     held: Option<Held>,
     locator: Option<Locator>,
     locator_room: Option<Lease>,
     /// The last counts, while positions are owed for them.
     unplaced: Option<Response>,
-    /// A producer without a bookmark takes them for its own, so from then on it is too late to compare its repeats.
-    has_had_counts: bool,
+    own_counts: OwnCounts,
     count_gate: CountGate,
     lookup_gap: Option<Pin<Box<Sleep>>>,
     search_gap: Option<Pin<Box<Sleep>>>,
@@ -141,8 +156,9 @@ pub struct Call {
 
 /// A request that waits for a lookup. Its call gets no answer meanwhile.
 struct Held {
-    resend: Resend,
-    seqs: Range<u64>,
+    first_seq: u64,
+    /// Copies, since a slice would keep whatever else came in its buffer.
+    payloads: Vec<Draft>,
     _room: Option<Lease>,
 }
 
@@ -210,11 +226,12 @@ impl Call {
             mailbox: Arc::default(),
             producer: None,
             verifier: None,
+            lookup: None,
             held: None,
             locator: None,
             locator_room: None,
             unplaced: None,
-            has_had_counts: false,
+            own_counts: OwnCounts::default(),
             count_gate: CountGate::closed(),
             lookup_gap: None,
             search_gap: None,
@@ -252,10 +269,6 @@ impl Call {
         if after.is_some() && (self.producer.is_some() || !payloads.is_empty()) {
             return Err(Cause::BadRequest.with("`after` belongs in a call's first request, without payloads"));
         }
-        let last_seq = match &after {
-            None if !payloads.is_empty() => Some(first_seq.saturating_add(payloads.len() as u64 - 1)),
-            after => after.as_ref().map(|bookmark| bookmark.seq),
-        };
         match &self.producer {
             None => self.begin(producer, after)?,
             Some(served) if *served == producer => {}
@@ -269,14 +282,18 @@ impl Call {
         // The answer to a question does not tell that earlier payloads are to be sent again.
         self.correction_gap.take_if(|_| !payloads.is_empty() || !self.has_sent_payloads);
         self.has_sent_payloads |= !payloads.is_empty();
-        if !payloads.is_empty() && self.verifier.is_none() && !self.has_had_counts {
-            let seqs = seqs_of(first_seq, &payloads);
-            let mut resend = Resend::new(self.producer.as_deref().expect("the call has begun"), first_seq, &payloads);
-            if self.resend(&mut resend, &seqs)?.is_pending() {
-                self.held = Some(Held { _room: self.allowance.hold(resend.bytes())?, resend, seqs });
+        let last_seq = after.map(|bookmark| bookmark.seq).or(last_seq_of(first_seq, &payloads));
+        match self.hash_and_submit(first_seq, &payloads)? {
+            Poll::Ready(has_passed) => {
+                last_seq.filter(|_| has_passed).into_iter().for_each(|seq| self.note_passed(seq))
             }
-        } else if self.hash_and_submit(first_seq, &payloads)? {
-            last_seq.into_iter().for_each(|last_seq| self.note_passed(last_seq));
+            Poll::Pending => {
+                let copy = |it: &Submitted| Draft::new(it.payload(), it.attributes().cloned());
+                let bytes = payloads.iter().map(|it| it.payload.len() + it.overhead_bytes()).sum();
+                let _room = self.allowance.hold(bytes)?;
+                self.held = Some(Held { first_seq, payloads: payloads.iter().map(copy).collect(), _room });
+                self.lookup_gap = Some(Box::pin(sleep(SEARCH_GAP)));
+            }
         }
         Ok(())
     }
@@ -300,54 +317,44 @@ impl Call {
             Ok(())
         })?;
         self.verifier = after.map(|after| Verifier::new(&producer, after));
+        self.lookup = after.is_none().then(|| Lookup::new(&producer));
         self.producer = Some(producer);
         Ok(())
     }
 
     /// Hashes before it takes the sender's lock, unless the request is likely to be refused.
-    fn hash_and_submit(&mut self, first_seq: u64, payloads: &[Submitted]) -> Result<bool, CallError> {
+    fn hash_and_submit(&mut self, first_seq: u64, payloads: &[Submitted]) -> Result<Poll<bool>, CallError> {
         if self.is_behind_refusal || payloads.len() > HASHED_AHEAD_MAX {
             return self.submit(first_seq, payloads);
         }
         self.submit(first_seq, &Vec::from_iter(payloads.iter().map(Hashed::new)))
     }
 
-    /// Says whether it got past without a refusal.
-    fn submit(&mut self, first_seq: u64, payloads: &[impl Content]) -> Result<bool, CallError> {
-        let producer = self.producer.as_deref().expect("the call has begun");
+    /// Says whether it got past without a refusal. Repeats that are not the stream's end the call, ahead of the counts
+    /// that wait in its mailbox.
+    fn submit(&mut self, first_seq: u64, payloads: &[impl Content]) -> Result<Poll<bool>, CallError> {
         self.driver.drive(|sending, now| {
-            if let Some(verifier) = self.verifier.as_mut().filter(|verifier| verifier.needs_lookup()) {
-                verifier.take_known(|seq| sending.pauses.count_at(ProducerId::of(producer), seq));
-            }
             let sender = sender_now(sending, &self.term, &self.intake)?;
-            let answer = match &mut self.verifier {
-                Some(verifier) => sender.handle_verified_submit(verifier, first_seq, payloads),
-                None => sender.handle_submit(producer, first_seq, payloads),
+            let outcome = match (&mut self.verifier, &mut self.lookup) {
+                (Some(verifier), _) => Poll::Ready(Ok(sender.handle_verified_submit(verifier, first_seq, payloads))),
+                (None, lookup) => {
+                    sender.handle_plain_submit(lookup.as_mut().expect("the call has begun"), first_seq, payloads)
+                }
             };
+            let answer = match outcome {
+                Poll::Pending => return Ok(Poll::Pending),
+                Poll::Ready(Ok(answer)) => answer,
+                Poll::Ready(Err(unmatched)) => {
+                    sending.pass_on(now, Some(unmatched.clone().into()), &Mailbox::default(), false);
+                    return Err(end_of_call(unmatched));
+                }
+            };
+            let has_passed = answer.as_ref().is_none_or(|answer| answer.refusal.is_none());
+            self.own_counts.handle_request(answer.as_ref(), last_seq_of(first_seq, payloads).filter(|_| has_passed));
             self.count_gate.handle_request(seqs_of(first_seq, payloads), answer.as_ref(), self.is_behind_refusal);
-            Ok(sending.pass_on(now, answer, &self.mailbox, self.is_behind_refusal).is_none())
+            sending.pass_on(now, answer, &self.mailbox, self.is_behind_refusal);
+            Ok(Poll::Ready(has_passed))
         })
-    }
-
-    /// A difference ends the call ahead of the counts that wait in its mailbox.
-    fn resend(&mut self, resend: &mut Resend, seqs: &Range<u64>) -> Result<Poll<()>, CallError> {
-        let refusal = self.driver.drive(|sending, now| {
-            let answer = sender_now(sending, &self.term, &self.intake)?.handle_resend(resend);
-            if let Poll::Ready(answer) = &answer {
-                self.count_gate.handle_request(seqs.clone(), answer.as_ref(), self.is_behind_refusal);
-            }
-            Ok::<_, CallError>(answer.map(|answer| sending.pass_on(now, answer, &self.mailbox, self.is_behind_refusal)))
-        })?;
-        match refusal {
-            Poll::Pending => return Ok(Poll::Pending),
-            Poll::Ready(Some(refusal)) if resend.differs() => {
-                check_passing(&refusal)?;
-                return Err(Cause::Unavailable.with(refusal.detail));
-            }
-            Poll::Ready(Some(_)) => {}
-            Poll::Ready(None) => self.note_passed(seqs.end - 1),
-        }
-        Ok(Poll::Ready(()))
     }
 
     /// An answer that ends the call has no counts to withhold.
@@ -366,7 +373,9 @@ impl Call {
             if self.verifier.is_some() || ends_call || !has_counts(&answer) {
                 return Poll::Ready(answer);
             }
-            self.count_gate.handle_answer(answer);
+            if self.own_counts.admit(&answer, self.count_gate.is_withholding()) {
+                self.count_gate.handle_answer(answer);
+            }
         }
     }
 
@@ -374,12 +383,19 @@ impl Call {
         ready!(self.lookup_gap.get_or_insert_with(|| Box::pin(sleep(LOOKUP_GAP))).as_mut().poll(context));
         self.lookup_gap = None;
         let Ok(_turn) = LOOKUPS.try_acquire() else { return Poll::Ready(Ok(())) };
-        if let Some(mut held) = self.held.take() {
-            read_log(&self.driver, || held.resend.look_up(&self.store))?;
-            self.held = self.resend(&mut held.resend, &held.seqs)?.is_pending().then_some(held);
+        if let Some((lookup, held)) = self.lookup.as_mut().zip(self.held.take()) {
+            let has_got_further = read_log(&self.driver, || lookup.look_up(&self.store))?;
+            match self.submit(held.first_seq, &held.payloads)? {
+                Poll::Ready(true) => self.note_passed(seqs_of(held.first_seq, &held.payloads).end - 1),
+                Poll::Ready(false) => {}
+                Poll::Pending => {
+                    self.held = Some(held);
+                    self.lookup_gap = has_got_further.then(|| Box::pin(sleep(SEARCH_GAP)));
+                }
+            }
         } else if let Some(verifier) = &mut self.verifier {
             read_log(&self.driver, || verifier.look_up(&self.store))?;
-            self.hash_and_submit(1, &[])?;
+            self.hash_and_submit(1, &[]).map(drop)?;
         }
         Poll::Ready(Ok(()))
     }
@@ -399,6 +415,7 @@ impl Call {
                 }
                 _ => {}
             }
+            self.own_counts.handle_request(Some(&answer), None);
             self.mailbox.put(answer);
             None
         });
@@ -406,7 +423,6 @@ impl Call {
     }
 
     fn respond(&mut self, mut answer: Answer) -> Result<Response, CallError> {
-        self.has_had_counts |= has_counts(&answer);
         let needs_correction = self.has_sent_payloads || !self.count_gate.is_withholding();
         if self.verifier.is_none() && !has_counts(&answer) && needs_correction {
             self.correction_gap = Some(Box::pin(sleep(CORRECTION_GAP)));
@@ -414,7 +430,8 @@ impl Call {
         self.is_behind_refusal |= answer.refusal.as_ref().is_some_and(|it| it.reason != Reason::OutOfSequence);
         let verification = self.verifier.as_mut().map(|verifier| verifier.judge(&mut answer));
         answer.refusal.iter().try_for_each(check_passing)?;
-        let response = Response { answer, verification, positions: Vec::new() };
+        let count_max = if verification.is_some() { u64::MAX } else { self.own_counts.known_through() };
+        let response = Response { answer, verification, positions: Vec::new(), count_max };
         self.saved_through = response.saved_through();
         self.add_positions(response)
     }
@@ -466,7 +483,11 @@ fn seqs_of<T>(first_seq: u64, payloads: &[T]) -> Range<u64> {
     first_seq..first_seq.saturating_add(payloads.len() as u64)
 }
 
-fn read_log(driver: &Driver<Sending>, read: impl FnOnce() -> io::Result<()>) -> Result<(), CallError> {
+fn last_seq_of<T>(first_seq: u64, payloads: &[T]) -> Option<u64> {
+    payloads.len().checked_sub(1).map(|later| first_seq.saturating_add(later as u64))
+}
+
+fn read_log<T>(driver: &Driver<Sending>, read: impl FnOnce() -> io::Result<T>) -> Result<T, CallError> {
     let outcome = tokio::task::block_in_place(|| driver.time_read(read));
     outcome.map_err(|error| Cause::Unavailable.with(format!("the log cannot be read: {error}")))
 }
@@ -478,6 +499,14 @@ fn sender_now<'a>(sending: &'a mut Sending, term: &Term, intake: &IntakeSwitch) 
     sender.set_clock(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
     sender.set_closed(sending.is_closed);
     Ok(sender)
+}
+
+fn end_of_call(Unmatched { reason, detail }: Unmatched) -> CallError {
+    match reason {
+        Reason::Conflict => Cause::Conflict.with(detail),
+        Reason::Unverifiable => Cause::Refused.with(detail),
+        _ => Cause::Unavailable.with(detail),
+    }
 }
 
 /// Fails if the refusal ends the call.

@@ -123,6 +123,12 @@ async fn a_resend_is_told_from_a_twin_after_a_lost_disk_and_after_pruning() {
         mesh.succeed("send", &lines(1..=30));
         mesh.status("sender")["pruned_through"].as_u64() > Some(4)
     });
+    mesh.kill("sender");
+    mesh.start("sender");
+    assert!(matches!(run(&mesh, without_checksum(2), "x").await, Err(ProducerError::Conflict(_))));
+    assert_eq!(run(&mesh, without_checksum(2), "c").await.unwrap().saved_through, 3);
+
+    lose_pruned_checksums(&mut mesh);
     assert!(matches!(run(&mesh, without_checksum(2), "cd").await, Err(ProducerError::Unverifiable(_))));
     assert!(matches!(run(&mesh, bookmark.clone(), "").await, Err(ProducerError::Unverifiable(_))));
     assert_eq!(run(&mesh, without_checksum(2), "").await.unwrap().saved_through, 2);
@@ -130,6 +136,14 @@ async fn a_resend_is_told_from_a_twin_after_a_lost_disk_and_after_pruning() {
     assert!(matches!(run(&mesh, bookmark.clone(), "xde").await, Err(ProducerError::Conflict(_))));
     assert_eq!(run(&mesh, bookmark, "cde").await.unwrap().saved_through, 5);
     assert_eq!(run(&mesh, without_checksum(5), "f").await.unwrap().saved_through, 6);
+}
+
+fn lose_pruned_checksums(mesh: &mut Mesh) {
+    mesh.kill("sender");
+    for name in ["checksums.0", "checksums.1"] {
+        fs::remove_file(mesh.path("sender").join("data").join(name)).unwrap();
+    }
+    mesh.start("sender");
 }
 
 /// One message for each letter. Gives the last count of saved ones, or the code that ends the call before any answer.
@@ -170,7 +184,12 @@ async fn a_plain_call_that_begins_with_other_messages_under_used_numbers_is_not_
         mesh.status("sender")["pruned_through"].as_u64() > Some(904)
     });
     assert_eq!(run_plain(&mesh, 1, "abxd").await, Err(Code::AlreadyExists));
+    assert_eq!(run_plain(&mesh, 3, "xde").await, Err(Code::AlreadyExists));
     assert_eq!(run_plain(&mesh, 3, "cde").await, Ok(5));
+    lose_pruned_checksums(&mut mesh);
+    mesh.succeed("send", "caught up\n");
+    assert_eq!(run_plain(&mesh, 2, "b").await, Err(Code::FailedPrecondition));
+    mesh.await_findings("sender", &["unverifiable"]);
 
     mesh.kill("receiver");
     let mut client = SenderClient::new(channel(&mesh, "sender").await);
@@ -218,6 +237,24 @@ impl OpenCall {
     async fn answer(&mut self) -> (u64, u64, Option<u64>) {
         let answer = self.1.message().await.unwrap().unwrap();
         (answer.accepted_through, answer.saved_through, answer.refusal.map(|it| it.next_seq))
+    }
+}
+
+#[tokio::test]
+async fn a_plain_call_hears_nothing_unasked_of_another_programs_message_and_its_own_is_compared() {
+    let mesh = ready_mesh();
+    for (name, is_same) in [("p", true), ("q", false)] {
+        let mut early = OpenCall::new(&mesh, [request(name, 1, 0, 0)]).await;
+        assert_eq!(early.answer().await, (0, 0, None));
+        early.0.send(request(name, 1, 1, 1)).unwrap();
+        while early.answer().await != (1, 1, None) {}
+        let mut other = OpenCall::new(&mesh, [request(name, 2, 1, 1)]).await;
+        while other.answer().await != (2, 2, None) {}
+        early.0.send(request(name, 2, 2, if is_same { 1 } else { 2 })).unwrap();
+        match early.1.message().await {
+            Ok(answer) => assert!(is_same && answer.as_ref().is_some_and(|it| it.accepted_through == 3), "{answer:?}"),
+            Err(status) => assert_eq!((status.code(), is_same), (Code::AlreadyExists, false)),
+        }
     }
 }
 

@@ -35,7 +35,8 @@ pub enum Reason {
     Stopped,
     /// The stream has other messages under the numbers that this call has sent. Nothing more is taken from it.
     Conflict,
-    /// The call has stopped short of the producer's last message, and the log to compare it with is gone.
+    /// The call has stopped short of the producer's last message, or has no bookmark and repeats messages, and
+    /// nothing is left to compare that with.
     Unverifiable,
     /// The counts mean nothing. The name is so old that the stream may have had it, and is refused for good.
     Forgotten,

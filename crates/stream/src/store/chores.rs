@@ -194,7 +194,7 @@ impl Chores {
             reserve.spend_on(|| lock(&store.0.extents).keep_released()),
             reserve.spend_on(|| self.memory.keep_pruning(watermarks.at_most(needless), confirmations.clone())),
             self.retries.tend(&self.log, Span::new(1, needless)),
-            reserve.spend_on(|| self.prune(&tend, needless, is_full)),
+            reserve.spend_on(|| self.prune(store, &tend, needless, is_full)),
             tend.unobtainable
                 .iter()
                 .try_for_each(|(holes, saved)| reserve.spend_on(|| lock(&store.0.extents).trust_untied(holes, saved))),
@@ -212,7 +212,7 @@ impl Chores {
         outcomes.into_iter().collect::<io::Result<()>>().map(|()| Yield::Tended { spare_is_unfinished })
     }
 
-    fn prune(&mut self, tend: &Tend, needless: u64, is_full: bool) -> io::Result<()> {
+    fn prune(&mut self, store: &Store, tend: &Tend, needless: u64, is_full: bool) -> io::Result<()> {
         self.prunable_through = 0;
         let Some(consent) = tend.consent else { return Ok(()) };
         self.log.drop_replaced(needless)?;
@@ -234,9 +234,13 @@ impl Chores {
         if !owed.is_empty() || !lacked.is_empty() {
             self.log.partly_read().iter().for_each(|file| owed.insert(file));
         }
+        let mut checksums = store.pruned_checksums().begin_pruning(is_full);
         while let Some(last) = self.log.oldest_but(&owed).filter(|&last| last <= due) {
             if last > consent.through {
                 self.prunable_through = due;
+                break;
+            }
+            if self.node == NodeId::SENDER && !checksums.take_from_file(last, || store.base()) {
                 break;
             }
             // The sender prunes for the receiver too, where that would do the same.

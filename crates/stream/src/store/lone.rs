@@ -30,6 +30,7 @@ use crate::job::{Commit, Term};
 use crate::limits::{MILESTONE_SEGMENTS, REPLAY_BYTES};
 use crate::progress::ReaderRecords;
 use crate::recovery::admission::Tip;
+use crate::recovery::base::Base;
 use crate::recovery::lineage::Lineage;
 use crate::recovery::writer_epochs::Saved;
 use crate::retention::Watermarks;
@@ -333,6 +334,10 @@ impl Lone {
 
     pub fn checkpoint_mark(&self) -> Option<Mark> {
         lock(&self.checkpoint).get().map(|checkpoint| checkpoint.mark)
+    }
+
+    pub fn base(&self) -> Base {
+        Base::of(lock(&self.checkpoint).get())
     }
 
     pub fn checkpoint_position(&self) -> u64 {

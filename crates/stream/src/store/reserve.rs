@@ -57,6 +57,10 @@ impl Reserve {
         self.fill(&**disk, self.bytes + self.batch_bytes + if with_room { self.room_bytes } else { 0 });
     }
 
+    pub fn disk(&self) -> Arc<dyn Disk> {
+        lock(&self.disk).clone()
+    }
+
     pub fn lacks_room(&self) -> bool {
         self.room_bytes > 0 && self.is_short.load(Ordering::Relaxed)
     }

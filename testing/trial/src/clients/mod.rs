@@ -12,7 +12,7 @@ pub(crate) use checker::require;
 pub use checker::{Checker, Violation};
 pub(crate) use copies::check_copies;
 pub use follower::Follower;
-pub use producers::Producers;
+pub use producers::{Producers, submit_plainly};
 pub use twins::{Server, Twins};
 
 use scree_stream::PAYLOAD_BYTES_MAX;

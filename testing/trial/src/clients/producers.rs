@@ -1,7 +1,9 @@
 //! The producers' calls to one sender process.
 
+use std::task::Poll;
+
 use rand::Rng;
-use scree_stream::{Answer, ProducerId, Reason, Sender};
+use scree_stream::{Answer, Content, Lookup, ProducerId, Reason, Sender, Store};
 
 use super::{Checker, Violation, payload, producer_name, require};
 use crate::{Dice, Tally};
@@ -102,6 +104,24 @@ impl Call {
         let last = seq_max.min(next + dice.random_range(0..6));
         self.next_seq = Some(next.max(last + 1));
         (next - repeats, last)
+    }
+}
+
+/// What the sender says to a plain call's first request. `None` if that has to wait for a backfill or a disk.
+pub fn submit_plainly(
+    sender: &mut Sender,
+    store: &Store,
+    name: &str,
+    first_seq: u64,
+    payloads: &[impl Content],
+) -> Option<Option<Answer>> {
+    let (mut lookup, mut is_getting_further) = (Lookup::new(name), true);
+    loop {
+        match sender.handle_plain_submit(&mut lookup, first_seq, payloads) {
+            Poll::Ready(outcome) => return Some(outcome.unwrap_or_else(|unmatched| Some(unmatched.into()))),
+            Poll::Pending if is_getting_further => is_getting_further = lookup.look_up(store).ok()?,
+            Poll::Pending => return None,
+        }
     }
 }
 

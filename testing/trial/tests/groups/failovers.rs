@@ -1,13 +1,12 @@
 //! One leader follows another, and no disk is lost.
 
-use std::task::Poll;
-
 use scree_base::{NodeId, decode};
 use scree_group::wire::Body;
 use scree_group_sim::Fate;
 use scree_stream::wire::{Item, Kind, SenderStatus};
-use scree_stream::{Batch, ConfirmError, PAYLOAD_BYTES_MAX, Reason, Resend};
+use scree_stream::{Batch, ConfirmError, PAYLOAD_BYTES_MAX, Reason};
 use scree_trial::Parcel;
+use scree_trial::clients::submit_plainly;
 
 use crate::*;
 
@@ -149,24 +148,53 @@ fn a_leaders_own_disk_holds_up_neither_messages_nor_readers_but_only_the_check_o
     let leaders = [leader::<Sender>(&mut world), leader::<Receiver>(&mut world)];
     world.senders.hosts[leaders[0]].disk_speed = 0.0;
     world.receivers.hosts[leaders[1]].disk_speed = 0.0;
-    for seq in 1..=2 {
-        assert_eq!(machine::<Sender>(&mut world).handle_submit(GUEST, seq, &[b"open"]), None);
-        world.run_until("its acceptance", |world| guests_counts(world).accepted_through == seq).unwrap();
+    // The first messages are too far back for the checksums in memory.
+    for (seq, count) in [(1, 2), (3, 5000)] {
+        assert_eq!(machine::<Sender>(&mut world).handle_submit(GUEST, seq, &vec![b"open"; count]), None);
+        world.run_until("their acceptance", |world| guests_counts(world).accepted_through >= seq).unwrap();
     }
-    world.run_until("both to be saved", |world| guests_counts(world).saved.seq == 2).unwrap();
-    assert_eq!(guests_output(&world), 2);
+    world.run_until("all to be saved", |world| guests_counts(world).saved.seq == 5002).unwrap();
+    world.run_until("all to be read", |world| guests_output(world) == 5002).unwrap();
     assert_eq!([leader::<Sender>(&mut world), leader::<Receiver>(&mut world)], leaders);
 
-    let mut resend = Resend::new(GUEST, 2, &[b"close"]);
-    let mut is_refused = |world: &mut World| {
-        let process = world.senders.hosts[leaders[0]].process.as_mut().unwrap();
-        resend.look_up(&process.store).unwrap();
-        process.endpoint.leader_mut().unwrap().handle_resend(&mut resend).map(|it| it.unwrap().refusal.is_some())
-    };
-    assert_eq!([is_refused(&mut world), is_refused(&mut world)], [Poll::Pending; 2]);
+    assert_eq!(repeat(&mut world, 2, "close"), None);
     world.senders.hosts[leaders[0]].disk_speed = 1.0;
     world.run_for(MOMENT).unwrap();
-    assert_eq!([is_refused(&mut world), is_refused(&mut world)], [Poll::Pending, Poll::Ready(true)]);
+    assert_eq!(repeat(&mut world, 2, "close"), Some(Some(Reason::Conflict)));
+}
+
+/// Why the leader refuses the guest's plain call, or `None` if that has to wait.
+fn repeat(world: &mut World, seq: u64, payload: &str) -> Option<Option<Reason>> {
+    let leader = leader::<Sender>(world);
+    let process = world.senders.hosts[leader].process.as_mut().unwrap();
+    let answer = submit_plainly(process.endpoint.leader_mut().unwrap(), &process.store, GUEST, seq, &[payload])?;
+    Some(answer.and_then(|answer| answer.refusal).map(|refusal| refusal.reason))
+}
+
+#[test]
+fn a_new_leader_compares_what_it_has_pruned_as_a_follower_and_what_it_has_inherited() {
+    for seats in [3, 5] {
+        let world = &mut running([seats, 1]);
+        world.senders.hosts.iter_mut().for_each(|host| (host.process, host.keeps_nothing) = (None, true));
+        recover(world);
+        assert_eq!(machine::<Sender>(world).handle_submit(GUEST, 1, &["a", "b", "c"]), None);
+        work(world);
+        let end = world.checker.output();
+        let is_pruned = |world: &World| world.senders.hosts.iter().all(|it| it.report().unwrap().pruned_through >= end);
+        world.load = 0.5;
+        world.run_until("the pruning", |world| is_pruned(world)).unwrap();
+        world.load = 0.0;
+        settle(world);
+        world.forward.weather.is_blocked = true;
+        assert_eq!(machine::<Sender>(world).handle_submit(GUEST, 4, &["d", "e", "f"]), None);
+        world.run_until("their acceptance", |world| guests_counts(world).accepted_through == 6).unwrap();
+        let old = leader::<Sender>(world);
+        world.senders.with_member(world.now, old, |member| member.hand_over(None));
+        world.run_until("a successor", |world| world.senders.leader().is_some_and(|new| new != old)).unwrap();
+        world.run_until("its counts", |world| guests_counts(world).accepted_through == 6).unwrap();
+        assert_eq!([repeat(world, 2, "x"), repeat(world, 2, "b")], [Some(Some(Reason::Conflict)), Some(None)]);
+        assert_eq!([repeat(world, 5, "x"), repeat(world, 5, "e")], [Some(Some(Reason::CatchingUp)), Some(None)]);
+    }
 }
 
 /// The leader dies when only the first of a request's three batches is committed. Gives how much of it is output.

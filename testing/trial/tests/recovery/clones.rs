@@ -2,7 +2,8 @@
 
 use std::task::Poll;
 
-use scree_stream::{Bookmark, Resend, Verifier};
+use scree_stream::{Bookmark, Lookup, Verifier};
+use scree_trial::clients::submit_plainly;
 
 use super::*;
 
@@ -79,13 +80,7 @@ fn a_bookmark_beyond_the_counts_is_refused_only_on_the_receivers_word() -> Outco
 /// What the first site's sender says to a plain call's first request.
 fn resend(world: &mut World, first_seq: u64, payloads: &[&str]) -> Option<Answer> {
     let Process { endpoint, store, .. } = world.sites[0].host.process.as_mut().unwrap();
-    let mut resend = Resend::new("p", first_seq, payloads);
-    loop {
-        match endpoint.handle_resend(&mut resend) {
-            Poll::Ready(answer) => return answer,
-            Poll::Pending => resend.look_up(store).unwrap(),
-        }
-    }
+    submit_plainly(endpoint, store, "p", first_seq, payloads).expect("nothing is in the way")
 }
 
 #[test]
@@ -162,11 +157,20 @@ fn a_plain_resend_is_compared_across_a_hole() -> Outcome {
         assert_eq!(resend(world, seq, &[&format!("{word:<2000}")]), None);
         world.run_for(A_WHILE)?;
     }
+    forget_checksums(world)?;
     let (name, offset) = super::damage::find_text(&world.sites[0].host.disk, b"third");
     world.sites[0].host.disk.flip_bit(&name, 8 * offset);
     // The first lookup finds the damage, and the second knows of it.
-    (0..2).for_each(|_| assert_eq!(reason(resend(world, 2, &["other"])), Some(Reason::Conflict)));
+    assert!((0..2).all(|_| is_held_up(world, 2, "other")));
+    world.run_for(A_WHILE)?;
+    assert_eq!(reason(resend(world, 2, &["other"])), Some(Reason::Conflict));
     Ok(())
+}
+
+/// A sender that has restarted must look up what it had in memory.
+fn forget_checksums(world: &mut World) -> Outcome {
+    world.start_sender(0).unwrap();
+    world.run_for(A_WHILE)
 }
 
 /// Message 2 has rotted, and message 1 is several steps of a lookup further back.
@@ -181,6 +185,7 @@ fn world_with_a_hole_far_from_the_message_before() -> Result<World, Violation> {
     }
     assert_eq!(resend(&mut world, 2, &["second"]), None);
     world.run_for(A_WHILE)?;
+    forget_checksums(&mut world)?;
     let (name, offset) = super::damage::find_text(&world.sites[0].host.disk, b"second");
     world.sites[0].host.disk.flip_bit(&name, 8 * offset);
     Ok(world)
@@ -189,8 +194,9 @@ fn world_with_a_hole_far_from_the_message_before() -> Result<World, Violation> {
 /// Whether no number of lookups gets the request an answer, while nothing is backfilled.
 fn is_held_up(world: &mut World, seq: u64, payload: &str) -> bool {
     let Process { endpoint, store, .. } = world.sites[0].host.process.as_mut().unwrap();
-    let mut resend = Resend::new("p", seq, &[payload]);
-    (0..100).all(|_| endpoint.handle_resend(&mut resend).is_pending() && resend.look_up(store).is_ok())
+    let lookup = &mut Lookup::new("p");
+    (0..100)
+        .all(|_| endpoint.handle_plain_submit(lookup, seq, &[payload]).is_pending() && lookup.look_up(store).is_ok())
 }
 
 #[test]
@@ -202,39 +208,35 @@ fn another_payload_for_a_message_in_a_hole_waits_for_the_backfill_and_is_refused
     Ok(())
 }
 
+/// Takes one step of the lookup, unless the request is answered.
+fn step(world: &mut World, lookup: &mut Lookup, seq: u64, payloads: &[&str]) -> Poll<Option<Reason>> {
+    let Process { endpoint, store, .. } = world.sites[0].host.process.as_mut().unwrap();
+    lookup.look_up(store).unwrap();
+    endpoint.handle_plain_submit(lookup, seq, payloads).map(|outcome| outcome.err().map(|it| it.reason))
+}
+
 #[test]
-fn a_lookup_goes_on_below_a_hole_until_that_is_backfilled_and_no_longer() -> Outcome {
+fn a_lookup_waits_at_a_hole_until_that_is_backfilled_and_no_longer() -> Outcome {
     let world = &mut world_with_a_hole_far_from_the_message_before()?;
-    // The first lookup finds the damage, and the others know of it.
-    assert!(is_held_up(world, 2, "second"));
-    let mut other = Resend::new("p", 1, &["other"]);
-    let step = |world: &mut World, resend: &mut Resend| {
-        let Process { endpoint, store, .. } = world.sites[0].host.process.as_mut().unwrap();
-        endpoint.handle_resend(resend).is_pending() && resend.look_up(store).is_ok()
-    };
-    while step(world, &mut other) {}
-    assert!(other.differs());
-    let repeat = &mut Resend::new("p", 2, &["second"]);
-    assert!(step(world, repeat));
+    let mut calls = [(1, "other", Some(Reason::Conflict)), (2, "second", None)].map(|it| (Lookup::new("p"), it));
+    for (lookup, (seq, payload, _)) in &mut calls {
+        assert!((0..10).all(|_| step(world, lookup, *seq, &[payload]).is_pending()));
+    }
     world.run_for(A_WHILE)?;
-    assert!(step(world, repeat) && !step(world, repeat), "it reads on");
+    for (lookup, (seq, payload, refusal)) in &mut calls {
+        assert_eq!(step(world, lookup, *seq, &[payload]), Poll::Ready(*refusal));
+    }
     Ok(())
 }
 
 #[test]
 fn what_is_saved_during_a_lookup_across_a_hole_is_compared_too() -> Outcome {
     let world = &mut world_with_a_hole_far_from_the_message_before()?;
-    assert!(is_held_up(world, 2, "second"));
-    let mut late = Resend::new("p", 2, &["second", "third"]);
-    let store = world.sites[0].host.process.as_ref().unwrap().store.clone();
-    assert!(sender(world).handle_resend(&mut late).is_pending());
-    (0..5).for_each(|_| late.look_up(&store).unwrap());
+    let (late, payloads) = (&mut Lookup::new("p"), &["second", "third"]);
+    assert!((0..5).all(|_| step(world, late, 2, payloads).is_pending()));
     assert_eq!(resend(world, 3, &["another"]), None);
     world.run_for(A_WHILE)?;
-    while sender(world).handle_resend(&mut late).is_pending() {
-        late.look_up(&store).unwrap();
-    }
-    assert!(late.differs());
+    assert_eq!(step(world, late, 2, payloads), Poll::Ready(Some(Reason::Conflict)));
     Ok(())
 }
 
@@ -343,6 +345,7 @@ fn a_lookup_goes_back_through_a_long_file_in_parts() -> Outcome {
     let payloads = Vec::from_iter((0..300_000u32).map(u32::to_le_bytes));
     assert_eq!(sender(world).handle_submit("p", 1, &payloads), None);
     world.run_until("the save", |world| sender_report(world).saved_through == 300_000)?;
+    forget_checksums(world)?;
     let Process { endpoint, store, .. } = world.sites[0].host.process.as_mut().unwrap();
     for (first, refusal) in [(payloads[0], None), (payloads[1], Some(Reason::Conflict))] {
         let verifier = &mut Verifier::new("p", Bookmark::default());

@@ -19,6 +19,7 @@ mod mixtures;
 mod overrules;
 mod pruning;
 mod readers;
+mod repeats;
 mod requests;
 mod revisions;
 mod scrubbing;

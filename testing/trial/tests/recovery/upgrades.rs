@@ -356,11 +356,8 @@ fn new_messages_have_their_time_and_attributes_beside_old_ones_also_after_a_back
     assert_eq!((new.accepted_unix_us, new.attributes), (Some(77), draft(3).attributes));
     let Process { store, endpoint, .. } = world.sites[0].host.process.as_mut().unwrap();
     for bytes in [3, 2] {
-        let mut resend = scree_stream::Resend::new("p", 5, &[draft(bytes)]);
-        while endpoint.handle_resend(&mut resend).is_pending() {
-            resend.look_up(store).unwrap();
-        }
-        assert_eq!(resend.differs(), bytes != 3);
+        let answer = scree_trial::clients::submit_plainly(endpoint, store, "p", 5, &[draft(bytes)]).unwrap();
+        assert_eq!(reason(answer), (bytes != 3).then_some(Reason::Conflict));
     }
     Ok(())
 }

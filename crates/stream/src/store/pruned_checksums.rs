@@ -1,0 +1,139 @@
+//! What a sender keeps of the messages that it prunes, so that their repeats can still be compared.
+//!
+//! No answer depends on having it: without it such a repeat is refused. So pruning goes on whatever fails here.
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use scree_base::{decode, encode};
+use scree_log::{Cursor, Disk, Log, Register, Span};
+
+use super::{invalid, lock};
+use crate::ProducerId;
+use crate::batch::{StoredRun, runs_in};
+use crate::checksums::RecentChecksums;
+use crate::limits::{PRUNED_BYTES_PER_TENDING, PRUNED_CHECKSUMS_MAX, PRUNED_CHECKSUMS_MIN, PRUNED_CHECKSUMS_SHARE};
+use crate::recovery::admission::Tip;
+use crate::recovery::base::Base;
+
+const NAME: &str = "checksums";
+
+pub struct PrunedChecksums {
+    disk: Arc<dyn Disk>,
+    log: Log,
+    /// `None` until the register has been read, which no start waits for.
+    loaded: Mutex<Option<Loaded>>,
+}
+
+/// One tending's pruning. What it has taken is written at the latest when it is dropped, since there is room by then.
+pub struct Pruning<'a> {
+    kept: &'a PrunedChecksums,
+    is_full: bool,
+    base: Option<Arc<Base>>,
+    bytes_read: usize,
+}
+
+struct Loaded {
+    register: Register,
+    checksums: RecentChecksums,
+    is_synced: bool,
+}
+
+impl PrunedChecksums {
+    pub fn new(disk: Arc<dyn Disk>, log: &Log) -> PrunedChecksums {
+        PrunedChecksums { disk, log: log.clone(), loaded: Mutex::default() }
+    }
+
+    /// The name's checksum after message `seq`. The folder may have been rolled back since it was kept, so it counts
+    /// only for a history that has the tip.
+    pub fn get(&self, producer: ProducerId, seq: u64) -> Option<(u128, Tip)> {
+        self.load().as_ref()?.checksums.get(producer, seq)
+    }
+
+    pub fn begin_pruning(&self, is_full: bool) -> Pruning<'_> {
+        Pruning { kept: self, is_full, base: None, bytes_read: 0 }
+    }
+
+    /// Gives how many bytes it has read of the file that ends at `last`, and whether they had anything to keep.
+    fn read_file(&self, last: u64, base: &Base) -> (usize, bool) {
+        let files = self.log.files_in(Span::new(last, last));
+        let span = Span::new(files.iter().map(|(_, file)| file.first).min().unwrap_or(last), last);
+        let capacity = (self.log.segment_bytes() / PRUNED_CHECKSUMS_SHARE) as usize / size_of::<u128>();
+        let capacity = capacity.clamp(PRUNED_CHECKSUMS_MIN, PRUNED_CHECKSUMS_MAX);
+        // Lookups do not wait for the file to be read.
+        let Some(mut checksums) = self.load().as_ref().map(|it| it.checksums.clone()) else { return (0, false) };
+        let (mut bytes, mut has_changed) = (0, false);
+        let mut take = |run: StoredRun| {
+            let (producer, tip) = (ProducerId::of(run.producer), base.tip_at(run.end.position));
+            let is_recent = base.is_recent(producer, run.end.seq);
+            // A file that was spared is pruned after later ones.
+            let is_later = |kept: Tip| kept.position >= tip.position && base.tip_at(kept.position) == kept;
+            if is_recent && tip.writer_epoch.is_some() && !checksums.tip(producer).is_some_and(is_later) {
+                checksums.extend(producer, &run.checksums(), (run.end, tip.writer_epoch), capacity);
+                has_changed = true;
+            }
+        };
+        Cursor::new(&self.log, span.first)
+            .survey(span, |record| {
+                bytes += record.body.len();
+                runs_in(&record.body, &mut take).map_err(invalid)
+            })
+            .ok();
+        if let Some(loaded) = lock(&self.loaded).as_mut().filter(|_| has_changed) {
+            (loaded.checksums, loaded.is_synced) = (checksums, false);
+        }
+        (bytes, has_changed)
+    }
+
+    fn sync(&self) {
+        if let Some(loaded) = lock(&self.loaded).as_mut().filter(|it| !it.is_synced) {
+            loaded.is_synced = loaded.register.store(&encode(&loaded.checksums)).is_ok();
+        }
+    }
+
+    /// It stays `None` while the disk fails, and starts anew if both copies are damaged.
+    fn load(&self) -> MutexGuard<'_, Option<Loaded>> {
+        let mut loaded = lock(&self.loaded);
+        if loaded.is_none() {
+            *loaded = Loaded::open(self.disk.clone()).ok();
+        }
+        loaded
+    }
+}
+
+impl Pruning<'_> {
+    /// Precedes the removal of the file that ends at `last`. Says whether that may go now, or must wait for the next tending.
+    pub fn take_from_file(&mut self, last: u64, base: impl FnOnce() -> Arc<Base>) -> bool {
+        if self.bytes_read >= PRUNED_BYTES_PER_TENDING {
+            return self.is_full;
+        }
+        let (bytes, has_changed) = self.kept.read_file(last, self.base.get_or_insert_with(base));
+        self.bytes_read += bytes;
+        // The pruning itself may need what room is left.
+        if has_changed && !self.is_full {
+            self.kept.sync();
+        }
+        true
+    }
+}
+
+impl Drop for Pruning<'_> {
+    fn drop(&mut self) {
+        if self.base.is_some() {
+            self.kept.sync();
+        }
+    }
+}
+
+impl Loaded {
+    fn open(disk: Arc<dyn Disk>) -> io::Result<Loaded> {
+        let (register, bytes) = match Register::open(disk.clone(), NAME) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                Register::discard(&*disk, NAME).and_then(|()| Register::open(disk, NAME))
+            }
+            opened => opened,
+        }?;
+        let checksums = bytes.and_then(|bytes| decode(&bytes).ok()).unwrap_or_default();
+        Ok(Loaded { register, checksums, is_synced: true })
+    }
+}
