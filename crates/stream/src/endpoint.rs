@@ -36,6 +36,9 @@ pub trait Endpoint {
     fn reload(&mut self, charter: &Verified<Charter>, key: SecretKey);
     fn report(&self) -> Report;
 
+    /// Panics if the state breaks a rule that holds between any two inputs. Only simulators call it, after every step.
+    fn check_invariants(&self) {}
+
     /// For how long the mesh has not heard the far end. It holds until the next call.
     fn set_far_silence(&mut self, _silence: Duration) {}
 
@@ -58,6 +61,11 @@ pub trait Machine: Endpoint + Sized {
     fn is_stopped(&self) -> bool;
     /// Messages have waited seconds for their receipts, as the sender last found.
     fn is_late(&self) -> bool;
+
+    /// How far it takes its log to be on disk.
+    fn synced_position(&self) -> u64 {
+        self.saved_position()
+    }
 
     /// By a sender, since it was made.
     fn given_up(&self) -> Option<&GivenUp> {

@@ -22,6 +22,8 @@ pub const LOOKUP_BYTES: usize = 64 << 20;
 pub const LOOKUP_STEPS_MAX: usize = (1 << 18) - 1;
 /// A call keeps so many of the checksums that its lookup has passed, in 32 bytes each.
 pub const LOOKUP_CHECKSUMS_MAX: usize = 512;
+/// A check of the invariants looks at so many batches and producers, since it follows every step of a simulation.
+pub const CHECKED_ITEMS_MAX: usize = 16;
 /// So many of a name's last running checksums are kept, in memory and through pruning.
 pub const CHECKSUMS_PER_NAME_MAX: usize = 4096;
 /// Of all names in a sender's memory, in 8 to 16 MiB. Others are looked up.

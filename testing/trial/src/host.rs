@@ -221,6 +221,7 @@ impl<E: Role> Host<E> {
             return if dice.random() { self.kill() } else { self.cut_power(dice) };
         }
         self.process.iter_mut().for_each(|process| process.call_mesh(now, out, dice));
+        self.process.iter().for_each(|process| process.endpoint.check_invariants());
     }
 }
 

@@ -237,7 +237,11 @@ impl Backfiller {
     pub(super) fn followers_consent(&self) -> Option<Consent> {
         let (receivers_limits, through) = (Limits::default(), self.watermark());
         let consent = Consent { confirmed: u64::MAX, receivers_limits, is_receiver_short: false, through };
-        self.group.as_ref().filter(|group| !group.leads).map(|_| consent)
+        self.is_following().then_some(consent)
+    }
+
+    pub fn is_following(&self) -> bool {
+        self.group.as_ref().is_some_and(|group| !group.leads)
     }
 
     /// What the peers can give.

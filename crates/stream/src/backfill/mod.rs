@@ -5,6 +5,7 @@ mod answers;
 mod bypass;
 mod confirmations;
 mod inquiry;
+mod invariants;
 mod member;
 mod peers;
 mod pull;

@@ -220,4 +220,8 @@ impl<E: Machine> Endpoint for Seated<E> {
     fn report(&self) -> Report {
         self.endpoint().report()
     }
+
+    fn check_invariants(&self) {
+        self.endpoint().check_invariants();
+    }
 }

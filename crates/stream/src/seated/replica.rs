@@ -504,6 +504,20 @@ impl<E: Machine> Endpoint for Replica<E> {
         self.reign_mut().into_iter().for_each(|reign| reign.machine.set_disk_dead(is_dead));
     }
 
+    fn check_invariants(&self) {
+        let (saved, applied) = (self.applied.saved_point(), self.applied.point());
+        assert!(self.compacted <= saved.index, "a snapshot has only what is saved");
+        assert!(saved.index <= applied.index && applied.index <= self.member.end().index, "only the log is applied");
+        assert!(self.applied.saved().is_none_or(|it| it.mark.position == saved.position), "the checkpoint is saved");
+        assert!(self.told_saved <= applied.position, "a leader's word counts only for entries that are applied");
+        assert_eq!(self.backfiller().is_following(), self.reign().is_none(), "the backfiller has this member's role");
+        let Some(Reign { term, machine, .. }) = self.reign() else { return self.backfiller().check_invariants() };
+        assert_eq!(self.member.leader(), Some(self.member.seat()), "only the leader runs a machine");
+        assert!(self.farewell.as_ref().is_none_or(|(last, _)| last < term), "a farewell is of a term that is over");
+        assert!(machine.synced_position() <= applied.position, "the machine takes only committed batches for synced");
+        machine.check_invariants();
+    }
+
     fn report(&self) -> Report {
         let report = match self.reign() {
             Some(reign) if reign.may_answer() => reign.machine.report(),

@@ -30,14 +30,9 @@ pub struct SessionState {
     /// For the receiver's group, and from the receiver for this one.
     recovery_epoch_given: Option<RecoveryEpoch>,
     recovery_epoch_taken: Option<RecoveryEpoch>,
-    /// Both of this end's disks have that generation. Nothing is sent before.
-    is_anchored: bool,
-    /// The receiver's anchor has noted some session. Before that no successor could tell that it is one.
-    is_confirmed: bool,
+    stage: Stage,
     /// Both of the receiver's disks have the generation.
     is_far_anchored: bool,
-    /// The receiver has shown that it has all that was ever saved.
-    is_far_whole: bool,
     /// The receiver's count in the echo.
     asked: u64,
     /// The highest of this session. `None` while the receiver's disk is empty.
@@ -45,7 +40,7 @@ pub struct SessionState {
     /// The last that a commit was to note in the anchor.
     noting: Option<Verified<Receipt>>,
     /// Until the receiver has confirmed its tail on disk, its receipts save nothing.
-    is_hiding: bool,
+    pub is_hiding: bool,
     /// As it was when the session began.
     far: Far,
     far_partial: Option<Partial>,
@@ -61,6 +56,20 @@ pub struct SessionState {
     phase: Phase,
 }
 
+/// How far a session has come since its logs were compared. It never goes back. The crate's README draws it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    /// Nothing is sent yet.
+    Granted,
+    /// Both of this end's disks have the generation.
+    Anchored,
+    /// The receiver's anchor has noted some session, so receipts count. Before that no successor could tell that it is one.
+    Confirmed,
+    /// The receiver has shown that it has all that was ever saved.
+    CaughtUp,
+}
+
+/// What the comparison of the logs has led to.
 enum Phase {
     /// Until an adoption has reached the disk, or the log has been searched for the receiver's mark.
     Undecided,
@@ -92,10 +101,8 @@ impl SessionState {
             generation,
             recovery_epoch_given: None,
             recovery_epoch_taken: None,
-            is_anchored: false,
-            is_confirmed: false,
+            stage: Stage::Granted,
             is_far_anchored: false,
-            is_far_whole: false,
             asked: 0,
             receipt: None,
             noting: None,
@@ -117,14 +124,14 @@ impl SessionState {
         self.leg.session()
     }
 
+    pub fn stage(&self) -> Stage {
+        self.stage
+    }
+
     /// Once nothing is left to do in this session but to stream.
     pub fn handoff(&self) -> Option<Handoff> {
         let SessionState { leg, ballot, generation, .. } = *self;
-        (self.is_streaming() && self.is_far_anchored && self.is_far_whole).then_some(Handoff {
-            leg,
-            ballot,
-            generation,
-        })
+        (self.has_reached(Stage::CaughtUp) && self.is_far_anchored).then_some(Handoff { leg, ballot, generation })
     }
 
     /// It counts once the logs agree.
@@ -177,7 +184,7 @@ impl SessionState {
             }
             Phase::Stopped(stop) => Verdict::Stopped(stop, self.shown()),
         };
-        let (is_anchored, echo) = (self.is_anchored, Echo { senders: asked, receivers: self.asked });
+        let (is_anchored, echo) = (self.stage >= Stage::Anchored, Echo { senders: asked, receivers: self.asked });
         // A group that is renewed outranks its members' earlier logs, so it must first have adopted what is saved.
         let may_grant = is_witness_synced && self.position() >= Some(backlog.saved_position());
         Some(Standing {
@@ -206,16 +213,23 @@ impl SessionState {
 
     /// The receipt, once it can save anything.
     fn counting_receipt(&self) -> Option<&Verified<Receipt>> {
-        self.receipt.as_ref().filter(|_| !self.is_hiding && self.is_confirmed && self.is_streaming())
+        self.receipt.as_ref().filter(|_| !self.is_hiding && self.has_reached(Stage::Confirmed))
     }
 
     /// A new leader has yet to hear from the receiver, which has most of what its predecessor had under way.
     fn awaits_first_receipt(&mut self, now: Instant) -> bool {
-        self.is_far_whole && self.receipt.is_none() && now < *self.resend_at.get_or_insert(now + RESUME_PATIENCE)
+        self.stage == Stage::CaughtUp
+            && self.receipt.is_none()
+            && now < *self.resend_at.get_or_insert(now + RESUME_PATIENCE)
     }
 
     fn is_streaming(&self) -> bool {
-        self.is_anchored && self.is_open()
+        self.has_reached(Stage::Anchored)
+    }
+
+    /// And has not stopped since.
+    fn has_reached(&self, stage: Stage) -> bool {
+        self.stage >= stage && self.is_open()
     }
 }
 
@@ -275,10 +289,8 @@ impl Sender {
             requires_bookmarks,
         };
         self.session_state = Some(SessionState {
-            is_anchored: true,
-            is_confirmed: true,
+            stage: Stage::CaughtUp,
             is_far_anchored: true,
-            is_far_whole: true,
             phase: Phase::Open(extent, Box::default()),
             ..SessionState::new(handoff)
         });
@@ -290,7 +302,7 @@ impl Sender {
 
     /// Takes the last receipt of the leader just before this one.
     pub(super) fn resume_from(&mut self, now: Instant, receipt: Signed<Receipt>) {
-        let Some(session_state) = self.session_state.as_mut().filter(|it| it.is_far_whole && it.is_streaming()) else {
+        let Some(session_state) = self.session_state.as_mut().filter(|it| it.has_reached(Stage::CaughtUp)) else {
             return;
         };
         if self.intake.is_none()
@@ -393,7 +405,7 @@ impl Sender {
         if let Some(tenure) = self.tenure.as_ref().filter(|_| anchoring.state.generation == session_state.generation) {
             anchoring.state.id = AnchorState::id_of_group(tenure.introduction);
         }
-        if session_state.is_anchored && far_lineage.anchor == session_state.generation {
+        if session_state.stage >= Stage::Anchored && far_lineage.anchor == session_state.generation {
             anchoring.state.confirm();
         }
         anchoring.state.follow_key(holder, self.identity.far_keys());
@@ -415,9 +427,10 @@ impl Sender {
     pub(super) fn handle_anchored(&mut self) {
         if let Some(session_state) = &mut self.session_state
             && let Some(state) = self.anchoring.synced_state
+            && self.anchoring.synced_lineage.anchor == session_state.generation
         {
-            session_state.is_anchored = self.anchoring.synced_lineage.anchor == session_state.generation;
-            session_state.is_confirmed = state.confirmed != Generation::default();
+            let stage = if state.confirmed == Generation::default() { Stage::Anchored } else { Stage::Confirmed };
+            session_state.stage = session_state.stage.max(stage);
         }
         self.check_receipt();
     }
@@ -481,7 +494,7 @@ impl Sender {
     /// Nor while the receiver waits for those readers, unless this disk fails.
     pub(super) fn seek_clearance(&mut self) {
         let Some(session_state) = &mut self.session_state else { return };
-        let may_need_room = !session_state.is_anchored && self.commits.failure().is_some();
+        let may_need_room = session_state.stage == Stage::Granted && self.commits.failure().is_some();
         if matches!(session_state.phase, Phase::Open(extent, _) if may_need_room || session_state.position() >= Some(extent.due()))
         {
             session_state.clearance.ask_if_due(self.backfiller.prunable_through(), &mut self.asked);
@@ -682,7 +695,7 @@ impl Sender {
         let proof = self_contained(self.identity.certificate(receipt.signer()), receipt);
         // No producer may have heard of more than this receipt covers.
         let may_open_early = self.session_state.as_ref().is_some_and(|session_state| match &self.tenure {
-            Some(tenure) => session_state.is_far_whole && !tenure.has_torn_request,
+            Some(tenure) => session_state.stage == Stage::CaughtUp && !tenure.has_torn_request,
             None => session_state.meeting.covers_all_saved(receipt.mark.position),
         });
         match &mut self.intake {
@@ -692,6 +705,8 @@ impl Sender {
             }
             None => {}
         }
-        self.session_state.iter_mut().for_each(|session_state| session_state.is_far_whole |= self.intake.is_some());
+        if let Some(session_state) = self.session_state.as_mut().filter(|_| self.intake.is_some()) {
+            session_state.stage = Stage::CaughtUp;
+        }
     }
 }

@@ -173,6 +173,7 @@ impl<E: Machine> Running<E> {
                 MeshCall::Follow => self.mesh_endpoint.follow(clock),
             }
         }
+        self.endpoint.check_invariants();
         let timeout = self.endpoint.poll_timeout().map(|deadline| now + (deadline - clock));
         self.wake_at = self.jobs.iter().flatten().map(|&(ends, _)| ends).chain(timeout).min();
         self.wake_at = self.wake_at.into_iter().chain(self.mailbox.front().map(|&(due, ..)| due)).min();
