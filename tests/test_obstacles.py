@@ -58,19 +58,18 @@ def test_a_start_after_the_confirmation_needs_no_pruned_mark(pruning, stack):
         assert next(reader).payload == b"close"
 
 
-def test_a_resume_with_tickets_gets_through_pruned_repeats(pruning):
+def test_a_resume_with_tickets_gets_through_pruned_repeats(pruning, stack):
     def produce(count):
         with scree.Producer(pruning.sender_api, "desk", after=scree.Bookmark(), unsaved_max=5) as producer:
             return [producer.submit(b"%d" % n, PATIENCE_S) for n in range(count)][-1].position(PATIENCE_S)
 
     produce(30)
     end = prune(pruning)
+    eventually(lambda: not any(pruning.path("sender", "data").glob(f"{1:020}-*")))
+    restart_sender(pruning, stack, lost=["checksums.0", "checksums.1"])
     assert produce(31) == end + 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/pruned-repeats-are-skipped-by-number.md"
-)
 def test_other_content_under_a_pruned_number_is_refused_without_a_bookmark(pruning, stack):
     channel = stack.enter_context(grpc.insecure_channel(pruning.sender_api))
     submit = channel.stream_stream("/scree.v1.Sender/Submit", SubmitRequest.SerializeToString)
@@ -79,11 +78,21 @@ def test_other_content_under_a_pruned_number_is_refused_without_a_bookmark(pruni
         producer.send(b"open 2")
     prune(pruning)
     eventually(lambda: not any(pruning.path("sender", "data").glob(f"{1:020}-*")))
-    with pytest.raises(grpc.RpcError):
+    with pytest.raises(grpc.RpcError, match="ALREADY_EXISTS"):
         list(submit(iter([SubmitRequest(producer="desk", first_seq=2, payloads=[b"close 2"])]), PATIENCE_S))
 
 
-def test_a_producer_that_waits_for_each_message_resumes_after_pruning(pruning):
+def restart_sender(mesh, stack, lost=()):
+    mesh.processes["sender"].kill()
+    mesh.processes["sender"].wait()
+    for name in lost:
+        (mesh.path("sender", "data") / name).unlink()
+    mesh.start(stack, "sender")
+    eventually(lambda: '"running"' in run_scree("status", "--json", "--at", mesh.sender_admin).stdout)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_producer_that_waits_for_each_message_resumes_after_pruning(pruning, stack, restarts):
     def produce(after, last, word=b"open"):
         with scree.Producer(pruning.sender_api, "desk", after=after) as producer:
             for number in range(after.seq + 1, last + 1):
@@ -94,6 +103,8 @@ def test_a_producer_that_waits_for_each_message_resumes_after_pruning(pruning):
     produce(stored, 20)
     prune(pruning)
     eventually(lambda: not any(pruning.path("sender", "data").glob(f"{1:020}-*")))
+    if restarts:
+        restart_sender(pruning, stack)
     with pytest.raises(scree.Refused, match="ALREADY_EXISTS"):
         produce(stored, 4, b"close")
     assert produce(stored, 22).seq == 22
@@ -114,6 +125,7 @@ def test_a_resumed_send_bears_a_pause_in_its_input_after_pruning(pruning, stack)
         producer.send(b"close")
     prune(pruning)
     eventually(lambda: not any(pruning.path("sender", "data").glob(f"{1:020}-*")))
+    restart_sender(pruning, stack, lost=["checksums.0", "checksums.1"])
     send = RUST.start(stack, "send", pruning.sender_api, "--resume", "desk", "--positions")
     send.stdin.write("open\n")
     time.sleep(12)

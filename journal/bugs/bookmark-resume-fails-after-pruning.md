@@ -1,4 +1,4 @@
-# A producer that waits for each message cannot resume after pruning (partly open)
+# A producer that waits for each message cannot resume after pruning
 
 **Found by** an independent test of the producers.
 
@@ -13,18 +13,16 @@ The stream keeps a producer's checksum only at its last message. To verify an ea
 
 ## Fix
 
-Such a producer waits at the same numbers in each run. So the sender remembers its last 1,024 counts at which all was saved, for 512 names (`endpoint/src/pauses.rs`), and compares with those.
+The first fix remembered each name's last 1,024 counts at which all was saved, since such a producer waits at the same numbers in each run. They were in memory, so the stop remained after a restart or a failover.
 
-They are in memory, so the stop remains if the sender has restarted or failed over too. In the checkpoint they would add megabytes to what crosses the narrowest path in a recovery,
-and a file of their own could be of a history that was rolled back. Calling message 11 saved without a comparison could be false.
+Now each sender's folder keeps [the checksums of what it prunes](../comparing-repeats.md), and that first fix is gone. The refusal remains beyond a name's last 4,096 messages, and on a new disk.
 
 In Rust, a ticket waited for ever in that case. The producer now fails once nothing more has been given for 10 s.
 
 ## Test
 
-`test_a_producer_that_waits_for_each_message_resumes_after_pruning` in `tests/test_obstacles.py`, and the test after it. With a restart,
-`tests/open_bugs/producers/bookmark-resume-fails-after-pruning.py` is expected to fail.
+`test_a_producer_that_waits_for_each_message_resumes_after_pruning` in `tests/test_obstacles.py`, with and without a restart, and the test after it.
 
 ## Cost
 
-Up to 24 MiB at the sender.
+See that file.

@@ -20,8 +20,8 @@ pub const WRITER_EPOCHS_MAX: usize = 1 << 16;
 pub const LOOKUP_BYTES: usize = 64 << 20;
 /// A lookup that goes back holds so many of a segment's messages, in 40 bytes each, and reads it again for the rest.
 pub const LOOKUP_STEPS_MAX: usize = (1 << 18) - 1;
-/// A call keeps so many of the checksums that its lookup has passed, in 32 bytes each.
-pub const LOOKUP_CHECKSUMS_MAX: usize = 512;
+/// A call keeps so many of the checksums that its lookup has passed, in 4 KiB.
+pub const LOOKUP_CHECKSUMS_MAX: usize = 128;
 /// A check of the invariants looks at so many batches and producers, since it follows every step of a simulation.
 pub const CHECKED_ITEMS_MAX: usize = 16;
 /// So many of a name's last running checksums are kept, in memory and through pruning.

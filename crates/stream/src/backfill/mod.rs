@@ -206,14 +206,15 @@ impl Backfiller {
 
     pub fn open_exchange(&mut self) {
         if let Some(exchange) = &mut self.exchange {
-            (exchange.is_open, self.may_prune) = (true, true);
+            (exchange.is_open, self.may_prune) = (true, self.fork.is_none());
         }
     }
 
     /// The far end has found that the logs agree. Confirmations and pruning wait for nothing more, since all that
     /// follows may need room on the disk.
     pub fn note_agreed(&mut self, far: Holdings) {
-        self.may_prune = true;
+        // The far end may go on saying so until it hears of a fork that this end has found.
+        self.may_prune = self.fork.is_none();
         self.note_far_refusals(far.refusals_version);
     }
 

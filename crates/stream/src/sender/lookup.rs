@@ -16,13 +16,15 @@ use crate::recovery::tenure::Tenure;
 use crate::store::invalid;
 use crate::{ProducerId, Store};
 
+const RESULTS_MAX: usize = 3;
+
 /// Belongs to one call. It holds only facts about the stream, which stay true for as long as its sender runs.
 pub struct Lookup {
     name: Arc<str>,
     producer: ProducerId,
     goal: Option<Goal>,
-    /// The checksums at the last two goals, since a request is compared at both of its ends.
-    results: [Option<(u64, u128)>; 2],
+    /// The checksums that were last of use. A request needs those at both of its ends, and the next begins at one of them.
+    results: VecDeque<(u64, u128)>,
     /// The last that it has come across, since the next request is likely to need those.
     passed: VecDeque<(u64, u128)>,
     /// How far the walk through the log has come.
@@ -53,7 +55,7 @@ impl Lookup {
             name: name.into(),
             producer: ProducerId::of(name),
             goal: None,
-            results: [None; 2],
+            results: VecDeque::new(),
             passed: VecDeque::new(),
             walked: None,
             missing: None,
@@ -76,7 +78,7 @@ impl Lookup {
             }
             self.walked = Some(self.walk_segment(store, goal, &mut bytes)?);
         }
-        self.get(goal.seq).into_iter().for_each(|checksum| self.note_result(goal.seq, checksum));
+        self.hold(goal.seq);
         Ok(self.missing.is_none())
     }
 
@@ -107,8 +109,13 @@ impl Lookup {
 
     pub(super) fn get(&self, seq: u64) -> Option<u128> {
         let walked = self.walked.map(|walked| (walked.seq, walked.checksum));
-        let mut known = self.results.iter().chain([&walked]).flatten().chain(&self.passed);
+        let mut known = self.results.iter().chain(&walked).chain(&self.passed);
         known.find(|(at, _)| *at == seq).map(|&(_, checksum)| checksum)
+    }
+
+    /// Like [`Lookup::get`], and keeps it through the next walk.
+    pub(super) fn hold(&mut self, seq: u64) -> Option<u128> {
+        self.get(seq).inspect(|&checksum| self.note_result(seq, checksum))
     }
 
     /// Has the next steps look for a message that is `saved`, or for nothing.
@@ -136,9 +143,9 @@ impl Lookup {
     }
 
     fn note_result(&mut self, seq: u64, checksum: u128) {
-        if self.results[1] != Some((seq, checksum)) {
-            self.results = [self.results[1], Some((seq, checksum))];
-        }
+        self.results.retain(|&(at, _)| at != seq);
+        self.results.push_front((seq, checksum));
+        self.results.truncate(RESULTS_MAX);
     }
 
     fn note_passed(&mut self, count: Count) {

@@ -80,7 +80,7 @@ impl Intake {
         let origin = (taken.lifetime != Lifetime::Format1).then(Count::default);
         let count = [taken, saved].into_iter().chain(origin).find(|count| count.seq == seq);
         let known = count.map(|count| count.checksum).or_else(|| self.recent_checksum(lookup.producer(), seq));
-        match known.or_else(|| lookup.get(seq)) {
+        match known.or_else(|| lookup.hold(seq)) {
             None if seq > saved.seq => {
                 self.seal(backlog);
                 Poll::Ready(lookup.find_unsaved(backlog, seq))
