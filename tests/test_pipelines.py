@@ -7,6 +7,7 @@ import shlex
 import signal
 import socket
 import subprocess
+import sys
 import time
 
 import grpc
@@ -43,29 +44,100 @@ def send_long_lines(plant, count):
             producer.send(b"x" * 60_000)
 
 
-def test_no_more_than_one_heartbeat_waits_in_a_pipe(plant, stack):
+def send_commands_that_expire(plant, valid_for=1000, count=20):
+    with scree.Producer(plant.sender_api, "desk") as producer:
+        for _ in range(count):
+            producer.send(b"open", attributes=scree.attributes(valid_for=valid_for))
+
+
+def await_line(pipe):
+    assert select.select([pipe], [], [], PATIENCE_S)[0]
+
+
+def test_no_old_heartbeat_waits_in_a_pipe(plant, stack):
     lines = follow(stack, plant, "--json", "--heartbeats").stdout
     eventually(lambda: json.loads(lines.readline())["heartbeat"]["sender_alive"])
+    await_line(lines)
     kill(plant, "sender")
-    time.sleep(2)
-    assert not [json.loads(lines.readline())["heartbeat"]["sender_alive"] for _ in range(2)][1]
+    time.sleep(2.5)
+    assert not json.loads(lines.readline())["heartbeat"]["sender_alive"]
 
 
-def test_no_more_than_one_command_goes_stale_in_a_pipe(plant, stack):
-    with scree.Producer(plant.sender_api, "desk") as producer:
-        for _ in range(20):
-            producer.send(b"open", attributes=scree.attributes(valid_for=2))
-    lines = follow(stack, plant, "--json").stdout
-    time.sleep(2)
-    assert all([json.loads(lines.readline())["stale"] for _ in range(20)][1:])
+def test_a_slow_program_gets_both_heartbeats_and_its_backlog(plant, stack):
+    send(plant, 20)
+    lines = follow(stack, plant, "--json", "--heartbeats").stdout
+    got = [time.sleep(0.6) or json.loads(lines.readline()).get("position") for _ in range(7)]
+    assert [it for it in got if it][:3] == [1, 2, 3] and None in got
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/lines-go-stale-in-a-pipe.md")
-def test_nor_does_that_one(plant, stack):
+@pytest.mark.parametrize("options", [[], ["--batch", "50"]])
+def test_no_command_goes_stale_in_a_pipe(plant, stack, options):
+    lines = follow(stack, plant, "--json", *options).stdout
+    send_commands_that_expire(plant, valid_for=2)
+    time.sleep(2.5)
+    got = [json.loads(lines.readline()) for _ in range(20)]
+    assert [(it["position"], it["stale"]) for it in got] == [(position, True) for position in range(1, 21)]
+
+
+def test_nor_does_one_grow_too_old_there(plant, stack):
     send(plant, 1)
     lines = follow(stack, plant, "--json", "--max-age", "3").stdout
-    time.sleep(3)
+    time.sleep(3.5)
     assert json.loads(lines.readline())["stale"]
+
+
+def test_a_command_that_expires_while_the_program_is_busy_is_left_out(plant, stack):
+    lines = follow(stack, plant).stdout
+    send_commands_that_expire(plant, valid_for=1, count=2)
+    plant_send = [PROGRAMS / "scree", "send", "--to", plant.sender_api]
+    subprocess.run(plant_send, input=b"last\n", check=True, timeout=PATIENCE_S)
+    time.sleep(1.5)
+    assert lines.readline() == b"last\n"
+
+
+def test_a_line_that_the_program_has_begun_stays_whole(plant, stack):
+    pipe = follow(stack, plant, "--batch", "3").stdout.fileno()
+    send_commands_that_expire(plant, valid_for=3, count=3)
+    assert os.read(pipe, 2) == b"op"
+    time.sleep(3.5)
+    assert os.read(pipe, 1 << 16) == b"en\n"
+
+
+def test_lines_are_taken_back_under_a_shells_hands_without_a_gap_or_a_repeat(plant, stack):
+    """Each heartbeat that replaces another empties the pipe, from which the shell reads a byte at a time."""
+    send(plant, 3000)
+    lines = follow(stack, plant, "--json", "--heartbeats", "--batch", "1000").stdout
+    loop = 'while read -r line; do echo "$line"; sleep 0.001; done'
+    shell = start(stack, ["bash", "-c", loop], stdin=lines, stdout=subprocess.PIPE)
+    positions = filter(None, (json.loads(line).get("position") for line in shell.stdout))
+    assert [next(positions) for _ in range(3000)] == list(range(1, 3001))
+
+
+def test_a_read_that_is_terminated_leaves_no_line_to_expire(plant, stack):
+    send_commands_that_expire(plant)
+    read = follow(stack, plant)
+    await_line(read.stdout)
+    read.terminate()
+    assert (read.wait(PATIENCE_S), read.stdout.read()) == (-signal.SIGTERM, b"")
+
+
+def test_a_socket_gets_lasting_lines_and_then_a_refusal(plant, stack):
+    send(plant, 2)
+    send_commands_that_expire(plant)
+    near, far = map(stack.enter_context, socket.socketpair())
+    read = subprocess.run(command(plant), stdout=near, stderr=subprocess.PIPE, check=False, timeout=PATIENCE_S)
+    assert (read.returncode, far.recv(1 << 16)) == (1, b"open\n" * 2) and b"--exec" in read.stderr
+
+
+def test_a_line_is_taken_back_when_the_lease_is_in_doubt_and_comes_once_under_the_next(plant, stack):
+    send(plant, 2)
+    lines = follow(stack, plant, *EXCLUSIVE).stdout
+    await_line(lines)
+    kill(plant, "receiver")
+    eventually(lambda: not select.select([lines], [], [], 0)[0])
+    plant.start(stack, "receiver")
+    send(plant, 1)
+    assert [lines.readline()[:2] for _ in range(3)] == [b"1:", b"2:", b"3:"]
 
 
 def test_a_slow_gateway_has_no_backlog_in_its_pipe_to_carry_out_beside_its_standby(plant, stack):
@@ -85,12 +157,6 @@ def test_nor_has_it_after_one_long_message(plant, stack):
         assert os.read(pipe, 1 << 16).count(b"\n") == 1
 
 
-def send_commands_that_expire(plant):
-    with scree.Producer(plant.sender_api, "desk") as producer:
-        for _ in range(20):
-            producer.send(b"open", attributes=scree.attributes(valid_for=1000))
-
-
 def test_a_program_that_is_slow_over_lasting_lines_gets_those_with_deadlines_singly(plant, stack):
     send(plant, 4)
     send_commands_that_expire(plant)
@@ -107,28 +173,33 @@ def test_so_does_one_that_is_slow_to_start_in_a_pipeline(plant, wrapper):
     assert subprocess.check_output(words, timeout=PATIENCE_S) == b"open\n"
 
 
-@pytest.mark.parametrize("options", [EXCLUSIVE, ["--json", "--heartbeats"]])
-def test_one_that_is_quick_but_reads_only_now_and_then_is_not_held_to_single_lines(plant, stack, options):
-    pipe = follow(stack, plant, *options).stdout.fileno()
+@pytest.mark.parametrize("options", [EXCLUSIVE, ["--max-age", "1000"]])
+def test_one_that_reads_only_now_and_then_gets_a_whole_batch_however_it_has_come(plant, stack, options):
+    pipe = follow(stack, plant, *options, "--batch", "20").stdout.fileno()
     with scree.Producer(plant.sender_api, "desk") as producer:
-        for _ in range(200):
+        for _ in range(30):
             producer.send(b"open")
             time.sleep(0.02)
-    assert any(time.sleep(0.4) or os.read(pipe, 1 << 16).count(b"\n") >= 8 for _ in range(60))
+    await_line(pipe)
+    assert [time.sleep(1) or os.read(pipe, 1 << 16).count(b"\n") for _ in range(2)] == [20, 10]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/lines-go-stale-in-a-pipe.md")
-def test_it_gets_a_burst_at_once(plant, stack):
+@pytest.mark.parametrize(("options", "code"), [([], 1), (["--batch", "1"], 0)])
+def test_a_burst_that_expires_for_being_given_singly_stops_a_plain_read(plant, stack, options, code):
+    send_commands_that_expire(plant, valid_for=3)
+    read = start(stack, command(plant, *options), stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    while os.read(read.stdout.fileno(), 1 << 16):
+        time.sleep(0.5)
+    assert (read.wait(PATIENCE_S), b"--batch" in read.stderr.read()) == (code, code == 1)
+
+
+def test_a_program_that_waits_for_the_exit_gets_lasting_lines_and_is_told_of_others(plant, stack):
     send(plant, 20)
-    pipe = follow(stack, plant, *EXCLUSIVE).stdout.fileno()
-    time.sleep(0.5)
-    assert os.read(pipe, 1 << 16).count(b"\n") == 20
-
-
-def test_a_program_may_still_read_only_after_the_exit(plant, stack):
-    send(plant, 20)
-    read = start(stack, command(plant, "--max-age", "1000"), stdout=subprocess.PIPE)
+    read = start(stack, command(plant), stdout=subprocess.PIPE)
     assert (read.wait(PATIENCE_S), read.stdout.read()) == (0, b"open\n" * 20)
+    read = start(stack, command(plant, "--max-age", "1000"), stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    assert b"waiting for the program to read" in read.stderr.readline()
+    assert (read.stdout.read(), read.wait(PATIENCE_S)) == (b"open\n" * 20, 0)
 
 
 def test_a_standby_takes_over_from_a_pipeline_whose_program_is_frozen(plant, stack):
@@ -142,42 +213,102 @@ def test_a_standby_takes_over_from_a_pipeline_whose_program_is_frozen(plant, sta
     eventually(lambda: not is_leased(plant))
     assert first_position(plant) == 1
     program.send_signal(signal.SIGCONT)
-    assert [program.stdout.readline()[:2] for _ in range(3)] == [b"2:", b"1:", b"2:"]
+    assert [program.stdout.readline()[:2] for _ in range(2)] == [b"1:", b"2:"]
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/frozen-pipeline-keeps-its-lease.md")
-def test_and_from_one_whose_program_hangs_while_it_runs(plant, stack):
-    send(plant, 1)
-    lines = follow(stack, plant, *EXCLUSIVE).stdout
-    assert lines.readline().startswith(b"1:")
-    send(plant, 1)
-    standby = follow(stack, plant, *EXCLUSIVE).stdout
-    # A takeover is promised within 2 s.
-    if not select.select([standby], [], [], 5)[0]:
-        raise TimeoutError
-    assert standby.readline().startswith(b"1:")
+def gateway(stack, plant, script, *options):
+    """Runs a shell script under `--exec`. All that it and the read say comes through standard error."""
+    words = command(plant, *EXCLUSIVE, *options, "--exec", "sh", "-c", script)
+    return start(stack, words, stderr=subprocess.PIPE, text=True)
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/lease-and-the-program-behind-a-read.md")
+def await_words(process, words):
+    return next(line for line in process.stderr if words in line)
+
+
+def test_and_from_one_whose_program_hangs_beyond_its_limit(plant, stack):
+    send(plant, 2)
+    script = 'read -r mark _; echo "$mark"; read -r _; echo hanging >&2; sleep 1000; :'
+    holder = gateway(stack, plant, script, "--follow", "--time-limit", "1")
+    await_words(holder, "hanging")
+    assert follow(stack, plant, *EXCLUSIVE).stdout.readline().startswith(b"2:")
+    # This ends only once `sleep` is dead too.
+    assert "--time-limit" in holder.stderr.read() and holder.wait(PATIENCE_S) == 1
+
+
 def test_and_from_one_that_is_frozen_behind_a_socket(plant, stack):
-    send(plant, 1)
-    near, far = map(stack.enter_context, socket.socketpair())
-    start(stack, command(plant, "--follow", *EXCLUSIVE), stdout=near)
-    program = start(stack, ["cat"], stdin=far, stdout=subprocess.PIPE)
-    stack.callback(program.kill)
-    program.stdout.readline()
-    program.send_signal(signal.SIGSTOP)
-    os.waitpid(program.pid, os.WUNTRACED)
-    send(plant, 1)
-    assert select.select([follow(stack, plant, *EXCLUSIVE).stdout], [], [], 4)[0]
+    """Node.js gives its children a socket. The read refuses that, unless the program is its own child."""
+    send(plant, 2)
+    near, _ = map(stack.enter_context, socket.socketpair())
+    assert start(stack, command(plant, "--follow", *EXCLUSIVE), stdout=near).wait(PATIENCE_S) == 1
+    words = command(plant, "--follow", *EXCLUSIVE, "--exec", "sh", "-c", "read -r _; echo pid $$ >&2; kill -STOP $$")
+    holder = start(stack, words, stdout=near, stderr=subprocess.PIPE, text=True)
+    stack.callback(os.kill, int(await_words(holder, "pid").split()[1]), signal.SIGKILL)
+    assert follow(stack, plant, *EXCLUSIVE).stdout.readline().startswith(b"1:")
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/lease-and-the-program-behind-a-read.md")
-def test_a_read_to_the_end_keeps_its_lease_while_its_program_works_on_the_last_line(plant, stack):
+def test_a_read_to_the_end_keeps_its_lease_until_its_last_line_is_confirmed(plant, stack):
     send(plant, 1)
-    start(stack, command(plant, *EXCLUSIVE), stdout=subprocess.PIPE).stdout.readline()
+    read = start(stack, command(plant, *EXCLUSIVE), stdout=subprocess.PIPE, text=True)
+    mark = read.stdout.read().split()[0]
     time.sleep(3)
     assert is_leased(plant)
+    assert run_scree("confirm", "--at", plant.receiver_api, "--as", "scada", mark).returncode == 0
+    assert read.wait(PATIENCE_S) == 0
+
+
+def test_and_fails_if_its_program_would_begin_only_after_the_exit(plant):
+    send(plant, 1)
+    read = run_scree(*command(plant, *EXCLUSIVE)[1:])
+    assert read.returncode == 1 and "--exec" in read.stderr
+
+
+def test_two_runs_carry_out_a_slow_command_once(plant, stack, folder):
+    send(plant, 1)
+    script = f'while read -r mark _; do echo "$mark" >> {folder}/acts; sleep 3; echo "$mark"; done'
+    runs = [gateway(stack, plant, script) for _ in range(2)]
+    assert [run.wait(PATIENCE_S) for run in runs] == [0, 0]
+    assert (len((folder / "acts").read_text().split()), standing(plant).confirmed_through) == (1, 1)
+
+
+@pytest.mark.parametrize("batch", [1, 7])
+def test_a_child_has_no_more_than_its_batch_in_hand(plant, batch):
+    send(plant, 21)
+    script = """import os, sys, time
+while time.sleep(0.1) or (lines := os.read(0, 1 << 16).splitlines()):
+    time.sleep(0.05)
+    os.set_blocking(0, False)
+    try: lines += os.read(0, 1 << 16).splitlines()
+    except BlockingIOError: os.set_blocking(0, True)
+    print("had", len(lines), file=sys.stderr)
+    print(lines[-1].split()[0].decode(), flush=True)"""
+    read = run_scree(*command(plant, *EXCLUSIVE)[1:], "--batch", str(batch), "--exec", sys.executable, "-c", script)
+    counts = [int(line.split()[1]) for line in read.stderr.splitlines() if line.startswith("had")]
+    assert (read.returncode, max(counts), sum(counts), standing(plant).confirmed_through) == (0, batch, 21, 21)
+
+
+@pytest.mark.parametrize(
+    ("ending", "words"),
+    [("exit 0", "without printing the mark 2:"), ("exit 3", "has failed"), ("echo 2; sleep 1000", "not the mark")],
+)
+def test_only_what_a_child_has_answered_for_is_confirmed(plant, stack, ending, words):
+    send(plant, 3)
+    read = gateway(stack, plant, f'read -r mark _; echo "$mark"; read -r _; {ending}', "--follow")
+    assert words in read.stderr.read()
+    assert (read.wait(PATIENCE_S), standing(plant).confirmed_through) == (1, 1)
+
+
+def test_a_child_gets_lasting_lines_without_answering_each_and_its_opening_mark_is_confirmed(plant):
+    def read(*options):
+        return run_scree(*command(plant, "--as", "scada", "--marks", *options)[1:])
+
+    send(plant, 3000)
+    mark = read().stdout.splitlines()[-1].split()[0]
+    send_commands_that_expire(plant, valid_for=0.000001, count=1)
+    assert read("--after", mark, "--exec", "true").returncode == 1
+    assert standing(plant).confirmed_through == 3000
+    assert read("--exec", "sh", "-c", "tail -1 | cut -f1").returncode == 0
+    assert standing(plant).confirmed_through == 3001
 
 
 def test_positions_wait_for_room_in_a_pipe_that_does_not_block(plant, stack, folder):
@@ -278,20 +409,33 @@ def test_a_read_that_is_killed_at_a_full_socket_leaves_only_whole_lines(plant, s
         assert {len(line) for line in lines} == {60_001}
 
 
-CUTS = pytest.mark.xfail(strict=False, reason="journal/bugs/killed-read-cuts-a-line-in-a-file.md")
-
-
-@pytest.mark.parametrize("how", [signal.SIGTERM, pytest.param(signal.SIGKILL, marks=CUTS)])
-def test_a_read_that_is_terminated_leaves_only_whole_lines_in_a_file(plant, stack, folder, how):
+def test_a_read_that_is_terminated_leaves_only_whole_lines_in_a_file(plant, stack, folder):
     send_long_lines(plant, 300)
     path = folder / "commands"
     for _ in range(30):
-        with path.open("wb") as file:
-            read = start(stack, command(plant, "--follow"), stdout=file)
-        while path.stat().st_size == 0 and read.poll() is None:
-            pass
-        read.send_signal(how)
-        assert (read.wait(PATIENCE_S), path.stat().st_size % 60_001) == (-how, 0)
+        end_in_mid_write(stack, plant, path, signal.SIGTERM)
+        assert path.stat().st_size % 60_001 == 0
+
+
+def test_a_line_that_sigkill_has_cut_has_no_newline_and_never_gets_one(plant, stack, folder):
+    send_long_lines(plant, 300)
+    path = folder / "commands"
+    for _ in range(30):
+        end_in_mid_write(stack, plant, path, signal.SIGKILL)
+        *lines, rest = (left := path.read_bytes()).split(b"\n")
+        assert set(lines) <= {b"x" * 60_000} and rest == b"x" * len(rest)
+        with path.open("ab") as file:
+            code = subprocess.call(command(plant, "--from", "301"), stdout=file, timeout=PATIENCE_S)
+        assert (code, path.read_bytes() == left) == (1 if rest else 0, True)
+
+
+def end_in_mid_write(stack, plant, path, how):
+    with path.open("wb") as file:
+        read = start(stack, command(plant, "--follow"), stdout=file)
+    while path.stat().st_size == 0 and read.poll() is None:
+        pass
+    read.send_signal(how)
+    assert read.wait(PATIENCE_S) == -how
 
 
 def test_half_a_line_is_neither_left_in_a_full_file_nor_completed_by_the_next_read(plant, folder):

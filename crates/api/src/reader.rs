@@ -161,13 +161,21 @@ impl Reader {
         self.feed.lease.as_ref().is_some_and(Lease::is_running)
     }
 
-    /// Takes back the end of the last batch, before the next event is asked for. It comes again once the lease is
-    /// certain, unless another reader has confirmed it by then.
-    pub fn hand_back(&mut self, rest: Vec<Message>) {
-        if let Some(first) = rest.first() {
-            self.feed.request.from_position = first.position;
-            self.feed.withheld = Some(rest);
+    /// Takes back the last messages that came under the present lease. They come again once that is certain, unless
+    /// another reader has confirmed them by then.
+    pub fn hand_back(&mut self, mut rest: Vec<Message>) {
+        let Some(first) = rest.first() else { return };
+        self.feed.request.from_position = first.position;
+        if self.feed.request.exclusive && self.feed.lease.is_none() {
+            return self.stand_down();
         }
+        rest.extend(self.feed.withheld.take().unwrap_or_default());
+        self.feed.withheld = Some(rest);
+    }
+
+    /// The newest heartbeat that [`Reader::next_event`] has not given, for a program that has no room for messages.
+    pub fn take_heartbeat(&mut self) -> Result<Option<Heartbeat>, Status> {
+        self.pulse.as_mut().and_then(|pulse| pulse.next().now_or_never()).transpose()
     }
 
     /// Lets the lease run out, for a program that cannot go on for now. It keeps its place if no standby has taken over

@@ -5,6 +5,7 @@
 
 use std::fs::File;
 use std::io::{self, Stdout};
+use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use rustix::param::page_size;
 use rustix::pipe::{PIPE_BUF, fcntl_getpipe_size, fcntl_setpipe_size};
 
 const LOOK_GAP_MIN: Duration = Duration::from_micros(50);
-const LOOK_GAP_MAX: Duration = Duration::from_millis(20);
+pub const LOOK_GAP_MAX: Duration = Duration::from_millis(20);
 /// A socket is ready once a third of its buffer is free, and its packets take more than their content.
 const SOCKET_BUFFER_LINES: usize = 4;
 
@@ -29,8 +30,8 @@ pub struct Looks {
 
 impl Looks {
     /// Says whether anybody still reads. If not, the next write meets the error.
-    pub fn await_next(&mut self, output: &Stdout) -> bool {
-        let gap = (self.waited / 4).clamp(LOOK_GAP_MIN, LOOK_GAP_MAX);
+    pub fn await_next_within(&mut self, output: &Stdout, wait: Duration) -> bool {
+        let gap = (self.waited / 4).clamp(LOOK_GAP_MIN, LOOK_GAP_MAX).min(wait);
         self.waited += gap;
         !is_closed(output, gap)
     }
@@ -74,17 +75,18 @@ pub fn print(mut lines: &[u8]) -> io::Result<()> {
     Ok(())
 }
 
-/// What waits in it, if it is a pipe.
-pub fn pipe_bytes(output: &Stdout) -> Option<u64> {
-    fcntl_getpipe_size(output).and_then(|_| ioctl_fionread(output)).ok()
+/// What a pipe is sure to take without a wait. It counts pages, and any two in a row hold one's worth, but for those at
+/// the ends.
+pub fn pipe_room(size: usize, held: usize) -> usize {
+    if held == 0 { size } else { size.saturating_sub(2 * held + 3 * page_size()) }
 }
 
 /// Whether its reader is gone, or goes within `wait`.
-pub fn is_closed(output: &Stdout, wait: Duration) -> bool {
+pub fn is_closed(output: &impl AsFd, wait: Duration) -> bool {
     poll(&mut [PollFd::new(output, PollFlags::empty())], wait.try_into().ok().as_ref()) == Ok(1)
 }
 
-fn kind_of(output: &Stdout) -> io::Result<FileType> {
+pub fn kind_of(output: &Stdout) -> io::Result<FileType> {
     Ok(FileType::from_raw_mode(fstat(output)?.st_mode))
 }
 
@@ -135,10 +137,8 @@ fn await_pipe_room(output: &Stdout, line_bytes: usize) -> io::Result<usize> {
     }
     let mut looks = Looks::default();
     loop {
-        // A pipe counts pages. Any two in a row hold one's worth, but for those at the ends.
-        let held = ioctl_fionread(output)? as usize;
-        let room = if held == 0 { size } else { size.saturating_sub(2 * held + 3 * page_size()).max(PIPE_BUF) };
-        if room >= line_bytes.min(size) || !looks.await_next(output) {
+        let room = pipe_room(size, ioctl_fionread(output)? as usize).max(PIPE_BUF);
+        if room >= line_bytes.min(size) || !looks.await_next_within(output, LOOK_GAP_MAX) {
             return Ok(room);
         }
     }

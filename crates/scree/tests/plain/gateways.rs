@@ -228,7 +228,7 @@ fn the_reset_after_a_rollback_has_no_lost_confirmation_repeated() {
     mesh.fail(read, "", "positions 1 to 3 may have been confirmed");
     mesh.succeed("confirm --as scada 2", "");
     assert!(mesh.succeed("reset-reader scada", "").contains("Positions 3 to 3"));
-    assert!(mesh.succeed(read, "").starts_with("3:"));
+    assert_eq!(Gateway::start(&mesh, "--as scada --exclusive").await_last(|_| true)["position"], 3);
 }
 
 #[test]

@@ -1,0 +1,403 @@
+//! Hands lines to a program, and answers for each until the program has it.
+//!
+//! A verdict of freshness, a lease and a heartbeat hold only for a while. A line that rests on one is *offered*: it is
+//! put in the pipe with no more others than the program acts on at once, and taken back when it ceases to hold.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Result, ensure};
+use futures_util::FutureExt;
+use futures_util::future::OptionFuture;
+use scree_api::v1::{Heartbeat, Message};
+use scree_api::{Event, Reader};
+use tokio::task::coop::unconstrained;
+use tokio::time::{sleep, timeout};
+use tonic::Status;
+
+use super::format::{place_of, time_of};
+use super::pipe::Output;
+use super::program::{Answers, UNANSWERED_MAX};
+use super::{HINT_AFTER, Read, consumer, json_lines, refused};
+use crate::cli::say;
+use crate::cli::whole_lines::LOOK_GAP_MAX;
+
+const HEARTBEAT_WAIT_MAX: Duration = Duration::from_secs(2);
+/// A newer one takes its place sooner, unless the receiver is away.
+const HEARTBEAT_LIFE: Duration = Duration::from_millis(500);
+/// A terminal can hold up a write, so the lines for a record are judged in pieces.
+const JUDGED_AHEAD_BYTES_MAX: usize = 4 << 10;
+/// A message with less time than this was too late for any program, as the oldest within `--max-age` are.
+const USEFUL_LIFE_MIN: Duration = Duration::from_millis(100);
+const STOP_CHECK_GAP: Duration = Duration::from_millis(250);
+const CLOSE_CHECK_GAP: Duration = Duration::from_millis(100);
+
+pub struct Delivery<'a> {
+    options: &'a Read,
+    reader: &'a mut Reader,
+    output: &'a mut Output,
+    answers: Option<Answers>,
+    /// In the pipe, as far as is known. They come before those that are `waiting`.
+    offered: VecDeque<Offer>,
+    offered_bytes: usize,
+    waiting: VecDeque<Message>,
+    /// The newest, and when it ceases to hold.
+    heartbeat: Option<(Heartbeat, SystemTime)>,
+    /// If so a message goes first, or a slow program would get nothing but heartbeats.
+    has_had_heartbeat: bool,
+    is_sender_alive: bool,
+    /// Why no more messages come. It counts once the earlier ones are delivered.
+    end: Option<Result<()>>,
+    /// The position of the last message that the program has got.
+    last: Option<u64>,
+    is_withdrawal_checked: bool,
+    stay: Option<Stay>,
+    /// When the program first emptied the pipe while more lines were waiting, if some have waited ever since.
+    held_back_since: Option<SystemTime>,
+}
+
+struct Offer {
+    line: Vec<u8>,
+    /// `None` for a heartbeat.
+    message: Option<Message>,
+    expiry: Option<SystemTime>,
+}
+
+/// A wait for the program to make room.
+struct Stay {
+    since: Instant,
+    checked_at: Instant,
+    is_explained: bool,
+}
+
+impl<'a> Delivery<'a> {
+    pub fn new(options: &'a Read, reader: &'a mut Reader, output: &'a mut Output, answers: Option<Answers>) -> Self {
+        Delivery {
+            options,
+            reader,
+            output,
+            answers,
+            offered: VecDeque::new(),
+            offered_bytes: 0,
+            waiting: VecDeque::new(),
+            heartbeat: None,
+            has_had_heartbeat: false,
+            is_sender_alive: true,
+            end: None,
+            last: None,
+            is_withdrawal_checked: false,
+            stay: None,
+            held_back_since: None,
+        }
+    }
+
+    /// Ends with the stream or with the program, as in `scree read | head`. Gives the last position that it has got.
+    pub async fn run(mut self) -> Result<Option<u64>> {
+        let outcome = self.deliver().await;
+        self.withdraw()?;
+        outcome.map(|()| self.last)
+    }
+
+    async fn deliver(&mut self) -> Result<()> {
+        while !self.answers.as_ref().is_some_and(Answers::is_over) {
+            self.note_taken()?;
+            self.review()?;
+            let is_open = if let Some(lines) = self.next_lines()? {
+                self.stay = None;
+                self.output.print(&lines)?
+            } else if self.offered.is_empty() && self.waiting.is_empty() {
+                match self.end.take() {
+                    Some(end) => return end,
+                    None => self.await_event().await?,
+                }
+            } else {
+                self.top_up()? || self.await_program().await?
+            };
+            if !is_open {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn batch(&self) -> usize {
+        self.options.batch.map_or(1, usize::from)
+    }
+
+    fn note_taken(&mut self) -> Result<()> {
+        if self.offered.is_empty() && self.stay.is_none() {
+            return Ok(());
+        }
+        let held = self.output.held_bytes()?;
+        while let Some(offer) = self.offered.pop_front_if(|first| held + first.line.len() <= self.offered_bytes) {
+            self.note_given(&offer);
+        }
+        if held == 0 {
+            self.held_back_since.get_or_insert_with(SystemTime::now);
+        }
+        Ok(())
+    }
+
+    fn note_given(&mut self, offer: &Offer) {
+        self.offered_bytes -= offer.line.len();
+        self.has_had_heartbeat = offer.message.is_none();
+        self.last = offer.message.as_ref().map(|it| it.position).or(self.last);
+    }
+
+    /// Takes back what no longer holds.
+    fn review(&mut self) -> Result<()> {
+        if let Some(heartbeat) = self.reader.take_heartbeat().map_err(refused)? {
+            self.note_heartbeat(heartbeat)?;
+        }
+        let has_messages = !self.waiting.is_empty() || self.offered.iter().any(|it| it.message.is_some());
+        if self.options.exclusive && has_messages && !self.reader.has_lease() {
+            self.hand_back()?;
+        } else if self.time_left().is_zero() || !self.offered.is_empty() && self.output.has_signal() {
+            self.withdraw()?;
+            self.output.hold_signals(false)?;
+        }
+        self.heartbeat.take_if(|(_, expiry)| *expiry <= SystemTime::now());
+        Ok(())
+    }
+
+    /// Until the first offer ceases to hold.
+    fn time_left(&self) -> Duration {
+        let expiry = self.offered.iter().filter_map(|it| it.expiry).min();
+        expiry.map_or(Duration::MAX, |it| it.duration_since(SystemTime::now()).unwrap_or_default())
+    }
+
+    /// A line that the program has begun to read counts as given.
+    fn withdraw(&mut self) -> Result<()> {
+        if self.offered.is_empty() {
+            return Ok(());
+        }
+        let count = self.output.withdraw(self.offered.iter().map(|it| &it.line[..]))?;
+        let mut given = std::mem::take(&mut self.offered);
+        let withdrawn = given.split_off(given.len() - count);
+        given.iter().for_each(|offer| self.note_given(offer));
+        let messages = Vec::from_iter(withdrawn.into_iter().filter_map(|it| it.message));
+        self.answers.iter().for_each(|answers| answers.forget(messages.len()));
+        messages.into_iter().rev().for_each(|message| self.waiting.push_front(message));
+        (self.offered_bytes, self.stay) = (0, None);
+        Ok(())
+    }
+
+    /// The messages come again under a lease that is certain, unless another gateway has carried them out.
+    fn hand_back(&mut self) -> Result<()> {
+        self.withdraw()?;
+        self.end.take_if(|end| end.is_ok());
+        self.reader.hand_back(std::mem::take(&mut self.waiting).into());
+        Ok(())
+    }
+
+    /// What is to be printed now, if anything. Lines that last go as fast as the pipe takes them.
+    fn next_lines(&mut self) -> Result<Option<Vec<u8>>> {
+        let (mut lines, mut marks) = (Vec::new(), Vec::new());
+        let owed = self.answers.as_ref().map_or(0, Answers::owed);
+        let (mut room, mut is_judged) = (None, false);
+        loop {
+            let is_heartbeat = self.heartbeat.is_some() && (!self.has_had_heartbeat || self.waiting.is_empty());
+            let (is_stale, expiry) = match (self.heartbeat, self.waiting.front()) {
+                (Some((_, expiry)), _) if is_heartbeat => (false, Some(expiry)),
+                (_, Some(message)) if message.is_stale(self.options.max_age) => (true, None),
+                (_, Some(message)) => (false, self.options.expiry(message)),
+                (_, None) => break,
+            };
+            if is_stale && self.options.is_plain() {
+                let outcome = self.leave_out();
+                self.stop_at(outcome);
+                continue;
+            }
+            let is_paced = expiry.is_some() || self.options.is_all_paced() || !self.offered.is_empty();
+            if is_paced && !self.is_withdrawal_checked {
+                let checked = self.output.check_withdrawal();
+                if self.stop_at(checked) {
+                    break;
+                }
+                self.is_withdrawal_checked = true;
+            }
+            is_judged |= is_paced;
+            let is_offer = is_paced && self.output.is_pipe();
+            let has_room = if is_offer {
+                // The program would take it together with any line that is not counted.
+                let is_first = self.offered.is_empty();
+                (owed + marks.len()).max(self.offered.len()) < self.batch()
+                    && (!is_first || lines.is_empty() && self.output.held_bytes()? == 0)
+            } else {
+                owed + marks.len() < UNANSWERED_MAX && (!is_judged || lines.len() < JUDGED_AHEAD_BYTES_MAX)
+            };
+            if !has_room {
+                break;
+            }
+            let room = match room {
+                Some(room) => room,
+                None => *room.insert(self.output.make_room(is_offer.then(|| self.batch()))?),
+            };
+            let (start, token) = (lines.len(), self.reader.fencing_token());
+            let message = self.waiting.front().filter(|_| !is_heartbeat);
+            let mark = message.filter(|_| self.answers.is_some()).map(|it| place_of(it, token).to_string());
+            let added = match (message, &self.heartbeat) {
+                (Some(message), _) => self.options.add_line(&mut lines, message, token, is_stale),
+                (None, heartbeat) => {
+                    lines.extend(
+                        heartbeat.iter().flat_map(|(it, _)| format!("{}\n", json_lines::of_heartbeat(it)).into_bytes()),
+                    );
+                    Ok(())
+                }
+            };
+            // An offer must not wait in a write, where it cannot be taken back. An empty pipe grows to fit one line.
+            if self.stop_at(added) || is_offer && !self.offered.is_empty() && lines.len() > room {
+                lines.truncate(start);
+                break;
+            }
+            marks.extend(mark);
+            let message = if is_heartbeat { self.heartbeat.take().and(None) } else { self.waiting.pop_front() };
+            if is_offer {
+                self.offered_bytes += lines.len() - start;
+                self.offered.push_back(Offer { line: lines[start..].to_vec(), message, expiry });
+            } else {
+                self.last = message.map(|it| it.position).or(self.last);
+            }
+        }
+        self.output.hold_signals(!self.offered.is_empty())?;
+        if let Some(answers) = self.answers.as_ref().filter(|_| !marks.is_empty()) {
+            answers.expect(marks);
+        }
+        Ok(Some(lines).filter(|lines| !lines.is_empty()))
+    }
+
+    /// Ends the read before the next message, if that has met an error.
+    fn stop_at(&mut self, outcome: Result<()>) -> bool {
+        let has_failed = outcome.is_err();
+        if has_failed {
+            (self.waiting, self.heartbeat, self.end) = (VecDeque::new(), None, Some(outcome));
+        }
+        has_failed
+    }
+
+    /// Nothing shows whether a program is slow over each line, or reads in cycles and would have been in time for this one.
+    fn leave_out(&mut self) -> Result<()> {
+        let Some(message) = self.waiting.pop_front() else { return Ok(()) };
+        let (position, accepted) = (message.position, message.accepted_unix_us.and_then(time_of));
+        let held_back_at =
+            self.held_back_since.filter(|_| self.options.batch.is_none()).map(|it| it.max(accepted.unwrap_or(it)));
+        ensure!(
+            held_back_at.is_none_or(|at| self.options.expiry(&message) < Some(at + USEFUL_LIFE_MIN)),
+            "the message at position {position} went stale while the program was given one line at a time, so the read \
+             stops there. Say with `--batch` how many lines it acts on at once; with `--batch 1` such messages are left out"
+        );
+        say(&format!("the message at position {position} is stale, and is left out; `--long` prints it"));
+        Ok(())
+    }
+
+    /// Says whether anything has come that could join the lines in the pipe.
+    fn top_up(&mut self) -> Result<bool> {
+        let wants_more = self.waiting.is_empty() && self.end.is_none() && self.offered.len() < self.batch();
+        let next = wants_more.then(|| unconstrained(self.reader.next_event()).now_or_never()).flatten();
+        next.map(|next| self.note_event(next)).transpose().map(|noted| noted.is_some())
+    }
+
+    /// Says whether the program is still there.
+    async fn await_program(&mut self) -> Result<bool> {
+        let now = Instant::now();
+        let stay = self.stay.get_or_insert(Stay { since: now, checked_at: now, is_explained: false });
+        if now - stay.since > HINT_AFTER && self.last.is_none() && !std::mem::replace(&mut stay.is_explained, true) {
+            say("waiting for the program to read, since these lines can go out of date");
+        }
+        if self.options.exclusive && now - stay.checked_at > STOP_CHECK_GAP {
+            stay.checked_at = now;
+            if consumer::is_stopped() {
+                return self.stand_down().await.map(|()| true);
+            }
+        }
+        match &self.answers {
+            Some(answers) if self.output.held_bytes()? == 0 && self.offered.is_empty() => {
+                let owed = answers.owed();
+                if owed >= self.batch() {
+                    timeout(LOOK_GAP_MAX, answers.await_fewer_than(owed)).await.ok();
+                }
+                Ok(true)
+            }
+            _ => Ok(self.output.pause(self.time_left())),
+        }
+    }
+
+    async fn stand_down(&mut self) -> Result<()> {
+        say("the program behind this one is stopped, so a standby may take over");
+        self.hand_back()?;
+        self.reader.stand_down();
+        self.output.hold_signals(false)?;
+        while consumer::is_stopped() {
+            sleep(STOP_CHECK_GAP).await;
+        }
+        Ok(())
+    }
+
+    /// Says whether the program is still there.
+    async fn await_event(&mut self) -> Result<bool> {
+        self.stay = None;
+        if let Some(next) = unconstrained(self.reader.next_event()).now_or_never() {
+            return self.note_event(next).map(|()| true);
+        }
+        self.held_back_since = None;
+        let (output, answers) = (&*self.output, self.answers.as_ref());
+        let closed = async {
+            while !output.is_closed() {
+                sleep(CLOSE_CHECK_GAP).await;
+            }
+        };
+        let next = tokio::select! {
+            next = next_event(self.options, self.reader) => next,
+            () = closed => return Ok(false),
+            Some(()) = OptionFuture::from(answers.map(|it| it.await_fewer_than(0))) => return Ok(false),
+        };
+        self.note_event(next).map(|()| true)
+    }
+
+    fn note_event(&mut self, next: Result<Option<Event>, Status>) -> Result<()> {
+        match next {
+            Ok(Some(Event::Messages(messages))) => self.waiting = messages.into(),
+            Ok(Some(Event::Heartbeat(heartbeat))) => self.note_heartbeat(heartbeat)?,
+            Ok(Some(Event::Lease { from_position, .. })) => {
+                // What is still in the pipe came under the last lease. This one brings it again, or has to be asked to.
+                self.withdraw()?;
+                if self.waiting.front().is_some_and(|first| first.position < from_position) {
+                    self.reader.stand_down();
+                    return self.hand_back();
+                }
+                self.waiting.clear();
+                say(&format!("this is the active reader, from position {from_position}"));
+            }
+            end => self.end = Some(end.map(drop).map_err(refused)),
+        }
+        Ok(())
+    }
+
+    fn note_heartbeat(&mut self, heartbeat: Heartbeat) -> Result<()> {
+        let is_alive = heartbeat.is_sender_alive();
+        if std::mem::replace(&mut self.is_sender_alive, is_alive) != is_alive {
+            say(if is_alive { "the sender is heard again" } else { "the sender is dead or cut off" });
+        }
+        if self.offered.iter().any(|it| it.message.is_none()) {
+            self.withdraw()?;
+        }
+        self.heartbeat = self.options.json.then(|| (heartbeat, SystemTime::now() + HEARTBEAT_LIFE));
+        Ok(())
+    }
+}
+
+async fn next_event(options: &Read, reader: &mut Reader) -> Result<Option<Event>, Status> {
+    let (patience, hint) = match options {
+        Read { heartbeats: true, .. } => (HEARTBEAT_WAIT_MAX, "no heartbeat has come from the receiver"),
+        Read { exclusive: true, .. } if reader.fencing_token().is_none() => (HINT_AFTER, "standing by"),
+        Read { follow: false, allow_behind: false, .. } => {
+            (HINT_AFTER, "waiting for the receiver, which may be waiting for the sender; see --allow-behind")
+        }
+        _ => return reader.next_event().await,
+    };
+    match timeout(patience, reader.next_event()).await {
+        Ok(event) => return event,
+        Err(_) => say(hint),
+    }
+    reader.next_event().await
+}
