@@ -20,6 +20,7 @@ tests:
       - {series: 'scree_wait_seconds_bucket{instance="well", le="+Inf"}', values: 0+1000x60}
       - {series: 'scree_exclusions_total{instance="well"}', values: 7x60}
       - {series: 'scree_suspected_relays{instance="well"}', values: 0x60}
+      - {series: 'scree_suspected_sets{instance="well"}', values: 0x60}
       - {series: 'scree_disk_free_bytes{instance="well"}', values: 100000-1x60}
       - {series: 'scree_group_leader{instance="well"}', values: 1x60}
       - {series: 'scree_group_may_fail{instance="well"}', values: 1x4 0 0 1x54}
@@ -43,6 +44,7 @@ tests:
       - {series: 'scree_wait_seconds_bucket{instance="ill", le="+Inf"}', values: 0x9 0+1000x50}
       - {series: 'scree_exclusions_total{instance="ill"}', values: 0x9 1x50}
       - {series: 'scree_suspected_relays{instance="ill"}', values: 0x9 1x50}
+      - {series: 'scree_suspected_sets{instance="unsure"}', values: 0x9 1x50}
       - {series: 'scree_disk_free_bytes{instance="ill"}', values: 100000x9 100000-1000x50}
       - {series: 'scree_group_leader{instance="ill"}', values: 1x60}
       - {series: 'scree_group_may_fail{instance="ill"}', values: 1x9 0x50}
@@ -72,4 +74,5 @@ tests:
           - {labels: '{alertname="ScreeFewPaths", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeRelaysExcluded", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeRelaysSuspected", instance="ill"}', value: 1}
+          - {labels: '{alertname="ScreeRelaysSuspected", instance="unsure"}', value: 1}
           - {labels: '{alertname="ScreeDiskFilling", instance="ill"}', value: 1}

@@ -76,6 +76,19 @@ def test_every_view_tells_a_suspected_dropper_from_its_honest_neighbour(make_mes
     expect(page.locator("#relay")).to_contain_text("It is suspected of dropping packets")
 
 
+def test_every_view_names_a_set_where_the_drops_rest_on_witnesses(make_mesh, page):
+    mesh = make_mesh([["sender", f"r{index}", "r8", "receiver"] for index in range(8)])
+    mesh.inject("corrupt", relays=["r8"], **{"as": {"kind": "mute", "one_in": 50}})
+    mesh.keep_sending()
+    routing = eventually(lambda: (it := mesh.get("/status")["routing"])["suspected_sets"] and it)
+    assert routing["suspected"] == [] and all("r8" in it and len(it) > 1 for it in routing["suspected_sets"])
+    assert re.search(r"suspects +one of [r\d ]*r8", run_scree("status", "--at", mesh.sender_admin).stdout)
+    assert re.search("\nscree_suspected_sets [1-9]", fetch(f"{mesh.sender_admin}/metrics"))
+    page.goto(mesh.sender_admin)
+    expect(page.locator("#relay .one-of").first).to_contain_text(re.compile("One of these .* r8"))
+    expect(page.locator("#map .mark.suspected")).to_have_count(0)
+
+
 def test_a_convicted_relay_shows_its_counts_its_offence_and_evidence_that_verifies(mesh, page, folder):
     mesh.inject("corrupt", relays=["r0", "r2"], **{"as": {"kind": "cook", "one_in": 5}})
     mesh.keep_sending()

@@ -110,11 +110,11 @@ groups:
           summary: "Relays have signed what no honest one would. The sender's page has the evidence."
 
       - alert: ScreeRelaysSuspected
-        expr: scree_suspected_relays > 0
+        expr: scree_suspected_relays > 0 or scree_suspected_sets > 0
         for: 1m
         labels: {severity: ticket}
         annotations:
-          summary: "Relays are suspected of dropping packets. `scree status` names them."
+          summary: "Relays are suspected of dropping packets. `scree status` names each, or a set that has one."
 
       - alert: ScreeDiskFilling
         expr: predict_linear(scree_disk_free_bytes[30m], 6 * 3600) < 0

@@ -36,6 +36,8 @@ struct Career {
     is_senders: bool,
     drops: u64,
     was_suspected: bool,
+    /// Alone, or as the one that a set was drawn around.
+    was_named: bool,
     /// In the second half.
     avoided_share: f64,
 }
@@ -56,6 +58,7 @@ fn careers(dropper: Attack, jitter: Duration, seed: u64) -> Vec<Career> {
     let relays = careers.iter().filter(|(_, it)| it.part == Part::Dropper).map(|(&relay, _)| relay).collect();
     let mut simulation = Simulation::<MeshEndpoints>::new(recipe.build(), Options { jitter, ..Options::new(seed) });
     simulation.schedule(0.1, Fault::Corrupt { relays, corruption: dropper.into() });
+    let honest = Vec::from_iter(careers.iter().filter(|(_, it)| it.part == Part::Honest).map(|(&relay, _)| relay));
     for second in 1..=SECONDS {
         simulation.run_until(second.into());
         for seen in simulation.survey().unwrap().relays {
@@ -63,6 +66,11 @@ fn careers(dropper: Attack, jitter: Duration, seed: u64) -> Vec<Career> {
             let is_avoided = seen.standing == Standing::Avoided && second > SECONDS / 2;
             career.avoided_share += f64::from(is_avoided) / f64::from(SECONDS / 2);
             career.was_suspected |= seen.suspected;
+            career.was_named |= seen.suspected || seen.suspected_set.contains(&seen.relay);
+            assert!(
+                seen.suspected_set.is_empty() || seen.suspected_set.iter().any(|it| !honest.contains(it)),
+                "{seen:?}"
+            );
             career.drops = relay.packets_harmed();
         }
     }
@@ -77,7 +85,7 @@ fn those(part: Part, drops_min: u64) -> Vec<&'static Career> {
 #[test]
 fn droppers_of_one_in_2000_are_suspected_inside_the_whole_attack_and_honest_relays_never() {
     let (honest, seasoned) = (those(Part::Honest, 0), those(Part::Dropper, 4));
-    assert!(honest.iter().all(|it| it.drops == 0 && !it.was_suspected), "{honest:?}");
+    assert!(honest.iter().all(|it| it.drops == 0 && !it.was_named), "{honest:?}");
 
     let senders: Vec<_> = seasoned.iter().filter(|it| it.is_senders).collect();
     let suspected = senders.iter().filter(|it| it.was_suspected).count();
@@ -91,13 +99,12 @@ fn droppers_of_one_in_2000_are_suspected_inside_the_whole_attack_and_honest_rela
 #[test]
 #[should_panic(expected = "it is not suspected yet")]
 fn every_such_dropper_is_suspected_by_its_fourth_drop() {
-    those(Part::Dropper, 4).into_iter().for_each(|it| assert!(it.was_suspected, "it is not suspected yet: {it:?}"));
+    those(Part::Dropper, 4).into_iter().for_each(|it| assert!(it.was_named, "it is not suspected yet: {it:?}"));
 }
 
-/// Known issue. Eight relays before it hide some of its reports, and the one after it loses packets. The reports are
+/// Eight relays before it hide some of its reports, and the one after it loses packets. The reports are
 /// just those that its own drops would bring.
 #[test]
-#[should_panic(expected = "it is framed")]
 fn corrupt_neighbours_cannot_get_an_honest_relay_suspected() {
     scree_sim::use_cheap_signatures();
     let ([honest, dropper], framers) = ([0, 1].map(NodeId::relay), Vec::from_iter((2..10).map(NodeId::relay)));
@@ -108,11 +115,14 @@ fn corrupt_neighbours_cannot_get_an_honest_relay_suspected() {
     workload.add(0.0, Fault::Corrupt { relays: framers, corruption: Attack::Frame { one_in: 50 }.into() });
     workload.add(0.0, Fault::Corrupt { relays: vec![dropper], corruption: Attack::Mute { one_in: 10 }.into() });
     let mut simulation = Simulation::<MeshEndpoints>::new(workload, Options::new(1));
+    let mut was_in_a_set = false;
     for second in 1..=60 {
         simulation.run_until(second.into());
         let seen = &simulation.survey().unwrap().relays[0];
-        assert!(!seen.suspected, "it is framed: {seen:?}");
+        assert!(!seen.suspected && seen.suspected_set != [honest], "it is framed: {seen:?}");
+        was_in_a_set |= seen.suspected_set.contains(&honest);
     }
+    assert!(was_in_a_set, "the framers have achieved nothing, so this shows nothing");
 }
 
 /// It stands still for 80 ms in every 200, so its reports of the next relay's drops often come after their deadline.
@@ -131,7 +141,10 @@ fn a_relay_that_waits_for_its_core_is_not_suspected_of_the_next_ones_drops() {
     let mut simulation = Simulation::<MeshEndpoints>::new(workload, Options::new(1));
     simulation.run_until(40.0);
     let [honest, dropper] = <[_; 2]>::try_from(simulation.survey().unwrap().relays).unwrap();
-    assert!(!honest.suspected && honest.drops < 1.0 && dropper.drops > 10.0, "{honest:?} {dropper:?}");
+    assert!(
+        !honest.suspected && honest.suspected_set.is_empty() && honest.drops < 1.0 && dropper.drops > 10.0,
+        "{honest:?} {dropper:?}"
+    );
 }
 
 #[test]
@@ -158,7 +171,7 @@ fn nobody_is_suspected_for_links_that_are_full_or_lossy_or_falter() {
         for second in 1..=60 {
             simulation.run_until(second.into());
             let relays = simulation.survey().unwrap().relays;
-            assert!(relays.iter().all(|it| !it.suspected), "seed {seed}: {relays:?}");
+            assert!(relays.iter().all(|it| !it.suspected && it.suspected_set.is_empty()), "seed {seed}: {relays:?}");
         }
     });
 }

@@ -151,7 +151,10 @@ fn reason(survey: &RelaySurvey) -> &'static str {
         Standing::Untried if survey.counts.delivered == 0 => "It has not delivered a packet since the sender started.",
         Standing::Untried => "It has delivered packets, but too long ago or too few to be trusted.",
         Standing::Avoided if survey.suspected => {
-            "It is suspected of dropping packets: neither outages nor its neighbours explain them. That is no proof."
+            "It is suspected of dropping packets: no outage explains them, and no relay's word is needed. That is no proof."
+        }
+        Standing::Avoided if !survey.suspected_set.is_empty() => {
+            "Drops point to it, but only on other relays' word. It drops packets or lies, or else some of them do."
         }
         Standing::Avoided => "Packets were lost or held up at it or next to it. It is not suspected, and this fades.",
         Standing::Excluded => "Its key signed what no honest relay would. It is tried only if the stream needs it.",

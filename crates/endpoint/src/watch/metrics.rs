@@ -26,7 +26,9 @@ pub fn encode(status: &Status, survey: Option<&Survey>, waits: &Waits, exclusion
         let paths = status.summary.disjoint_paths.map_or(f64::NAN, |paths| paths.count as f64);
         families.one("disjoint_paths", "That lately worked and share no relay, up to 8. NaN if unknown.", paths);
         let suspected = status.summary.routing.as_ref().map_or(0, |routing| routing.suspected.len());
-        families.one("suspected_relays", "Those that repeated drops point to.", suspected as f64);
+        families.one("suspected_relays", "Those that drops point to, on no other relay's word.", suspected as f64);
+        let sets = status.summary.routing.as_ref().map_or(0, |routing| routing.suspected_sets.len());
+        families.one("suspected_sets", "Sets of relays of which one drops packets, or lies about drops.", sets as f64);
     }
     if let Some((survey, routing)) = survey.zip(status.summary.routing.as_ref()) {
         families.add_routing(survey, routing);

@@ -1,5 +1,7 @@
 //! What `/status` adds to the stream's own report.
 
+use std::collections::BTreeSet;
+
 use scree_base::{Labels, NodeId};
 use scree_mesh::mode::Layer;
 use scree_mesh::{Standing, Survey};
@@ -72,6 +74,9 @@ pub struct Routing {
     /// Of dropping packets. Each is also among the avoided, the excluded or those on parole.
     #[serde(default)]
     pub suspected: Vec<NodeId>,
+    /// In each, some relay drops packets or lies about drops, and the reports cannot tell which.
+    #[serde(default)]
+    pub suspected_sets: Vec<Vec<NodeId>>,
 }
 
 impl Summary {
@@ -87,6 +92,7 @@ impl Summary {
 impl From<&Survey> for Routing {
     fn from(survey: &Survey) -> Routing {
         let count = |standing| survey.relays.iter().filter(|relay| relay.standing == standing).count();
+        let sets = BTreeSet::from_iter(survey.relays.iter().map(|it| &it.suspected_set).filter(|it| !it.is_empty()));
         Routing {
             layer: survey.layer,
             rtt_ms: survey.rtt_ms,
@@ -97,6 +103,7 @@ impl From<&Survey> for Routing {
             excluded: count(Standing::Excluded),
             on_parole: count(Standing::OnParole),
             suspected: survey.relays.iter().filter(|it| it.suspected).map(|it| it.relay).collect(),
+            suspected_sets: sets.into_iter().cloned().collect(),
         }
     }
 }

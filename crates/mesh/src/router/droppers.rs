@@ -5,9 +5,10 @@
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
 use scree_base::NodeId;
 
-use super::charges::{Charge, Ground, weigh};
+use super::charges::{Charge, Ground, Guilt, weigh};
 use super::graph::{Edge, GOAL, Graph, Renumbering, Vertex};
 use super::tuning::*;
 
@@ -53,6 +54,9 @@ struct Relay {
     haste: f64,
     is_possible: bool,
     is_shunned: bool,
+    /// The drops are best explained by it, although its witnesses could have made them all up.
+    is_implicated: bool,
+    /// So they are even without the word of any other relay.
     is_suspected: bool,
 }
 
@@ -78,9 +82,20 @@ impl Droppers {
         }
     }
 
-    /// Whether the operator is told that it drops packets. Routes leave a relay on less.
+    /// Whether the operator is told that this very relay drops packets. Routes leave a relay on less.
     pub fn is_suspected(&self, vertex: Vertex) -> bool {
         self.relays[vertex].is_suspected
+    }
+
+    /// If the case against it rests on other relays' word: it and all of those, in order of name. No report can tell a
+    /// dropper from neighbours that lie, so the operator is told only that one of them is corrupt.
+    pub fn suspected_set(&self, graph: &Graph, vertex: Vertex) -> Vec<NodeId> {
+        if !self.relays[vertex].is_implicated || self.is_suspected(vertex) {
+            return Vec::new();
+        }
+        let telling = self.charges.iter().filter(|(_, tally)| tally.occasions > 0.0).map(|((relays, _), _)| relays);
+        let set = telling.filter(|relays| relays.contains(&graph.names[vertex])).flatten().copied();
+        set.sorted().dedup().collect()
     }
 
     /// The recent ones of which it is accused.
@@ -192,11 +207,19 @@ impl Droppers {
             sums[relays[0]] += drops;
             Charge { relays, ground: *ground, drops, occasions }
         });
-        let guilts = weigh(&Vec::from_iter(charges), &Vec::from_iter(self.relays.iter().map(|it| it.delivered)));
-        for ((relay, guilt), drops) in self.relays.iter_mut().zip(guilts).zip(sums).skip(GOAL + 1) {
+        let (mut charges, delivered) =
+            (Vec::from_iter(charges), Vec::from_iter(self.relays.iter().map(|it| it.delivered)));
+        let guilts = weigh(&charges, &delivered);
+        charges.retain(|charge| charge.relays.len() == 1);
+        let guilts = guilts.into_iter().zip(weigh(&charges, &delivered));
+        let is_evident = |guilt: Guilt, was_evident: bool| {
+            guilt.chance > SUSPECTED_CHANCE && guilt.lenient_chance > LENIENT_CHANCE
+                || was_evident && guilt.chance > SHUNNED_CHANCE
+        };
+        for ((relay, (guilt, unwitnessed)), drops) in self.relays.iter_mut().zip(guilts).zip(sums).skip(GOAL + 1) {
             let is_possible = guilt.credulous_chance > POSSIBLE_CHANCE;
-            let is_evident = guilt.chance > SUSPECTED_CHANCE && guilt.lenient_chance > LENIENT_CHANCE;
-            relay.is_suspected = is_evident || relay.is_suspected && guilt.chance > SHUNNED_CHANCE;
+            relay.is_implicated = is_evident(guilt, relay.is_implicated);
+            relay.is_suspected = relay.is_implicated && is_evident(unwitnessed, relay.is_suspected);
             relay.is_shunned = guilt.chance > SHUNNED_CHANCE || relay.is_shunned && guilt.chance > POSSIBLE_CHANCE;
             (relay.is_possible, relay.drops) = (is_possible, drops);
         }
@@ -341,6 +364,22 @@ mod tests {
             assert!(fan.shunned().iter().all(|&suspect| suspect == 0));
         }
         assert_eq!(fan.shunned(), [0]);
+    }
+
+    #[test]
+    fn drops_that_rest_on_witnesses_name_a_set_until_others_need_none() {
+        let mut fan = Fan::new();
+        let set = |fan: &Fan| fan.droppers.suspected_set(&fan.graph, fan.graph.vertex(NodeId::relay(0)).unwrap());
+        for spoke in (1..4).cycle().take(12) {
+            fan.accuse([0, spoke].map(NodeId::relay).into(), 1);
+            fan.deliver(spoke, 1000);
+        }
+        assert_eq!((fan.those(Droppers::is_suspected), set(&fan)), (vec![], (0..4).map(NodeId::relay).collect()));
+        for _ in 0..12 {
+            fan.accuse(vec![NodeId::relay(0)], 1);
+            fan.deliver(1, 1000);
+        }
+        assert_eq!((fan.those(Droppers::is_suspected), set(&fan)), (vec![0], vec![]));
     }
 
     #[test]

@@ -178,12 +178,19 @@ impl admin::Status {
         let (answering, silent) = (self.summary.fleet.answering, self.summary.fleet.silent);
         let fleet =
             (answering + silent > 0).then(|| ("fleet", format!("{answering} nodes answer, {silent} are silent")));
-        let suspects = (!routing.suspected.is_empty()).then(|| {
-            let (shown, rest) = routing.suspected.split_at(routing.suspected.len().min(SUSPECTS_SHOWN_MAX));
-            let more = if rest.is_empty() { String::new() } else { format!(" and {} more", rest.len()) };
-            ("suspects", format!("{}{more}, of dropping packets", shown.iter().join(" ")))
-        });
+        let alone = (!routing.suspected.is_empty())
+            .then(|| format!("{}, of dropping packets", first_of(&routing.suspected, " ")));
+        let sets = Vec::from_iter(routing.suspected_sets.iter().map(|set| format!("one of {}", set.iter().join(" "))));
+        let sets =
+            (!sets.is_empty()).then(|| format!("{}, of dropping packets or lying about that", first_of(&sets, "; ")));
+        let suspects = alone.into_iter().chain(sets).map(|words| ("suspects", words));
         let rows = [("layer", routing.layer.to_string()), ("relays", relays)].into_iter().chain(suspects);
         rows.chain([("paths", paths)]).chain(fleet).chain(lanes).chain(none).collect()
     }
+}
+
+fn first_of(suspects: &[impl std::fmt::Display], separator: &str) -> String {
+    let (shown, rest) = suspects.split_at(suspects.len().min(SUSPECTS_SHOWN_MAX));
+    let more = if rest.is_empty() { String::new() } else { format!(" and {} more", rest.len()) };
+    format!("{}{more}", shown.iter().join(separator))
 }

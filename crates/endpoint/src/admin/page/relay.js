@@ -15,6 +15,11 @@ const badge = (standing) => html("span", {}, symbol(standing), STANDINGS[standin
 const closer = () => html("a", { href: "#" }, "Close");
 const hint = (text) => html("p", { class: "quiet" }, text);
 
+function oneOf(set, labels) {
+  const links = set.flatMap((relay) => [" ", html("a", { href: `#${relay}` }, nameOf(relay, labels))]);
+  return html("p", { class: "one-of" }, "One of these is suspected of dropping packets, or of lying about that:", ...links);
+}
+
 export function drawSuspects(survey, labels) {
   const isConvicted = ({ standing }) => standing === "excluded" || standing === "on_parole";
   const suspects = survey.relays.filter((relay) => isConvicted(relay) || relay.standing === "avoided");
@@ -27,7 +32,9 @@ export function drawSuspects(survey, labels) {
   const table = html("table", {}, row("th", "Relay", "Standing", "Lost", "Strikes"), ...rows);
   const rest = suspects.length > rows.length ? `And ${count(suspects.length - rows.length)} more. ` : "";
   const list = rows.length ? table : html("p", {}, "None is avoided or excluded.");
-  update(panel, [list, hint(`${rest}Pick any relay on the map for its counts and evidence.`)]);
+  const sets = new Map(survey.relays.map(({ suspected_set: set }) => [set.join(), set]));
+  const shownSets = [...sets.values()].filter((set) => set.length).slice(0, SUSPECTS_MAX);
+  update(panel, [...shownSets.map((set) => oneOf(set, labels)), list, hint(`${rest}Pick any relay on the map for its counts and evidence.`)]);
 }
 
 export function drawRelay(name, dossier, nowS) {
@@ -38,6 +45,7 @@ export function drawRelay(name, dossier, nowS) {
     html("h3", {}, label?.name ?? name, dossier.standing ? badge(standingOf(dossier)) : "", closer()),
     ...(label ? [hint([dossier.relay, label.region, label.provider].filter(Boolean).join(" · "))] : []),
     html("p", {}, dossier.reason),
+    ...(dossier.suspected_set?.length ? [oneOf(dossier.suspected_set, {})] : []),
     html("table", {}, ...(dossier.standing ? counts(dossier) : []), ...contact(dossier, nowS)),
     ...dossier.offences.map((offence) => describe(offence, nowS)),
     ...(earlier ? [hint(`And ${plural(earlier, "earlier exclusion")}.`)] : []),
