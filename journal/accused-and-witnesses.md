@@ -50,3 +50,12 @@ In the real runs the droppers had one to five drops each, and all five with four
 - A relay that drops only what comes from some neighbours, and neighbours that each replace a deeper timeout by their own now and then, give the same reports. So several corrupt neighbours can get an honest relay suspected. One witness's word is bounded, and a suspicion excludes nobody.
 - A thief of a relay's key can write its reports. Up to one suspect in ten was a cleaned or sleeping member of the gang that had dropped nothing.
 - Behind corrupt neighbours a rare dropper takes longer to find. One was not even avoided after nine drops.
+
+## Naming only what the reports name
+
+Since no report tells a dropper from lying neighbours, the verdict above now only *implicates* a relay. It is `suspected` if the same weighing also finds it guilty on the charges that have no relay as witness.
+Otherwise the operator gets a set: it, and every party to its telling charges. Routes use the first weighing alone, as before, and a relay is named at the same moment as before.
+
+A smaller set, of the strongest charge alone, was not built: one charge can be an accident, and the verdict rests on all of them.
+In the four sieges of `droppers.rs`, 4 of the 12 droppers with four drops or more were named. All 4 are neighbours of the sender, and all are still suspected alone.
+The honest relay that nine neighbours frame is now only in a set with them. The cost is a second, smaller weighing twice a second, and that a dropper deep in the mesh is named only among its neighbours.

@@ -7,5 +7,5 @@
   A program that hangs while it runs cannot be told from a slow one. A limit of 30 s was built and undone: it displaced a healthy program, and 39 commands were repeated.
   An opening mark that is confirmed already is sent without its token.
 - **Test.** `test_a_standby_takes_over_from_a_pipeline_whose_program_is_frozen`, `test_a_read_ends_with_its_program...` and `test_an_opening_mark_that_is_confirmed_already...`, in `tests/test_pipelines.py`.
-  `test_and_from_one_whose_program_hangs_while_it_runs` is expected to fail.
+  A program that hangs is now ended by `--exec` with `--time-limit`, which its operator chooses: `test_and_from_one_whose_program_hangs_beyond_its_limit`.
 - **Cost.** A look through `/proc` every 250 ms while a line waits.

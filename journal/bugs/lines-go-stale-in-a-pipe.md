@@ -24,3 +24,5 @@
   The first rule tried two lines ever more seldom, and gave the cycle up at any longer wait. That starved a program whose commits took 0.3 to 0.9 s: it got 170 of 1,200 commands.
   The simpler rule that replaced it keeps a cycle until a wait is five times shorter. So after lines that were less hard than that, a portion can take as long as one of those. The five hard commands now let three expire, by up to 0.8 s, where one did before cycles were known. A reader under another user, behind a wrapper, also hung; that fix has no test in CI.
 - **Cost.** A program that follows such a read must read its pipe. Without `--follow`, one that reads only after the exit waits 1 s more.
+- **Mended** by [taking lines back](../answering-for-each-line.md), which replaced all of the estimates above. A burst comes at once with `--batch`, and without it a plain read stops at a message that it has held back for too long.
+  The tests are the first dozen in `tests/test_pipelines.py`, and `test_a_burst_that_expires_for_being_given_singly_stops_a_plain_read`.

@@ -4,6 +4,7 @@
 //! put in the pipe with no more others than the program acts on at once, and taken back when it ceases to hold.
 
 use std::collections::VecDeque;
+use std::io::Write;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
@@ -61,6 +62,25 @@ struct Offer {
     /// `None` for a heartbeat.
     message: Option<Message>,
     expiry: Option<SystemTime>,
+}
+
+/// On the next line, which is this heartbeat or else the first message that waits.
+struct Verdict {
+    heartbeat: Option<Heartbeat>,
+    is_stale: bool,
+    expiry: Option<SystemTime>,
+}
+
+/// The lines of one write.
+#[derive(Default)]
+struct Portion {
+    lines: Vec<u8>,
+    /// What the program of `--exec` will owe for them, and how many marks it owes already.
+    marks: Vec<String>,
+    owed: usize,
+    /// The bytes that the output takes without a wait.
+    room: usize,
+    is_paced: bool,
 }
 
 /// A wait for the program to make room.
@@ -190,89 +210,86 @@ impl<'a> Delivery<'a> {
         Ok(())
     }
 
-    /// What is to be printed now, if anything. Lines that last go as fast as the pipe takes them.
+    /// What is to be printed now, if anything.
     fn next_lines(&mut self) -> Result<Option<Vec<u8>>> {
-        let (mut lines, mut marks) = (Vec::new(), Vec::new());
-        let owed = self.answers.as_ref().map_or(0, Answers::owed);
-        let (mut room, mut is_judged) = (None, false);
-        loop {
-            let is_heartbeat = self.heartbeat.is_some() && (!self.has_had_heartbeat || self.waiting.is_empty());
-            let (is_stale, expiry) = match (self.heartbeat, self.waiting.front()) {
-                (Some((_, expiry)), _) if is_heartbeat => (false, Some(expiry)),
-                (_, Some(message)) if message.is_stale(self.options.max_age) => (true, None),
-                (_, Some(message)) => (false, self.options.expiry(message)),
-                (_, None) => break,
-            };
-            if is_stale && self.options.is_plain() {
-                let outcome = self.leave_out();
-                self.stop_at(outcome);
-                continue;
-            }
-            let is_paced = expiry.is_some() || self.options.is_all_paced() || !self.offered.is_empty();
-            if is_paced && !self.is_withdrawal_checked {
-                let checked = self.output.check_withdrawal();
-                if self.stop_at(checked) {
-                    break;
-                }
-                self.is_withdrawal_checked = true;
-            }
-            is_judged |= is_paced;
-            let is_offer = is_paced && self.output.is_pipe();
-            let has_room = if is_offer {
-                // The program would take it together with any line that is not counted.
-                let is_first = self.offered.is_empty();
-                (owed + marks.len()).max(self.offered.len()) < self.batch()
-                    && (!is_first || lines.is_empty() && self.output.held_bytes()? == 0)
-            } else {
-                owed + marks.len() < UNANSWERED_MAX && (!is_judged || lines.len() < JUDGED_AHEAD_BYTES_MAX)
-            };
-            if !has_room {
-                break;
-            }
-            let room = match room {
-                Some(room) => room,
-                None => *room.insert(self.output.make_room(is_offer.then(|| self.batch()))?),
-            };
-            let (start, token) = (lines.len(), self.reader.fencing_token());
-            let message = self.waiting.front().filter(|_| !is_heartbeat);
-            let mark = message.filter(|_| self.answers.is_some()).map(|it| place_of(it, token).to_string());
-            let added = match (message, &self.heartbeat) {
-                (Some(message), _) => self.options.add_line(&mut lines, message, token, is_stale),
-                (None, heartbeat) => {
-                    lines.extend(
-                        heartbeat.iter().flat_map(|(it, _)| format!("{}\n", json_lines::of_heartbeat(it)).into_bytes()),
-                    );
-                    Ok(())
-                }
-            };
-            // An offer must not wait in a write, where it cannot be taken back. An empty pipe grows to fit one line.
-            if self.stop_at(added) || is_offer && !self.offered.is_empty() && lines.len() > room {
-                lines.truncate(start);
-                break;
-            }
-            marks.extend(mark);
-            let message = if is_heartbeat { self.heartbeat.take().and(None) } else { self.waiting.pop_front() };
-            if is_offer {
-                self.offered_bytes += lines.len() - start;
-                self.offered.push_back(Offer { line: lines[start..].to_vec(), message, expiry });
-            } else {
-                self.last = message.map(|it| it.position).or(self.last);
+        let mut portion = Portion { owed: self.answers.as_ref().map_or(0, Answers::owed), ..Portion::default() };
+        while let Some(verdict) = self.judge_next() {
+            match self.add(&mut portion, verdict) {
+                Ok(true) => {}
+                Ok(false) => break,
+                // The lines before this one are still delivered.
+                Err(error) => (self.waiting, self.heartbeat, self.end) = (VecDeque::new(), None, Some(Err(error))),
             }
         }
         self.output.hold_signals(!self.offered.is_empty())?;
-        if let Some(answers) = self.answers.as_ref().filter(|_| !marks.is_empty()) {
-            answers.expect(marks);
+        if let Some(answers) = self.answers.as_ref().filter(|_| !portion.marks.is_empty()) {
+            answers.expect(portion.marks);
         }
-        Ok(Some(lines).filter(|lines| !lines.is_empty()))
+        Ok(Some(portion.lines).filter(|lines| !lines.is_empty()))
     }
 
-    /// Ends the read before the next message, if that has met an error.
-    fn stop_at(&mut self, outcome: Result<()>) -> bool {
-        let has_failed = outcome.is_err();
-        if has_failed {
-            (self.waiting, self.heartbeat, self.end) = (VecDeque::new(), None, Some(outcome));
+    fn judge_next(&self) -> Option<Verdict> {
+        match (self.heartbeat, self.waiting.front()) {
+            (Some((heartbeat, expiry)), next) if next.is_none() || !self.has_had_heartbeat => {
+                Some(Verdict { heartbeat: Some(heartbeat), is_stale: false, expiry: Some(expiry) })
+            }
+            (_, next) => next.map(|message| {
+                let is_stale = message.is_stale(self.options.max_age);
+                Verdict { heartbeat: None, is_stale, expiry: self.options.expiry(message).filter(|_| !is_stale) }
+            }),
         }
-        has_failed
+    }
+
+    /// Says whether there was room for the next line. Those that last go as fast as the output takes them.
+    fn add(&mut self, portion: &mut Portion, Verdict { heartbeat, is_stale, expiry }: Verdict) -> Result<bool> {
+        if is_stale && self.options.is_plain() {
+            return self.leave_out().map(|()| true);
+        }
+        let is_paced = expiry.is_some() || self.options.is_all_paced() || !self.offered.is_empty();
+        if is_paced && !self.is_withdrawal_checked {
+            self.output.check_withdrawal()?;
+            self.is_withdrawal_checked = true;
+        }
+        portion.is_paced |= is_paced;
+        let is_offer = is_paced && self.output.is_pipe();
+        if !self.has_room(portion, is_offer)? {
+            return Ok(false);
+        }
+        let (start, token) = (portion.lines.len(), self.reader.fencing_token());
+        if start == 0 {
+            portion.room = self.output.make_room(is_offer.then(|| self.batch()))?;
+        }
+        match heartbeat {
+            Some(heartbeat) => writeln!(portion.lines, "{}", json_lines::of_heartbeat(&heartbeat))?,
+            None => self.options.add_line(&mut portion.lines, &self.waiting[0], token, is_stale)?,
+        }
+        // An offer must not wait in a write, where it cannot be taken back. An empty pipe grows to fit one line.
+        if !self.offered.is_empty() && portion.lines.len() > portion.room {
+            portion.lines.truncate(start);
+            return Ok(false);
+        }
+        self.heartbeat.take_if(|_| heartbeat.is_some());
+        let message = self.waiting.pop_front_if(|_| heartbeat.is_none());
+        portion
+            .marks
+            .extend(message.as_ref().filter(|_| self.answers.is_some()).map(|it| place_of(it, token).to_string()));
+        if is_offer {
+            self.offered_bytes += portion.lines.len() - start;
+            self.offered.push_back(Offer { line: portion.lines[start..].to_vec(), message, expiry });
+        } else {
+            self.last = message.map(|it| it.position).or(self.last);
+        }
+        Ok(true)
+    }
+
+    fn has_room(&self, portion: &Portion, is_offer: bool) -> Result<bool> {
+        let owed = portion.owed + portion.marks.len();
+        if !is_offer {
+            return Ok(owed < UNANSWERED_MAX && (!portion.is_paced || portion.lines.len() < JUDGED_AHEAD_BYTES_MAX));
+        }
+        // A first offer waits for an empty pipe, or the program would take it together with lines that are not counted.
+        Ok(owed.max(self.offered.len()) < self.batch()
+            && (!self.offered.is_empty() || portion.lines.is_empty() && self.output.held_bytes()? == 0))
     }
 
     /// Nothing shows whether a program is slow over each line, or reads in cycles and would have been in time for this one.

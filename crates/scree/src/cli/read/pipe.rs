@@ -135,6 +135,8 @@ impl Output {
     pub fn close(&mut self) -> Result<()> {
         self.hold_signals(false)?;
         if self.is_pipe() {
+            // Another command may write to it next.
+            self.make_room(None)?;
             dup2_stdout(File::options().write(true).open("/dev/null")?)?;
         }
         Ok(())
