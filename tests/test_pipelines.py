@@ -298,6 +298,11 @@ def test_only_what_a_child_has_answered_for_is_confirmed(plant, stack, ending, w
     assert (read.wait(PATIENCE_S), standing(plant).confirmed_through) == (1, 1)
 
 
+def test_a_child_that_exits_early_fails_the_read_even_if_it_owes_nothing(plant, stack):
+    read = gateway(stack, plant, "true", "--follow")
+    assert "before the end of its input" in read.stderr.read() and read.wait(PATIENCE_S) == 1
+
+
 def test_a_child_gets_lasting_lines_without_answering_each_and_its_opening_mark_is_confirmed(plant):
     def read(*options):
         return run_scree(*command(plant, "--as", "scada", "--marks", *options)[1:])

@@ -137,6 +137,7 @@ impl<'a> Delivery<'a> {
                 break;
             }
         }
+        ensure!(self.answers.is_none(), "the program has exited before the end of its input");
         Ok(())
     }
 
