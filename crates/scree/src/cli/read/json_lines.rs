@@ -3,7 +3,7 @@
 use scree_api::v1::{Header, Heartbeat, Message};
 use serde_json::{Value, json};
 
-use super::place::Place;
+use crate::cli::place::Place;
 
 pub fn of_message(message: &Message, place: &Place, is_stale: bool) -> Value {
     let attributes = message.attributes.clone().unwrap_or_default();
