@@ -42,6 +42,7 @@ use scree_stream::{Receiver, Sender, Stop, Store};
 use tonic::service::Routes;
 
 use self::admin::Admin;
+use self::admin::salvage::Entrance;
 use self::driver::{Driver, Role};
 pub use self::folders::data::{
     anchor_path, check_data, lock_anchor, lock_data, lock_folders, lock_used_anchor, make_units_anchor,
@@ -154,6 +155,12 @@ fn serve<R: Role>(
     let (node, config, access) = (config.node, config.endpoint()?, papers.access.clone());
     let api = watch.add_grpc_services(api)?;
     let admin = Admin::new(watch.clone(), driver.clone(), exclusions.clone(), papers.clone());
+    let salvage = Entrance {
+        driver: driver.clone(),
+        store: store.clone(),
+        intake: papers.intake.clone(),
+        kafka: front_end.clone(),
+    };
     let (for_clients, for_operators) =
         ((access.clone(), Guests::of_api(node.end())), (access.clone(), Guests::of_admin()));
     let (mut entrance, for_kafka, budget) = (None, for_clients.clone(), Arc::<service::Budget>::default());
@@ -165,7 +172,7 @@ fn serve<R: Role>(
     let first_contact = || member::await_first_contact(driver.clone());
     let operators = service::start(config.admin, ("operators", 1), for_operators, |listener| {
         let routes = admin.routes(reloader, front_end.as_ref().and_then(|it| it.coordinator().cloned()));
-        first_contact().then(|()| for_admins(listener, routes))
+        first_contact().then(|()| for_admins(listener, routes.merge(salvage.routes())))
     })?;
     let serving = kafka_clients.iter().chain([&clients]).flat_map(|threads| threads.handles().0.to_vec());
     let watching = watch.clone().run(mesh.handle(), Handles(serving.collect()));

@@ -44,7 +44,7 @@ pub use member::{
 pub use roster::{BadRoster, Holder, Roster, Seat};
 pub use store::{
     Hooks, OnDamage, OpenError, Recovered, Store, check_end, found, found_with_batches, has_served, is_founded,
-    stored_recovery_epoch,
+    stored_recovery_epoch, stored_snapshot,
 };
 pub use stranded::Stranded;
 pub use wire::Fitness;

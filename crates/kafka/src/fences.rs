@@ -129,6 +129,15 @@ impl Fences {
         Ok(())
     }
 
+    pub fn is_behind_fence(&self, producer: &str, seq: u64) -> Option<bool> {
+        let (state, producer) = (self.exchange(), ProducerId::of(producer));
+        // Kafka's numbers begin at 0, and wrap at 2^31.
+        let is_passed =
+            |fence: &Fence| ((seq as u32).wrapping_sub(1).wrapping_sub(fence.sequence) << 1).cast_signed() >= 0;
+        let fences = state.deposit.as_ref().and(state.fences.as_ref())?;
+        Some(fences.iter().any(|fence| fence.producer == producer && is_passed(fence)))
+    }
+
     /// Brings the state up to date with the endpoint's.
     fn lock(&self) -> MutexGuard<'_, State> {
         let mut state = self.state.lock().expect("nothing panics under this lock");

@@ -99,6 +99,11 @@ impl FrontEnd {
         Some(coordinator)
     }
 
+    /// Whether the producer was told that its message `seq`, or an earlier one, has failed. `None` until that is known.
+    pub fn has_failed(&self, producer: &str, seq: u64) -> Option<bool> {
+        self.fences().ok()?.is_behind_fence(producer, seq)
+    }
+
     fn fences(&self) -> Result<&Fences, Refusal> {
         let reason = "this is the receiver; produce at the sender";
         let Side::Sender(fences) = &self.side else {

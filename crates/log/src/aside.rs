@@ -3,8 +3,39 @@
 use std::io;
 use std::sync::atomic::Ordering;
 
-use crate::record::Scanner;
-use crate::{Cut, Log, Offcut, Record, Tag, is_damage, or_if_gone};
+use crate::record::{self, Scanner};
+use crate::segment::{Segment, SegmentId, salt_of_unsealed_name};
+use crate::{Cut, Disk, Log, Offcut, Record, Span, Tag, is_damage, or_if_gone, replace};
+
+/// A file with records, as its name describes it. It need not be part of any log.
+pub struct LooseFile {
+    name: String,
+    salt: u64,
+    /// The name of a file that was still being written does not say.
+    pub span: Option<Span>,
+}
+
+impl LooseFile {
+    pub fn from_name(name: &str) -> Option<LooseFile> {
+        let segment = Segment::from_sealed_name(name).or_else(|| Some(Offcut::from_name(name)?.segment));
+        let salt = segment.as_ref().map(|it| it.id.salt).or_else(|| salt_of_unsealed_name(name))?;
+        Some(LooseFile { name: name.to_owned(), salt, span: segment.map(|it| it.span()) })
+    }
+
+    /// Gives its intact records in order.
+    pub fn read(&self, disk: &dyn Disk) -> io::Result<Vec<Record>> {
+        let file = disk.open_to_read(&self.name)?;
+        let (end, mut scanner, mut records) = (file.size()?, Scanner::new(file, self.salt), Vec::new());
+        while let Some(entry) = scanner.next(end)? {
+            records.extend(Some(entry.record).filter(|it| is_within(it, self.span)));
+        }
+        Ok(records)
+    }
+}
+
+fn is_within(record: &Record, span: Option<Span>) -> bool {
+    !record.span.is_empty() && span.is_none_or(|span| span.contains(record.span.last))
+}
 
 impl Log {
     /// The last positions first. The folder is listed only while it may have any, since an operator may remove them.
@@ -35,11 +66,22 @@ impl Log {
             file => Scanner::new(file?, offcut.segment.id.salt),
         };
         while let Some(entry) = scanner.next(offcut.segment.bytes)? {
-            if !entry.record.span.is_empty() && offcut.span().contains(entry.record.span.last) {
+            if is_within(&entry.record, Some(offcut.span())) {
                 visit(entry.record, entry.tag)?;
             }
         }
         Ok(scanner.bad_until == 0)
+    }
+
+    /// Keeps records that no segment has, as a cut would. They follow on from each other, and no client knew `salt`.
+    pub fn keep_aside(&self, records: &[Record], salt: u64, cut: Cut) -> io::Result<()> {
+        let Some((first, last)) = records.first().zip(records.last()) else { return Ok(()) };
+        let mut bytes = Vec::new();
+        records.iter().for_each(|it| record::encode(&mut bytes, salt, it.span, &it.body, 0));
+        let segment = Segment::new(SegmentId::new(first.span.first, salt), last.span.last, bytes.len() as u64);
+        replace(self.disk(), &Offcut { cut, segment }.name(), |file| file.write_at(0, &bytes))?;
+        self.note_offcut();
+        Ok(())
     }
 
     /// Notes what has since become known of it.

@@ -16,7 +16,7 @@ pub enum Cut {
     Stranded(u32),
     /// The history that takes their place may lack them.
     Doubtful,
-    /// It has other records at their positions.
+    /// It has other records at their positions, or has pruned those before they could be compared.
     Contradicted,
 }
 

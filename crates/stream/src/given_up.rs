@@ -18,6 +18,10 @@ impl GivenUp {
         self.rolled_back.is_empty() && self.unsaved_lost.is_empty()
     }
 
+    pub fn all(&self) -> Spans {
+        self.rolled_back.iter().chain(self.unsaved_lost.iter()).collect()
+    }
+
     pub fn add(&mut self, other: &GivenUp) {
         other.rolled_back.iter().for_each(|span| self.rolled_back.insert(span));
         other.unsaved_lost.iter().for_each(|span| self.unsaved_lost.insert(span));

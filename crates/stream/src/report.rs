@@ -158,16 +158,18 @@ pub enum Stop {
     )]
     OtherAnchor,
     #[error(
-        "one end's anchor is new or was put back, and the other end has restarted too, so neither can tell that the \
-         stream went no further; bring back the newest anchor, or to go on from what the two ends have, stop either \
-         and run `scree reinstate --overrule`"
+        "one end's anchor has seen less of the stream than there has been, and the other end has restarted too, so \
+         neither can tell that the stream went no further; an anchor may be new or put back, or a sender group on old \
+         data folders may have lost power before its anchors noted its last messages; bring back the newest anchor or \
+         that group's newest data folders, or to go on from what the two ends have, stop either and run \
+         `scree reinstate --overrule`"
     )]
     Unvouched,
     #[error(
         "the sender has accepted messages within positions {first} to {last} that do not follow on from \
          either log; start it on its newest data folder, or move this one aside and start it on \
-         an empty one; if it stops again, then to give them up, so that \
-         producers must resend them, stop it and run `scree reinstate --overrule`"
+         an empty one; if it stops again, then to go on without them, stop it and run \
+         `scree reinstate --overrule`; those that it still has are set aside, and `scree salvage` is their way in"
     )]
     AcceptedMissing { first: u64, last: u64 },
     #[error(

@@ -1,4 +1,4 @@
-//! The operator's view of an endpoint, over HTTP. Only `group`, `intake`, `membership` and `offsets` change anything.
+//! The operator's view of an endpoint, over HTTP. Only `group`, `intake`, `membership`, `offsets` and `salvage` change anything.
 
 mod group;
 mod intake;
@@ -7,6 +7,7 @@ mod offsets;
 mod pace;
 mod page;
 mod relays;
+pub mod salvage;
 
 use std::sync::Arc;
 
@@ -56,6 +57,7 @@ POST /group/handover[/NAME]  passes the lead to another member
 POST /group/excuse/NAME      lets a group that waits for that member go on without it
 POST /group/overrule[/STOP], /group/allow-plain-clients   what `scree reinstate --at` sends
 POST /intake/close, /intake/open                          what `scree drain` sends to the sender
+PUT /salvage                                              what `scree salvage` sends to the sender
 ";
 
 pub struct Admin<R> {

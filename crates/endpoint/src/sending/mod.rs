@@ -119,7 +119,7 @@ fn log_loss(sender: &Sender) -> bool {
         tracing::warn!(
             reason = "unsaved_lost",
             "Positions {span} were written here and never saved, and have been given up. \
-             Producers must resend what was accepted there."
+             Producers must resend what was accepted there, unless `scree salvage` finds it."
         );
     }
     true

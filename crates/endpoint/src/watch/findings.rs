@@ -280,10 +280,17 @@ impl Facts<'_> {
 
     fn set_aside(&self) -> Option<Finding> {
         let spans = list(self.report.set_aside.iter().map(|span| (span.first, span.last)))?;
-        let words = format!(
-            "Messages that may have been accepted are set aside, and the stream may lack them: positions {spans}. If \
-             this outlasts the catching up, have the producers resend, and move the `.aside` files out of the data folder."
+        let found = format!(
+            "Messages that may have been accepted are set aside, and the stream may lack them: positions {spans}."
         );
+        let remedy = match self.is_sender() {
+            true => {
+                "list them with `scree salvage`, and bring in those still wanted with `scree salvage --submit`. Run \
+                     both on that machine, with its --config"
+            }
+            false => "have the producers resend, and move the `.aside` files out of the data folder",
+        };
+        let words = format!("{found} If this outlasts the catching up, {remedy}.");
         Some(warning("set_aside", words))
     }
 

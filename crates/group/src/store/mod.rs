@@ -194,7 +194,11 @@ pub fn stored_recovery_epoch(disk: Arc<dyn Disk>) -> io::Result<u32> {
 
 /// Whether the folder has a snapshot.
 pub fn is_founded(disk: Arc<dyn Disk>) -> io::Result<bool> {
-    Ok(Snapshots::open(disk)?.1.is_some())
+    Ok(stored_snapshot(disk)?.is_some())
+}
+
+pub fn stored_snapshot(disk: Arc<dyn Disk>) -> io::Result<Option<Snapshot>> {
+    Ok(Snapshots::open(disk)?.1)
 }
 
 impl Store {

@@ -52,6 +52,7 @@ pub struct Status {
     #[serde(flatten)]
     pub summary: Summary,
     pub state: scree_stream::State,
+    pub stream: Option<String>,
     pub synced_through: u64,
     pub saved_through: u64,
     pub log_bytes: u64,
@@ -214,7 +215,11 @@ impl Admin {
 
     /// Gets what is at `path`, or puts `file` there, for a request that may take long.
     pub fn exchange<T: DeserializeOwned>(&self, path: &str, file: Option<&[u8]>) -> Result<T> {
-        let (url, patience) = (format!("{}{path}", self.address), Some(EXCHANGE_WAIT_MAX));
+        self.exchange_within(path, file, EXCHANGE_WAIT_MAX)
+    }
+
+    pub fn exchange_within<T: DeserializeOwned>(&self, path: &str, file: Option<&[u8]>, wait: Duration) -> Result<T> {
+        let (url, patience) = (format!("{}{path}", self.address), Some(wait));
         let json = self.read(match file {
             None => self.agent.get(url).config().timeout_global(patience).build().call(),
             Some(file) => self.agent.put(url).config().timeout_global(patience).build().send(file),

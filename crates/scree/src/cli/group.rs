@@ -27,7 +27,7 @@ pub enum Group {
         #[command(flatten)]
         admins: Admins,
     },
-    /// Let a group that waits for members go on without them. Unsaved messages that only they have are lost
+    /// Let a group that waits for members go on without them. Unsaved messages that only they have then need `scree salvage`
     Excuse {
         #[arg(required = true)]
         members: Vec<NodeId>,

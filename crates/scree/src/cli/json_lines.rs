@@ -35,6 +35,6 @@ pub fn of_heartbeat(heartbeat: &Heartbeat) -> Value {
 }
 
 /// Text if they are UTF-8.
-fn of_bytes(bytes: &[u8]) -> Value {
+pub fn of_bytes(bytes: &[u8]) -> Value {
     str::from_utf8(bytes).map_or_else(|_| json!({"hex": hex::encode(bytes)}), Value::from)
 }

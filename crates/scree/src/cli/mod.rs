@@ -31,6 +31,7 @@ mod publish;
 mod read;
 mod readers;
 mod reinstate;
+mod salvage;
 mod send;
 mod status;
 mod tls;
@@ -82,6 +83,8 @@ pub enum Command {
     Relay(node::Node),
     /// Overrule a stop at an endpoint's next start, or let it take plain clients again. It keeps its log
     Reinstate(reinstate::Reinstate),
+    /// List accepted messages that the stream went on without, and submit them
+    Salvage(salvage::Salvage),
     /// Submit messages from standard input, and wait until all are saved
     Send(send::Send),
     /// Print the stream
@@ -132,6 +135,7 @@ impl Command {
             Command::Receiver(node) => node.run_endpoint(NodeId::RECEIVER),
             Command::Relay(node) => node.run_relay(),
             Command::Reinstate(reinstate) => reinstate.run(),
+            Command::Salvage(salvage) => salvage.run(),
             Command::Send(send) => run_client(send.run()),
             Command::Read(read) => run_client(read.run()),
             Command::Confirm(confirm) => run_client(confirm.run()),

@@ -29,6 +29,7 @@ mod publishing;
 mod reading;
 mod replacements;
 mod restores;
+mod salvage;
 mod saved_files;
 mod sending;
 mod signatures;

@@ -268,7 +268,8 @@ impl Chores {
         let (log, pruned_through, mut bytes_read) = (self.log.clone(), self.memory.watermarks().of(self.node), 0);
         loop {
             let held = log.held().without(self.scrubber.suspects());
-            let yardstick = Yardstick { log: &log, held, pruned_through, saved, recovery_epoch };
+            let is_senders = self.node == NodeId::SENDER;
+            let yardstick = Yardstick { log: &log, held, pruned_through, saved, recovery_epoch, is_senders };
             let Some(batches) = self.offcuts.tend(&yardstick, &mut bytes_read)? else { return Ok(()) };
             let filled = self.fill(store, batches.into_iter().map(|batch| batch.bytes).collect(), saved);
             self.filler.finish();

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use scree_base::NodeId;
-use scree_log::{Appender, BadFile, Cut, Disk, Log, Origin, Record, Span, is_full};
+use scree_log::{Appender, BadFile, Cut, Disk, Log, Origin, Record, Span, Spans, is_full};
 
 use super::ages::Ages;
 use super::anchor::{Anchor, of_anchor};
@@ -251,7 +251,7 @@ impl Lone {
             Commit::ConfirmTail => self.log.confirm_tail().and_then(|()| lock(&self.unconfirmed_tail).end()),
             Commit::Append(batches, saved) => self.append(&Vec::from_iter(batches.iter().map(Batch::record)), *saved),
             Commit::Handoff(_) => unreachable!("a lone end has no successor"),
-            Commit::Restore(saved, batches) => self.restore(*saved, batches),
+            Commit::Restore(saved, batches, given_up) => self.restore(*saved, batches, given_up),
             Commit::Saved { saved, has_credit } => {
                 self.reach.note_saved(*saved, *has_credit).map(|()| self.mirror().release(*saved))
             }
@@ -261,7 +261,9 @@ impl Lone {
                 lock(&self.extents).note_true(trusted.iter().copied().collect());
                 if let Some(position) = *cut_after {
                     lock(&self.head).finish();
-                    self.log.cut_after(position, Cut::Superseded)?;
+                    // What a sender gives up may have been accepted.
+                    self.log
+                        .cut_after(position, if self.mirror.is_some() { Cut::Doubtful } else { Cut::Superseded })?;
                 }
                 self.keep_checkpoint(checkpoint)
             }
@@ -390,8 +392,9 @@ impl Lone {
     }
 
     /// The ring goes first, since the log may have to be cut.
-    fn restore(&self, saved: Mark, batches: &[Batch]) -> io::Result<()> {
+    fn restore(&self, saved: Mark, batches: &[Batch], given_up: &Spans) -> io::Result<()> {
         let (head, mut mirror) = (&mut *lock(&self.head), self.mirror());
+        mirror.set_aside(&self.log, &self.reach, given_up)?;
         mirror.restore_ring(&self.reach, saved, batches)?;
         mirror.restore_log((&self.log, head), batches, |written| lock(&self.extents).note_unsaved(written))
     }

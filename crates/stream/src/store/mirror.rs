@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use scree_log::{Appender, Cut, Disk, Log, Record, Ring, Span, is_full};
+use scree_log::{Appender, Cut, Disk, Log, Offcut, Record, Ring, Span, Spans, is_full};
 
 use super::anchor::of_anchor;
 use super::reach::{Reach, RingMarks, Standing};
@@ -24,6 +24,8 @@ pub struct Mirror {
     head: Option<Mark>,
     /// The digests of the unsaved batches that were read in the log, or have been restored to it.
     logged: BTreeSet<[u8; 32]>,
+    /// What the start found the note to name, until the stream goes on with or without it.
+    noted: Vec<Batch>,
     /// The log has other batches where the ring's belong.
     has_dead_branch: bool,
     scrub: Scrub,
@@ -76,7 +78,8 @@ impl Mirror {
             ..Unsaved::merge(checkpoint, log, noted.batches, is_log_later)
         };
         let (head, has_dead_branch) = (noted.head, unsaved.dead_after.is_some());
-        Ok((Mirror { ring, is_settled: false, head, logged, has_dead_branch, scrub: Scrub::default() }, unsaved))
+        let noted = unsaved.all_noted.clone();
+        Ok((Mirror { ring, is_settled: false, head, logged, noted, has_dead_branch, scrub: Scrub::default() }, unsaved))
     }
 
     /// How far earlier incarnations may have sent the stream.
@@ -94,6 +97,23 @@ impl Mirror {
         let standing = standing(reach);
         let noted = if is_whole { reach.note_ring(RingMarks { standing, ..marks }) } else { Ok(()) };
         noted.or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })
+    }
+
+    /// The ring may have the last copy of what the stream goes on without. So that goes to the data folder first.
+    pub fn set_aside(&mut self, log: &Log, reach: &Reach, given_up: &Spans) -> io::Result<()> {
+        let cut: Spans = log.offcuts()?.iter().filter(|it| it.cut != Cut::Superseded).map(Offcut::span).collect();
+        let saved = reach.saved().map_or(0, |(_, saved)| saved.mark.position);
+        let is_last_copy = |batch: &&Batch| {
+            let is_aside = self.logged.contains(&batch.end.digest.0) && cut.gaps_in(batch.span()).is_empty();
+            batch.end.position > saved && given_up.around(batch.end.position).is_some() && !is_aside
+        };
+        for run in Vec::from_iter(self.noted.iter().filter(is_last_copy)).chunk_by(|one, next| one.end == next.before) {
+            // A start that comes to do this again makes the same file.
+            let salt = u64::from_le_bytes(*run[run.len() - 1].end.digest.0.first_chunk().expect("a digest is longer"));
+            log.keep_aside(&Vec::from_iter(run.iter().map(|batch| batch.record())), salt, Cut::Doubtful)?;
+        }
+        self.noted = Vec::new();
+        Ok(())
     }
 
     /// The stream goes on with just these batches after `saved`. A full disk does not hold that up, since they are in
@@ -115,7 +135,7 @@ impl Mirror {
         let mut lacked = &batches[batches.iter().take_while(is_logged).count()..];
         if let Some(first) = lacked.first().filter(|_| self.has_dead_branch) {
             head.finish();
-            log.cut_after(first.before.position, Cut::Superseded)?;
+            log.cut_after(first.before.position, Cut::Doubtful)?;
             self.has_dead_branch = false;
         }
         while !lacked.is_empty() {

@@ -1,7 +1,7 @@
 //! What becomes of the batches that a cut has set aside (`journal/setting-aside.md`).
 //!
-//! A file goes once the log holds each of its batches again, or has pruned that position. It fills a hole if the hash
-//! chain leads from it to a mark of the stream. One that the stream went on without stays until an operator removes it.
+//! A file goes once the log is seen to hold each of its batches again. It fills a hole if the hash chain leads from it to
+//! a mark of the stream. One that the stream may have gone on without stays until an operator salvages or removes it.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -29,6 +29,8 @@ pub struct Yardstick<'a> {
     pub saved: Mark,
     /// The one in which the group had last taken batches by then, or 0.
     pub recovery_epoch: u32,
+    /// A receiver's batches have all come from a sender's log, so none is the last copy of what was only accepted.
+    pub is_senders: bool,
 }
 
 #[derive(PartialEq)]
@@ -98,16 +100,12 @@ impl Yardstick<'_> {
         if lacked.is_empty() && offcut.cut == Cut::Contradicted {
             return Ok(Verdict::Undecided);
         } else if due.is_empty() {
-            return Ok(Verdict::Needless);
+            let may_be_last_copy = self.is_senders && !is_superseded;
+            return if may_be_last_copy { self.judge_pruned(offcut, bytes_read) } else { Ok(Verdict::Needless) };
         } else if due.first > self.saved.position && lacked.positions() == due.last + 1 - due.first {
             return Ok(Verdict::Undecided);
         }
-        *bytes_read += offcut.bytes();
-        let mut batches = Vec::new();
-        let is_readable = self.log.read_offcut(offcut, |record| {
-            batches.extend(Batch::parse(record.body).ok().filter(|batch| due.contains(batch.end.position)));
-            Ok(())
-        })?;
+        let (batches, is_readable) = self.read(offcut, due, bytes_read)?;
         if let Some(run) = self.find_filling(&batches)? {
             return Ok(Verdict::Fills(run.to_vec()));
         }
@@ -128,6 +126,29 @@ impl Yardstick<'_> {
             (true, true) => Verdict::Needless,
             (true, false) => Verdict::Undecided,
         })
+    }
+
+    /// That the log has pruned its positions does not show that it had these batches there. Only the hash chain can.
+    fn judge_pruned(&self, offcut: &Offcut, bytes_read: &mut u64) -> io::Result<Verdict> {
+        let last = offcut.span().last;
+        let (batches, is_readable) = self.read(offcut, Span::new(last, last), bytes_read)?;
+        let is_of_stream = self.mark_at(last)?.is_some_and(|mark| batches.iter().any(|batch| batch.end == mark));
+        Ok(match (is_readable, is_of_stream) {
+            (_, true) => Verdict::Needless,
+            (true, false) => Verdict::Contradicted,
+            (false, false) => Verdict::Unreadable,
+        })
+    }
+
+    /// Gives the batches that end within `due`, and says whether the device has read all of the file.
+    fn read(&self, offcut: &Offcut, due: Span, bytes_read: &mut u64) -> io::Result<(Vec<Batch>, bool)> {
+        *bytes_read += offcut.bytes();
+        let mut batches = Vec::new();
+        let is_readable = self.log.read_offcut(offcut, |record| {
+            batches.extend(Batch::parse(record.body).ok().filter(|batch| due.contains(batch.end.position)));
+            Ok(())
+        })?;
+        Ok((batches, is_readable))
     }
 
     /// A batch of another history can begin at a mark of this one, so only the end of a run proves it.

@@ -211,21 +211,57 @@ fn a_read_error_makes_no_anchor_forget_what_was_saved() {
     }
 }
 
-/// Known issue (`journal/bugs/labels-that-lag-pass-for-old-anchors.md`).
-#[test]
-#[should_panic(expected = "Unvouched")]
-fn labels_that_lag_the_receiver_do_not_pass_for_old_anchors() {
-    let world = &mut running([3, 1]);
+/// Both ends are killed after a message was output, and the sender's data folders go back. Its labels lack that message.
+/// Gives the folders that it was on.
+fn lag_labels(world: &mut World, meanwhile: impl FnOnce(&mut World)) -> Vec<SimDisk> {
     let old = backups::<Sender>(world);
     recover(world);
-    // The power goes before the next commit marker is synced.
     let anchors: Vec<SimDisk> = world.senders.hosts.iter().map(|host| host.anchor.snapshot()).collect();
     machine::<Sender>(world).handle_submit(GUEST, 1, &[b"open breaker 7"]);
     world.run_until("its output", |world| guests_output(world) == 1).unwrap();
+    meanwhile(world);
+    let newest = backups::<Sender>(world);
     restore::<Sender>(world, &old);
     world.senders.hosts.iter_mut().zip(anchors).for_each(|(host, anchor)| host.anchor = anchor);
     world.receivers.hosts[0].kill();
-    assert_eq!(stop(world), None);
+    newest
+}
+
+/// The power has gone before the next commit marker was synced. Either remedy that the stop gives loses nothing.
+#[test]
+fn labels_that_lag_the_receiver_are_not_said_to_be_old_anchors() {
+    for has_newest in [false, true] {
+        let world = &mut running([3, 1]);
+        let newest = lag_labels(world, |_| {});
+        assert_eq!(stop(world), Some(Stop::Unvouched));
+        let words = world.senders.report().unwrap().detail.unwrap();
+        assert!(words.contains("may have lost power") && !words.contains("anchor is new"), "{words}");
+        if has_newest {
+            restore::<Sender>(world, &newest)
+        } else {
+            overrule(world)
+        }
+        world.start_all();
+        world.run_until("all to be well", |world| world.is_healthy()).unwrap();
+        let report = world.senders.report().unwrap();
+        assert!(report.rolled_back.is_empty() && report.unsaved_lost.is_empty());
+        assert_eq!(report.saved_through, world.checker.output());
+    }
+}
+
+/// The disks hold just what they do in the last test, but more was saved. So that stop cannot be ended.
+#[test]
+fn the_same_labels_are_those_of_two_sites_that_were_restored_whole_a_message_apart() {
+    let world = &mut running([3, 1]);
+    lag_labels(world, |world| {
+        let host = &world.receivers.hosts[0];
+        let (disk, anchor) = (host.disk.snapshot(), host.anchor.snapshot());
+        work(world);
+        world.are_clients_away = true;
+        restore::<Receiver>(world, &[disk]);
+        world.receivers.hosts[0].anchor = anchor;
+    });
+    assert_eq!(stop(world), Some(Stop::Unvouched));
 }
 
 /// A sender that has restarted hands over a checkpoint from before the last messages that were output.

@@ -5,6 +5,7 @@ mod deposed;
 mod disks;
 mod drains;
 mod failovers;
+mod salvage;
 mod seeds;
 mod storage;
 mod successors;

@@ -90,27 +90,6 @@ fn replace_the_receivers_machine(restarts_sender: bool) -> Outcome {
     offer(world, 50).and_then(|()| drain(world))
 }
 
-/// Known issue (K16 of `journal/bugs/known-at-cdcd9d7f.md`). The first sender's disks are whole, and it comes back.
-#[test]
-#[should_panic(expected = "accepted messages are not delivered")]
-fn what_a_replaced_sender_has_accepted_is_delivered_once_it_is_back() {
-    let world = &mut world().unwrap();
-    world.twins.guests.push("lost");
-    assert_eq!(sender(world).handle_submit("lost", 1, &[b"x"; 100]), None);
-    run_commits(world);
-    world.add_site(SimDisk::default());
-    let displaced = world.sites.remove(0);
-    overrule_sender(world, 0);
-    drain(world).and_then(|()| offer(world, 10)).and_then(|()| drain(world)).unwrap();
-    let saved = world.checker.output();
-
-    world.sites[0] = displaced;
-    world.replace_key(NodeId::SENDER);
-    world.start_sender(0).unwrap();
-    give_up_accepted(world).and_then(|()| drain(world)).unwrap();
-    assert_eq!(world.checker.output(), saved + 100, "accepted messages are not delivered");
-}
-
 /// The standby has saved fewer messages than the first had accepted, or more. The first comes back with either data folder.
 #[test]
 fn accepted_messages_that_a_standby_has_replaced_stop_their_sender_and_are_named() -> Outcome {

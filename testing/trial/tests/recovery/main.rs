@@ -21,6 +21,7 @@ mod pruning;
 mod readers;
 mod requests;
 mod revisions;
+mod salvage;
 mod scrubbing;
 mod standbys;
 mod upgrades;

@@ -1,0 +1,123 @@
+//! `scree salvage`
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::access::{client, guarded_mesh};
+use crate::groups::{RECEIVERS, SENDERS};
+use crate::mesh::{Mesh, Process, wait_until};
+
+const FIRST_RELAYS: [&str; 2] = ["r0", "r2"];
+
+/// The producer dies once the stream has come to `position` at `node`.
+fn accept_unsaved(mesh: &Mesh, node: &str, (options, input): (&str, &str), position: u64) {
+    let mut producer = Process::start(mesh, &format!("send {options}"));
+    producer.feed(input);
+    wait_until("they are accepted", || mesh.status(node)["synced_through"] == position);
+}
+
+/// The old machine's data folder and anchor are then in `old`.
+fn replace_sender(mesh: &mut Mesh) {
+    mesh.kill("sender");
+    fs::create_dir(mesh.path("old")).unwrap();
+    for name in ["data", "config.anchor"] {
+        fs::rename(mesh.path("sender").join(name), mesh.path("old").join(name)).unwrap();
+    }
+    mesh.succeed("reinstate --overrule --config sender/config.toml", "");
+    FIRST_RELAYS.into_iter().chain(["sender"]).for_each(|node| mesh.start(node));
+}
+
+fn objects(lines: &str) -> Vec<Value> {
+    lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+#[test]
+fn a_replaced_senders_messages_get_in_as_they_were_unless_they_were_resent_or_their_numbers_are_taken() {
+    let mut mesh = Mesh::running();
+    mesh.succeed("send", "first\n");
+    FIRST_RELAYS.into_iter().for_each(|relay| mesh.kill(relay));
+    accept_unsaved(&mesh, "sender", ("--resume desk --message-key k --valid-for 1", "open 1\nopen 2\n"), 3);
+    accept_unsaved(&mesh, "sender", ("--resume plant", "a\nb\n"), 5);
+    accept_unsaved(&mesh, "sender", ("--resume taken", "mine\n"), 6);
+    accept_unsaved(&mesh, "sender", ("--resume unwanted", "no\n"), 7);
+    replace_sender(&mut mesh);
+    mesh.succeed("send --resume plant", "a\n");
+    mesh.succeed("send --resume taken", "another's\n");
+
+    let salvage = format!("salvage old/data old/config.anchor {}", mesh.at(&["sender"]));
+    let listed = objects(&mesh.succeed(&format!("{salvage} --json"), ""));
+    let listed = Vec::from_iter(listed.iter().filter(|it| it["payload"] != "first"));
+    let fates = Vec::from_iter(listed.iter().map(|it| it["fate"].as_str().unwrap()));
+    assert_eq!(fates, ["lacked", "lacked", "saved", "lacked", "refused", "lacked"]);
+    assert_eq!(mesh.succeed("read", ""), "first\na\nanother's\n");
+
+    mesh.fail(&format!("{salvage} --submit --only nobody"), "", "no message from \"nobody\"");
+    for _ in 0..2 {
+        mesh.fail(&format!("{salvage} --submit --only desk --only plant --only taken"), "", "1 of these cannot go in");
+        assert_eq!(mesh.succeed("read --from 6", ""), "b\n");
+    }
+    let read = objects(&mesh.succeed("read --json --from 4", ""));
+    for (read, listed) in read.iter().zip([listed[0], listed[1], listed[3]]) {
+        for field in ["producer", "seq", "accepted_unix_us", "deadline_unix_us", "key", "payload"] {
+            assert_eq!(read[field], listed[field], "{field}");
+        }
+    }
+
+    let other = Mesh::running();
+    other.succeed("send", "other\n");
+    mesh.fail(&format!("salvage old/data --submit {}", other.at(&["sender"])), "", "these files are of the stream");
+    mesh.fail(&format!("salvage old/data --submit {}", mesh.at(&["receiver"])), "", "the sender's admin address");
+    mesh.fail("salvage r0", "", "neither a data folder nor");
+    mesh.fail("salvage topology.json", "", "no log's file has that name");
+    mesh.fail("salvage --config receiver/config.toml", "", "only a sender accepts");
+}
+
+#[test]
+fn only_an_operator_may_submit_them() {
+    let mut mesh = guarded_mesh();
+    let (plant, operator) = (client(&mesh, "plant", "--submit * --read --watch"), client(&mesh, "operator", "--admin"));
+    mesh.start_all();
+    mesh.succeed(&format!("send {plant}"), "first\n");
+    FIRST_RELAYS.into_iter().for_each(|relay| mesh.kill(relay));
+    let (at, mut producer) = (mesh.at(&["sender"]), Process::start(&mesh, &format!("send {plant}")));
+    producer.feed("open 1\n");
+    let status =
+        || serde_json::from_slice::<Value>(&mesh.run(&format!("status --json {at} {plant}"), "").stdout).unwrap();
+    wait_until("it is accepted", || status()["synced_through"] == 2);
+    drop(producer);
+    replace_sender(&mut mesh);
+    mesh.succeed(&format!("send {plant}"), "second\n");
+
+    mesh.fail(&format!("salvage old/data --submit {at} {plant}"), "", "403");
+    assert_eq!(mesh.succeed(&format!("read {plant}"), ""), "first\nsecond\n");
+    mesh.succeed(&format!("salvage old/data --submit {at} {operator}"), "");
+    assert_eq!(mesh.succeed(&format!("read {plant}"), ""), "first\nsecond\nopen 1\n");
+}
+
+#[test]
+fn the_status_names_the_command_for_what_an_excused_member_has_kept_and_is_good_after_it() {
+    let mut mesh = Mesh::running_groups();
+    mesh.succeed("send", "first\n");
+    let [excused, emptied, third] = mesh.await_whole(SENDERS);
+    FIRST_RELAYS.into_iter().chain([third]).for_each(|node| mesh.kill(node));
+    accept_unsaved(&mesh, excused, ("--resume desk", "open 1\nopen 2\n"), 3);
+    [excused, emptied].into_iter().for_each(|node| mesh.kill(node));
+    fs::remove_dir_all(mesh.path(emptied).join("data")).unwrap();
+    FIRST_RELAYS.into_iter().chain([emptied, third]).for_each(|node| mesh.start(node));
+    let at = mesh.at(&SENDERS);
+    let says =
+        |mesh: &Mesh, words| String::from_utf8(mesh.run(&format!("status {at}"), "").stdout).unwrap().contains(words);
+    wait_until("the group waits", || says(&mesh, "scree group excuse"));
+    mesh.succeed(&format!("group excuse {excused} {at}"), "");
+    mesh.succeed("send", "second\n");
+    mesh.start(excused);
+    wait_until("the status names the way in", || says(&mesh, "`scree salvage --submit`"));
+
+    let salvage = format!("salvage --config {excused}/config.toml {at}");
+    wait_until("it is listed", || mesh.succeed(&salvage, "").contains("the stream lacks 1 to 2"));
+    assert!(mesh.succeed(&format!("{salvage} --submit"), "").contains("all saved"));
+    [SENDERS, RECEIVERS].iter().for_each(|end| drop(mesh.await_ok(end)));
+    assert_eq!(mesh.succeed(&format!("{salvage} --submit"), ""), "");
+    assert_eq!(mesh.succeed("read", ""), "first\nsecond\nopen 1\nopen 2\n");
+}

@@ -1,0 +1,107 @@
+//! Reads the batches that a sender's files have beyond what they know to be saved.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use scree_log::{Disk, LooseFile, Record, Ring, Span, Spans};
+
+use super::kept::Kept;
+use super::reach::Reach;
+use super::unsaved::Noted;
+use super::{decode_state, invalid};
+use crate::batch::Batch;
+use crate::checkpoint::Checkpoint;
+use crate::recovery::lineage::Lineage;
+use crate::salvage::Salvage;
+use crate::{Mark, StreamId};
+
+/// Opening a register writes it again, so a folder that must not change is given as an [`Overlay`](scree_log::Overlay).
+#[derive(Default)]
+pub struct Leftovers {
+    /// By their ends. Several files may have the same.
+    batches: BTreeMap<(u64, [u8; 32]), Batch>,
+    /// What anchors know to be saved.
+    saved: Vec<Mark>,
+    /// Of the data folders that were read.
+    pub streams: Vec<StreamId>,
+    /// Each file that lacks positions which its name claims, with those.
+    pub damage: Vec<(String, Spans)>,
+}
+
+impl Leftovers {
+    /// Takes a single sender's or a member's data folder, or an anchor. Says whether it is any of those.
+    pub fn add_folder(&mut self, disk: Arc<dyn Disk>) -> io::Result<bool> {
+        let (saved_through, names) = (self.note_stream(disk.clone())?, disk.list()?);
+        for name in &names {
+            let is_cut = name.ends_with(".aside");
+            self.add_after(&*disk, name, saved_through.filter(|_| !is_cut).unwrap_or(0))?;
+        }
+        let has_ring = names.iter().any(|name| name == Ring::NAME);
+        if has_ring {
+            self.add_ring(disk)?;
+        }
+        Ok(has_ring || saved_through.is_some() || names.iter().any(|name| LooseFile::from_name(name).is_some()))
+    }
+
+    /// Says whether a segment, or what a cut has left of one, can have that name.
+    pub fn add_file(&mut self, disk: &dyn Disk, name: &str) -> io::Result<bool> {
+        self.add_after(disk, name, 0)
+    }
+
+    /// Gives the position of the data folder's checkpoint, if it has one.
+    pub fn note_stream(&mut self, disk: Arc<dyn Disk>) -> io::Result<Option<u64>> {
+        let checkpoint = match scree_group::stored_snapshot(disk.clone())?.filter(|it| !it.is_blank()) {
+            Some(snapshot) => Some(decode_state(&snapshot.state).map_err(invalid)?.1),
+            None => Kept::<Checkpoint>::open(disk, "checkpoint")?.into_value(),
+        };
+        self.streams.extend(checkpoint.as_ref().map(|it| it.stream));
+        Ok(checkpoint.map(|it| it.mark.position))
+    }
+
+    pub fn salvage(&mut self) -> Salvage {
+        while let Some(mark) = self.saved.pop() {
+            self.saved.extend(self.batches.remove(&(mark.position, mark.digest.0)).map(|batch| batch.before));
+        }
+        Salvage::of(self.batches.values())
+    }
+
+    fn add_after(&mut self, disk: &dyn Disk, name: &str, position: u64) -> io::Result<bool> {
+        let Some(file) = LooseFile::from_name(name) else { return Ok(false) };
+        if file.span.is_none_or(|span| span.last > position) {
+            let batches = parse(file.read(disk)?);
+            let intact: Spans = batches.iter().map(Batch::span).collect();
+            let lacked = file.span.map(|span| intact.gaps_in(span)).filter(|lacked| !lacked.is_empty());
+            self.damage.extend(lacked.map(|lacked| (name.to_owned(), lacked)));
+            self.add(batches.into_iter().filter(|batch| batch.end.position > position));
+        }
+        Ok(true)
+    }
+
+    /// The ring also has batches that are long saved, or that were torn. The note says which count.
+    fn add_ring(&mut self, anchor: Arc<dyn Disk>) -> io::Result<()> {
+        let reach = Reach::open(anchor.clone(), Lineage::default(), true).map_err(io::Error::other)?;
+        let last = match reach.ring() {
+            Some(marks) => Some((marks.salt, marks.base.position)),
+            None => Ring::stored_salt(&*anchor)?.map(|salt| (salt, 0)),
+        };
+        let found = parse(Ring::open(anchor, last, 0)?.1.records);
+        let noted = reach.ring().map_or_else(|| Noted::salvage(&found), |marks| Noted::find(marks, &found, &[]));
+        if let Some(marks) = reach.ring() {
+            let intact: Spans = noted.batches.iter().map(Batch::span).collect();
+            let lacked = intact.gaps_in(Span::new(marks.base.position + 1, marks.synced.position));
+            self.damage.extend((!lacked.is_empty()).then(|| (Ring::NAME.to_owned(), lacked)));
+        }
+        self.saved.extend(reach.saved().map(|(_, saved)| saved.mark));
+        self.add(noted.batches.into_iter());
+        Ok(())
+    }
+
+    fn add(&mut self, batches: impl Iterator<Item = Batch>) {
+        self.batches.extend(batches.map(|batch| ((batch.end.position, batch.end.digest.0), batch)));
+    }
+}
+
+fn parse(records: Vec<Record>) -> Vec<Batch> {
+    records.into_iter().filter_map(|record| Batch::parse(record.body).ok()).collect()
+}

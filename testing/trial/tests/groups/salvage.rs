@@ -1,0 +1,84 @@
+//! What only replaced or excused members had accepted is kept, and has a way in.
+
+use scree_base::NodeId;
+use scree_log::SimDisk;
+use scree_stream::salvage::Fate;
+use scree_trial::Salvager;
+
+use crate::deposed::waive_bookmarks;
+use crate::*;
+
+fn assert_gets_in_once(world: &mut World, read: impl Fn(&World) -> Salvager) {
+    assert_eq!(guests_output(world), 0);
+    for _ in 0..2 {
+        let mut salvager = read(world);
+        let step = |world: &mut World| {
+            let leader = leader::<Sender>(world);
+            let store = world.senders.hosts[leader].process.as_ref().unwrap().store.clone();
+            salvager.step(machine::<Sender>(world), &store)
+        };
+        world.run_until("the salvage", step).unwrap();
+        settle(world);
+        assert_eq!((salvager.fates_of(GUEST), guests_output(world)), (vec![Fate::Saved], 1));
+    }
+}
+
+/// They see what a majority sees whose line is down, so no system could keep them from accepting.
+#[test]
+fn what_a_replaced_majority_has_accepted_gets_in_from_either_members_folder() {
+    for holder in 0..2 {
+        let world = &mut running([3, 1]);
+        let first = leader::<Sender>(world);
+        let majority = [first, (first + 1) % 3];
+        world.senders.isolate(&majority);
+        accept_unsaved(world);
+        let disk = world.senders.hosts[majority[holder]].disk.snapshot();
+        world.keys.seat_anew(NodeId::SENDER, majority);
+        majority.into_iter().for_each(|seat| world.senders.replace(&world.keys, seat));
+        world.senders.hosts[3..].iter_mut().for_each(|host| host.kill());
+        world.reload();
+        world.forward.forget();
+        world.forward.weather = Default::default();
+        waive_bookmarks(world);
+        recover(world);
+        assert_gets_in_once(world, |_| Salvager::of_folders(&[&disk]));
+    }
+}
+
+/// The other holder has lost its disk. While the member is away, the stream may prune the message's position.
+#[test]
+fn what_an_excused_member_has_accepted_is_kept_and_gets_in() {
+    for keep_bytes in [None, Some(1)] {
+        let settings = Settings { segment_bytes: 1 << 12, keep_bytes, ..Settings::default() };
+        let world = &mut World::new(1, [3, 1], settings, 2);
+        world.twins.guests.push(GUEST);
+        settle(world);
+        recover(world);
+        let first = leader::<Sender>(world);
+        let [second, third] = [1, 2].map(|place| (first + place) % 3);
+        world.senders.isolate(&[first, second]);
+        accept_unsaved(world);
+        let position = world.senders.report().unwrap().synced_through;
+        world.run_for(SECOND).unwrap();
+        world.senders.hosts.iter_mut().for_each(|host| host.kill());
+        world.senders.hosts[second].disk = SimDisk::default();
+        world.senders.network.heal();
+        world.senders.isolate(&[first]);
+        world.forward.forget();
+        world.forward.weather = Default::default();
+        world.start_all();
+        world.run_for(3 * SECOND).unwrap();
+        for seat in [second, third] {
+            world.senders.with_member(world.now, seat, |member| member.excuse(first).unwrap());
+        }
+        for _ in 0..10 {
+            work(world);
+            world.run_for(SECOND).unwrap();
+        }
+        assert_eq!(world.senders.report().unwrap().pruned_through > position, keep_bytes.is_some());
+        recover(world);
+        recover(world);
+        assert_eq!(world.senders.hosts[first].report().unwrap().set_aside.positions(), 1, "{keep_bytes:?}");
+        assert_gets_in_once(world, |world| Salvager::of_set_aside(&world.senders.hosts[first].disk));
+    }
+}
