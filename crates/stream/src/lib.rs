@@ -66,7 +66,7 @@ pub use seated::{ReadIndex, Seated};
 pub use sender::{Answer, Bookmark, Fill, Locator, Placement, Reason, Refusal, Resend, Sender, Verification, Verifier};
 pub use settings::Settings;
 pub use store::{
-    ANCHORED_FORMATS, DRAINED, FORMAT, Leftovers, OpenError, Store, allow_plain_clients, found, found_keeping,
+    ANCHORED_FORMATS, Backup, DRAINED, FORMAT, Leftovers, OpenError, Store, allow_plain_clients, found, found_keeping,
     is_lone_anchor, overrule, retire_if_left_over, ring_bytes_max,
 };
 pub use token::FencingToken;

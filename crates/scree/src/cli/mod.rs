@@ -11,6 +11,7 @@ macro_rules! outln {
 mod access;
 mod admin;
 mod arrivals;
+mod backup;
 mod check;
 mod consumer;
 mod cycle;
@@ -83,6 +84,8 @@ pub enum Command {
     Relay(node::Node),
     /// Overrule a stop at an endpoint's next start, or let it take plain clients again. It keeps its log
     Reinstate(reinstate::Reinstate),
+    /// Copy an endpoint's data folder while it runs, or verify such a copy
+    Backup(backup::Backup),
     /// List accepted messages that the stream went on without, and submit them
     Salvage(salvage::Salvage),
     /// Submit messages from standard input, and wait until all are saved
@@ -135,6 +138,7 @@ impl Command {
             Command::Receiver(node) => node.run_endpoint(NodeId::RECEIVER),
             Command::Relay(node) => node.run_relay(),
             Command::Reinstate(reinstate) => reinstate.run(),
+            Command::Backup(backup) => backup.run(),
             Command::Salvage(salvage) => salvage.run(),
             Command::Send(send) => run_client(send.run()),
             Command::Read(read) => run_client(read.run()),

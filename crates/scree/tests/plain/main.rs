@@ -3,6 +3,7 @@
 mod access;
 mod anchor;
 mod attributes;
+mod backups;
 mod bad_input;
 mod checking;
 mod clients;

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use scree_log::{Disk, LooseFile, Record, Ring, Span, Spans};
 
 use super::kept::Kept;
+use super::member::checkpoint_in;
 use super::reach::Reach;
 use super::unsaved::Noted;
-use super::{decode_state, invalid};
 use crate::batch::Batch;
 use crate::checkpoint::Checkpoint;
 use crate::recovery::lineage::Lineage;
@@ -51,10 +51,7 @@ impl Leftovers {
 
     /// Gives the position of the data folder's checkpoint, if it has one.
     pub fn note_stream(&mut self, disk: Arc<dyn Disk>) -> io::Result<Option<u64>> {
-        let checkpoint = match scree_group::stored_snapshot(disk.clone())?.filter(|it| !it.is_blank()) {
-            Some(snapshot) => Some(decode_state(&snapshot.state).map_err(invalid)?.1),
-            None => Kept::<Checkpoint>::open(disk, "checkpoint")?.into_value(),
-        };
+        let checkpoint = stored_checkpoint(disk)?;
         self.streams.extend(checkpoint.as_ref().map(|it| it.stream));
         Ok(checkpoint.map(|it| it.mark.position))
     }
@@ -99,6 +96,14 @@ impl Leftovers {
 
     fn add(&mut self, batches: impl Iterator<Item = Batch>) {
         self.batches.extend(batches.map(|batch| ((batch.end.position, batch.end.digest.0), batch)));
+    }
+}
+
+/// Of a single end's data folder or a member's.
+pub fn stored_checkpoint(disk: Arc<dyn Disk>) -> io::Result<Option<Checkpoint>> {
+    match scree_group::stored_snapshot(disk.clone())? {
+        Some(snapshot) => checkpoint_in(&snapshot),
+        None => Ok(Kept::open(disk, "checkpoint")?.into_value()),
     }
 }
 

@@ -174,7 +174,7 @@ impl Hooks for InStep<'_> {
     }
 }
 
-fn checkpoint_in(snapshot: &Snapshot) -> io::Result<Option<Checkpoint>> {
+pub fn checkpoint_in(snapshot: &Snapshot) -> io::Result<Option<Checkpoint>> {
     let fits = |checkpoint: &Checkpoint| checkpoint.mark.position == snapshot.point.position;
     let read = || decode_state(&snapshot.state).ok().map(|(_, it)| it).filter(fits).ok_or_else(|| invalid(Malformed));
     (!snapshot.is_blank()).then(read).transpose()
