@@ -33,6 +33,5 @@ an accepted batch, also after a disaster. The bug `cuts-delete` is planted again
 ## Limits
 
 - A member cannot always know whether a batch was committed. After a cold election, `set_aside` may name one that never was.
-- A file whose positions are pruned before it can be compared goes with them.
-- A single end relies on its anchor to name what it gives up, so its files raise no finding.
+- A sender's file whose positions are pruned before it can be compared stays and is reported, though the stream may have had its batches. At first it went with them, and a single sender's went unreported: see [the way in](salvage.md).
 - If a file fills a hole that no other disk can, the hole may be reported as lost until the next tending.

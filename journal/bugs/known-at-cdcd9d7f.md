@@ -7,7 +7,7 @@ Each verdict is **by reading** the journal, the manual or the code, unless it sa
 |---|---|---|
 | K1 | A clone's skipped message is called saved | [mended](cloned-sender-calls-a-skipped-message-saved.md) |
 | K2 | Old Kafka offsets | [mended](kafka-group-replays-after-the-senders-revision-is-lost.md) for lost or damaged anchors. A limit if both are restored: nothing remembers the commit |
-| K3 | A replaced majority accepts | [open](replaced-majority-accepts-what-is-never-saved.md), and no fix is possible. Its old counts are mended with K1 |
+| K3 | A replaced majority accepts | [A limit of any system](replaced-majority-accepts-what-is-never-saved.md). What it accepts can be [salvaged](../salvage.md). Its old counts are mended with K1 |
 | K4 | A replaced sender accepts | [mended](replaced-sender-knows-it-and-goes-on-accepting.md) once it hears. While it is cut off, as K3 |
 | K5 | An upgrade hides intact messages | [mended](upgrade-hides-intact-messages-before-a-gap.md), at [a price](abandoned-old-files-are-served.md). A like case of format 3 is [partly mended](unproven-last-copy-is-called-lost.md) |
 | K6 | An old backup loses its last commit | [mended](old-backup-loses-its-last-commit.md) |
@@ -20,7 +20,7 @@ Each verdict is **by reading** the journal, the manual or the code, unless it sa
 | K13 | A drain is forgotten | [mended](group-forgets-a-drain.md). [Open](group-forgets-a-drain-with-its-folders.md) for a cold group, before `drain` has succeeded |
 | K14 | Both sites are restored | [mended](restored-groups-give-saved-positions-away.md) for groups' folders. A limit for whole machines: nothing remembers |
 | K15 | Snapshots of memory | A limit by assumption, in `docs/security.md`. [No fix was tried](../siblings-stream.md) |
-| K16 | Unsaved messages go with the sender | A limit where no disk is left. Where one is, they are [named](returning-group-drops-accepted-messages.md), but not delivered. No fix was tried. `what_a_replaced_sender_has_accepted_is_delivered_once_it_is_back` is expected to fail |
+| K16 | Unsaved messages go with the sender | A limit where no disk is left. Where one is, they are [named](returning-group-drops-accepted-messages.md), and [can be salvaged](../salvage.md) |
 | K17 | The front of a request | [mended](w11-front-of-a-request.md), and the promise has no exception now |
 | K18 | A Kafka retry gets the offset -1 | [mended](kafka-retry-of-a-pruned-record.md) |
 | K19 | Rolling maintenance stops a group | [mended](rolling-restart-by-the-guide-stops-a-group.md) |

@@ -1,18 +1,23 @@
-# Open: labels that lag pass for old anchors
+# Labels that lag passed for old anchors
 
 **Found by** an independent test of the operator's tools.
 
-**How it shows.** A sender group loses power under load, all its data folders are restored, and the receiver has restarted too. Both ends stop, and say that an anchor is new or was put
-back. Nothing is lost, and an overrule ends the stop.
+**How it showed.** A sender group loses power under load, all its data folders are restored, and the receiver has restarted too. Both ends stopped, and said that an anchor was new or put
+back. That was false, and so was the advice to bring back the newest anchor.
 
-**Cause.** A batch leaves once it is committed, and the labels follow. So the receiver can have more than they say, as it would if they had been restored.
+**Cause.** A batch leaves once it is committed, and the labels follow, [by 20 ms at most](group-does-not-name-its-last-messages.md). So the receiver can have more than they say, as it would
+if they had been restored.
 
-**Tried.** The labels [now lag by 20 ms at most, and by one sync on a quiet stream](group-does-not-name-its-last-messages.md). The case that showed it passes.
+**Why the stop stays.** Restore the sender's site whole, and the receiver's to one message later. The disks then hold what they do after that power cut, but any number of saved messages are
+gone. Going on would give their positions to others.
 
 | Option | Verdict |
 |---|---|
-| Forgive a short lag | Two sites that were restored whole, moments apart, would go on without a stop |
+| Forgive a short lag, or let each label allow for a few more batches | Those two sites would go on without a stop |
 | Send a batch only after its label | Every message waits for one more sync |
-| Note each batch in the anchors beside its own write | It should work, for one more sync with each commit. Not built |
+| Note each batch in the anchors beside its own write | One more sync at each member with each commit of the main job, against a stop that takes three faults and loses nothing. Not built |
+| **Say only what is known** | No cost. The stop still needs an operator |
 
-**Test.** `labels_that_lag_the_receiver_do_not_pass_for_old_anchors` in `testing/trial/tests/groups/anchors.rs` is expected to fail.
+**Fix.** The stop says that an anchor has seen less than there has been, names both causes, and gives the newest data folders as a remedy too.
+
+**Tests.** `labels_that_lag_the_receiver_are_not_said_to_be_old_anchors` in `testing/trial/tests/groups/anchors.rs` tries both remedies. The test after it plays the two restores.

@@ -165,7 +165,7 @@ impl Strand {
             return Fate::Refused(format!("its messages {} to {before} are neither here nor in the stream", seq + 1));
         };
         let shared = request.messages.iter().take_while(|message| message.seq <= seq);
-        if shared.fold(request.after.checksum, |sum, message| checksum_after(sum, message)) != checksum {
+        if shared.fold(request.after.checksum, checksum_after) != checksum {
             return Fate::Refused(format!("the stream has other messages from this producer, up to number {seq}"));
         }
         Fate::LackedFrom(seq + 1)

@@ -32,6 +32,10 @@ fn what_a_replaced_majority_has_accepted_gets_in_from_either_members_folder() {
         let majority = [first, (first + 1) % 3];
         world.senders.isolate(&majority);
         accept_unsaved(world);
+        let mut question = None;
+        machine::<Sender>(world).is_confirmed(&mut question);
+        world.run_for(SECOND).unwrap();
+        assert!(!machine::<Sender>(world).is_confirmed(&mut question), "plain calls would be told its counts");
         let disk = world.senders.hosts[majority[holder]].disk.snapshot();
         world.keys.seat_anew(NodeId::SENDER, majority);
         majority.into_iter().for_each(|seat| world.senders.replace(&world.keys, seat));
