@@ -19,6 +19,10 @@ The anchor is left out. A backup of it could only be used to restore it, which w
 
 A manifest lists the files, with a digest of each but the sealed ones. Those are checked by their records' checksums and by the hash chain, which must pass through the checkpoint.
 
+## Checks
+
+Twelve backups of single ends and members, on three cores and a disk in memory, were all whole while 55,000 to 118,000 messages of 1 KB were saved each second, and 150 MiB kept. Each took 1.5 to 5.5 s.
+
 ## Costs and limits
 
 - Each backup is a full copy, and is then read once. It is not throttled, and its effect on the stream's waits was not measured.

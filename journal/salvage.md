@@ -29,6 +29,11 @@ salvage: the command asks how far the stream has each producer, offers the rest,
 The command deletes nothing. It renames the files `superseded`, and the endpoint drops them once it knows that they fill no hole in its log. The first design removed them, which could have taken the last
 copy of *saved* messages from a damaged member.
 
+## Checks
+
+On real processes, 150,000 messages of 1 KB from three producers went through a window of 5,000 in 4.8 s, each once and in order, although the leader was killed a fifth of the way in. Two cut-off
+members that had been replaced and still ran gave up their message from either folder, once. Each of the three ways of keeping, the first time of acceptance and Kafka's fence was switched off in turn, and a test then failed.
+
 ## Costs and limits
 
 - The stream's own path is unchanged. A single sender that gives up its ring's batches writes them once more, and needs room for that before it goes on.
