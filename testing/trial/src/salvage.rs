@@ -16,7 +16,7 @@ impl Salvager {
         for name in disk.list().expect("the disk is sound").iter().filter(|name| name.ends_with(".aside")) {
             leftovers.add_file(disk, name).expect("the disk is sound");
         }
-        Salvager(leftovers.salvage())
+        Salvager(Salvage::of(&mut leftovers))
     }
 
     /// Of data folders and anchors.
@@ -25,7 +25,7 @@ impl Salvager {
         for disk in disks {
             leftovers.add_folder(Arc::new(disk.snapshot())).expect("the disk is sound");
         }
-        Salvager(leftovers.salvage())
+        Salvager(Salvage::of(&mut leftovers))
     }
 
     /// Says whether every fate is final.

@@ -64,7 +64,7 @@ impl Salvage {
         for (name, lacked) in &leftovers.damage {
             say(&format!("warning: {name} is damaged at positions {}", lacked.iter().join(", ")));
         }
-        let mut salvage = leftovers.salvage();
+        let mut salvage = salvage::Salvage::of(&mut leftovers);
         self.choose(&mut salvage.strands)?;
         if !self.submit {
             let asked = self.leader(&leftovers.streams).and_then(|it| salvage.ask(|offers| self.offer(&it, offers)));

@@ -66,8 +66,9 @@ fn one_backup_of_either_end_gives_back_the_stream() {
 fn a_backup_that_is_damaged_changed_or_unfinished_fails_its_check() {
     let mut mesh = Mesh::init_with_members(1);
     mesh.start_all();
-    mesh.succeed("send", &lines(1..=3000));
-    wait_until("two files are sealed", || crate::status::segments(&mesh, "receiver").len() >= 2);
+    // A file ends only between two commits.
+    (0..6).for_each(|part| drop(mesh.succeed("send", &lines(500 * part + 1..=500 * (part + 1)))));
+    wait_until("a file is sealed", || !crate::status::segments(&mesh, "receiver").is_empty());
     back_up(&mesh, "receiver", "backup");
     mesh.fail("backup --config receiver/config.toml backup", "", "not empty");
     mesh.fail("backup --config receiver/config.toml receiver/data/backup", "", "outside the data folder");

@@ -11,9 +11,9 @@ use bytes::Bytes;
 
 use self::offer::Offered;
 pub use self::offer::{Attempt, Offer, Reply, Sum};
-use crate::Message;
 use crate::batch::{Batch, unpack};
 use crate::producers::{Step, checksum_after};
+use crate::{Leftovers, Message};
 
 /// Of the offers in one exchange. A single one may be longer.
 const EXCHANGE_BYTES: usize = 4 << 20;
@@ -53,11 +53,10 @@ struct Request {
 }
 
 impl Salvage {
-    /// The batches are in the order of their positions, and may be of several histories.
-    pub(crate) fn of<'a>(batches: impl Iterator<Item = &'a Batch>) -> Salvage {
+    pub fn of(leftovers: &mut Leftovers) -> Salvage {
         let key = |request: &Request, sum: Sum| (request.messages[0].producer.clone(), sum.seq, sum.checksum);
         let (mut strands, mut seen, mut by_end) = (Vec::new(), BTreeSet::new(), BTreeMap::<(Bytes, _, _), _>::new());
-        for request in whole_requests(batches).into_iter().filter(|it| seen.insert(key(it, it.end))) {
+        for request in whole_requests(leftovers.unsaved()).into_iter().filter(|it| seen.insert(key(it, it.end))) {
             let index = by_end.remove(&key(&request, request.after)).unwrap_or_else(|| {
                 let fate = Fate::Unknown("the sender has not been asked".to_owned());
                 strands.push(Strand { requests: Vec::new(), fate, is_chosen: true });

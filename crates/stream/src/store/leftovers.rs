@@ -13,7 +13,6 @@ use super::unsaved::Noted;
 use crate::batch::Batch;
 use crate::checkpoint::Checkpoint;
 use crate::recovery::lineage::Lineage;
-use crate::salvage::Salvage;
 use crate::{Mark, StreamId};
 
 /// Opening a register writes it again, so a folder that must not change is given as an [`Overlay`](scree_log::Overlay).
@@ -56,11 +55,12 @@ impl Leftovers {
         Ok(checkpoint.map(|it| it.mark.position))
     }
 
-    pub fn salvage(&mut self) -> Salvage {
+    /// In the order of their positions. They may be of several histories.
+    pub(crate) fn unsaved(&mut self) -> impl Iterator<Item = &Batch> {
         while let Some(mark) = self.saved.pop() {
             self.saved.extend(self.batches.remove(&(mark.position, mark.digest.0)).map(|batch| batch.before));
         }
-        Salvage::of(self.batches.values())
+        self.batches.values()
     }
 
     fn add_after(&mut self, disk: &dyn Disk, name: &str, position: u64) -> io::Result<bool> {
