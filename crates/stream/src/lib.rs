@@ -31,6 +31,7 @@ mod recovery;
 mod report;
 mod retention;
 mod revision;
+pub mod salvage;
 mod seated;
 mod sender;
 mod settings;
@@ -68,7 +69,7 @@ pub use sender::{
 };
 pub use settings::Settings;
 pub use store::{
-    ANCHORED_FORMATS, DRAINED, FORMAT, OpenError, Store, allow_plain_clients, found, found_keeping, is_lone_anchor,
-    overrule, retire_if_left_over, ring_bytes_max,
+    ANCHORED_FORMATS, Backup, DRAINED, FORMAT, Leftovers, OpenError, Store, allow_plain_clients, found, found_keeping,
+    is_lone_anchor, overrule, retire_if_left_over, ring_bytes_max,
 };
 pub use token::FencingToken;

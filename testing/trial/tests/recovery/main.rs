@@ -22,6 +22,7 @@ mod readers;
 mod repeats;
 mod requests;
 mod revisions;
+mod salvage;
 mod scrubbing;
 mod standbys;
 mod upgrades;
