@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shlex
 import signal
 import subprocess
 import sys
@@ -72,6 +73,31 @@ def test_a_node_makes_no_system_call_that_its_unit_forbids(folder, stack):
         assert made - allowed_calls(template) == set()
 
 
+def reload_unit(mesh, node):
+    """Runs the unit's commands as systemd does, until one fails. Returns what that one has said."""
+    unit = (UNITS / f"{INSTANCES[node]}@.service").read_text()
+    for line in re.findall(r"^ExecReload=(.*)", unit, re.MULTILINE):
+        line = line.replace("/usr/local/bin", str(PROGRAMS)).replace("/etc/scree/%i", str(mesh.path(node, "")))
+        command = shlex.split(line.replace("$MAINPID", str(mesh.processes[node].pid)))
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        if result.returncode:
+            return result.stderr
+    return None
+
+
+@pytest.mark.parametrize("node", ["r0", "sender"])
+def test_a_broken_file_fails_the_reload_of_a_unit_and_the_node_takes_the_rest(folder, stack, node):
+    mesh = PlainMesh(folder)
+    mesh.start(stack, node)
+    log = mesh.path(node, "log")
+    eventually(lambda: re.search("serving|relaying", log.read_text()))
+    assert reload_unit(mesh, node) is None
+    eventually(lambda: "reloaded" in log.read_text())
+    mesh.path(node, "charter").write_text("half written")
+    assert "is not a charter" in reload_unit(mesh, node)
+    eventually(lambda: "the reload has failed in part" in log.read_text())
+
+
 def test_bash_completes_a_subcommand():
     script = run_scree("completions", "bash").stdout
     ask = "COMP_WORDS=(scree member rek); COMP_CWORD=2; _scree scree rek member; echo $COMPREPLY"
@@ -93,6 +119,9 @@ def test_the_package_has_the_program_where_its_units_look_and_playbooks_that_tak
         unit = (folder / f"lib/systemd/system/{template}@.service").read_text()
         program = re.search(r"^ExecStart=/(\S+)", unit, re.MULTILINE)[1]
         assert subprocess.check_output([folder / program, "--version"], text=True) == f"scree {version}"
+    for page in (folder / "usr/share/doc/scree").glob("*.md"):
+        targets = re.findall(r"\]\(([^):#]+)[)#]", page.read_text())
+        assert [target for target in targets if not (page.parent / target).exists()] == [], page.name
 
     rows = [f"my-{role},{role},192.0.2.1,," for role in ["sender", "relay", "receiver"]]
     (folder / "all.csv").write_text("\n".join(["name,role,address,region,provider", *rows]))
