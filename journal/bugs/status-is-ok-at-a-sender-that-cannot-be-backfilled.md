@@ -29,5 +29,8 @@ Only a single endpoint or a leader hears the far end. `nor_is_a_receiver_that_ca
 Such a relay now says so when it calls an endpoint, and sends a datagram beside the call, which counts only with one. The datagram leaves from a new port, so that a firewall does not take it for an answer.
 Judging by the endpoint's own `--links` would be wrong both ways, since it is the relays that dial. `nor_is_one_without_a_udp_port_among_relays_that_dial_only_quic` failed without the fix.
 
-**Open, and new with that fix.** An independent test let UDP through only from `listen` ports. Both ends then warn, though both can be backfilled. A datagram from the `listen` port would pass a stateful firewall for as long as
-the endpoint's own link lasts, and so hide the fault. A false warning is the lesser harm. It has no test in CI. `cannot_call` also shows where only TCP is barred, and then only publishing fails.
+**From which port.** An independent test let UDP through only from `listen` ports. Both ends then warned, though both could be backfilled. We had chosen a new port because a datagram from the `listen` port
+passes a stateful firewall while the endpoint's own link lasts. But so does the relay's dial, which has the same ports, so that hides no fault. The datagram now leaves as a link does.
+`a_relay_that_dials_only_quic_tries_an_endpoints_udp_port_from_the_port_of_its_links` failed without that. Relays of 0.5.0 still cause the false warning until they are upgraded.
+
+`cannot_call` also shows where only TCP is barred, and then only publishing fails.

@@ -67,8 +67,8 @@ pub struct Courier {
     next_token: Token,
     /// For each neighbour, the dials since one was answered.
     silent_dials: BTreeMap<NodeId, u64>,
-    /// See [`Message::NeedsUdp`].
-    needs_udp: bool,
+    /// Of a node that dials its links only from this. See [`Message::NeedsUdp`].
+    link_socket: Option<UdpSocket>,
     has_datagram: Arc<AtomicBool>,
 }
 
@@ -91,9 +91,10 @@ impl Courier {
     }
 
     /// For a node that has a UDP port, and dials its links over `only`.
-    pub fn share(&mut self, udp: &mut Udp, only: Option<TransportKind>) {
+    pub fn share(&mut self, udp: &mut Udp, only: Option<TransportKind>) -> io::Result<()> {
         udp.divert(&MAGIC, self.has_datagram.clone());
-        self.needs_udp = only == Some(TransportKind::Quic);
+        self.link_socket = (only == Some(TransportKind::Quic)).then(|| udp.listening_socket()).transpose()?;
+        Ok(())
     }
 
     /// For a node that has no links yet. It hangs up on those.
@@ -124,7 +125,7 @@ impl Courier {
             ready,
             next_token,
             silent_dials,
-            needs_udp: false,
+            link_socket: None,
             has_datagram: Arc::default(),
         })
     }
@@ -223,10 +224,10 @@ impl Courier {
         let segment_bytes = SEGMENT_BYTES.min(self.black_holes.segment_bytes_max(peer).unwrap_or(SEGMENT_BYTES));
         let stream = self.route.call(peer, &|| scree_net::call(own, address, dials, Some(segment_bytes)))?;
         let mut opening = MAGIC.to_vec();
-        if self.needs_udp && !peer.is_relay() {
+        if let Some(socket) = self.link_socket.as_ref().filter(|_| !peer.is_relay()) {
             opening.extend(Message::NeedsUdp.encode());
             // If it cannot leave, nor can a link's, and the endpoint is to notice that.
-            send_datagram(&stream, address).ok();
+            send_datagram(socket, &stream, address).ok();
         }
         self.open(Call::Dialled(peer), stream, opening)
     }
@@ -276,11 +277,17 @@ impl Socket {
     }
 }
 
-/// From the address that `call` leaves from.
-fn send_datagram(call: &std::net::TcpStream, to: SocketAddr) -> io::Result<usize> {
-    let mut own = call.local_addr()?;
-    own.set_port(0);
-    UdpSocket::bind(own)?.send_to(&MAGIC, (to.ip().to_canonical(), to.port()))
+/// As a link would leave, so that any firewall treats both alike: from the `listen` port if that can reach `to`, and
+/// otherwise from a new one at the address that `call` leaves from.
+fn send_datagram(listening: &UdpSocket, call: &std::net::TcpStream, to: SocketAddr) -> io::Result<usize> {
+    let (mut own, to) = (call.local_addr()?, (to.ip().to_canonical(), to.port()));
+    let listen_ip = listening.local_addr()?.ip();
+    let from_new_port = |_| {
+        own.set_port(0);
+        UdpSocket::bind(own)?.send_to(&MAGIC, to)
+    };
+    let fits = listen_ip.is_unspecified() || listen_ip.to_canonical() == call.local_addr()?.ip().to_canonical();
+    if fits { listening.send_to(&MAGIC, to) } else { Err(ErrorKind::AddrNotAvailable.into()) }.or_else(from_new_port)
 }
 
 fn unless_blocked(outcome: io::Result<usize>) -> io::Result<usize> {

@@ -41,8 +41,8 @@ impl<R: Role> Watch<R> {
 
     fn unreachable(&self) -> Option<Finding> {
         let words = "This endpoint reaches its neighbours, but none of them reaches it, so it can neither be backfilled \
-                     nor hear of withdrawn keys. Replace no disk. Open its `listen` port for TCP and UDP from any \
-                     port, or publish its address with `scree member move`.";
+                     nor hear of withdrawn keys. Replace no disk. Open its `listen` port for TCP and UDP, or \
+                     publish its address with `scree member move`.";
         self.reloader.is_unreachable().then(|| warning("not_reachable", words.to_owned()))
     }
 

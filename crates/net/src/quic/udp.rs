@@ -122,6 +122,11 @@ impl Udp {
         self.diverted = Some((datagram, has_come));
     }
 
+    /// For a datagram that is to leave from the port that links are dialled from.
+    pub fn listening_socket(&self) -> io::Result<UdpSocket> {
+        self.sockets[0].udp.try_clone()
+    }
+
     /// Returns its place.
     fn socket_for(&mut self, to: Remote) -> io::Result<usize> {
         let any: IpAddr =

@@ -68,7 +68,7 @@ impl Node {
             Links::Tcp => Some(TransportKind::Tcp),
             Links::Quic => Some(TransportKind::Quic),
         };
-        datagrams.iter_mut().for_each(|udp| courier.share(udp, only));
+        datagrams.iter_mut().try_for_each(|udp| courier.share(udp, only))?;
         Ok((Dual { wire, datagrams, only }, courier))
     }
 

@@ -290,6 +290,21 @@ fn nor_is_one_without_a_udp_port_among_relays_that_dial_only_quic() {
     assert_eq!(mesh.await_findings("receiver", &["far_end_unwell"]).0, 1);
 }
 
+/// A firewall that passes UDP only from the `listen` ports passes the links, and so must pass this.
+#[test]
+fn a_relay_that_dials_only_quic_tries_an_endpoints_udp_port_from_the_port_of_its_links() {
+    let mut mesh = Mesh::init();
+    let address = mesh.config("sender").listen;
+    let (_calls, datagrams) = (TcpListener::bind(address).unwrap(), std::net::UdpSocket::bind(address).unwrap());
+    datagrams.set_read_timeout(Some(crate::mesh::PATIENCE)).unwrap();
+    mesh.links = "quic";
+    mesh.start("r0");
+    let mut bytes = [0; 64];
+    let mut sources = std::iter::repeat_with(|| datagrams.recv_from(&mut bytes).unwrap());
+    let (_, source) = sources.find(|&(length, _)| length == scree_mesh::fleet::MAGIC.len()).unwrap();
+    assert_eq!(source, mesh.config("r0").listen);
+}
+
 #[test]
 fn nor_is_a_receiver_that_can_call_no_relay() {
     let mut mesh = Mesh::init();
