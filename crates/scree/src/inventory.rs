@@ -45,6 +45,7 @@ impl Inventory {
     }
 
     fn parse(text: &str) -> Result<Inventory> {
+        let text = text.lines().map(|line| if line.trim().is_empty() { "" } else { line }).join("\n");
         let open = |delimiter| {
             csv::ReaderBuilder::new().delimiter(delimiter).trim(csv::Trim::All).from_reader(text.as_bytes())
         };

@@ -61,6 +61,15 @@ pub struct Retention {
     pub keep_bytes: Option<u64>,
 }
 
+/// What a mesh can do without. It can be read from a topology file, which has only the labels.
+#[derive(Default, serde::Deserialize)]
+#[serde(default)]
+pub struct Extras {
+    #[serde(skip)]
+    pub mesh: Settings,
+    pub labels: scree_base::Labels,
+}
+
 /// What a node listens for. A relay has only its links, and only a group's member has peers.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Service {
@@ -86,7 +95,7 @@ impl Mesh {
         members: Members,
         dir: &Path,
         retention: &Retention,
-        mesh: Settings,
+        Extras { mesh, labels }: Extras,
         has_kafka: bool,
     ) -> Result<Mesh> {
         // The launcher and the injector hold a few files for each node.
@@ -97,7 +106,7 @@ impl Mesh {
             Service::Links if is_kernel_network => Ok(kernel::address(node)),
             _ => ports.reserve(),
         })?;
-        let plan = scree::Plan { mesh, ..plan };
+        let plan = scree::Plan { mesh, labels, ..plan };
         scree::init(&dir, &plan)?;
         write_topology(&dir, topology, members)?;
         let kafka = has_kafka.then(|| kafka::configure(&dir, members, || ports.reserve())).transpose()?;

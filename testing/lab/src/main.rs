@@ -100,8 +100,8 @@ fn execute(command: Command) -> Result<bool> {
 
 fn up(program: &Path, topology: &Path, dir: &Path, retention: &Retention, has_kafka: bool) -> Result<()> {
     let interrupt = Interrupt::catch()?;
-    let (topology, members) = read_topology(topology)?;
-    let mut mesh = Mesh::start(program, &topology, members, dir, retention, Default::default(), has_kafka)?;
+    let ((topology, members), extras) = (read_topology(topology)?, scree_node::input::TOPOLOGY.read_json(topology)?);
+    let mut mesh = Mesh::start(program, &topology, members, dir, retention, extras, has_kafka)?;
     eprintln!("The mesh is up: see {}. Ctrl-C ends it.", dir.join(Addresses::FILE).display());
     while interrupt.sleep(WATCH_GAP).is_ok() {
         mesh.check()?;

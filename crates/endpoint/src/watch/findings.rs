@@ -124,7 +124,7 @@ impl Facts<'_> {
     fn storage(&self) -> Option<Finding> {
         let failure = self.report.detail.as_deref().filter(|_| self.report.state == State::StorageFailed);
         if let Some(detail) = failure.or(self.probe_failure) {
-            let advice = "Make room or mend it, and the stream resumes by itself.";
+            let advice = "Make room, in bytes and in inodes, or mend it, and the stream resumes by itself.";
             return Some(critical(
                 "storage_failed",
                 format!("This endpoint's disk takes no writes: {detail}. {advice}"),

@@ -84,7 +84,7 @@ fn run(
     let (mut began_at, mut is_asked) = (readings.borrow().began_at, false);
     loop {
         let now = Instant::now();
-        let free_bytes = rustix::fs::statvfs(data).ok().map(|disk| disk.f_bavail * disk.f_frsize);
+        let free_bytes = rustix::fs::statvfs(data).ok().as_ref().map(usable_bytes);
         readings.send_modify(|reading| reading.free_bytes = free_bytes);
         // A file that is kept open would stop an operator from making the anchor's disk read-only.
         let mut failure = fault(data, &mut file).or_else(|| fault(anchor?, &mut None));
@@ -142,4 +142,21 @@ fn is_fault(error: &io::Error) -> bool {
     let lacks = [Errno::NOSPC, Errno::DQUOT, Errno::FBIG, Errno::MFILE, Errno::NFILE, Errno::NOMEM];
     let refusals = [Errno::NOENT, Errno::ACCESS, Errno::PERM, Errno::INVAL, Errno::ISDIR, Errno::NOSYS, Errno::INTR];
     Errno::from_io_error(error).is_some_and(|errno| !lacks.contains(&errno) && !refusals.contains(&errno))
+}
+
+/// The log grows by new files, so without inodes it has no room. A file system that does not count them gives no total.
+fn usable_bytes(disk: &rustix::fs::StatVfs) -> u64 {
+    if disk.f_files > 0 && disk.f_favail == 0 { 0 } else { disk.f_bavail * disk.f_frsize }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::fs::{StatVfs, statvfs};
+
+    #[test]
+    fn a_disk_without_free_inodes_has_no_room() {
+        let disk =
+            |f_files, f_favail| StatVfs { f_files, f_favail, f_bavail: 9, f_frsize: 10, ..statvfs(".").unwrap() };
+        assert_eq!([disk(5, 1), disk(5, 0), disk(0, 0)].each_ref().map(super::usable_bytes), [90, 0, 90]);
+    }
 }

@@ -107,6 +107,12 @@ fn semicolons_and_tabs_are_read_like_commas() {
 }
 
 #[test]
+fn a_line_of_blanks_is_skipped() {
+    let mesh = Mesh::empty("tcp");
+    assert_eq!(plan(&mesh, &INVENTORY.replace("\r\n", "\r\n \t \r\n"), ""), plan(&mesh, INVENTORY, ""));
+}
+
+#[test]
 fn a_provider_counts_once_however_it_is_spelt() {
     let said = plan(&Mesh::empty("tcp"), &INVENTORY.replace("Birch", "\"ACME,  inc.\""), "");
     assert!(said.contains("providers that must fall: 1 (Acme, Inc.)"), "{said}");

@@ -46,7 +46,7 @@ impl Play<'_> {
             self.workload.members,
             dir.path(),
             &retention,
-            settings,
+            crate::launcher::Extras { mesh: settings, ..Default::default() },
             false,
         )?;
         let addresses = &mesh.addresses;

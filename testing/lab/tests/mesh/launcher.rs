@@ -22,6 +22,15 @@ fn parent(pid: u32) -> u32 {
 }
 
 #[test]
+fn the_nodes_go_by_the_names_in_the_topology() {
+    let (dir, mut topology) = (tempfile::tempdir().unwrap(), chain());
+    topology["labels"] = serde_json::json!({"r0": {"name": "ams-1", "region": "west", "provider": "Acme"}});
+    let _launcher = Process(up(dir.path(), &topology.to_string()).stderr(Stdio::null()).spawn().unwrap());
+    eventually(|| dir.path().join("mesh/mesh.json").exists());
+    assert!(fs::read_to_string(dir.path().join("mesh/sender/labels.json")).unwrap().contains("ams-1"));
+}
+
+#[test]
 fn nothing_outlives_the_launcher() {
     for signal in [Signal::INT, Signal::TERM, Signal::KILL] {
         let dir = tempfile::tempdir().unwrap();
