@@ -48,7 +48,7 @@ published in the same volume, or follow a `restate --published`. An endpoint tha
 log, does not start until it is given the offline CA's log or a restated charter. The same holds for later charters, if 0.4.0 has begun a
 new volume since its `undo`, because the log then no longer shows it.
 
-## What stays open
+## What that left open
 
 Such a fork can still bring back a link or a removed relay. If 0.4.0 signs all of it, it can also bring back a key that the endpoint's
 charter and log never had. A sound offline CA could have signed the same bytes, so no endpoint can tell. Nor is there anything to
@@ -58,3 +58,18 @@ compare once a stopped endpoint's charter has been overwritten, if its log lacks
 So is `a_charter_can_follow_an_unpublished_undo_and_restate_without_digests`, for the stop under Cost. The rosters in `history` still show such an `undo`,
 but reading it from them was not built. A backup that is copied over the folder leaves the other line's rosters there, and without digests nothing tells them apart.
 A fork would then pass for having undone a key that it never knew, which turns a stop into a revived key.
+
+## Second fix: refuse, and stop comparing keys
+
+`KeyRecord` and its list of undone enrolments are deleted. "A sound offline CA could have signed the same bytes" was true only of what it signed then. It now lists the hash of each
+log and charter without a digest that it holds, or that `restate --published` has given it. An endpoint whose last issue has no digest takes only what names that, or a log whose chain leads back to it.
+The names go among the withdrawn keys, so no format changes, and every later issue inherits them. Both tests that were expected to fail now pass, one of them with refusals: see [the changed tests](../changed-tests/membership-and-evidence.md).
+
+We tried to let the unpublished `undo` and `restate` through without a remedy. Skipping the merge of a log that matches a kept roster would trust the leftovers described above.
+Noting the name at the endpoint would bar it for good once its old charter is overwritten, since nobody could bring those bytes. So that case is refused too, and publishing mends it.
+
+**Cost.** What 0.4.0 or 0.5.0 signs by hand or restates, after a change of 0.4.0, is refused by an upgraded endpoint until it is published in the same volume or restated with `--published`.
+A key that such an unpublished `undo` has restored must then be replaced.
+
+**What remains.** A fork that an endpoint had taken before its upgrade stays. A stopped endpoint whose charter of 0.4.0 is overwritten without `scree install` has only its log to compare.
+And `restate --published` vouches for a file that is older than all 21 kept rosters without merging it.

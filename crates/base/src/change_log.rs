@@ -43,6 +43,17 @@ pub struct Position {
     pub blocks: u32,
 }
 
+impl Position {
+    /// Whether a log that goes so far has blocks which one at `other` would take.
+    pub fn extends(self, other: Position) -> bool {
+        if self.volume == other.volume {
+            self.blocks > other.blocks
+        } else {
+            self.blocks > 0 && self.volume > other.serial
+        }
+    }
+}
+
 /// It only goes forward: by its next block, or by the first of a volume that is newer than all that it has.
 #[derive(Clone, Debug, Default)]
 pub struct ChangeLog {
@@ -171,6 +182,11 @@ impl ChangeLog {
     /// It covers all blocks.
     pub fn digest(&self) -> [u8; 32] {
         self.blocks.last().map(|entry| entry.digest).unwrap_or_default()
+    }
+
+    /// What that was at the end of each whole change.
+    pub fn digests(&self) -> impl Iterator<Item = [u8; 32]> {
+        self.blocks.iter().filter(|entry| entry.ends_change).map(|entry| entry.digest)
     }
 
     pub fn bytes(&self) -> usize {

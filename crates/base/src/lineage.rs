@@ -16,6 +16,7 @@ pub struct Lineage {
     /// The issue itself, and all that it has taken account of.
     pub issues: BTreeSet<Issue>,
     /// The keys that those have withdrawn, be it by an `undo`. One that the issue itself certifies still counts.
+    /// Among them are the hashes of the logs and charters without a digest that it takes the place of.
     pub withdrawn: BTreeSet<Fingerprint>,
 }
 

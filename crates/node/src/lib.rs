@@ -19,7 +19,6 @@ pub mod issue_notes;
 mod kafka_config;
 pub mod key_file;
 pub mod key_notes;
-mod key_record;
 pub mod labels;
 pub mod layout;
 pub mod margin;
@@ -33,6 +32,7 @@ pub mod publisher;
 pub mod reload;
 mod roll_call;
 mod standing;
+mod undigested;
 
 pub use config::{Config, EndpointConfig, TlsConfig};
 pub use kafka_config::KafkaConfig;

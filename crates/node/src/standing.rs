@@ -6,12 +6,12 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use scree_base::{ChangeLog, Charter, Issue, Lineage, Verified, decode};
 use scree_group::Roster;
 
-use crate::charter_file::{self, CharterFile, FOUNDING_SERIAL};
-use crate::key_record::KeyRecord;
+use crate::charter_file::{self, CharterFile};
+use crate::undigested;
 
 pub(crate) const RESTATE_ADVICE: &str = "If the offline CA has come from a backup, see `scree member restate --help`";
 
@@ -23,8 +23,6 @@ pub struct Standing {
     pub charter: Verified<Charter>,
     /// A relay's is empty.
     pub lineage: Lineage,
-    /// The installed charter has no digest, and the node had run under it before this start.
-    is_inherited: bool,
 }
 
 impl Standing {
@@ -33,21 +31,21 @@ impl Standing {
         Standing::resume(installed, log, false)
     }
 
-    /// If the node `has_run` under a charter without a digest, an earlier version may have taken it. It may be an
-    /// `undo` that looks like a fork, and its keys have counted already, so they bar no start.
+    /// If the node `has_run` under the installed charter, its keys have counted already, so a log that it has passed
+    /// over bars no start.
     pub fn resume(installed: Arc<CharterFile>, log: ChangeLog, has_run: bool) -> Result<Standing> {
-        let is_inherited = has_run && installed.lineage().head().is_some_and(|head| head.digest.is_none());
         let charter = log.amend(installed.charter.clone());
         ensure!(charter.edition.serial >= log.serial(), "cannot read the membership log back from the disk");
-        let mut standing = Standing { installed, log, charter, lineage: Lineage::default(), is_inherited };
+        let mut standing = Standing { installed, log, charter, lineage: Lineage::default() };
         if !standing.charter.node.is_relay() {
             let mut both = [standing.installed.lineage(), standing.log.lineage()?];
-            let log_head = both[1].head();
             both.sort_by_key(Lineage::head);
             let [earlier, later] = both;
             ensure!(later.builds_on(&earlier) && standing.is_agreed(), standing.contradiction());
             standing.lineage = later;
-            standing.check_keys(log_head.filter(|_| !is_inherited), None, &standing.log)?;
+            if !has_run {
+                standing.check_supersedes(None, &standing.log)?;
+            }
         }
         Ok(standing)
     }
@@ -58,20 +56,23 @@ impl Standing {
         let is_same = next.charter == current.charter;
         let standing = Standing::resume(next, log, is_same)?;
         standing.check_newly_installed(current)?;
-        let head = current.lineage().head().max(standing.log.lineage()?.head());
-        standing.check_keys(head, Some(&current.charter), &standing.log)?;
+        if !is_same {
+            standing.check_supersedes(Some(current), &standing.log)?;
+        }
         standing.check_builds_on(&current.lineage()).map(|()| standing)
     }
 
     /// What a node would go on to with this log.
     pub fn with_log(&self, log: ChangeLog) -> Result<Standing> {
-        let next = Standing::resume(self.installed.clone(), log, self.is_inherited)?;
+        // A charter without a digest names no log, so it can show nothing of one that comes after it.
+        let is_mute = undigested::name_of(&self.installed).is_some();
+        let next = Standing::resume(self.installed.clone(), log, is_mute)?;
         next.check_follows(self).map(|()| next)
     }
 
     /// Likewise with a charter that is installed by hand.
     pub fn with_installed(&self, installed: Arc<CharterFile>) -> Result<Standing> {
-        let has_run = self.is_inherited && installed.charter == self.installed.charter;
+        let has_run = installed.charter == self.installed.charter;
         let next = Standing::resume(installed, self.log.clone(), has_run)?;
         next.check_newly_installed(&self.installed)?;
         charter_file::check_succession(&self.charter, &next.charter)?;
@@ -112,21 +113,26 @@ impl Standing {
 
     fn check_follows(&self, earlier: &Standing) -> Result<()> {
         self.check_builds_on(&earlier.lineage)?;
-        self.check_keys(earlier.lineage.head(), Some(&earlier.installed.charter), &earlier.log)
+        self.check_supersedes(Some(&earlier.installed), &earlier.log)
     }
 
-    /// `installed` and `log` had come to `head`. Their keys decide, where neither a digest nor the chain of the present
-    /// log leads back to that.
-    fn check_keys(&self, head: Option<Issue>, installed: Option<&Charter>, log: &ChangeLog) -> Result<()> {
-        let Some(Issue { serial: had, digest: None }) = head else { return Ok(()) };
+    /// If the later of `installed` and `log` has no digest, either the chain of the present log must lead back to it,
+    /// or the present lineage must name it. Anything else may be a fork's.
+    fn check_supersedes(&self, installed: Option<&CharterFile>, log: &ChangeLog) -> Result<()> {
         let serial = self.charter.edition.serial;
         let chained_from = if self.log.serial() == serial { self.log.position().volume } else { serial };
-        if !self.charter.node.is_relay()
-            && (FOUNDING_SERIAL + 1..chained_from).contains(&had)
-            && let Some(node) = KeyRecord::new(installed, log).missed_by(&self.charter, &self.lineage)
-        {
-            bail!("serial {serial} goes back on the keys that {node} has in charter {had}. {RESTATE_ADVICE}");
+        let had = log.serial().max(installed.map_or(0, |file| file.charter.edition.serial));
+        if self.charter.node.is_relay() || had >= chained_from {
+            return Ok(());
         }
+        let names = installed.and_then(undigested::name_of).into_iter().chain(undigested::names_in(log));
+        let names: Vec<_> = names.filter(|&(serial, _)| serial == had).map(|(_, name)| name).collect();
+        ensure!(
+            names.is_empty() || names.iter().any(|name| self.lineage.withdrawn.contains(name)),
+            "serial {serial} does not show that it builds on the charter {had} that this node has had, which version \
+             0.4.0 or earlier has signed. Unless the offline CA's log can be published, give this node's `/membership`, \
+             or else its charter and its log in `published`, to `scree member restate --published`"
+        );
         Ok(())
     }
 

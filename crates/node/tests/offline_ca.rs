@@ -157,6 +157,12 @@ fn take_over(dir: &Path, other: &Path) -> ChangeLog {
     issue(dir, |offline_ca| offline_ca.restate([other.join(MEMBERSHIP).as_path()]).unwrap())
 }
 
+/// With what `/membership` gives at a receiver that has had the log, and at one that has had the charter by hand.
+fn take_over_both(dir: &Path, other: &Path) -> ChangeLog {
+    let papers = [other.join(MEMBERSHIP), charter_path(other, NodeId::RECEIVER)];
+    issue(dir, |offline_ca| offline_ca.restate(papers.iter().map(AsRef::as_ref)).unwrap())
+}
+
 #[test]
 fn restate_leaves_an_endpoints_key_at_the_address_of_its_machine() {
     // The other copy has put a spare in. This one has then either returned to the first machine, or only moved it.
@@ -237,7 +243,7 @@ fn a_fork_of_issues_without_digests_brings_no_key_back() {
             [&published, &by_hand].into_iter().flat_map(ways).chain([restarted]).flatten().count()
         };
         assert_eq!(takers(issue(backup, restate)), 0);
-        assert_eq!(takers(take_over(backup, office)), 7);
+        assert_eq!(takers(take_over_both(backup, office)), 7);
         assert!(OfflineCa::open(backup).unwrap().undo(Some(3), true).is_err());
 
         let meant = issue(office, |offline_ca| offline_ca.undo(None, true).unwrap());
@@ -317,7 +323,7 @@ fn an_endpoint_goes_on_under_an_undo_without_a_digest_only_if_it_has_run_under_i
     key_file::write_public(&path.with_file_name(ROOT_PUBLIC), &root().public().signing).unwrap();
     let config = Config::load(&path).unwrap();
     assert!(published::store(&config, &file.charter, &log).iter().any(Result::is_ok));
-    assert!(config.standing().is_err_and(|error| error.to_string().contains("goes back on the keys")));
+    assert!(config.standing().is_err_and(|error| error.to_string().contains("restate --published")));
 
     let data = path.with_file_name("data");
     fs::create_dir_all(&data).and_then(|()| fs::write(data.join(serials::note(&file.charter)), [])).unwrap();
@@ -339,15 +345,26 @@ fn a_charter_can_follow_an_unpublished_undo_without_a_digest() {
     (0..2).for_each(|_| check_taken(issue(office, |offline_ca| offline_ca.restate(None).unwrap())));
 }
 
-/// `journal/bugs/fork-without-digests-revives-a-key.md`
 #[test]
-#[should_panic(expected = "goes back on the keys")]
 fn a_charter_can_follow_an_unpublished_undo_and_restate_without_digests() {
     let (dir, log) = unpublished_undo_without_a_digest();
-    issue_undigested(dir.path(), |offline_ca| offline_ca.restate(None).unwrap());
-    let Ok(standing) = Standing::resume(receivers_file(dir.path()), log, true) else { panic!("it does not start") };
-    issue(dir.path(), |offline_ca| offline_ca.roster.expires_unix_s += 1);
-    standing.with_installed(receivers_file(dir.path())).unwrap();
+    let (office, published) = (dir.path(), dir.path().join("published"));
+    issue_undigested(office, |offline_ca| offline_ca.restate(None).unwrap());
+    let standing = Standing::resume(receivers_file(office), log.clone(), true).unwrap();
+    // The offline CA no longer has the volume that the endpoint has.
+    let next = issue(office, |offline_ca| offline_ca.roster.expires_unix_s += 1);
+    let refusal = standing.with_installed(receivers_file(office)).err().unwrap();
+    assert!(refusal.to_string().contains("restate --published"));
+    standing.with_log(next).unwrap().with_installed(receivers_file(office)).unwrap();
+
+    // That volume has withdrawn the key which the `undo` has restored, and nothing shows that it was no fork's.
+    fs::write(&published, log.to_file()).unwrap();
+    let refusal = OfflineCa::open(office).unwrap().restate([published.as_path()]).unwrap_err();
+    assert!(refusal.to_string().contains("give it a new one first"));
+    issue(office, |offline_ca| replace(offline_ca, NodeId::relay(0), &mut ChaCha8Rng::seed_from_u64(3)));
+    issue(office, |offline_ca| offline_ca.restate([published.as_path()]).unwrap());
+    standing.with_installed(receivers_file(office)).unwrap();
+    Standing::resolve(receivers_file(office), log).unwrap();
 }
 
 #[test]
@@ -366,15 +383,24 @@ fn a_fork_from_after_an_undo_without_a_digest_does_not_undo_the_same_key_again()
     assert!(Standing::resolve(receivers_file(backup), log).is_err());
 }
 
-/// `journal/bugs/fork-without-digests-revives-a-key.md`
 #[test]
-#[should_panic(expected = "the removed relay is back")]
 fn a_fork_of_issues_without_digests_brings_no_relay_back() {
     let dirs = twins().0;
     let [office, backup] = dirs.each_ref().map(TempDir::path);
     let log = issue_undigested(office, |offline_ca| offline_ca.roster.remove(NodeId::relay(0)).unwrap());
-    let standing = Standing::resolve(receivers_file(office), log).unwrap();
+    let published = Standing::resolve(receivers_file(office), log).unwrap();
+    let by_hand = Standing::resolve(receivers_file(office), ChangeLog::default()).unwrap();
     issue_undigested(backup, |_| {});
-    let next = issue(backup, |offline_ca| offline_ca.restate(None).unwrap());
-    assert!(standing.with_log(next).is_err(), "the removed relay is back");
+    let restate = |offline_ca: &mut OfflineCa| offline_ca.restate(None).unwrap();
+    for next in [issue_undigested(backup, restate), issue(backup, restate)] {
+        assert!(
+            [&published, &by_hand].iter().all(|it| it.with_log(next.clone()).is_err()),
+            "the removed relay is back"
+        );
+    }
+    for next in [take_over_both(backup, office), issue(office, restate)] {
+        for standing in [&published, &by_hand] {
+            assert!(!standing.with_log(next.clone()).unwrap().charter.is_neighbour(NodeId::relay(0)));
+        }
+    }
 }

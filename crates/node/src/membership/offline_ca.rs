@@ -11,9 +11,10 @@ use scree_base::{Change, Charter, NodeId, PublicKey, SecretKey, Signed, Verified
 
 use super::history::{self, History};
 use super::{CharterFiles, Claim, Roster, restate};
-use crate::charter_file::Parts;
+use crate::charter_file::{CharterFile, Parts};
+use crate::dossier::Paper;
 use crate::layout::{CHARTER, ROOT_PUBLIC, ROOT_SECRET, ROSTER, charter_path, config_path};
-use crate::{Config, dossier, input, key_file, key_record, labels, output};
+use crate::{Config, dossier, input, key_file, labels, output, undigested};
 
 /// Holds the first serial whose charters the operator has not been told of. After an `undo` it also holds the
 /// serial that this goes back to. It outlasts a command that fails.
@@ -105,6 +106,7 @@ impl OfflineCa {
         }
         let merged = restate::take_over(&mut self.roster, &self.history, &papers, &mut self.forked)?;
         merged.iter().try_for_each(|roster| self.history.keep_merged(roster))?;
+        self.supersede(&papers);
         self.caught_up = (!papers.is_empty()).then(|| self.roster.clone());
         self.history.begin_volume();
         Ok(())
@@ -114,7 +116,7 @@ impl OfflineCa {
     pub fn issue(&mut self) -> Result<Issued> {
         let before = self.claims_on_file()?;
         self.history.check(&self.roster)?;
-        self.roster.undone_keys.extend(key_record::undone_enrolments(&self.history.log, &self.roster.withdrawn_keys()));
+        self.supersede(&self.papers_on_file());
         self.roster.advance()?;
         let authority = self.roster.authority(self.root.clone())?;
         // A group may have had later rosters than a restated offline CA has on file, and its far end refuses an earlier
@@ -156,6 +158,24 @@ impl OfflineCa {
     pub fn finish(self) -> Result<()> {
         fs::remove_file(self.dir.join(UNREPORTED))?;
         output::sync(&self.dir.join(ROSTER))
+    }
+
+    /// The roster must have taken account of them.
+    fn supersede(&mut self, papers: &[Paper]) {
+        for paper in papers {
+            let names = match paper {
+                Paper::Log(log) => undigested::names_in(log).collect_vec(),
+                Paper::Charter(file) => undigested::name_of(file).into_iter().collect(),
+            };
+            self.roster.lineage.withdrawn.extend(names.into_iter().map(|(_, name)| name));
+        }
+    }
+
+    /// The log, and those of the endpoints' charters that are whole.
+    fn papers_on_file(&self) -> Vec<Paper> {
+        let read = |&node| CharterFile::read(&charter_path(&self.dir, node), &self.root.public().signing, &self.dir);
+        let charters = self.roster.members.keys().filter(|node| !node.is_relay()).flat_map(read);
+        charters.map(|file| Paper::Charter(file.into())).chain([Paper::Log(self.history.log.clone())]).collect()
     }
 
     /// Returns the first serial that is unreported. If a crash has spoilt that, all are.

@@ -76,7 +76,7 @@ impl Roster {
         self.members.values().map(|member| member.key.fingerprint()).chain(self.withdrawn_keys()).collect()
     }
 
-    /// It also lists the undone keys, so that an endpoint can tell an `undo` from a fork that never had them.
+    /// It also lists the undone keys, so that `scree publish` sees that an `undo` may shut an endpoint out.
     pub(super) fn lineage_to_sign(&self) -> Lineage {
         Lineage { issues: self.lineage.issues.clone(), withdrawn: &self.lineage.withdrawn | &self.undone_keys }
     }
