@@ -29,6 +29,7 @@ taken one fork.
 
 A machine that is restored whole has exactly the bytes of one that was switched off at that time. If relays withhold the
 newer log, all its inputs are the same too. The second must serve, or relays could veto every start, so the first does.
+That excuses no start beside a neighbour that would have told, so it [asks them first](asking-at-each-start.md).
 
 A single endpoint that is deployed afresh with the founding charter is recognised, since the first deployment brings data, and
 does not start. With a later charter it has exactly the files of the machine that this charter first brought in, which has to

@@ -15,7 +15,18 @@ Moving one of the archive's two files to the anchor would have been shorter. But
 
 **Cost.** Two more syncs for each batch of convictions, 2.5 KB of the anchor's disk for each, and up to 10 MB of memory. A start reads twice as much of the list.
 
-**Limit.** Evidence still goes with a single sender's whole machine, and does not follow an evacuation. The far end has no copy, and sending one would need a new part of the protocol. Evidence verifies by itself, so it can be downloaded first.
-`they_outlast_its_whole_machine_too` is expected to fail.
-
 **Attacked.** An independent test damaged both of the anchor's files, and no start made them again. They are now set aside, and the list is copied anew (`a_damaged_one_is_made_again`).
+
+## The whole machine
+
+Evidence still went with a single sender's machine, and did not follow an evacuation. The receiver now keeps a copy in its own list, so its anchor and its group protect that too.
+
+**Which cases.** The adversary decides how many there are. Keeping the newest needs deletion, and keeping the first lets one relay crowd out all later ones. So each end chooses the first 32 against each key,
+and 4,096 in all. Nothing is deleted, and the disk is bounded by the keys that the root has certified.
+
+**How.** The notes are items of the bulk lane, sent only while that is idle, from a thread of their own. An acknowledgement for each would have made the receiver search for paths of its own.
+So the sender pushes new cases and a digest, and the receiver speaks only if that differs. An idle mesh carries one digest in ten minutes. Each case is verified, so the far end's key frames nobody.
+
+**Test.** `they_outlast_its_whole_machine_too`, and the two tests in `crates/endpoint/src/site/case_mirror.rs`.
+
+**Limit.** A case needs about a second to cross, and longer behind a backfill. The status does not wait for it. Later cases against a key than its 32nd still go with the machine.

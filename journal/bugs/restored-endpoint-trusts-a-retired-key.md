@@ -1,21 +1,14 @@
-# An endpoint that is restored whole trusts a key that was retired since
+# An endpoint that was restored whole trusted a key that was retired since
 
-**Found by** reading the stated limits.
+**Found by** reading the stated limits, which called it beyond repair. An independent review then showed it beside an honest neighbour.
 
-## How it showed
+**How it showed.** A restored receiver put out a message under the retired key 0.19 s after its start. A neighbour had the newer log, and was a second late.
 
-Put back from a backup of all its folders, a single endpoint accepts a retired key of the other end until it hears a
-newer membership log. So does a group of which most members are put back together.
+**Cause.** The machine has exactly the bytes of one that was only switched off, and it admitted the other end before anybody could tell it more.
 
-## Cause
+**Fix.** It [asks all its neighbours first](../asking-at-each-start.md).
 
-It has exactly the bytes of a machine that was only switched off.
+**Test.** `an_endpoint_that_is_restored_whole_takes_nothing_under_a_key_that_a_slow_neighbour_knows_to_be_retired` in `crates/scree/tests/plain/withdrawals.rs`,
+and the last three tests of `crates/mesh/tests/gossip/main.rs`.
 
-## Fix
-
-**None is possible:** see [the argument](../membership-lineage.md#what-no-endpoint-can-know). Publish to it at once.
-
-## Test
-
-`an_endpoint_that_is_restored_whole_trusts_no_key_that_was_retired_since` in `crates/scree/tests/plain/withdrawals.rs`,
-which is expected to fail.
+**What remains** is a limit of any system: see [the argument](../membership-lineage.md#what-no-endpoint-can-know), and [the list](../../docs/security.md#after-a-restore).

@@ -254,6 +254,16 @@ fn apply(call: MeshCall, mesh_endpoint: &mut MeshEndpoint, now: Instant) {
 #[cfg(test)]
 pub(super) mod tests;
 
+impl<R: Role> Driver<R> {
+    /// Names the session with the far end, once this end has caught up in it.
+    pub fn session(&self) -> Option<(u64, u64)> {
+        self.inspect(|role, _| {
+            let (term, report) = (role.leadership().term().ok()?, role.leadership().seated.report());
+            (report.state == scree_stream::State::Running).then_some((term, report.sessions))
+        })
+    }
+}
+
 /// Feeds the member, or fails at a lone end.
 pub fn order<T>(driver: &Driver<impl Role>, feed: impl FnOnce(&mut scree_group::Member) -> T) -> anyhow::Result<T> {
     driver.drive(|role, now| role.leadership().seated.with_member(now, feed)).context("this endpoint is in no group")

@@ -53,6 +53,7 @@ use self::intake_switch::IntakeSwitch;
 use self::kafka::Kafka;
 use self::member::{Joining, Parts};
 use self::papers::Papers;
+use self::site::case_post::CasePost;
 use self::site::exclusions::Exclusions;
 use self::site::peers::Peers;
 use self::stream::{Site, Stream};
@@ -134,13 +135,18 @@ fn serve<R: Role>(
         Site { config, identity: &identity, papers: &papers, mesh_endpoint, clock, peers: peers.clone(), roster };
     let Stream::<R> { driver, store, lasting_disk } = Stream::start(&site, [disk, anchor], open_lone)?;
     let api = service(driver.clone(), store.clone(), papers.intake.clone());
-    let kafka = Kafka::open(config, driver.clone(), peers, lasting_disk, store.log().clone())?;
+    let kafka = Kafka::open(config, driver.clone(), peers.clone(), lasting_disk, store.log().clone())?;
     let front_end = kafka.as_ref().map(Kafka::front_end);
+
+    let in_session = driver.clone();
+    let case_post =
+        CasePost::start(&identity.charter, exclusions.clone(), mesh.handle(), move || in_session.session())?;
 
     let (reloaded, stream, mesh_endpoint) = (papers.clone(), driver.clone(), mesh.handle());
     let reloader = reload::start(config, identity, courier, move |config, identity| {
         reloaded.reload(config, identity, &stream, &mesh_endpoint)
     })?;
+    site::mesh::release_once_informed(&reloader, mesh.handle(), peers)?;
     let crowding = kafka.as_ref().map(Kafka::crowding).unwrap_or_default();
     let watch = Watch::new(
         papers.clone(),
@@ -182,7 +188,7 @@ fn serve<R: Role>(
     let scheme = if access.is_some() { "https" } else { "http" };
     tracing::info!(api = %config.api, admin = %format_args!("{scheme}://{}", config.admin), "serving");
     on_ready();
-    site::mesh::run(mesh, &exclusions, |events, packet_gap| {
+    site::mesh::run(mesh, &exclusions, &case_post, |events, packet_gap| {
         driver.set_packet_gap(packet_gap);
         driver.handle_events(events);
     })?;

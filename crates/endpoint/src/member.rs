@@ -111,7 +111,7 @@ fn seat_of(driver: &Driver<impl Role>, name: NodeId) -> Result<Seat> {
 
 impl<R: Role> Parts<R> {
     /// Runs on the connection's thread, which saves a wake-up on the way to each commit.
-    fn deliver(&self, arrival: Arrival, peers: &Peers, tasks: &runtime::Handle) {
+    fn deliver(&self, arrival: Arrival, peers: &Arc<Peers>, tasks: &runtime::Handle) {
         match arrival {
             Arrival::Frame(from, frame) => {
                 if let Ok(Err(error)) = order(&self.driver, |member| member.handle_frame(&from, &frame)) {
@@ -131,15 +131,32 @@ impl<R: Role> Parts<R> {
                 Ok(Gossip::Trust(its)) => {
                     peers.vetting().handle_trust(from, &its, &Trust::of(&self.papers.charter()));
                 }
+                Ok(Gossip::Informed(its)) => self.follow_informed(peers, its),
                 Ok(Gossip::Kafka(message)) => self.front_end.iter().for_each(|it| it.handle_gossip(&message)),
                 Err(error) => tracing::debug!(%error, %from, "dropped a member's gossip"),
             },
         }
     }
 
+    fn follow_informed(&self, peers: &Arc<Peers>, its: Trust) {
+        if peers.vetting().is_group_informed {
+            return;
+        }
+        let peers = peers.clone();
+        self.mesh_endpoint.release(move |mesh_endpoint| {
+            let is_informed = !Trust::of(mesh_endpoint.charter()).is_behind(&its);
+            peers.vetting().is_group_informed |= is_informed;
+            is_informed
+        });
+    }
+
     async fn gossip(self: Arc<Self>, peers: Arc<Peers>) {
         let (mut comparison, mut crawl) = (Comparison::default(), Crawl::default());
         loop {
+            // First, since only the second lets a peer that has just started be elected.
+            if peers.vetting().is_group_informed {
+                peers.gossip_to_all(&Gossip::Informed(Trust::of(&self.papers.charter())));
+            }
             peers.gossip_to_all(&Gossip::Trust(Trust::of(&self.papers.charter())));
             sleep(GOSSIP_GAP).await;
             let ((reply, answer), lacked) = (oneshot::channel(), comparison.lacked());
@@ -160,6 +177,7 @@ impl<R: Role> Parts<R> {
                 comparison = Comparison::default();
                 continue;
             };
+            peers.vetting().handle_lead();
             if !lines.is_empty() {
                 peers.gossip_to_all(&Gossip::Routes(routes.to_bytes()));
             }

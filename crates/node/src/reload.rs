@@ -10,6 +10,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
 use scree_base::{Instant, NodeId, SecretKey};
 use scree_mesh::fleet::Gossip;
 use scree_net::{Clock, Identity};
@@ -22,6 +23,7 @@ use crate::{Config, Standing, charter_file, issue_notes, key_file, key_notes, ne
 const EXPIRY_CHECK_GAP: Duration = Duration::from_secs(DAY_S);
 /// For a change that could not be stored or applied.
 const RETRY_GAP: Duration = Duration::from_secs(10);
+const NAMES_LOGGED_MAX: usize = 8;
 const REFUSES_LOG: &str = "refuses the membership log that the mesh has";
 const CANNOT_APPLY: &str = "cannot take up a published change";
 
@@ -60,6 +62,7 @@ pub fn start(
         started_with: config.clone(),
         config: config.clone(),
         apply: Box::new(apply),
+        on_informed: None,
         complaints: handle.complaints.clone(),
         reach: handle.reach.clone(),
     };
@@ -113,6 +116,11 @@ impl Handle {
         self.reach.is_unanswered.load(Relaxed)
     }
 
+    /// Has `then` called once the node has taken up what [its neighbours know](Gossip::is_informed).
+    pub fn when_informed(&self, then: impl FnOnce() + Send + 'static) -> Result<()> {
+        self.call(|reloader| reloader.on_informed = Some(Box::new(then)))
+    }
+
     /// Blocks until it is done.
     pub(crate) fn call<T: Send + 'static>(&self, call: impl FnOnce(&mut Reloader) -> T + Send + 'static) -> Result<T> {
         let (done, outcome) = mpsc::channel();
@@ -135,6 +143,7 @@ pub(crate) struct Reloader {
     /// As of the last SIGHUP. A published change reads no file that the operator may be editing.
     config: Config,
     apply: Apply,
+    on_informed: Option<Box<dyn FnOnce() + Send>>,
     /// In all places, and in any.
     is_stored: bool,
     has_copy: bool,
@@ -158,6 +167,7 @@ impl Reloader {
             self.follow_log();
             self.gossip.handle_timeout(now);
             called.try_iter().for_each(|call| call(&mut self));
+            self.tell_if_informed();
             if process::take_hangup() {
                 warn_at = now;
                 if let Err(error) = self.reload() {
@@ -176,6 +186,16 @@ impl Reloader {
             courier.transmit(now, &mut self.gossip, &self.addresses);
             courier.wait(self.gossip.poll_timeout().map_or(retry_at, |at| at.min(retry_at)) - clock.now());
         }
+    }
+
+    fn tell_if_informed(&mut self) {
+        let Some(then) = self.on_informed.take_if(|_| self.gossip.is_informed()) else { return };
+        let awaited = self.gossip.awaited_neighbours();
+        if !awaited.is_empty() {
+            let (count, first) = (awaited.len(), awaited.iter().take(NAMES_LOGGED_MAX).join(" "));
+            tracing::info!(count, first, "goes on without the membership log of some neighbours, and keeps asking");
+        }
+        then();
     }
 
     /// Takes up any further change that the gossip has.

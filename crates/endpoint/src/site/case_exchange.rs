@@ -15,7 +15,7 @@ const IDS_MAX: usize = 1 << 14;
 const CASE_BYTES: usize = 1 << 20;
 
 /// The offence, and when its term began, since two leaders may each have sentenced it.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct CaseId([u8; 12], u32);
 
 pub struct CaseExchange {

@@ -44,6 +44,7 @@ struct Stored {
 
 enum Input {
     Conviction(Box<Conviction>),
+    Case(Box<Case>),
     Update(PublicKey, Update, OwnedSemaphorePermit),
 }
 
@@ -91,6 +92,15 @@ impl Exclusions {
         if let Ok(room) = self.update_room.clone().try_acquire_owned() {
             self.inputs.try_send(Input::Update(from, update, room)).ok();
         }
+    }
+
+    /// For a case from the far end, whose evidence has been checked. Does not block.
+    pub fn take_over(&self, case: Case) {
+        self.inputs.try_send(Input::Case(case.into())).ok();
+    }
+
+    pub(super) fn index(&self) -> Arc<Index> {
+        self.stored.borrow().index.clone()
     }
 
     /// The newest, and all that still run. Oldest first.
@@ -184,6 +194,7 @@ impl Clerk {
             match queue.recv_timeout(due.min().map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now())))
             {
                 Ok(Input::Conviction(conviction)) if self.has_room() => self.sentence(*conviction),
+                Ok(Input::Case(case)) => self.take_over(*case),
                 Ok(Input::Update(from, update, _room)) => self.handle_update(from, update),
                 Ok(_) | Err(mpsc::RecvTimeoutError::Timeout) => {}
                 Err(mpsc::RecvTimeoutError::Disconnected) => return,
@@ -199,10 +210,20 @@ impl Clerk {
         let Some((_, exchange)) = &mut self.group else { return };
         let cases = exchange.handle_update(from, update).into_iter().filter_map(|case| decode_case(&case).ok());
         for case in cases.filter(|(exclusion, _)| !exchange.has(CaseId::of(exclusion))).collect_vec() {
-            if self.has_room() && self.unstored.iter().all(|other| CaseId::of(&other.0) != CaseId::of(&case.0)) {
-                enforce(&self.mesh_endpoint, &case.0);
-                self.unstored.push(case);
-            }
+            self.take_unstored(case);
+        }
+    }
+
+    fn take_over(&mut self, case: Case) {
+        if at_hand(self.casebook.index()).all(|other| CaseId::of(&other) != CaseId::of(&case.0)) {
+            self.take_unstored(case);
+        }
+    }
+
+    fn take_unstored(&mut self, case: Case) {
+        if self.has_room() && self.unstored.iter().all(|other| CaseId::of(&other.0) != CaseId::of(&case.0)) {
+            enforce(&self.mesh_endpoint, &case.0);
+            self.unstored.push(case);
         }
     }
 

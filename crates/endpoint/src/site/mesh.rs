@@ -1,14 +1,17 @@
 //! The site's end of the mesh, and the threads that run it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use scree_mesh::endpoint::Sealing;
 use scree_mesh::{Event, MeshEndpoint};
 use scree_net::{Apart, EventLoop, Handle, Identity, Network};
-use scree_node::Config;
+use scree_node::{Config, reload};
 
+use super::case_post::CasePost;
 use super::exclusions::Exclusions;
+use super::peers::Peers;
 
 /// That wait for the sealer, which takes about a millisecond for them. The mesh thread does any others itself.
 const SEALINGS_MAX: usize = 4;
@@ -30,17 +33,32 @@ pub fn open<N: Network>(
     Ok(mesh)
 }
 
+/// Until then the site hears nobody in the mesh, since it may have been restored from before a withdrawal.
+pub fn release_once_informed(
+    reloader: &reload::Handle,
+    mesh_endpoint: Handle<MeshEndpoint>,
+    peers: Option<Arc<Peers>>,
+) -> Result<()> {
+    reloader.when_informed(move || {
+        peers.iter().for_each(|peers| peers.vetting().is_informed = true);
+        mesh_endpoint.release(|_| true);
+    })
+}
+
 /// Gives `deliver` all the events of one turn together, so that they share a commit, and the gap between packets.
 pub fn run(
-    mesh: EventLoop<MeshEndpoint, impl Network>,
+    mut mesh: EventLoop<MeshEndpoint, impl Network>,
     exclusions: &Exclusions,
+    case_post: &CasePost,
     mut deliver: impl FnMut(Vec<Event>, Duration),
 ) -> Result<()> {
     let mut events = Vec::new();
+    mesh.hold().context("the mesh loop failed")?;
     mesh.run(|mesh_endpoint, _| {
         while let Some(event) = mesh_endpoint.poll_event() {
             match event {
                 Event::Convicted(conviction) => exclusions.record(conviction),
+                Event::Item(item) if CasePost::is_note(&item) => case_post.deliver(item),
                 event => events.push(event),
             }
         }

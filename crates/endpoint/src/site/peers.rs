@@ -36,6 +36,8 @@ pub enum Gossip {
     Question(u64, Question),
     Answer(u64, Answer),
     Trust(Trust),
+    /// See [`Vetting::is_group_informed`].
+    Informed(Trust),
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

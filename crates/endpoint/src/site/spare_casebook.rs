@@ -1,4 +1,4 @@
-//! A second casebook, in the anchor. Nothing can make evidence again, and the far end has none to backfill.
+//! A second casebook, in the anchor. Nothing can make evidence again, and the far end's copy is bounded.
 
 use std::collections::HashSet;
 use std::io::{self, ErrorKind};

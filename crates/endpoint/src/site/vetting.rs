@@ -2,6 +2,8 @@
 //!
 //! It may have been restored or deployed afresh, and hostile relays may keep the membership log from it. Any majority
 //! that could elect it has a member that knows better.
+//!
+//! Nor does it wait for its neighbours' word if its group has had theirs, since it may be elected at any moment.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,6 +24,10 @@ pub struct Vetting {
     heeded: BTreeSet<[u8; 32]>,
     /// With the serial that it has.
     ahead: BTreeMap<[u8; 32], u64>,
+    /// It has had its neighbours' word, or has waited long enough.
+    pub is_informed: bool,
+    /// So has a leader, which has then admitted the other end.
+    pub is_group_informed: bool,
 }
 
 impl Trust {
@@ -30,16 +36,26 @@ impl Trust {
         let keys = certificates.map(|it| it.unverified().keys.signing).collect();
         Trust { serial: charter.edition.serial, keys }
     }
+
+    /// Whether it has a key that `other` knows to be withdrawn.
+    pub fn is_behind(&self, other: &Trust) -> bool {
+        self.serial < other.serial && !self.keys.iter().all(|key| other.keys.contains(key))
+    }
 }
 
 impl Vetting {
     pub fn handle_trust(&mut self, peer: PublicKey, its: &Trust, own: &Trust) {
-        if self.heeds(&peer) || its.serial <= own.serial || own.keys.iter().all(|key| its.keys.contains(key)) {
+        if self.heeds(&peer) || !own.is_behind(its) {
             self.heeded.insert(peer.0);
             self.ahead.remove(&peer.0);
         } else {
             self.ahead.insert(peer.0, its.serial);
         }
+    }
+
+    /// While this member leads.
+    pub fn handle_lead(&mut self) {
+        self.is_group_informed |= self.is_informed;
     }
 
     /// Whether that peer's frames may reach the member.

@@ -210,6 +210,11 @@ impl MeshEndpoint {
         self.outbox.push_if_idle(lane, item);
     }
 
+    /// Whether all items of that lane have arrived.
+    pub fn is_idle(&self, lane: Lane) -> bool {
+        !self.outbox.has(lane)
+    }
+
     /// Gives up the items that have not arrived yet.
     pub fn clear(&mut self) {
         self.outbox.clear();

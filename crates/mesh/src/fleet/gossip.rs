@@ -7,6 +7,7 @@ use scree_base::{BadSignature, ChangeLog, Charter, Instant, NodeId, PublicKey, S
 
 use super::call_back::CallBack;
 use super::callers::Callers;
+use super::inquiry::{Awaited, Inquiry};
 use super::message::Reader;
 use super::neighbour::{Debt, Neighbour};
 use super::tuning::{
@@ -37,6 +38,8 @@ pub struct Gossip {
     dials: BTreeMap<NodeId, Dial>,
     callers: Callers,
     call_back: CallBack,
+    /// An endpoint's, until it is over.
+    inquiry: Option<Inquiry>,
     answered_at: Instant,
     /// When all dials so far would have been made, one [`DIAL_GAP`] apart.
     paced_until: Instant,
@@ -86,6 +89,7 @@ impl Gossip {
             dials: BTreeMap::new(),
             callers: Callers::default(),
             call_back: CallBack::default(),
+            inquiry: (!charter.node.is_relay()).then(|| Inquiry::new(now)),
             answered_at: now,
             paced_until: now,
             rota_at: now,
@@ -127,6 +131,16 @@ impl Gossip {
             .filter(|(_, it)| it.is_up(self.now) && it.has.as_ref().is_some_and(lacks))
             .map(|(&peer, _)| peer)
             .collect()
+    }
+
+    /// Whether this endpoint has all of the log that its neighbours had at its start, or has waited long enough for them.
+    pub fn is_informed(&self) -> bool {
+        self.inquiry.is_none()
+    }
+
+    /// Those that have not answered since the start, or say that they have a change which this node lacks.
+    pub fn awaited_neighbours(&self) -> Vec<NodeId> {
+        self.awaited().into_iter().map(|(peer, _)| peer).collect()
     }
 
     /// Neighbours answer this endpoint's calls, but none of theirs gets here.
@@ -191,6 +205,8 @@ impl Gossip {
             Call::Dialled(peer) => {
                 if let Some((_, neighbour)) = self.dials.remove(&peer).zip(self.neighbours.get_mut(&peer)) {
                     neighbour.called_at = Some(now);
+                    // It may be the only one that would tell of a withdrawal.
+                    neighbour.tries = neighbour.tries.max((!self.node.is_relay() && neighbour.has.is_none()).into());
                 }
             }
         }
@@ -203,6 +219,7 @@ impl Gossip {
         }
         let overdue: Vec<_> = self.deadlines().filter(|&(at, _)| at <= now).collect();
         overdue.into_iter().for_each(|(_, call)| self.close(now, call));
+        self.inquire(now);
         if self.rota_due_at().is_some_and(|at| at <= now) {
             let turn = (self.node.index() + self.rota_turns) % self.neighbours.len();
             let is_in_doubt = self.call_back.is_in_doubt() || self.is_unanswered();
@@ -222,7 +239,8 @@ impl Gossip {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let timers = [self.reply_at, self.rota_due_at(), self.next_dial().map(|(at, _)| at)];
+        let step_at = self.inquiry.as_ref().map(|inquiry| inquiry.step_at);
+        let timers = [self.reply_at, step_at, self.rota_due_at(), self.next_dial().map(|(at, _)| at)];
         self.deadlines().map(|(at, _)| at).chain(timers.into_iter().flatten()).min()
     }
 
@@ -232,8 +250,33 @@ impl Gossip {
         self.endpoint_keys = ends.map(|it| (it.unverified().node, it.unverified().keys.signing)).collect();
         self.neighbours.retain(|&peer, _| charter.is_neighbour(peer));
         for &peer in &charter.neighbours {
-            self.neighbours.entry(peer).or_default().set_keys(charter.keys(peer).copied());
+            let neighbour = self.neighbours.entry(peer).or_default();
+            neighbour.set_keys(charter.keys(peer).copied());
+            neighbour.tries = neighbour.tries.max((!self.node.is_relay() && !neighbour.was_called()).into());
         }
+    }
+
+    fn awaited(&self) -> Vec<(NodeId, Awaited)> {
+        let is_ahead = |has: &Summary| has.log.serial > self.serial && has.log.extends(self.log.position());
+        let state = |neighbour: &Neighbour| match &neighbour.has {
+            Some(has) => is_ahead(has).then_some(Awaited::Ahead),
+            None => Some(if neighbour.was_called() { Awaited::Silent } else { Awaited::Uncalled }),
+        };
+        self.neighbours.iter().filter_map(|(&peer, neighbour)| Some((peer, state(neighbour)?))).collect()
+    }
+
+    fn inquire(&mut self, now: Instant) {
+        let Some(mut inquiry) = self.inquiry.take() else { return };
+        let awaited = self.awaited();
+        if inquiry.step_at <= now {
+            inquiry.step(now, &awaited);
+            for (peer, state) in &awaited {
+                let neighbour = self.neighbours.get_mut(peer).expect("only neighbours are awaited");
+                neighbour.tries = neighbour.tries.max(1);
+                neighbour.called_at.take_if(|_| *state == Awaited::Silent);
+            }
+        }
+        self.inquiry = Some(inquiry).filter(|inquiry| !inquiry.is_over(&awaited));
     }
 
     fn summary(&self) -> Summary {
@@ -305,7 +348,12 @@ impl Gossip {
     /// Returns whether it is news.
     fn take(&mut self, message: Message) -> Result<bool, BadSignature> {
         let is_news = match (message, &mut self.roll) {
-            (Message::Block(block), _) => self.log.accept(block, &self.root)?,
+            (Message::Block(block), _) => {
+                let is_news = self.log.accept(block, &self.root)?;
+                let is_later = is_news && self.log.position().serial > self.serial;
+                self.inquiry.iter_mut().filter(|_| is_later).for_each(Inquiry::handle_block);
+                is_news
+            }
             (Message::Reply(id, reply), Some(roll)) if id == roll.id() => roll.accept(reply)?,
             (Message::RollCall(signed), roll) => {
                 let call = signed.unverified();
@@ -365,21 +413,28 @@ impl Gossip {
 
     /// The neighbour that has waited the longest.
     fn next_dial(&self) -> Option<(Instant, NodeId)> {
-        let due = self.neighbours.iter().filter_map(|(&peer, neighbour)| Some((neighbour.due_at()?, peer)));
-        let (at, peer) = due.filter(|(_, peer)| !self.dials.contains_key(peer)).min()?;
         let paced_at = Instant::START + self.paced_until.since_start().saturating_sub(DIAL_BURST * DIAL_GAP);
-        (self.dials.len() < DIALS_MAX).then_some((at.max(paced_at), peer))
+        let due = self.neighbours.iter().filter_map(|(&peer, it)| Some((self.is_paced(it), it.due_at()?, peer)));
+        let (is_paced, at, peer) = due.filter(|(.., peer)| !self.dials.contains_key(peer)).min()?;
+        (self.dials.len() < DIALS_MAX).then_some((if is_paced { at.max(paced_at) } else { at }, peer))
+    }
+
+    /// The stream waits for an inquiry's first calls.
+    fn is_paced(&self, neighbour: &Neighbour) -> bool {
+        self.inquiry.is_none() || neighbour.was_called()
     }
 
     /// In a crowd a call without news may not last a round trip. So after one in vain, the next begins with some.
     fn dial(&mut self, now: Instant, peer: NodeId) {
+        if self.is_paced(&self.neighbours[&peer]) {
+            self.paced_until = self.paced_until.max(now) + DIAL_GAP;
+        }
         let neighbour = self.neighbours.get_mut(&peer).expect("only neighbours are due");
         // A roll call is large, so a neighbour that does not answer would soon have used up its copies.
         let is_worth = |has: &Summary| has.log != self.log.position() || neighbour.awaited_since.is_none();
         let guess = neighbour.has.clone().filter(|has| neighbour.vain_calls > 0 && is_worth(has));
         (neighbour.tries, neighbour.vain_calls) = (neighbour.tries - 1, neighbour.vain_calls.saturating_add(1));
         neighbour.awaited_since.get_or_insert(now);
-        self.paced_until = self.paced_until.max(now) + DIAL_GAP;
         let awaits_promise = !self.node.is_relay() && self.call_back.is_wanted(now);
         let dial =
             Dial { reader: Reader::default(), began_at: now, deadline: now + PATIENCE, answer: None, awaits_promise };

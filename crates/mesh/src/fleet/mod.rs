@@ -7,6 +7,7 @@
 mod call_back;
 mod callers;
 mod gossip;
+mod inquiry;
 mod message;
 mod neighbour;
 mod roll;

@@ -38,6 +38,10 @@ impl Neighbour {
         }
     }
 
+    pub fn was_called(&self) -> bool {
+        self.has.is_some() || self.awaited_since.is_some()
+    }
+
     pub fn is_up(&self, now: Instant) -> bool {
         self.has.is_some() && self.awaited_since.is_none_or(|since| now - since < ANSWER_TIME)
     }

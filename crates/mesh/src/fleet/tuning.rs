@@ -53,3 +53,10 @@ pub const CALL_BACK_TIME_MAX: Duration = Duration::from_secs(20);
 const _: () = assert!(CALL_BACK_TIME_MAX.as_millis() > PATIENCE.as_millis() + (CALL_GAP.as_millis() << DOUBLINGS_MAX));
 /// An endpoint calls all its neighbours once none has answered for so long, since those that it tried may be corrupt.
 pub const UNANSWERED_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// An endpoint that starts waits so long for each neighbour's answer, and calls again at each step.
+pub const SILENCE_WAIT: Duration = Duration::from_secs(3);
+pub const INQUIRY_STEP: Duration = Duration::from_millis(100);
+/// And so long for one that says that it has more of the log. Only its own call can bring that, like one that it has
+/// promised.
+pub const LOG_WAIT: Duration = CALL_BACK_TIME_MAX;

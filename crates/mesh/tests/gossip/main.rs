@@ -2,11 +2,13 @@
 
 mod world;
 
+use std::time::Duration;
+
 use itertools::Itertools;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use scree_base::{NodeId, Position, Topology, encode};
-use scree_mesh::fleet::tuning::{CALLERS_MAX, FREE_COPIES, REPEAT_BYTES_PER_S};
+use scree_mesh::fleet::tuning::{CALLERS_MAX, FREE_COPIES, LOG_WAIT, REPEAT_BYTES_PER_S, SILENCE_WAIT};
 use scree_mesh::fleet::{Action, Heartbeat, Message, Reply, Report, RollCall, Summary};
 use world::{Lie, World};
 
@@ -246,4 +248,57 @@ fn the_messages_and_reports_of_a_later_version_are_skipped_or_passed_on() {
     world.nodes[relay.index()].handle_bytes(world.now, call, &encode(&(vec![200u8; 50], longer)));
     world.run(3);
     assert!(world.nodes[0].roll().unwrap().reports().contains(&(NodeId::RECEIVER, Some(known))));
+}
+
+/// Only r0 is honest among the receiver's 201 neighbours, and it has a change.
+fn restored_receiver_among(lie: Lie) -> World {
+    let mut topology = row(1, 201);
+    topology.links.extend(relays(201).skip(1).map(|liar| (NodeId::RECEIVER, liar)));
+    let mut world = besieged(topology, 1, &[lie]);
+    world.flaps = false;
+    world.rekey([R0]);
+    world.run_until(10, all_have_log);
+    world
+}
+
+fn is_informed(world: &mut World) -> bool {
+    world.nodes[NodeId::RECEIVER.index()].is_informed()
+}
+
+#[test]
+fn one_honest_neighbour_informs_an_endpoint_however_long_it_has_called_in_vain() {
+    for outage_s in 0..45 {
+        let mut world = restored_receiver_among(Lie::HasNothing);
+        world.unreachable = Some(NodeId::RECEIVER);
+        world.run(outage_s);
+        world.unreachable = None;
+        world.restart_on_empty_disk(NodeId::RECEIVER);
+        world.run_until(LOG_WAIT.as_secs(), is_informed);
+        assert!(world.has_log(NodeId::RECEIVER), "after {outage_s} s");
+    }
+}
+
+#[test]
+fn an_endpoint_waits_a_bounded_time_for_the_last_neighbour_and_then_keeps_asking_it() {
+    let mut world = restored_receiver_among(Lie::HasNothing);
+    world.corrupt.insert(R0, Lie::Silence);
+    world.restart_on_empty_disk(NodeId::RECEIVER);
+    let waited = world.run_until(4, is_informed);
+    assert!(waited >= SILENCE_WAIT && !world.has_log(NodeId::RECEIVER));
+    for _ in 0..10 {
+        let before = world.sent_bytes[&(NodeId::RECEIVER, R0)];
+        world.run_until(20, |world| world.sent_bytes[&(NodeId::RECEIVER, R0)] > before);
+    }
+}
+
+#[test]
+fn it_waits_a_round_trip_if_all_answer_and_a_bounded_time_for_a_change_that_never_comes() {
+    let mut world = restored_receiver_among(Lie::HasNothing);
+    world.corrupt.insert(R0, Lie::HasNothing);
+    world.restart_on_empty_disk(NodeId::RECEIVER);
+    assert!(world.run_until(1, is_informed) < Duration::from_millis(150));
+
+    world.corrupt.insert(R0, Lie::Ahead);
+    world.restart_on_empty_disk(NodeId::RECEIVER);
+    assert!(world.run_until(LOG_WAIT.as_secs() + 1, is_informed) >= LOG_WAIT);
 }

@@ -21,6 +21,8 @@ pub enum Lie {
     Trickle,
     /// It promises to call back.
     Promise,
+    /// It has a later volume, it says.
+    Ahead,
 }
 
 pub struct World {
@@ -228,14 +230,16 @@ impl World {
         let Some(&(number, to)) = self.open.get(&from) else { return };
         let sent_bytes = self.sent_bytes.entry((from.0, to.0)).or_default();
         *sent_bytes += bytes.len();
-        let blocks = match self.corrupt.get(&to.0) {
+        let with_blocks = |blocks| scree_base::Position { blocks, ..self.log.position() };
+        let log = match self.corrupt.get(&to.0) {
             None => return self.post(from.0, to, number, Some(bytes)),
             Some(Lie::Silence) => return,
             Some(Lie::Promise) => return self.post(to.0, from, number, Some(Message::WillCall.encode())),
-            Some(Lie::HasNothing) => 0,
-            Some(Lie::Trickle) => (*sent_bytes % 3) as u32,
+            Some(Lie::HasNothing) => with_blocks(0),
+            Some(Lie::Trickle) => with_blocks((*sent_bytes % 3) as u32),
+            Some(Lie::Ahead) => scree_base::Position { volume: 99, serial: 99, blocks: 1 },
         };
-        let has = Summary { log: scree_base::Position { blocks, ..self.log.position() }, ..Summary::default() };
+        let has = Summary { log, ..Summary::default() };
         self.post(to.0, from, number, Some(Message::Has { has, hears_more: true }.encode()));
     }
 

@@ -5,8 +5,9 @@ use std::sync::mpsc;
 use std::task::Waker;
 
 use scree_base::{Charter, Instant, SecretKey, Verified};
-use scree_mesh::Machine;
+use scree_mesh::{Machine, Output};
 
+use crate::runtime::held::Held;
 use crate::runtime::network::Transport;
 use crate::{Identity, Network};
 
@@ -16,6 +17,7 @@ pub struct EventLoop<M, N: Network> {
     clock: Clock,
     commands: mpsc::Receiver<Command<M>>,
     handle: Handle<M>,
+    is_released: bool,
     is_stopped: bool,
 }
 
@@ -24,7 +26,7 @@ impl<M: Machine, N: Network> EventLoop<M, N> {
         let (sender, commands) = mpsc::channel();
         let links = network.into_links(identity, machine.connection_bytes_max());
         let handle = Handle { commands: sender, waker: links.waker() };
-        EventLoop { machine, links, clock: Clock::start(), commands, handle, is_stopped: false }
+        EventLoop { machine, links, clock: Clock::start(), commands, handle, is_released: false, is_stopped: false }
     }
 
     pub fn handle(&self) -> Handle<M> {
@@ -33,6 +35,22 @@ impl<M: Machine, N: Network> EventLoop<M, N> {
 
     pub fn clock(&self) -> Clock {
         self.clock
+    }
+
+    /// Until [`Handle::release`] the machine takes only calls and reloads, and to its neighbours seems paused. The
+    /// connections are read all the while, so that no caller can block what else comes to their port.
+    pub fn hold(&mut self) -> io::Result<()> {
+        let mut held = Held::default();
+        self.obey(self.clock.now());
+        while !self.is_released && !self.is_stopped {
+            let (woken, mut greedy) = (self.links.wait(None)?, Vec::new());
+            self.links.receive(woken, |input| greedy.extend(held.push(input)));
+            greedy.into_iter().for_each(|connection| self.links.handle_output(woken, Output::Close(connection)));
+            self.links.flush();
+            self.obey(self.clock.now());
+        }
+        held.into_inputs().for_each(|input| self.machine.handle_input(self.clock.now(), input));
+        Ok(())
     }
 
     /// Runs until [`Handle::stop`]. Each turn, `tend` sees the machine between its inputs and its outputs. It must not
@@ -75,6 +93,7 @@ impl<M: Machine, N: Network> EventLoop<M, N> {
                     self.links.reload(*identity);
                     call(&mut self.machine, now);
                 }
+                Command::Release(is_ready) => self.is_released |= is_ready(&self.machine),
                 Command::Stop => {
                     self.is_stopped = true;
                     break;
@@ -95,6 +114,7 @@ type Call<M> = Box<dyn FnOnce(&mut M, Instant) + Send>;
 enum Command<M> {
     Call(Call<M>),
     Reload(Box<Identity>, Call<M>),
+    Release(Box<dyn FnOnce(&M) -> bool + Send>),
     Stop,
 }
 
@@ -112,6 +132,11 @@ impl<M> Handle<M> {
     ) {
         let (charter, key) = (identity.charter.clone(), identity.key.clone());
         self.command(Command::Reload(identity.into(), Box::new(|machine, now| reload(machine, now, charter, key))));
+    }
+
+    /// Ends [`EventLoop::hold`] if the machine `is_ready`, once it has had all earlier calls and reloads.
+    pub fn release(&self, is_ready: impl FnOnce(&M) -> bool + Send + 'static) {
+        self.command(Command::Release(Box::new(is_ready)));
     }
 
     pub fn stop(&self) {

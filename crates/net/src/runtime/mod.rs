@@ -3,5 +3,6 @@
 pub mod alarm;
 pub mod apart;
 pub mod event_loop;
+mod held;
 pub mod network;
 pub(crate) mod system;

@@ -13,8 +13,10 @@ use std::net::TcpStream;
 use std::path::Path;
 use std::sync::Arc;
 
-use scree_base::NodeId;
-use scree_log::{Folder, Log, Origin};
+use scree_base::{Incarnation, NodeId};
+use scree_log::{Archive, Folder, Log, Origin};
+use scree_mesh::account::{Ledger, Proof, Record, Tally};
+use scree_mesh::{Docket, Evidence};
 use scree_net::{Cookie, Preambles};
 
 use crate::groups::SENDERS;
@@ -321,21 +323,35 @@ fn exclusions_and_their_evidence_outlast_a_single_senders_disk() {
     check(&mesh);
 }
 
-/// Known issue (`journal/bugs/evidence-goes-with-the-senders-disk.md`).
+/// Gives the sender a case against that relay, and returns the path of its evidence and what that must be.
+fn convict(mesh: &Mesh, relay: &str) -> (String, Vec<u8>) {
+    let scree_net::Identity { charter, key, .. } = mesh.config(relay).identity().unwrap();
+    let honest = Ledger::new(charter.node, Incarnation::draw(&mut rand::rng())).record(*charter.signer());
+    let record = key.sign(Record { taken: Tally { count: 1, ..Tally::EMPTY }, ..honest });
+    let accused = charter.certificate(charter.node).unwrap().clone();
+    let evidence = Evidence { accused, proof: Proof::Record(record.into()) };
+    let exclusion = Docket::default().sentence(&evidence.verify(charter.signer()).unwrap(), 1000).unwrap();
+    let folder = Arc::new(Folder::lock(&mesh.path("sender/data")).unwrap());
+    let mut archive = Archive::open(folder, "exclusions", |_, _| Ok(())).unwrap();
+    archive.append(&[scree_base::encode(&(exclusion, &evidence))]).unwrap();
+    (format!("/evidence/{}", exclusion.id()), evidence.to_bytes())
+}
+
 #[test]
-#[should_panic(expected = "the exclusions are gone")]
 fn they_outlast_its_whole_machine_too() {
-    let mut mesh = mesh_on_old_folders("format-1");
+    let mut mesh = Mesh::init();
+    let (path, evidence) = convict(&mesh, "r0");
     mesh.start_all();
     let list = mesh.get("sender", "/exclusions").1;
-    mesh.await_ok(&["sender"]);
+    wait_until("the receiver has a copy", || mesh.get("receiver", "/exclusions").1 == list);
     mesh.succeed("send", "from the old machine\n");
     mesh.kill("sender");
     ["data", "config.anchor"].iter().for_each(|it| fs::remove_dir_all(mesh.path("sender").join(it)).unwrap());
     mesh.succeed("reinstate --overrule --config sender/config.toml", "");
     mesh.start("sender");
     mesh.succeed("send", "from the new machine\n");
-    assert_eq!(mesh.get("sender", "/exclusions").1, list, "the exclusions are gone");
+    wait_until("the exclusions are back", || mesh.get("sender", "/exclusions").1 == list);
+    assert!(mesh.get_bytes("sender", &path) == (200, evidence));
 }
 
 #[test]

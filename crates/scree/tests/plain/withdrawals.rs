@@ -1,8 +1,13 @@
 //! A withdrawal holds whatever files an endpoint has lost or cannot use, and keeps no healthy one from starting.
 
-use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpListener;
+use std::{fs, thread};
 
-use scree_base::NodeId;
+use rustix::process::Signal;
+use scree_base::{NodeId, Position};
+use scree_mesh::fleet::tuning::SILENCE_WAIT;
+use scree_mesh::fleet::{Message, Summary};
 use scree_node::membership::OfflineCa;
 
 use crate::access::{client, guarded_mesh};
@@ -227,19 +232,54 @@ fn a_member_that_is_deployed_afresh_takes_no_part_while_it_trusts_a_withdrawn_ke
     assert_eq!(mesh.status("receiver.1")["charter_serial"], 2);
 }
 
-/// `journal/bugs/restored-endpoint-trusts-a-retired-key.md`
 #[test]
-#[should_panic(expected = "it trusts the retired key")]
-fn an_endpoint_that_is_restored_whole_trusts_no_key_that_was_retired_since() {
+fn an_endpoint_that_is_restored_whole_takes_nothing_under_a_key_that_a_slow_neighbour_knows_to_be_retired() {
     let mut mesh = enrolled_mesh("tcp");
-    let retired = mesh.config("sender").identity().unwrap().key.public();
-    mesh.kill("receiver");
+    mesh.succeed("send", "first\n");
+    ["sender", "r2", "r3", "receiver"].into_iter().for_each(|node| mesh.kill(node));
     mesh.copy_folder(&mesh.path("receiver"), &mesh.path("backup"));
     mesh.start("receiver");
-    rotate(&mesh, "sender");
-    NODES.into_iter().for_each(|node| mesh.kill(node));
+    keygen(&mesh, "spare");
+    member(&mesh, "replace sender --key spare.pub");
+    mesh.run(&publish(&mesh, "receiver", "--force --wait 0"), "");
+    wait_until("r1 has it", || mesh.log("r1").contains("took a published change"));
+    mesh.kill("receiver");
     fs::remove_dir_all(mesh.path("receiver")).unwrap();
     fs::rename(mesh.path("backup"), mesh.path("receiver")).unwrap();
-    let trusts = |it: scree_net::Identity| it.charter.accepts(NodeId::SENDER, &retired);
-    assert!(!mesh.config("receiver").identity().is_ok_and(trusts), "it trusts the retired key");
+
+    mesh.signal("r1", Signal::STOP);
+    ["r2", "r3", "sender"].into_iter().for_each(|node| mesh.start(node));
+    let mut thief = Process::start(&mesh, "send");
+    thief.feed("under the retired key\n");
+    mesh.start("receiver");
+    thread::sleep(SILENCE_WAIT / 2);
+    mesh.signal("r1", Signal::CONT);
+    wait_until("it has the change", || mesh.status("receiver")["charter_serial"] == 2);
+    assert_eq!(mesh.status("receiver")["synced_through"], 1);
+}
+
+#[test]
+fn a_member_that_has_just_started_leads_without_waiting_for_its_neighbours() {
+    let mut mesh = Mesh::running_groups();
+    mesh.succeed("send", "first\n");
+    mesh.kill("r0");
+    // It says that it has a change, and never brings it.
+    let (liar, log) =
+        (TcpListener::bind(mesh.config("r0").listen).unwrap(), Position { volume: 9, serial: 9, blocks: 9 });
+    let claim = Message::Has { has: Summary { log, ..Summary::default() }, hears_more: true }.encode();
+    thread::spawn(move || {
+        for mut call in liar.incoming().flatten() {
+            call.set_read_timeout(Some(SILENCE_WAIT)).unwrap();
+            _ = call.read(&mut [0; 1024]).and_then(|_| call.write_all(&claim));
+        }
+    });
+    let [leader, follower, _] = mesh.await_whole(SENDERS);
+    mesh.kill(follower);
+    mesh.start(follower);
+    let hand_over = format!("group handover --to {follower} {}", mesh.at(&[leader]));
+    wait_until("it leads", || mesh.run(&hand_over, "").status.success());
+    mesh.succeed("send", "second\n");
+    let has_waited = || mesh.log(follower).contains("goes on without");
+    assert!(!has_waited());
+    wait_until("its own wait ends", has_waited);
 }

@@ -1,0 +1,248 @@
+//! Keeps a bounded copy of the exclusions at the other end, so that their evidence outlasts a whole site.
+//!
+//! Each end chooses the same cases from the same list. The sender passes on new ones, and now and then a digest of its
+//! choice. Only if that differs does the receiver answer, and then each sends what the other lacks. Any note may be lost.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools;
+use scree_base::{Fingerprint, Instant, PublicKey, encode};
+use scree_log::Archived;
+use scree_mesh::account::TERM_S_MAX;
+
+use super::case_exchange::CaseId;
+use super::casebook::{Case, Entry, decode_case};
+
+/// The first so many against each key are chosen. So no flood of offences displaces the evidence against another key.
+const CASES_PER_KEY: usize = 32;
+/// Beyond this many in all, each key gets fewer.
+const CHOSEN_MAX: usize = 4096;
+/// Earlier cases may turn up late. But the far end may lie about their times, and must not fill the disk by that.
+const STORED_PER_KEY_MAX: usize = 2 * CASES_PER_KEY;
+/// Some 20 KB.
+const CASES_PER_NOTE: usize = 16;
+/// Between digests. It doubles from the first to the second while nothing changes.
+const DIGEST_GAP_MIN: Duration = Duration::from_secs(1);
+const DIGEST_GAP_MAX: Duration = Duration::from_secs(600);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Note {
+    Digest(Fingerprint),
+    /// The author's choice. The receiver's asks for the sender's.
+    Chosen(BTreeSet<CaseId>),
+    /// As they are stored.
+    Cases(Vec<Vec<u8>>),
+}
+
+pub struct CaseMirror {
+    is_sender: bool,
+    root: PublicKey,
+    keys: BTreeMap<[u8; 32], Offender>,
+    chosen: BTreeMap<CaseId, Archived>,
+    /// What the far end has chosen, or is taken to have.
+    theirs: BTreeSet<CaseId>,
+    owes_choice: bool,
+    digest_at: Instant,
+    digest_gap: Duration,
+}
+
+#[derive(Default)]
+struct Offender {
+    first: BTreeMap<(u64, CaseId), Archived>,
+    stored: usize,
+}
+
+impl CaseMirror {
+    pub fn new(is_sender: bool, root: PublicKey) -> CaseMirror {
+        let (keys, chosen, theirs) = Default::default();
+        let (digest_at, digest_gap) = (Instant::START, DIGEST_GAP_MIN);
+        CaseMirror { is_sender, root, keys, chosen, theirs, owes_choice: false, digest_at, digest_gap }
+    }
+
+    /// Once for each case.
+    pub fn handle_stored(&mut self, now: Instant, entries: &[Entry]) {
+        for (exclusion, place) in entries {
+            let offender = self.keys.entry(exclusion.key.0).or_default();
+            offender.stored += 1;
+            offender.first.insert((exclusion.since_unix_s, CaseId::of(exclusion)), place.clone());
+            if offender.first.len() > CASES_PER_KEY {
+                offender.first.pop_last();
+            }
+        }
+        let ranked = self.keys.values().flat_map(|offender| offender.first.iter().enumerate());
+        let best = ranked.k_smallest_by_key(CHOSEN_MAX, |&(rank, (order, _))| (rank, *order));
+        let chosen: BTreeMap<_, _> = best.map(|(_, (&(_, id), place))| (id, place.clone())).collect();
+        if !chosen.keys().eq(self.chosen.keys()) {
+            self.theirs.retain(|id| chosen.contains_key(id));
+            self.chosen = chosen;
+            self.compare_soon(now);
+        }
+    }
+
+    /// The far end may be another machine now. The digest will tell.
+    pub fn handle_session(&mut self, now: Instant) {
+        self.theirs = self.chosen.keys().copied().collect();
+        self.compare_soon(now);
+    }
+
+    /// Returns the cases that are to be stored.
+    pub fn handle_note(&mut self, note: Note) -> Vec<Case> {
+        match note {
+            Note::Digest(digest) => self.owes_choice |= !self.is_sender && digest != self.digest(),
+            Note::Chosen(theirs) => {
+                self.owes_choice |= self.is_sender && theirs.iter().any(|id| !self.chosen.contains_key(id));
+                self.theirs = theirs;
+            }
+            Note::Cases(cases) => {
+                let cases = cases.iter().take(CASES_PER_NOTE).filter_map(|case| decode_case(case).ok());
+                let cases = cases.filter(|case| self.is_wanted(case) && self.is_proven(case)).collect_vec();
+                self.theirs.extend(cases.iter().map(|(exclusion, _)| CaseId::of(exclusion)));
+                return cases;
+            }
+        }
+        Vec::new()
+    }
+
+    pub fn has_note(&self, now: Instant) -> bool {
+        self.owes_choice || self.owed().next().is_some() || self.is_sender && self.digest_at <= now
+    }
+
+    /// Reads the disk for the cases.
+    pub fn poll_note(&mut self, now: Instant) -> Option<Note> {
+        if !self.has_note(now) {
+            return None;
+        } else if std::mem::take(&mut self.owes_choice) {
+            return Some(Note::Chosen(self.chosen.keys().copied().collect()));
+        }
+        let owed = self.owed().take(CASES_PER_NOTE).collect_vec();
+        self.digest_at = now + self.digest_gap;
+        if owed.is_empty() {
+            self.digest_gap = DIGEST_GAP_MAX.min(2 * self.digest_gap);
+            return Some(Note::Digest(self.digest()));
+        }
+        self.theirs.extend(&owed);
+        Some(Note::Cases(owed.iter().filter_map(|id| self.chosen[id].read().ok()).collect()))
+    }
+
+    fn owed(&self) -> impl Iterator<Item = CaseId> {
+        self.chosen.keys().copied().filter(|id| !self.theirs.contains(id))
+    }
+
+    fn compare_soon(&mut self, now: Instant) {
+        (self.digest_at, self.digest_gap) = (now + DIGEST_GAP_MIN, DIGEST_GAP_MIN);
+    }
+
+    fn digest(&self) -> Fingerprint {
+        Fingerprint::of_bytes(&encode(&self.chosen.keys().collect_vec()))
+    }
+
+    fn is_wanted(&self, (exclusion, _): &Case) -> bool {
+        let order = (exclusion.since_unix_s, CaseId::of(exclusion));
+        self.keys.get(&exclusion.key.0).is_none_or(|Offender { first, stored }| {
+            let is_among_first = first.range(..order).count() < CASES_PER_KEY;
+            *stored < STORED_PER_KEY_MAX && is_among_first && !first.contains_key(&order)
+        })
+    }
+
+    /// Not even the far end's key can frame a relay.
+    fn is_proven(&self, (exclusion, evidence): &Case) -> bool {
+        let charge = (exclusion.relay, exclusion.key, exclusion.offence_id);
+        exclusion.until_unix_s.saturating_sub(exclusion.since_unix_s) <= TERM_S_MAX
+            && evidence.verify(&self.root).is_ok_and(|it| (it.relay, it.key, it.offence_id()) == charge)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+    use scree_base::{Certificate, Incarnation, NodeId, SecretKey};
+    use scree_log::SimDisk;
+    use scree_mesh::account::{Ledger, Proof, Record, Tally};
+    use scree_mesh::{Docket, Evidence};
+
+    use super::super::casebook::{Casebook, VOLUME_CASES_MAX};
+    use super::*;
+
+    fn root() -> SecretKey {
+        SecretKey::from_seed([99; 32])
+    }
+
+    fn offence(relay: u8, since_unix_s: u64) -> Case {
+        let (node, key) = (NodeId::relay(relay.into()), SecretKey::from_seed([relay; 32]));
+        let honest = Ledger::new(node, Incarnation::draw(&mut rand::rng())).record(root().public().signing);
+        let record = key.sign(Record { taken: Tally { count: 1, ..Tally::EMPTY }, ..honest });
+        let accused = root().sign(Certificate { node, keys: key.public() });
+        let evidence = Evidence { accused, proof: Proof::Record(record.into()) };
+        let verdict = evidence.verify(&root().public().signing).unwrap();
+        (Docket::default().sentence(&verdict, since_unix_s).unwrap(), evidence)
+    }
+
+    struct End(CaseMirror, Casebook);
+
+    impl End {
+        fn new(is_sender: bool) -> End {
+            let casebook = Casebook::open(Arc::new(SimDisk::default()), VOLUME_CASES_MAX, 0).unwrap();
+            End(CaseMirror::new(is_sender, root().public().signing), casebook)
+        }
+
+        fn store(&mut self, now: Instant, cases: &[Case]) {
+            if !cases.is_empty() {
+                self.0.handle_stored(now, self.1.add(cases, 0).unwrap());
+            }
+        }
+
+        fn counts(&self) -> Vec<usize> {
+            let counts = self.1.index().at_hand().counts_by(|(exclusion, _)| exclusion.relay);
+            counts.into_iter().sorted().map(|(_, count)| count).collect()
+        }
+    }
+
+    /// For a day, from a new session on. Returns how many notes each end has sent.
+    fn meet(ends: &mut [End; 2], mut is_lost: impl FnMut() -> bool) -> [usize; 2] {
+        let mut notes = [0; 2];
+        ends.iter_mut().for_each(|end| end.0.handle_session(Instant::START));
+        for (second, from) in (0..86_400).step_by(20).cartesian_product([0, 1]) {
+            let now = Instant::START + Duration::from_secs(second);
+            if let Some(note) = ends[from].0.poll_note(now).inspect(|_| notes[from] += 1).filter(|_| !is_lost()) {
+                let cases = ends[1 - from].0.handle_note(note);
+                ends[1 - from].store(now, &cases);
+            }
+        }
+        notes
+    }
+
+    #[test]
+    fn either_end_gets_back_the_first_cases_against_each_key_whatever_notes_are_lost() {
+        let flood = (0..100).map(|time| offence(0, time)).chain([offence(1, 100)]).collect_vec();
+        for seed in 0..4 {
+            let (mut ends, mut rng) = ([true, false].map(End::new), StdRng::seed_from_u64(seed));
+            ends[0].store(Instant::START, &flood);
+            meet(&mut ends, || rng.random_ratio(1, 3));
+            assert_eq!(ends.each_ref().map(End::counts), [[100, 1], [CASES_PER_KEY, 1]]);
+            ends[0] = End::new(true);
+            ends[0].store(Instant::START, &[offence(2, 200)]);
+            meet(&mut ends, || rng.random_ratio(1, 3));
+            assert_eq!(ends.each_ref().map(End::counts), [[CASES_PER_KEY, 1, 1]; 2]);
+            assert!(matches!(meet(&mut ends, || false), [..200, 0]));
+        }
+    }
+
+    #[test]
+    fn a_far_end_that_lies_frames_nobody_and_fills_no_disk() {
+        let (mut end, (exclusion, evidence)) = (End::new(true), offence(0, 1000));
+        let mut tell = |case: Case| {
+            let cases = end.0.handle_note(Note::Cases(vec![encode(&case)]));
+            end.store(Instant::START, &cases);
+            cases.len()
+        };
+        assert_eq!(tell((offence(1, 1000).0, evidence.clone())), 0);
+        assert_eq!(tell((scree_mesh::Exclusion { until_unix_s: u64::MAX, ..exclusion }, evidence.clone())), 0);
+        let earlier = (0..1000).rev().map(|since_unix_s| scree_mesh::Exclusion { since_unix_s, ..exclusion });
+        assert_eq!(earlier.map(|it| tell((it, evidence.clone()))).sum::<usize>(), STORED_PER_KEY_MAX);
+    }
+}

@@ -1,0 +1,104 @@
+//! Carries the notes of a [`CaseMirror`] between the ends, on a thread of its own. They go as items of the bulk lane,
+//! and only while that is idle.
+
+use std::io;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use bytes::Bytes;
+use scree_base::{Charter, Instant, Lane, NodeId, Rope, Verified, decode, encode};
+use scree_mesh::MeshEndpoint;
+use scree_net::{Clock, Handle};
+
+use super::case_mirror::CaseMirror;
+use super::casebook::Index;
+use super::exclusions::Exclusions;
+
+/// A stream's item begins with its session, which is as many random bytes.
+const MAGIC: &[u8; 16] = b"\0scree cases 1\0\0";
+const LOOK_GAP: Duration = Duration::from_millis(250);
+/// Further notes are dropped. An honest end sends one at each look.
+const NOTES_QUEUED_MAX: usize = 8;
+
+pub struct CasePost(mpsc::SyncSender<Rope>);
+
+struct Worker {
+    mirror: CaseMirror,
+    exclusions: Exclusions,
+    mesh_endpoint: Handle<MeshEndpoint>,
+    /// The list as the mirror has it, and the volume and the number of its cases that come next.
+    seen: Option<Arc<Index>>,
+    next: (usize, usize),
+}
+
+impl CasePost {
+    /// `session` names the ends' present session, if they have one.
+    pub fn start<S: PartialEq>(
+        charter: &Verified<Charter>,
+        exclusions: Exclusions,
+        mesh_endpoint: Handle<MeshEndpoint>,
+        session: impl Fn() -> Option<S> + Send + 'static,
+    ) -> io::Result<CasePost> {
+        let mirror = CaseMirror::new(charter.node.end() == NodeId::SENDER, *charter.signer());
+        let worker = Worker { mirror, exclusions, mesh_endpoint, seen: None, next: (0, 0) };
+        let (post, notes) = mpsc::sync_channel(NOTES_QUEUED_MAX);
+        std::thread::Builder::new().name("case post".into()).spawn(move || worker.run(&notes, session))?;
+        Ok(CasePost(post))
+    }
+
+    pub fn is_note(item: &Rope) -> bool {
+        item.strands().flatten().take(MAGIC.len()).eq(MAGIC)
+    }
+
+    /// Does not block.
+    pub fn deliver(&self, note: Rope) {
+        self.0.try_send(note).ok();
+    }
+}
+
+impl Worker {
+    fn run<S: PartialEq>(mut self, notes: &mpsc::Receiver<Rope>, session: impl Fn() -> Option<S>) {
+        let (clock, mut last_session) = (Clock::start(), None);
+        loop {
+            std::thread::sleep(LOOK_GAP);
+            let (now, session) = (clock.now(), session());
+            self.read_new_cases(now);
+            if session != last_session {
+                self.mirror.handle_session(now);
+                last_session = session;
+            }
+            // One at a time, so that the mirror hears what has been stored before it takes many more.
+            if let Some(note) = notes.try_recv().ok().and_then(|note| decode(&note.join()[MAGIC.len()..]).ok()) {
+                self.mirror.handle_note(note).into_iter().for_each(|case| self.exclusions.take_over(case));
+            }
+            if last_session.is_some()
+                && self.mirror.has_note(now)
+                && self.is_lane_idle()
+                && let Some(note) = self.mirror.poll_note(now)
+            {
+                let item = Rope::from_iter([Bytes::from_static(MAGIC), encode(&note).into()]);
+                self.mesh_endpoint.call(|mesh_endpoint, _| mesh_endpoint.send_if_idle(Lane::Bulk, item));
+            }
+        }
+    }
+
+    /// A volume that cannot be read is left out, and the far end gives back what it has of that.
+    fn read_new_cases(&mut self, now: Instant) {
+        let index = self.exclusions.index();
+        if self.seen.replace(index.clone()).is_some_and(|seen| Arc::ptr_eq(&seen, &index)) {
+            return;
+        }
+        for number in self.next.0..index.volumes() {
+            let (entries, skipped) = (index.volume(number), if number == self.next.0 { self.next.1 } else { 0 });
+            let entries = entries.unwrap_or_default();
+            self.mirror.handle_stored(now, entries.get(skipped..).unwrap_or_default());
+            self.next = (number, entries.len());
+        }
+    }
+
+    fn is_lane_idle(&self) -> bool {
+        let (reply, answer) = mpsc::channel();
+        self.mesh_endpoint.call(move |it, _| _ = reply.send(it.is_leading() && it.is_idle(Lane::Bulk)));
+        answer.recv().unwrap_or(false)
+    }
+}
