@@ -34,4 +34,11 @@ Only a leader may begin that. A follower with a broken line would give up after 
 
 ## Cost
 
-MEASURED
+Seconds from the start of a single endpoint to the next saved message, on loopback with four relays. Five starts of each end, on three shared cores.
+
+| | 0.5.0 | now |
+|---|---|---|
+| All neighbours answer | 0.07 to 0.20 | 0.06 to 0.16 |
+| One is down | 0.08 to 0.25 | 3.07 to 3.15 |
+
+Among real relays of 0.4.0 and of 0.5.0, a receiver that was restored after 21 s had the change in 0.3 s, and stored nothing of the thief's.

@@ -129,9 +129,8 @@ impl Standing {
         let names: Vec<_> = names.filter(|&(serial, _)| serial == had).map(|(_, name)| name).collect();
         ensure!(
             names.is_empty() || names.iter().any(|name| self.lineage.withdrawn.contains(name)),
-            "serial {serial} does not show that it builds on the charter {had} that this node has had, which version \
-             0.4.0 or earlier has signed. Unless the offline CA's log can be published, give this node's `/membership`, \
-             or else its charter and its log in `published`, to `scree member restate --published`"
+            "serial {serial} does not show that it builds on this node's charter {had}, which 0.4.0 or earlier has \
+             signed. Give the node's `/membership` to `scree member restate --published`"
         );
         Ok(())
     }
