@@ -32,6 +32,11 @@ The first calls are not paced, or 3 s would reach only 76 neighbours. Time is co
 A member that has just started can be elected at once. So a leader whose own wait is over says so, members pass that on, and whoever trusts no more keys than they do stops waiting.
 Only a leader may begin that. A follower with a broken line would give up after 3 s, and end the wait of members to whom the log is on its way.
 
+## A race that it showed
+
+A change that was published at one end, and at once at the other, was refused there in 2 runs of 14, and in none of 12 with 0.5.0. The second `publish` was asking for objections when the change
+arrived, which voids its roll call, and then took the new sender for the old. It now stops asking (`no_objection_holds_against_a_change_that_the_mesh_has_brought_meanwhile`).
+
 ## Cost
 
 Seconds from the start of a single endpoint to the next saved message, on loopback with four relays. Five starts of each end, on three shared cores.

@@ -193,7 +193,10 @@ impl Publisher {
             if objector.is_some() || neighbours.iter().all(|&node| holds_key(charter, node)) {
                 deadline = deadline.min(Instant::now() + OBJECTION_TIME);
             }
-            if in_doubt.is_empty() || Instant::now() > deadline {
+            // The mesh has brought it meanwhile, so nobody answers this roll call, and the end that is heard is the new one.
+            if self.reloader.call(|node| node.gossip.log().serial())? >= next.edition.serial {
+                return Ok(Vec::new());
+            } else if in_doubt.is_empty() || Instant::now() > deadline {
                 // An end that no roll call reaches objects by being heard.
                 let far_end = end_members(charter).filter(|member| member.end() != charter.node.end()).collect_vec();
                 let is_heard = far_end.iter().all(|member| in_doubt.contains(member)) && (self.hears_far_end)();

@@ -259,6 +259,18 @@ fn an_endpoint_that_is_restored_whole_takes_nothing_under_a_key_that_a_slow_neig
 }
 
 #[test]
+fn no_objection_holds_against_a_change_that_the_mesh_has_brought_meanwhile() {
+    let mesh = enrolled_mesh("tcp");
+    mesh.succeed("send", "first\n");
+    keygen(&mesh, "spare");
+    member(&mesh, "replace sender --key spare.pub");
+    let mut asking = Process::start(&mesh, &publish(&mesh, "receiver", ""));
+    thread::sleep(std::time::Duration::from_secs(1));
+    mesh.run(&publish(&mesh, "sender", "--force"), "");
+    asking.succeed();
+}
+
+#[test]
 fn a_member_that_has_just_started_leads_without_waiting_for_its_neighbours() {
     let mut mesh = Mesh::running_groups();
     mesh.succeed("send", "first\n");
