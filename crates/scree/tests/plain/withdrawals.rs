@@ -291,6 +291,7 @@ fn a_member_that_has_just_started_leads_without_waiting_for_its_neighbours() {
     let hand_over = format!("group handover --to {follower} {}", mesh.at(&[leader]));
     wait_until("it leads", || mesh.run(&hand_over, "").status.success());
     mesh.succeed("send", "second\n");
+    assert_eq!(mesh.status(follower)["group"]["leader"], follower, "it has carried nothing, and has yielded");
     let has_waited = || mesh.log(follower).contains("goes on without");
     assert!(!has_waited());
     wait_until("its own wait ends", has_waited);
