@@ -355,6 +355,15 @@ fn they_outlast_its_whole_machine_too() {
 }
 
 #[test]
+fn every_member_of_the_receiver_has_the_evidence_of_a_group() {
+    let mut mesh = Mesh::init_with_members(3);
+    let (path, evidence) = convict(&mesh, "r0");
+    mesh.start_groups();
+    let has_it = |member: &&str| mesh.get_bytes(member, &path).1 == evidence;
+    wait_until("all have it", || crate::groups::RECEIVERS.iter().all(has_it));
+}
+
+#[test]
 fn exclusions_are_listed_from_every_volume() {
     let mut mesh = mesh_beside_old_files();
     for volume in ["exclusions", "exclusions-2", "exclusions-3"] {
