@@ -82,25 +82,25 @@ class Site:
         consumer.subscribe([TOPIC])
         return closing(consumer)
 
-    def bare(self, node):
+    def bare(self, node, client="bare"):
         host, port = self.address(node, KAFKA).split(":")
 
         def connect():
             connection = self.stack.enter_context(socket.socket())
             return connection.connect_ex((host, int(port))) == 0 and connection
 
-        return Bare(eventually(connect))
+        return Bare(eventually(connect), client)
 
 
 class Bare:
     """Each call gives the error code first."""
 
-    def __init__(self, connection):
+    def __init__(self, connection, client):
         connection.settimeout(PATIENCE_S)
-        self.connection, self.answers = connection, connection.makefile("rb")
+        self.connection, self.answers, self.client = connection, connection.makefile("rb"), client
 
     def send(self, key, version, body):
-        self.connection.sendall(sized(struct.pack(">hhi", key, version, 1) + text("bare") + body))
+        self.connection.sendall(sized(struct.pack(">hhi", key, version, 1) + text(self.client) + body))
 
     def answer(self):
         return self.answers.read(*struct.unpack(">i", self.answers.read(4)))[4:]
@@ -126,10 +126,13 @@ class Bare:
         self.offer(batch, **options)
         return self.receipt()
 
-    def fetch(self, offset, wait_ms=1000 * PATIENCE_S, bytes_max=1 << 20):
-        """The high watermark and the records."""
+    def offer_fetch(self, offset, wait_ms=1000 * PATIENCE_S, bytes_max=1 << 20):
         limits = struct.pack(">iiiib", -1, wait_ms, 1, 1 << 20, 0)
         self.send(1, 4, limits + partition(struct.pack(">qi", offset, bytes_max)))
+
+    def fetch(self, offset, **options):
+        """The high watermark and the records."""
+        self.offer_fetch(offset, **options)
         return self.about_partition(4, ">hq16x")
 
     def offset_at(self, unix_ms):
@@ -144,7 +147,7 @@ class Bare:
         """Follows `offer_join`, as the only member."""
         error, generation = struct.unpack_from(">hi", joined := self.answer())
         if not error:
-            self.member = joined[13:47]
+            self.member = joined[13 : 15 + int.from_bytes(joined[13:15])]
             self.send(14, 0, text(group) + struct.pack(">i", generation) + self.member + bytes(4))
         return error or struct.unpack_from(">h", self.answer())[0]
 
@@ -166,10 +169,11 @@ class Bare:
         return error, offset
 
 
-def batch(producer_id, sequence, values, epoch=0, codec=0, compress=bytes, unix_ms=1):
+def batch(producer_id, sequence, values, epoch=0, codec=0, compress=bytes, unix_ms=1, headers=()):
     """`values` may be a count and the records, ready made."""
     if isinstance(values, list):
-        records = [b"\0\0" + number(index) + b"\1" + number(len(it)) + it + b"\0" for index, it in enumerate(values)]
+        tail = number(len(headers)) + b"".join(number(len(it)) + it for header in headers for it in header)
+        records = [b"\0\0" + number(index) + b"\1" + number(len(it)) + it + tail for index, it in enumerate(values)]
         values = len(records), b"".join(number(len(record)) + record for record in records)
     count, records = values
     body = struct.pack(">hiqqqhii", codec, count - 1, unix_ms, unix_ms, producer_id, epoch, sequence, count)

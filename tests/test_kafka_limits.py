@@ -1,12 +1,15 @@
 """Past a limit the newcomer is refused aloud, and those who are served go on."""
 
+import ctypes
 import json
 import re
 import resource
+import socket
 import struct
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
+import pytest
 from confluent_kafka import KafkaError, KafkaException, TopicPartition
 from conftest import PATIENCE_S, eventually, run_scree
 from kafka_site import ADMIN, TOPIC, Site, batch
@@ -14,6 +17,7 @@ from test_kafka_clients import await_leader
 from test_kafka_protocol import METADATA, fill
 
 API_VERSIONS = 18
+SO_ATTACH_FILTER, BPF_RET = 26, 6
 
 
 def await_finding(site, end):
@@ -45,6 +49,28 @@ def test_a_consumer_too_many_is_told_and_the_others_may_still_seek(stack, folder
     assert (error, len(consumers) > 120) == (KafkaError.TOPIC_AUTHORIZATION_FAILED, True)
     assert all(it.fetch(0)[2] for it in consumers)
     await_finding(site, "receiver")
+
+
+def vanish(connection):
+    """A socket filter of one instruction drops all that comes for it, as if its machine were gone."""
+    drop_all = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RET, 0, 0, 0))
+    connection.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(drop_all)))
+
+
+@pytest.mark.parametrize("awaits_answer", [True, False])
+def test_consumers_that_have_vanished_give_up_their_seats(stack, folder, awaits_answer):
+    site = Site(stack, folder)
+    fill(site, 1)
+    consumers = []
+    while (consumer := site.bare("receiver")).fetch(0)[0] == 0:
+        consumers.append(consumer)
+    quiet = consumers.pop()
+    for it in consumers:
+        if awaits_answer:
+            it.offer_fetch(1, wait_ms=500)
+        vanish(it.connection)
+    eventually(lambda: consumer.fetch(0)[0] == 0)
+    assert quiet.fetch(0)[2]
 
 
 def test_a_fetch_goes_beyond_its_limit_only_for_one_record(stack, folder):

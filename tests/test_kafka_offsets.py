@@ -10,7 +10,7 @@ from confluent_kafka import OFFSET_END, Consumer, KafkaError, KafkaException, To
 from conftest import PATIENCE_S, eventually, run_scree
 from kafka_site import ADMIN, ENDS, KAFKA, QUICK, TOPIC, Site, batch, partition, text
 from test_kafka_clients import await_leader, take
-from test_kafka_protocol import EARLIEST, PASSING, PRUNING, REFUSED, fill, settled
+from test_kafka_protocol import EARLIEST, LATEST, PASSING, PRUNING, REFUSED, fill, settled
 
 
 def test_a_lower_commit_is_refused_aloud_whoever_sends_it(stack, folder):
@@ -116,6 +116,7 @@ def test_a_group_from_before_a_rollback_stays_refused_when_the_stream_has_grown_
 @pytest.mark.parametrize(("reset", "first"), [("latest", 5), ("earliest", 0)])
 def test_a_group_that_has_committed_nothing_goes_on_where_it_began(stack, folder, reset, first):
     site, settings = Site(stack, folder), {"auto.offset.reset": reset, "enable.partition.eof": True}
+    settings["client.id"] = "consumer-scada-1"
     fill(site, 5)
     with site.consumer("scada", settings) as consumer:
         eventually(lambda: (event := consumer.poll(0.1)) is not None and event.error())
@@ -147,7 +148,25 @@ def test_a_paused_group_is_not_given_the_start_of_a_neighbour_with_its_client_id
             else:
                 tail.assign([TopicPartition(TOPIC, 0, OFFSET_END)])
             eventually(lambda: (event := tail.poll(0.1)) is not None and event.error())
+    fill(site, 1)
     assert settled(site.bare("receiver").committed, "ledger") == REFUSED
+
+
+def test_a_member_that_keeps_its_own_offset_goes_on_though_the_groups_is_pruned(stack, folder):
+    site = Site(stack, folder, stream=PRUNING)
+    fill(site, 1)
+    receiver = site.bare("receiver")
+    site.offsets("--set", "scada", "--to", "0")
+    eventually(lambda: fill(site, 10, size=1000) or receiver.offset_at(EARLIEST)[1])
+    own = settled(receiver.offset_at, LATEST)[1] - 1
+    with site.consumer("scada") as consumer:
+        assert consumer.poll(PATIENCE_S).error().code() == REFUSED[0]
+    with site.consumer("scada") as consumer:
+        consumer.subscribe([TOPIC], on_assign=lambda it, _: it.assign([TopicPartition(TOPIC, 0, own)]))
+        [record] = take(consumer, 1)
+        assert (record.offset(), receiver.committed("scada")) == (own, REFUSED)
+        consumer.commit(record, asynchronous=False)
+    assert receiver.committed("scada") == (0, own + 1)
 
 
 def test_new_groups_start_after_an_upgrade_at_which_none_had_been_used(stack, folder):

@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -11,7 +12,7 @@ import kafka
 import pytest
 from confluent_kafka import KafkaError
 from conftest import PATIENCE_S, eventually, run_scree
-from kafka_site import ADMIN, KAFKA, TOPIC, Site, batch, number
+from kafka_site import ADMIN, API, KAFKA, TOPIC, Site, batch, number
 from test_kafka_clients import await_leader
 from test_kafka_protocol import METADATA, PRUNING, empty_senders_site, fill, go_on_unvouched
 
@@ -201,3 +202,35 @@ def test_no_record_fails_for_good_before_the_receiver_knows(stack, folder):
     assert sender.produce(failing)[0] == KafkaError.NOT_ENOUGH_REPLICAS
     site.start("r0")
     eventually(lambda: sender.produce(failing)[0] == KafkaError.MSG_SIZE_TOO_LARGE)
+
+
+def test_a_failure_that_the_receiver_cannot_store_stops_no_other_producer(stack, folder):
+    site = Site(stack, folder)
+    fill(site, 1)
+    for copy in "01":
+        (folder / f"receiver/config.anchor/deposit.{copy}").mkdir()
+    sender = site.bare("sender")
+    assert sender.produce(batch(sender.new_id(), 0, [TOO_LARGE]))[0] == KafkaError.NOT_ENOUGH_REPLICAS
+    site.kill("sender")
+    site.start("sender")
+    sender = site.bare("sender")
+    assert sender.produce(batch(sender.new_id(), 0, [b"x"]), timeout_ms=20_000) == (0, 1)
+
+
+@pytest.mark.parametrize("expires", [True, False])
+def test_kafka_python_is_told_the_truth_and_leaves_no_gap_unless_it_lets_a_record_expire(stack, folder, expires):
+    """A record that expires while the sender is down reaches no broker, and the client goes on under a new id."""
+    site, settings = Site(stack, folder), {"request_timeout_ms": 2000, "reconnect_backoff_max_ms": 200}
+    fill(site, 1)
+    settings["delivery_timeout_ms"] = 3000 if expires else 2**31 - 1
+    with closing(kafka.KafkaProducer(bootstrap_servers=site.address("sender", KAFKA), **settings)) as producer:
+        assert producer.send(TOPIC, b"a").get(PATIENCE_S).offset == 1
+        site.kill("sender")
+        late = producer.send(TOPIC, b"b")
+        eventually(late.failed) if expires else time.sleep(4)
+        site.start("sender")
+        fill(site, 1)
+        offset = producer.send(TOPIC, b"c").get(PATIENCE_S).offset
+    stream = run_scree("read", "--at", site.address("receiver", API)).stdout.splitlines()
+    assert (stream[offset], late.failed()) == ("c", expires)
+    assert [it for it in stream if it.isalpha()] == list("ac" if expires else "abc")

@@ -1,10 +1,12 @@
 """What the Kafka front end answers in cases that stock clients reach only by chance."""
 
+import json
 import re
 import select
 import shutil
 import signal
 import socket
+import struct
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
@@ -12,9 +14,10 @@ from pathlib import Path
 
 import cramjam
 import pytest
+import scree
 from confluent_kafka import KafkaError
 from conftest import PATIENCE_S, eventually, run_scree
-from kafka_site import ADMIN, Site, batch, number, sized
+from kafka_site import ADMIN, API, Site, batch, number, partition, sized, text
 from test_kafka_clients import await_leader, take
 
 EARLIEST, LATEST = -2, -1
@@ -191,9 +194,9 @@ def test_that_holds_even_if_the_site_first_runs_without_the_front_end(stack, fol
     assert site.bare("receiver").commit("scada", 20) == 0
     site.kill("receiver")
     shutil.copytree(folder / "backup", folder / "receiver/config.anchor", dirs_exist_ok=True)
-    for text in [config.read_text().partition("[endpoint.kafka]")[0], config.read_text()]:
+    for content in [config.read_text().partition("[endpoint.kafka]")[0], config.read_text()]:
         site.kill("receiver")
-        config.write_text(text)
+        config.write_text(content)
         site.start("receiver")
         fill(site, 1)
     assert settled(site.bare("receiver").committed, "scada") == REFUSED
@@ -400,3 +403,51 @@ def test_a_record_says_when_it_was_accepted_and_is_found_by_that(stack, folder):
     assert [settled(receiver.offset_at, it)[1] for it in [*times, EARLIEST, LATEST]] == [0, 5, 10, -1, 0, 15]
     accepted_us = int(re.search(rb"scree-accepted-unix-us.(\d{16})", receiver.fetch(5)[2])[1])
     assert times[1] <= accepted_us // 1000 < times[2]
+
+
+def test_a_producers_deadline_header_is_the_deadline_and_no_header_passes_for_a_time(stack, folder):
+    site, deadline = Site(stack, folder), b"scree-deadline-unix-us"
+    sender = site.bare("sender")
+
+    def produce(*headers):
+        return sender.produce(batch(sender.new_id(), 0, [b"open 17"], headers=headers))
+
+    assert [produce((b"a", b"1"), (name, b"1234")) for name in [deadline, deadline.upper()]] == [(0, 0), (0, 1)]
+    for wrong in [
+        [(deadline, b"soon")],
+        [(deadline, b"-1")],
+        [(deadline, b"1")] * 2,
+        [(b"scree-accepted-unix-us", b"1")],
+    ]:
+        error, reason = produce(*wrong)
+        assert (error, wrong[0][0].decode() in reason) == (KafkaError.INVALID_RECORD, True)
+    with (
+        pytest.raises(Exception, match="Scree's own"),
+        scree.Producer(site.address("sender", API), "plant") as producer,
+    ):
+        producer.send(b"open 17", attributes=scree.attributes(headers=[(deadline.decode(), b"1234")]))
+    lines = run_scree("read", "--json", "--at", site.address("receiver", API)).stdout.splitlines()
+    assert [(it["deadline_unix_us"], it["stale"]) for it in map(json.loads, lines)] == [(1234, True)] * 2
+    with site.consumer("scada") as consumer:
+        headers = take(consumer, 1)[0].headers()
+    assert [it for it in headers if "accepted" not in it[0]] == [("a", b"1"), (deadline.decode(), b"1234")]
+
+
+def test_every_version_of_kafka_2_3_is_served_to_a_client_that_does_not_ask(stack, folder):
+    site = Site(stack, folder)
+    fill(site, 3)
+    receiver = site.bare("receiver")
+    assert settled(receiver.committed, "scada") == (0, -1)
+    for version in [4, 5]:
+        receiver.send(2, version, struct.pack(">ib", -1, 0) + partition(struct.pack(">iq", -1, LATEST)))
+        assert receiver.about_partition(4, ">h8xqi") == (0, 3, -1, b"")
+    for version in [2, 3]:
+        receiver.offer_join("scada")
+        assert receiver.sync("scada") == 0
+        leavers = [it + struct.pack(">h", -1) for it in [receiver.member, text("stranger")]]
+        receiver.send(
+            13, version, text("scada") + (receiver.member if version == 2 else b"\0\0\0\2" + b"".join(leavers))
+        )
+        answers = b"\0\0\0\2" + leavers[0] + bytes(2) + leavers[1] + KafkaError.UNKNOWN_MEMBER_ID.to_bytes(2)
+        assert receiver.answer() == bytes(6) + (answers if version == 3 else b"")
+        assert receiver.leave("scada", receiver.member) == KafkaError.UNKNOWN_MEMBER_ID

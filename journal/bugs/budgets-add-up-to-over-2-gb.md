@@ -7,10 +7,10 @@
 - **Test.** `kafkas_clients_and_the_others_share_one_budget` in `service/budget.rs`.
 - **Cost.** A crowd of either kind leaves less for the other.
 
-## What stays open
+## Two more cases
 
-No fix was tried for either. Both tests are in `service/budget.rs`, and are expected to fail. They show the accounts alone, and neither case was played on real processes.
+Both tests are in `service/budget.rs`. They show the accounts alone, and neither case was played on real processes. The first is open.
 
 - **Names are in no budget.** Four million took a sender to [1,710 MiB](../siblings-stream.md), so clients that exhaust their budgets beside them could take it past 3 GB. The test is `the_budgets_leave_room_for_the_most_names`.
-- **A crowd of gRPC clients can starve Kafka clients that are served already.** That is new with this fix, and was a lead of an independent test of the core. Connections leave 128 MiB, but some 3,200 calls on top of them
-  take that too. Each Kafka request needs new room. The test is `a_crowd_of_calls_leaves_room_for_kafkas_clients_that_are_served_already`.
+- **A crowd of gRPC clients could starve Kafka clients that are served already.** That is new with this fix, and was a lead of an independent test of the core. Connections leave 128 MiB, but some 3,200 calls on top of them
+  take that too. Each Kafka request needs new room, so those now have 48 MiB of their own to fall back on. The test is `a_crowd_of_calls_leaves_room_for_kafkas_clients_that_are_served_already`.

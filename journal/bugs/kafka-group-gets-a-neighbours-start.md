@@ -1,4 +1,4 @@
-# A new Kafka group was given a neighbour's start (partly open)
+# A new Kafka group was given a neighbour's start
 
 **Found by** independent tests of the clients. The first fix for [groups without a commit](kafka-group-without-a-commit-skips.md) brought it.
 
@@ -11,7 +11,7 @@ So did an `earliest` group that was paused, or that asked `committed()` and then
 
 ListOffsets and Fetch name no group. For five minutes, any with the member's address and `client.id` counted as the member's.
 
-## Fix
+## A first fix
 
 - Only a question for an end within 3 s of the member's own OffsetFetch counts, and only while that member's connection is open.
 - Each member needs a reader of its own, and all must agree.
@@ -20,7 +20,7 @@ ListOffsets and Fetch name no group. For five minutes, any with the member's add
 
 The window could only shrink because a start that is not learnt is now refused.
 
-## What is left
+## What that left
 
 The member asks for no end at all, and a neighbour with its address and `client.id` begins within those 3 s, and ends with it or outlives the five minutes beside it.
 Those connections and calls are the very ones of a single `latest` consumer, so no broker can tell the two apart. It could only refuse both.
@@ -32,6 +32,10 @@ Those connections and calls are the very ones of a single `latest` consumer, so 
 | answer OffsetFetch with a token for an offset, which the Fetch would carry | `committed()` would lie |
 | make the client find its coordinator again, so that its reading connection names the group | at a group of three it asks any member |
 
+## Fix
+
+A later test showed the remainder with stock librdkafka and two consumers in one program. Nothing is inferred any more: [a start is named, or the group is refused](../kafka-asks-or-refuses.md#groups).
+
 ## Test
 
-The tests of neighbours in `tests/test_kafka_starts.py`, where the remainder is an expected failure, and those in `crates/kafka/src/groups/newcomers.rs`.
+The tests of neighbours in `tests/test_kafka_starts.py`.

@@ -17,7 +17,7 @@ a seek, with a pause of five minutes, and with a broker whose name has an IPv4 a
 
 Safety no longer rests on learning. Both ends of the stream are stored, and kept by the sender's revision, before a member hears that there is no offset. A member that seeks asks
 nothing, so any new cursor stores them for each assigned group that has none. A later generation gets the end that was chosen, or else a refusal. Only while neither end has moved
-may it choose again, and its fetch is refused if a record has just come. [Which end was chosen](kafka-group-gets-a-neighbours-start.md) is still learnt from the calls.
+may it choose again, and its fetch is refused if a record has just come. [Which end was chosen](kafka-group-gets-a-neighbours-start.md) was at first still learnt from the calls. It now counts [only if the `client.id` names the group](../kafka-asks-or-refuses.md#groups), which replaces the fixes below that match calls.
 
 | tried on paper | why not |
 |---|---|

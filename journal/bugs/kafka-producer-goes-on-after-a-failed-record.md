@@ -24,7 +24,7 @@ waits until it has synced them, and a leader takes no batch before it has merged
 At first all 4,096 went there, which outgrew a note and stopped a receiver group for good, as an independent test showed. It keeps the last 1,637, and ignores a deposit that is too long.
 Refusing every id from before the move needed no new item on the wire, but would have ended all producers at each evacuation.
 
-**Still open, and no broker can mend it.** kafka-python drops its id when a batch expires (`_send_producer_data`), and asks for another with a request that is the same as a new
+**One case is the client's doing,** as an independent review showed against librdkafka's mock broker, whose log became `0, 2` too. kafka-python drops its id when a batch expires (`_send_producer_data`), and asks for another with a request that is the same as a new
 producer's. A record that expires before it has a number leaves no trace at all. While the sender is down nothing reaches it, so what it later sees is, byte for byte, a program that
 never sent that record. Refusing InitProducerId on a connection with a failed batch was tried, but no listed client asks there.
 The manual first said to stop at the first error. That is not enough, since the client sends what it has queued by itself. It now gives a timeout of 24 days.
@@ -33,7 +33,7 @@ The manual first said to stop at the first error. That is not enough, since the 
 
 `test_the_number_of_a_failed_record_goes_to_no_other`, `test_a_failed_record_is_remembered_across_a_restart_or_a_change_of_leader`,
 `test_a_failed_record_is_remembered_on_a_new_machine` and the three after it,
-`test_a_later_record_does_not_pass_for_the_failed_one_that_it_resembles` and the two tests of splits in `tests/test_kafka_producers.py`. kafka-python's case is among the open bugs' scripts.
+`test_a_later_record_does_not_pass_for_the_failed_one_that_it_resembles` and the two tests of splits in `tests/test_kafka_producers.py`. kafka-python's case is `test_kafka_python_is_told_the_truth...` there.
 
 ## Cost
 

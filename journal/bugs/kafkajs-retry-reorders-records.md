@@ -1,4 +1,4 @@
-# kafkajs reorders sends that overlap (open)
+# kafkajs reordered sends that overlap
 
 **Found by** an independent test of the Kafka front end.
 
@@ -12,9 +12,9 @@ kafkajs takes a failed attempt's numbers back, and numbers and stamps each attem
 
 ## Fix
 
-None is possible at a broker. The first attempts never reach it, and the requests that do are the same, byte for byte, as those of a program that sent in the new order.
-The manual has two lines that keep the sends in order.
+It was listed as impossible, since the requests that arrive are those of a program that sent in the new order. That holds only for a broker that takes them.
+The sender now [probes for a second send](../kafka-asks-or-refuses.md#kafkajs), and fences the producer if one shows. That is a bound in time, and the journal says what it misses.
 
 ## Test
 
-An expected failure among the open bugs.
+`tests/test_kafka_overlaps.py`.

@@ -1,4 +1,4 @@
-# librdkafka restarted a partition after a late answer about an end (K9, partly open)
+# librdkafka restarted a partition after a late answer about an end (K9)
 
 **Found by** [the first tests of the front end](../kafka.md#consumer-groups).
 
@@ -16,14 +16,15 @@ librdkafka takes an outdated answer to ListOffsets for a reason to ask again, ev
 While a client waits to be told an end, its member of a group without a commit hears of no rebalance. Nor does any member in the 5 s after an assignment, until the group's start is known,
 since the question may be on its way. That time is cut to half of the shortest rebalance timeout. A group that has an offset never asks.
 
-## What stays open
+## What is the client's doing
 
 The client's bug still bites if the question comes later than that, if the receiver restarts meanwhile, or if the program itself gives up the partition. A wait without end would expel
 each member that never asks, such as one that seeks. And the stray question and fetch are those of a deliberate seek to the beginning, which names no group. So no broker can refuse them.
+An independent review saw the same against librdkafka's own mock broker, with ListOffsets 3 s late. It is listed among the limits.
 
 ## Test
 
-`test_librdkafka_keeps_the_partition_while_it_asks_for_an_end` and `test_librdkafka_replays_nothing_if_another_joins...` in `tests/test_kafka_starts.py`. With its long delay, the second is expected to fail.
+`test_librdkafka_keeps_the_partition_while_it_asks_for_an_end` and `test_a_group_stays_where_it_has_committed_if_another_joins...` in `tests/test_kafka_starts.py`. With its long delay, the second allows the client's own seek, and no other.
 
 ## Cost
 

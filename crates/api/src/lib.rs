@@ -71,5 +71,13 @@ pub const HEARTBEAT_MS: u32 = 250;
 pub const PAYLOAD_BYTES_MAX: usize = 64 << 10;
 /// Of one message's key and headers, with about 9 bytes of framing for each.
 pub const ATTRIBUTES_BYTES_MAX: usize = 32 << 10;
+/// Kafka's consumers get a message's times under these names, after its own headers and as decimal text.
+pub const ACCEPTED_HEADER: &str = "scree-accepted-unix-us";
+pub const DEADLINE_HEADER: &str = "scree-deadline-unix-us";
+
+/// No message may have a header of such a name, which would pass for one of its times.
+pub fn is_own_header(name: &str) -> bool {
+    [ACCEPTED_HEADER, DEADLINE_HEADER].iter().any(|own| name.eq_ignore_ascii_case(own))
+}
 /// Of all the payloads in one request.
 pub const REQUEST_BYTES_MAX: usize = 1 << 20;

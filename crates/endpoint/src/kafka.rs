@@ -1,6 +1,6 @@
 //! Runs the Kafka front end behind a listener of its own, and lets it in at the API with each client's rights.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
@@ -194,10 +194,6 @@ impl Caller for Visitor {
         tokio::spawn(async move { api.send(client).await.ok() });
     }
 
-    fn address(&self) -> IpAddr {
-        self.from.ip()
-    }
-
     fn may_submit(&self, producer: &str) -> bool {
         self.rights.require(Right::Submit(producer)).is_ok()
     }
@@ -211,7 +207,7 @@ impl Caller for Visitor {
     }
 
     fn reserve(&self, bytes: usize) -> Option<Room> {
-        Some(Box::new((self.memory.take(&self.holder, bytes)?, self.budget.for_kafka(&self.holder, bytes, 0)?)))
+        Some(Box::new((self.memory.take(&self.holder, bytes)?, self.budget.for_kafka_request(&self.holder, bytes)?)))
     }
 
     fn admit(&self, bytes: usize) -> Option<Room> {

@@ -17,8 +17,6 @@ pub struct Connection {
     pub caller: Arc<dyn Caller>,
     pub api: Channel,
     pub opened_at: std::time::Instant,
-    /// Goes with the connection, which shows others that it has ended. It has the time of the last request.
-    pub life: Arc<Mutex<std::time::Instant>>,
     /// The consumer group for which it has spoken as a member.
     pub member_of: OnceLock<String>,
     pub overdue: Mutex<Option<Overdue>>,
@@ -29,7 +27,7 @@ impl Connection {
     pub fn check_readable(&self, topic: &str, partition: i32) -> Result<&Arc<Timeline>, Refusal> {
         self.front_end.check_partition(topic, partition)?;
         let reason = match &self.front_end.side {
-            Side::Sender(_) => "this is the sender; consume at the receiver",
+            Side::Sender(..) => "this is the sender; consume at the receiver",
             _ if !self.caller.may_read() => "the certificate lacks scree:read",
             Side::Receiver(_, timeline) => return Ok(timeline),
         };

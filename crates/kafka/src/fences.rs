@@ -95,13 +95,13 @@ impl Fences {
         retry_for(patience, || (is_settled(self.lock()) || is_settled(self.exchange())).then_some(())).await;
     }
 
-    /// That batch is to be refused for good. The error takes that refusal's place.
-    pub async fn raise(&self, producer: &str, origin: Origin, batch: Bytes) -> Result<(), Refusal> {
+    /// That batch is to be refused for good, and so are its parts if `is_for_all`. The error takes that refusal's place.
+    pub async fn raise(&self, producer: &str, origin: Origin, batch: Bytes, is_for_all: bool) -> Result<(), Refusal> {
         let fence =
             Fence { producer: ProducerId::of(producer), sequence: origin.sequence, record: first_record(batch) };
         let (term, version) = {
             let mut state = self.lock();
-            state.raise(fence, origin.epoch != 0)?;
+            state.raise(fence, is_for_all)?;
             (state.replica.serving_term(), state.replica.version())
         };
         self.has_work.notify_one();

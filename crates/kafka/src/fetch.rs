@@ -8,12 +8,11 @@ use kafka_protocol::messages::{FetchRequest, FetchResponse};
 use crate::Refusal;
 use crate::connection::{Connection, deadline};
 use crate::cursor::{Cursor, unreadable};
-use crate::groups::Client;
 use crate::limits::{CURSOR_BYTES, FETCH_BYTES_MAX};
 use crate::refusal::CROWDED;
 
 impl Connection {
-    pub async fn fetch(&self, request: FetchRequest, client: &Client, cursor: &mut Option<Cursor>) -> FetchResponse {
+    pub async fn fetch(&self, request: FetchRequest, client: &str, cursor: &mut Option<Cursor>) -> FetchResponse {
         let (mut response, mut is_first) = (FetchResponse::default(), true);
         for topic in &request.topics {
             let mut answers = FetchableTopicResponse::default().with_topic(topic.topic.clone());
@@ -37,7 +36,7 @@ impl Connection {
         &self,
         request: &FetchRequest,
         partition: &FetchPartition,
-        client: &Client,
+        client: &str,
         kept: &mut Option<Cursor>,
     ) -> Result<PartitionData, Refusal> {
         let offset = u64::try_from(partition.fetch_offset).map_err(|_| unreadable("the offset is negative"))?;
@@ -51,7 +50,7 @@ impl Connection {
             }
             former => {
                 let room = former.map(Cursor::into_room).or_else(|| self.caller.admit(CURSOR_BYTES));
-                self.note_first_fetch(client, offset).await.map_err(unreadable)?;
+                self.note_first_fetch(client, offset).await?;
                 Cursor::open(self.api.clone(), offset, bytes_max, room.ok_or_else(|| unreadable(CROWDED))?)
             }
         };

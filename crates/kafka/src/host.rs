@@ -1,7 +1,5 @@
 //! What the front end needs of the endpoint that it runs in, besides the API.
 
-use std::net::IpAddr;
-
 use bytes::Bytes;
 use scree_stream::{Revision, Revisions};
 use tokio::io::DuplexStream;
@@ -43,8 +41,6 @@ pub trait Host: Send + Sync {
 pub trait Caller: Send + Sync {
     /// Has the gRPC API serve this pipe, with the client's rights.
     fn connect_api(&self, pipe: DuplexStream);
-
-    fn address(&self) -> IpAddr;
 
     fn may_submit(&self, producer: &str) -> bool;
 

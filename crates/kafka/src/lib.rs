@@ -17,6 +17,8 @@ mod host;
 mod limits;
 mod list_offsets;
 mod metadata;
+mod outages;
+mod overlaps;
 mod pipeline;
 mod produce;
 mod producer_id;
@@ -40,6 +42,7 @@ use self::fences::Fences;
 pub use self::groups::{Coordinator, Order};
 pub use self::host::{Caller, Extent, Host, Room, Seat};
 pub use self::limits::{API_REQUEST_BYTES_MAX, MEMORY_BYTES_MAX, SPARE_BYTES};
+use self::outages::Outages;
 pub use self::refusal::Refusal;
 use self::timeline::Timeline;
 
@@ -60,14 +63,14 @@ pub struct FrontEnd {
 }
 
 enum Side {
-    Sender(Arc<Fences>),
+    Sender(Arc<Fences>, Outages),
     Receiver(Arc<Coordinator>, Arc<Timeline>),
 }
 
 impl FrontEnd {
     /// Keeps on `disk` which producers have failed.
     pub fn at_sender(settings: Settings, host: Arc<dyn Host>, disk: Arc<dyn Disk>) -> io::Result<FrontEnd> {
-        let side = Side::Sender(Fences::open(host.clone(), disk)?.into());
+        let side = Side::Sender(Fences::open(host.clone(), disk)?.into(), Outages::new(host.seat()));
         Ok(FrontEnd { brokers: Brokers::new(&settings.brokers), settings, host, side })
     }
 
@@ -81,15 +84,15 @@ impl FrontEnd {
     pub async fn run(self: Arc<Self>) {
         let announce = self.brokers.announce(&*self.host);
         match &self.side {
-            Side::Sender(fences) => tokio::join!(announce, fences.clone().run()),
-            Side::Receiver(coordinator, _) => tokio::join!(announce, coordinator.clone().run()),
-        };
+            Side::Sender(fences, outages) => tokio::join!(announce, fences.clone().run(), outages.run(&self)).0,
+            Side::Receiver(coordinator, _) => tokio::join!(announce, coordinator.clone().run()).0,
+        }
     }
 
     pub fn handle_gossip(&self, message: &[u8]) {
         match &self.side {
             _ if self.brokers.handle_gossip(message) => {}
-            Side::Sender(fences) => fences.handle_gossip(message),
+            Side::Sender(fences, _) => fences.handle_gossip(message),
             Side::Receiver(coordinator, _) => coordinator.handle_gossip(message),
         }
     }
@@ -101,7 +104,7 @@ impl FrontEnd {
 
     fn fences(&self) -> Result<&Fences, Refusal> {
         let reason = "this is the receiver; produce at the sender";
-        let Side::Sender(fences) = &self.side else {
+        let Side::Sender(fences, _) = &self.side else {
             return Err(Refusal::new(ResponseError::TopicAuthorizationFailed, reason));
         };
         Ok(fences)

@@ -53,6 +53,8 @@ pub const CURSOR_BYTES: usize = READ_AHEAD_BYTES as usize + 3 * FETCH_BYTES_MAX;
 
 /// Of a consumer group, or of a member's instance.
 pub const NAME_BYTES_MAX: usize = 255;
+/// What is kept of a consumer's `client.id`. That leaves room for a group's name and an instance's.
+pub const CLIENT_ID_BYTES_MAX: usize = 2 * NAME_BYTES_MAX + 10;
 /// Of the text that is committed with an offset, as in Kafka.
 pub const METADATA_BYTES_MAX: usize = 4096;
 /// Of one consumer group. One consumes, and the others stand by.

@@ -18,7 +18,7 @@ use tonic::transport::Channel;
 use crate::Refusal;
 use crate::connection::Connection;
 use crate::cursor::unreadable;
-use crate::groups::{Client, End};
+use crate::groups::End;
 use crate::limits::RETRY_WAIT_MAX;
 use crate::timeline::Timeline;
 
@@ -40,7 +40,7 @@ impl Connection {
     pub async fn list_offsets(
         &self,
         request: ListOffsetsRequest,
-        client: &Client,
+        client: &str,
         search: &mut Option<Search>,
     ) -> ListOffsetsResponse {
         let (mut response, deadline) = (ListOffsetsResponse::default(), Instant::now() + WAIT_MAX);
@@ -65,7 +65,7 @@ impl Connection {
         response
     }
 
-    async fn find_end(&self, end: End, client: &Client, deadline: Instant) -> Result<(i64, i64), Refusal> {
+    async fn find_end(&self, end: End, client: &str, deadline: Instant) -> Result<(i64, i64), Refusal> {
         let (asked_at, _question) = (std::time::Instant::now(), self.note_question(client));
         let offset = match self.front_end.host.extent().filter(|extent| extent.end.is_some()) {
             // That needs no sender, so what has arrived can be read while the mesh is down.
@@ -75,7 +75,7 @@ impl Connection {
                 if end == End::Earliest { kept.start } else { kept.end }
             }
         };
-        self.note_told(asked_at, client, end, offset).await;
+        self.note_told(asked_at, client, end, offset);
         Ok((offset as i64, NONE))
     }
 

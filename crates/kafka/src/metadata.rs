@@ -79,13 +79,17 @@ impl FrontEnd {
         TopicName(self.settings.topic.clone().into())
     }
 
-    /// Its error ends the connection. Told that there is no leader, a client would keep asking a member that is cut off.
-    async fn leader(&self) -> Result<MetadataResponseBroker> {
+    /// The leader's, as clients are told.
+    pub(crate) fn leading_seat(&self) -> Option<usize> {
         // A single end that lists a spare may have been retired for it, and must then draw no clients.
         let may_be_retired =
             |seat: &Seat| seat.members == 1 && self.settings.brokers.len() > 1 && !self.host.is_admitted();
-        let leader = || Some(self.host.seat()).filter(|seat| !may_be_retired(seat))?.leader;
-        let seat = retry_for(ELECTION_WAIT_MAX, leader).await.context("no leader is known")?;
+        Some(self.host.seat()).filter(|seat| !may_be_retired(seat))?.leader
+    }
+
+    /// Its error ends the connection. Told that there is no leader, a client would keep asking a member that is cut off.
+    async fn leader(&self) -> Result<MetadataResponseBroker> {
+        let seat = retry_for(ELECTION_WAIT_MAX, || self.leading_seat()).await.context("no leader is known")?;
         self.brokers()
             .find(|it| it.node_id == BrokerId(seat as i32))
             .context("`brokers` in [endpoint.kafka] lacks the member that leads")

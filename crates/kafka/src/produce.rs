@@ -9,17 +9,24 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse, ProduceResponse, ProducerId, TopicName};
 use kafka_protocol::protocol::StrBytes;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use crate::connection::{Connection, deadline};
-use crate::host::Host;
+use crate::overlaps::{Overlaps, Verdict, come_again, overlapped};
 use crate::pipeline::{Pipeline, Receipt};
 use crate::records::{self, Batch, Origin, no_transactions};
 use crate::request::ProduceRequest;
-use crate::{Refusal, Room, producer_id};
+use crate::{Refusal, Room, Side, producer_id};
 
 /// With the id, that stays within the 255 bytes of a producer's name.
 const CLIENT_ID_BYTES_KEPT: usize = 200;
+
+/// What a connection keeps from one Produce to the next.
+#[derive(Default)]
+pub struct Intake {
+    pipeline: Option<Pipeline>,
+    pub overlaps: Overlaps,
+}
 
 /// A Produce whose records are on their way.
 pub struct Produced {
@@ -44,27 +51,31 @@ struct Claim {
     batch: Bytes,
 }
 
-pub fn init_producer_id(request: &InitProducerIdRequest, host: &dyn Host) -> InitProducerIdResponse {
-    let response = InitProducerIdResponse::default();
-    if request.transactional_id.is_some() {
-        return response.with_error_code(no_transactions().logged().code());
-    }
-    response.with_producer_id(ProducerId(producer_id::fresh(host) as i64))
-}
-
 impl Connection {
+    pub fn init_producer_id(&self, request: &InitProducerIdRequest, intake: &mut Intake) -> InitProducerIdResponse {
+        let (response, host) = (InitProducerIdResponse::default(), &*self.front_end.host);
+        if request.transactional_id.is_some() {
+            return response.with_error_code(no_transactions().logged().code());
+        }
+        let id = producer_id::fresh(host);
+        intake.overlaps.handle_new_id(id, host.seat().term);
+        response.with_producer_id(ProducerId(id as i64))
+    }
+
     pub async fn produce(
         &self,
         request: ProduceRequest,
-        client_id: &str,
+        (client_id, version): (&str, i16),
         frame_room: &Arc<Room>,
-        pipeline: &mut Option<Pipeline>,
+        Intake { pipeline, overlaps }: &mut Intake,
     ) -> Produced {
         let label = &client_id[..client_id.floor_char_boundary(CLIENT_ID_BYTES_KEPT)];
         let (deadline, mut is_first) = (deadline(request.timeout_ms), true);
         if let Ok(fences) = self.front_end.fences() {
             fences.await_known(deadline - Instant::now()).await;
         }
+        let order =
+            if overlaps.applies_to(version) { self.check_order(&request, overlaps, deadline).await } else { Ok(()) };
         let mut submit = |topic: &str, index, records, claim: Option<&Claim>| {
             self.front_end.check_partition(topic, index)?;
             if !std::mem::take(&mut is_first) {
@@ -73,6 +84,7 @@ impl Connection {
             let fences = self.front_end.fences()?;
             let batch = if request.is_transactional { Err(no_transactions()) } else { self.admit(records) }?;
             if let Some(Claim { name, origin, batch }) = claim {
+                order.clone()?;
                 fences.check(name, *origin, batch.clone())?;
             }
             // A copy goes to the API.
@@ -99,6 +111,32 @@ impl Connection {
         Produced { wants_answer: request.wants_answer, topics: topics.collect() }
     }
 
+    /// Fails unless a kafkajs producer's batch is known to be its earliest that has not succeeded.
+    async fn check_order(
+        &self,
+        request: &ProduceRequest,
+        overlaps: &mut Overlaps,
+        deadline: Instant,
+    ) -> Result<(), Refusal> {
+        let (front_end, host) = (&self.front_end, &*self.front_end.host);
+        let own = request
+            .topics
+            .iter()
+            .find_map(|(topic, batches)| batches.iter().find(|(index, _)| front_end.check_name(topic, *index).is_ok()));
+        let batch = own.and_then(|(_, batch)| records::contents(batch.clone()));
+        let (Side::Sender(_, outages), Some(batch)) = (&front_end.side, batch) else { return Ok(()) };
+        let seat = Some(host.seat()).filter(|seat| seat.leads()).ok_or(ResponseError::NotLeaderOrFollower)?;
+        let awake_by = outages.awake_by(front_end, producer_id::unix_s(batch.0.producer_id));
+        match overlaps.judge(Instant::now(), batch, seat.term, awake_by, deadline) {
+            Verdict::Take => Ok(()),
+            Verdict::Hold(until) => {
+                sleep_until(until).await;
+                Err(come_again())
+            }
+            Verdict::Fence => Err(overlapped()),
+        }
+    }
+
     fn admit(&self, records: Bytes) -> Result<Batch, Refusal> {
         let batch = Batch::decode(records)?;
         match batch.origin {
@@ -114,7 +152,10 @@ impl Connection {
     async fn note_refusal(&self, refusal: Refusal, claim: Option<&Claim>) -> Refusal {
         let is_final = |claim: &&Claim| !refusal.error.is_retriable() && self.caller.may_submit(&claim.name);
         match self.front_end.fences().ok().zip(claim.filter(is_final)) {
-            Some((fences, it)) => fences.raise(&it.name, it.origin, it.batch.clone()).await.err().unwrap_or(refusal),
+            Some((fences, it)) => {
+                let is_for_all = it.origin.epoch != 0 || refusal == overlapped();
+                fences.raise(&it.name, it.origin, it.batch.clone(), is_for_all).await.err().unwrap_or(refusal)
+            }
             None => refusal,
         }
     }

@@ -29,6 +29,15 @@ pub fn may_restamp(id: u64) -> bool {
 
 /// No two ids have the same.
 pub fn name(label: &str, id: u64) -> String {
-    let (suffix, bits) = if may_restamp(id) { (RETRYING_SUFFIX, COUNTER_BITS) } else { ("", COUNTER_BITS + 1) };
-    format!("{label}-{:08x}@{:010}{suffix}", id % (1 << bits), (id & !RESTAMPS) >> bits)
+    let suffix = if may_restamp(id) { RETRYING_SUFFIX } else { "" };
+    format!("{label}-{:08x}@{:010}{suffix}", id % (1 << counter_bits(id)), unix_s(id))
+}
+
+/// When it was given out.
+pub fn unix_s(id: u64) -> u64 {
+    (id & !RESTAMPS) >> counter_bits(id)
+}
+
+fn counter_bits(id: u64) -> u32 {
+    COUNTER_BITS + u32::from(!may_restamp(id))
 }

@@ -6,7 +6,7 @@ use kafka_protocol::ResponseError;
 use prost::Message as _;
 use prost::encoding::{decode_varint, encode_varint};
 use scree_api::v1::{Attributes, Header, Message};
-use scree_api::{ATTRIBUTES_BYTES_MAX, PAYLOAD_BYTES_MAX};
+use scree_api::{ACCEPTED_HEADER, ATTRIBUTES_BYTES_MAX, DEADLINE_HEADER, PAYLOAD_BYTES_MAX, is_own_header};
 use scree_stream::{Digest, ShortDigest};
 
 use crate::compression::decompress;
@@ -22,10 +22,6 @@ const TRANSACTION_BITS: i16 = 0x30;
 const LENGTH_END: usize = 12;
 const CHECKSUM_END: usize = 21;
 const RECORDS_START: usize = 61;
-
-/// Added to each record that is fetched, after the producer's own. Their values are decimal text.
-const ACCEPTED_HEADER: &str = "scree-accepted-unix-us";
-const DEADLINE_HEADER: &str = "scree-deadline-unix-us";
 
 /// What a producer sends, within all of the API's limits.
 #[derive(Debug)]
@@ -114,6 +110,17 @@ pub(crate) fn origin(mut batch: Bytes) -> Option<Origin> {
     Head::take(&mut batch).ok()?.origin
 }
 
+/// Also a hash of its records, whatever their times are.
+pub(crate) fn contents(mut batch: Bytes) -> Option<(Origin, ShortDigest)> {
+    let Head { flags, origin, .. } = Head::take(&mut batch).ok()?;
+    let (mut records, mut timeless) = (decompress(flags & CODEC_BITS, batch).0, Vec::new());
+    while let Ok(Some(mut record)) = take_field(&mut records) {
+        let (_flags, _time) = (record.try_get_i8().ok(), take_number(&mut record).ok());
+        put_field(&mut timeless, Some(&record));
+    }
+    Some((origin?, Digest::of(&timeless).short()))
+}
+
 /// A hash of its time, key, value and headers, even if the batch is too large. A split keeps all those.
 pub(crate) fn first_record(mut batch: Bytes) -> Option<ShortDigest> {
     let Head { flags, base_unix_ms, .. } = Head::take(&mut batch).ok()?;
@@ -187,8 +194,29 @@ fn decode_record(
     if !record.is_empty() {
         return Err(malformed("a record goes on after its headers"));
     }
-    let attributes = Attributes { created_unix_us, key, headers, is_null: value.is_none(), ..Attributes::default() };
+    let (deadline_unix_us, is_null) = (take_deadline(&mut headers)?, value.is_none());
+    let attributes = Attributes { created_unix_us, deadline_unix_us, key, headers, is_null, ..Attributes::default() };
     Ok((value.unwrap_or_default(), attributes))
+}
+
+/// Takes out the headers that have Scree's names. A producer may give only the deadline.
+fn take_deadline(headers: &mut Vec<Header>) -> Result<Option<u64>, Refusal> {
+    let refuse = |why| Err(Refusal::new(ResponseError::InvalidRecord, why));
+    let mut deadline = None;
+    for Header { name, value } in headers.extract_if(.., |header| is_own_header(&header.name)) {
+        if !name.eq_ignore_ascii_case(DEADLINE_HEADER) {
+            return refuse(format!("only the sender gives the header {name}; leave it out, or rename it"));
+        }
+        match value.and_then(|text| str::from_utf8(&text).ok()?.parse().ok()) {
+            Some(unix_us) if deadline.is_none() => deadline = Some(unix_us),
+            _ => {
+                return refuse(format!(
+                    "the header {name} must come once, with microseconds since 1970 as decimal text"
+                ));
+            }
+        }
+    }
+    Ok(deadline)
 }
 
 fn check_size(payload: &[u8], attributes: &Attributes, records: usize) -> Result<(), Refusal> {

@@ -19,14 +19,14 @@ pub(crate) const VERSIONS: [(ApiKey, RangeInclusive<i16>); 13] = [
     // Old librdkafka compresses only if 0 is offered. No client then uses less than 3.
     (ApiKey::Produce, 0..=8),
     (ApiKey::Fetch, 4..=11),
-    (ApiKey::ListOffsets, 1..=3),
+    (ApiKey::ListOffsets, 1..=5),
     (ApiKey::Metadata, 0..=8),
     (ApiKey::OffsetCommit, 2..=7),
     (ApiKey::OffsetFetch, 1..=5),
     (ApiKey::FindCoordinator, 0..=2),
     (ApiKey::JoinGroup, 0..=5),
     (ApiKey::Heartbeat, 0..=3),
-    (ApiKey::LeaveGroup, 0..=1),
+    (ApiKey::LeaveGroup, 0..=3),
     (ApiKey::SyncGroup, 0..=3),
     (ApiKey::ApiVersions, 0..=3),
     (ApiKey::InitProducerId, 0..=1),
@@ -108,7 +108,9 @@ impl Request {
                 version = 0;
                 Call::ApiVersions { is_too_new: true }
             }
-            _ => bail!("version {version} of the call with API key {key} is not served"),
+            _ => bail!(
+                "version {version} of the call with API key {key} is not served; a client that does not ask for the versions must be set to Kafka 2.3"
+            ),
         };
         let reply = Reply { correlation_id: header.correlation_id, version };
         Ok(Request { reply, client_id: header.client_id.unwrap_or_default(), call })

@@ -22,28 +22,27 @@ use tower::service_fn;
 
 use crate::connection::{Connection, retry_for};
 use crate::cursor::Cursor;
-use crate::groups::Client;
 use crate::limits::{
-    CONNECTION_BYTES, NAME_BYTES_MAX, PIPE_BYTES, READ_AHEAD_BYTES, REQUESTS_UNANSWERED_MAX, ROOM_WAIT_MAX,
+    CLIENT_ID_BYTES_MAX, CONNECTION_BYTES, PIPE_BYTES, READ_AHEAD_BYTES, REQUESTS_UNANSWERED_MAX, ROOM_WAIT_MAX,
     TRANSFER_TIME_MAX,
 };
 use crate::list_offsets::Search;
-use crate::produce::{AwaitedRetry, Produced};
+use crate::produce::{AwaitedRetry, Intake, Produced};
 use crate::request::{self, Call, Reply, Request};
-use crate::{Caller, FrontEnd, Refusal, Room, metadata, produce};
+use crate::{Caller, FrontEnd, Refusal, Room, metadata};
 
 enum Unanswered<'a> {
+    Answered(Bytes),
     Committed(MaybeDone<BoxFuture<'a, Result<OffsetCommitResponse>>>),
     Produced(Produced),
-    Other(Box<Call>, Client),
+    Other(Box<Call>, String),
 }
 
 impl FrontEnd {
     /// Ends when the client leaves, or sends what cannot be answered.
     pub async fn serve(self: Arc<Self>, socket: impl AsyncRead + AsyncWrite, caller: Arc<dyn Caller>) {
         let (api, opened_at, (member_of, overdue)) = (dial(caller.clone()), Instant::now(), Default::default());
-        let life = Arc::new(opened_at.into());
-        let connection = Connection { front_end: self, api, caller, opened_at, life, member_of, overdue };
+        let connection = Connection { front_end: self, api, caller, opened_at, member_of, overdue };
         if let Err(error) = connection.run(socket).await
             && !error.is::<io::Error>()
         {
@@ -67,14 +66,21 @@ impl Connection {
         mut socket: impl AsyncRead + Unpin,
         queue: mpsc::Sender<(Reply, Unanswered<'a>, Arc<Room>)>,
     ) -> Result<()> {
-        let mut pipeline = None;
+        let mut intake = Intake::default();
         loop {
             let place = queue.reserve().await?;
             let (frame, room) = self.read_frame(&mut socket).await?;
-            *self.life.lock().expect("nothing panics under this lock") = Instant::now();
             let Request { reply, client_id, call } = Request::decode(frame)?;
+            if matches!(call, Call::ApiVersions { .. }) {
+                intake.overlaps.handle_api_versions(reply.version);
+            }
             let unanswered = match call {
-                Call::Produce(it) => Unanswered::Produced(self.produce(it, &client_id, &room, &mut pipeline).await),
+                Call::InitProducerId(it) => {
+                    Unanswered::Answered(reply.frame(&self.init_producer_id(&it, &mut intake))?)
+                }
+                Call::Produce(it) => {
+                    Unanswered::Produced(self.produce(it, (&client_id, reply.version), &room, &mut intake).await)
+                }
                 Call::OffsetCommit(request) => {
                     let mut commit = maybe_done(self.offset_commit(request).boxed());
                     (&mut commit).now_or_never();
@@ -82,7 +88,7 @@ impl Connection {
                 }
                 call => Unanswered::Other(
                     call.into(),
-                    (self.caller.address(), client_id[..client_id.floor_char_boundary(NAME_BYTES_MAX)].to_owned()),
+                    client_id[..client_id.floor_char_boundary(CLIENT_ID_BYTES_MAX)].to_owned(),
                 ),
             };
             place.send((reply, unanswered, room));
@@ -112,6 +118,7 @@ impl Connection {
         let (mut cursor, mut search, mut awaited) = (None, None, AwaitedRetry::default());
         while let Some((reply, request, _room)) = unanswered.recv().await {
             let frame = match request {
+                Unanswered::Answered(frame) => frame,
                 Unanswered::Produced(produced) => match produced.response(self, &mut awaited).await? {
                     Some(response) => reply.frame(&response)?,
                     None => continue,
@@ -135,7 +142,7 @@ impl Connection {
         &self,
         reply: Reply,
         call: Call,
-        client: &Client,
+        client: &str,
         cursor: &mut Option<Cursor>,
         search: &mut Option<Search>,
     ) -> Result<Bytes> {
@@ -143,15 +150,16 @@ impl Connection {
             Call::ApiVersions { is_too_new } => reply.frame(&metadata::api_versions(is_too_new)),
             Call::Metadata(request) => reply.frame(&self.front_end.metadata(request, reply.version).await?),
             Call::FindCoordinator(request) => reply.frame(&self.front_end.find_coordinator(&request).await?),
-            Call::InitProducerId(request) => reply.frame(&produce::init_producer_id(&request, &*self.front_end.host)),
             Call::Fetch(request) => reply.frame(&self.fetch(request, client, cursor).await),
             Call::ListOffsets(request) => reply.frame(&self.list_offsets(request, client, search).await),
             Call::JoinGroup(request) => reply.frame(&self.join_group(request, client).await),
             Call::SyncGroup(request) => reply.frame(&self.sync_group(request).await),
             Call::Heartbeat(request) => reply.frame(&self.heartbeat(request, client).await),
-            Call::LeaveGroup(request) => reply.frame(&self.leave_group(request).await),
+            Call::LeaveGroup(request) => reply.frame(&self.leave_group(request, reply.version).await),
             Call::OffsetFetch(request) => reply.frame(&self.offset_fetch(request, reply.version, client).await?),
-            Call::Produce(_) | Call::OffsetCommit(_) => unreachable!("it was passed on when it came"),
+            Call::InitProducerId(_) | Call::Produce(_) | Call::OffsetCommit(_) => {
+                unreachable!("it was passed on when it came")
+            }
         }
     }
 }

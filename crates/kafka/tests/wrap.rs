@@ -103,10 +103,6 @@ impl Caller for Mock {
         tokio::spawn(tonic::transport::Server::builder().serve_with_incoming(SenderServer::new(self.clone()), pipes));
     }
 
-    fn address(&self) -> std::net::IpAddr {
-        [127, 0, 0, 1].into()
-    }
-
     fn may_submit(&self, _: &str) -> bool {
         true
     }

@@ -1,7 +1,7 @@
 //! One small value that the receiver keeps for the sender, so that a sender on another machine finds it.
 //!
 //! The sender has one [`Kind::Deposit`] under way at a time. An empty one only asks. The receiver answers each with the
-//! value that it has synced.
+//! value that it has synced. A request replaces the one before it, so a value that cannot be stored holds up no question.
 
 use bytes::Bytes;
 
@@ -21,7 +21,8 @@ pub struct Depositor {
 
 /// The receiver's side.
 pub struct Depository {
-    latest: Bytes,
+    /// What the last request has brought, unless it only asks.
+    wanted: Option<Bytes>,
     synced: Bytes,
     owes_answer_in: Option<Session>,
     /// The last commit is under way, or has failed.
@@ -45,14 +46,12 @@ impl Depositor {
 
 impl Depository {
     pub fn new(stored: Bytes) -> Depository {
-        Depository { latest: stored.clone(), synced: stored, owes_answer_in: None, is_tried: false }
+        Depository { wanted: None, synced: stored, owes_answer_in: None, is_tried: false }
     }
 
     pub fn handle_request(&mut self, session: Session, body: Bytes) {
         self.owes_answer_in = Some(session);
-        if (1..=DEPOSIT_BYTES_MAX).contains(&body.len()) {
-            self.latest = body;
-        }
+        self.wanted = (1..=DEPOSIT_BYTES_MAX).contains(&body.len()).then_some(body);
     }
 
     /// One that has failed waits until the stream `is_idle`, so that a full anchor stops no message.
@@ -71,6 +70,6 @@ impl Depository {
     }
 
     fn unsynced(&self) -> Option<Bytes> {
-        (self.owes_answer_in.is_some() && self.latest != self.synced).then(|| self.latest.clone())
+        self.wanted.clone().filter(|wanted| self.owes_answer_in.is_some() && *wanted != self.synced)
     }
 }

@@ -42,8 +42,10 @@ const TLS_BYTES: usize = 42 << 10;
 const PRODUCERS_UNSENT_BYTES_MAX: usize = 2 << 10;
 /// Enough for fifty open pages, and for the monitoring.
 const ADMIN_CONNECTIONS_MAX: usize = 512;
-/// The admin address has no pings, so only the kernel's probes free the seat of a viewer that has vanished.
-const IDLE_PROBE_GAP: Duration = Duration::from_secs(60);
+/// Kafka and the admin address have no pings, so only the kernel can free the seat of a client that has vanished.
+const IDLE_PROBE_GAP: Duration = Duration::from_secs(10);
+/// For the acknowledgement of a probe or of data. It is within the default session of Kafka's consumers.
+const SILENCE_MAX: Duration = Duration::from_secs(40);
 /// Or the kernel would keep 4 MiB for each client that takes no answers, out of the memory that the links need.
 const UNSENT_BYTES_MAX: u32 = 64 << 10;
 /// Then a connection lets its calls use up what it has read, and the other connections have their turn.
@@ -276,6 +278,8 @@ impl Client {
         SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
         sockopt::set_socket_keepalive(&stream, true)?;
         sockopt::set_tcp_keepidle(&stream, IDLE_PROBE_GAP)?;
+        sockopt::set_tcp_keepintvl(&stream, IDLE_PROBE_GAP)?;
+        sockopt::set_tcp_user_timeout(&stream, SILENCE_MAX.as_millis() as u32)?;
         let (stream, rights, tls_bytes): (Pin<Box<dyn Duplex>>, _, _) = match access {
             Some(access) => {
                 let (mut stream, pass) = access.admit(stream, guests.protocol, &has_greeted).await?;

@@ -83,6 +83,10 @@ fn decode_request(Bounded(request): Bounded) -> Result<Request, Status> {
     if attributes.iter().zip(&payloads).any(|(attributes, payload)| attributes.is_null && !payload.is_empty()) {
         return Err(Status::invalid_argument("a payload that is null must be empty"));
     }
+    if let Some(header) = attributes.iter().flat_map(|it| &it.headers).find(|it| scree_api::is_own_header(&it.name)) {
+        let remedy = "rename it, and give a deadline as deadline_unix_us";
+        return Err(Status::invalid_argument(format!("the header name {} is Scree's own; {remedy}", header.name)));
+    }
     let mut attributes = attributes.into_iter().map(attributes::decode);
     let messages = payloads.into_iter().map(|payload| Submitted { payload, attributes: attributes.next().flatten() });
     Ok(Request {

@@ -9,6 +9,8 @@ use crate::call_error::{CallError, Cause};
 
 /// For connections and calls, Kafka's too. Each pays for its least, and for more only while it holds more.
 const SEATS_BYTES: usize = 1312 << 20;
+/// Only for the requests of Kafka's clients, once a crowd has taken the seats. It holds one of the longest.
+const KAFKA_REQUESTS_BYTES: usize = 48 << 20;
 /// A new connection must leave this much to those that are there, and the second to those of its own certificate.
 const SPARE_BYTES: usize = 128 << 20;
 const OWN_SPARE_BYTES: usize = 16 << 20;
@@ -42,6 +44,7 @@ const REFLECTIONS_MAX: usize = 64;
 
 pub struct Budget {
     seats: Quota,
+    kafka_requests: Quota,
     windows: Quota,
     bulk: Quota,
     parked: Quota,
@@ -73,7 +76,8 @@ impl Default for Budget {
         let [seats, windows, bulk, parked, submits, reads, reflections] =
             [SEATS_BYTES, WINDOWS_BYTES, BULK_BYTES, PARKED_BYTES, SUBMITS_MAX, READS_MAX, REFLECTIONS_MAX]
                 .map(Quota::new);
-        Budget { seats, windows, bulk, parked, submits, reads, reflections }
+        let kafka_requests = Quota::new(KAFKA_REQUESTS_BYTES);
+        Budget { seats, kafka_requests, windows, bulk, parked, submits, reads, reflections }
     }
 }
 
@@ -82,6 +86,11 @@ impl Budget {
     pub fn for_kafka(&self, holder: &Holder, bytes: usize, spare_bytes: usize) -> Option<Lease> {
         let mut seat = self.seats.empty_lease(holder);
         seat.resize_leaving(bytes, spare_bytes + COMMANDS_BYTES).map(|()| seat)
+    }
+
+    /// For a Kafka client that is served already, whatever the other clients have taken.
+    pub fn for_kafka_request(&self, holder: &Holder, bytes: usize) -> Option<Lease> {
+        self.for_kafka(holder, bytes, 0).or_else(|| self.kafka_requests.take(holder, bytes))
     }
 }
 
@@ -158,22 +167,28 @@ mod tests {
         let kafkas = allowance.budget.for_kafka(&Holder::Anybody, scree_kafka::MEMORY_BYTES_MAX, 0).unwrap();
         let calls = Vec::from_iter(std::iter::from_fn(|| allowance.call()));
         let window_bytes = scree_stream::Settings::default().window_bytes as usize;
-        assert!(kafkas.amount() + calls.len() * CALL_BYTES + BULK_BYTES + PARKED_BYTES + window_bytes < 2_000_000_000);
+        assert!(
+            kafkas.amount()
+                + KAFKA_REQUESTS_BYTES
+                + calls.len() * CALL_BYTES
+                + BULK_BYTES
+                + PARKED_BYTES
+                + window_bytes
+                < 2_000_000_000
+        );
     }
 
-    /// Known issue (`journal/bugs/budgets-add-up-to-over-2-gb.md`).
     #[test]
-    #[should_panic(expected = "no room for a short request")]
     fn a_crowd_of_calls_leaves_room_for_kafkas_clients_that_are_served_already() {
         let allowance = Allowance { budget: Arc::default(), holder: Holder::Anybody, parked_bytes: Default::default() };
         let _connections = Vec::from_iter(std::iter::from_fn(|| allowance.connection(0)));
-        let has_room = || allowance.budget.for_kafka(&Holder::Anybody, SHORT_REQUEST_BYTES_MAX, 0).is_some();
+        let has_room = || allowance.budget.for_kafka_request(&Holder::Anybody, SHORT_REQUEST_BYTES_MAX).is_some();
         assert!(has_room(), "connections alone have taken all");
         let _calls = Vec::from_iter(std::iter::from_fn(|| allowance.call()).take(SUBMITS_MAX));
         assert!(has_room(), "no room for a short request");
     }
 
-    /// Known issue (the same file).
+    /// Known issue (`journal/bugs/budgets-add-up-to-over-2-gb.md`).
     #[test]
     #[should_panic(expected = "over 2 GB")]
     fn the_budgets_leave_room_for_the_most_names() {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
+use kafka_protocol::messages::leave_group_response::MemberResponse;
 use kafka_protocol::messages::offset_commit_request::OffsetCommitRequestPartition;
 use kafka_protocol::messages::offset_commit_response::{OffsetCommitResponsePartition, OffsetCommitResponseTopic};
 use kafka_protocol::messages::offset_fetch_response::{OffsetFetchResponsePartition, OffsetFetchResponseTopic};
@@ -21,12 +22,12 @@ use tonic::Code;
 
 use super::coordinator::{Coordinator, SENDER_WAIT_MAX, State};
 use super::membership::Claim;
-use super::newcomers::{Ask, Client};
 use super::starts::End;
 use super::table::Commit;
 use super::ticket::Overdue;
 use crate::Refusal;
 use crate::connection::Connection;
+use crate::cursor::unreadable;
 use crate::limits::{METADATA_BYTES_MAX, NAME_BYTES_MAX, REQUEST_BYTES_MAX, RETRY_WAIT_MAX, TABLE_BYTES_MAX};
 use crate::metadata::no_groups_here;
 use crate::refusal::{CROWDED, error_code};
@@ -37,9 +38,11 @@ const CONFIRM_WAIT_MAX: Duration = Duration::from_millis(500);
 const COMMIT_WAIT_MAX: Duration = Duration::from_secs(600);
 /// Of OffsetFetch. Before it only a partition can have an error.
 const VERSION_WITH_GROUPS_ERROR: i16 = 2;
+/// Of LeaveGroup.
+const VERSION_WITH_SEVERAL_LEAVERS: i16 = 3;
 
 impl Connection {
-    pub async fn join_group(&self, request: JoinGroupRequest, client: &Client) -> JoinGroupResponse {
+    pub async fn join_group(&self, request: JoinGroupRequest, client: &str) -> JoinGroupResponse {
         let refused = JoinGroupResponse::default().with_member_id(request.member_id.clone());
         self.join(request, client).await.unwrap_or_else(|refusal| refused.with_error_code(refusal.logged().code()))
     }
@@ -53,7 +56,7 @@ impl Connection {
 
     /// A new group's member hears of no rebalance while it asks for an end, or may be about to. If the answer came
     /// afterwards, librdkafka would ask anew, and jump there from wherever it had got to.
-    pub async fn heartbeat(&self, request: HeartbeatRequest, client: &Client) -> HeartbeatResponse {
+    pub async fn heartbeat(&self, request: HeartbeatRequest, client: &str) -> HeartbeatResponse {
         let (name, instance) = (request.group_id.as_str(), request.group_instance_id.as_deref());
         let claim = Claim { id: &request.member_id, instance, generation: request.generation_id };
         self.note_member(name);
@@ -66,17 +69,27 @@ impl Connection {
         HeartbeatResponse::default().with_error_code(error_code(&outcome))
     }
 
-    pub async fn leave_group(&self, request: LeaveGroupRequest) -> LeaveGroupResponse {
-        let (name, id) = (request.group_id.as_str(), &request.member_id);
+    pub async fn leave_group(&self, request: LeaveGroupRequest, version: i16) -> LeaveGroupResponse {
+        let name = request.group_id.as_str();
         let leave = |state: &mut State| {
-            state.with_group(name, |it, now| it.handle_leave(now, id))?;
+            let mut leave = |id: &str, instance| state.with_group(name, |it, now| it.handle_leave(now, id, instance));
+            if version < VERSION_WITH_SEVERAL_LEAVERS {
+                leave(&request.member_id, None)?;
+            }
+            let answers = Vec::from_iter(request.members.iter().map(|member| {
+                let error = leave(&member.member_id, member.group_instance_id.as_deref()).err();
+                MemberResponse::default()
+                    .with_member_id(member.member_id.clone())
+                    .with_group_instance_id(member.group_instance_id.clone())
+                    .with_error_code(error.map_or(0, |it| it.code()))
+            }));
             if state.unread.contains(name) && !state.table.rosters.contains_key(name) {
                 state.table.starts.forget(name);
             }
-            Ok(())
+            Ok(answers)
         };
-        let outcome = async { self.coordinator(name)?.change(leave).await }.await;
-        LeaveGroupResponse::default().with_error_code(error_code(&outcome))
+        let answers = async { self.coordinator(name)?.change(leave).await }.await;
+        LeaveGroupResponse::default().with_error_code(error_code(&answers)).with_members(answers.unwrap_or_default())
     }
 
     /// The first poll applies it. It fails if it may be older than an operator's order, and a client that is still
@@ -113,7 +126,7 @@ impl Connection {
         &self,
         request: OffsetFetchRequest,
         version: i16,
-        client: &Client,
+        client: &str,
     ) -> Result<OffsetFetchResponse> {
         let name = request.group_id.as_str();
         let mut outcome = self.look_up(name, client).await;
@@ -146,40 +159,31 @@ impl Connection {
     }
 
     /// The client counts as asking for an end until the result is dropped.
-    pub fn note_question(&self, client: &Client) -> Option<Arc<()>> {
+    pub fn note_question(&self, client: &str) -> Option<Arc<()>> {
         let question = Arc::new(());
-        self.front_end.coordinator()?.watch(|it| it.newcomers.handle_question(client, Arc::downgrade(&question)));
+        self.front_end.coordinator()?.watch(|it| it.choosers.handle_question(client, Arc::downgrade(&question)));
         Some(question)
     }
 
     /// Precedes the answer that `offset` is that end of the stream.
-    pub async fn note_told(&self, asked_at: Instant, client: &Client, end: End, offset: u64) {
+    pub fn note_told(&self, asked_at: Instant, client: &str, end: End, offset: u64) {
         let Some(coordinator) = self.front_end.coordinator() else { return };
-        let learn = |state: &mut State| {
-            state.unread.handle_reader(&client.1);
-            let end = if offset == state.present().start { End::Earliest } else { end };
-            let news = state.newcomers.handle_ask(asked_at, client, Ask::new(Arc::downgrade(&self.life), end, offset));
-            state.note_choices(news)
-        };
-        coordinator.learn(learn).await;
+        coordinator.watch(|state| {
+            state.unread.handle_reader(client);
+            state.choosers.handle_answer(asked_at, client, end, offset);
+        });
     }
 
     /// Precedes the first records from `offset`.
-    pub async fn note_first_fetch(&self, client: &Client, offset: u64) -> Result<(), &'static str> {
+    pub async fn note_first_fetch(&self, client: &str, offset: u64) -> Result<(), Refusal> {
         let Some(coordinator) = self.front_end.coordinator() else { return Ok(()) };
-        if coordinator.watch(|state| state.newcomers.overshoots(client, offset)) == Some(true) {
-            return Err("a group without a commit has chosen its start again, and would skip what has just come");
+        if coordinator.watch(|state| state.choosers.admit_reader(client, offset)) == Some(false) {
+            return Err(unreadable(format!(
+                "a group without a commit has chosen its start again under the `client.id` {client:?}, and would skip \
+                 what has come meanwhile; see `scree offsets`"
+            )));
         }
-        coordinator.note_reader();
-        let learn = |state: &mut State| {
-            state.unread.handle_reader(&client.1);
-            let line = Arc::downgrade(&self.life);
-            let has_gone_back = state.table.starts.note_seek(state.newcomers.groups_of(&line), offset);
-            let news = state.newcomers.handle_first_fetch(client, &line, offset);
-            state.offer_to_seekers() | state.note_choices(news) | has_gone_back
-        };
-        coordinator.learn(learn).await;
-        Ok(())
+        coordinator.note_reader(client, offset).await
     }
 
     fn is_member(&self, name: &str) -> bool {
@@ -190,7 +194,7 @@ impl Connection {
         self.member_of.get_or_init(|| name[..name.floor_char_boundary(NAME_BYTES_MAX)].to_owned());
     }
 
-    async fn look_up(&self, name: &str, client: &Client) -> Result<Option<Commit>, Refusal> {
+    async fn look_up(&self, name: &str, client: &str) -> Result<Option<Commit>, Refusal> {
         let (coordinator, is_member) = (self.coordinator(name)?, self.is_member(name));
         if is_member {
             coordinator.note_asker(name);
@@ -200,11 +204,14 @@ impl Connection {
         if needs_offer {
             (commit, _) = self.look_up_once(name, true).await?;
         }
-        if commit.is_none() && is_member {
-            let line = Arc::downgrade(&self.life);
-            coordinator.watch(|it| {
-                it.newcomers.handle_no_offset(Instant::now(), client, name, line, it.table.starts.ceiling(name))
-            });
+        let watch = |state: &mut State| match state.table.starts.open_offer(name) {
+            Some((offered, has_chosen)) => {
+                state.choosers.handle_no_offset(Instant::now(), (client, name), offered, has_chosen)
+            }
+            None => Some(()),
+        };
+        if commit.is_none() {
+            coordinator.watch(watch).flatten().ok_or(ResponseError::NotCoordinator)?;
         }
         Ok(commit)
     }
@@ -238,7 +245,7 @@ impl Connection {
         outcome.map(|()| (commit, needs_offer))
     }
 
-    async fn join(&self, request: JoinGroupRequest, (_, client_id): &Client) -> Result<JoinGroupResponse, Refusal> {
+    async fn join(&self, request: JoinGroupRequest, client: &str) -> Result<JoinGroupResponse, Refusal> {
         let name = request.group_id.clone();
         let coordinator = self.coordinator(&name)?;
         // A member holds on to its request, and to the one that brought its assignment.
@@ -250,15 +257,18 @@ impl Connection {
             _ => self.caller.reserve(2 * REQUEST_BYTES_MAX).ok_or(ResponseError::CoordinatorNotAvailable.into()),
         }?;
         let join = |state: &mut State| {
-            check_offset(state, &name)?;
+            // A member that keeps its own offset never asks for the group's, so pruning that does not concern it.
+            if state.table.commits.get(name.as_str()).is_none_or(|it| it.offset >= state.present().start) {
+                check_offset(state, &name)?;
+            }
             self.check_room(state, &name, request.member_id.is_empty())?;
-            state.unread.handle_join(&name, client_id, !state.table.knows(&name));
+            state.unread.handle_join(&name, client, !state.table.knows(&name));
             let has_offset = state.table.commits.contains_key(name.as_str());
             Ok(state.with_group(&name, |group, now| {
                 if !has_offset {
                     group.gather_if_empty(now);
                 }
-                group.handle_join(now, request, room)
+                group.handle_join(now, request, client, room)
             })?)
         };
         let (joined, _) = coordinator.visit(join).await?;
@@ -353,10 +363,10 @@ impl Connection {
     }
 }
 
-fn may_be_asking(state: &mut State, name: &str, client: &Client) -> bool {
+fn may_be_asking(state: &mut State, name: &str, client: &str) -> bool {
     let has_no_start = state.table.offset(name, &state.present()) == Ok(None);
     has_no_start && state.with_group(name, |group, now| group.is_settling(now))
-        || !state.table.commits.contains_key(name) && state.newcomers.is_asking(client)
+        || !state.table.commits.contains_key(name) && state.choosers.is_asking(client)
 }
 
 /// Refuses a group whose consumers would start again from an end.

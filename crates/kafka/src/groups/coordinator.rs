@@ -17,9 +17,9 @@ use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use super::choosers::Choosers;
 use super::membership::Group;
-use super::newcomers::{Newcomers, News};
-use super::starts::UNKNOWN_END;
+use super::starts::{UNKNOWN_END, is_naming};
 use super::table::{Commit, Table};
 use super::ticket::Ticket;
 use super::unread::Unread;
@@ -70,7 +70,7 @@ pub(super) struct State {
     term: Option<u64>,
     pub table: Table,
     groups: BTreeMap<String, Group>,
-    pub newcomers: Newcomers,
+    pub choosers: Choosers,
     pub unread: Unread,
     pub extent: Option<Extent>,
     revisions: Option<Revisions>,
@@ -101,7 +101,7 @@ impl Coordinator {
             term,
             table,
             groups,
-            newcomers: Newcomers::default(),
+            choosers: Choosers::default(),
             unread: Unread::default(),
             extent,
             revisions,
@@ -184,8 +184,24 @@ impl Coordinator {
         self.revise(SENDER_WAIT_MAX, |state| Ok(state.obey(order, &*self.host))).await.map_err(unserved)?
     }
 
-    pub(super) fn note_reader(&self) {
-        self.lock().has_new_reader = true;
+    /// Returns once all is synced that a new reader at `offset` shows of where groups begin. It needs no sender.
+    pub(super) async fn note_reader(&self, client: &str, offset: u64) -> Result<(), Refusal> {
+        let (has_offered, is_named) = {
+            let mut state = self.lock();
+            state.has_new_reader = true;
+            state.unread.handle_reader(client);
+            (state.offer_to_seekers(), state.names_newcomer(client))
+        };
+        if !has_offered && !is_named {
+            return Ok(());
+        }
+        let note = |state: &mut State| {
+            state.note_start(client, offset);
+            Ok(state.ticket())
+        };
+        // Or a later cursor of that member would pass for its first.
+        let is_safe = self.change(note).await.is_ok() || !is_named;
+        is_safe.then_some(()).ok_or(ResponseError::NotLeaderOrFollower.into())
     }
 
     pub(super) fn note_asker(&self, group: &str) {
@@ -198,13 +214,6 @@ impl Coordinator {
     /// Does nothing unless this member serves.
     pub(super) fn watch<T>(&self, watch: impl FnOnce(&mut State) -> T) -> Option<T> {
         Some(self.lock()).filter(|state| state.term.is_some()).map(|mut state| watch(&mut state))
-    }
-
-    /// Lets a serving member `learn`, which says whether it has changed the table. Nothing waits for the sender.
-    pub(super) async fn learn(&self, learn: impl FnOnce(&mut State) -> bool) {
-        if self.watch(learn) == Some(true) {
-            self.revise(Duration::ZERO, |_| Ok(())).await.ok();
-        }
     }
 
     /// Waits until this member serves. Also gives the term.
@@ -322,13 +331,30 @@ impl State {
         self.extent.map_or(0..0, |extent| extent.start..extent.end.unwrap_or(UNKNOWN_END))
     }
 
-    /// Says whether the table has changed.
-    pub fn note_choices(&mut self, news: News) -> bool {
-        news.into_iter().filter(|(group, choice)| self.table.starts.note_choice(group, *choice)).count() > 0
+    /// While this member does not serve, it goes by the table that it has.
+    fn names_newcomer(&self, client: &str) -> bool {
+        let names = |table: &Table| !table.newcomers_named_by(client).is_empty();
+        is_naming(client)
+            && if self.term.is_some() {
+                names(&self.table)
+            } else {
+                decode(self.replica.value()).is_ok_and(|it| names(&it))
+            }
+    }
+
+    fn note_start(&mut self, client: &str, offset: u64) {
+        let (present, table) = (self.present(), &mut self.table);
+        let is_shared = table.groups_of(client).count() > 1;
+        for group in table.newcomers_named_by(client) {
+            if table.needs_offer(&group) {
+                table.starts.offer(&group, present.clone());
+            }
+            table.starts.note_reader(&group, (!is_shared).then_some(offset));
+        }
     }
 
     /// Stores the ends for each group that a new reader may belong to. Says whether there was any.
-    pub fn offer_to_seekers(&mut self) -> bool {
+    fn offer_to_seekers(&mut self) -> bool {
         if self.term.is_none() || !std::mem::take(&mut self.has_new_reader) {
             return false;
         }
@@ -375,7 +401,7 @@ impl State {
             (self.term, self.table) = (term.filter(|_| table.is_some()), table.unwrap_or_default());
             let rosters = self.table.rosters.clone().into_iter();
             self.groups = rosters.map(|(name, roster)| (name, Group::restore(Instant::now(), roster))).collect();
-            (self.unsent, self.newcomers, self.unread) = Default::default();
+            (self.unsent, self.choosers, self.unread) = Default::default();
         }
     }
 
@@ -426,10 +452,11 @@ impl State {
     fn expire(&mut self, now: Instant) {
         let changed = self.groups.iter_mut().filter_map(|(name, it)| it.handle_timeout(now).then(|| name.clone()));
         Vec::from_iter(changed).iter().for_each(|name| self.with_group(name, |_, _| ()));
-        let news = self.newcomers.handle_timeout(now);
+        let lacks_start = |group: &str| self.table.starts.open_offer(group).is_some();
+        self.choosers.retain(now, lacks_start, |group| self.groups.contains_key(group));
         self.askers.retain(|group| self.term.is_none() || self.groups.contains_key(group));
         self.unread.retain(|group| self.groups.contains_key(group));
-        if self.offer_to_seekers() | self.note_choices(news) {
+        if self.offer_to_seekers() {
             self.raise_revision();
             self.replica.propose(encode(&self.table));
         }

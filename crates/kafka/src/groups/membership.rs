@@ -11,6 +11,7 @@ use kafka_protocol::messages::{JoinGroupRequest, JoinGroupResponse, SyncGroupReq
 use kafka_protocol::protocol::StrBytes;
 use tokio::sync::oneshot;
 
+use super::starts::is_naming;
 use super::table::{Profile, Roster};
 use crate::Room;
 use crate::connection::millis;
@@ -93,9 +94,10 @@ impl Group {
         &mut self,
         now: Instant,
         request: JoinGroupRequest,
+        client: &str,
         room: Room,
     ) -> Result<oneshot::Receiver<JoinGroupResponse>, ResponseError> {
-        let (profile, is_new) = (Profile::of(&request)?, request.member_id.is_empty());
+        let (profile, is_new) = (Profile::of(&request, client)?, request.member_id.is_empty());
         let index = match &profile.instance {
             _ if !is_new => self.find(&profile.id, profile.instance.as_deref())?,
             Some(instance) => self.find_instance(instance).unwrap_or(self.members.len()),
@@ -154,8 +156,10 @@ impl Group {
         self.settles_until.is_some_and(|until| now < until)
     }
 
-    pub fn handle_leave(&mut self, now: Instant, id: &str) -> Result<(), ResponseError> {
-        self.members.remove(self.find(id, None)?);
+    /// A member that has an instance may be named by that alone.
+    pub fn handle_leave(&mut self, now: Instant, id: &str, instance: Option<&str>) -> Result<(), ResponseError> {
+        let by_instance = instance.filter(|_| id.is_empty()).and_then(|instance| self.find_instance(instance));
+        self.members.remove(by_instance.map_or_else(|| self.find(id, instance), Ok)?);
         self.rebalance(now);
         Ok(())
     }
@@ -267,7 +271,7 @@ impl Member {
 }
 
 impl Profile {
-    fn of(request: &JoinGroupRequest) -> Result<Profile, ResponseError> {
+    fn of(request: &JoinGroupRequest, client: &str) -> Result<Profile, ResponseError> {
         let &JoinGroupRequest { session_timeout_ms, rebalance_timeout_ms, .. } = request;
         let instance = request.group_instance_id.as_deref().map(str::to_owned);
         if !SESSION_TIMEOUTS_MS.contains(&session_timeout_ms) {
@@ -277,6 +281,7 @@ impl Profile {
             return Err(ResponseError::InvalidRequest);
         }
         let id = match request.member_id.as_str() {
+            "" if is_naming(client) => format!("{client}-{:032x}", rand::random::<u128>()),
             "" => format!("{:032x}", rand::random::<u128>()),
             id => id.to_owned(),
         };
@@ -307,7 +312,7 @@ mod tests {
             .with_group_instance_id(Some(instance.into()))
             .with_session_timeout_ms(SESSION.as_millis() as i32)
             .with_protocols(vec![JoinGroupRequestProtocol::default()]);
-        group.handle_join(now, request, Box::new(())).unwrap()
+        group.handle_join(now, request, "", Box::new(())).unwrap()
     }
 
     fn sync(group: &mut Group, now: Instant, joined: &JoinGroupResponse) {

@@ -1,14 +1,13 @@
 //! Consumer groups: who is in each, and the offset that it has committed.
 
 mod calls;
+mod choosers;
 mod coordinator;
 mod membership;
-mod newcomers;
 mod starts;
 mod table;
 pub(crate) mod ticket;
 mod unread;
 
 pub use self::coordinator::{Coordinator, Order};
-pub(crate) use self::newcomers::Client;
 pub(crate) use self::starts::End;

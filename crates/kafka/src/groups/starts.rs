@@ -2,7 +2,8 @@
 //!
 //! A client that is told of no offset chooses an end of the stream, and may commit nothing for days. If it chose again
 //! at its next start, it would skip what has come or gone meanwhile. So both ends are stored before it can choose, and
-//! once they have moved, the group gets the one that it chose, or else a refusal.
+//! once they have moved, the group gets the offset at which it began, or else a refusal. That offset is known only from
+//! a Fetch whose `client.id` names the group, since nothing else in a Fetch does.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -12,6 +13,8 @@ use crc_fast::crc32_iscsi;
 
 /// Of a receiver that is catching up.
 pub const UNKNOWN_END: u64 = u64::MAX;
+/// Java's default `client.id` is this, the group, a hyphen, and the consumer's number or instance.
+const NAMING_PREFIX: &str = "consumer-";
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Starts {
@@ -30,13 +33,15 @@ struct Start {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Choice {
+enum Choice {
     /// None has been seen.
     Open,
-    /// With the lowest offset at which it was seen to begin.
-    Made(End, u64),
-    /// Consumers that cannot be told apart have chosen both ends.
+    /// Only format 5 has these. It may have been a neighbour's, and so counts as doubtful.
+    Inferred(End, u64),
+    /// Its `client.id` is also that of another group's member.
     Doubtful,
+    /// The lowest offset at which a member has begun to read.
+    Fetched(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -58,7 +63,7 @@ impl Starts {
             None if start.is_choosing || start.may_choose_again(present) => Ok(None),
             // Both ends were the same, so it makes no difference which it chose.
             None if start.offered.is_empty() => Ok(Some(start.offered.start)),
-            None => Err(refusal(&start.describe())),
+            None => Err(refusal(&start.describe(group))),
         }
     }
 
@@ -67,39 +72,24 @@ impl Starts {
         !self.contains(group) && !self.is_shed(group)
     }
 
-    /// The latest end that a group may choose, if an earlier generation has had the choice.
-    pub fn ceiling(&self, group: &str) -> Option<u64> {
-        self.kept.get(group).filter(|it| !it.is_choosing).map(|it| it.offered.end)
+    /// The ends that a group without a known start was offered, and whether that was in an earlier generation.
+    pub fn open_offer(&self, group: &str) -> Option<(Range<u64>, bool)> {
+        self.kept.get(group).filter(|it| it.offset().is_none()).map(|it| (it.offered.clone(), !it.is_choosing))
     }
 
     pub fn offer(&mut self, group: &str, offered: Range<u64>) {
         self.kept.insert(group.to_owned(), Start { offered, choice: Choice::Open, is_choosing: true });
     }
 
-    /// Says whether that was news.
-    pub fn note_choice(&mut self, group: &str, seen: Choice) -> bool {
-        let Some(start) = self.kept.get_mut(group) else { return false };
-        let choice = match (start.choice, seen) {
-            (Choice::Doubtful, _) => Choice::Doubtful,
-            (Choice::Made(before, _), Choice::Made(end, _)) if before != end => Choice::Doubtful,
-            (Choice::Made(_, before), Choice::Made(end, offset)) => Choice::Made(end, offset.min(before)),
-            _ => seen,
+    /// A member has begun to read at `offset`, or else somebody has who cannot be told from it.
+    pub fn note_reader(&mut self, group: &str, offset: Option<u64>) {
+        let Some(start) = self.kept.get_mut(group) else { return };
+        start.choice = match (start.choice, offset) {
+            (Choice::Open, Some(offset)) => Choice::Fetched(offset),
+            (Choice::Fetched(before), Some(offset)) => Choice::Fetched(offset.min(before)),
+            (Choice::Open | Choice::Fetched(_), None) => Choice::Doubtful,
+            (doubt, _) => doubt,
         };
-        std::mem::replace(&mut start.choice, choice) != choice
-    }
-
-    /// The reader of one of these groups has moved to `offset`. Says whether that is before where any of them began.
-    pub fn note_seek(&mut self, groups: &[String], offset: u64) -> bool {
-        let mut is_news = false;
-        for group in groups {
-            if let Some(Choice::Made(end, began)) = self.kept.get(group).map(|start| start.choice)
-                && offset < began
-            {
-                let choice = if groups.len() == 1 { Choice::Made(end, offset) } else { Choice::Doubtful };
-                is_news |= self.note_choice(group, choice);
-            }
-        }
-        is_news
     }
 
     pub fn end_generation(&mut self, group: &str) {
@@ -141,7 +131,7 @@ impl Starts {
     pub fn report(&self, present: &Range<u64>) -> impl Iterator<Item = String> {
         let kept = self.kept.iter().map(|(group, start)| {
             let fault = self.offset(group, present).map_or(", REFUSED", |_| "");
-            format!("{group:?}: has committed nothing{fault}, and {}", start.describe())
+            format!("{group:?}: has committed nothing{fault}, and {}", start.describe(group))
         });
         let shed = self.shed.len();
         kept.chain((shed > 0).then(|| {
@@ -157,8 +147,8 @@ impl Starts {
 impl Start {
     fn offset(&self) -> Option<u64> {
         match self.choice {
-            Choice::Made(_, offset) => Some(offset.min(self.offered.end)),
-            Choice::Open | Choice::Doubtful => None,
+            Choice::Fetched(offset) => Some(offset.min(self.offered.end)),
+            Choice::Open | Choice::Inferred(..) | Choice::Doubtful => None,
         }
     }
 
@@ -166,14 +156,25 @@ impl Start {
         self.choice == Choice::Open && self.offered == *present && present.end != UNKNOWN_END
     }
 
-    fn describe(&self) -> String {
+    fn describe(&self, group: &str) -> String {
         let Range { start, end } = self.offered;
-        match self.offset().or((start == end).then_some(start)) {
-            Some(offset) => format!("began at offset {offset}"),
-            None if end == UNKNOWN_END => format!("it is not known where it began, from offset {start} on"),
-            None => format!("it is not known where it began, when the stream went from offset {start} to {end}"),
-        }
+        let span = match self.offset().or((start == end).then_some(start)) {
+            Some(offset) => return format!("began at offset {offset}"),
+            None if end == UNKNOWN_END => format!("from offset {start} on"),
+            None => format!("when the stream went from offset {start} to {end}"),
+        };
+        let id = format!("{NAMING_PREFIX}{group}-1");
+        format!("it is not known where it began, {span} (a `client.id` of its own, such as {id:?}, avoids that)")
     }
+}
+
+/// Whether that `client.id` names any group.
+pub fn is_naming(client: &str) -> bool {
+    client.starts_with(NAMING_PREFIX)
+}
+
+pub fn names(client: &str, group: &str) -> bool {
+    client.strip_prefix(NAMING_PREFIX).and_then(|rest| rest.strip_prefix(group)).is_some_and(|it| it.starts_with('-'))
 }
 
 #[cfg(test)]
@@ -186,8 +187,15 @@ mod tests {
         starts.offer("g", present.clone());
         starts.end_generation("g");
         assert!(starts.offset("g", &present).is_err());
-        starts.note_choice("g", Choice::Made(End::Latest, 70));
-        starts.note_choice("g", Choice::Made(End::Latest, 90));
+        starts.note_reader("g", Some(70));
+        starts.note_reader("g", Some(90));
         assert_eq!(starts.offset("g", &present), Ok(Some(70)));
+    }
+
+    #[test]
+    fn a_start_that_format_5_inferred_is_read_but_not_trusted() {
+        let stored = (1u32, "g", 0u64..5, (1u8, 1u8, 5u64), false, 0u32);
+        let starts: Starts = borsh::from_slice(&borsh::to_vec(&stored).unwrap()).unwrap();
+        assert!(starts.offset("g", &(0..9)).unwrap_err().contains("from offset 0 to 5"));
     }
 }

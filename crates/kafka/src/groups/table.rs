@@ -7,7 +7,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_stream::Revision;
 
-use super::starts::Starts;
+use super::starts::{Starts, names};
 use crate::Extent;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -42,6 +42,7 @@ pub struct Roster {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Profile {
+    /// Random, after the member's `client.id` and a hyphen if that names a group.
     pub id: String,
     /// Its `group.instance.id`.
     pub instance: Option<String>,
@@ -83,6 +84,17 @@ impl Table {
     pub fn needs_offer(&self, group: &str) -> bool {
         let is_assigned = self.rosters.get(group).is_some_and(|roster| roster.generation > 0);
         is_assigned && !self.commits.contains_key(group) && self.starts.needs_offer(group)
+    }
+
+    /// The groups without a commit that this `client.id` names, among those in which a member has it.
+    pub fn newcomers_named_by(&self, client: &str) -> Vec<String> {
+        let is_new = |group: &&String| names(client, group) && !self.commits.contains_key(*group);
+        self.groups_of(client).filter(is_new).cloned().collect()
+    }
+
+    pub fn groups_of(&self, client: &str) -> impl Iterator<Item = &String> {
+        let is_own = move |member: &Profile| member.id.rsplit_once('-').is_some_and(|(id, _)| id == client);
+        self.rosters.iter().filter(move |(_, roster)| roster.members.iter().any(is_own)).map(|(group, _)| group)
     }
 
     pub fn knows(&self, group: &str) -> bool {

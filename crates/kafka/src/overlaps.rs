@@ -1,0 +1,105 @@
+//! Finds out whether a kafkajs producer has several sends under way after a failure. It does no IO.
+//!
+//! kafkajs numbers each attempt anew, and each failed send sleeps on its own. So whichever wakes first gets the lowest
+//! number. It has one batch in flight, and an error hands that batch's number to the next send that waits. So the
+//! first batch after a gap is held until all sends have woken, and is then told to come again. If another comes in its
+//! place, their order is lost.
+
+use std::time::Duration;
+
+use kafka_protocol::ResponseError;
+use scree_stream::ShortDigest;
+use tokio::time::Instant;
+
+use crate::Refusal;
+use crate::records::Origin;
+
+/// Its newest. No `client.id` marks it, and it does not send ApiVersions on each connection.
+const PRODUCE_VERSION: i16 = 7;
+const API_VERSIONS_VERSION: i16 = 2;
+/// By default a send sleeps for at most 360 ms after its first failure, and 864 ms after its second.
+const PROBE_MIN: Duration = Duration::from_secs(1);
+/// Well within its default `requestTimeout`.
+const HOLD_MAX: Duration = Duration::from_secs(10);
+
+/// Of one connection.
+#[derive(Default)]
+pub struct Overlaps {
+    is_other_client: bool,
+    /// The producer, and the term since which all its attempts have come here.
+    followed: Option<(u64, u64)>,
+    /// The sequence number and the contents of its last batch.
+    last: Option<(u32, ShortDigest)>,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Phase {
+    #[default]
+    Clear,
+    Probing(Instant),
+    /// The probe's last error is out, and the same batch must be the next.
+    Probed,
+    Overlapped,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Verdict {
+    Take,
+    /// Until then, and then tell it to come again.
+    Hold(Instant),
+    Fence,
+}
+
+impl Overlaps {
+    pub fn handle_api_versions(&mut self, version: i16) {
+        self.is_other_client = version != API_VERSIONS_VERSION;
+    }
+
+    pub fn handle_new_id(&mut self, producer_id: u64, term: u64) {
+        (self.followed, self.last, self.phase) = (Some((producer_id, term)), None, Phase::Clear);
+    }
+
+    pub fn applies_to(&self, produce_version: i16) -> bool {
+        produce_version == PRODUCE_VERSION && !self.is_other_client
+    }
+
+    /// `awake_by` is when the sends that failed in this end's last outage have all woken.
+    pub fn judge(
+        &mut self,
+        now: Instant,
+        (origin, contents): (Origin, ShortDigest),
+        term: u64,
+        awake_by: Instant,
+        deadline: Instant,
+    ) -> Verdict {
+        if self.followed.replace((origin.producer_id, term)) != Some((origin.producer_id, term)) {
+            (self.last, self.phase) = (None, Phase::Probing(awake_by.max(now) + PROBE_MIN));
+        }
+        let batch = (origin.sequence, contents);
+        let other = self.last.replace(batch).filter(|&last| last != batch);
+        let is_clear = matches!(self.phase, Phase::Clear);
+        if other.is_some_and(|(sequence, _)| sequence == origin.sequence || !is_clear) {
+            self.phase = Phase::Overlapped;
+        }
+        let held_until = deadline.min(now + HOLD_MAX);
+        let verdict;
+        (self.phase, verdict) = match self.phase {
+            Phase::Clear | Phase::Probed => (Phase::Clear, Verdict::Take),
+            Phase::Probing(until) if until <= held_until => (Phase::Probed, Verdict::Hold(until)),
+            Phase::Probing(_) => (self.phase, Verdict::Hold(held_until)),
+            Phase::Overlapped => (self.phase, Verdict::Fence),
+        };
+        verdict
+    }
+}
+
+pub fn come_again() -> Refusal {
+    Refusal::new(ResponseError::NotEnoughReplicas, "send this again, to show that no other send overlaps it")
+}
+
+pub fn overlapped() -> Refusal {
+    let reason = "this producer began a send before an earlier one had succeeded, and a failure has lost their order; \
+                  start a new one, and chain its sends";
+    Refusal::new(ResponseError::ProducerFenced, reason)
+}
