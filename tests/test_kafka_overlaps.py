@@ -73,6 +73,18 @@ def test_no_other_send_gets_the_number_of_one_that_is_to_come_again(stack, folde
     assert attempt(sender, own, 0, [b"b"]) == FENCED
 
 
+def test_the_probe_grows_with_the_time_without_a_leader(stack, folder):
+    site = Site(stack, folder, members=3)
+    own = site.bare(await_leader(site, "sender")).new_id()
+    for node in site.members["sender"][:2]:
+        site.kill(node)
+    time.sleep(10)
+    for node in site.members["sender"][:2]:
+        site.start(node)
+    sender = site.bare(await_leader(site, "sender"))
+    assert [attempt(sender, own, 0, [it], timeout_ms=1500) for it in [b"b", b"b", b"a"]] == [AGAIN, AGAIN, FENCED]
+
+
 def test_a_client_that_keeps_its_numbers_is_not_probed(stack, folder):
     site = Site(stack, folder)
     own, sender = site.bare("sender").new_id(), site.bare("sender")
@@ -83,7 +95,7 @@ def test_a_client_that_keeps_its_numbers_is_not_probed(stack, folder):
 
 @pytest.mark.skipif(not (MODULES / "kafkajs").exists(), reason="kafkajs is not in target/kafkajs")
 @pytest.mark.parametrize(
-    ("members", "stopped", "outage_s", "during"), [(1, 1, 0.5, 19), (3, 1, 0.5, 19), (1, 1, 12, 1), (3, 2, 16, 1)]
+    ("members", "stopped", "outage_s", "during"), [(1, 1, 0.5, 19), (3, 1, 0.5, 19), (1, 1, 12, 1), (3, 2, 20, 1)]
 )
 def test_chained_sends_all_arrive_and_others_only_in_order(stack, folder, members, stopped, outage_s, during):
     """After a long outage, the first send still sleeps when the second is begun."""

@@ -37,13 +37,11 @@ pub struct Overlaps {
 enum Phase {
     #[default]
     Clear,
+    /// Only the same batch may come until then. Each attempt before that gets an error.
     Probing(Instant),
-    /// The probe's last error is out, and the same batch must be the next.
-    Probed,
     Overlapped,
 }
 
-#[derive(Debug, PartialEq)]
 pub enum Verdict {
     Take,
     /// Until then, and then tell it to come again.
@@ -82,15 +80,14 @@ impl Overlaps {
         if other.is_some_and(|(sequence, _)| sequence == origin.sequence || !is_clear) {
             self.phase = Phase::Overlapped;
         }
-        let held_until = deadline.min(now + HOLD_MAX);
-        let verdict;
-        (self.phase, verdict) = match self.phase {
-            Phase::Clear | Phase::Probed => (Phase::Clear, Verdict::Take),
-            Phase::Probing(until) if until <= held_until => (Phase::Probed, Verdict::Hold(until)),
-            Phase::Probing(_) => (self.phase, Verdict::Hold(held_until)),
-            Phase::Overlapped => (self.phase, Verdict::Fence),
-        };
-        verdict
+        match self.phase {
+            Phase::Overlapped => Verdict::Fence,
+            Phase::Probing(until) if now < until => Verdict::Hold(until.min(deadline).min(now + HOLD_MAX)),
+            Phase::Probing(_) | Phase::Clear => {
+                self.phase = Phase::Clear;
+                Verdict::Take
+            }
+        }
     }
 }
 

@@ -113,12 +113,12 @@ pub(crate) fn origin(mut batch: Bytes) -> Option<Origin> {
 /// Also a hash of its records, whatever their times are.
 pub(crate) fn contents(mut batch: Bytes) -> Option<(Origin, ShortDigest)> {
     let Head { flags, origin, .. } = Head::take(&mut batch).ok()?;
-    let (mut records, mut timeless) = (decompress(flags & CODEC_BITS, batch).0, Vec::new());
+    let (origin, mut records, mut timeless) = (origin?, decompress(flags & CODEC_BITS, batch).0, Vec::new());
     while let Ok(Some(mut record)) = take_field(&mut records) {
         let (_flags, _time) = (record.try_get_i8().ok(), take_number(&mut record).ok());
         put_field(&mut timeless, Some(&record));
     }
-    Some((origin?, Digest::of(&timeless).short()))
+    Some((origin, Digest::of(&timeless).short()))
 }
 
 /// A hash of its time, key, value and headers, even if the batch is too large. A split keeps all those.

@@ -58,12 +58,18 @@ impl Starts {
             let why = "it may be one of the old ones whose starts have made way for others";
             return if self.is_shed(group) { Err(refusal(why)) } else { Ok(None) };
         };
-        match start.offset() {
-            Some(offset) => Ok(Some(offset)),
-            None if start.is_choosing || start.may_choose_again(present) => Ok(None),
+        let offset = match start.offset() {
+            Some(offset) => offset,
+            None if start.is_choosing || start.may_choose_again(present) => return Ok(None),
             // Both ends were the same, so it makes no difference which it chose.
-            None if start.offered.is_empty() => Ok(Some(start.offered.start)),
-            None => Err(refusal(&start.describe(group))),
+            None if start.offered.is_empty() => start.offered.start,
+            None => return Err(refusal(&start.describe(group))),
+        };
+        // Some clients would compare it with the stream's start, and go on there.
+        if offset < present.start {
+            Err(refusal(&format!("offset {offset}, where it began, is pruned")))
+        } else {
+            Ok(Some(offset))
         }
     }
 
@@ -190,6 +196,7 @@ mod tests {
         starts.note_reader("g", Some(70));
         starts.note_reader("g", Some(90));
         assert_eq!(starts.offset("g", &present), Ok(Some(70)));
+        assert!(starts.offset("g", &(71..90)).unwrap_err().contains("pruned"));
     }
 
     #[test]
