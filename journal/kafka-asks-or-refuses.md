@@ -31,20 +31,21 @@ Java 4.3 with its default id, as a plain and as a static member, went on at its 
 ## kafkajs
 
 kafkajs has one batch in flight, and an error hands that batch's number to the next send that waits. So an error is a question: is there another? The sender asks it at the first batch of any connection
-that did not issue the producer's id, and again after a change of term. It holds that batch until the failed sends have woken, answers with a retriable error, and takes it if it is also the next to come.
+that did not issue the producer's id, and again after a change of term. It answers that batch with a retriable error until the failed sends have woken, and takes it if no other has come.
 Otherwise it fences the producer. It also fences, with no bound in time, whenever one connection brings two different batches under one number.
 
-- **Holding beats repeated errors.** Each error doubles the sleep of a chained producer, and a held request keeps the lock at which the others gather.
-- **ApiVersions 2 does not mark kafkajs,** as the review had supposed. It caches the versions, and sends none on later connections. The mark is Produce 7 on a connection with no other ApiVersions. sarama with its defaults should match too, and then only pays the second.
-- **A wrong guess: that sleeps grow with the sender's downtime.** A first version stored the time each second, to know it after a restart. But while no broker answers, all sends wait for one shared `connect`,
-  and with the client's default of five retries they fail for good. Sleeps grow only while a broker answers and knows no leader. The leader has seen that time itself, so the file went.
-  The hold is 1 s plus 1.4 times that time, and at most 31 s. A member that leads straight after its own start assumes the most. The producer's age caps it.
-  With a fixed second, stock kafkajs was reordered in 4 of 8 plays without a majority for 6 to 32 s. Its sleeps had reached 17 s.
+- **Holding the batch failed.** It would have spared a chained producer the doubling of its sleep. But an older send's Metadata waited behind the held request, and its own sleep began only then: 5 of 10 plays with outages of 1.5 to 5.3 s gave `0, 2, 1`. With errors at once, none of 30 plays with outages of up to 12 s did.
+- **ApiVersions 2 does not mark kafkajs,** as the review had supposed. It caches the versions, and sends none on later connections. The mark is Produce 7 on a connection with no other ApiVersions. sarama with its defaults should match too, and then only pays the wait.
+- **The probe grows with the outage:** 1.5 s plus 1.4 times the time without a leader, and at most 31.5 s. The producer's age caps it. A leader stores the time each second, so that it knows its downtime after a restart.
+- **A wrong guess: that a single sender's downtime does not matter,** since all sends wait for one shared `connect` while no broker answers. The stored time was taken out, and a test with an outage of 12 s passed twice and then gave `0, 2, 1`.
+  A later send connects by itself, while the earlier one still sleeps in that `connect`.
+  With a fixed hold of a second, stock kafkajs was reordered in 4 of 8 plays without a majority for 6 to 32 s. Its sleeps had reached 17 s.
 
-**What is a bound in time.** The probe misses a send that sleeps through it. That takes three or more failures in a row which the leader has not seen as a time without a leader, such as at a member that is cut off,
-or through a proxy that drops connections after their first request, and no other waiting send that shows up instead. `maxRetryTime: 500` keeps each sleep within the probe.
+**What is a bound in time.** The probe misses a send that sleeps through it. That takes an outage of over about two seconds which the sender has not seen, such as that of a proxy, or a member that is cut off alone,
+and a newer send that comes first while no other shows up. `maxRetryTime: 300` keeps each sleep within the probe. Counting from the producer's last batch would close that, but behind a proxy that closes
+idle connections it would hold each command for 31 s.
 
-**Cost.** A chained producer resumes about 1.5 s later after a reconnection, and uses up one retry. After a long time without a leader, it also sleeps once or twice more, for up to 30 s each. Each kafkajs batch is decompressed a second time and hashed. No other client's path changed.
+**Cost.** A chained producer resumes about 2 s later after a reconnection or a failover, and later still after a downtime, and uses up three retries or more. Its last sleep can last as long again as the probe. Each kafkajs batch is decompressed a second time and hashed. A sender that has seen kafkajs syncs one small file each second. No other client's path changed.
 
 ## Smaller stops of the same round
 

@@ -8,7 +8,7 @@ import time
 
 import pytest
 from confluent_kafka import KafkaError
-from conftest import PATIENCE_S, ROOT, run_scree
+from conftest import PATIENCE_S, ROOT, eventually, run_scree
 from kafka_site import API, KAFKA, Site, batch, partition, sized
 from test_kafka_clients import await_leader
 from test_kafka_protocol import fill
@@ -42,22 +42,32 @@ def attempt(line, *fields, timeout_ms=1000 * PATIENCE_S):
     return line.about_partition(0, ">h")[0]
 
 
+def insist(*arguments):
+    """The first answer that does not say to come again."""
+    return eventually(lambda: (error := attempt(*arguments)) != AGAIN and [error])[0]
+
+
 def stream(site):
     return run_scree("read", "--at", site.addresses("receiver", API)).stdout.splitlines()
 
 
-def test_the_first_batch_on_a_new_connection_must_come_twice(stack, folder):
+def test_the_first_batch_on_a_new_connection_must_come_again(stack, folder):
     site = Site(stack, folder)
+    fill(site, 1)
     first, second, third = (site.bare("sender") for _ in range(3))
     own = first.new_id()
     assert attempt(first, own, 0, [b"a"]) == 0
-    assert [attempt(second, own, *it) for it in [(1, [b"b"]), (1, [b"b"]), (2, [b"c"])]] == [AGAIN, 0, 0]
+    assert [attempt(second, own, 1, [b"b"]), insist(second, own, 1, [b"b"]), attempt(second, own, 2, [b"c"])] == [
+        AGAIN,
+        0,
+        0,
+    ]
     assert [attempt(third, own, 3, [it]) for it in [b"e", b"d", b"e", b"d"]] == [AGAIN] + [FENCED] * 3
     site.kill("sender")
     site.start("sender")
     later = site.bare("sender")
-    assert [attempt(later, own, 3, [b"d"]) for _ in range(2)] == [AGAIN, FENCED]
-    assert stream(site) == ["a", "b", "c"]
+    assert insist(later, own, 3, [b"d"]) == FENCED
+    assert stream(site)[1:] == ["a", "b", "c"]
 
 
 def test_no_other_send_gets_the_number_of_one_that_is_to_come_again(stack, folder):
@@ -73,16 +83,21 @@ def test_no_other_send_gets_the_number_of_one_that_is_to_come_again(stack, folde
     assert attempt(sender, own, 0, [b"b"]) == FENCED
 
 
-def test_the_probe_grows_with_the_time_without_a_leader(stack, folder):
-    site = Site(stack, folder, members=3)
-    own = site.bare(await_leader(site, "sender")).new_id()
+@pytest.mark.parametrize("members", [1, 3])
+def test_the_probe_grows_with_the_time_without_a_leader(stack, folder, members):
+    site = Site(stack, folder, members)
+    sender = site.bare(leader := await_leader(site, "sender"))
+    assert attempt(sender, own := sender.new_id(), 0, [b"first"]) == 0
+    eventually(lambda: list((folder / leader).rglob("kafka-led.1")))
     for node in site.members["sender"][:2]:
         site.kill(node)
     time.sleep(10)
     for node in site.members["sender"][:2]:
         site.start(node)
     sender = site.bare(await_leader(site, "sender"))
-    assert [attempt(sender, own, 0, [it], timeout_ms=1500) for it in [b"b", b"b", b"a"]] == [AGAIN, AGAIN, FENCED]
+    assert attempt(sender, own, 1, [b"b"]) == AGAIN
+    time.sleep(2)
+    assert [attempt(sender, own, 1, [it]) for it in [b"b", b"a"]] == [AGAIN, FENCED]
 
 
 def test_a_client_that_keeps_its_numbers_is_not_probed(stack, folder):
@@ -95,7 +110,8 @@ def test_a_client_that_keeps_its_numbers_is_not_probed(stack, folder):
 
 @pytest.mark.skipif(not (MODULES / "kafkajs").exists(), reason="kafkajs is not in target/kafkajs")
 @pytest.mark.parametrize(
-    ("members", "stopped", "outage_s", "during"), [(1, 1, 0.5, 19), (3, 1, 0.5, 19), (1, 1, 12, 1), (3, 2, 20, 1)]
+    ("members", "stopped", "outage_s", "during"),
+    [(1, 1, 0.5, 19), (3, 1, 0.5, 19), (1, 1, 2, 1), (1, 1, 12, 1), (3, 2, 20, 1)],
 )
 def test_chained_sends_all_arrive_and_others_only_in_order(stack, folder, members, stopped, outage_s, during):
     """After a long outage, the first send still sleeps when the second is begun."""

@@ -70,7 +70,7 @@ enum Side {
 impl FrontEnd {
     /// Keeps on `disk` which producers have failed.
     pub fn at_sender(settings: Settings, host: Arc<dyn Host>, disk: Arc<dyn Disk>) -> io::Result<FrontEnd> {
-        let side = Side::Sender(Fences::open(host.clone(), disk)?.into(), Outages::new(host.seat()));
+        let side = Side::Sender(Fences::open(host.clone(), disk.clone())?.into(), Outages::open(disk));
         Ok(FrontEnd { brokers: Brokers::new(&settings.brokers), settings, host, side })
     }
 

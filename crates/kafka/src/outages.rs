@@ -1,26 +1,39 @@
 //! How long the sender has lately been without a leader, and so how long kafkajs's failed sends may still sleep.
 //!
-//! While no broker can be reached, all its sends wait for one shared connection. Only while one answers and knows no
-//! leader does each fail again and again, and double its own sleep.
+//! It doubles a send's sleep with each failure, and a send that is begun later does not wait for it.
 
-use std::sync::Mutex;
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
+use scree_log::{Disk, Register};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
+use crate::FrontEnd;
 use crate::replica::TICK;
-use crate::{FrontEnd, Seat};
 
+/// When this member last led. It is a format: see `crates/stream/FORMATS.md`.
+const FILE: &str = "kafka-led";
+const STORE_GAP: Duration = Duration::from_secs(1);
 /// kafkajs's default `maxRetryTime`.
 const SLEEP_MAX: Duration = Duration::from_secs(30);
 /// Each sleep is at most 2.4 times the one before, and so 1.4 times their sum.
 const SLEEP_PER_OUTAGE: f64 = 1.4;
 
-pub struct Outages(Mutex<State>);
+pub struct Outages {
+    state: Mutex<State>,
+    /// Nothing is stored until such a producer has come.
+    is_needed: AtomicBool,
+    disk: Arc<dyn Disk>,
+}
 
 struct State {
-    /// When a leader was last known. A member that has just started cannot tell.
-    led_at: Option<Instant>,
+    /// When a leader was last known, and else when this process started.
+    led_at: Instant,
+    /// How long before that start this member last led. It counts for the first outage only.
+    downtime: Duration,
     /// The one whose sends wake last.
     worst: Outage,
 }
@@ -32,37 +45,51 @@ struct Outage {
 }
 
 impl Outages {
-    pub fn new(seat: Seat) -> Outages {
+    /// Without a sound file, the downtime may have been of any length.
+    pub fn open(disk: Arc<dyn Disk>) -> Outages {
+        let stored = Register::open(disk.clone(), FILE).ok().and_then(|(_, stored)| stored);
+        let downtime = stored.and_then(|bytes| borsh::from_slice(&bytes).ok()).map_or(SLEEP_MAX, age_of);
         let now = Instant::now();
-        let (led_at, worst) = ((seat.members == 1).then_some(now), Outage { end: now, length: Duration::ZERO });
-        Outages(State { led_at, worst }.into())
+        let state = State { led_at: now, downtime, worst: Outage { end: now, length: Duration::ZERO } };
+        Outages { state: state.into(), is_needed: false.into(), disk }
     }
 
-    /// Never ends.
+    /// Never ends. A time that cannot be stored only makes the next outage seem longer.
     pub async fn run(&self, front_end: &FrontEnd) {
-        loop {
-            self.worst(front_end);
-            sleep(TICK).await;
-        }
+        let watch = async {
+            loop {
+                self.worst(front_end);
+                sleep(TICK).await;
+            }
+        };
+        let store = async {
+            let mut register = None;
+            loop {
+                if self.is_needed.load(Ordering::Relaxed) && front_end.host.seat().leads() {
+                    let disk = self.disk.clone();
+                    register = spawn_blocking(move || store_time(register, disk).ok()).await.ok().flatten();
+                }
+                sleep(STORE_GAP).await;
+            }
+        };
+        tokio::join!(watch, store);
     }
 
     /// When all sends have woken, of a producer that got its id at that Unix second.
     pub fn awake_by(&self, front_end: &FrontEnd, born_unix_s: u64) -> Instant {
+        self.is_needed.store(true, Ordering::Relaxed);
         let Outage { end, length } = self.worst(front_end);
-        // A date in the future says nothing of its age.
-        let age = (SystemTime::UNIX_EPOCH + Duration::from_secs(born_unix_s)).elapsed().unwrap_or(Duration::MAX);
-        Outage { end, length: length.min(age.saturating_sub(end.elapsed())) }.awake_by()
+        Outage { end, length: length.min(age_of(born_unix_s * 1000).saturating_sub(end.elapsed())) }.awake_by()
     }
 
     fn worst(&self, front_end: &FrontEnd) -> Outage {
         let (leader, own) = (front_end.leading_seat(), front_end.host.seat().own);
-        let (State { led_at, worst }, now) =
-            (&mut *self.0.lock().expect("nothing panics under this lock"), Instant::now());
+        let State { led_at, downtime, worst } = &mut *self.state.lock().expect("nothing panics under this lock");
         if let Some(leader) = leader {
+            let (now, downtime) = (Instant::now(), std::mem::take(downtime));
             // One that finds another leading has most likely been away alone.
-            let unseen = if leader == own { SLEEP_MAX } else { Duration::ZERO };
-            let latest = Outage { end: now, length: led_at.replace(now).map_or(unseen, |it| now.duration_since(it)) };
-            *worst = std::cmp::max_by_key(*worst, latest, |it| it.awake_by());
+            let length = now - std::mem::replace(led_at, now) + if leader == own { downtime } else { Duration::ZERO };
+            *worst = std::cmp::max_by_key(*worst, Outage { end: now, length }, |it| it.awake_by());
         }
         *worst
     }
@@ -72,4 +99,19 @@ impl Outage {
     fn awake_by(self) -> Instant {
         self.end + self.length.mul_f64(SLEEP_PER_OUTAGE).min(SLEEP_MAX)
     }
+}
+
+fn store_time(register: Option<Register>, disk: Arc<dyn Disk>) -> io::Result<Register> {
+    let open_anew = || Register::discard(&*disk, FILE).and_then(|()| Ok(Register::open(disk.clone(), FILE)?.0));
+    let mut register = register.map_or_else(open_anew, Ok)?;
+    register.store(&(unix_time().as_millis() as u64).to_le_bytes()).map(|()| register)
+}
+
+/// A time in the future may be of any age.
+fn age_of(unix_ms: u64) -> Duration {
+    unix_time().checked_sub(Duration::from_millis(unix_ms)).unwrap_or(Duration::from_secs(u32::MAX.into()))
+}
+
+fn unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }

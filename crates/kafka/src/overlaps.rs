@@ -2,8 +2,8 @@
 //!
 //! kafkajs numbers each attempt anew, and each failed send sleeps on its own. So whichever wakes first gets the lowest
 //! number. It has one batch in flight, and an error hands that batch's number to the next send that waits. So the
-//! first batch after a gap is held until all sends have woken, and is then told to come again. If another comes in its
-//! place, their order is lost.
+//! first batch after a gap is told to come again until all sends have woken. If another comes in its place, their order
+//! is lost. The batch is not held, since the others' requests for metadata would wait behind it.
 
 use std::time::Duration;
 
@@ -17,10 +17,9 @@ use crate::records::Origin;
 /// Its newest. No `client.id` marks it, and it does not send ApiVersions on each connection.
 const PRODUCE_VERSION: i16 = 7;
 const API_VERSIONS_VERSION: i16 = 2;
-/// By default a send sleeps for at most 360 ms after its first failure, and 864 ms after its second.
-const PROBE_MIN: Duration = Duration::from_secs(1);
-/// Well within its default `requestTimeout`.
-const HOLD_MAX: Duration = Duration::from_secs(10);
+/// By default a send sleeps for at most 360 ms after its first failure and 864 ms after its second, and so does a
+/// connection that it waits for.
+const PROBE_MIN: Duration = Duration::from_millis(1500);
 
 /// Of one connection.
 #[derive(Default)]
@@ -37,16 +36,9 @@ pub struct Overlaps {
 enum Phase {
     #[default]
     Clear,
-    /// Only the same batch may come until then. Each attempt before that gets an error.
+    /// Only the same batch may come until then.
     Probing(Instant),
     Overlapped,
-}
-
-pub enum Verdict {
-    Take,
-    /// Until then, and then tell it to come again.
-    Hold(Instant),
-    Fence,
 }
 
 impl Overlaps {
@@ -63,14 +55,13 @@ impl Overlaps {
     }
 
     /// `awake_by` is when the sends that failed in this end's last outage have all woken.
-    pub fn judge(
+    pub fn check(
         &mut self,
         now: Instant,
         (origin, contents): (Origin, ShortDigest),
         term: u64,
         awake_by: Instant,
-        deadline: Instant,
-    ) -> Verdict {
+    ) -> Result<(), Refusal> {
         if self.followed.replace((origin.producer_id, term)) != Some((origin.producer_id, term)) {
             (self.last, self.phase) = (None, Phase::Probing(awake_by.max(now) + PROBE_MIN));
         }
@@ -81,17 +72,17 @@ impl Overlaps {
             self.phase = Phase::Overlapped;
         }
         match self.phase {
-            Phase::Overlapped => Verdict::Fence,
-            Phase::Probing(until) if now < until => Verdict::Hold(until.min(deadline).min(now + HOLD_MAX)),
+            Phase::Overlapped => Err(overlapped()),
+            Phase::Probing(until) if now < until => Err(come_again()),
             Phase::Probing(_) | Phase::Clear => {
                 self.phase = Phase::Clear;
-                Verdict::Take
+                Ok(())
             }
         }
     }
 }
 
-pub fn come_again() -> Refusal {
+fn come_again() -> Refusal {
     Refusal::new(ResponseError::NotEnoughReplicas, "send this again, to show that no other send overlaps it")
 }
 

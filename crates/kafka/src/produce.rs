@@ -9,10 +9,10 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse, ProduceResponse, ProducerId, TopicName};
 use kafka_protocol::protocol::StrBytes;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use crate::connection::{Connection, deadline};
-use crate::overlaps::{Overlaps, Verdict, come_again, overlapped};
+use crate::overlaps::{Overlaps, overlapped};
 use crate::pipeline::{Pipeline, Receipt};
 use crate::records::{self, Batch, Origin, no_transactions};
 use crate::request::ProduceRequest;
@@ -74,8 +74,7 @@ impl Connection {
         if let Ok(fences) = self.front_end.fences() {
             fences.await_known(deadline - Instant::now()).await;
         }
-        let order =
-            if overlaps.applies_to(version) { self.check_order(&request, overlaps, deadline).await } else { Ok(()) };
+        let order = if overlaps.applies_to(version) { self.check_order(&request, overlaps) } else { Ok(()) };
         let mut submit = |topic: &str, index, records, claim: Option<&Claim>| {
             self.front_end.check_partition(topic, index)?;
             if !std::mem::take(&mut is_first) {
@@ -112,12 +111,7 @@ impl Connection {
     }
 
     /// Fails unless a kafkajs producer's batch is known to be its earliest that has not succeeded.
-    async fn check_order(
-        &self,
-        request: &ProduceRequest,
-        overlaps: &mut Overlaps,
-        deadline: Instant,
-    ) -> Result<(), Refusal> {
+    fn check_order(&self, request: &ProduceRequest, overlaps: &mut Overlaps) -> Result<(), Refusal> {
         let (front_end, host) = (&self.front_end, &*self.front_end.host);
         let own = request
             .topics
@@ -127,14 +121,7 @@ impl Connection {
         let (Side::Sender(_, outages), Some(batch)) = (&front_end.side, batch) else { return Ok(()) };
         let seat = Some(host.seat()).filter(|seat| seat.leads()).ok_or(ResponseError::NotLeaderOrFollower)?;
         let awake_by = outages.awake_by(front_end, producer_id::unix_s(batch.0.producer_id));
-        match overlaps.judge(Instant::now(), batch, seat.term, awake_by, deadline) {
-            Verdict::Take => Ok(()),
-            Verdict::Hold(until) => {
-                sleep_until(until).await;
-                Err(come_again())
-            }
-            Verdict::Fence => Err(overlapped()),
-        }
+        overlaps.check(Instant::now(), batch, seat.term, awake_by)
     }
 
     fn admit(&self, records: Bytes) -> Result<Batch, Refusal> {
