@@ -109,6 +109,6 @@ impl Attempt {
 
     /// Blocks while it reads a part of the sender's log.
     pub fn look_up(&mut self, store: &Store) -> io::Result<()> {
-        self.verifier.look_up(store)
+        self.verifier.look_up(store).map(drop)
     }
 }
