@@ -17,6 +17,7 @@ mod drain;
 mod fleet;
 mod group;
 mod init;
+mod json_lines;
 mod lines;
 mod member;
 mod node;

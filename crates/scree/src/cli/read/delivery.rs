@@ -19,7 +19,8 @@ use tonic::Status;
 use super::format::{place_of, time_of};
 use super::pipe::Output;
 use super::program::{Answers, UNANSWERED_MAX};
-use super::{HINT_AFTER, Read, consumer, json_lines, refused};
+use super::{HINT_AFTER, Read, consumer, refused};
+use crate::cli::json_lines;
 use crate::cli::say;
 use crate::cli::whole_lines::LOOK_GAP_MAX;
 

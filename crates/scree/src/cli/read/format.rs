@@ -6,7 +6,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, ensure};
 use scree_api::v1::Message;
 
-use super::{Read, json_lines};
+use super::Read;
+use crate::cli::json_lines;
 use crate::cli::place::Place;
 
 /// All that the usual ways of splitting text into lines take for the end of one.

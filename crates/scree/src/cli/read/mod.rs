@@ -3,7 +3,6 @@
 mod consumer;
 mod delivery;
 mod format;
-mod json_lines;
 mod pipe;
 mod program;
 
