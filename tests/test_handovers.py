@@ -237,12 +237,15 @@ def test_an_exit_in_the_heartbeats_callback_ends_the_iteration(plant):
 
 
 # See journal/bugs/restored-receiver-has-two-holders.md.
-UNSEEN = pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="no disk knows of the takeover")
+UNSEEN = pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="nobody who is left knows of the takeover")
 
 
-@pytest.mark.parametrize(("position", "is_cut_off"), [(2, False), (0, False), pytest.param(0, True, marks=UNSEEN)])
+@pytest.mark.parametrize(
+    ("position", "is_cut_off", "renews"),
+    [(2, False, False), (0, False, False), (0, True, True), pytest.param(0, True, False, marks=UNSEEN)],
+)
 def test_a_receiver_that_is_restored_on_an_idle_stream_takes_nobody_for_the_holder(
-    plant, stack, folder, position, is_cut_off
+    plant, stack, folder, position, is_cut_off, renews
 ):
     send(plant, 9)
     plain, disk = PlainReader(stack, plant), plant.path("receiver", "")
@@ -263,6 +266,9 @@ def test_a_receiver_that_is_restored_on_an_idle_stream_takes_nobody_for_the_hold
     for node in ["receiver", "r0"] if is_cut_off else ["receiver"]:
         plant.start(stack, node)
     await_listener(plant.receiver_api)
+    if renews:
+        # No disk knows of the takeover, so only the successor's next renewal shows it.
+        eventually(lambda: PlainReader(stack, plant).confirm(fencing_token=successor) == grpc.StatusCode.ABORTED)
     with pytest.raises(grpc.RpcError, match=f"{position + 1} to 9 may have been confirmed"):
         PlainReader(stack, plant).lease(from_position=9, fencing_token=displaced, done_through=0)
 

@@ -16,3 +16,6 @@ gives the label's order again, unless one has been given since the folders went 
 
 **Open.** So such an order still goes with all data folders, as an independent test of the fix has shown. A cold leader writes no label, since that would vouch for a log that may be old.
 `an_order_to_a_cold_group_outlasts_its_data_folders` is expected to fail.
+
+Having the cold leader rewrite the furthest label with only the order changed was considered, and not built. A label is written only with a commit
+marker, two labels of one rank would disagree, and a member with a new anchor would count toward the majority that vouches for the stream's end.

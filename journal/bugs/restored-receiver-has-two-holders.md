@@ -20,17 +20,19 @@ Fencing the holder at every start was not chosen, since a lone gateway would rep
 That left a restore that had missed a takeover but no confirmation. So the copy now has each name's holder too, as a second
 entry in the same table, and a later holder there proves a restore as well.
 
+That left a takeover that never reached the sender. An independent test then showed that both gateways' renewals succeeded at once.
+[Tokens now name their holder](../named-rollbacks-and-holders.md), so the successor's proves the restore, and the libraries resume
+from what they had in hand when their lease ran out.
+
 ## What is left
 
-A takeover that never reached the sender, and whose record was then lost with every disk of the receiver. Both ends are then in exactly
-the state of a plain restart, and the displaced gateway, if it was frozen, sends what an undisplaced one would. Any rule treats the two
-alike, and each other rule breaks a promise in the common case. If a grant waits for the sender, no standby takes over in an outage. If
-each start fences the holder, a lone gateway repeats commands at each restart.
+The successor has died too, and the displaced gateway is a client of its own that ignores its lapsed lease. Both ends are then in exactly
+the state of a plain restart, and the gateway sends what an undisplaced one would. Nor can anybody know what that successor had confirmed. If a grant waited for the sender, no standby would take over in an outage.
 
 ## Test
 
 `test_a_receiver_that_is_restored_on_an_idle_stream_takes_nobody_for_the_holder` in `tests/test_handovers.py`.
-Its case with the sender cut off is expected to fail.
+Its case with the sender cut off and a silent successor is expected to fail.
 
 ## Cost
 

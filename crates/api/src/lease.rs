@@ -1,5 +1,6 @@
 //! An exclusive reader's lease, which a task renews for as long as it is kept.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
@@ -16,8 +17,8 @@ use crate::v1::receiver_client::ReceiverClient;
 const RENEWAL_GAP: Duration = Duration::from_millis(250);
 
 pub(crate) struct Lease {
-    /// Until then no other can have it. The channel closes once a renewal is refused.
-    certain_until: watch::Receiver<Instant>,
+    /// The last stretch of time in which no other can have had it. The channel closes once a renewal is refused.
+    certain: watch::Receiver<Range<Instant>>,
     _renewal: JoinSet<()>,
 }
 
@@ -25,33 +26,48 @@ impl Lease {
     /// The grant may have been under way for any time, so only a renewal makes it certain.
     pub fn new(mut client: ReceiverClient<Screened<Channel>>, reader: String, token: String) -> Lease {
         let request = ConfirmRequest { reader, fencing_token: token, ..ConfirmRequest::default() };
-        let ((report, certain_until), mut renewal) = (watch::channel(Instant::now()), JoinSet::new());
+        let now = Instant::now();
+        let ((report, certain), mut renewal) = (watch::channel(now..now), JoinSet::new());
         renewal.spawn(async move {
             loop {
                 let sent_at = Instant::now();
                 match within(LEASE, client.confirm(request.clone())).await {
-                    Ok(_) => report.send_modify(|until| *until = sent_at + LEASE),
+                    Ok(_) => report.send_modify(|certain| {
+                        let now = Instant::now();
+                        *certain = if now < certain.end { certain.start } else { now }..sent_at + LEASE;
+                    }),
                     Err(status) if is_transient(&status) && !is_fenced(&status) => {}
                     Err(_) => return,
                 }
                 tokio::time::sleep_until((sent_at + RENEWAL_GAP).into()).await;
             }
         });
-        Lease { certain_until, _renewal: renewal }
+        Lease { certain, _renewal: renewal }
     }
 
     /// Whether no standby can have taken over.
     pub fn is_running(&self) -> bool {
-        Instant::now() < *self.certain_until.borrow()
+        Instant::now() < self.certain.borrow().end
+    }
+
+    /// Whether it has not run out for a moment since then.
+    pub fn has_run_since(&self, time: Instant) -> bool {
+        let certain = self.certain.borrow();
+        certain.start <= time && Instant::now() < certain.end
     }
 
     /// Waits for a renewal if it has run out, as it has after a pause of this process.
     pub async fn is_held(&mut self) -> bool {
-        self.certain_until.wait_for(|&until| Instant::now() < until).await.is_ok()
+        self.certain.wait_for(|certain| Instant::now() < certain.end).await.is_ok()
     }
 }
 
 /// Whether the call failed because another exclusive reader has taken over.
 pub fn is_fenced(status: &tonic::Status) -> bool {
     status.code() == tonic::Code::Aborted
+}
+
+/// The front of a token. A holder gets one of another generation only from a receiver that may have been restored.
+pub(crate) fn generation_of(token: &str) -> Option<&str> {
+    token.rsplitn(3, '-').last()
 }

@@ -9,7 +9,7 @@ use tonic::{Code, Response, Status, Streaming};
 
 use crate::channel::RETRY_GAP;
 use crate::control::{ANSWER_WAIT_MAX, Pulse, keep_connected, within};
-use crate::lease::{Lease, is_fenced};
+use crate::lease::{Lease, generation_of, is_fenced};
 use crate::reply::{Screened, is_transient, root_cause, screened};
 use crate::silence::{self, Silence, with_keepalives};
 use crate::v1::receiver_client::ReceiverClient;
@@ -51,6 +51,10 @@ struct Feed {
     displaced: Option<(String, u64)>,
     /// Messages that wait until the lease is known to be held.
     withheld: Option<Vec<Message>>,
+    /// Where the batch begins that the program is working on, and since when.
+    in_hand: Option<(u64, Instant)>,
+    /// The lease ran out while the program had this position in hand, and no receiver has said since who holds it.
+    lapsed_at: Option<u64>,
 }
 
 enum Call {
@@ -67,7 +71,8 @@ pub enum Event {
     /// many messages wait. None come while the receiver is away.
     Heartbeat(Heartbeat),
     /// An exclusive reader is the active one, and goes on from there. If it loses that, it is a standby again. Its
-    /// next lease begins after what is confirmed, and so may bring messages that it has had before.
+    /// next lease begins after what is confirmed, and so may bring messages that it has had before. So does a batch come
+    /// again, as far as it is unconfirmed, if the lease ran out during the work on it and the receiver has restarted.
     Lease {
         fencing_token: String,
         from_position: u64,
@@ -89,6 +94,8 @@ impl Reader {
             barren_leases: 0,
             displaced: None,
             withheld: None,
+            in_hand: None,
+            lapsed_at: None,
         };
         Reader { feed, pulse: None, reminders: BTreeMap::new() }
     }
@@ -191,6 +198,7 @@ impl Reader {
 
 impl Feed {
     async fn next(&mut self) -> Result<Option<Event>, Status> {
+        self.check_for_lapse();
         loop {
             // A call that has failed would pass for one that has ended.
             match self.receive().await.inspect_err(|_| (self.call, self.withheld) = (Call::None, None)) {
@@ -207,15 +215,37 @@ impl Feed {
         }
     }
 
+    /// The plant may have refused what the program did without a certain lease. A renewal does not rule that out, since
+    /// a receiver that was restored has forgotten the successor. Only the token of a new call does.
+    fn check_for_lapse(&mut self) {
+        let Some((first, since)) = self.in_hand.take() else { return };
+        if self.first_unconfirmed(first).is_some() && !self.lease.as_ref().is_some_and(|it| it.has_run_since(since)) {
+            (self.lapsed_at, self.call, self.withheld) = (Some(first), Call::None, None);
+        }
+    }
+
+    /// Among those from `first` on that have been handed out.
+    fn first_unconfirmed(&self, first: u64) -> Option<u64> {
+        let ReadRequest { done_through, from_position, .. } = self.request;
+        Some(first.max(done_through.unwrap_or(0).saturating_add(1))).filter(|&first| first < from_position)
+    }
+
     async fn receive(&mut self) -> Result<Option<Event>, Status> {
-        if self.withheld.is_none() {
+        while self.withheld.is_none() {
             let Some(ReadResponse { messages, fencing_token, from_position, is_at_end, .. }) =
                 self.next_response().await?
             else {
                 return Ok(None);
             };
             if self.request.exclusive && !fencing_token.is_empty() {
-                self.take_lease(fencing_token.clone(), from_position);
+                let may_be_restored = generation_of(&fencing_token) != generation_of(&self.request.fencing_token);
+                let lapsed_at = self.lapsed_at.take().filter(|_| may_be_restored);
+                let again = lapsed_at.and_then(|it| self.first_unconfirmed(it)).filter(|&it| it < from_position);
+                self.take_lease(fencing_token.clone(), again.unwrap_or(from_position));
+                if again.is_some() {
+                    self.call = Call::None;
+                    continue;
+                }
                 self.barren_leases += u32::from(!is_at_end);
                 return Ok(Some(Event::Lease { fencing_token, from_position }));
             }
@@ -226,6 +256,7 @@ impl Feed {
             if !lease.is_held().await {
                 return Err(Status::aborted("this reader's lease has ended"));
             }
+            self.in_hand = Some((self.request.from_position, Instant::now()));
         }
         self.barren_leases = 0;
         let messages = self.withheld.take().expect("it has just been set");

@@ -178,6 +178,8 @@ fn serve<R: Role>(
             Parts { node, papers, driver, mesh_endpoint, exclusions, watch, front_end },
             operators.first().clone(),
         )?;
+    } else {
+        receiving::farewell::leave_before_termination(driver.clone())?;
     }
     let scheme = if access.is_some() { "https" } else { "http" };
     tracing::info!(api = %config.api, admin = %format_args!("{scheme}://{}", config.admin), "serving");

@@ -19,7 +19,7 @@ pub struct ReaderRecords {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Record {
     pub confirmed: u64,
-    /// The first token of the lease's last holder. All later ones are that holder's too.
+    /// The first token of the lease's last holder, or a fence that is nobody's.
     pub holder: Option<FencingToken>,
     /// The first and last position that earlier holders may have been given, and not have carried out.
     pub fenced: Option<(u64, u64)>,
@@ -27,6 +27,13 @@ pub struct Record {
     pub forgotten_through: u64,
     /// The name's consumers may have carried out other messages than the stream now has.
     pub is_rolled_back: bool,
+}
+
+impl Record {
+    /// No reader had seen more than `head`. Whoever has a token below `fence` may have been displaced.
+    pub fn note_forgotten(&mut self, head: u64, fence: FencingToken) {
+        (self.forgotten_through, self.holder) = (head, Some(fence));
+    }
 }
 
 impl ReaderRecords {
@@ -141,11 +148,27 @@ impl Progress {
         self.first.names.iter().any(|(name, record)| is_behind(name, record))
     }
 
-    /// No reader had seen more than `head`. Whoever has a token below `fence` may have been displaced.
+    /// [For each name.](Record::note_forgotten)
     pub fn note_forgotten(&mut self, head: u64, fence: FencingToken) {
         self.latest.are_lost = false;
-        for record in self.latest.names.values_mut() {
-            (record.forgotten_through, record.holder) = (head, Some(fence));
+        self.latest.names.values_mut().for_each(|record| record.note_forgotten(head, fence));
+    }
+
+    /// All of them, if nothing is on its way to the disk and some name has had a holder.
+    pub fn settled(&self) -> Option<&ReaderRecords> {
+        Some(&self.synced).filter(|&synced| *synced == self.latest && self.has_holders())
+    }
+
+    pub fn has_holders(&self) -> bool {
+        self.latest.names.values().any(|record| record.holder.is_some())
+    }
+
+    /// Takes the last records of the stream's last receiver in place of all that was found or feared. A reader may
+    /// have confirmed more since the start.
+    pub fn inherit(&mut self, last: &ReaderRecords) {
+        for (name, record) in &mut self.latest.names {
+            let last = last.get(name);
+            *record = Record { confirmed: last.confirmed.max(record.confirmed), ..last };
         }
     }
 

@@ -84,8 +84,8 @@ impl Horizon {
 
     /// A reader has had all up to `position`. If that has gone to another message, only a mark shows which one it had.
     pub(crate) fn check_unambiguous(&self, position: u64, seen: Option<Seen>) -> Result<(), NeedsMark> {
-        match self.reused {
-            Some(Reused { first, last })
+        match self.reused.and_then(Reused::needing_marks) {
+            Some(Span { first, last })
                 if (first..=last).contains(&position) && seen.is_none_or(|seen| seen.position < position) =>
             {
                 Err(NeedsMark { position, first })
@@ -158,11 +158,11 @@ pub struct Reader {
 }
 
 impl Store {
-    /// Blocks while it searches a segment. `None` if the log lacks that message, or it has no time.
-    pub fn accepted_unix_us(&self, position: u64) -> Option<u64> {
+    /// Blocks while it searches a segment. `None` if the log lacks that message, and `Some(None)` if it has no time.
+    pub fn accepted_unix_us(&self, position: u64) -> Option<Option<u64>> {
         let (record, mut messages) = (Cursor::new(self.log(), position).read().ok()??, Vec::new());
         unpack(&record.body, position, &mut messages).ok()?;
-        messages.first()?.accepted_unix_us
+        Some(messages.first()?.accepted_unix_us)
     }
 }
 

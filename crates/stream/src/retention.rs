@@ -63,24 +63,33 @@ pub struct Age {
 }
 
 /// One end's settings for pruning. The default keeps everything.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+///
+/// The highest number stands for no limit, since the receiver's status has no room for more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Limits {
-    keep_bytes: Option<u64>,
-    keep_seconds: Option<u64>,
+    keep_bytes: u64,
+    keep_seconds: u32,
     drop_unconfirmed: bool,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits { keep_bytes: u64::MAX, keep_seconds: u32::MAX, drop_unconfirmed: false }
+    }
 }
 
 impl Limits {
     pub fn of(&Settings { keep_bytes, keep_seconds, drop_unconfirmed, .. }: &Settings) -> Limits {
-        Limits { keep_bytes, keep_seconds, drop_unconfirmed }
+        let keep_seconds = keep_seconds.and_then(|seconds| seconds.try_into().ok()).unwrap_or(u32::MAX);
+        Limits { keep_bytes: keep_bytes.unwrap_or(u64::MAX), keep_seconds, drop_unconfirmed }
     }
 
     pub fn keep_bytes(self) -> Option<u64> {
-        self.keep_bytes
+        Some(self.keep_bytes).filter(|&bytes| bytes < u64::MAX)
     }
 
     pub fn keep_age(self) -> Option<Duration> {
-        self.keep_seconds.map(Duration::from_secs)
+        (self.keep_seconds < u32::MAX).then(|| Duration::from_secs(self.keep_seconds.into()))
     }
 
     /// How far named readers let this end prune.

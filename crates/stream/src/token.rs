@@ -12,10 +12,22 @@ pub struct FencingToken {
     pub generation: Generation,
     /// Of the receiver's leader, or 0.
     pub term: u64,
+    /// Names the holder, who keeps it through all generations and terms. The upper half rises with each new holder, and
+    /// the lower half is random, since a restored receiver counts the same numbers again. A fence has 0, and the upper
+    /// half is 0 in the tokens of format 5.
     pub count: u64,
 }
 
 impl FencingToken {
+    /// The count of the next holder after `count`.
+    pub(crate) fn next_count(count: u64, salt: u32) -> u64 {
+        ((count >> 32) + 1) << 32 | u64::from(salt)
+    }
+
+    pub(crate) fn holder(self) -> Option<u64> {
+        Some(self.count).filter(|count| count >> 32 > 0)
+    }
+
     /// `None` unless a receiver would write it so.
     pub fn parse(text: &str) -> Option<FencingToken> {
         let mut parts = text.split('-').map(|part| u64::from_str_radix(part, 16).ok());

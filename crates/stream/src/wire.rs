@@ -6,10 +6,11 @@ use scree_base::{Incarnation, Lane, Malformed, PerLane, Rope, Signable, Signed};
 pub use scree_group::{Introduction, RecoveryEpoch};
 use scree_log::Spans;
 
-pub use crate::recovery::admission::{Assurance, FarAnchor, Reused, Testimony, Tip};
+pub use crate::recovery::admission::{Assurance, FarAnchor, Testimony, Tip};
 pub use crate::recovery::anchored::{Holder, Predecessor};
 pub use crate::recovery::lineage::{Generation, Lineage};
 pub use crate::recovery::overrule::{Order, Pairing, Release, Shown};
+pub use crate::recovery::reused::{Reused, RollbackId};
 use crate::recovery::writer_epochs::WriterEpoch;
 pub use crate::retention::{Limits, Watermarks};
 use crate::{Digest, Mark, Receipt, Revision, ShortDigest, Stop, StreamId};
@@ -149,7 +150,7 @@ pub struct Extent {
 
 impl Extent {
     pub fn has_far_forgotten(self) -> bool {
-        matches!(self.far_anchor, FarAnchor::HasForgotten | FarAnchor::FollowsRollbacks)
+        matches!(self.far_anchor, FarAnchor::HasForgotten | FarAnchor::FollowsRollbacks(_))
     }
 
     /// Readers are held until the receiver has this, unless it takes them to make room. An old folder catches up in full.

@@ -1,5 +1,6 @@
 //! The receiver's machine, with the readers that wait on it.
 
+pub mod farewell;
 mod history;
 mod leases;
 pub mod liveness;

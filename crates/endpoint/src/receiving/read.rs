@@ -186,6 +186,8 @@ async fn await_lease(call: &Call, request: &Request) -> Result<(Appointment, wat
     let (appointment, is_new, grants) = loop {
         let granted = call.with_leases(|leases, receiver| {
             receiver.check_running()?;
+            // The holder on record must not go on renewing while this call waits for its lease.
+            token.into_iter().chain(given_under).for_each(|token| receiver.note_token(name, token));
             let is_new = !receiver.keeps_place(name, applicant);
             // The holder can renew only at a receiver that is ready, so its lease is timed from then.
             let is_free =

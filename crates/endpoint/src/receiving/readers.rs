@@ -49,8 +49,8 @@ impl Service {
         let Confirmation { reader, position, after, token, is_done_earlier } = confirmation;
         rights.require(Right::Confirm(&reader))?;
         let call = Call::begin(self).await?;
-        let check_lease = |leases: &mut Leases, receiver: &mut Receiver| match token.as_deref().map(FencingToken::parse)
-        {
+        let token = token.as_deref().map(FencingToken::parse);
+        let check_lease = |leases: &mut Leases, receiver: &mut Receiver| match token {
             None if is_done_earlier || position == 0 => Ok(()),
             None => leases.check_untaken(Instant::now(), &reader),
             Some(Some(token)) if receiver.is_holder(&reader, token)? => {
@@ -59,8 +59,11 @@ impl Service {
                 }
                 Ok(())
             }
-            Some(Some(_)) if is_done_earlier && receiver.has_begun_after(&reader, position) => Ok(()),
-            Some(_) => Err(fenced()),
+            Some(Some(token)) => {
+                receiver.note_token(&reader, token);
+                (is_done_earlier && receiver.has_begun_after(&reader, position)).then_some(()).ok_or_else(fenced)
+            }
+            Some(None) => Err(fenced()),
         };
         if let Some(seen) = after {
             call.with_leases(check_lease)??;
@@ -281,7 +284,7 @@ impl From<ConfirmError> for CallError {
     fn from(error: ConfirmError) -> CallError {
         let cause = match error {
             ConfirmError::UnknownReader(_) => Cause::UnknownName,
-            ConfirmError::CatchingUp | ConfirmError::Unsynced => Cause::Unavailable,
+            ConfirmError::CatchingUp | ConfirmError::Leaving | ConfirmError::Unsynced => Cause::Unavailable,
             ConfirmError::Refused(_)
             | ConfirmError::Stopped(_)
             | ConfirmError::NeedsMark(_)

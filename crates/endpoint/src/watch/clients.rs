@@ -12,12 +12,14 @@ use scree_stream::{Report, State, Store};
 use super::findings::{Finding, critical, warning};
 use super::{SAMPLE_GAP, Watch};
 use crate::driver::Role;
-use crate::lag::ReaderLag;
+use crate::lag::{Accepted, ReaderLag};
 
 /// Such a client ends with an error, and may not come again. This outlasts the gap between two checks of a monitor.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(300);
 /// Nothing is left to mend, so the status must become good again. The report and the log keep the positions.
 const GIVEN_UP_MEMORY: Duration = Duration::from_secs(10);
+/// The status is not good while a reader's lag is unknown, so that is looked up again soon.
+const UNKNOWN_LAG_GAP: Duration = Duration::from_millis(100);
 
 impl<R: Role> Watch<R> {
     pub async fn follow_readers(self: Arc<Self>, store: Store) {
@@ -27,17 +29,23 @@ impl<R: Role> Watch<R> {
                 let arrivals = &mut self.samples().arrivals;
                 let may_leap = matches!(report.state, State::CatchingUp | State::Following);
                 arrivals.note(Instant::now(), report.saved_through, may_leap);
-                let positions = confirmations.iter().map(|(_, confirmed)| confirmed + 1);
-                let old = positions.filter(|&position| arrivals.needs_log_for(position));
-                old.map(|position| (position, arrivals.accepted_unix_us.get(&position).copied())).collect()
+                let next = confirmations.into_iter().map(|(name, confirmed)| (name, confirmed + 1));
+                let old =
+                    next.filter(|&(_, position)| position <= report.saved_through && arrivals.needs_log_for(position));
+                old.map(|(name, position)| (arrivals.accepted.get(&name).copied(), name, position)).collect()
             };
-            let store = store.clone();
-            let time = move |(position, known): (u64, Option<u64>)| {
-                Some((position, known.or_else(|| store.accepted_unix_us(position))?))
+            let (store, count) = (store.clone(), wanted.len());
+            let look_up = move |(known, name, position): (Option<Accepted>, _, u64)| {
+                // What has been pruned is at least as old as the first that is kept.
+                let read = || store.accepted_unix_us(position.max(report.pruned_through + 1));
+                let known = known.filter(|known| known.position == position);
+                Some((name, known.or_else(|| read().map(|unix_us| Accepted { position, unix_us }))?))
             };
-            let times = tokio::task::spawn_blocking(|| BTreeMap::from_iter(wanted.into_iter().filter_map(time))).await;
-            self.samples().arrivals.accepted_unix_us = times.unwrap_or_default();
-            tokio::time::sleep(SAMPLE_GAP).await;
+            let times = tokio::task::spawn_blocking(|| BTreeMap::from_iter(wanted.into_iter().filter_map(look_up)));
+            let times = times.await.unwrap_or_default();
+            let is_settled = times.len() == count && report.state != State::CatchingUp;
+            self.samples().arrivals.accepted = times;
+            tokio::time::sleep(if is_settled { SAMPLE_GAP } else { UNKNOWN_LAG_GAP }).await;
         }
     }
 
@@ -83,9 +91,11 @@ impl<R: Role> Watch<R> {
 pub fn lagging(readers: &[ReaderLag], lag_s_max: u64) -> Option<Finding> {
     let describe = |ReaderLag { name, lag_messages, lag_s, .. }: &ReaderLag| {
         let who = name.as_ref().map_or("One of the receiver's readers".to_owned(), |name| format!("The reader {name}"));
-        format!("{who} has yet to confirm {lag_messages} messages, of which the first has waited {lag_s:.0} s.")
+        let wait = lag_s.map_or("for a time that is not known yet".to_owned(), |lag_s| format!("{lag_s:.0} s"));
+        format!("{who} has yet to confirm {lag_messages} messages, of which the first has waited {wait}.")
     };
-    let words = readers.iter().filter(|reader| reader.lag_s > lag_s_max as f64).map(describe).join(" ");
+    let is_late = |reader: &&ReaderLag| reader.lag_s.is_none_or(|lag_s| lag_s > lag_s_max as f64);
+    let words = readers.iter().filter(is_late).map(describe).join(" ");
     (!words.is_empty()).then(|| warning("reader_lags", words))
 }
 

@@ -52,7 +52,7 @@ impl Families {
         let readers = || summary.readers.iter().filter_map(|reader| Some((reader.name.as_deref()?, reader)));
         let lags = readers().map(|(name, reader)| (name, reader.lag_messages as f64));
         self.each("reader_lag_messages", "Saved, and not yet confirmed by this reader.", "reader", lags);
-        let ages = readers().map(|(name, reader)| (name, reader.lag_s));
+        let ages = readers().filter_map(|(name, reader)| Some((name, reader.lag_s?)));
         self.each("reader_lag_seconds", "How long the first of those has waited.", "reader", ages);
         self.one(
             "refused_readers",

@@ -138,9 +138,9 @@ impl ResetReader {
     pub async fn run(self) -> Result<()> {
         let mut client = ReceiverClient::new(self.tls.connect(&self.at).await?);
         let answer = client.reset_reader(ResetReaderRequest { reader: self.reader.clone() }).await.map_err(refused)?;
-        outln!("{} may read and confirm again.", self.reader)?;
-        if !answer.get_ref().notice.is_empty() {
-            outln!("{}", answer.get_ref().notice)?;
+        match answer.get_ref().notice.as_str() {
+            "" => outln!("{} may read and confirm again.", self.reader)?,
+            notice => outln!("{} has been reset. {notice}", self.reader)?,
         }
         Ok(())
     }

@@ -142,7 +142,8 @@ impl admin::Status {
         for reader in &self.summary.readers {
             let (name, count, lag_s) =
                 (reader.name.as_deref().unwrap_or("the slowest"), reader.lag_messages, reader.lag_s);
-            rows.push(("reader", format!("{} is {count} messages and {lag_s:.0} s behind", name.escape_debug())));
+            let wait = lag_s.map_or(String::new(), |lag_s| format!(" and {lag_s:.0} s"));
+            rows.push(("reader", format!("{} is {count} messages{wait} behind", name.escape_debug())));
         }
         let free = disk_free_bytes.map_or(String::new(), |bytes| format!(", {:.1} GB free", bytes as f64 / 1e9));
         rows.push(("disk", format!("{:.1} GB of log{free}", self.log_bytes as f64 / 1e9)));

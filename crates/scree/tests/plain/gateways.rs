@@ -4,8 +4,11 @@ use std::fs::{self, File};
 
 use itertools::Itertools;
 use rustix::process::{Pid, Signal, kill_process};
+use scree_api::Reader;
+use scree_api::v1::ReadRequest;
 use serde_json::{Value, json};
 
+use crate::clients::channel;
 use crate::groups::{RECEIVERS, SENDERS};
 use crate::mesh::{Mesh, Process, wait_until};
 
@@ -224,7 +227,8 @@ fn the_reset_after_a_rollback_has_no_lost_confirmation_repeated() {
     wait_until("the rollback", || RECEIVERS.iter().any(|node| mesh.status(node)["state"] == "running"));
     let read = "read --as scada --exclusive --marks";
     mesh.fail(read, "", "rolled back");
-    assert!(mesh.succeed("reset-reader scada", "").contains("stays refused"));
+    let said = mesh.succeed("reset-reader scada", "");
+    assert!(said.contains("stays refused") && !said.contains("may read"), "{said}");
     mesh.fail(read, "", "positions 1 to 3 may have been confirmed");
     mesh.succeed("confirm --as scada 2", "");
     assert!(mesh.succeed("reset-reader scada", "").contains("Positions 3 to 3"));
@@ -263,8 +267,77 @@ fn both_ends_warn_of_a_reader_that_lags_also_after_a_restart() {
     assert!(mesh.get("receiver", "/metrics").1.contains("scree_reader_lag_messages{reader=\"scada\"} 2\n"));
     mesh.kill("receiver");
     mesh.start("receiver");
-    let lag_s = || mesh.status("receiver")["readers"][0]["lag_s"].as_f64().unwrap();
-    wait_until("the lag counts from before the restart", || sent.elapsed().as_secs_f64() < lag_s());
+    let lag_s = || mesh.status("receiver")["readers"][0]["lag_s"].as_f64();
+    wait_until("the lag counts from before the restart", || Some(sent.elapsed().as_secs_f64()) < lag_s());
     mesh.succeed("confirm --as scada 3", "");
     ["receiver", "sender"].into_iter().for_each(|node| drop(mesh.await_findings(node, &[])));
+}
+
+#[test]
+fn a_new_disk_never_shortens_a_readers_lag() {
+    let mut mesh = Mesh::init();
+    name_reader(&mesh, &["receiver"]);
+    mesh.configure_stream(|stream| stream.reader_lag_seconds = 2);
+    mesh.start_all();
+    mesh.succeed("send", "a\nb\nc\n");
+    mesh.await_findings("receiver", &["reader_lags"]);
+    crate::storage::replace_disk(&mut mesh, "receiver");
+    wait_until("the lag is known again", || {
+        let status = mesh.status("receiver");
+        let (reader, is_well) = (&status["readers"][0], status["findings"] == json!([]));
+        let lag_s = reader["lag_s"].as_f64().filter(|_| reader["lag_messages"] != 0);
+        assert!(!is_well && lag_s.is_none_or(|lag_s| lag_s > 2.0), "{status}");
+        lag_s.is_some()
+    });
+}
+
+#[test]
+fn a_gateway_goes_on_after_a_planned_move_of_the_receiver() {
+    let mut mesh = Mesh::init();
+    name_reader(&mesh, &["receiver"]);
+    mesh.start_all();
+    let holder = Gateway::start(&mesh, "--as scada --exclusive");
+    mesh.succeed(&format!("confirm --as scada {}", holder.await_mark(&mesh, 1)), "");
+    holder.await_mark(&mesh, 2);
+    mesh.signal("receiver", Signal::TERM);
+    assert!(mesh.process("receiver").wait().unwrap().success());
+    ["data", "config.anchor"].iter().for_each(|it| fs::remove_dir_all(mesh.path("receiver").join(it)).unwrap());
+    let key = mesh.make_key("receiver");
+    mesh.succeed(&format!("member --dir . replace receiver --key {key}"), "");
+    ["r0", "r1", "r2", "r3", "sender"].into_iter().for_each(|node| mesh.hang_up(node, "reloaded"));
+    mesh.start("receiver");
+    holder.await_mark(&mesh, 3);
+    assert_eq!(holder.lines().len(), 3);
+    drop(holder);
+    let standby = Gateway::start(&mesh, "--as scada --exclusive");
+    standby.await_mark(&mesh, 4);
+    assert_eq!(standby.lines()[0]["position"], 2);
+}
+
+/// The gateway's runtime runs only within `next`, so it is frozen in between.
+#[test]
+fn a_gateway_gets_again_what_it_had_in_hand_if_a_restored_receiver_may_have_displaced_it() {
+    let mut mesh = Mesh::init();
+    name_reader(&mesh, &["receiver"]);
+    mesh.start_all();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let request = ReadRequest { from_position: 1, reader: "scada".into(), exclusive: true, ..ReadRequest::default() };
+    let mut gateway = runtime.block_on(async { Reader::new(channel(&mesh, "receiver").await, request) });
+    let mut next = |mesh: &Mesh| {
+        mesh.succeed("send", "open\n");
+        runtime.block_on(gateway.next_batch()).unwrap().unwrap()[0].position
+    };
+    assert_eq!(next(&mesh), 1);
+
+    // A lapse alone repeats nothing, nor does a new session of the receiver's process.
+    mesh.kill("sender");
+    mesh.start("sender");
+    std::thread::sleep(scree_api::LEASE);
+    assert_eq!(next(&mesh), 2);
+
+    // To the gateway, a restore that has hidden its successor looks just like this.
+    mesh.kill("receiver");
+    mesh.start("receiver");
+    std::thread::sleep(scree_api::LEASE);
+    assert_eq!(next(&mesh), 2);
 }

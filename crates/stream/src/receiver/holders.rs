@@ -1,11 +1,13 @@
 //! Who holds each exclusive name, and where its read begins. When a lease may change hands is for the caller to time.
 //!
 //! A holder that nobody has displaced keeps its place, also through restarts and failovers. Anybody else begins after
-//! what is done, since what a displaced holder had in hand was refused at the plant.
+//! what is done, since what a displaced holder had in hand was refused at the plant. Each token names its holder
+//! (`journal/named-rollbacks-and-holders.md`).
 
 use super::Receiver;
 use super::readers::ConfirmError;
 use crate::token::FencingToken;
+use crate::wire::Generation;
 
 /// An exclusive reader that asks for the lease.
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +31,21 @@ pub struct Appointment {
     pub contested_through: u64,
 }
 
+/// Gives the tokens of one incarnation or term.
+pub struct Issuer {
+    salt: u32,
+    /// The highest that it has given.
+    pub count: u64,
+    /// Of its first session. No disk has gone back since.
+    pub since: Option<Generation>,
+}
+
+impl Issuer {
+    pub fn new(salt: u32) -> Issuer {
+        Issuer { salt, count: 0, since: None }
+    }
+}
+
 impl Receiver {
     /// Whether nobody else has had the lease since that token was given.
     pub fn is_holder(&self, reader: &str, token: FencingToken) -> Result<bool, ConfirmError> {
@@ -36,7 +53,24 @@ impl Receiver {
         if !self.progress.is_judged || !self.readers.has_recalled {
             return Err(ConfirmError::CatchingUp);
         }
-        Ok(self.progress.latest(reader).holder.is_some_and(|first| (first..=self.last_token()).contains(&token)))
+        let is_given_since = |first: FencingToken| (first..=self.token(u64::MAX)).contains(&token);
+        Ok(self.progress.latest(reader).holder.is_some_and(|it| it.holder() == token.holder() && is_given_since(it)))
+    }
+
+    /// A reader has shown that token. One of a later holder than the record knows proves that the record was restored,
+    /// so the name is treated as after a lost site.
+    pub fn note_token(&mut self, reader: &str, token: FencingToken) {
+        let is_later = token.holder().is_some() && self.progress.latest(reader).holder < Some(token);
+        let is_earlier_incarnations = token <= self.token(u64::MAX) && !self.has_given(token);
+        let is_known = |name: &String| self.is_holder(name, token) != Ok(false);
+        if is_later
+            && is_earlier_incarnations
+            && !self.confirmations().keys().any(is_known)
+            && let Some(target) = self.target
+        {
+            let fence = self.new_holders_token();
+            self.progress.change(reader, |record| record.note_forgotten(target.head, fence));
+        }
     }
 
     /// Whether the holder has taken over after that position, which is then done, whoever was given it.
@@ -46,7 +80,8 @@ impl Receiver {
 
     /// Whether it is known how far the name has confirmed, and that no later token can be lower.
     pub fn may_appoint(&self, reader: &str) -> bool {
-        self.generation().is_some() && self.horizon().is_serving && self.recalled_confirmation(reader).is_some()
+        let is_ready = self.generation().is_some() && self.horizon().is_serving && !self.readers.is_leaving;
+        is_ready && self.recalled_confirmation(reader).is_some()
     }
 
     /// Where that applicant's read would begin.
@@ -76,12 +111,16 @@ impl Receiver {
             return Ok(None);
         };
         let from_position = self.start_for(reader, applicant, confirmed)?;
-        let (keeps_place, last) = (self.keeps_place(reader, applicant), self.last_token());
-        let is_current = |token: &FencingToken| keeps_place && FencingToken { count: last.count, ..*token } == last;
-        let token = applicant.token.filter(is_current).unwrap_or_else(|| {
-            self.readers.tokens += 1;
-            self.last_token()
-        });
+        let keeps_place = self.keeps_place(reader, applicant);
+        let token = match applicant.token.filter(|_| keeps_place) {
+            // The libraries take another generation for a sign that the receiver may have been restored.
+            Some(token) if self.has_given(token) => token,
+            Some(FencingToken { count, .. }) => {
+                self.issuer.count = self.issuer.count.max(count);
+                self.token(count)
+            }
+            None => self.new_holders_token(),
+        };
         if !keeps_place {
             let given = self.bounds().end.unwrap_or_default();
             self.progress.change(reader, |record| {
@@ -101,9 +140,19 @@ impl Receiver {
         applicant.token.is_some_and(|token| self.is_holder(reader, token) == Ok(true))
     }
 
-    /// No higher one has been given.
-    pub(super) fn last_token(&self) -> FencingToken {
+    /// Whether it is of this incarnation or term.
+    pub(super) fn has_given(&self, token: FencingToken) -> bool {
+        token.term == self.token(0).term && self.issuer.since.is_some_and(|since| since <= token.generation)
+    }
+
+    fn new_holders_token(&mut self) -> FencingToken {
+        self.issuer.count = FencingToken::next_count(self.issuer.count, self.issuer.salt);
+        self.token(self.issuer.count)
+    }
+
+    /// Of the present generation and term.
+    pub(super) fn token(&self, count: u64) -> FencingToken {
         let term = self.tenure.as_ref().map_or(0, |tenure| tenure.term);
-        FencingToken { generation: self.anchoring.state.generation, term, count: self.readers.tokens }
+        FencingToken { generation: self.anchoring.state.generation, term, count }
     }
 }

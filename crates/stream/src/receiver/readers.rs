@@ -10,9 +10,10 @@ use super::Receiver;
 use crate::backfill::Backfiller;
 use crate::job::{Commit, Task};
 use crate::limits::UNLISTED_REFUSALS_MAX;
+use crate::progress::Record;
 use crate::retention::Overreach;
 use crate::token::FencingToken;
-use crate::wire::{Extent, FarAnchor, Generation};
+use crate::wire::{Extent, FarAnchor, Generation, Reused};
 use crate::{Job, Question};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -22,6 +23,8 @@ pub enum ConfirmError {
     UnknownReader(String),
     #[error("the receiver has yet to catch up with the sender")]
     CatchingUp,
+    #[error("the receiver is stopping")]
+    Leaving,
     /// Ask again in a moment.
     #[error("the receiver has yet to settle this reader's standing with the sender, and to write it to its disk")]
     Unsynced,
@@ -63,8 +66,8 @@ pub struct Readers {
     pub answered: u64,
     /// This incarnation or term has taken in the sender's copy of the confirmations.
     pub has_recalled: bool,
-    /// How many fencing tokens it has given.
-    pub tokens: u64,
+    /// The records are final, since the sender is being given them for the next receiver.
+    pub is_leaving: bool,
 }
 
 /// How far the stream goes.
@@ -83,9 +86,8 @@ impl Receiver {
 
     /// How far that reader has confirmed. `None` until the sender has made up for what this disk may have forgotten.
     pub fn recalled_confirmation(&self, reader: &str) -> Option<u64> {
-        let is_whole =
-            |&confirmed: &u64| self.readers.has_recalled && confirmed >= self.progress.latest(reader).confirmed;
-        self.confirmations().get(reader).copied().filter(is_whole)
+        let is_known = self.readers.has_recalled && self.confirmations().contains_key(reader);
+        Some(self.progress.latest(reader).confirmed).filter(|&it| is_known && it <= self.ledger.position())
     }
 
     /// How far that reader's confirmations outlast a crash, a failover and the loss of a data folder.
@@ -101,16 +103,15 @@ impl Receiver {
 
     /// The positions that count as unconfirmed, although their confirmation may have been answered.
     pub fn forgotten_confirmations(&self, reader: &str) -> Option<Span> {
-        let record = self.progress.latest(reader);
-        let confirmed = self.confirmations().get(reader).map_or(record.confirmed, |&it| it.max(record.confirmed));
-        (confirmed < record.forgotten_through).then(|| Span::new(confirmed + 1, record.forgotten_through))
+        let Record { confirmed, forgotten_through, .. } = self.progress.latest(reader);
+        (confirmed < forgotten_through).then(|| Span::new(confirmed + 1, forgotten_through))
     }
 
     /// Has those delivered again, and gives them. It is to be called once for each reset, before
     /// [`Receiver::reset_reader`]. It does nothing while another refusal hides this one, since the operator means that.
     pub fn repeat_forgotten(&mut self, reader: &str) -> Result<Option<Span>, ConfirmError> {
-        self.check_running()?;
-        if !self.progress.is_judged || self.backfiller.awaits_refusals() {
+        self.check_staying()?;
+        if !self.readers.has_recalled || self.backfiller.awaits_refusals() {
             return Err(ConfirmError::CatchingUp);
         }
         let is_hidden = [self.progress.latest(reader), self.progress.synced(reader)].iter().any(|it| it.is_rolled_back)
@@ -120,6 +121,18 @@ impl Receiver {
             self.progress.change(reader, |record| record.forgotten_through = 0);
         }
         Ok(forgotten)
+    }
+
+    /// Takes no further confirmation and grants no lease, and leaves the records with the sender. A receiver on another
+    /// machine then has nothing to doubt. Call it until it says that there is nothing left to wait for, and then stop.
+    pub fn leave(&mut self) -> bool {
+        self.readers.is_leaving = true;
+        !self.progress.has_holders() || self.backfiller.has_sender_taken_farewell() != Some(false)
+    }
+
+    pub(super) fn check_staying(&self) -> Result<(), ConfirmError> {
+        self.check_running()?;
+        if self.readers.is_leaving { Err(ConfirmError::Leaving) } else { Ok(()) }
     }
 
     /// Changes whenever a confirmation or a holder has been synced.
@@ -138,6 +151,7 @@ impl Receiver {
             self.progress.note_forgotten(extent.head, fence);
         }
         self.progress.is_judged = true;
+        self.issuer.since.get_or_insert(generation);
     }
 
     /// A restore that has missed only confirmations and leases shows in nothing but the sender's copy.
@@ -145,7 +159,7 @@ impl Receiver {
         if std::mem::replace(&mut self.readers.has_recalled, true) {
             return;
         }
-        let fence = FencingToken { count: 0, ..self.last_token() };
+        let fence = self.token(0);
         if self.progress.began_behind(|name| self.backfiller.senders_confirmation_and_holder(name)) {
             self.progress.note_forgotten(head, fence);
         }
@@ -155,23 +169,34 @@ impl Receiver {
             let was_reset = reused.is_some_and(|it| self.backfiller.was_reset_after(name, it));
             self.progress.change(name, |record| {
                 record.confirmed = confirmed.max(record.confirmed);
-                record.is_rolled_back &= !(was_reset && far_anchor == FarAnchor::FollowsRollbacks);
+                record.is_rolled_back &= !(was_reset && matches!(far_anchor, FarAnchor::FollowsRollbacks(_)));
                 // Its record was lost while the name was not listed.
                 if holder.is_some() && record.holder.is_none() {
-                    (record.forgotten_through, record.holder) = (head, Some(fence));
+                    record.note_forgotten(head, fence);
                 }
             });
         }
+        if let FarAnchor::FollowsRollbacks(Some(last_session)) = far_anchor
+            && let Some(records) = self.backfiller.farewell_of(last_session)
+        {
+            self.progress.inherit(&records);
+        }
     }
 
-    /// The data folder may have forgotten what the anchor has.
-    pub(super) fn recall_progress(&mut self) {
+    /// Brings the data folder's confirmations in line with the records. It may have forgotten some. It may also have
+    /// some from before a rollback, out of a backup or from another member, and nothing in it tells those apart.
+    pub(super) fn recount_confirmed(&mut self) {
+        let confirmations = &mut self.backfiller.retention.confirmations;
         if self.progress.is_judged {
-            for (name, confirmed) in &mut self.backfiller.retention.confirmations {
-                *confirmed = self.progress.latest(name).confirmed.min(self.ledger.position()).max(*confirmed);
+            let untouched = Reused::untouched_through(self.anchoring.state.reused);
+            for (name, confirmed) in &mut *confirmations {
+                let record = self.progress.latest(name);
+                // A rollback leaves a fence. A record without one is from after format 4, which had only the folder's.
+                let credible = if record.holder.is_some() { untouched.min(*confirmed) } else { *confirmed };
+                *confirmed = record.confirmed.min(self.ledger.position()).max(credible);
             }
-            self.recount_confirmed();
         }
+        self.backfiller.confirmed = confirmations.values().copied().min().unwrap_or(u64::MAX);
     }
 
     /// The records take turns with the stream's commits.

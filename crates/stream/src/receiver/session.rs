@@ -141,6 +141,7 @@ impl Receiver {
             self.anchoring.anchor(claim.generation(), holder, extent.output, extent.reused);
             (self.written, self.is_foreign) = (Tip::default(), false);
         }
+        self.anchoring.state.follow_leave(extent.reused);
         self.anchoring.state.confirm();
         self.anchoring.state.note_senders_demand(extent.requires_bookmarks);
         let Target { due, head, .. } = self.target.filter(|_| !extent.is_far_old).unwrap_or(Target::of(extent));
@@ -186,17 +187,18 @@ impl Receiver {
     }
 
     pub(super) fn exchange_confirmations(&mut self) {
-        self.recall_progress();
+        self.recount_confirmed();
         if let Some(SessionState { extent: Some(extent), .. }) = self.session_state
-            && self.backfiller.recall_confirmations(self.ledger.position(), extent.head)
+            && self.backfiller.recall_confirmations(self.ledger.position(), extent.head, extent.reused)
         {
             self.judge_by_senders_copy(extent);
             self.recount_confirmed();
         }
-        let reused = self.session_state.as_ref().and_then(|it| it.extent?.reused);
-        self.backfiller.share_confirmations(&mut self.outbox, |name| {
+        let last_session = self.readers.is_leaving.then(|| self.generation()).flatten();
+        let farewell = last_session.and_then(|generation| Some((generation, self.progress.settled()?)));
+        self.backfiller.share_confirmations(&mut self.outbox, farewell, |name| {
             let (confirmed, holder) = self.progress.shared(name);
-            (confirmed, holder, reused.filter(|_| !self.progress.latest(name).is_rolled_back))
+            (confirmed, holder, !self.progress.latest(name).is_rolled_back)
         });
     }
 

@@ -6,6 +6,7 @@ use scree_log::Span;
 
 use super::lineage::{Generation, Lineage};
 use super::overrule::{Loss, Order, Pairing, Release, Shown};
+use super::reused::{Reused, RollbackId};
 use super::writer_epochs::{Saved, WriterEpoch, WriterEpochs};
 use crate::Stop;
 use crate::limits::ANCHORED_INCARNATIONS_MAX;
@@ -27,37 +28,6 @@ impl From<Saved> for Tip {
 
 /// The last position of each of the latest incarnations in a history.
 pub type Ancestry = [Tip; ANCHORED_INCARNATIONS_MAX];
-
-/// Positions at which a reader may have had other messages, before an operator gave those up.
-///
-/// Each rollback changes them, so they also name the latest one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Reused {
-    pub first: u64,
-    /// Where there is no last one, this counts the rollbacks down from `u64::MAX`. It is 0 once plain clients are allowed.
-    pub last: u64,
-}
-
-impl Reused {
-    /// No stream gets this far.
-    const ENDLESS: u64 = 1 << 63;
-
-    /// Whether there has been a rollback since `known`.
-    pub fn is_news_after(self, known: Option<Reused>) -> bool {
-        known.is_none_or(|known| self != known && self != Reused { last: 0, ..known })
-    }
-
-    fn join(self, other: Reused) -> Reused {
-        let rank = |&last: &u64| if last < Reused::ENDLESS { last } else { Reused::ENDLESS | !last };
-        Reused { first: self.first.min(other.first), last: std::cmp::max_by_key(self.last, other.last, rank) }
-    }
-
-    /// Takes in another rollback.
-    fn followed_by(self, next: Reused) -> Reused {
-        let last = if self.last < Reused::ENDLESS { self.last + 1 } else { self.last - 1 };
-        Some(self.join(next)).filter(|&all| all != self).unwrap_or(Reused { last, ..self })
-    }
-}
 
 /// Why an end can tell that the stream went no further than it says.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -111,6 +81,8 @@ pub struct Meeting {
     /// How far the files of the longer log go, damage aside.
     pub logs_end: u64,
     pub pairing: Pairing,
+    /// Names the rollback, if this session makes one.
+    pub rollback_id: RollbackId,
 }
 
 /// Such a log may end in batches that a backup caught before they were committed, and that the stream went on without.
@@ -149,10 +121,11 @@ pub struct Terms {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum FarAnchor {
     Current,
-    /// It is new or old.
+    /// It is new or old, or the sender cannot rule that out as it rolls back.
     HasForgotten,
-    /// The same, but the receiver had heard of every rollback before that.
-    FollowsRollbacks,
+    /// It is new or old, but the receiver had heard of every rollback before that. With the stream's last session,
+    /// unless the sender may have forgotten a later one.
+    FollowsRollbacks(Option<Generation>),
     /// It is current. This session rolls back only from here, though an earlier one has gone further.
     SoundBefore(u64),
 }
@@ -185,17 +158,17 @@ impl Meeting {
     }
 
     pub fn far_anchor(&self, terms: &Terms) -> FarAnchor {
-        let is_told = self.confirmed == self.sender.lineage.anchor && terms.reused == self.sender.reused;
-        let is_past = terms.reused.is_some() && is_told && terms.rolled_back.is_none() && self.is_end_known();
+        let is_news_to = |end: Testimony, it: Option<Reused>| it.is_some_and(|it| it.is_news_after(end.reused));
+        let is_rollback = terms.rolled_back.is_some() || !self.is_end_known();
+        let is_told = self.confirmed == self.sender.lineage.anchor && !is_news_to(self.sender, terms.reused);
         let later = terms.rolled_back.filter(|span| terms.reused.is_some_and(|all| all.first < span.first));
         // A rollback that only the sender has anchored has taken back the output that may have shown it.
-        let has_missed_rollback = self.receiver.lineage.anchor < self.sender.lineage.anchor
-            && self.sender.reused.is_some_and(|it| it.is_news_after(self.receiver.reused));
-        match self.has_receiver_forgotten() || has_missed_rollback {
-            false => {
-                later.filter(|_| self.is_end_known()).map_or(FarAnchor::Current, |it| FarAnchor::SoundBefore(it.first))
-            }
-            true if is_past => FarAnchor::FollowsRollbacks,
+        let has_missed_rollback =
+            self.receiver.lineage.anchor < self.sender.lineage.anchor && is_news_to(self.receiver, self.sender.reused);
+        let last_session = Some(self.sender.lineage.anchor).filter(|_| !self.has_sender_forgotten());
+        match self.has_receiver_forgotten() || has_missed_rollback || is_rollback && !self.is_vouched_for() {
+            false => later.map_or(FarAnchor::Current, |it| FarAnchor::SoundBefore(it.first)),
+            true if is_told && !is_rollback => FarAnchor::FollowsRollbacks(last_session),
             true => FarAnchor::HasForgotten,
         }
     }
@@ -297,17 +270,10 @@ impl Meeting {
         let first_gone = own.chain(far).min();
         let last_gone = outputs.into_iter().chain([self.accepted]).filter(is_lacked).max();
         let rolled_back = first_gone.zip(last_gone).map(|(first, last)| Span::new(first, last.position));
-        let given_up = [
-            rolled_back.map(|Span { first, last }| Reused { first, last }),
-            (!self.is_end_known()).then_some(Reused { first: log.shared_through + 1, last: u64::MAX }),
-        ];
-        // A group's cold session tells the receiver of nothing. But an old log must not undo the leave for plain clients.
-        let may_be_untold = self.confirmed < self.sender.lineage.anchor
-            || self.sender.has_missed_sessions
-                && (self.is_end_chosen() || self.receiver.reused.is_none_or(|it| it.last > 0));
-        let remembered =
-            [self.receiver.reused, self.sender.reused.filter(|_| self.has_receiver_forgotten() || may_be_untold)];
-        let reused = [remembered, given_up].map(|spans| spans.into_iter().flatten().reduce(Reused::join));
+        let unseen = (!self.is_end_known()).then(|| Span::new(log.shared_through + 1, u64::MAX));
+        let given_up = rolled_back.into_iter().chain(unseen).reduce(cover);
+        let known = self.earlier_rollbacks();
+        let reused = given_up.map(|span| Reused::after_rollback(known, span, self.rollback_id)).or(known);
         let output = outputs.into_iter().filter(|tip| !is_lacked(tip)).fold(log.tip(log.shared_through), Tip::max);
         // A group's last leader may have had nothing saved. What its predecessors have brought to the receiver stays.
         let received =
@@ -321,7 +287,7 @@ impl Meeting {
         Ok(Terms {
             output,
             accepted: if is_lacked(&self.accepted) { output } else { self.accepted.max(output) },
-            reused: reused.into_iter().flatten().reduce(Reused::followed_by),
+            reused,
             ancestry: log.ancestry(),
             rolled_back,
             unsaved_lost: self.lacked_of_accepted(first_unsaved).filter(|_| rolled_back.is_none()),
@@ -349,6 +315,18 @@ impl Meeting {
         self.is_vouched_for() || is_sender_sure && (!self.has_receiver_forgotten() || self.is_receiver_anchored())
     }
 
+    /// The sender anchors each rollback first. So its latest is the stream's, unless it has forgotten a later one.
+    fn earlier_rollbacks(&self) -> Option<Reused> {
+        let (Some(senders), Some(receivers)) = (self.sender.reused, self.receiver.reused) else {
+            return self.sender.reused.or(self.receiver.reused);
+        };
+        let may_be_untold = self.has_receiver_forgotten() || self.confirmed < self.sender.lineage.anchor;
+        match senders.count > receivers.count || may_be_untold && !self.has_sender_forgotten() {
+            true => Some(senders.including(receivers)),
+            false => Some(receivers.including(senders)),
+        }
+    }
+
     fn orders(&self) -> impl Iterator<Item = Order> {
         self.sender.overrule.into_iter().chain(self.receiver.overrule)
     }
@@ -366,9 +344,12 @@ impl Meeting {
     fn lacked_of_accepted(&self, first_lacked: impl Fn(Tip) -> Option<u64>) -> Option<Span> {
         let lacked = |tip: Tip| Some(Span::new(first_lacked(tip)?.max(self.sender.output.position + 1), tip.position));
         let tips = self.cold_tail.map(|tail| tail.end).into_iter().chain([self.accepted]);
-        let spans = tips.filter_map(lacked).filter(|span| !span.is_empty());
-        spans.reduce(|one, other| Span::new(one.first.min(other.first), one.last.max(other.last)))
+        tips.filter_map(lacked).filter(|span| !span.is_empty()).reduce(cover)
     }
+}
+
+fn cover(one: Span, other: Span) -> Span {
+    Span::new(one.first.min(other.first), one.last.max(other.last))
 }
 
 impl Outline {

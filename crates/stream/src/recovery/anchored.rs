@@ -4,9 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::{NodeId, PublicKey};
 use scree_group::{Introduction, RecoveryEpoch, Roster, Witness};
 
-use super::admission::{Ancestry, Assurance, Meeting, Reused, Terms, Testimony, Tip};
+use super::admission::{Ancestry, Assurance, Meeting, Terms, Testimony, Tip};
 use super::lineage::{Generation, Lineage};
 use super::overrule::Overrule;
+use super::reused::Reused;
 
 /// The front of a public key. Keys that share it count as one, which can only refuse a replacement.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -86,6 +87,7 @@ pub struct AnchorState {
     pub reminded_by: [u8; 12],
     pub overrule: Overrule,
     /// The receiver's counts. The sender's stands in for it if that anchor is lost.
+    #[borsh(serialize_with = "Reused::write_stored", deserialize_with = "Reused::read_stored")]
     pub reused: Option<Reused>,
     pub bookmarks: Bookmarks,
     /// The sender's.
@@ -177,8 +179,17 @@ impl AnchorState {
     pub fn allowing_plain_clients(self, end: NodeId) -> AnchorState {
         match end {
             NodeId::SENDER => AnchorState { bookmarks: Bookmarks::Waived, ..self },
-            // The place of the fork stays, since a later rollback may go back to the abandoned side of it.
-            _ => AnchorState { reused: self.reused.map(|reused| Reused { last: 0, ..reused }), ..self },
+            _ => AnchorState {
+                reused: self.reused.map(|reused| Reused { allows_plain_clients: true, ..reused }),
+                ..self
+            },
+        }
+    }
+
+    /// The leave for plain readers must outlast all of the receiver's disks, so the sender's copy takes it too.
+    pub fn follow_leave(&mut self, far: Option<Reused>) {
+        if let Some((own, far)) = self.reused.as_mut().zip(far).filter(|(own, far)| own.latest == far.latest) {
+            own.allows_plain_clients |= far.allows_plain_clients;
         }
     }
 
@@ -264,7 +275,7 @@ mod tests {
 
     #[test]
     fn leave_for_plain_producers_keeps_the_senders_copy_of_a_rollback() {
-        let reused = Some(Reused { first: 11, last: 20 });
+        let reused = Some(Reused::after_rollback(None, scree_log::Span::new(11, 20), Default::default()));
         let state = AnchorState { reused, bookmarks: Bookmarks::Required, ..AnchorState::default() };
         let allowed = state.allowing_plain_clients(NodeId::SENDER);
         assert_eq!((allowed.bookmarks, allowed.reused), (Bookmarks::Waived, reused));

@@ -7,5 +7,6 @@ pub mod lineage;
 pub mod overrule;
 pub mod reach;
 pub mod reconcile;
+pub mod reused;
 pub mod tenure;
 pub mod writer_epochs;

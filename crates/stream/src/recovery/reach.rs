@@ -4,10 +4,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::{Verified, encode};
 use scree_group::{Introduction, Label, Rank, Roster};
 
-use super::admission::{Ancestry, Reused, Tip};
+use super::admission::{Ancestry, Tip};
 use super::anchored::{AnchorState, Bookmarks, Holder, KeyId};
 use super::lineage::Generation;
 use super::overrule::Overrule;
+use super::reused::Reused;
 use crate::{Digest, StreamId};
 
 /// How far a group had got at a commit marker.
@@ -25,6 +26,7 @@ pub struct GroupReach {
     pub is_drained: bool,
     pub seating: Seating,
     /// What clients must show.
+    #[borsh(serialize_with = "Reused::write_stored", deserialize_with = "Reused::read_stored")]
     pub reused: Option<Reused>,
     pub bookmarks: Bookmarks,
     /// Of its last session.
@@ -89,18 +91,19 @@ impl GroupReach {
 }
 
 impl Recollection {
-    /// `stream` is the log's, unless that is blank. `cold_rank` is its rank, if it has come from a cold election.
+    /// `stream` is the log's, unless that is blank. `cold` has its rank and its last session, if it has come from a cold
+    /// election. Ranks come again once both ends have forgotten a recovery epoch, so a later session counts too.
     pub fn of(
         mut anchors: Vec<GroupReach>,
         majority: usize,
         stream: Option<StreamId>,
-        cold_rank: Option<Rank>,
+        cold: Option<(Rank, Generation)>,
     ) -> Option<Recollection> {
         anchors.sort_by_key(|anchor| anchor.rank);
         let stream = stream.or(anchors.last().map(|last| last.stream))?;
         anchors.retain(|anchor| anchor.stream == stream);
         let furthest = *anchors.last()?;
-        let is_log_old = cold_rank.is_some_and(|rank| rank < furthest.rank);
+        let is_log_old = cold.is_some_and(|(rank, session)| rank < furthest.rank || session < furthest.generation);
         Some(Recollection { furthest, is_complete: anchors.len() >= majority, is_log_old })
     }
 

@@ -257,8 +257,9 @@ impl<E: Machine> Replica<E> {
         let (roster, stream) = (self.member.roster(), self.applied.saved().map(|saved| saved.stream));
         let of_peer = |seat| decode::<SoftState>(self.member.soft_state(seat)).ok()?.anchored;
         let anchors = (0..roster.seats.len()).filter_map(of_peer).chain(self.anchored).collect();
-        let cold_rank = self.member.introduction().needs_recovery_epoch.then(|| self.member.end().rank());
-        Recollection::of(anchors, roster.majority(), stream, cold_rank)
+        let session = self.applied.notes.anchor.generation.max(self.applied.notes.anchor.confirmed);
+        let cold = self.member.introduction().needs_recovery_epoch.then(|| (self.member.end().rank(), session));
+        Recollection::of(anchors, roster.majority(), stream, cold)
     }
 
     fn take_backfiller(&mut self) -> Backfiller {

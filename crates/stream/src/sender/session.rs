@@ -19,7 +19,7 @@ use crate::recovery::tenure::{Handoff, Leg, Tenure};
 use crate::transfer::Assembly;
 use crate::wire::{
     Ballot, Echo, Extent, FarAnchor, Generation, Grant, Holder, Holes, Item, Kind, Pairing, Partial, Piece,
-    Predecessor, RecoveryEpoch, Remark, Session, Shown, Speaker, Standing, Testimony, Tip, Verdict,
+    Predecessor, RecoveryEpoch, Remark, RollbackId, Session, Shown, Speaker, Standing, Testimony, Tip, Verdict,
 };
 use crate::{Mark, Receipt, Revision, Stop};
 
@@ -240,7 +240,7 @@ impl Sender {
         let is_superseded = speaker.group.is_some() && far.has_unconfirmed_tail && far.has_gone_back;
         let is_superseded = is_superseded && grant.testimony.assurance != Assurance::Anchored;
         let output = if is_superseded { Tip::default() } else { grant.testimony.output };
-        let meeting = self.meet(Testimony { output, ..grant.testimony }, far, speaker);
+        let meeting = self.meet(Testimony { output, ..grant.testimony }, far, speaker, grant.session);
         let (own_lineage, far_lineage) = (meeting.sender.lineage, meeting.receiver.lineage);
         far.is_newer = own_lineage.is_old(far_lineage) && !far_lineage.lags(own_lineage);
         let is_other_stream = speaker.is_of_other_stream(self.speaker());
@@ -323,7 +323,7 @@ impl Sender {
     }
 
     /// Each folder is measured by both anchors, since its own may have gone back with it.
-    fn meet(&mut self, mut receiver: Testimony, far: Far, speaker: Speaker) -> Meeting {
+    fn meet(&mut self, mut receiver: Testimony, far: Far, speaker: Speaker, session: Session) -> Meeting {
         let anchors = [self.anchoring.lineage.anchor, receiver.lineage.anchor];
         let logs_end = self.backfiller.files_end(self.backlog.history().end()).max(far.reach);
         let (mut sender, mut accepted) =
@@ -351,8 +351,20 @@ impl Sender {
         let marks = [self.backlog.saved().map(|saved| saved.mark), far.mark()];
         let pairing = Pairing::of([self.speaker().stream, speaker.stream], marks);
         let lost = self.tenure.as_ref().and_then(Tenure::lost_reach).map(|reach| reach.tip);
-        Meeting { sender, receiver, accepted, ancestry, confirmed, cold_tail, has_credit, logs_end, pairing }
-            .having_lost(lost.filter(|tip| tip.position > self.backlog.history().end()))
+        let rollback_id = RollbackId(session.0 as u32);
+        Meeting {
+            sender,
+            receiver,
+            accepted,
+            ancestry,
+            confirmed,
+            cold_tail,
+            has_credit,
+            logs_end,
+            pairing,
+            rollback_id,
+        }
+        .having_lost(lost.filter(|tip| tip.position > self.backlog.history().end()))
     }
 
     pub(super) fn handle_grant(&mut self, grant: Grant, holder: Holder) {
@@ -397,6 +409,7 @@ impl Sender {
             anchoring.state.confirm();
         }
         anchoring.state.follow_key(holder, self.identity.far_keys());
+        anchoring.state.follow_leave(grant.testimony.reused);
         // The receiver signs anew when its key changes.
         let is_resigned = grant.receipt.as_ref().map(Signed::signature)
             != session_state.receipt.as_ref().map(|it| it.signed().signature());
@@ -632,6 +645,10 @@ impl Sender {
         terms.unsaved_lost.into_iter().for_each(|span| self.given_up.unsaved_lost.insert(span));
         if self.is_cold() {
             self.anchoring.state.keep_rollback(meeting, &terms);
+        }
+        if session_state.recovery_epoch_given.is_some() {
+            // A cold receiver's session anchors nothing, and what it adopts in it can hide the rollback from the next.
+            self.anchoring.state.reused = terms.reused;
         }
         self.assembly = Assembly::default();
         self.backfiller.open_exchange();

@@ -54,7 +54,10 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         want: Some(Want { id: 5, first: 6, last: 7, credit_bytes: 8 }),
         refusals_version: 1,
     };
-    let (output, reused) = (Tip { position: 9, writer_epoch: 24.try_into().ok() }, Some(Reused { first: 3, last: 4 }));
+    let (output, reused) = (
+        Tip { position: 9, writer_epoch: 24.try_into().ok() },
+        Some(Reused::after_rollback(None, scree_log::Span::new(3, 4), Default::default())),
+    );
     let (verdict, echo) = (
         Verdict::Open(Extent {
             saved_max: 9,

@@ -5,6 +5,7 @@ mod deposed;
 mod disks;
 mod drains;
 mod failovers;
+mod gateways;
 mod seeds;
 mod storage;
 mod successors;

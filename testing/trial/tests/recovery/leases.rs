@@ -1,6 +1,6 @@
 //! Where an exclusive reader begins, once the receiver has had other settings or another machine.
 
-use scree_stream::Applicant;
+use scree_stream::{Applicant, FencingToken};
 
 use super::overrules::{folders, restored};
 use super::*;
@@ -172,9 +172,7 @@ fn a_crash_among_those_positions_is_no_rollback() -> Outcome {
     panic!("the batch was never written")
 }
 
-/// Known issue (`journal/bugs/plain-leave-lets-a-rollback-repeat-its-name.md`).
 #[test]
-#[should_panic(expected = "the rollback is forgotten")]
 fn a_rollback_after_the_leave_for_plain_clients_is_announced_to_a_machine_from_before_that() {
     let story = || {
         let world = &mut after_an_overrule_without_a_known_end()?;
@@ -192,4 +190,79 @@ fn a_rollback_after_the_leave_for_plain_clients_is_announced_to_a_machine_from_b
         world.run_for(A_WHILE).map(|()| standbys_start(world, "scada"))
     };
     assert_eq!(story().unwrap(), Err(ConfirmError::RolledBack), "the rollback is forgotten");
+}
+
+fn token_for(world: &mut World, token: Option<FencingToken>) -> Result<FencingToken, ConfirmError> {
+    let applicant = Applicant { token, from_position: 1, done_through: Some(0), given_under: None };
+    let appointment = receiver(world).appoint("scada", applicant)?;
+    world.run_for(A_WHILE).unwrap();
+    Ok(appointment.unwrap().token)
+}
+
+#[test]
+fn a_successor_that_no_disk_knows_of_proves_a_restore() -> Outcome {
+    for is_displaced_first in [false, true] {
+        let world = &mut world()?;
+        list(world, ["archive", "scada"])?;
+        world.followers.clear();
+        offer(world, 5).and_then(|()| world.run_for(A_WHILE))?;
+        let displaced = token_for(world, None).unwrap();
+        let image = [world.receiver.disk.snapshot(), world.receiver.anchor.snapshot()];
+        world.back.weather.is_blocked = true;
+        let successor = token_for(world, None).unwrap();
+        world.receiver.kill();
+        [world.receiver.disk, world.receiver.anchor] = image;
+        world.back.forget();
+        world.back.weather.is_blocked = false;
+        world.start_receiver().unwrap();
+        world.run_for(A_WHILE)?;
+        let displaced = if is_displaced_first { token_for(world, Some(displaced)).unwrap() } else { displaced };
+        let holders = |world: &mut World| [displaced, successor].map(|it| receiver(world).is_holder("scada", it));
+        assert_eq!(holders(world), [Ok(true), Ok(false)]);
+
+        // One name's holder says nothing of another's.
+        receiver(world).note_token("archive", displaced);
+        assert!(standbys_start(world, "archive").is_ok());
+        receiver(world).note_token("scada", successor);
+        assert_eq!(holders(world), [Ok(false), Ok(false)]);
+        assert!(matches!(token_for(world, Some(displaced)), Err(ConfirmError::Forgotten { first: 1, .. })));
+
+        receiver(world).repeat_forgotten("scada").unwrap();
+        receiver(world).note_token("scada", successor);
+        assert!(token_for(world, Some(successor)).unwrap() > displaced.max(successor));
+    }
+    Ok(())
+}
+
+fn move_receiver(world: &mut World) -> Outcome {
+    world.receiver = Host::new(SimDisk::default());
+    world.replace_key(NodeId::RECEIVER);
+    offer(world, 5)?;
+    world.start_receiver().unwrap();
+    drain(world).and_then(|()| world.run_for(A_WHILE))
+}
+
+#[test]
+fn a_receiver_that_stops_in_good_order_leaves_its_successor_nothing_to_doubt() -> Outcome {
+    for has_run_again in [false, true] {
+        let world = &mut world()?;
+        list(world, ["archive", "scada"])?;
+        let holder = token_for(world, None).unwrap();
+        receiver(world).handle_confirm("scada", 7).unwrap();
+        world.run_until("the sender's answer", |world| receiver(world).leave())?;
+        assert_eq!(receiver(world).handle_confirm("scada", 8), Err(ConfirmError::Leaving));
+        if has_run_again {
+            // The sender has had a session with it, and has yet to hear that the farewell is void.
+            world.start_receiver().unwrap();
+            world.run_until("a session", |world| receiver(world).generation().is_some())?;
+            world.back.forget();
+        }
+        move_receiver(world)?;
+        assert_eq!(receiver(world).is_holder("scada", holder), Ok(!has_run_again));
+        match standbys_start(world, "scada") {
+            Err(ConfirmError::Forgotten { first: 8, .. }) if has_run_again => {}
+            start => assert!(start == Ok(8) && !has_run_again, "{start:?}"),
+        }
+    }
+    Ok(())
 }

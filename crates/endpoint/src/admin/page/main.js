@@ -79,8 +79,9 @@ function drawMembers({ node, group }) {
 }
 
 function drawReaders({ readers }) {
+  const by = (lagS) => `, by ${lagS < 1 ? "under 1 s" : span(1000 * lagS)}`;
   const words = ({ lag_messages: lag, lag_s: lagS }) =>
-    lag ? `${plural(lag, "message")} behind, by ${lagS < 1 ? "under 1 s" : span(1000 * lagS)}` : "has confirmed all";
+    lag ? `${plural(lag, "message")} behind${lagS === null ? "" : by(lagS)}` : "has confirmed all";
   const item = (reader) => html("li", {}, html("b", {}, reader.name ?? "The slowest"), words(reader));
   $("#readers").hidden = !readers.length;
   update($("#readers ul"), readers.map(item));
