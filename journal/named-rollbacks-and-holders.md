@@ -44,6 +44,9 @@ With the ids in place, 2 of 300 seeds still failed, both after anchors had been 
 - A recovery epoch came twice, so a log of an abandoned history outranked the labels. A log is now old also if its last session is earlier than a label's.
 - A cold receiver group's first session named a rollback, and anchored nothing. The checkpoint that it adopted hid that from the next. The sender now keeps the rollback from that session on.
 
+Of 800 seeds, 2 then showed a fault of the new design. Both anchors went back, and the receiver's current folder had the only later confirmations, which were cut. They still prove nothing,
+but a single receiver now counts them as forgotten, so that a standby is refused there. The holder goes on.
+
 ## The cost
 
 - The receiver's status had no byte left. The retention limits in it lost six, so a `keep_seconds` of over 136 years means no limit.

@@ -150,8 +150,22 @@ impl Receiver {
         if is_new && extent.has_far_forgotten() || self.progress.are_lost() {
             self.progress.note_forgotten(extent.head, fence);
         }
+        if !self.progress.is_judged && self.tenure.is_none() && !extent.is_far_old {
+            self.doubt_records_behind_the_folder(extent);
+        }
         self.progress.is_judged = true;
         self.issuer.since.get_or_insert(generation);
+    }
+
+    /// Where a rollback has reached, a current folder's higher confirmation proves nothing. But the anchor may be old.
+    fn doubt_records_behind_the_folder(&mut self, Extent { head, reused, .. }: Extent) {
+        for (name, &confirmed) in &self.backfiller.retention.confirmations {
+            self.progress.change(name, |record| {
+                if record.holder.is_some() && confirmed > record.confirmed.max(Reused::untouched_through(reused)) {
+                    record.forgotten_through = record.forgotten_through.max(confirmed.min(head));
+                }
+            });
+        }
     }
 
     /// A restore that has missed only confirmations and leases shows in nothing but the sender's copy.

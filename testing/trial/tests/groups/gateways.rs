@@ -238,6 +238,21 @@ fn a_rollback_beside_a_receiver_that_is_restored_whole_repeats_nothing_that_it_k
 }
 
 #[test]
+fn a_receivers_folder_that_is_ahead_of_both_anchors_has_nothing_repeated() {
+    let plant = &mut Plant::new([1, 1]);
+    plant.work();
+    plant.back_up();
+    plant.work();
+    assert!(plant.suffer([Fate::Folders(0); 2]) && plant.await_gateway().is_ok());
+    plant.work();
+    plant.back_up();
+    plant.work();
+    plant.back_up();
+    assert!(plant.suffer([Fate::Whole(1), Fate::Anchors(1)]));
+    assert_eq!(plant.await_gateway(), Ok(()));
+}
+
+#[test]
 fn the_leave_for_plain_readers_outlasts_all_disks_of_a_group() {
     for keeps_anchors in [true, false] {
         let plant = &mut Plant::new([3, 3]);

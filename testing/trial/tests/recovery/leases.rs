@@ -242,27 +242,40 @@ fn move_receiver(world: &mut World) -> Outcome {
     drain(world).and_then(|()| world.run_for(A_WHILE))
 }
 
+/// The holder has confirmed position 7.
+fn stopped_in_good_order() -> Result<(World, FencingToken), Violation> {
+    let mut world = world()?;
+    list(&mut world, ["archive", "scada"])?;
+    let holder = token_for(&mut world, None).unwrap();
+    receiver(&mut world).handle_confirm("scada", 7).unwrap();
+    world.run_until("the sender's answer", |world| receiver(world).leave())?;
+    assert_eq!(receiver(&mut world).handle_confirm("scada", 8), Err(ConfirmError::Leaving));
+    Ok((world, holder))
+}
+
 #[test]
 fn a_receiver_that_stops_in_good_order_leaves_its_successor_nothing_to_doubt() -> Outcome {
-    for has_run_again in [false, true] {
-        let world = &mut world()?;
-        list(world, ["archive", "scada"])?;
-        let holder = token_for(world, None).unwrap();
-        receiver(world).handle_confirm("scada", 7).unwrap();
-        world.run_until("the sender's answer", |world| receiver(world).leave())?;
-        assert_eq!(receiver(world).handle_confirm("scada", 8), Err(ConfirmError::Leaving));
-        if has_run_again {
-            // The sender has had a session with it, and has yet to hear that the farewell is void.
-            world.start_receiver().unwrap();
-            world.run_until("a session", |world| receiver(world).generation().is_some())?;
-            world.back.forget();
-        }
+    let (world, holder) = &mut stopped_in_good_order()?;
+    move_receiver(world)?;
+    assert_eq!(receiver(world).is_holder("scada", *holder), Ok(true));
+    assert_eq!(standbys_start(world, "scada"), Ok(8));
+    Ok(())
+}
+
+#[test]
+fn its_farewell_is_void_once_it_has_run_again_however_little_the_sender_has_heard() -> Outcome {
+    for steps in 0..12 {
+        let (world, _) = &mut stopped_in_good_order()?;
+        world.start_receiver().unwrap();
+        world.run_until("a session", |world| receiver(world).synced_confirmation("scada") == 7)?;
+        (0..steps).try_for_each(|_| world.step())?;
+        world.back.weather.is_blocked = true;
+        world.back.forget();
+        world.run_until("an answer", |world| receiver(world).handle_confirm("scada", 8).is_ok())?;
+        world.receiver.kill();
+        world.back.weather.is_blocked = false;
         move_receiver(world)?;
-        assert_eq!(receiver(world).is_holder("scada", holder), Ok(!has_run_again));
-        match standbys_start(world, "scada") {
-            Err(ConfirmError::Forgotten { first: 8, .. }) if has_run_again => {}
-            start => assert!(start == Ok(8) && !has_run_again, "{start:?}"),
-        }
+        assert!(matches!(standbys_start(world, "scada"), Err(ConfirmError::Forgotten { first: 8, .. })), "{steps}");
     }
     Ok(())
 }
