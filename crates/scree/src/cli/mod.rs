@@ -11,9 +11,8 @@ macro_rules! outln {
 mod access;
 mod admin;
 mod arrivals;
+mod backup;
 mod check;
-mod consumer;
-mod cycle;
 mod drain;
 mod fleet;
 mod group;
@@ -23,7 +22,6 @@ mod lines;
 mod member;
 mod node;
 mod offsets;
-mod pace;
 mod place;
 mod plan;
 mod port_holder;
@@ -31,6 +29,7 @@ mod publish;
 mod read;
 mod readers;
 mod reinstate;
+mod salvage;
 mod send;
 mod status;
 mod tls;
@@ -82,6 +81,10 @@ pub enum Command {
     Relay(node::Node),
     /// Overrule a stop at an endpoint's next start, or let it take plain clients again. It keeps its log
     Reinstate(reinstate::Reinstate),
+    /// Copy an endpoint's data folder while it runs, or verify such a copy
+    Backup(backup::Backup),
+    /// List accepted messages that the stream went on without, and submit them
+    Salvage(salvage::Salvage),
     /// Submit messages from standard input, and wait until all are saved
     Send(send::Send),
     /// Print the stream
@@ -132,6 +135,8 @@ impl Command {
             Command::Receiver(node) => node.run_endpoint(NodeId::RECEIVER),
             Command::Relay(node) => node.run_relay(),
             Command::Reinstate(reinstate) => reinstate.run(),
+            Command::Backup(backup) => backup.run(),
+            Command::Salvage(salvage) => salvage.run(),
             Command::Send(send) => run_client(send.run()),
             Command::Read(read) => run_client(read.run()),
             Command::Confirm(confirm) => run_client(confirm.run()),

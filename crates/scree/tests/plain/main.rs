@@ -3,6 +3,7 @@
 mod access;
 mod anchor;
 mod attributes;
+mod backups;
 mod bad_input;
 mod checking;
 mod clients;
@@ -29,6 +30,7 @@ mod publishing;
 mod reading;
 mod replacements;
 mod restores;
+mod salvage;
 mod saved_files;
 mod sending;
 mod signatures;

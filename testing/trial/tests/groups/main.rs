@@ -6,6 +6,7 @@ mod disks;
 mod drains;
 mod failovers;
 mod gateways;
+mod salvage;
 mod seeds;
 mod storage;
 mod successors;
