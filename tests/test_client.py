@@ -21,6 +21,7 @@ from google.protobuf.descriptor_pb2 import FileDescriptorProto
 from grpc_health.v1.health_pb2 import HealthCheckRequest, HealthCheckResponse
 from grpc_health.v1.health_pb2_grpc import HealthStub
 from grpc_reflection.v1alpha.proto_reflection_descriptor_database import ProtoReflectionDescriptorDatabase
+from test_connections import line
 
 CRASHES = [("sender", "kept"), ("receiver", "kept"), ("sender", "empty"), ("receiver", "empty")]
 MESSAGES_PER_CRASH = 5000
@@ -84,7 +85,7 @@ def test_messages_are_still_accepted_after_a_long_wait_for_a_receipt(mesh):
     mesh.inject("link_down", links="all")
     with closing(scree.Producer(mesh.sender_api, "plant")) as producer:
         with pytest.raises(TimeoutError):
-            producer.flush(producer.send(b"open 17"), timeout=4 * scree._producer._SILENCE_MAX_S)
+            producer.flush(producer.send(b"open 17"), timeout=12)
         producer.send(b"close 4")
         eventually(lambda: mesh.get("/status")["synced_through"] == 2)
 
@@ -283,19 +284,6 @@ assert sorted(position for part in parts for position in part) == list(range(1, 
     run_python(program, PROTOCOL_BUFFERS_PYTHON_IMPLEMENTATION="python")
 
 
-def test_a_forked_child_leaves_its_parents_reader_alone(mesh):
-    program = f"""
-import os, scree
-reader = scree.Reader("{mesh.receiver_api}")
-reader._feed._connection.close = lambda: os._exit(1)
-if os.fork() == 0:
-    del reader
-    os._exit(0)
-os._exit(os.wait()[1] != 0)
-"""
-    run_python(program, GRPC_ENABLE_FORK_SUPPORT="0")
-
-
 def test_nothing_that_an_exception_can_break_is_called_on_the_readers_thread(mesh):
     mesh.send(b"open 17")
     # In a process of its own, since a collection would also finalize here the calls that the rig and other tests made.
@@ -356,17 +344,24 @@ def test_a_producer_with_nothing_to_send_is_told_that_its_bookmark_is_wrong(mesh
         resume("plant", other)
 
 
-def test_a_request_that_needs_the_whole_window_is_sent_in_parts(make_mesh):
+def test_a_request_that_needs_the_whole_window_is_sent_in_parts(make_mesh, stack):
     mesh = make_mesh(window=100)
     mesh.inject("link_down", links="all")
     with closing(scree.Producer(mesh.sender_api, "steady")) as steady:
         steady.send(b"tick")
         eventually(lambda: mesh.get("/status")["synced_through"] == 1)
-    with closing(scree.Producer(mesh.sender_api, "bulk")) as bulk:
-        # So that all are there before the first is sent.
-        with bulk._changed:
-            for _ in range(100):
-                bulk.send(b"x")
+    # The line stands still, so that all are there before the first is sent.
+    is_open = threading.Event()
+
+    def carry(source, sink):
+        with suppress(OSError), source, sink:
+            while (chunk := source.recv(1 << 16)) and (b"bulk" not in chunk or is_open.wait(PATIENCE_S)):
+                sink.sendall(chunk)
+
+    with closing(scree.Producer(line(stack, mesh.sender_api, carry), "bulk")) as bulk:
+        for _ in range(100):
+            bulk.send(b"x")
+        is_open.set()
         eventually(lambda: mesh.get("/status")["synced_through"] == 100)
 
 

@@ -1,4 +1,4 @@
-"""The Python package on connections that break or crawl. `run` plays these with the oldest grpcio too."""
+"""The Python package on connections that break or crawl."""
 
 import queue
 import socket
@@ -8,11 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from functools import partial
 
-import grpc
 import pytest
 import scree
 from conftest import PATIENCE_S, eventually, issue
-from scree._channel import Connection
+from scree.scree_pb2 import ReadResponse
+from scripted import STREAM, Scripted, head, message
 
 ENDPOINTS = ["sender", "receiver"]
 
@@ -93,27 +93,37 @@ def test_both_clients_get_through_a_narrow_line(mesh, stack, payloads, kbit_s):
         assert output.result(timeout=PATIENCE_S) == payloads
 
 
-def test_a_young_connection_that_is_merely_closed_does_not_lengthen_the_next_wait(mesh, stack):
-    sockets = []
+def test_a_young_connection_that_is_merely_closed_does_not_lengthen_the_next_wait(stack):
+    """Four are closed, and the fifth falls silent. If each had doubled the wait, that would take over 80 s."""
+    server = Scripted(stack, Read=[[head(), message(ReadResponse(messages=STREAM[:1]))], *[[head()]] * 4])
+    sockets, silenced = [], []
 
     def carry(source, sink):
         sockets.append(sink)
-        delay(source, sink)
+        with suppress(OSError), source, sink:
+            while chunk := source.recv(1 << 16):
+                if sink not in silenced:
+                    sink.sendall(chunk)
 
-    with closing(Connection(line(stack, mesh.receiver_api, carry), None, sizes_window=False)) as connection:
-        channel = connection.channel
-        call = channel.unary_stream("/grpc.health.v1.Health/Watch")(b"")
-        with pytest.raises(grpc.RpcError), connection.watch(call):
-            time.sleep(3)
-            for end in sockets:
+    def await_reads(count):
+        eventually(lambda: [method for method, _ in server.requests].count("Read") == count)
+
+    with ThreadPoolExecutor() as pool, scree.Reader(line(stack, server.address, carry)) as reader:
+        next(reader)
+        second = pool.submit(next, reader)
+        for count in range(1, 5):
+            await_reads(count)
+            for end in sockets.copy():
                 with suppress(OSError):
                     end.shutdown(socket.SHUT_RDWR)
-            list(call)
-        assert connection.channel is channel
+        await_reads(5)
+        silenced += sockets
+        # Sooner than the 15 s after which a silent call is given up, whatever its connection does.
+        assert second.result(timeout=11.5).position == 2
 
 
 def test_a_reader_keeps_a_long_line_busy(mesh, stack):
-    """With a window that does not grow, the oldest grpcio needs over 60 round trips."""
+    """With HTTP/2's default window, it needs over 60 round trips."""
     payloads = [bytes(60_000)] * 200
     mesh.send(*payloads)
     with ThreadPoolExecutor() as pool, scree.Reader(line(stack, mesh.receiver_api, delay)) as reader:

@@ -1,16 +1,15 @@
-"""The Python package in a forked child. `run` plays these with the oldest grpcio too."""
+"""The Python package in a forked child."""
 
 import pickle
 import subprocess
 import sys
 
-import grpc
 import pytest
 import scree
 from conftest import PATIENCE_S
 from scripted import Scripted
+from test_groups import Groups
 
-OWN_CLIENTS = "fork" if grpc.__version__ == "1.66.0" else "works"
 PROGRAM = """
 import os, scree, signal, sys
 def connect():
@@ -39,25 +38,28 @@ def fork(stack, **parts):
     return subprocess.check_output(command, text=True, timeout=PATIENCE_S)
 
 
+def run(program, *arguments, limits=()):
+    command = ["prlimit", "--core=0", *limits, sys.executable, "-c", program, *arguments]
+    return subprocess.check_output(command, text=True, timeout=2 * PATIENCE_S)
+
+
 @pytest.mark.parametrize(
     ("child", "word"),
     [
         ("producer.send(b'')", "fork"),
+        ("producer.submit(b'')", "fork"),
         ("producer.flush()", "fork"),
         ("next(reader)", "fork"),
         ("reader.confirm('scada', 1)", "fork"),
-        ("use(*connect())", OWN_CLIENTS),
-        ("producer.close(); reader.close(); use(*connect())", OWN_CLIENTS),
+        ("use(*connect())", "works"),
+        ("producer.close(); reader.close(); use(*connect())", "works"),
         ("producer.close(); reader.close()", "works"),
+        ("del producer, reader; use(*connect())", "works"),
+        ("sys.exit(print('works'))", "works"),
     ],
 )
 def test_a_child_is_told_of_the_fork_and_its_parent_goes_on(stack, child, word):
     assert word in fork(stack, before="", child=child, after="use(producer, reader); producer.close(); reader.close()")
-
-
-def test_a_child_does_not_hang_where_fork_support_is_switched_off(stack, monkeypatch):
-    monkeypatch.setenv("GRPC_ENABLE_FORK_SUPPORT", "0")
-    assert "GRPC_ENABLE_FORK_SUPPORT" in fork(stack, before="", child="use(*connect())", after="")
 
 
 def test_a_child_makes_its_own_clients_once_those_of_its_parent_are_closed(stack):
@@ -69,19 +71,31 @@ def test_a_refusal_can_be_handed_to_another_process():
     assert (refusal.code, str(refusal)) == ("NOT_FOUND", "NOT_FOUND: why")
 
 
-def test_no_thread_listens_to_a_group_during_a_fork_and_all_do_afterwards(stack):
-    """Children abort in grpcio only now and then, and only if those threads wait in there."""
+def test_a_child_that_has_called_nothing_has_one_thread(stack):
+    child = "__import__('time').sleep(0.5); print(len(os.listdir('/proc/self/task')))"
+    assert fork(stack, before="", child=child, after="") == "1\nworks\n"
+
+
+def test_a_child_does_not_repeat_its_parents_names(stack):
+    name = "print(scree.dated_name('desk').partition('@')[0], flush=True)"
+    assert len(set(fork(stack, before=name, child=name, after=name).split())) == 4
+
+
+def test_a_childs_copy_does_not_keep_a_closed_connection_open(stack):
     program = """
-import os, sys, threading
-listeners = lambda: print(sum(thread.name == "scree leader" for thread in threading.enumerate()), flush=True)
-os.register_at_fork(before=listeners)
-import scree  # Its own handler then runs first.
-reader = scree.Reader(sys.argv[1:])
-os.fork() or os._exit(0)
-listeners()
+import os, scree, socket, sys, time
+reader = scree.Reader(sys.argv[1])
+far, near = socket.socketpair()
+if os.fork() == 0:
+    near.close()
+    far.recv(1)
+    os._exit(0)
+reader.close()
+port = f":{int(sys.argv[1].partition(':')[2]):04X}"
+while any(row[2].endswith(port) and row[3] == "01" for row in map(str.split, open("/proc/net/tcp"))):
+    time.sleep(0.05)
 """
-    command = [sys.executable, "-c", program, *(Scripted(stack).address for _ in range(3))]
-    assert subprocess.check_output(command, text=True, timeout=PATIENCE_S).split() == ["0", "3"]
+    run(program, Scripted(stack).address)
 
 
 @pytest.mark.parametrize(
@@ -103,37 +117,58 @@ for _ in range(30):
     time.sleep(0.05)
     assert {child} == 0
 """
-    subprocess.run(
-        [sys.executable, "-c", program, plant.sender_api, plant.receiver_api], check=True, timeout=PATIENCE_S
-    )
-
-
-LIMITED = pytest.mark.xfail(strict=False, reason="journal/bugs/forked-child-of-a-threaded-program-crashes.md")
+    run(program, plant.sender_api, plant.receiver_api)
 
 
 @pytest.mark.parametrize(
-    ("generations", "limits"), [(1, []), (2, []), pytest.param(1, [f"--as={1 << 40}"], marks=LIMITED)]
+    ("generations", "limits"), [(1, []), (2, []), (1, [f"--as={1 << 40}"]), (1, [f"--data={1 << 40}"])]
 )
-def test_a_child_of_many_threads_keeps_the_stacks_that_grpcio_points_to(plant, generations, limits):
-    """grpcio touches them only now and then, so the child looks for itself. A thread's id is an address in its stack."""
+def test_the_children_of_a_threaded_program_send_through_producers_of_their_own(plant, generations, limits):
     program = """
-import ctypes, os, sys, threading, time, scree
-producer = scree.Producer(sys.argv[1], "desk")
-producer.flush(producer.send(b"open"))
-assert (tops := [top for top, frame in sys._current_frames().items() if frame.f_code.co_name == "channel_spin"])
+import os, signal, sys, threading, time, scree
+to, at, generations = sys.argv[1:]
+threading.stack_size(1 << 20)
+producer = scree.Producer(to, "parent")
+producer.flush(producer.send(b"x"))
+for _ in range(3):
+    threading.Thread(target=list, args=[scree.Reader(at)], daemon=True).start()
 for _ in range(30):
     threading.Thread(target=time.sleep, args=[1000], daemon=True).start()
-for _ in range(int(sys.argv[2])):
-    if child := os.fork():
-        os._exit(os.waitpid(child, 0)[1] != 0)
-libc, thread = ctypes.CDLL(None), ctypes.c_void_p()
-assert libc.pthread_create(ctypes.byref(thread), None, libc.getpid, None) == libc.pthread_join(thread, None) == 0
-for top in tops:
-    ctypes.string_at(top, 1)
-os._exit(0)
+for number in range(120):
+    if not (child := os.fork()):
+        if generations == "2" and (child := os.fork()):
+            os._exit(os.waitpid(child, 0)[1] != 0)
+        signal.alarm(30)
+        for turn in range(2):
+            with scree.Producer(to, f"child-{number}-{turn}") as own:
+                own.send(b"y")
+        os._exit(0)
+    assert os.waitpid(child, 0)[1] == 0
 """
-    command = ["prlimit", "--core=0", *limits, sys.executable, "-c", program, plant.sender_api, str(generations)]
-    subprocess.run(command, check=True, timeout=PATIENCE_S)
+    run(program, plant.sender_api, plant.receiver_api, str(generations), limits=limits)
+
+
+def test_no_command_aborts_beside_readers_that_confirm_to_a_group(stack, folder):
+    program = """
+import os, subprocess, sys, threading, time, scree
+with scree.Producer(sys.argv[1], "desk") as producer:
+    producer.send(b"open")
+def confirm(reader):
+    next(reader)
+    while True:
+        reader.confirm("scada", 1)
+threads = [threading.Thread(target=confirm, args=[scree.Reader(sys.argv[2])], daemon=True) for _ in range(4)]
+for thread in threads:
+    thread.start()
+for _ in range(400):
+    time.sleep(0.02)
+    assert subprocess.call("true", env={"PATH": "/no:" * 10_000 + "/bin"}, group=os.getgid(), close_fds=False) == 0
+assert all(thread.is_alive() for thread in threads)
+"""
+    groups = Groups(stack, folder, readers=["scada"])
+    for end in ["sender", "receiver"]:
+        groups.await_leader(end)
+    run(program, *(",".join(groups.address(port + 10 * seat) for seat in range(3)) for port in (7400, 7401)))
 
 
 def test_the_size_of_the_programs_own_stacks_is_left_alone(stack, monkeypatch):
@@ -144,24 +179,6 @@ def test_the_size_of_the_programs_own_stacks_is_left_alone(stack, monkeypatch):
     assert sizes == []
 
 
-def test_the_decoys_are_renewed_only_once_the_fork_has_waited_for_a_groups_listeners(stack):
-    program = """
-import os, sys, threading, scree
-reader = scree.Reader(sys.argv[1:])
-scree._forks.renew_decoys = lambda: print(sum(it.name == "scree leader" for it in threading.enumerate()), flush=True)
-os.fork() or os._exit(0)
-"""
-    command = [sys.executable, "-c", program, *(Scripted(stack).address for _ in range(3))]
-    assert subprocess.check_output(command, text=True, timeout=PATIENCE_S) == "0\n"
-
-
-@pytest.mark.parametrize("limit", ["--as", "--data"])
-def test_no_decoy_takes_memory_that_is_limited(stack, limit):
-    program = "import scree, sys; next(scree.Reader(sys.argv[1])); print(*map(len, scree._forks._decoys.values()))"
-    command = ["prlimit", f"{limit}={1 << 40}", sys.executable, "-c", program, Scripted(stack).address]
-    assert subprocess.check_output(command, text=True, timeout=PATIENCE_S) == "0\n"
-
-
-def test_no_thread_of_a_closed_client_is_left_at_a_fork(stack):
-    count = "print(sum(thread.name.startswith('scree ') for thread in __import__('threading').enumerate()))"
-    assert fork(stack, before="producer.close(); reader.close()", child="pass", after=count) == "works\n0\n"
+def test_no_thread_of_a_closed_client_is_left(stack):
+    after = "while len(os.listdir('/proc/self/task')) > 1: __import__('time').sleep(0.05)"
+    assert fork(stack, before="producer.close(); reader.close()", child="pass", after=after) == "works\n"

@@ -16,11 +16,13 @@ MEMBERS = [end + seat for end in ["sender", "receiver"] for seat in ["", ".1", "
 class Groups:
     """Three members at each end, with the usual ports moved up by `shift`."""
 
-    def __init__(self, stack, folder):
+    def __init__(self, stack, folder, readers=()):
         topology = write_topology(folder / "topology.json", [["sender", "r0", "receiver"]])
         topology.write_text(topology.read_text().replace("{", '{"members": 3, '))
         self.shift, self.processes = free_ports(102) - 7400, {}
         run_scree("init", "--topology", topology, "--dir", folder, "--first-port", str(7400 + self.shift))
+        for config in folder.glob("receiver*/config.toml"):
+            config.write_text(config.read_text().replace("readers = []", f"readers = {list(readers)}"))
         for node in ["r0", *MEMBERS]:
             role = node.split(".")[0] if node in MEMBERS else "relay"
             self.processes[node] = start(stack, [PROGRAMS / "scree", role, "--config", folder / node / "config.toml"])

@@ -217,6 +217,28 @@ def test_a_standby_may_confirm_what_it_had_done_before_it_began(plant):
     assert first_position(plant) == 2
 
 
+def test_work_that_was_fenced_is_not_confirmed_under_the_next_lease(plant, stack):
+    """The first batch of the new lease has that position too, but the program has not had it again."""
+    program = """
+import os, signal, sys, scree
+reader = scree.Reader(sys.argv[1], name="scada", exclusive=True)
+print([next(reader).position for _ in range(3)], flush=True)
+os.kill(os.getpid(), signal.SIGSTOP)
+print(next(reader).position, flush=True)
+try:
+    reader.confirm("scada", 3)
+except scree.Displaced:
+    print("displaced", next(reader).position, flush=True)
+"""
+    send(plant, 9)
+    first = start(stack, [sys.executable, "-c", program, plant.receiver_api], stdout=subprocess.PIPE, text=True)
+    stack.callback(first.kill)
+    assert first.stdout.readline() == "[1, 2, 3]\n"
+    assert first_position(plant) == 1
+    first.send_signal(signal.SIGCONT)
+    assert first.stdout.read() == "1\ndisplaced 2\n"
+
+
 def test_heartbeats_do_not_wait_behind_messages(plant):
     send(plant, 3)
     beats = []

@@ -92,6 +92,30 @@ def test_both_clients_outlast_idle_timeouts_and_restarts(mesh, stack, folder, pr
         assert program.wait(PATIENCE_S) == 0
 
 
+def test_python_clients_outlast_thousands_of_nginxs_error_pages(plant, stack, folder):
+    port, log = free_ports(2), folder / "nginx.log"
+    sender, receiver = f"127.0.0.1:{port}", f"127.0.0.1:{port + 1}"
+    with log.open("w") as file:
+        start(stack, nginx_grpc(folder, {sender: plant.sender_api, receiver: plant.receiver_api}), stderr=file)
+    eventually(lambda: RUST.run("read", receiver).returncode == 0)
+    producers = [PYTHON.start(stack, "send", sender) for _ in range(6)]
+    followers = [PYTHON.start(stack, "read", receiver, "--follow") for _ in range(6)]
+
+    def exchange():
+        for producer in producers:
+            producer.stdin.write("open\n")
+        for follower in followers:
+            assert [follower.stdout.readline() for _ in producers] == ["open\n"] * len(producers)
+
+    exchange()
+    for node in ["sender", "receiver"]:
+        plant.processes[node].kill()
+    eventually(lambda: log.read_text().count("connect() failed") > 3000)
+    for node in ["sender", "receiver"]:
+        plant.start(stack, node)
+    exchange()
+
+
 @both_clients
 def test_proxy_variables_divert_nothing(stack, client):
     proxy = stack.enter_context(socket.create_server(("127.0.0.1", 0)))

@@ -12,7 +12,7 @@ from scree.scree_pb2 import ConfirmRequest, ReadRequest, ReadResponse, Refusal
 from scripted import STREAM, Scripted, data, go_away, head, message, page, reset, saved, status, trailers
 
 METHODS = {"send": "Submit", "read": "Read", "confirm": "Confirm"}
-# A proxy gives the same page to each call, and grpcio now and then loses the HTTP status of one.
+# A proxy gives the same page to each call.
 EVERY_TIME = 100
 BAD_DETAILS = ("grpc-status-details-bin", "!")
 # Each follows the headers of a call that began well.
@@ -135,19 +135,15 @@ def test_a_reader_that_began_before_its_mark_confirms_with_that_mark(stack):
     assert marks()[:2] == [mark, mark]
 
 
-def test_a_program_exits_although_a_thread_of_grpcs_was_at_work_on_its_failed_call(stack):
+def test_a_program_exits_with_the_error_of_a_failed_call_in_hand(stack):
     address = Scripted(stack, Read=[[head(), message(ReadResponse(messages=STREAM[1:]))]]).address
     program = f"""
-import gc, grpc, scree, threading
+import scree
 try:
     with scree.Reader("{address}") as reader:
         next(reader)
 except scree.Refused as error:
     kept = error
-for call in [it for it in gc.get_objects() if isinstance(it, grpc.Call)]:
-    thread = threading.Thread(target=call._state.condition.acquire)
-    thread.start()
-    thread.join()
-    print("locked")
+print(kept.code)
 """
-    assert b"locked" in subprocess.check_output([sys.executable, "-c", program], timeout=PATIENCE_S)
+    assert subprocess.check_output([sys.executable, "-c", program], timeout=PATIENCE_S) == b"DATA_LOSS\n"

@@ -3,11 +3,8 @@
 import time
 from collections.abc import Iterable, Mapping
 
+from ._native import SILENCE_MAX_MS
 from .scree_pb2 import Attributes, Header, Heartbeat, Message
-
-ATTRIBUTES_BYTES_MAX = 32 << 10
-# A sender that has not been heard for longer counts as dead or cut off.
-_SILENCE_MAX_MS = 1500
 
 
 def attributes(
@@ -45,11 +42,4 @@ def is_stale(message: Message, max_age: float | None = None) -> bool:
 
 def is_sender_alive(heartbeat: Heartbeat) -> bool:
     """Whether the sender is known to have run within 1.5 s. If not, it is dead or cut off."""
-    return heartbeat.HasField("sender_heard_ms_ago") and heartbeat.sender_heard_ms_ago <= _SILENCE_MAX_MS
-
-
-def stored_bytes(given: Attributes) -> int:
-    """As the sender counts them against `ATTRIBUTES_BYTES_MAX`."""
-    times = given.HasField("deadline_unix_us") + given.HasField("created_unix_us")
-    headers = sum(5 + len(it.name.encode()) + 4 * it.HasField("value") + len(it.value) for it in given.headers)
-    return 8 + 8 * times + 4 * given.HasField("key") + len(given.key) + headers
+    return heartbeat.HasField("sender_heard_ms_ago") and heartbeat.sender_heard_ms_ago <= SILENCE_MAX_MS

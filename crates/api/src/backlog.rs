@@ -5,9 +5,6 @@ use std::collections::VecDeque;
 use crate::Draft;
 use crate::channel::PIECE_BYTES;
 
-/// Enough for 40,000 messages of 1 KB a second over a round trip of a second. A full backlog pushes back.
-const BYTES_MAX: usize = 64 << 20;
-const MESSAGES_MAX: usize = 64 << 10;
 /// What protobuf adds to a short payload.
 const FRAMING_BYTES: usize = 2;
 
@@ -28,8 +25,12 @@ impl Backlog {
         self.saved_through + self.drafts.len() as u64
     }
 
-    pub fn has_room(&self) -> bool {
-        self.bytes < BYTES_MAX && self.drafts.len() < MESSAGES_MAX
+    pub fn len(&self) -> usize {
+        self.drafts.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     pub fn push(&mut self, draft: Draft) {

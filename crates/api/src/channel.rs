@@ -91,17 +91,22 @@ pub async fn connect(address: &str) -> Result<Channel, Unreachable> {
 
 /// Like [`connect`]. With `tls`, the endpoint's certificate must name the host.
 pub async fn connect_with(address: &str, tls: Option<&Tls>) -> Result<Channel, Unreachable> {
-    let channel = connect_to_list(address, tls).await;
+    connect_with_window(address, tls, STREAM_WINDOW_BYTES).await
+}
+
+/// Like [`connect_with`]. A reader gets at most `window_bytes` in each round trip, and may buffer as much.
+pub async fn connect_with_window(address: &str, tls: Option<&Tls>, window_bytes: u32) -> Result<Channel, Unreachable> {
+    let channel = connect_to_list(address, tls, window_bytes).await;
     channel.map_err(|error| Unreachable { address: address.trim().to_owned(), cause: root_cause(&*error) })
 }
 
-async fn connect_to_list(list: &str, tls: Option<&Tls>) -> Result<Channel, Failure> {
+async fn connect_to_list(list: &str, tls: Option<&Tls>, window_bytes: u32) -> Result<Channel, Failure> {
     let addresses = Address::parse_list(list, tls.is_some())?;
     if addresses.iter().any(|address| !address.path.is_empty()) {
         return Err(BadAddress::Malformed.into());
     }
     let tls = tls.map(Tls::connector).transpose()?;
-    let servers = addresses.into_iter().map(|address| Server::new(address, tls.clone()));
+    let servers = addresses.into_iter().map(|address| Server::new(address, tls.clone(), window_bytes));
     match &servers.collect::<Result<Vec<_>, _>>()?[..] {
         [lone] => Ok(Channel { bulk: lone.clone().connect().await?, control: lone.connect_lazily() }),
         members => connect_to_group(members.into()).await,
@@ -142,10 +147,10 @@ struct Server {
 type Connection = TokioIo<Either<Line, TlsStream<Line>>>;
 
 impl Server {
-    fn new(address: Address, tls: Option<TlsConnector>) -> Result<Server, Failure> {
+    fn new(address: Address, tls: Option<TlsConnector>, window_bytes: u32) -> Result<Server, Failure> {
         let endpoint = Endpoint::from_shared(format!("http://{}", address.host_and_port))?
             .origin(address.to_string().parse()?)
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_stream_window_size(window_bytes)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_frame_size(PIECE_BYTES as u32)
             .http2_keep_alive_interval(PING_GAP)

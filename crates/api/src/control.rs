@@ -32,7 +32,7 @@ pub async fn keep_connected(mut client: ReceiverClient<Screened<Channel>>) -> In
     }
 }
 
-/// Asks for heartbeats, and keeps only the newest.
+/// Asks for heartbeats, and keeps only the newest. See [`Reader::pulse`](crate::Reader::pulse).
 pub struct Pulse {
     /// With the time at which it was asked for.
     newest: watch::Receiver<Option<Result<(Heartbeat, Instant), Status>>>,
@@ -40,7 +40,7 @@ pub struct Pulse {
 }
 
 impl Pulse {
-    pub fn new(mut client: ReceiverClient<Screened<Channel>>, gap_ms: u32) -> Pulse {
+    pub(crate) fn new(mut client: ReceiverClient<Screened<Channel>>, gap_ms: u32) -> Pulse {
         // The receiver questions the sender only while it is being asked.
         let calls_per_beat = gap_ms.div_ceil(HEARTBEAT_MS);
         let gap = Duration::from_millis((gap_ms / calls_per_beat).max(HEARTBEAT_MS_MIN).into());

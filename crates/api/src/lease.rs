@@ -45,6 +45,10 @@ impl Lease {
         Instant::now() < *self.certain_until.borrow()
     }
 
+    pub fn certain_until(&self) -> Instant {
+        *self.certain_until.borrow()
+    }
+
     /// Waits for a renewal if it has run out, as it has after a pause of this process.
     pub async fn is_held(&mut self) -> bool {
         self.certain_until.wait_for(|&until| Instant::now() < until).await.is_ok()

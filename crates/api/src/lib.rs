@@ -26,28 +26,35 @@ mod backlog;
 mod channel;
 mod control;
 mod flight;
+mod intake;
 mod leader;
 mod lease;
 mod line;
 mod message;
 mod producer;
+mod progress;
 mod reader;
 mod reply;
 mod silence;
+mod submitter;
 mod ticket;
 mod tls;
 
 pub use address::{Address, BadAddress};
 pub use channel::{
     CONNECTION_WINDOW_BYTES, Channel, FRAME_BYTES, STREAM_WINDOW_BYTES, Unreachable, connect, connect_with,
+    connect_with_window,
 };
+pub use control::Pulse;
 pub use leader::LEADER_SERVICE;
 pub use lease::is_fenced;
 pub use message::Draft;
-pub use producer::{Producer, ProducerError, Progress, dated_name};
-pub use reader::{Event, Reader, describe};
+pub use producer::{Producer, dated_name};
+pub use progress::{ProducerError, Progress};
+pub use reader::{Confirmed, Event, Reader, describe};
 pub use reply::reason;
 pub use silence::KEEPALIVE_HEADER;
+pub use submitter::Options;
 pub use ticket::{Saved, Ticket, Unanswered};
 pub use tls::{BadTls, Tls};
 

@@ -6,7 +6,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, Fuse, FutureExt};
@@ -104,6 +104,13 @@ impl Line {
             *self.dialler.answer_wait.lock().unwrap() = ANSWER_WAIT_MAX.min(2 * self.answer_wait);
         }
         io::Error::new(io::ErrorKind::TimedOut, "it has gone silent")
+    }
+}
+
+/// A forked child may have a copy of the socket, and a mere close would then tell the endpoint nothing.
+impl Drop for Line {
+    fn drop(&mut self) {
+        let _ = Pin::new(&mut self.stream).poll_shutdown(&mut Context::from_waker(Waker::noop()));
     }
 }
 

@@ -1,33 +1,18 @@
-//! Submits messages and sends them again, across refusals and restarts, until they are saved.
+//! What a program gives its messages to.
 
-use std::pin::pin;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use futures_util::future::OptionFuture;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep_until};
-use tokio_stream::wrappers::ReceiverStream;
-use tonic::{Code, Status};
 
-use crate::backlog::Backlog;
-use crate::channel::{Channel, RETRY_GAP};
-use crate::flight::Flight;
-use crate::reply::{Screened, is_transient, root_cause, screened};
-use crate::silence::{Silence, with_keepalives};
-use crate::ticket::{Saved, Ticket, Tickets};
-use crate::v1::refusal::Reason;
-use crate::v1::sender_client::SenderClient;
-use crate::v1::{Bookmark, Refusal, SubmitRequest, SubmitResponse};
-use crate::{ATTRIBUTES_BYTES_MAX, Draft, PAYLOAD_BYTES_MAX};
-
-/// Between [`Producer::send`] and the task that submits.
-const QUEUED_MESSAGES_MAX: usize = 1024;
-/// For the rest of a resend that can be verified only as a whole. Then the program is taken to be waiting for a ticket.
-const RESEND_WAIT_MAX: Duration = Duration::from_secs(10);
-
-type Queued = (Draft, Option<oneshot::Sender<Saved>>);
+use crate::channel::Channel;
+use crate::intake::{Intake, Queued};
+use crate::submitter::{Options, Submitter};
+use crate::ticket::Ticket;
+use crate::v1::Bookmark;
+use crate::{ATTRIBUTES_BYTES_MAX, Draft, PAYLOAD_BYTES_MAX, ProducerError, Progress};
 
 /// A name for one run of a program. It is random, and shows its date so that the stream can forget it in time.
 pub fn dated_name(label: &str) -> String {
@@ -38,52 +23,13 @@ pub fn dated_name(label: &str) -> String {
 /// Numbers its messages from 1. The sender skips those that it already has under this name, and if it has others under
 /// the same numbers, the producer fails with [`ProducerError::Conflict`].
 pub struct Producer {
-    queue: mpsc::Sender<Queued>,
+    input: Input,
     progress: watch::Receiver<Progress>,
     task: JoinHandle<Result<(), ProducerError>>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Progress {
-    /// The number of the last message that the producer has taken on.
-    pub given: u64,
-    /// How many the sender already had under this name before this producer sent them.
-    pub skipped: Option<u64>,
-    /// This producer's own messages up to here are in the stream.
-    pub saved_through: u64,
-    /// The sender has needed no more of those up to here. It is ahead of `saved_through` while repeats are compared.
-    pub passed_through: u64,
-    /// The number of the first ticket that has no answer yet.
-    pub first_unanswered: Option<u64>,
-    /// For [`Producer::resume`]. It is at `saved_through` or before.
-    pub bookmark: Bookmark,
-    /// The receipt behind `saved_through`.
-    pub receipt: Bytes,
-    /// What was last in the way, until more is saved.
-    pub obstacle: Option<String>,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum ProducerError {
-    #[error("a message has {0} bytes, and the limit is {PAYLOAD_BYTES_MAX}")]
-    PayloadTooLarge(usize),
-    #[error("a message's key and headers take {0} bytes, and the limit is {ATTRIBUTES_BYTES_MAX}")]
-    AttributesTooLarge(usize),
-    #[error("the sender refused: {0}")]
-    Refused(String),
-    #[error("{0}")]
-    Conflict(String),
-    #[error("{0}")]
-    Forgotten(String),
-    #[error("whether the stream has these very messages is unknown: {0}")]
-    Unverifiable(String),
-    #[error("the sender reported {saved} messages saved, and now knows of only {accepted}")]
-    SavedWentBack { saved: u64, accepted: u64 },
-    #[error("the sender vouches for messages that it was never sent")]
-    BadAnswer,
-    #[error("the producer has stopped, and `finish` tells why")]
-    Stopped,
-}
+/// The input ends when this is dropped.
+struct Input(Arc<Intake>);
 
 impl Producer {
     /// Must be called within a Tokio runtime.
@@ -100,7 +46,7 @@ impl Producer {
     /// For a program that has restarted. It gives the messages after the bookmark again in the same order, and the
     /// sender skips those that it has.
     pub fn resume(channel: impl Into<Channel>, name: String, bookmark: Bookmark) -> Producer {
-        Producer::resume_with_patience(channel, name, bookmark, RESEND_WAIT_MAX)
+        Producer::with_options(channel, name, Options { after: bookmark, ..Options::default() })
     }
 
     /// The same for a program that may pause for up to `patience` among those messages. After pruning they are verified
@@ -111,26 +57,13 @@ impl Producer {
         bookmark: Bookmark,
         patience: Duration,
     ) -> Producer {
-        let (queue, input) = mpsc::channel(QUEUED_MESSAGES_MAX);
-        let (given, saved_through) = (bookmark.seq, bookmark.seq);
-        let (report, progress) =
-            watch::channel(Progress { given, saved_through, bookmark: bookmark.clone(), ..Progress::default() });
-        let (client, backlog) = (SenderClient::new(screened(channel.into())), Backlog::after(saved_through));
-        let tickets = Tickets::default();
-        let submitter = Submitter {
-            client,
-            name,
-            input: Some(input),
-            bookmark,
-            backlog,
-            tickets,
-            patience,
-            batch_max: usize::MAX,
-            flight: Flight::default(),
-            sent_through: 0,
-            report,
-        };
-        Producer { queue, progress, task: tokio::spawn(submitter.run()) }
+        Producer::with_options(channel, name, Options { after: bookmark, patience, ..Options::default() })
+    }
+
+    pub fn with_options(channel: impl Into<Channel>, name: String, options: Options) -> Producer {
+        let intake = Arc::new(Intake::new(options.after.seq, options.unsaved_max, options.unsaved_bytes_max));
+        let (submitter, progress) = Submitter::new(channel.into(), name, options, intake.clone());
+        Producer { input: Input(intake), progress, task: tokio::spawn(submitter.run()) }
     }
 
     /// Waits while too much is unsaved. That it returns says nothing about the message's fate.
@@ -149,292 +82,84 @@ impl Producer {
         self.enqueue((draft, Some(stub))).await.map(|()| ticket)
     }
 
+    /// Returns the message's number. `None` says that it was not taken, for want of [room](Producer::room).
+    pub fn try_send(&self, draft: Draft) -> Result<Option<u64>, ProducerError> {
+        Ok(self.try_enqueue((draft, None))?.ok())
+    }
+
+    /// The same with a ticket.
+    pub fn try_submit(&self, draft: Draft) -> Result<Option<(u64, Ticket)>, ProducerError> {
+        let (ticket, stub) = Ticket::new();
+        Ok(self.try_enqueue((draft, Some(stub)))?.ok().map(|seq| (seq, ticket)))
+    }
+
+    /// Waits while too much is unsaved, unless the producer has stopped.
+    pub fn room(&self) -> impl Future<Output = ()> + use<> {
+        let intake = self.input.0.clone();
+        async move { intake.room().await }
+    }
+
+    /// Waits until the messages through `seq`, or else all that were given, are saved and their tickets answered.
+    ///
+    /// It fails with [`ProducerError::Unverifiable`] in the midst of a resend that can be verified only as a whole. The
+    /// producer then goes on if it is given the rest.
+    pub fn flush(&self, seq: Option<u64>) -> impl Future<Output = Result<(), ProducerError>> + use<> {
+        let (intake, mut progress) = (self.input.0.clone(), self.progress());
+        let goal = seq.unwrap_or_else(|| intake.last_seq());
+        async move {
+            loop {
+                {
+                    let now = progress.borrow_and_update();
+                    if now.has_proof_of(goal) {
+                        if now.first_unanswered.is_none_or(|first| first > goal) {
+                            return Ok(());
+                        }
+                    } else if let Some(stuck) = now.unverifiable.as_ref().filter(|it| it.next_seq > intake.last_seq()) {
+                        return Err(ProducerError::Unverifiable(stuck.detail.clone()));
+                    }
+                }
+                progress.changed().await.map_err(|_| intake.failure().unwrap_or(ProducerError::Stopped))?;
+            }
+        }
+    }
+
     pub fn progress(&self) -> watch::Receiver<Progress> {
         self.progress.clone()
     }
 
+    /// Why it has stopped, if it has.
+    pub fn failure(&self) -> Option<ProducerError> {
+        self.input.0.failure()
+    }
+
     /// Waits until every message is saved, and every ticket that is kept has its answer.
     pub async fn finish(self) -> Result<Progress, ProducerError> {
-        drop(self.queue);
+        drop(self.input);
         self.task.await.map_err(|_| ProducerError::Stopped)??;
         Ok(self.progress.borrow().clone())
     }
 
-    async fn enqueue(&self, queued: Queued) -> Result<(), ProducerError> {
+    async fn enqueue(&self, mut queued: Queued) -> Result<(), ProducerError> {
+        // A program that never has to wait must still let the messages leave.
+        tokio::task::coop::consume_budget().await;
+        while let Err(unqueued) = self.try_enqueue(queued)? {
+            queued = unqueued;
+            self.input.0.room().await;
+        }
+        Ok(())
+    }
+
+    fn try_enqueue(&self, queued: Queued) -> Result<Result<u64, Queued>, ProducerError> {
         match (queued.0.payload.len(), queued.0.attributes_bytes()) {
             (bytes, _) if bytes > PAYLOAD_BYTES_MAX => Err(ProducerError::PayloadTooLarge(bytes)),
             (_, bytes) if bytes > ATTRIBUTES_BYTES_MAX => Err(ProducerError::AttributesTooLarge(bytes)),
-            _ => self.queue.send(queued).await.map_err(|_| ProducerError::Stopped),
+            _ => self.input.0.push(queued),
         }
     }
 }
 
-struct Submitter {
-    client: SenderClient<Screened<Channel>>,
-    name: String,
-    /// `None` once the producer has finished giving.
-    input: Option<mpsc::Receiver<Queued>>,
-    /// Where the backlog and each call start. It runs ahead of what is saved while repeats wait to be verified.
-    bookmark: Bookmark,
-    backlog: Backlog,
-    tickets: Tickets,
-    /// For the rest of a resend.
-    patience: Duration,
-    /// Shrinks if the sender's window turns out to be smaller than a request.
-    batch_max: usize,
-    flight: Flight,
-    /// The highest that any call has sent.
-    sent_through: u64,
-    report: watch::Sender<Progress>,
-}
-
-/// Why a call ended early.
-enum Interruption {
-    Passing(String),
-    /// By the line, or by a proxy.
-    Cut(String),
-    Final(ProducerError),
-}
-
-impl From<Status> for Interruption {
-    fn from(status: Status) -> Interruption {
-        let words = root_cause(&status);
-        match status.code() {
-            _ if is_transient(&status) => Interruption::Cut(format!("the sender does not answer: {words}")),
-            Code::AlreadyExists => Interruption::Final(ProducerError::Conflict(words)),
-            Code::NotFound => Interruption::Final(ProducerError::Forgotten(words)),
-            _ => Interruption::Final(ProducerError::Refused(words)),
-        }
-    }
-}
-
-#[derive(Default)]
-struct Call {
-    sent_through: u64,
-    accepted_through: u64,
-    /// How many may be sent beyond `accepted_through`, once the window has been full. It halves with each such refusal
-    /// and grows with each message accepted, so that other producers cannot keep a request from ever fitting.
-    allowance: Option<u64>,
-    batch_largest: usize,
-    has_asked_for_positions: bool,
-    /// The sender cannot verify the messages before `next_seq`, unless more follow. It has said so then.
-    unverifiable: Option<(Refusal, Instant)>,
-}
-
-impl Call {
-    /// How many more may be sent.
-    fn room(&self) -> usize {
-        let room =
-            |allowance: u64| self.accepted_through.saturating_add(allowance).saturating_sub(self.sent_through) as usize;
-        self.allowance.map_or(usize::MAX, room)
-    }
-
-    fn note_accepted(&mut self, seq: u64) {
-        let count = seq.saturating_sub(self.accepted_through);
-        self.accepted_through += count;
-        self.allowance = self.allowance.map(|allowance| allowance.saturating_add(count));
-    }
-
-    fn note_window_full(&mut self, next_seq: u64) {
-        let refused = self.sent_through.saturating_sub(next_seq.saturating_sub(1));
-        (self.sent_through, self.allowance) = (self.sent_through - refused, Some((refused / 2).max(1)));
-    }
-}
-
-impl Submitter {
-    async fn run(mut self) -> Result<(), ProducerError> {
-        let mut silence = Silence::default();
-        loop {
-            let (mut call, start) = (Call { sent_through: self.bookmark.seq, ..Call::default() }, self.bookmark.seq);
-            match self.call(&mut call, &mut silence).await {
-                Ok(()) => return Ok(()),
-                Err(Interruption::Final(error)) => return Err(error),
-                Err(Interruption::Passing(why)) => self.pause(why).await,
-                Err(Interruption::Cut(why)) => {
-                    self.flight.note_cut(call.sent_through.saturating_sub(start), self.bookmark.seq - start);
-                    self.pause(why).await;
-                }
-            }
-        }
-    }
-
-    async fn pause(&self, why: String) {
-        self.report.send_modify(|progress| progress.obstacle = Some(why));
-        tokio::time::sleep(RETRY_GAP).await;
-    }
-
-    async fn call(&mut self, call: &mut Call, silence: &mut Silence) -> Result<(), Interruption> {
-        let (requests, outgoing) = mpsc::channel(1);
-        let first = SubmitRequest { after: Some(self.bookmark.clone()), ..self.request(1, Vec::new(), call) };
-        requests.try_send(first).expect("a new channel has room");
-        let mut client = self.client.clone();
-        let opening = async {
-            let mut answers = silence.open(client.submit(with_keepalives(ReceiverStream::new(outgoing)))).await?;
-            Ok::<_, Status>((silence.next(&mut answers, |it| it.is_keepalive).await?, answers))
-        };
-        let Some((first, mut answers)) = self.take_input_during(opening).await.transpose()? else { return Ok(()) };
-        self.handle_answer(first, call).await?;
-        while !self.is_finished(call)? {
-            // Whatever an answer has asked for, the backlog begins after the bookmark.
-            call.sent_through = call.sent_through.max(self.bookmark.seq);
-            let flight_room = self.flight.room(call.sent_through - self.bookmark.seq);
-            let (room, stall) = (call.room().min(flight_room), (flight_room == 0).then(|| self.flight.stall()));
-            tokio::select! {
-                biased;
-                answer = silence.next(&mut answers, |it| it.is_keepalive) => self.handle_answer(answer?, call).await?,
-                Ok(slot) = requests.reserve(), if call.sent_through < self.backlog.last_seq() && room > 0 => {
-                    let drafts = self.backlog.batch(call.sent_through + 1, self.batch_max.min(room));
-                    let count = drafts.len();
-                    slot.send(self.request(call.sent_through + 1, drafts, call));
-                    call.sent_through += count as u64;
-                    self.sent_through = self.sent_through.max(call.sent_through);
-                    call.batch_largest = call.batch_largest.max(count);
-                }
-                Some(()) = OptionFuture::from(stall) => self.flight = Flight::default(),
-                Some(()) = OptionFuture::from(self.stuck_at(call).map(sleep_until)) => {}
-                () = self.take_input(), if self.wants_input() => {}
-            }
-        }
-        Ok(())
-    }
-
-    /// `None` if the input ends with all saved, for which no sender is needed.
-    async fn take_input_during<T>(&mut self, wait: impl Future<Output = T>) -> Option<T> {
-        let mut wait = pin!(wait);
-        while !self.is_all_saved() {
-            tokio::select! {
-                biased;
-                () = self.take_input(), if self.wants_input() => {}
-                outcome = &mut wait => return Some(outcome),
-            }
-        }
-        None
-    }
-
-    fn wants_input(&self) -> bool {
-        // Once the log is pruned, no repeat's ticket is answered before the last repeat has been compared.
-        let is_repeating = self.report.borrow().skipped > Some(self.backlog.last_seq());
-        self.input.is_some() && self.backlog.has_room() && (is_repeating || self.tickets.has_room())
-    }
-
-    fn is_all_saved(&self) -> bool {
-        let progress = self.report.borrow();
-        let is_saved = progress.saved_through >= self.backlog.last_seq() && !progress.receipt.is_empty();
-        self.input.is_none() && is_saved && self.tickets.first_seq().is_none()
-    }
-
-    fn is_finished(&self, call: &Call) -> Result<bool, Interruption> {
-        let (last_seq, is_all_given) = (self.backlog.last_seq(), self.input.is_none());
-        let is_finished = self.is_all_saved();
-        let is_waiting = is_all_given || self.stuck_at(call).is_some_and(|at| at <= Instant::now());
-        let is_stuck = |(refusal, _): &&(Refusal, _)| match self.bookmark.checksum.is_empty() {
-            true => last_seq > self.bookmark.seq,
-            false => is_waiting && !is_finished && refusal.next_seq > last_seq,
-        };
-        match call.unverifiable.as_ref().filter(is_stuck) {
-            Some((refusal, _)) => Err(Interruption::Final(ProducerError::Unverifiable(refusal.detail.clone()))),
-            None => Ok(is_finished),
-        }
-    }
-
-    /// When the tickets are to fail, unless more is given.
-    fn stuck_at(&self, call: &Call) -> Option<Instant> {
-        let (refusal, since) = call.unverifiable.as_ref()?;
-        (refusal.next_seq > self.backlog.last_seq() && self.tickets.first_seq().is_some())
-            .then(|| since.checked_add(self.patience))?
-    }
-
-    async fn take_input(&mut self) {
-        let mut queued = Vec::new();
-        if let Some(input) = &mut self.input
-            && input.recv_many(&mut queued, QUEUED_MESSAGES_MAX).await == 0
-        {
-            self.input = None;
-        }
-        for (draft, stub) in queued {
-            self.backlog.push(draft);
-            stub.into_iter().for_each(|stub| self.tickets.push(self.backlog.last_seq(), stub));
-        }
-        self.report.send_modify(|progress| {
-            (progress.given, progress.first_unanswered) = (self.backlog.last_seq(), self.tickets.first_seq())
-        });
-    }
-
-    async fn handle_answer(&mut self, answer: Option<SubmitResponse>, call: &mut Call) -> Result<(), Interruption> {
-        let mut answer = answer.ok_or_else(|| Status::unavailable("it ended the call"))?;
-        let passed = answer.bookmark.as_ref().map_or(0, |bookmark| bookmark.seq);
-        let placed = answer.positions.iter().map(|run| run.first_seq.saturating_sub(1).saturating_add(run.count)).max();
-        if passed.max(answer.verified_through()) > self.backlog.last_seq() || placed > answer.verified_through {
-            return Err(Interruption::Final(ProducerError::BadAnswer));
-        }
-        call.note_accepted(answer.accepted_through);
-        let Some(refusal) = answer.refusal.take() else { return self.handle_counts(answer) };
-        let why = format!("{}: {}", refusal.reason().as_str_name(), refusal.detail);
-        if refusal.reason() != Reason::CatchingUp {
-            self.handle_counts(answer)?;
-        }
-        match refusal.reason() {
-            // A new call would have to send the whole window again.
-            Reason::WindowFull => {
-                call.note_window_full(refusal.next_seq);
-                self.pause(why).await;
-            }
-            // That is how the requests behind a refused one fare.
-            Reason::OutOfSequence => {}
-            Reason::Unverifiable => {
-                call.unverifiable = Some((refusal, Instant::now()));
-                self.pause(why).await;
-            }
-            Reason::TooLarge if call.batch_largest < 2 => {
-                return Err(Interruption::Final(ProducerError::Refused(refusal.detail)));
-            }
-            Reason::TooLarge => {
-                self.batch_max = call.batch_largest / 2;
-                return Err(Interruption::Passing(why));
-            }
-            Reason::CatchingUp | Reason::StorageFailed | Reason::Unspecified => return Err(Interruption::Passing(why)),
-        }
-        Ok(())
-    }
-
-    fn handle_counts(&mut self, answer: SubmitResponse) -> Result<(), Interruption> {
-        let too_old = || Status::unimplemented("it is too old to tell whose messages it has saved");
-        let verified = answer.verified_through.ok_or_else(too_old)?;
-        let (saved, accepted) = (self.report.borrow().saved_through.max(self.bookmark.seq), answer.accepted_through);
-        if accepted < saved {
-            return Err(Interruption::Final(ProducerError::SavedWentBack { saved, accepted }));
-        }
-        self.tickets.answer(&answer.positions);
-        if let Some(bookmark) = answer.bookmark.filter(|bookmark| bookmark.seq >= self.bookmark.seq) {
-            self.backlog.release_through(bookmark.seq);
-            self.flight.note_passed(bookmark.seq - self.bookmark.seq);
-            self.bookmark = bookmark;
-        }
-        self.report.send_modify(|progress| {
-            progress.skipped = progress.skipped.filter(|_| accepted <= self.sent_through).or(Some(accepted));
-            (progress.passed_through, progress.first_unanswered) = (self.bookmark.seq, self.tickets.first_seq());
-            // A number alone claims only that so many are saved. A checksum also says which.
-            let proven = if progress.bookmark.checksum.is_empty() { answer.saved_through } else { verified };
-            if verified > progress.saved_through {
-                (progress.saved_through, progress.receipt, progress.obstacle) = (verified, answer.receipt, None);
-            } else if progress.receipt.is_empty() && proven >= progress.saved_through {
-                progress.receipt = answer.receipt;
-            }
-            if self.bookmark.seq <= progress.saved_through {
-                progress.bookmark = self.bookmark.clone();
-            }
-        });
-        Ok(())
-    }
-
-    fn request(&self, first_seq: u64, mut drafts: Vec<Draft>, call: &mut Call) -> SubmitRequest {
-        let positions_from = self.tickets.first_seq().filter(|_| !call.has_asked_for_positions).unwrap_or(0);
-        call.has_asked_for_positions |= positions_from > 0;
-        let mut attributes = Vec::new();
-        if drafts.iter().any(|draft| draft.attributes.is_some()) {
-            attributes.extend(drafts.iter_mut().map(|draft| draft.attributes.take().map(|it| *it).unwrap_or_default()));
-        }
-        let payloads = drafts.into_iter().map(|draft| draft.payload).collect();
-        SubmitRequest { producer: self.name.clone(), first_seq, payloads, after: None, attributes, positions_from }
+impl Drop for Input {
+    fn drop(&mut self) {
+        self.0.end();
     }
 }

@@ -16,7 +16,7 @@ use crate::v1::receiver_client::ReceiverClient;
 use crate::v1::{
     ConfirmRequest, DescribeRequest, DescribeResponse, Heartbeat, Message, PollRequest, ReadRequest, ReadResponse,
 };
-use crate::{Channel, END_TRAILER, LEASE};
+use crate::{Channel, END_TRAILER, HEARTBEAT_MS, LEASE};
 
 /// A receiver that loses its whole site can forget a confirmation. A full disk would wait for the next, and the next
 /// for a new message. So each name's highest is repeated after this long without another.
@@ -73,6 +73,10 @@ pub enum Event {
         from_position: u64,
     },
 }
+
+/// A confirmation that the receiver has synced, for [`Reader::note_confirmed`].
+#[must_use]
+pub struct Confirmed(ConfirmRequest);
 
 impl Reader {
     /// An exclusive reader takes all before `from_position` for done, unless `done_through` says otherwise.
@@ -134,20 +138,23 @@ impl Reader {
         self.send_confirmation(ConfirmRequest { done_earlier: true, ..self.feed.confirmation(name, position) }).await
     }
 
+    /// The first half of [`Reader::confirm`], for a program that reads on meanwhile.
+    pub fn begin_confirm(&self, name: &str, position: u64) -> BoxFuture<'static, Result<Confirmed, Status>> {
+        confirm(self.feed.client.clone(), self.feed.confirmation(name, position), self.feed.request.exclusive).boxed()
+    }
+
     async fn send_confirmation(&mut self, request: ConfirmRequest) -> Result<(), Status> {
-        let mut warned = None;
-        let (client, is_exclusive) = (&mut self.feed.client, self.feed.request.exclusive);
-        while let Err(status) = try_confirm(client, &request, is_exclusive).await {
-            if !is_transient(&status) || is_fenced(&status) && !request.fencing_token.is_empty() {
-                return Err(status);
-            }
-            pause(&status, &mut warned).await;
-        }
+        let confirmed = confirm(self.feed.client.clone(), request, self.feed.request.exclusive).await?;
+        self.note_confirmed(confirmed);
+        Ok(())
+    }
+
+    /// The second half.
+    pub fn note_confirmed(&mut self, Confirmed(request): Confirmed) {
         if request.reader == self.feed.request.reader {
             self.feed.request.done_through = self.feed.request.done_through.max(Some(request.position));
         }
         self.repeat(request);
-        Ok(())
     }
 
     /// The token under which the last messages came, if the read is exclusive. Whatever acts on them is to refuse one
@@ -159,6 +166,16 @@ impl Reader {
     /// Whether no standby can have taken over by now. If not, [hand back](Reader::hand_back) the rest of the batch.
     pub fn has_lease(&self) -> bool {
         self.feed.lease.as_ref().is_some_and(Lease::is_running)
+    }
+
+    /// Until then [`Reader::has_lease`] is certain to hold, unless the read ends.
+    pub fn leased_until(&self) -> Option<Instant> {
+        self.feed.lease.as_ref().map(Lease::certain_until)
+    }
+
+    /// Heartbeats apart from the events, for a program that wants them while it is busy with a message.
+    pub fn pulse(&self) -> Pulse {
+        Pulse::new(self.feed.client.clone(), HEARTBEAT_MS)
     }
 
     /// Takes back the end of the last batch, before the next event is asked for. It comes again once the lease is
@@ -311,6 +328,21 @@ pub async fn describe(channel: impl Into<Channel>) -> Result<DescribeResponse, S
             outcome => return outcome,
         }
     }
+}
+
+async fn confirm(
+    mut client: ReceiverClient<Screened<Channel>>,
+    request: ConfirmRequest,
+    is_exclusive: bool,
+) -> Result<Confirmed, Status> {
+    let mut warned = None;
+    while let Err(status) = try_confirm(&mut client, &request, is_exclusive).await {
+        if !is_transient(&status) || is_fenced(&status) && !request.fencing_token.is_empty() {
+            return Err(status);
+        }
+        pause(&status, &mut warned).await;
+    }
+    Ok(Confirmed(request))
 }
 
 /// A displaced reader has nothing to report if its successor confirms that position.

@@ -6,9 +6,6 @@ use tokio::sync::oneshot;
 
 use crate::v1::Placement;
 
-/// Twice what may be unsaved. Positions that take a search of the sender's log come late, and then this pushes back.
-const WAITING_MAX: usize = 128 << 10;
-
 /// Stands for one submitted message. Dropping it does not withdraw that.
 pub struct Ticket(oneshot::Receiver<Saved>);
 
@@ -28,6 +25,11 @@ impl Ticket {
         self.0.await.map_err(|_| Unanswered)
     }
 
+    /// The answer if it has come, as it has after a [flush](crate::Producer::flush). It is given only once.
+    pub fn try_saved(&mut self) -> Option<Saved> {
+        self.0.try_recv().ok()
+    }
+
     pub(crate) fn new() -> (Ticket, oneshot::Sender<Saved>) {
         let (stub, ticket) = oneshot::channel();
         (Ticket(ticket), stub)
@@ -39,8 +41,8 @@ impl Ticket {
 pub(crate) struct Tickets(VecDeque<(u64, oneshot::Sender<Saved>)>);
 
 impl Tickets {
-    pub fn has_room(&self) -> bool {
-        self.0.len() < WAITING_MAX
+    pub fn len(&self) -> usize {
+        self.0.len()
     }
 
     pub fn push(&mut self, seq: u64, stub: oneshot::Sender<Saved>) {

@@ -1,0 +1,90 @@
+//! Lends the Rust reader's batches to Python, which takes one message at a time, and confirms from any thread.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use scree_api::v1::Message;
+use scree_api::{Event, Reader};
+use tokio::sync::{mpsc, oneshot, watch};
+use tonic::Status;
+
+#[derive(Default)]
+pub struct Inbox {
+    pub messages: VecDeque<Message>,
+    /// That of the messages, or else of the last lease.
+    pub fencing_token: Option<String>,
+    /// After this, an exclusive reader's messages must go back, and come again once the lease is certain.
+    leased_until: Option<Instant>,
+    /// What follows the messages. A refusal is raised once, and the next request tries again.
+    pub end: Option<Result<(), Status>>,
+    /// The last message that was taken, with its token.
+    pub last: Option<(Message, Option<String>)>,
+    /// A request is under way.
+    pub is_asked: bool,
+}
+
+pub enum Command {
+    /// Fills the inbox.
+    Read,
+    Confirm {
+        name: String,
+        position: u64,
+        outcome: oneshot::Sender<Result<(), Status>>,
+    },
+}
+
+impl Inbox {
+    /// The message that may be taken now.
+    pub fn due(&self) -> Option<&Message> {
+        self.messages.front().filter(|_| self.leased_until.is_none_or(|until| Instant::now() < until))
+    }
+
+    pub fn take(&mut self, position: u64) -> bool {
+        let is_due = self.due().is_some_and(|message| message.position == position);
+        if is_due {
+            self.last = self.messages.pop_front().map(|message| (message, self.fencing_token.clone()));
+        }
+        is_due
+    }
+}
+
+/// Runs until the client stops.
+pub async fn serve(mut reader: Reader, inbox: watch::Sender<Inbox>, mut commands: mpsc::UnboundedReceiver<Command>) {
+    let (mut is_reading, mut confirmations) = (false, FuturesUnordered::new());
+    loop {
+        tokio::select! {
+            command = commands.recv() => {
+                // The Rust reader judges by what its program has really had, as when it picks a confirmation's token.
+                inbox.send_modify(|inbox| {
+                    if inbox.leased_until.is_some() {
+                        reader.hand_back(std::mem::take(&mut inbox.messages).into());
+                    }
+                });
+                match command {
+                    None => return,
+                    Some(Command::Read) => is_reading = true,
+                    Some(Command::Confirm { name, position, outcome }) => {
+                        let confirmation = reader.begin_confirm(&name, position);
+                        confirmations.push(async { (confirmation.await, outcome) });
+                    }
+                }
+            }
+            Some((confirmed, outcome)) = confirmations.next() => {
+                outcome.send(confirmed.map(|confirmed| reader.note_confirmed(confirmed))).ok();
+            }
+            event = reader.next_event(), if is_reading => inbox.send_modify(|inbox| {
+                inbox.fencing_token = reader.fencing_token().map(str::to_owned);
+                match event {
+                    Ok(Some(Event::Lease { .. } | Event::Heartbeat(_))) => return,
+                    Ok(Some(Event::Messages(messages))) => {
+                        (inbox.messages, inbox.leased_until) = (messages.into(), reader.leased_until());
+                    }
+                    Ok(None) => inbox.end = Some(Ok(())),
+                    Err(status) => inbox.end = Some(Err(status)),
+                }
+                (is_reading, inbox.is_asked) = (false, false);
+            }),
+        }
+    }
+}

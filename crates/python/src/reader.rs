@@ -1,0 +1,147 @@
+//! The Rust reader, for Python's.
+
+use std::sync::Arc;
+
+use prost::Message as _;
+use pyo3::exceptions::{PyKeyError, PyStopIteration};
+use pyo3::prelude::*;
+use scree_api::Pulse;
+use scree_api::v1::ReadRequest;
+use tokio::sync::{Mutex, mpsc, oneshot, watch};
+
+use crate::connection::Connection;
+use crate::errors::{Error, malformed, of_status};
+use crate::inbox::{Command, Inbox, serve};
+use crate::local::Local;
+use crate::pending::Pending;
+use crate::worker::Worker;
+
+#[pyclass(frozen)]
+pub struct Reader(Local<Running>);
+
+struct Running {
+    worker: Arc<Worker>,
+    inbox: watch::Sender<Inbox>,
+    /// It holds one command for each call that waits.
+    commands: mpsc::UnboundedSender<Command>,
+    pulse: Option<Arc<Mutex<Pulse>>>,
+}
+
+#[pymethods]
+impl Reader {
+    #[new]
+    fn new(connection: &Connection, request: &[u8], wants_heartbeats: bool) -> PyResult<Reader> {
+        let (worker, channel) = connection.parts()?;
+        let reader = scree_api::Reader::new(channel, ReadRequest::decode(request).map_err(malformed)?);
+        let pulse = wants_heartbeats.then(|| {
+            let _context = worker.runtime.enter();
+            Arc::new(Mutex::new(reader.pulse()))
+        });
+        let (inbox, (commands, received)) = (watch::Sender::new(Inbox::default()), mpsc::unbounded_channel());
+        worker.runtime.spawn(serve(reader, inbox.clone(), received));
+        Ok(Reader(Local::new(Running { worker, inbox, commands, pulse })))
+    }
+
+    /// The message that is due, if it has come. It stays until it is deleted.
+    fn peek(&self) -> PyResult<Option<Vec<u8>>> {
+        let running = self.0.get()?;
+        if running.worker.condition.is_closed() {
+            return Err(PyStopIteration::new_err(()));
+        }
+        running.worker.condition.check()?;
+        running.edit(|inbox| match (inbox.due(), &inbox.end) {
+            (Some(message), _) => Ok(Some(message.encode_to_vec())),
+            (None, Some(Ok(()))) => Err(PyStopIteration::new_err(())),
+            (None, _) => inbox.end.take().transpose().map(|_| None).map_err(of_status),
+        })
+    }
+
+    /// Takes that message. Raises `KeyError` if it is due no longer.
+    fn __delitem__(&self, position: u64) -> PyResult<()> {
+        self.0.get()?.edit(|inbox| inbox.take(position)).then_some(()).ok_or_else(|| PyKeyError::new_err(position))
+    }
+
+    /// Asks for more if that is needed, and ends when another `peek` is worth it.
+    fn ask(&self) -> PyResult<Pending> {
+        let running = self.0.get()?;
+        let (mut changes, condition) = (running.inbox.subscribe(), running.worker.condition.clone());
+        running.edit(|inbox| {
+            if inbox.due().is_some() || inbox.end.is_some() {
+                changes.mark_changed();
+            } else if !std::mem::replace(&mut inbox.is_asked, true) {
+                running.commands.send(Command::Read).ok();
+            }
+        });
+        Ok(Pending::unguarded(&running.worker.condition, async move {
+            tokio::select! {
+                _ = changes.changed() => {}
+                () = condition.await_stop() => {}
+            }
+            Ok(Vec::new())
+        }))
+    }
+
+    /// Ends what `ask` has returned so far.
+    fn wake(&self) -> PyResult<()> {
+        self.0.get()?.inbox.send_modify(|_| {});
+        Ok(())
+    }
+
+    fn confirm(&self, name: String, position: u64) -> PyResult<Pending> {
+        let Running { worker, commands, .. } = self.0.get()?;
+        worker.condition.check()?;
+        let (outcome, answer) = oneshot::channel();
+        commands.send(Command::Confirm { name, position, outcome }).ok();
+        Ok(Pending::new(&worker.condition, async {
+            // Without an answer, the worker has stopped, and that tells why.
+            let Ok(confirmed) = answer.await else { return std::future::pending().await };
+            confirmed.map(|()| Vec::new()).map_err(of_status)
+        }))
+    }
+
+    /// Its age is as of the poll that gives it.
+    fn heartbeat(&self) -> PyResult<Pending> {
+        let Running { worker, pulse, .. } = self.0.get()?;
+        worker.condition.check()?;
+        let pulse = pulse.clone().ok_or_else(|| Error::new_err("no heartbeats were asked for"))?;
+        Ok(Pending::new(&worker.condition, async move {
+            pulse.lock().await.next().await.map(|heartbeat| heartbeat.encode_to_vec()).map_err(of_status)
+        }))
+    }
+
+    fn close(&self) {
+        if let Ok(running) = self.0.get() {
+            running.worker.condition.close("the reader is closed");
+        }
+    }
+
+    /// Also if a bug has stopped it.
+    #[getter]
+    fn is_stopped(&self) -> PyResult<bool> {
+        Ok(self.0.get()?.worker.condition.check().is_err())
+    }
+
+    /// The position and digest of the last message that was taken.
+    #[getter]
+    fn last(&self) -> PyResult<Option<(u64, Vec<u8>)>> {
+        Ok(self.0.get()?.inbox.borrow().last.as_ref().map(|(message, _)| (message.position, message.digest.to_vec())))
+    }
+
+    #[getter]
+    fn fencing_token(&self) -> PyResult<Option<String>> {
+        let inbox = self.0.get()?.inbox.borrow();
+        Ok(inbox.last.as_ref().map_or(&inbox.fencing_token, |(_, token)| token).clone())
+    }
+}
+
+impl Running {
+    /// It wakes nobody.
+    fn edit<T>(&self, change: impl FnOnce(&mut Inbox) -> T) -> T {
+        let mut outcome = None;
+        self.inbox.send_if_modified(|inbox| {
+            outcome = Some(change(inbox));
+            false
+        });
+        outcome.expect("it has been called")
+    }
+}
