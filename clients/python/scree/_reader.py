@@ -2,12 +2,13 @@
 
 import threading
 import weakref
+from collections import deque
 from collections.abc import Callable, Sequence
 from typing import Self
 
 from . import _native
 from ._connection import Tls, connect, wait
-from .scree_pb2 import Heartbeat, Mark, Message, ReadRequest
+from .scree_pb2 import Heartbeat, Mark, Message, ReadRequest, ReadResponse
 
 
 class Reader:
@@ -65,6 +66,8 @@ class Reader:
             exclusive=exclusive,
         )
         self._native = _native.Reader(connect(address, tls), request.SerializeToString(), on_heartbeat is not None)
+        # Copies of the next messages. The library alone knows which are still to be yielded.
+        self._decoded: deque[Message] = deque()
         self._heartbeats = _Heartbeats(self._native, on_heartbeat)
         # Not at exit, where it would pass for the end of the stream.
         weakref.finalize(self, self._native.close).atexit = False
@@ -73,24 +76,29 @@ class Reader:
         return self
 
     def __next__(self) -> Message:
-        native, heartbeats = self._native, self._heartbeats
         while True:
-            if error := heartbeats.error:
-                heartbeats.error = None
+            if error := self._heartbeats.error:
+                self._heartbeats.error = None
                 raise error
-            if (encoded := native.peek()) is None:
-                heartbeats.start()
-                more = native.ask()
-                if not heartbeats.error:
-                    wait(more)
-                continue
-            message = Message.FromString(encoded)
-            # Signals' handlers run only at calls and loops, so none may come between taking it and the `return`.
+            decoded = self._decoded
             try:
-                del native[message.position]
-            except KeyError:  # Another thread has taken it, or the lease has run out.
-                continue
-            return message
+                message = decoded[0]
+                # Signals' handlers run only at calls and loops, so none may come between this and the `return`.
+                del self._native[message.position]
+                del decoded[0]
+                return message
+            except LookupError:  # None is left, another thread has taken it, or the lease is to be checked.
+                pass
+            self._refill()
+
+    def _refill(self) -> None:
+        if (portion := self._native.peek()) is not None:
+            self._decoded = deque(ReadResponse.FromString(portion).messages)
+            return
+        self._heartbeats.start()
+        more = self._native.ask()
+        if not self._heartbeats.error:
+            wait(more)
 
     @property
     def position(self) -> int:

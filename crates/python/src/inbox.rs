@@ -4,10 +4,15 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use scree_api::v1::Message;
+use prost::Message as _;
+use scree_api::v1::{Message, ReadResponse};
 use scree_api::{Event, Reader};
 use tokio::sync::{mpsc, oneshot, watch};
 use tonic::Status;
+
+/// Python decodes this much at once. What an exclusive reader has not taken by its next confirmation is decoded again.
+const PORTION_MESSAGES_MAX: usize = 128;
+const PORTION_BYTES_MAX: usize = 64 << 10;
 
 #[derive(Default)]
 pub struct Inbox {
@@ -38,6 +43,18 @@ impl Inbox {
     /// The message that may be taken now.
     pub fn due(&self) -> Option<&Message> {
         self.messages.front().filter(|_| self.leased_until.is_none_or(|until| Instant::now() < until))
+    }
+
+    pub fn encode_portion(&self) -> Option<Vec<u8>> {
+        self.due()?;
+        let mut bytes = 0;
+        let fits = |message: &&Message| {
+            let has_room = bytes < PORTION_BYTES_MAX;
+            bytes += message.encoded_len();
+            has_room
+        };
+        let messages = self.messages.iter().take(PORTION_MESSAGES_MAX).take_while(fits).cloned().collect();
+        Some(ReadResponse { messages, ..ReadResponse::default() }.encode_to_vec())
     }
 
     pub fn take(&mut self, position: u64) -> bool {

@@ -42,23 +42,25 @@ impl Reader {
         Ok(Reader(Local::new(Running { worker, inbox, commands, pulse })))
     }
 
-    /// The message that is due, if it has come. It stays until it is deleted.
+    /// A `ReadResponse` with the messages that are due next, if any have come. Each stays until it is deleted.
     fn peek(&self) -> PyResult<Option<Vec<u8>>> {
         let running = self.0.get()?;
         if running.worker.condition.is_closed() {
             return Err(PyStopIteration::new_err(()));
         }
         running.worker.condition.check()?;
-        running.edit(|inbox| match (inbox.due(), &inbox.end) {
-            (Some(message), _) => Ok(Some(message.encode_to_vec())),
+        running.edit(|inbox| match (inbox.encode_portion(), &inbox.end) {
+            (Some(portion), _) => Ok(Some(portion)),
             (None, Some(Ok(()))) => Err(PyStopIteration::new_err(())),
             (None, _) => inbox.end.take().transpose().map(|_| None).map_err(of_status),
         })
     }
 
-    /// Takes that message. Raises `KeyError` if it is due no longer.
+    /// Takes the message at that position. Raises `KeyError` unless it is due now.
     fn __delitem__(&self, position: u64) -> PyResult<()> {
-        self.0.get()?.edit(|inbox| inbox.take(position)).then_some(()).ok_or_else(|| PyKeyError::new_err(position))
+        let running = self.0.get()?;
+        let is_taken = !running.worker.condition.is_closed() && running.edit(|inbox| inbox.take(position));
+        is_taken.then_some(()).ok_or_else(|| PyKeyError::new_err(position))
     }
 
     /// Asks for more if that is needed, and ends when another `peek` is worth it.

@@ -31,7 +31,7 @@ pub fn namesakes(scene: &mut Scene) -> Result<()> {
 }
 
 pub fn namesakes_in_python(scene: &mut Scene) -> Result<()> {
-    run(python().arg("import scree")).context("this drill needs a python3 with grpcio and protobuf")?;
+    run(python().arg("import scree")).context("this drill needs `cargo build`, and a python3 with protobuf")?;
     contend(scene, &[Client::Python, Client::Python, Client::Grpc, Client::Send])
 }
 
