@@ -4,6 +4,8 @@
 is pure Python on threads, which proved fast enough, and it refuses a producer's name that has been used before, since
 that could lose commands in silence. [clients.md](../docs/clients.md) shows how to use it.
 
+It has since been [rebuilt on the Rust client](python-on-rust.md).
+
 **Threads, and pure Python.** Control programs are mostly synchronous, and a wrapper round the Rust crate would need a
 compiler or a wheel for each platform. The worry was speed. One producer saved 139,000 messages of 1 KiB a second, on a
 mesh without delays, and a reader took 790,000 from the log (one run, grpcio 1.66). The rated load is 40,000, so nothing

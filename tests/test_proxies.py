@@ -110,7 +110,7 @@ def test_python_clients_outlast_thousands_of_nginxs_error_pages(plant, stack, fo
     exchange()
     for node in ["sender", "receiver"]:
         plant.processes[node].kill()
-    eventually(lambda: log.read_text().count("connect() failed") > 3000)
+    eventually(lambda: log.read_text().count("connect() failed") > 5000)
     for node in ["sender", "receiver"]:
         plant.start(stack, node)
     exchange()

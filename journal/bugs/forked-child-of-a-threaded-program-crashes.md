@@ -1,4 +1,7 @@
-# A forked child of a Python program with many threads crashed (partly open)
+# A forked child of a Python program with many threads crashed
+
+**Mended for good** by [building the client on the Rust one](../python-on-rust.md), which runs nothing in a child. The
+cases under "What stayed open" are now tests in `tests/test_forks.py`. The rest of this file is about grpcio.
 
 **Found by** independent tests of the clients. [The small stacks](forked-children-abort-beside-waiting-readers.md) made it likelier in some runs, and brought a second crash.
 
@@ -50,7 +53,7 @@ An independent test found both, and each has a test about decoys in `tests/test_
 
 24 stacks' worth of address space that is hardly touched, 192 MiB by default. Each lasting call and each fork starts as many threads.
 
-## What stays open
+## What stayed open
 
 - The placeholders have the default size, and Python cannot read a program's own without resetting it. With 1 or 4 MiB set, 16 of 400 children died, against 102 of 400 on cdcd9d7f.
   `tests/open_bugs/clients/forked-child-of-a-threaded-program-crashes.py` now shows that case, and is expected to fail.

@@ -10,3 +10,5 @@
   drew nginx's error page and no abort. So no kind of call could be singled out and avoided, and the trigger is unknown. The client
   cannot learn that the endpoint is back without a call that may draw that page.
   Later, twelve programs that called every 50 ms outlasted 90 s on three busy cores.
+- **Mended for good** by [building the client on the Rust one](../python-on-rust.md), which has no grpcio. The pause is 50 ms again.
+  `test_python_clients_outlast_thousands_of_nginxs_error_pages` in `tests/test_proxies.py` replaces the script.

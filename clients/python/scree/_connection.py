@@ -12,8 +12,8 @@ from . import _native
 
 # For a wait that could get no file descriptor.
 _LOOK_GAP_S = 0.005
-# `poll` takes no more than about 24 days.
-_POLL_MAX_S = 3600
+# A signal that comes just before `poll`, or to another thread, does not end it.
+_POLL_MAX_S = 1
 _log = logging.getLogger("scree")
 
 

@@ -156,3 +156,35 @@ impl Load {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+    use crate::Ticket;
+
+    fn push(intake: &Intake) -> Option<u64> {
+        intake.push((Draft::new("open"), Some(Ticket::new().1))).unwrap().ok()
+    }
+
+    #[test]
+    fn the_limit_covers_what_is_queued_and_what_is_held() {
+        let intake = Intake::new(7, 2, usize::MAX);
+        assert_eq!(push(&intake), Some(8));
+        assert_eq!(intake.take().now_or_never().flatten().map(|taken| taken.len()), Some(1));
+        assert_eq!([push(&intake), push(&intake)], [Some(9), None]);
+        let mut room = intake.room().boxed();
+        assert_eq!((&mut room).now_or_never(), None);
+        intake.note_held(Load::default(), 0);
+        assert_eq!(room.now_or_never(), Some(()));
+        assert_eq!([push(&intake), push(&intake)], [Some(10), None]);
+    }
+
+    #[test]
+    fn unanswered_tickets_push_back_only_after_the_last_repeat() {
+        let intake = Intake::new(0, 5, usize::MAX);
+        intake.note_held(Load { tickets: 10, ..Load::default() }, 2);
+        assert_eq!([push(&intake), push(&intake), push(&intake)], [Some(1), Some(2), None]);
+    }
+}

@@ -1,7 +1,7 @@
 //! The package's exceptions, for the Rust client's errors.
 
 use pyo3::exceptions::PyValueError;
-use pyo3::{PyErr, import_exception};
+use pyo3::{PyErr, Python, import_exception};
 use scree_api::ProducerError;
 use tonic::{Code, Status};
 
@@ -9,6 +9,14 @@ import_exception!(scree._errors, Displaced);
 import_exception!(scree._errors, Error);
 import_exception!(scree._errors, Refused);
 import_exception!(scree._errors, Unreachable);
+
+/// Or each would be imported at its first use, which may be while Python exits.
+pub fn import(py: Python) {
+    py.get_type::<Displaced>();
+    py.get_type::<Error>();
+    py.get_type::<Refused>();
+    py.get_type::<Unreachable>();
+}
 
 pub fn of_status(status: Status) -> PyErr {
     let arguments = (name(status.code()), scree_api::reason(&status).to_owned());

@@ -1,8 +1,8 @@
 //! `scree._native`, on which `clients/python` builds. Protobuf messages cross as bytes.
 //!
-//! No call here blocks, releases the GIL or runs Python code, and no thread here touches Python. Whatever takes time
-//! returns a [`Pending`](pending::Pending), for which Python waits on a pipe. So signals are handled as in any other
-//! wait, no thread of Python's holds a lock of ours at a fork, and none is ended at exit with Rust on its stack.
+//! No call here blocks or releases the GIL, and no thread here touches Python. Whatever takes time returns a
+//! [`Pending`](pending::Pending), for which Python waits on a pipe. So signals are handled as in any other wait, no
+//! thread of Python's holds a lock of ours at a fork, and none is ended at exit with Rust on its stack.
 #![forbid(unsafe_code)]
 
 mod connection;
@@ -32,7 +32,8 @@ mod _native {
     const SILENCE_MAX_MS: u128 = scree_api::SILENCE_MAX.as_millis();
 
     #[pymodule_init]
-    fn init() {
+    fn init(py: pyo3::Python) {
+        crate::errors::import(py);
         crate::worker::install_hooks();
     }
 }
