@@ -42,6 +42,7 @@ use scree_stream::{Receiver, Sender, Stop, Store};
 use tonic::service::Routes;
 
 use self::admin::Admin;
+use self::admin::salvage::Entrance;
 use self::driver::{Driver, Role};
 pub use self::folders::data::{
     anchor_path, check_data, lock_anchor, lock_data, lock_folders, lock_used_anchor, make_units_anchor,
@@ -53,6 +54,7 @@ use self::intake_switch::IntakeSwitch;
 use self::kafka::Kafka;
 use self::member::{Joining, Parts};
 use self::papers::Papers;
+use self::site::case_post::CasePost;
 use self::site::exclusions::Exclusions;
 use self::site::peers::Peers;
 use self::stream::{Site, Stream};
@@ -134,13 +136,18 @@ fn serve<R: Role>(
         Site { config, identity: &identity, papers: &papers, mesh_endpoint, clock, peers: peers.clone(), roster };
     let Stream::<R> { driver, store, lasting_disk } = Stream::start(&site, [disk, anchor], open_lone)?;
     let api = service(driver.clone(), store.clone(), papers.intake.clone());
-    let kafka = Kafka::open(config, driver.clone(), peers, lasting_disk, store.log().clone())?;
+    let kafka = Kafka::open(config, driver.clone(), peers.clone(), lasting_disk, store.log().clone())?;
     let front_end = kafka.as_ref().map(Kafka::front_end);
+
+    let in_session = driver.clone();
+    let case_post =
+        CasePost::start(&identity.charter, exclusions.clone(), mesh.handle(), move || in_session.session())?;
 
     let (reloaded, stream, mesh_endpoint) = (papers.clone(), driver.clone(), mesh.handle());
     let reloader = reload::start(config, identity, courier, move |config, identity| {
         reloaded.reload(config, identity, &stream, &mesh_endpoint)
     })?;
+    site::mesh::release_once_informed(&reloader, mesh.handle(), peers)?;
     let crowding = kafka.as_ref().map(Kafka::crowding).unwrap_or_default();
     let watch = Watch::new(
         papers.clone(),
@@ -154,6 +161,12 @@ fn serve<R: Role>(
     let (node, config, access) = (config.node, config.endpoint()?, papers.access.clone());
     let api = watch.add_grpc_services(api)?;
     let admin = Admin::new(watch.clone(), driver.clone(), exclusions.clone(), papers.clone());
+    let salvage = Entrance {
+        driver: driver.clone(),
+        store: store.clone(),
+        intake: papers.intake.clone(),
+        kafka: front_end.clone(),
+    };
     let (for_clients, for_operators) =
         ((access.clone(), Guests::of_api(node.end())), (access.clone(), Guests::of_admin()));
     let (mut entrance, for_kafka, budget) = (None, for_clients.clone(), Arc::<service::Budget>::default());
@@ -165,7 +178,7 @@ fn serve<R: Role>(
     let first_contact = || member::await_first_contact(driver.clone());
     let operators = service::start(config.admin, ("operators", 1), for_operators, |listener| {
         let routes = admin.routes(reloader, front_end.as_ref().and_then(|it| it.coordinator().cloned()));
-        first_contact().then(|()| for_admins(listener, routes))
+        first_contact().then(|()| for_admins(listener, routes.merge(salvage.routes())))
     })?;
     let serving = kafka_clients.iter().chain([&clients]).flat_map(|threads| threads.handles().0.to_vec());
     let watching = watch.clone().run(mesh.handle(), Handles(serving.collect()));
@@ -182,7 +195,7 @@ fn serve<R: Role>(
     let scheme = if access.is_some() { "https" } else { "http" };
     tracing::info!(api = %config.api, admin = %format_args!("{scheme}://{}", config.admin), "serving");
     on_ready();
-    site::mesh::run(mesh, &exclusions, |events, packet_gap| {
+    site::mesh::run(mesh, &exclusions, &case_post, |events, packet_gap| {
         driver.set_packet_gap(packet_gap);
         driver.handle_events(events);
     })?;

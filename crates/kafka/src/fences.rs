@@ -95,13 +95,13 @@ impl Fences {
         retry_for(patience, || (is_settled(self.lock()) || is_settled(self.exchange())).then_some(())).await;
     }
 
-    /// That batch is to be refused for good. The error takes that refusal's place.
-    pub async fn raise(&self, producer: &str, origin: Origin, batch: Bytes) -> Result<(), Refusal> {
+    /// That batch is to be refused for good, and so are its parts if `is_for_all`. The error takes that refusal's place.
+    pub async fn raise(&self, producer: &str, origin: Origin, batch: Bytes, is_for_all: bool) -> Result<(), Refusal> {
         let fence =
             Fence { producer: ProducerId::of(producer), sequence: origin.sequence, record: first_record(batch) };
         let (term, version) = {
             let mut state = self.lock();
-            state.raise(fence, origin.epoch != 0)?;
+            state.raise(fence, is_for_all)?;
             (state.replica.serving_term(), state.replica.version())
         };
         self.has_work.notify_one();
@@ -127,6 +127,15 @@ impl Fences {
         fences.remove(index);
         replica.propose(encode(fences));
         Ok(())
+    }
+
+    pub fn is_behind_fence(&self, producer: &str, seq: u64) -> Option<bool> {
+        let (state, producer) = (self.exchange(), ProducerId::of(producer));
+        // Kafka's numbers begin at 0, and wrap at 2^31.
+        let is_passed =
+            |fence: &Fence| ((seq as u32).wrapping_sub(1).wrapping_sub(fence.sequence) << 1).cast_signed() >= 0;
+        let fences = state.deposit.as_ref().and(state.fences.as_ref())?;
+        Some(fences.iter().any(|fence| fence.producer == producer && is_passed(fence)))
     }
 
     /// Brings the state up to date with the endpoint's.

@@ -9,6 +9,7 @@ mod absence;
 mod backfill;
 mod batch;
 mod checkpoint;
+mod checksums;
 mod deposit;
 mod endpoint;
 mod forgotten;
@@ -30,6 +31,7 @@ mod recovery;
 mod report;
 mod retention;
 mod revision;
+pub mod salvage;
 mod seated;
 mod sender;
 mod settings;
@@ -62,10 +64,12 @@ pub use report::{Report, State, Stop};
 pub use retention::Overreach;
 pub use revision::{Revision, Revisions};
 pub use seated::{ReadIndex, Seated};
-pub use sender::{Answer, Bookmark, Fill, Locator, Placement, Reason, Refusal, Resend, Sender, Verification, Verifier};
+pub use sender::{
+    Answer, Bookmark, Fill, Locator, Lookup, Placement, Reason, Refusal, Sender, Unmatched, Verification, Verifier,
+};
 pub use settings::Settings;
 pub use store::{
-    ANCHORED_FORMATS, DRAINED, FORMAT, OpenError, Store, allow_plain_clients, found, found_keeping, is_lone_anchor,
-    overrule, retire_if_left_over, ring_bytes_max,
+    ANCHORED_FORMATS, Backup, DRAINED, FORMAT, Leftovers, OpenError, Store, allow_plain_clients, found, found_keeping,
+    is_lone_anchor, overrule, retire_if_left_over, ring_bytes_max,
 };
 pub use token::FencingToken;

@@ -3,7 +3,7 @@
 use scree_api::v1::{Header, Heartbeat, Message};
 use serde_json::{Value, json};
 
-use super::place::Place;
+use crate::cli::place::Place;
 
 pub fn of_message(message: &Message, place: &Place, is_stale: bool) -> Value {
     let attributes = message.attributes.clone().unwrap_or_default();
@@ -35,6 +35,6 @@ pub fn of_heartbeat(heartbeat: &Heartbeat) -> Value {
 }
 
 /// Text if they are UTF-8.
-fn of_bytes(bytes: &[u8]) -> Value {
+pub fn of_bytes(bytes: &[u8]) -> Value {
     str::from_utf8(bytes).map_or_else(|_| json!({"hex": hex::encode(bytes)}), Value::from)
 }
