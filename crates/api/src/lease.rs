@@ -56,6 +56,10 @@ impl Lease {
         certain.start <= time && Instant::now() < certain.end
     }
 
+    pub fn certain_until(&self) -> Instant {
+        *self.certain_until.borrow()
+    }
+
     /// Waits for a renewal if it has run out, as it has after a pause of this process.
     pub async fn is_held(&mut self) -> bool {
         self.certain.wait_for(|certain| Instant::now() < certain.end).await.is_ok()
