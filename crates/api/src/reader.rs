@@ -9,14 +9,14 @@ use tonic::{Code, Response, Status, Streaming};
 
 use crate::channel::RETRY_GAP;
 use crate::control::{ANSWER_WAIT_MAX, Pulse, keep_connected, within};
-use crate::lease::{Lease, is_fenced};
+use crate::lease::{Lease, generation_of, is_fenced};
 use crate::reply::{Screened, is_transient, root_cause, screened};
 use crate::silence::{self, Silence, with_keepalives};
 use crate::v1::receiver_client::ReceiverClient;
 use crate::v1::{
     ConfirmRequest, DescribeRequest, DescribeResponse, Heartbeat, Message, PollRequest, ReadRequest, ReadResponse,
 };
-use crate::{Channel, END_TRAILER, LEASE};
+use crate::{Channel, END_TRAILER, HEARTBEAT_MS, LEASE};
 
 /// A receiver that loses its whole site can forget a confirmation. A full disk would wait for the next, and the next
 /// for a new message. So each name's highest is repeated after this long without another.
@@ -51,6 +51,10 @@ struct Feed {
     displaced: Option<(String, u64)>,
     /// Messages that wait until the lease is known to be held.
     withheld: Option<Vec<Message>>,
+    /// Where the batch begins that the program is working on, and since when.
+    in_hand: Option<(u64, Instant)>,
+    /// The lease ran out while the program had this position in hand, and no receiver has said since who holds it.
+    lapsed_at: Option<u64>,
 }
 
 enum Call {
@@ -67,12 +71,17 @@ pub enum Event {
     /// many messages wait. None come while the receiver is away.
     Heartbeat(Heartbeat),
     /// An exclusive reader is the active one, and goes on from there. If it loses that, it is a standby again. Its
-    /// next lease begins after what is confirmed, and so may bring messages that it has had before.
+    /// next lease begins after what is confirmed, and so may bring messages that it has had before. So does a batch come
+    /// again, as far as it is unconfirmed, if the lease ran out during the work on it and the receiver has restarted.
     Lease {
         fencing_token: String,
         from_position: u64,
     },
 }
+
+/// A confirmation that the receiver has synced, for [`Reader::note_confirmed`].
+#[must_use]
+pub struct Confirmed(ConfirmRequest);
 
 impl Reader {
     /// An exclusive reader takes all before `from_position` for done, unless `done_through` says otherwise.
@@ -89,6 +98,8 @@ impl Reader {
             barren_leases: 0,
             displaced: None,
             withheld: None,
+            in_hand: None,
+            lapsed_at: None,
         };
         Reader { feed, pulse: None, reminders: BTreeMap::new() }
     }
@@ -134,20 +145,23 @@ impl Reader {
         self.send_confirmation(ConfirmRequest { done_earlier: true, ..self.feed.confirmation(name, position) }).await
     }
 
+    /// The first half of [`Reader::confirm`], for a program that reads on meanwhile.
+    pub fn begin_confirm(&self, name: &str, position: u64) -> BoxFuture<'static, Result<Confirmed, Status>> {
+        confirm(self.feed.client.clone(), self.feed.confirmation(name, position), self.feed.request.exclusive).boxed()
+    }
+
     async fn send_confirmation(&mut self, request: ConfirmRequest) -> Result<(), Status> {
-        let mut warned = None;
-        let (client, is_exclusive) = (&mut self.feed.client, self.feed.request.exclusive);
-        while let Err(status) = try_confirm(client, &request, is_exclusive).await {
-            if !is_transient(&status) || is_fenced(&status) && !request.fencing_token.is_empty() {
-                return Err(status);
-            }
-            pause(&status, &mut warned).await;
-        }
+        let confirmed = confirm(self.feed.client.clone(), request, self.feed.request.exclusive).await?;
+        self.note_confirmed(confirmed);
+        Ok(())
+    }
+
+    /// The second half.
+    pub fn note_confirmed(&mut self, Confirmed(request): Confirmed) {
         if request.reader == self.feed.request.reader {
             self.feed.request.done_through = self.feed.request.done_through.max(Some(request.position));
         }
         self.repeat(request);
-        Ok(())
     }
 
     /// The token under which the last messages came, if the read is exclusive. Whatever acts on them is to refuse one
@@ -161,13 +175,31 @@ impl Reader {
         self.feed.lease.as_ref().is_some_and(Lease::is_running)
     }
 
-    /// Takes back the end of the last batch, before the next event is asked for. It comes again once the lease is
-    /// certain, unless another reader has confirmed it by then.
-    pub fn hand_back(&mut self, rest: Vec<Message>) {
-        if let Some(first) = rest.first() {
-            self.feed.request.from_position = first.position;
-            self.feed.withheld = Some(rest);
+    /// Until then [`Reader::has_lease`] is certain to hold, unless the read ends.
+    pub fn leased_until(&self) -> Option<Instant> {
+        self.feed.lease.as_ref().map(Lease::certain_until)
+    }
+
+    /// Heartbeats apart from the events, for a program that wants them while it is busy with a message.
+    pub fn pulse(&self) -> Pulse {
+        Pulse::new(self.feed.client.clone(), HEARTBEAT_MS)
+    }
+
+    /// Takes back the last messages that came under the present lease. They come again once that is certain, unless
+    /// another reader has confirmed them by then.
+    pub fn hand_back(&mut self, mut rest: Vec<Message>) {
+        let Some(first) = rest.first() else { return };
+        self.feed.request.from_position = first.position;
+        if self.feed.request.exclusive && self.feed.lease.is_none() {
+            return self.stand_down();
         }
+        rest.extend(self.feed.withheld.take().unwrap_or_default());
+        self.feed.withheld = Some(rest);
+    }
+
+    /// The newest heartbeat that [`Reader::next_event`] has not given, for a program that has no room for messages.
+    pub fn take_heartbeat(&mut self) -> Result<Option<Heartbeat>, Status> {
+        self.pulse.as_mut().and_then(|pulse| pulse.next().now_or_never()).transpose()
     }
 
     /// Lets the lease run out, for a program that cannot go on for now. It keeps its place if no standby has taken over
@@ -191,6 +223,7 @@ impl Reader {
 
 impl Feed {
     async fn next(&mut self) -> Result<Option<Event>, Status> {
+        self.check_for_lapse();
         loop {
             // A call that has failed would pass for one that has ended.
             match self.receive().await.inspect_err(|_| (self.call, self.withheld) = (Call::None, None)) {
@@ -207,15 +240,37 @@ impl Feed {
         }
     }
 
+    /// The plant may have refused what the program did without a certain lease. A renewal does not rule that out, since
+    /// a receiver that was restored has forgotten the successor. Only the token of a new call does.
+    fn check_for_lapse(&mut self) {
+        let Some((first, since)) = self.in_hand.take() else { return };
+        if self.first_unconfirmed(first).is_some() && !self.lease.as_ref().is_some_and(|it| it.has_run_since(since)) {
+            (self.lapsed_at, self.call, self.withheld) = (Some(first), Call::None, None);
+        }
+    }
+
+    /// Among those from `first` on that have been handed out.
+    fn first_unconfirmed(&self, first: u64) -> Option<u64> {
+        let ReadRequest { done_through, from_position, .. } = self.request;
+        Some(first.max(done_through.unwrap_or(0).saturating_add(1))).filter(|&first| first < from_position)
+    }
+
     async fn receive(&mut self) -> Result<Option<Event>, Status> {
-        if self.withheld.is_none() {
+        while self.withheld.is_none() {
             let Some(ReadResponse { messages, fencing_token, from_position, is_at_end, .. }) =
                 self.next_response().await?
             else {
                 return Ok(None);
             };
             if self.request.exclusive && !fencing_token.is_empty() {
-                self.take_lease(fencing_token.clone(), from_position);
+                let may_be_restored = generation_of(&fencing_token) != generation_of(&self.request.fencing_token);
+                let lapsed_at = self.lapsed_at.take().filter(|_| may_be_restored);
+                let again = lapsed_at.and_then(|it| self.first_unconfirmed(it)).filter(|&it| it < from_position);
+                self.take_lease(fencing_token.clone(), again.unwrap_or(from_position));
+                if again.is_some() {
+                    self.call = Call::None;
+                    continue;
+                }
                 self.barren_leases += u32::from(!is_at_end);
                 return Ok(Some(Event::Lease { fencing_token, from_position }));
             }
@@ -226,6 +281,7 @@ impl Feed {
             if !lease.is_held().await {
                 return Err(Status::aborted("this reader's lease has ended"));
             }
+            self.in_hand = Some((self.request.from_position, Instant::now()));
         }
         self.barren_leases = 0;
         let messages = self.withheld.take().expect("it has just been set");
@@ -311,6 +367,21 @@ pub async fn describe(channel: impl Into<Channel>) -> Result<DescribeResponse, S
             outcome => return outcome,
         }
     }
+}
+
+async fn confirm(
+    mut client: ReceiverClient<Screened<Channel>>,
+    request: ConfirmRequest,
+    is_exclusive: bool,
+) -> Result<Confirmed, Status> {
+    let mut warned = None;
+    while let Err(status) = try_confirm(&mut client, &request, is_exclusive).await {
+        if !is_transient(&status) || is_fenced(&status) && !request.fencing_token.is_empty() {
+            return Err(status);
+        }
+        pause(&status, &mut warned).await;
+    }
+    Ok(Confirmed(request))
 }
 
 /// A displaced reader has nothing to report if its successor confirms that position.

@@ -142,7 +142,8 @@ impl admin::Status {
         for reader in &self.summary.readers {
             let (name, count, lag_s) =
                 (reader.name.as_deref().unwrap_or("the slowest"), reader.lag_messages, reader.lag_s);
-            rows.push(("reader", format!("{} is {count} messages and {lag_s:.0} s behind", name.escape_debug())));
+            let wait = lag_s.map_or(String::new(), |lag_s| format!(" and {lag_s:.0} s"));
+            rows.push(("reader", format!("{} is {count} messages{wait} behind", name.escape_debug())));
         }
         let free = disk_free_bytes.map_or(String::new(), |bytes| format!(", {:.1} GB free", bytes as f64 / 1e9));
         rows.push(("disk", format!("{:.1} GB of log{free}", self.log_bytes as f64 / 1e9)));
@@ -178,12 +179,19 @@ impl admin::Status {
         let (answering, silent) = (self.summary.fleet.answering, self.summary.fleet.silent);
         let fleet =
             (answering + silent > 0).then(|| ("fleet", format!("{answering} nodes answer, {silent} are silent")));
-        let suspects = (!routing.suspected.is_empty()).then(|| {
-            let (shown, rest) = routing.suspected.split_at(routing.suspected.len().min(SUSPECTS_SHOWN_MAX));
-            let more = if rest.is_empty() { String::new() } else { format!(" and {} more", rest.len()) };
-            ("suspects", format!("{}{more}, of dropping packets", shown.iter().join(" ")))
-        });
+        let alone = (!routing.suspected.is_empty())
+            .then(|| format!("{}, of dropping packets", first_of(&routing.suspected, " ")));
+        let sets = Vec::from_iter(routing.suspected_sets.iter().map(|set| format!("one of {}", set.iter().join(" "))));
+        let sets =
+            (!sets.is_empty()).then(|| format!("{}, of dropping packets or lying about that", first_of(&sets, "; ")));
+        let suspects = alone.into_iter().chain(sets).map(|words| ("suspects", words));
         let rows = [("layer", routing.layer.to_string()), ("relays", relays)].into_iter().chain(suspects);
         rows.chain([("paths", paths)]).chain(fleet).chain(lanes).chain(none).collect()
     }
+}
+
+fn first_of(suspects: &[impl std::fmt::Display], separator: &str) -> String {
+    let (shown, rest) = suspects.split_at(suspects.len().min(SUSPECTS_SHOWN_MAX));
+    let more = if rest.is_empty() { String::new() } else { format!(" and {} more", rest.len()) };
+    format!("{}{more}", shown.iter().join(separator))
 }

@@ -257,8 +257,9 @@ impl<E: Machine> Replica<E> {
         let (roster, stream) = (self.member.roster(), self.applied.saved().map(|saved| saved.stream));
         let of_peer = |seat| decode::<SoftState>(self.member.soft_state(seat)).ok()?.anchored;
         let anchors = (0..roster.seats.len()).filter_map(of_peer).chain(self.anchored).collect();
-        let cold_rank = self.member.introduction().needs_recovery_epoch.then(|| self.member.end().rank());
-        Recollection::of(anchors, roster.majority(), stream, cold_rank)
+        let session = self.applied.notes.anchor.generation.max(self.applied.notes.anchor.confirmed);
+        let cold = self.member.introduction().needs_recovery_epoch.then(|| (self.member.end().rank(), session));
+        Recollection::of(anchors, roster.majority(), stream, cold)
     }
 
     fn take_backfiller(&mut self) -> Backfiller {
@@ -502,6 +503,20 @@ impl<E: Machine> Endpoint for Replica<E> {
 
     fn set_disk_dead(&mut self, is_dead: bool) {
         self.reign_mut().into_iter().for_each(|reign| reign.machine.set_disk_dead(is_dead));
+    }
+
+    fn check_invariants(&self) {
+        let (saved, applied) = (self.applied.saved_point(), self.applied.point());
+        assert!(self.compacted <= saved.index, "a snapshot has only what is saved");
+        assert!(saved.index <= applied.index && applied.index <= self.member.end().index, "only the log is applied");
+        assert!(self.applied.saved().is_none_or(|it| it.mark.position == saved.position), "the checkpoint is saved");
+        assert!(self.told_saved <= applied.position, "a leader's word counts only for entries that are applied");
+        assert_eq!(self.backfiller().is_following(), self.reign().is_none(), "the backfiller has this member's role");
+        let Some(Reign { term, machine, .. }) = self.reign() else { return self.backfiller().check_invariants() };
+        assert_eq!(self.member.leader(), Some(self.member.seat()), "only the leader runs a machine");
+        assert!(self.farewell.as_ref().is_none_or(|(last, _)| last < term), "a farewell is of a term that is over");
+        assert!(machine.synced_position() <= applied.position, "the machine takes only committed batches for synced");
+        machine.check_invariants();
     }
 
     fn report(&self) -> Report {

@@ -249,9 +249,13 @@ impl Chores {
             self.log.partly_read().iter().for_each(|file| owed.insert(file));
         }
         lock(&store.0.extents).spared().iter().for_each(|untied| owed.insert(untied));
+        let mut checksums = store.pruned_checksums().begin_pruning(is_full);
         while let Some(last) = self.log.oldest_but(&owed).filter(|&last| last <= due) {
             if last > consent.through {
                 self.prunable_through = due;
+                break;
+            }
+            if self.node == NodeId::SENDER && !checksums.take_from_file(last, || store.base()) {
                 break;
             }
             // The sender prunes for the receiver too, where that would do the same.
@@ -292,7 +296,8 @@ impl Chores {
         let (log, pruned_through, mut bytes_read) = (self.log.clone(), self.memory.watermarks().of(self.node), 0);
         loop {
             let held = log.held().without(self.scrubber.suspects());
-            let yardstick = Yardstick { log: &log, held, pruned_through, saved, recovery_epoch };
+            let is_senders = self.node == NodeId::SENDER;
+            let yardstick = Yardstick { log: &log, held, pruned_through, saved, recovery_epoch, is_senders };
             let Some(batches) = self.offcuts.tend(&yardstick, &mut bytes_read)? else { return Ok(()) };
             let filled = self.fill(store, batches.into_iter().map(|batch| batch.bytes).collect(), saved);
             self.filler.finish();
