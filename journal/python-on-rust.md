@@ -63,3 +63,8 @@ cores of a busy machine. The mock answers at once. The mesh is c8e918b0's sender
 Five minutes earlier, on a busier machine, the mesh took 152,000-177,000 of 1,000 bytes from the new producer, and 87,000-125,000 from the old.
 The mock took 330,000-369,000 and 123,000-126,000. So the mesh's share of the cores is the limit there.
 The longest messages were read up to a quarter more slowly than before in those runs. The library fetches a batch only once the last is used up, and reading ahead was not tried.
+
+## Checks
+
+With a panic planted in a reader's task, the dev and the release build both raised `Error`, and another client of the same program went
+on. No test keeps that, since the library has no way to panic on request. Two storms with Python producers and gateways held, one of them with groups and TLS.
