@@ -57,7 +57,7 @@ impl Lease {
     }
 
     pub fn certain_until(&self) -> Instant {
-        *self.certain_until.borrow()
+        self.certain.borrow().end
     }
 
     /// Waits for a renewal if it has run out, as it has after a pause of this process.
