@@ -3,7 +3,7 @@
 | test | change | reason |
 |---|---|---|
 | All stories in `trial/tests/recovery`, the trial's seeds below 2^32, and two stories of groups (`a_follower_finds_and_mends_rot...`, `what_only_a_follower_has...`) | They run with `parity = false`, and are otherwise as they were | Their files are so small that parity is a whole copy. It mended the damage that 24 of them wait for, or made room on their full disks. `recovery/parity.rs`, `seeds_with_parity_pass` and the other stories of groups run with it |
-| `rot_in_the_only_copy_that_is_kept_is_a_loss...`, the two that call `harm_a_file_and_lose_the_other_copy`, the drills `rot-in-both-copies`, `rot-in-the-only-copy` and `loss-below-the-sender`, `test_a_search_passes_lost_records...`, and the one with `DECAY` in `test_handovers.py` | They run with `parity = false`, or remove its files | They are about what follows damage that the folder cannot mend |
+| `rot_in_the_only_copy_that_is_kept_is_a_loss...`, the two that call `harm_a_file_and_lose_the_other_copy`, the drills `rot-in-both-copies`, `rot-in-the-only-copy` and `loss-below-the-sender`, `test_a_search_passes_lost_records...`, `a_backup_that_is_damaged...`, and the one with `DECAY` in `test_handovers.py` | They run with `parity = false`, or remove its files | They are about what follows damage that the folder cannot mend |
 | The drills `bit-rot` and `bad-sectors` | They wait for a backfill or a mended file | Both then still destroy the other end's disk, and read everything |
 | `a_file_that_rots_after_the_scan_has_passed_is_no_copy` | Replaced by `rot_that_no_scan_has_found_loses_nothing_with_the_other_ends_disk` | It was expected to fail, and demanded a warning. The new one loses the other disk, and demands every message |
 | `a_last_copy_between_two_gaps_is_served` | It demands that the copy is never called lost, and is served after `vouch`, also after a restart | It was expected to fail. Serving it unasked is the wrong answer of the next row |

@@ -13,6 +13,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
+use std::process::Stdio;
 use std::sync::Arc;
 
 use scree_base::{Incarnation, NodeId};
@@ -22,7 +23,7 @@ use scree_mesh::{Docket, Evidence};
 use scree_net::{Cookie, Preambles};
 
 use crate::groups::{RECEIVERS, SENDERS};
-use crate::mesh::{Mesh, NODES, advised_order, lines, wait_until};
+use crate::mesh::{Mesh, NODES, Process, advised_order, lines, wait_until};
 use crate::status::{checkpoint_position, segments};
 use crate::storage::replace_disk;
 
@@ -166,7 +167,10 @@ fn a_rollback_of_format_5_still_refuses_its_readers_and_one_reset_is_enough() {
         // That group has also lost most of its members, which is a second reason.
         if is_lone {
             mesh.succeed("reset-reader scada", "");
-            assert_eq!(mesh.succeed("read --as scada --exclusive --marks", "").lines().count(), 4);
+            let mut read = mesh.command("read --as scada --exclusive --marks");
+            let (mut read, mut start) = (Process(read.stdout(Stdio::piped()).spawn().unwrap()), [0; 2]);
+            read.0.stdout.as_mut().unwrap().read_exact(&mut start).unwrap();
+            assert_eq!(&start, b"5:");
         }
     }
 }
