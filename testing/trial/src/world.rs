@@ -181,7 +181,6 @@ impl World {
             host.step(self.now, &mut self.back, &mut self.dice);
             self.checker.note_signed(signed_by(host));
             if let Some(process) = host.running(self.now) {
-                process.endpoint.check_invariants();
                 process.asker.step(&mut process.endpoint, &self.checker, &mut self.dice)?;
             }
         }

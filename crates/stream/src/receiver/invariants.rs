@@ -6,7 +6,8 @@ use crate::wire::Reused;
 
 impl Receiver {
     /// Panics if this crate has a bug. Nothing that a peer, a client or a disk does can break these.
-    pub fn check_invariants(&self) {
+    pub(super) fn check_own_invariants(&self) {
+        self.backfiller.check_invariants();
         self.check_log();
         self.check_session();
         self.confirmations().keys().for_each(|name| self.check_record(name));

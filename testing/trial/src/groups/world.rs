@@ -120,8 +120,6 @@ impl World {
         }
         let arrivals = self.forward.take_arrivals(self.now, &mut self.dice);
         self.receivers.step(self.now, &arrivals, &mut self.back, &mut self.dice);
-        let processes = self.receivers.hosts.iter().filter_map(|host| host.process.as_ref());
-        processes.filter_map(|process| process.endpoint.leader()).for_each(Receiver::check_invariants);
         if self.guards_copies {
             let senders = self.senders.hosts.iter().map(|host| &host.disk);
             let folders = self.receivers.hosts.iter().map(|host| &host.disk).chain(senders).chain(&self.shelf);
