@@ -36,6 +36,7 @@ mod tls;
 mod upkeep;
 mod values;
 mod verify;
+mod vouch;
 mod whole_lines;
 
 use std::io::Write;
@@ -85,6 +86,8 @@ pub enum Command {
     Backup(backup::Backup),
     /// List accepted messages that the stream went on without, and submit them
     Salvage(salvage::Salvage),
+    /// Take the files that the status calls unproven for the stream's own
+    Vouch(vouch::Vouch),
     /// Submit messages from standard input, and wait until all are saved
     Send(send::Send),
     /// Print the stream
@@ -137,6 +140,7 @@ impl Command {
             Command::Reinstate(reinstate) => reinstate.run(),
             Command::Backup(backup) => backup.run(),
             Command::Salvage(salvage) => salvage.run(),
+            Command::Vouch(vouch) => vouch.run(),
             Command::Send(send) => run_client(send.run()),
             Command::Read(read) => run_client(read.run()),
             Command::Confirm(confirm) => run_client(confirm.run()),

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use scree_base::NodeId;
-use scree_log::{Appender, Cursor, Log, Span, Spans};
+use scree_log::{Appender, Cursor, Log, ParityKeeper, Span, Spans};
 
 use super::ages::Ages;
 use super::extents::VerifiedExtents;
@@ -38,6 +38,8 @@ pub struct Chores {
     bypassed: Option<Mark>,
     fetcher: Cursor,
     scrubber: Scrubber,
+    parity: ParityKeeper,
+    makes_parity: bool,
     retries: Retries,
     /// What may be in a file that the start could not read to its end, and has not been held since.
     unread_at_start: Spans,
@@ -62,6 +64,8 @@ impl Chores {
             unread_at_start,
             node,
             offcuts: Offcuts::open(&log),
+            parity: ParityKeeper::new(&log),
+            makes_parity: settings.parity,
             log,
             limits,
             memory,
@@ -141,9 +145,12 @@ impl Chores {
             suspects: self.scrubber.suspects().clone(),
             unreadable: self.unreadable(&extents),
             bytes: self.log.bytes(),
+            bytes_without_parity: self.log.bytes_without_parity(),
+            mended_files: self.log.mended_files(),
             finds: self.finds(&extents),
             last_hidden: extents.last_hidden(&self.log.held().gaps_in(Span::new(1, checkpoint_position))),
-            untied: extents.untied(),
+            untied: extents.untied(self.watermark()),
+            unproven: extents.unproven(self.watermark()),
             set_aside: self.offcuts.reported.clone(),
             ages: self.ages.list(),
             is_overtaken: self.is_overtaken,
@@ -166,7 +173,8 @@ impl Chores {
             self.filler.finish();
         }
         self.unread_at_start = self.unread_at_start.without(&self.log.held());
-        let reserve = &store.0.reserve;
+        let (reserve, appended_bytes) = (&store.0.reserve, store.0.appended_bytes.swap(0, Ordering::Relaxed));
+        self.parity.make_way(reserve.take_was_folder_full());
         let mut released =
             Released { confirmations: tend.retention.confirmations.clone(), watermarks: self.memory.watermarks() };
         // The far end's low watermarks are stamped before they are written, since this folder may still have files
@@ -192,23 +200,29 @@ impl Chores {
         let outcomes = [
             checkpointed,
             reserve.spend_on(|| lock(&store.0.extents).keep_released()),
+            reserve.spend_on(|| lock(&store.0.extents).keep_spared(self.watermark(), &tend.unobtainable)),
             reserve.spend_on(|| self.memory.keep_pruning(watermarks.at_most(needless), confirmations.clone())),
             self.retries.tend(&self.log, Span::new(1, needless)),
             reserve.spend_on(|| self.prune(store, &tend, needless, is_full)),
-            tend.unobtainable
-                .iter()
-                .try_for_each(|(holes, saved)| reserve.spend_on(|| lock(&store.0.extents).trust_untied(holes, saved))),
+            reserve.spend_on(|| lock(&store.0.extents).prove()),
             store.lone().filter(|_| is_current).map_or(Ok(()), |lone| lone.anchor_watermarks(self.memory.watermarks())),
             store.watch_head(),
+            self.finish_old_segment(store),
+            store.lone().map_or(Ok(()), |lone| lone.erase_pruned(self.watermark())),
             self.memory.watch(is_current).and(store.watch_registers(is_current)),
             self.ages.keep(),
             if self.is_suspended { Ok(()) } else { self.tend_offcuts(store) },
-            self.scrub(store),
+            self.scrub(store, appended_bytes),
             reserve.spend_on(|| self.memory.keep_scan_place(self.scrubber.place)),
             reserve.spend_on(|| self.memory.keep_alarms(&self.damaged(), &tend.retention)),
         ];
         reserve.replenish(!tend.lends_room);
-        let spare_is_unfinished = store.tend_log()?;
+        let tended = store.tend_log();
+        if self.makes_parity {
+            self.parity.set_starting(self.scrubber.is_opening_files());
+            self.parity.step(appended_bytes as u64);
+        }
+        let spare_is_unfinished = tended?;
         outcomes.into_iter().collect::<io::Result<()>>().map(|()| Yield::Tended { spare_is_unfinished })
     }
 
@@ -234,6 +248,7 @@ impl Chores {
         if !owed.is_empty() || !lacked.is_empty() {
             self.log.partly_read().iter().for_each(|file| owed.insert(file));
         }
+        lock(&store.0.extents).spared().iter().for_each(|untied| owed.insert(untied));
         let mut checksums = store.pruned_checksums().begin_pruning(is_full);
         while let Some(last) = self.log.oldest_but(&owed).filter(|&last| last <= due) {
             if last > consent.through {
@@ -250,6 +265,15 @@ impl Chores {
             self.log.drop_oldest_but(&owed)?;
         }
         Ok(())
+    }
+
+    /// Only a sealed segment is pruned or has parity, and a slow stream takes months to fill one.
+    fn finish_old_segment(&self, store: &Store) -> io::Result<()> {
+        let is_due = |span: Span, bytes| span.first <= self.ages.older_than(self.limits.open_age_max(bytes));
+        match &store.0.head {
+            Head::Lone(lone) => lone.finish_segment_if(&is_due),
+            Head::Member(member) => member.group.finish_segment_if(&is_due),
+        }
     }
 
     /// How far the log is beyond either limit. A backlog counts for neither, since the receiver does not have it.
@@ -281,8 +305,8 @@ impl Chores {
         }
     }
 
-    fn scrub(&mut self, store: &Store) -> io::Result<()> {
-        match self.scrubber.scrub(store.0.appended_bytes.swap(0, Ordering::Relaxed))? {
+    fn scrub(&mut self, store: &Store, appended_bytes: usize) -> io::Result<()> {
+        match self.scrubber.scrub(appended_bytes)? {
             Scrubbed::Slice => Ok(()),
             Scrubbed::SmallFilesAreDue => {
                 // A read error that has since passed may have broken the chain.
@@ -291,6 +315,10 @@ impl Chores {
             }
             Scrubbed::Bad(file) => self.filler.leave(file).and(store.leave(file)),
         }
+    }
+
+    fn watermark(&self) -> u64 {
+        self.memory.watermarks().of(self.node)
     }
 
     fn finds(&self, extents: &VerifiedExtents) -> u32 {
@@ -325,17 +353,16 @@ impl Chores {
                 let last = self.log.held().at_or_after(first).map_or(span.last, |held| span.last.min(held.first - 1));
                 store.member().into_iter().for_each(|_| self.lacked.insert(Span::new(first, last)));
                 if first <= last {
-                    let mut denial = Backfill { want, first, last, watermarks, finds, is_deferred: false };
-                    denial.defer(&self.unreadable(&lock(&store.0.extents)));
+                    let mut denial = Backfill { want, first, last, watermarks, finds, excuse: None };
+                    let extents = lock(&store.0.extents);
+                    denial.excuse_with(&self.unreadable(&extents), &extents.untied(self.watermark()));
                     found.push((denial, Bytes::new()));
                 }
                 break;
             };
             bytes += record.body.len();
-            found.push((
-                Backfill { want, first, last: record.span.last, watermarks, finds, is_deferred: false },
-                record.body,
-            ));
+            found
+                .push((Backfill { want, first, last: record.span.last, watermarks, finds, excuse: None }, record.body));
         }
         self.fetcher.rest();
         Ok(found)
