@@ -65,7 +65,8 @@ pub use retention::Overreach;
 pub use revision::{Revision, Revisions};
 pub use seated::{ReadIndex, Seated};
 pub use sender::{
-    Answer, Bookmark, Fill, Locator, Lookup, Placement, Reason, Refusal, Sender, Unmatched, Verification, Verifier,
+    Answer, Bookmark, Fill, Locator, Lookup, Placement, Reason, Refusal, Refused, Sender, Unmatched, Verification,
+    Verifier,
 };
 pub use settings::Settings;
 pub use store::{

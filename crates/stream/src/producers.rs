@@ -154,6 +154,17 @@ impl Step {
     }
 }
 
+/// It stands for its message only in [`checksum_after`].
+impl Content for Step {
+    fn payload(&self) -> &[u8] {
+        &[]
+    }
+
+    fn known_key(&self) -> Option<[u8; 32]> {
+        Some(self.0)
+    }
+}
+
 /// BLAKE3 takes over twice as long for a payload of 1 KB, which is too short for its parallelism.
 ///
 /// Attributes take another hash, so that no plain payload can pass for a message that has them.

@@ -30,10 +30,10 @@ impl OwnCounts {
         self.known_through.unwrap_or(0)
     }
 
-    /// Says whether an answer with counts has anything for this call. One that `is_asked` takes the place of the
-    /// answer to a request, which is still withheld.
-    pub fn admit(&mut self, answer: &Answer, is_asked: bool) -> bool {
-        self.known_through = self.known_through.max(is_asked.then_some(answer.accepted_through));
+    /// Says whether an answer with counts has anything for this call. With `asked_max` it takes the place of the
+    /// answer to a request, which is still withheld, and may tell of so many.
+    pub fn admit(&mut self, answer: &Answer, asked_max: Option<u64>) -> bool {
+        self.known_through = self.known_through.max(asked_max.map(|max| max.min(answer.accepted_through)));
         let Some(known) = self.known_through else { return false };
         let counts = (answer.accepted_through.min(known), answer.saved.seq.min(known));
         let has_moved = std::mem::replace(&mut self.told, counts) != counts;

@@ -13,7 +13,7 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::BoxStream;
 use scree_stream::{
     Answer, Attributes, Bookmark, Content, Draft, Hashed, Locator, Lookup, Placement, ProducerId, Reason, Refusal,
-    Sender, Store, Unmatched, Verification, Verifier,
+    Refused, Sender, Store, Unmatched, Verification, Verifier,
 };
 use tokio::sync::Semaphore;
 use tokio::time::{Sleep, sleep};
@@ -134,6 +134,8 @@ pub struct Call {
     /// That request gives the call one of these, by whether it has a bookmark.
     verifier: Option<Verifier>,
     lookup: Option<Lookup>,
+    refused: Refused,
+    refused_room: Option<Lease>,
     held: Option<Held>,
     locator: Option<Locator>,
     locator_room: Option<Lease>,
@@ -200,7 +202,7 @@ impl Stream for Call {
                 Poll::Ready(Some(request)) => self.admit(request?)?,
                 Poll::Ready(None) => self.requests = None,
                 Poll::Pending if needs_lookup => ready!(self.poll_lookup(context))?,
-                Poll::Pending => ready!(self.poll_correction(context)),
+                Poll::Pending => ready!(self.poll_correction(context))?,
             }
         }
     }
@@ -227,6 +229,8 @@ impl Call {
             producer: None,
             verifier: None,
             lookup: None,
+            refused: Refused::default(),
+            refused_room: None,
             held: None,
             locator: None,
             locator_room: None,
@@ -333,12 +337,16 @@ impl Call {
     /// Says whether it got past without a refusal. Repeats that are not the stream's end the call, ahead of the counts
     /// that wait in its mailbox.
     fn submit(&mut self, first_seq: u64, payloads: &[impl Content]) -> Result<Poll<bool>, CallError> {
-        self.driver.drive(|sending, now| {
+        let outcome = self.driver.drive(|sending, now| {
             let sender = sender_now(sending, &self.term, &self.intake)?;
             let outcome = match (&mut self.verifier, &mut self.lookup) {
                 (Some(verifier), _) => Poll::Ready(Ok(sender.handle_verified_submit(verifier, first_seq, payloads))),
                 (None, lookup) => {
-                    sender.handle_plain_submit(lookup.as_mut().expect("the call has begun"), first_seq, payloads)
+                    let lookup = lookup.as_mut().expect("the call has begun");
+                    match sender.compare_refused(lookup, &mut self.refused) {
+                        Poll::Ready(Ok(())) => sender.handle_plain_submit(lookup, first_seq, payloads),
+                        unfinished => unfinished.map_ok(|()| None),
+                    }
                 }
             };
             let answer = match outcome {
@@ -352,9 +360,20 @@ impl Call {
             let has_passed = answer.as_ref().is_none_or(|answer| answer.refusal.is_none());
             self.own_counts.handle_request(answer.as_ref(), last_seq_of(first_seq, payloads).filter(|_| has_passed));
             self.count_gate.handle_request(seqs_of(first_seq, payloads), answer.as_ref(), self.is_behind_refusal);
-            sending.pass_on(now, answer, &self.mailbox, self.is_behind_refusal);
-            Ok(Poll::Ready(has_passed))
-        })
+            Ok(Poll::Ready(sending.pass_on(now, answer, &self.mailbox, self.is_behind_refusal)))
+        })?;
+        if let (Poll::Ready(refusal), None) = (&outcome, &self.verifier) {
+            let bytes_before = self.refused.bytes();
+            match refusal {
+                Some(refusal) => self.refused.handle_refusal(first_seq, payloads, refusal.next_seq),
+                None => self.refused.handle_passed(last_seq_of(first_seq, payloads).unwrap_or(0)),
+            }
+            if self.refused.bytes() != bytes_before || self.refused.is_empty() {
+                self.refused_room = None;
+                self.refused_room = self.allowance.hold(self.refused.bytes())?;
+            }
+        }
+        Ok(outcome.map(|refusal| refusal.is_none()))
     }
 
     /// An answer that ends the call has no counts to withhold.
@@ -373,7 +392,7 @@ impl Call {
             if self.verifier.is_some() || ends_call || !has_counts(&answer) {
                 return Poll::Ready(answer);
             }
-            if self.own_counts.admit(&answer, self.count_gate.is_withholding()) {
+            if self.own_counts.admit(&answer, self.count_gate.is_withholding().then(|| self.refused.count_max())) {
                 self.count_gate.handle_answer(answer);
             }
         }
@@ -386,7 +405,9 @@ impl Call {
         if let Some((lookup, held)) = self.lookup.as_mut().zip(self.held.take()) {
             let has_got_further = read_log(&self.driver, || lookup.look_up(&self.store))?;
             match self.submit(held.first_seq, &held.payloads)? {
-                Poll::Ready(true) => self.note_passed(seqs_of(held.first_seq, &held.payloads).end - 1),
+                Poll::Ready(true) => {
+                    last_seq_of(held.first_seq, &held.payloads).into_iter().for_each(|seq| self.note_passed(seq))
+                }
                 Poll::Ready(false) => {}
                 Poll::Pending => {
                     self.held = Some(held);
@@ -400,12 +421,20 @@ impl Call {
         Poll::Ready(Ok(()))
     }
 
-    /// Repeats the refusal with exact numbers, once the sender has them.
-    fn poll_correction(&mut self, context: &mut Context) -> Poll<()> {
-        let (Some(gap), Some(producer)) = (&mut self.correction_gap, &self.producer) else { return Poll::Pending };
+    /// Repeats the refusal with exact numbers, once the sender has them and has compared what it refused.
+    fn poll_correction(&mut self, context: &mut Context) -> Poll<Result<(), CallError>> {
+        let (Some(gap), Some(producer), Some(lookup)) = (&mut self.correction_gap, &self.producer, &mut self.lookup)
+        else {
+            return Poll::Pending;
+        };
         ready!(gap.as_mut().poll(context));
+        let mut compared = Poll::Ready(Ok(()));
         self.correction_gap = self.driver.drive(|sending, _| {
             let sender = sending.leadership.machine(self.term.number).ok()?;
+            compared = sender.compare_refused(lookup, &mut self.refused);
+            if compared != Poll::Ready(Ok(())) {
+                return Some(Box::pin(sleep(LOOKUP_GAP)));
+            }
             let mut answer = sender.handle_submit(producer, Refusal::UNKNOWN_SEQ, &[[]])?;
             let refusal = answer.refusal.as_mut()?;
             match refusal.reason {
@@ -419,7 +448,12 @@ impl Call {
             self.mailbox.put(answer);
             None
         });
-        Poll::Ready(())
+        if compared.map_err(end_of_call)?.is_pending()
+            && let Ok(_turn) = LOOKUPS.try_acquire()
+        {
+            read_log(&self.driver, || lookup.look_up(&self.store))?;
+        }
+        Poll::Ready(Ok(()))
     }
 
     fn respond(&mut self, mut answer: Answer) -> Result<Response, CallError> {

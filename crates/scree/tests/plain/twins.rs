@@ -240,6 +240,45 @@ impl OpenCall {
     }
 }
 
+/// It learns where the name stands by keeping silent, by asking, or by its next message.
+#[tokio::test]
+async fn what_a_plain_call_had_refused_during_a_catch_up_is_compared_before_it_hears_any_count() {
+    let mut mesh = ready_mesh();
+    let cases = Vec::from_iter([None, Some(0), Some(1)].into_iter().flat_map(|next| [(next, 1), (next, 2)]));
+    let name = |index| format!("p{index}");
+    for index in 0..cases.len() {
+        submit(&mesh, vec![request(&name(index), 1, 3, 1)]).await.unwrap();
+    }
+    ["receiver", "sender"].into_iter().for_each(|node| mesh.kill(node));
+    mesh.start("sender");
+    let mut calls = Vec::new();
+    for (index, &(_, bytes)) in cases.iter().enumerate() {
+        let mut call = OpenCall::new(&mesh, [request(&name(index), 1, 1, 1)]).await;
+        assert_eq!(call.answer().await, (0, 0, Some(Refusal::UNKNOWN_SEQ)));
+        call.0.send(request(&name(index), 2, 1, bytes)).unwrap();
+        assert_eq!(call.answer().await, (0, 0, Some(Refusal::UNKNOWN_SEQ)));
+        calls.push(call);
+    }
+    mesh.start("receiver");
+    mesh.succeed("send", "caught up\n");
+    for (index, (mut call, (next, bytes))) in calls.into_iter().zip(cases).enumerate() {
+        next.into_iter().for_each(|count| drop(call.0.send(request(&name(index), 3, count, 1))));
+        let outcome = call.1.message().await.map(|it| it.unwrap().saved_through).map_err(|status| status.code());
+        assert_eq!(outcome, if bytes == 1 { Ok(3) } else { Err(Code::AlreadyExists) }, "{next:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_plain_call_cannot_go_on_behind_a_refused_message_whose_number_another_program_has_used() {
+    let mesh = ready_mesh();
+    let mut refused = OpenCall::new(&mesh, [request("p", 1, 1, scree_api::PAYLOAD_BYTES_MAX + 1)]).await;
+    assert_eq!(refused.answer().await, (0, 0, Some(1)));
+    assert_eq!(run_plain(&mesh, 1, "a").await, Ok(1));
+    refused.0.send(request("p", 2, 1, 1)).unwrap();
+    assert_eq!(refused.1.message().await.map_err(|status| status.code()), Err(Code::Unavailable));
+    assert_eq!(mesh.succeed("read --from 2", ""), "a\n");
+}
+
 #[tokio::test]
 async fn a_plain_call_hears_nothing_unasked_of_another_programs_message_and_its_own_is_compared() {
     let mesh = ready_mesh();

@@ -8,6 +8,7 @@ use super::answer::{Answer, Reason};
 use super::backlog::Backlog;
 use super::intake::{Intake, Progress};
 use super::lookup::Lookup;
+use super::refused::Refused;
 use crate::producers::{Lifetime, checksum_after};
 use crate::{Content, Count};
 
@@ -26,6 +27,26 @@ impl From<Unmatched> for Answer {
 }
 
 impl Intake {
+    /// Afterwards `refused` has only numbers that the stream lacks.
+    pub(super) fn compare_refused(
+        &mut self,
+        backlog: &mut Backlog,
+        lookup: &mut Lookup,
+        refused: &mut Refused,
+    ) -> Poll<Result<(), Unmatched>> {
+        let taken = self.known(backlog, lookup.producer()).map_or(0, |it| it.taken.seq);
+        ready!(self.compare_repeats(backlog, lookup, refused.first_seq, refused.steps.make_contiguous()))?;
+        if let Some((seq, _)) = refused.numbers.filter(|&(lowest, _)| lowest <= taken) {
+            let detail = format!(
+                "this call's message {seq} was refused, and another call has sent one under that number: send yours \
+                 again, so that they are compared"
+            );
+            return Poll::Ready(Err(Unmatched { reason: Reason::CatchingUp, detail }));
+        }
+        refused.handle_passed(taken);
+        Poll::Ready(Ok(()))
+    }
+
     /// It is pending while the lookup has steps to take.
     pub(super) fn compare_repeats(
         &mut self,
