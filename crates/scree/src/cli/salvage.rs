@@ -75,8 +75,12 @@ impl Salvage {
         self.list(&salvage.strands).and(outcome)?;
         let refused = salvage.strands.iter().filter(|it| it.is_chosen && !it.is_settled()).count();
         ensure!(refused == 0, "{refused} of these cannot go in under their own numbers; --json shows the messages");
+        ensure!(
+            leftovers.damage.is_empty(),
+            "what could be read is saved, but the damaged positions may have had more"
+        );
         let Some(set_aside) = set_aside else { return Ok(()) };
-        if salvage.strands.iter().all(Strand::is_settled) && leftovers.damage.is_empty() {
+        if salvage.strands.iter().all(Strand::is_settled) {
             return set_aside.release().context("all is saved, but the `.aside` files cannot be marked so");
         }
         say(
@@ -205,8 +209,11 @@ fn add_path(path: &Path, leftovers: &mut Leftovers) -> Result<()> {
         return Ok(());
     }
     let name = path.file_name().unwrap_or_default().to_string_lossy();
-    let disk = Overlay::new(path.parent().unwrap_or(Path::new("")), vec![name.to_string()]);
+    let folder = path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let disk = Overlay::new(folder, vec![name.to_string()]);
     ensure!(leftovers.add_file(&disk, &name)?, "no log's file has that name, without which it cannot be read");
+    // Only its folder says which stream it is of. A file is also given alone because that folder is damaged.
+    view(folder).map(|folder| leftovers.note_stream(folder)).ok();
     Ok(())
 }
 

@@ -66,11 +66,46 @@ fn a_replaced_senders_messages_get_in_as_they_were_unless_they_were_resent_or_th
 
     let other = Mesh::running();
     other.succeed("send", "other\n");
-    mesh.fail(&format!("salvage old/data --submit {}", other.at(&["sender"])), "", "these files are of the stream");
+    let names = scree_node::folder::list(&mesh.path("old/data")).unwrap();
+    let open_file = format!("data/{}", names.iter().find(|name| name.ends_with(".open")).unwrap());
+    for path in ["data", "config.anchor", &open_file] {
+        mesh.fail(
+            &format!("salvage old/{path} --submit {}", other.at(&["sender"])),
+            "",
+            "these files are of the stream",
+        );
+    }
     mesh.fail(&format!("salvage old/data --submit {}", mesh.at(&["receiver"])), "", "the sender's admin address");
     mesh.fail("salvage r0", "", "neither a data folder nor");
     mesh.fail("salvage topology.json", "", "no log's file has that name");
     mesh.fail("salvage --config receiver/config.toml", "", "only a sender accepts");
+}
+
+/// The file that was still being written has no positions in its name.
+#[test]
+fn a_message_that_has_rotted_is_not_passed_over_in_silence_and_gets_in_from_the_anchor() {
+    let words = ["open breaker 1", "open breaker 2", "open breaker 3"];
+    for rotten in 0..2 {
+        let mut mesh = Mesh::running();
+        mesh.succeed("send", "first\n");
+        FIRST_RELAYS.into_iter().for_each(|relay| mesh.kill(relay));
+        (2..)
+            .zip(words)
+            .for_each(|(position, line)| accept_unsaved(&mesh, "sender", ("", &format!("{line}\n")), position));
+        replace_sender(&mut mesh);
+        mesh.succeed("send", "second\n");
+        for path in fs::read_dir(mesh.path("old/data")).unwrap().map(|it| it.unwrap().path()) {
+            let mut bytes = fs::read(&path).unwrap();
+            if let Some(offset) = bytes.windows(words[rotten].len()).position(|it| it == words[rotten].as_bytes()) {
+                bytes[offset] ^= 1;
+                fs::write(path, bytes).unwrap();
+            }
+        }
+        let at = mesh.at(&["sender"]);
+        mesh.fail(&format!("salvage old/data --submit {at}"), "", &format!("is damaged at positions {}", rotten + 2));
+        mesh.succeed(&format!("salvage old/config.anchor --submit {at}"), "");
+        assert_eq!(mesh.succeed("read --from 5", ""), format!("{}\n", words[rotten]));
+    }
 }
 
 #[test]

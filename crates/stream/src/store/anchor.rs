@@ -93,6 +93,11 @@ impl Anchor {
         Ok(Anchor { kept, record, is_foreign, folder, kept_state, state, guest, folders_stream: stream })
     }
 
+    /// The stream that its record is of, if that can be read.
+    pub fn stored_stream(anchor: Arc<dyn Disk>) -> Option<StreamId> {
+        Kept::<Record>::open(anchor, "anchor").ok()?.get()?.stream
+    }
+
     /// Whether no later format has had a session with it yet.
     pub fn is_of_format_4(anchor: Arc<dyn Disk>) -> bool {
         Register::open(anchor, "session").is_ok_and(|(_, state)| state.is_some_and(|it| it.len() < Padded::BYTES))

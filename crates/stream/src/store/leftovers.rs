@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use scree_log::{Disk, LooseFile, Record, Ring, Span, Spans};
 
+use super::anchor::Anchor;
 use super::kept::Kept;
 use super::member::checkpoint_in;
 use super::reach::Reach;
@@ -22,9 +23,9 @@ pub struct Leftovers {
     batches: BTreeMap<(u64, [u8; 32]), Batch>,
     /// What anchors know to be saved.
     saved: Vec<Mark>,
-    /// Of the data folders that were read.
+    /// Of the data folders and anchors that were read.
     pub streams: Vec<StreamId>,
-    /// Each file that lacks positions which its name claims, with those.
+    /// Each file or log that lacks positions which it must have had, with those.
     pub damage: Vec<(String, Spans)>,
 }
 
@@ -32,12 +33,19 @@ impl Leftovers {
     /// Takes a single sender's or a member's data folder, or an anchor. Says whether it is any of those.
     pub fn add_folder(&mut self, disk: Arc<dyn Disk>) -> io::Result<bool> {
         let (saved_through, names) = (self.note_stream(disk.clone())?, disk.list()?);
+        let mut logged = Spans::default();
         for name in &names {
             let is_cut = name.ends_with(".aside");
-            self.add_after(&*disk, name, saved_through.filter(|_| !is_cut).unwrap_or(0))?;
+            let span = self.add_after(&*disk, name, saved_through.filter(|_| !is_cut).unwrap_or(0))?;
+            span.filter(|_| !is_cut).into_iter().for_each(|span| logged.insert(span));
+        }
+        if let Some(whole) = hull(&logged) {
+            let first = saved_through.map_or(whole.first, |saved| saved + 1);
+            self.note_damage("the log", &logged, Span::new(first, whole.last));
         }
         let has_ring = names.iter().any(|name| name == Ring::NAME);
         if has_ring {
+            self.streams.extend(Anchor::stored_stream(disk.clone()));
             self.add_ring(disk)?;
         }
         Ok(has_ring || saved_through.is_some() || names.iter().any(|name| LooseFile::from_name(name).is_some()))
@@ -45,7 +53,7 @@ impl Leftovers {
 
     /// Says whether a segment, or what a cut has left of one, can have that name.
     pub fn add_file(&mut self, disk: &dyn Disk, name: &str) -> io::Result<bool> {
-        self.add_after(disk, name, 0)
+        self.add_after(disk, name, 0).map(|span| span.is_some())
     }
 
     /// Gives the position of the data folder's checkpoint, if it has one.
@@ -63,16 +71,23 @@ impl Leftovers {
         self.batches.values()
     }
 
-    fn add_after(&mut self, disk: &dyn Disk, name: &str, position: u64) -> io::Result<bool> {
-        let Some(file) = LooseFile::from_name(name) else { return Ok(false) };
-        if file.span.is_none_or(|span| span.last > position) {
-            let batches = parse(file.read(disk)?);
-            let intact: Spans = batches.iter().map(Batch::span).collect();
-            let lacked = file.span.map(|span| intact.gaps_in(span)).filter(|lacked| !lacked.is_empty());
-            self.damage.extend(lacked.map(|lacked| (name.to_owned(), lacked)));
-            self.add(batches.into_iter().filter(|batch| batch.end.position > position));
+    /// Gives the positions that the file must have had, unless it is none of a log's.
+    fn add_after(&mut self, disk: &dyn Disk, name: &str, position: u64) -> io::Result<Option<Span>> {
+        let Some(file) = LooseFile::from_name(name) else { return Ok(None) };
+        if file.span.is_some_and(|span| span.last <= position) {
+            return Ok(file.span);
         }
-        Ok(true)
+        let batches = parse(file.read(disk)?);
+        let intact: Spans = batches.iter().map(Batch::span).collect();
+        let span = file.span.or(hull(&intact)).unwrap_or(Span::new(1, 0));
+        self.note_damage(name, &intact, Span::new(span.first.max(position + 1), span.last));
+        self.add(batches.into_iter().filter(|batch| batch.end.position > position));
+        Ok(Some(span))
+    }
+
+    fn note_damage(&mut self, name: &str, intact: &Spans, due: Span) {
+        let lacked = intact.gaps_in(due);
+        self.damage.extend((!lacked.is_empty()).then(|| (name.to_owned(), lacked)));
     }
 
     /// The ring also has batches that are long saved, or that were torn. The note says which count.
@@ -86,8 +101,7 @@ impl Leftovers {
         let noted = reach.ring().map_or_else(|| Noted::salvage(&found), |marks| Noted::find(marks, &found, &[]));
         if let Some(marks) = reach.ring() {
             let intact: Spans = noted.batches.iter().map(Batch::span).collect();
-            let lacked = intact.gaps_in(Span::new(marks.base.position + 1, marks.synced.position));
-            self.damage.extend((!lacked.is_empty()).then(|| (Ring::NAME.to_owned(), lacked)));
+            self.note_damage(Ring::NAME, &intact, Span::new(marks.base.position + 1, marks.synced.position));
         }
         self.saved.extend(reach.saved().map(|(_, saved)| saved.mark));
         self.add(noted.batches.into_iter());
@@ -105,6 +119,10 @@ pub fn stored_checkpoint(disk: Arc<dyn Disk>) -> io::Result<Option<Checkpoint>> 
         Some(snapshot) => checkpoint_in(&snapshot),
         None => Ok(Kept::open(disk, "checkpoint")?.into_value()),
     }
+}
+
+fn hull(spans: &Spans) -> Option<Span> {
+    Some(Span::new(spans.iter().next()?.first, spans.iter().next_back()?.last))
 }
 
 fn parse(records: Vec<Record>) -> Vec<Batch> {
