@@ -222,6 +222,11 @@ impl Log {
         index.bytes().saturating_sub(index.bytes_with_parity())
     }
 
+    /// The name of a file that has been read only with the help of its parity, and is not yet written anew.
+    pub fn flawed_file(&self) -> Option<String> {
+        self.index().flawed().map(Segment::sealed_name)
+    }
+
     /// How many segments this start has written anew from their parity.
     pub fn mended_files(&self) -> u64 {
         self.index().rewrites()

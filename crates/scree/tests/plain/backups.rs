@@ -68,7 +68,10 @@ fn a_backup_that_is_damaged_changed_or_unfinished_fails_its_check() {
     mesh.start_all();
     // A file ends only between two commits.
     (0..6).for_each(|part| drop(mesh.succeed("send", &lines(500 * part + 1..=500 * (part + 1)))));
-    wait_until("a file is sealed", || !crate::status::segments(&mesh, "receiver").is_empty());
+    let has_parity = |name: &String| name.starts_with(&format!("{:020}", 1)) && name.ends_with(".parity");
+    wait_until("a file is sealed", || {
+        scree_node::folder::list(&mesh.path("receiver/data")).unwrap().iter().any(has_parity)
+    });
     back_up(&mesh, "receiver", "backup");
     mesh.fail("backup --config receiver/config.toml backup", "", "not empty");
     mesh.fail("backup --config receiver/config.toml receiver/data/backup", "", "outside the data folder");
@@ -78,9 +81,11 @@ fn a_backup_that_is_damaged_changed_or_unfinished_fails_its_check() {
     let oldest = &format!("data/{}", names.iter().find(|name| name.ends_with(".log")).unwrap());
     type Harm = fn(&std::path::Path);
     let rot: Harm = |path| fs::File::options().write(true).open(path).unwrap().write_all_at(b"rot", 60).unwrap();
+    let wipe: Harm = |path| fs::write(path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
     let (remove, add): (Harm, Harm) = (|path| fs::remove_file(path).unwrap(), |path| fs::write(path, "").unwrap());
     for (name, harm, complaint) in [
-        (oldest.as_str(), rot, "lacks positions 1 to"),
+        (oldest.as_str(), rot, "has rotted"),
+        (oldest, wipe, "lacks positions 1 to"),
         (oldest, remove, "is missing"),
         ("data/checkpoint.0", rot, "has changed"),
         ("data/stray", add, "has been added"),

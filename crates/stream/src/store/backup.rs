@@ -40,6 +40,11 @@ impl Backup {
         Ok(Some(Backup { stream: checkpoint.stream, span, lacked, checkpoint: checkpoint.mark, log }))
     }
 
+    /// One that has rotted, though its parity makes up for that. Only [`Backup::read_all`] comes by each.
+    pub fn flawed_file(&self) -> Option<String> {
+        self.log.flawed_file()
+    }
+
     /// Reads every batch. What is damaged, or does not follow on from the batch before it, is then `lacked` too.
     pub fn read_all(&mut self) -> io::Result<()> {
         let (mut sound, mut last) = (Spans::default(), None::<Mark>);

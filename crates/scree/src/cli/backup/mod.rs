@@ -6,7 +6,7 @@ use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use scree_node::{Config, folder, output};
 
@@ -37,6 +37,9 @@ impl Backup {
             found.lacked.iter().take(10).join(", "),
             found.span
         );
+        if let Some(name) = found.flawed_file() {
+            bail!("{what}, but {name} has rotted. Its parity still makes up for that, so all can be restored");
+        }
         match found.span.is_empty() {
             true => outln!("{what}, with no message after position {}.", found.span.last),
             false => outln!("{what}, whole at positions {}.", found.span),
