@@ -123,6 +123,25 @@ impl Config {
         Ok(config)
     }
 
+    /// Reads its file again. If that is broken, all stays as it was, but for whatever more it can be seen to revoke.
+    pub fn reload(&mut self) -> Result<()> {
+        let error = match Config::load(&self.path) {
+            Ok(config) => {
+                *self = config;
+                return Ok(());
+            }
+            Err(error) => error,
+        };
+        let text = input::CONFIG.read_text(&self.path).unwrap_or_default();
+        let (table, _errors) = toml::de::DeTable::parse_recoverable(&text);
+        let listed = table.get_ref().get("endpoint").and_then(|it| it.get_ref().get("tls")?.get_ref().get("revoked"));
+        let serials = listed.and_then(|it| it.get_ref().as_array()).into_iter().flat_map(|it| it.iter());
+        if let Some(tls) = self.endpoint.as_mut().and_then(|endpoint| endpoint.tls.as_mut()) {
+            tls.revoked.extend(serials.filter_map(|it| it.get_ref().as_str()).map(str::to_owned));
+        }
+        Err(error)
+    }
+
     /// The settings that differ from those of `running` and that a reload leaves as they were.
     pub fn changes_needing_restart(&self, running: &Config) -> Vec<&'static str> {
         let mut changes = vec![

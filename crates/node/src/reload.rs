@@ -273,7 +273,7 @@ impl Reloader {
     }
 
     fn reload(&mut self) -> Result<()> {
-        let loaded = Config::load(&self.started_with.path).map(|config| self.config = config);
+        let loaded = self.config.reload();
         let read = self.read_identity();
         let applied = self.apply_charter();
         self.is_applied.then(|| self.complain(CANNOT_APPLY, Ok(())));

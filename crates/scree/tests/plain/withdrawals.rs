@@ -187,6 +187,25 @@ fn a_bad_file_delays_no_withdrawal_and_no_revocation() {
 }
 
 #[test]
+fn nor_does_a_mistake_elsewhere_in_the_config_that_revokes() {
+    let mut mesh = guarded_mesh();
+    mesh.start_all();
+    let path = mesh.path("sender/config.toml");
+    let sound = fs::read_to_string(&path).unwrap();
+    for (name, mistake) in [("unknown", "typo = 1"), ("unfinished", "typo = \"1")] {
+        let issued = mesh.succeed(&format!("access issue {name} --dir pki --submit *"), "");
+        let send = format!("send --ca pki/ca.crt --cert pki/{name}.crt --key pki/{name}.key");
+        mesh.succeed(&send, "first\n");
+        let revoked = format!("revoked = [{:?}]", issued["serial ".len()..].trim());
+        fs::write(&path, format!("{mistake}\n{}", sound.replace("revoked = []", &revoked))).unwrap();
+        mesh.hang_up("sender", "kept its config");
+        fs::write(&path, &sound).unwrap();
+        mesh.fail(&format!("{send} --patience 1"), "second\n", "");
+    }
+    mesh.succeed(&format!("send {}", client(&mesh, "plant", "--submit *")), "third\n");
+}
+
+#[test]
 fn a_member_whose_lasting_copy_is_damaged_or_gone_works_with_a_successor() {
     let mut mesh = Mesh::init_with_members(3);
     open_office(&mesh);
@@ -255,6 +274,8 @@ fn an_endpoint_that_is_restored_whole_takes_nothing_under_a_key_that_a_slow_neig
     thread::sleep(SILENCE_WAIT / 2);
     mesh.signal("r1", Signal::CONT);
     wait_until("it has the change", || mesh.status("receiver")["charter_serial"] == 2);
+    // What the thief has sent meanwhile is let in only after the change.
+    thread::sleep(SILENCE_WAIT);
     assert_eq!(mesh.status("receiver")["synced_through"], 1);
 }
 
