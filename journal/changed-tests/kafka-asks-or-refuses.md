@@ -15,3 +15,8 @@ The [decision](../kafka-asks-or-refuses.md) ends the inference of a group's star
 | `open_bugs/kafka/kafkajs-retry-reorders-records.py` | Now `tests/test_kafka_overlaps.py` | It is mended. |
 | `open_bugs/kafka/producer-goes-on-after-a-failed-record.py` | Now `test_kafka_python_is_told_the_truth...` in `test_kafka_producers.py` | The gap is the client's doing. The test demands true answers, and no gap with the manual's setting. |
 | `a_crowd_of_calls_leaves_room...` in `budget.rs` | No longer expected to panic | It is mended, and calls the function that requests now use. |
+
+## Second reading
+
+By somebody who wrote none of it. **Accepted.** Wherever a test expected an offset and now expects a refusal, that is the decision, and no test allows a skip. The paused group's last refusal shows that it was given no neighbour's start.
+The long delay of librdkafka allows a replay, but was an expected failure that was not strict, and so demanded nothing.

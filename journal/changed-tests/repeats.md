@@ -12,3 +12,8 @@ A repeat is now compared by [running checksums](../comparing-repeats.md), of whi
 | `test_a_resume_with_tickets_gets_through_pruned_repeats` and `test_a_resumed_send_bears_a_pause_in_its_input_after_pruning`, in `tests/test_obstacles.py` | they would no longer meet `UNVERIFIABLE` | the same, after a restart without that register |
 | `test_other_content_under_a_pruned_number_is_refused_without_a_bookmark` | it was expected to fail | the same, which now requires `ALREADY_EXISTS` |
 | `tests/open_bugs/producers/bookmark-resume-fails-after-pruning.py` | it passes | `test_a_producer_that_waits_for_each_message_resumes_after_pruning`, with a restart |
+
+## Second reading
+
+By somebody who wrote none of it. Each successor keeps its assertions, and the restarts are needed to reach the same code. The two tests at a hole demand the same refusal, but later: a conflict
+below a hole now waits for the backfill. That costs time and no right answer. **Accepted.** No test had a call go on after a refusal, which [hid a wrong answer](../bugs/refused-messages-are-never-compared.md).
